@@ -1,0 +1,14 @@
+cmake_minimum_required(VERSION 3.25)
+project(comove VERSION 0.1.0 LANGUAGES C CXX)
+
+include(cmake/Compiler.cmake)
+include(cmake/Dependencies.cmake)
+include(cmake/Targets.cmake)
+
+comove_add_subdirectories(src)
+
+include(CTest)
+if(BUILD_TESTING)
+  add_subdirectory(tests)
+  comove_add_subdirectories(bench)
+endif()

@@ -1,0 +1,1 @@
+comove_library(base PUBLIC fmt::fmt spdlog::spdlog)

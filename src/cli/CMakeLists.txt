@@ -1,0 +1,9 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(comove ${sources})
+target_compile_definitions(comove PRIVATE COMOVE_VERSION="${PROJECT_VERSION}")
+target_link_libraries(comove PRIVATE
+  CLI11::CLI11
+  comove::base
+  comove::cluster
+  comove::graph
+)

@@ -1,0 +1,7 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+/// Each function adds one subcommand. Its callback throws Error to fail with a message, or
+/// CLI::RuntimeError to choose the exit code.
+namespace comove::cli {}  // namespace comove::cli

@@ -1,0 +1,22 @@
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <cstdio>
+#include <exception>
+
+#include "cli/commands.hpp"
+
+int main(int argc, char** argv) try {
+  // Standard output is for answers alone.
+  spdlog::set_default_logger(spdlog::stderr_color_mt("comove"));
+
+  CLI::App app{"Finds the groups of instruments that move together, every second.", "comove"};
+  app.set_version_flag("--version", COMOVE_VERSION);
+  app.require_subcommand(1);
+
+  CLI11_PARSE(app, argc, argv);
+  return 0;
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "comove: %s\n", error.what());
+  return 1;
+}

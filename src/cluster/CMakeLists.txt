@@ -1,0 +1,1 @@
+comove_library(cluster PUBLIC comove::runtime)

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.hpp"
+#include "comove/settings.pb.h"
+#include "runtime/link.hpp"
+
+namespace comove {
+
+enum class RoleKind { kGateway, kCorrelator, kRelay, kSearcher, kJudge, kPublisher };
+
+std::string_view to_string(RoleKind role);
+
+struct NodeSpec {
+  std::string name;
+  RoleKind role = RoleKind::kGateway;
+  /// Its host also tells which nodes share a machine.
+  Address address;
+  /// A publisher's port for screens.
+  std::uint16_t http_port = 0;
+  /// The port for metrics and health checks, or 0 for none.
+  std::uint16_t metrics_port = 0;
+};
+
+/// Choices that affect time and cost but never a window's values.
+struct Tuning {
+  /// The pair matrix is cut into this many stripes. Correlator i computes stripe i % stripes.
+  std::uint32_t stripes = 1;
+  /// The most children that a relay is assigned.
+  std::uint32_t fan_out = 16;
+  /// How long a searcher works on a version before it reports.
+  Duration search_budget = 15ms;
+  /// How long after that a judge waits for reports.
+  Duration report_wait = 20ms;
+  /// The share of a core that a searcher may use between versions.
+  double search_duty = 0.25;
+  Duration election_timeout = 150ms;
+  /// The log drops its oldest segments beyond this many bytes. 0 keeps everything.
+  std::uint64_t retention_bytes = 0;
+};
+
+/// What a cluster that listens beyond loopback authenticates with. A client holds only the
+/// authority and its own token; the other fields are then empty.
+struct Credentials {
+  /// PEM text. With no authority there is no TLS and no token is checked.
+  std::string authority;
+  std::string certificate;
+  std::string private_key;
+  std::string node_token;
+  std::string feed_token;
+  std::string view_token;
+
+  bool secured() const { return !authority.empty(); }
+};
+
+/// The cluster file. There is no master: every assignment follows from this.
+struct Cluster {
+  /// Random. It keeps nodes, clients and data folders of different clusters apart.
+  std::string id;
+  /// The settings that a new log starts with. After that the log's own are in force.
+  wire::Settings settings;
+  Tuning tuning;
+  Credentials credentials;
+  std::vector<NodeSpec> nodes;
+
+  /// In file order, as are addresses().
+  std::vector<const NodeSpec*> with_role(RoleKind role) const;
+  std::vector<Address> addresses(RoleKind role) const;
+
+  /// Throws Error if there is no such node.
+  const NodeSpec& node(std::string_view name) const;
+
+  /// The node's place among those with its role.
+  std::size_t rank(const NodeSpec& node) const;
+
+  /// The greeting of caller `name`, with the strongest token held.
+  wire::Hello hello(std::string_view name, wire::Hello::Purpose purpose) const;
+};
+
+}  // namespace comove

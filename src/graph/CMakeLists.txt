@@ -1,0 +1,1 @@
+comove_library(graph PUBLIC comove::base hwy::hwy)

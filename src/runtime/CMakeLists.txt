@@ -1,0 +1,1 @@
+comove_library(runtime PUBLIC comove::wire)

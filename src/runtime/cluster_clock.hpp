@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "runtime/dialer.hpp"
+#include "runtime/env.hpp"
+
+namespace comove {
+
+/// The median of the gateways' wall clocks, as bounds that no delay or pause can falsify.
+///
+/// A gateway read its clock between our probe and its answer, so our monotonic clock turns each
+/// answer into an interval. A gateway that falls silent keeps its last interval, and so still
+/// outvotes one whose clock jumps later.
+class ClusterClock {
+ public:
+  /// Probes every gateway, over links of its own. A gateway lists itself too.
+  ClusterClock(Env& env, const std::vector<Address>& gateways, const wire::Hello& hello);
+
+  /// Cluster time is at least this. Empty until a majority of the gateways has answered.
+  std::optional<UnixNanos> earliest() const;
+
+  /// Cluster time is at most this. Empty until a majority of the gateways has answered.
+  std::optional<UnixNanos> latest() const;
+
+ private:
+  /// Bounds on a gateway's wall clock minus our monotonic clock.
+  struct Offset {
+    Duration low;
+    Duration high;
+  };
+  struct Gateway {
+    std::unique_ptr<Dialer> dialer;
+    std::deque<Offset> recent;
+  };
+
+  void probe(Gateway& gateway);
+  void record(Gateway& gateway, const wire::ClockProbe& answer);
+
+  Env& env_;
+  std::vector<Gateway> gateways_;
+  std::optional<Offset> median_;
+  Handle timer_;
+};
+
+}  // namespace comove

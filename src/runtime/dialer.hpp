@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "runtime/env.hpp"
+
+namespace comove {
+
+/// Every node sends each caller something at least this often.
+inline constexpr Duration kKeepalivePeriod = 200ms;
+
+/// Keeps a link to one of several nodes: says Hello, and moves to the next address when the link
+/// closes or goes silent. It may be destroyed from inside its own handlers.
+class Dialer {
+ public:
+  struct Handlers {
+    /// The node has admitted us. Whatever was sent on earlier links may be lost.
+    std::function<void()> on_open;
+    /// As Link's. Keepalives are not passed on.
+    std::function<void(wire::Message&)> on_message;
+    /// A link, or an attempt at one, has ended. Another attempt follows.
+    std::function<void(std::string_view reason)> on_close;
+  };
+
+  /// `addresses` are tried in turn from the first. Any handler may be empty.
+  Dialer(Env& env, std::vector<Address> addresses, const wire::Hello& hello, Handlers handlers,
+         Duration max_silence = 1500ms);
+
+  bool is_open() const { return open_; }
+
+  /// Dropped unless open.
+  void send(wire::Frame frame);
+  void send(const wire::Message& message) { send(wire::encode(message)); }
+
+  std::size_t backlog_bytes() const { return link_ ? link_->backlog_bytes() : 0; }
+
+  /// The address in use, or being tried.
+  const Address& address() const { return addresses_[current_]; }
+
+  /// Gives up the present link for the next address. Calls on_close.
+  void redial(std::string_view reason);
+
+ private:
+  void dial();
+  void receive(wire::Message& message);
+  void watch();
+
+  Env& env_;
+  std::vector<Address> addresses_;
+  wire::Frame hello_;
+  std::shared_ptr<const Handlers> handlers_;
+  Duration max_silence_;
+  std::size_t current_ = 0;
+  std::size_t failures_ = 0;
+  int silent_checks_ = 0;
+  bool open_ = false;
+  std::unique_ptr<Link> link_;
+  Handle timer_;
+};
+
+}  // namespace comove

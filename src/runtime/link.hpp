@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "wire/frame.hpp"
+
+namespace comove {
+
+struct Address {
+  std::string host;
+  std::uint16_t port = 0;
+  auto operator<=>(const Address&) const = default;
+};
+
+inline std::string to_string(const Address& address) {
+  return address.host + ":" + std::to_string(address.port);
+}
+
+/// A connection. Messages arrive whole, in order and once, until it closes.
+class Link {
+ public:
+  /// A link with more than this waiting to be sent is closed. Senders that can do better, by
+  /// skipping or waiting, watch backlog_bytes().
+  static constexpr std::size_t kMaxBacklogBytes = 2 * wire::kMaxFrameBytes;
+
+  struct Handlers {
+    /// May move from the message. If it throws Error, the peer gets that as a Refusal and the link
+    /// closes: that is how to answer a malformed message.
+    std::function<void(wire::Message&)> on_message;
+    /// Called once, last. A Refusal from the peer arrives here, as "refused: " and its reason.
+    std::function<void(std::string_view reason)> on_close;
+  };
+
+  /// Closes the link, giving queued frames a second to leave. No handler is called afterwards. A
+  /// link may be destroyed, or given new handlers, from inside its own handlers.
+  virtual ~Link() = default;
+
+  virtual void set_handlers(Handlers handlers) = 0;
+
+  /// Never blocks and never calls a handler. Does nothing on a closed link.
+  virtual void send(wire::Frame frame) = 0;
+  void send(const wire::Message& message) { send(wire::encode(message)); }
+
+  /// Bytes sent but not yet taken by the network.
+  virtual std::size_t backlog_bytes() const = 0;
+
+  /// While paused, no message is delivered and the peer's sends back up.
+  virtual void set_paused(bool paused) = 0;
+
+  /// A longer incoming frame is refused.
+  virtual void set_max_frame_bytes(std::size_t bytes) = 0;
+
+  /// The other end, for logs.
+  virtual std::string peer() const = 0;
+};
+
+inline constexpr std::string_view kRefusedPrefix = "refused: ";
+
+}  // namespace comove

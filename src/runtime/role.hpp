@@ -1,0 +1,24 @@
+#pragma once
+
+#include <memory>
+
+#include "runtime/link.hpp"
+
+namespace comove {
+
+/// One of the six jobs that a node can have. Each is built as X(Env&, const Cluster&, const
+/// NodeSpec&), and the three arguments outlive it.
+class Role {
+ public:
+  virtual ~Role() = default;
+
+  /// Takes a caller whose Hello has been checked. The role sets the link's handlers and keeps it;
+  /// keepalives and clock probes are already taken care of. If it throws Error before moving from
+  /// `link`, as it should for a purpose that it does not serve, the caller is refused.
+  virtual void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) = 0;
+
+  /// Fills in state, ready, leader, version and detail.
+  virtual void describe(wire::NodeStatus& status) const = 0;
+};
+
+}  // namespace comove

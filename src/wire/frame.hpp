@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "comove/message.pb.h"
+
+namespace comove::wire {
+
+inline constexpr std::uint32_t kProtocol = 1;
+inline constexpr std::size_t kFrameHeaderBytes = 4;
+/// The bound on a frame from a caller that has not yet been admitted.
+inline constexpr std::size_t kMaxHelloBytes = 4096;
+/// The bound on a frame from a client.
+inline constexpr std::size_t kMaxClientFrameBytes = 4 << 20;
+/// The bound on a frame between nodes: a snapshot of the largest and densest graph fits.
+inline constexpr std::size_t kMaxFrameBytes = 320 << 20;
+
+/// A message with its length in front, encoded once and shared by every link that sends it.
+using Frame = std::shared_ptr<const std::string>;
+
+Frame encode(const Message& message);
+
+Message refusal(std::string reason);
+
+}  // namespace comove::wire

@@ -1,0 +1,95 @@
+#include "wire/settings.hpp"
+
+#include <algorithm>
+#include <cctype>
+#include <charconv>
+#include <cmath>
+
+#include "base/error.hpp"
+#include "base/quote.hpp"
+
+namespace comove::wire {
+namespace {
+
+void require_range(std::string_view what, std::int64_t value, std::int64_t low, std::int64_t high) {
+  if (value < low || value > high) {
+    throw Error("{} is {}, but must be from {} to {}", what, value, low, high);
+  }
+}
+
+void require_name(std::string_view what, std::string_view name) {
+  if (!is_name(name)) {
+    throw Error("{} \"{}\" must be 1 to 64 letters, digits, dots, dashes or underscores", what,
+                name);
+  }
+}
+
+}  // namespace
+
+Settings default_settings() {
+  Settings settings;
+  settings.set_step_s(1);
+  settings.set_window(300);
+  settings.set_min_moves(20);
+  settings.set_max_gap(10);
+  settings.set_max_spread_e4(1000);
+  settings.set_groups(10);
+  settings.set_min_size(3);
+  settings.set_grace_ms(5);
+  settings.set_max_wait_ms(250);
+  View& view = *settings.add_views();
+  view.set_name("default");
+  view.set_threshold_e4(5000);
+  view.set_horizon(1);
+  return settings;
+}
+
+void validate(const Settings& settings) {
+  require_range("step", settings.step_s(), 1, 86'400);
+  require_range("window", settings.window(), 2, kMaxWindow);
+  require_range("min_moves", settings.min_moves(), 0, settings.window());
+  require_range("max_gap", settings.max_gap(), 2, 10'000);
+  require_range("max_spread, in ten-thousandths,", settings.max_spread_e4(), 1, 9999);
+  require_range("groups", settings.groups(), 1, kMaxGroups);
+  require_range("min_size", settings.min_size(), 2, kMaxInstruments);
+  require_range("grace_ms", settings.grace_ms(), 0, 900);
+  require_range("max_wait_ms", settings.max_wait_ms(), 1, 60'000);
+  require_range("the number of views", settings.views_size(), 1, kMaxViews);
+  require_range("the number of lines", settings.lines_size(), 0, kMaxLines);
+  for (const std::string& line : settings.lines()) require_name("line", line);
+  for (const View& view : settings.views()) {
+    require_name("view", view.name());
+    if (find_view(settings, view.name()) != &view) {
+      throw Error("two views are named \"{}\"", view.name());
+    }
+    require_range("threshold, in ten-thousandths,", view.threshold_e4(), 1, 9999);
+    require_range("horizon", view.horizon(), 1, kMaxHorizon);
+  }
+}
+
+bool is_name(std::string_view name) {
+  return !name.empty() && name.size() <= 64 && std::ranges::all_of(name, [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '.' || c == '_' || c == '-';
+  });
+}
+
+std::uint32_t parse_fraction(std::string_view what, std::string_view text) {
+  double value = 0;
+  const char* end = text.data() + text.size();
+  const bool is_number = std::from_chars(text.data(), end, value).ptr == end;
+  const double scaled = std::round(value * 1e4);
+  if (!is_number || !(scaled >= 1 && scaled <= 9999) || scaled / 1e4 != value) {
+    throw Error("{} is \"{}\", but must be above 0 and below 1, with at most four decimals", what,
+                text);
+  }
+  return static_cast<std::uint32_t>(scaled);
+}
+
+const View* find_view(const Settings& settings, std::string_view name) {
+  for (const View& view : settings.views()) {
+    if (view.name() == name) return &view;
+  }
+  return nullptr;
+}
+
+}  // namespace comove::wire

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string_view>
+
+#include "comove/settings.pb.h"
+
+namespace comove::wire {
+
+inline constexpr std::uint32_t kMaxWindow = 3000;
+inline constexpr std::uint32_t kMaxHorizon = 300;
+inline constexpr std::uint32_t kMaxGroups = 100;
+inline constexpr int kMaxViews = 8;
+inline constexpr int kMaxLines = 64;
+
+/// The documented defaults, with one view named "default".
+Settings default_settings();
+
+/// Throws Error, naming the setting and its range, unless every setting is valid.
+void validate(const Settings& settings);
+
+/// Whether `name` can name a view, a feed line or a node: 1 to 64 of A-Z a-z 0-9 . _ -
+bool is_name(std::string_view name);
+
+/// A decimal such as "0.45" in ten-thousandths. Throws Error, naming `what`, unless it is above 0,
+/// below 1 and has at most four decimals.
+std::uint32_t parse_fraction(std::string_view what, std::string_view text);
+
+const View* find_view(const Settings& settings, std::string_view name);
+
+inline std::chrono::seconds step_of(const Settings& settings) {
+  return std::chrono::seconds{settings.step_s()};
+}
+
+}  // namespace comove::wire
