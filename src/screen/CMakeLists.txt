@@ -1,0 +1,1 @@
+comove_library(screen PUBLIC comove::wire Boost::json)
