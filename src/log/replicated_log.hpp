@@ -1,0 +1,158 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "runtime/env.hpp"
+
+namespace comove::log {
+
+/// A place in the log. Indexes have gaps, because the log keeps entries of its own.
+using Index = std::uint64_t;
+
+inline constexpr std::size_t kMaxPayloadBytes = 16 << 20;
+inline constexpr std::size_t kMaxCheckpointBytes = 128 << 20;
+
+/// Lets an entry be found again. Within a stream, keys must increase with the index.
+struct Mark {
+  std::string stream;  ///< 1 to 255 bytes.
+  std::int64_t key = 0;
+  bool operator==(const Mark&) const = default;
+};
+
+struct Record {
+  Index index = 0;
+  std::int64_t key = 0;  ///< Of its mark; 0 without one.
+  std::string payload;
+};
+
+struct ReadResult {
+  /// In order.
+  std::vector<Record> records;
+  /// The byte bound cut the answer short: ask again from after the last record.
+  bool more = false;
+  /// If not empty, this replica cannot answer now (a damaged entry awaits repair, or too many reads
+  /// are waiting) and there are no records. Another replica can.
+  std::string error;
+};
+
+struct Replica {
+  std::string name;
+  Address address;
+};
+
+/// Whole segments are dropped, oldest first, while either bound is passed, but never one that
+/// reaches past the latest checkpoint. Zero means no bound.
+struct Retention {
+  std::uint64_t max_bytes = 0;
+  Duration max_age{};
+};
+
+struct Config {
+  /// 1, 3 or 5, in the same order on every replica.
+  std::vector<Replica> replicas;
+  std::size_t rank = 0;
+  /// Written into every file. Files of another cluster are refused.
+  std::string cluster_id;
+  /// Sent when dialling the other replicas, with purpose REPLICA.
+  wire::Hello hello;
+  Duration election_timeout = 150ms;
+  Retention retention;
+  /// A segment is closed once it passes this size.
+  std::uint64_t segment_bytes = 64 << 20;
+  /// Recent entries stay in memory up to this size.
+  std::uint64_t cache_bytes = 128 << 20;
+  /// The disk counts as full with less than this free.
+  std::uint64_t reserve_bytes = 64 << 20;
+  /// How fast stored files are re-read in search of damage.
+  std::uint64_t scrub_bytes_per_s = 8 << 20;
+};
+
+struct Status {
+  /// This replica has yet to prove that its disk is not an old one, so it cannot stand for leader.
+  bool gated = true;
+  /// Committed entries are known that have yet to be applied here, or no leader has been heard yet.
+  bool catching_up = true;
+  /// As Listener::on_leadership last said.
+  bool leading = false;
+  std::optional<std::size_t> leader;  ///< Its rank.
+  std::uint64_t term = 0;
+  Index first = 0;  ///< Nothing before this is retained.
+  Index applied = 0;
+  Index committed = 0;
+  std::uint64_t disk_bytes = 0;
+  /// Segments known to be damaged and not yet repaired.
+  std::size_t damaged_segments = 0;
+  /// If not empty, why this replica cannot store entries (a full or failed disk), fit for a user.
+  std::string disk_error;
+};
+
+/// Called on the node's thread, and never from inside a call into the log. May call the log.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  /// Replaces all state with a checkpoint saved at `index`, here or on another replica. Comes at
+  /// start-up if there is a checkpoint, and whenever this replica has fallen behind retention.
+  virtual void on_restore(Index index, std::string_view checkpoint) = 0;
+
+  /// Each committed entry, once and in order. A long backlog comes in slices.
+  virtual void on_apply(Index index, std::string_view payload) = 0;
+
+  /// True once this replica leads and has applied every entry of earlier leaders. After false,
+  /// entries appended but not yet applied may or may not be committed; on_apply tells.
+  virtual void on_leadership(bool leading) = 0;
+};
+
+/// A log of opaque entries that a majority of the replicas has synced to disk before any of them
+/// applies it. No call blocks, except that open() reads the disk.
+class ReplicatedLog {
+ public:
+  using ReadCallback = std::function<void(ReadResult)>;
+
+  /// Throws Error if the disk holds another cluster's log or a newer format.
+  static std::unique_ptr<ReplicatedLog> open(Env& env, Config config, Listener& listener);
+
+  virtual ~ReplicatedLog() = default;
+
+  /// Takes a caller whose purpose is REPLICA, as Role::accept does.
+  virtual void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) = 0;
+
+  /// Returns the index at which the entry will be applied if leadership lasts. Entries of one loop
+  /// turn travel and are synced together. Does nothing and returns 0 if leadership is ending, in
+  /// which case on_leadership(false) follows and no later append of this leadership is taken.
+  virtual Index append(std::string payload, std::optional<Mark> mark = {}) = 0;
+
+  /// Bytes appended but not yet applied. The caller bounds this, by not appending.
+  virtual std::size_t pending_bytes() const = 0;
+
+  /// Stores, in the background, the listener's state after applying `index`. Every replica saves
+  /// its own. A restart replays from the latest, so save one every few seconds.
+  virtual void save_checkpoint(Index index, std::string checkpoint) = 0;
+
+  /// The retained, applied entries in [first, last], stopping once past `max_bytes`. Dropping the
+  /// handle cancels the callback.
+  [[nodiscard]] virtual Handle read(Index first, Index last, std::size_t max_bytes,
+                                    ReadCallback callback) = 0;
+
+  /// The same for the entries of `stream` with keys in [first_key, last_key].
+  [[nodiscard]] virtual Handle read_marked(std::string stream, std::int64_t first_key,
+                                           std::int64_t last_key, std::size_t max_bytes,
+                                           ReadCallback callback) = 0;
+
+  /// The lowest key of `stream` that is retained, if any is.
+  virtual std::optional<std::int64_t> first_key(std::string_view stream) const = 0;
+
+  /// If leading, passes leadership to the replica that is furthest ahead.
+  virtual void hand_over() = 0;
+
+  virtual Status status() const = 0;
+};
+
+}  // namespace comove::log
