@@ -1,1 +1,1 @@
-comove_library(cluster PUBLIC comove::runtime)
+comove_library(cluster PUBLIC comove::runtime PRIVATE OpenSSL::Crypto tomlplusplus::tomlplusplus)

@@ -1,7 +1,9 @@
 #include "cluster/cluster.hpp"
 
+#include <arpa/inet.h>
+
 #include <algorithm>
-#include <array>
+#include <cctype>
 
 #include "base/error.hpp"
 
@@ -10,6 +12,45 @@ namespace comove {
 std::string_view to_string(RoleKind role) {
   constexpr std::array kNames{"gateway", "correlator", "relay", "searcher", "judge", "publisher"};
   return kNames.at(static_cast<std::size_t>(role));
+}
+
+RoleKind parse_role(std::string_view name) {
+  for (const RoleKind role : kRoles) {
+    if (to_string(role) == name) return role;
+  }
+  throw Error("role is \"{}\", but must be {}", name,
+              "gateway, correlator, relay, searcher, judge or publisher");
+}
+
+std::string node_name(RoleKind role, std::size_t rank) {
+  return fmt::format("{}-{}", to_string(role), rank + 1);
+}
+
+void require_host(const std::string& host) {
+  constexpr std::size_t kMaxHostBytes = 253;
+  const auto in_name = [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '.' || c == '-' || c == '_';
+  };
+  in6_addr ipv6{};
+  const bool is_name = !host.empty() && std::ranges::all_of(host, in_name);
+  const bool is_ipv6 = ::inet_pton(AF_INET6, host.c_str(), &ipv6) == 1;
+  if (!(is_name || is_ipv6) || host.size() > kMaxHostBytes || host == "0.0.0.0" || host == "::") {
+    throw Error("host \"{}\" must be one machine's name or IP address, without a port", host);
+  }
+}
+
+bool is_loopback(const std::string& host) {
+  in_addr ipv4{};
+  if (::inet_pton(AF_INET, host.c_str(), &ipv4) == 1) return ntohl(ipv4.s_addr) >> 24 == 127;
+  return host == "localhost" || host == "::1";
+}
+
+std::vector<Address> listeners(const NodeSpec& node) {
+  std::vector<Address> found;
+  for (const std::uint16_t port : {node.http_port, node.address.port, node.metrics_port}) {
+    if (port != 0) found.push_back({node.address.host, port});
+  }
+  return found;
 }
 
 std::vector<const NodeSpec*> Cluster::with_role(RoleKind role) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -15,7 +16,23 @@ namespace comove {
 
 enum class RoleKind { kGateway, kCorrelator, kRelay, kSearcher, kJudge, kPublisher };
 
+inline constexpr std::array kRoles{RoleKind::kGateway, RoleKind::kCorrelator,
+                                   RoleKind::kRelay,   RoleKind::kSearcher,
+                                   RoleKind::kJudge,   RoleKind::kPublisher};
+
 std::string_view to_string(RoleKind role);
+
+/// Throws Error, listing the roles, for any other word.
+RoleKind parse_role(std::string_view name);
+
+/// "relay-1" for the relay of rank 0.
+std::string node_name(RoleKind role, std::size_t rank);
+
+/// Throws Error unless `host` is written as a DNS name or an IP address that others can dial.
+void require_host(const std::string& host);
+
+/// Whether `host` is localhost, ::1 or in 127.0.0.0/8. It resolves nothing.
+bool is_loopback(const std::string& host);
 
 struct NodeSpec {
   std::string name;
@@ -28,7 +45,10 @@ struct NodeSpec {
   std::uint16_t metrics_port = 0;
 };
 
-/// Choices that affect time and cost but never a window's values.
+/// Every address that the node listens on.
+std::vector<Address> listeners(const NodeSpec& node);
+
+/// Choices that affect time and cost but never a window's values. file_keys.hpp lists their keys.
 struct Tuning {
   /// The pair matrix is cut into this many stripes. Correlator i computes stripe i % stripes.
   std::uint32_t stripes = 1;
@@ -68,6 +88,8 @@ struct Cluster {
   Tuning tuning;
   Credentials credentials;
   std::vector<NodeSpec> nodes;
+  /// The text of the optional file of names and sectors, whose header is symbol,name,sector.
+  std::string names_csv;
 
   /// In file order, as are addresses().
   std::vector<const NodeSpec*> with_role(RoleKind role) const;

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "cluster/cluster.hpp"
+
+namespace comove {
+
+inline constexpr int kClusterFormat = 1;
+inline constexpr std::size_t kMaxNodes = 20'000;
+
+/// Reads a cluster file and the files that it names, which are relative to its folder. Throws
+/// Error with the file, line and cause.
+///
+/// A secret that is absent or unreadable is left empty, so clients share the nodes' cluster file
+/// and are given only the authority and their own token.
+Cluster load_cluster(const std::filesystem::path& path);
+
+/// Throws Error unless a node could run with what load_cluster() was able to read.
+void require_node_credentials(const Cluster& cluster);
+
+/// The text of the cluster file. Names are not stored: the nodes of a role are ROLE-1, ROLE-2 and
+/// so on, in file order.
+std::string format_cluster(const Cluster& cluster);
+
+/// Writes the cluster file, and beside it the credentials and the names file, if any. The cluster
+/// file comes last and appears whole or not at all.
+void save_cluster(const Cluster& cluster, const std::filesystem::path& path);
+
+}  // namespace comove

@@ -1,0 +1,136 @@
+#include <fmt/ranges.h>
+
+#include <tuple>
+#include <type_traits>
+
+#include "cluster/cluster_file.hpp"
+#include "cluster/file_keys.hpp"
+#include "cluster/small_file.hpp"
+
+namespace comove {
+namespace {
+
+/// One [[nodes]] table: on each host, `per_host` nodes whose ports count up from `first`'s.
+struct NodeRun {
+  NodeSpec first;
+  std::vector<std::string> hosts;
+  int per_host = 1;
+
+  /// What the node at `index` on each host has, apart from its name and host.
+  std::tuple<RoleKind, int, int, int> shape(int index) const {
+    const auto nth = [index](int port) { return port == 0 ? 0 : port + index; };
+    return {first.role, nth(first.address.port), nth(first.http_port), nth(first.metrics_port)};
+  }
+};
+
+std::vector<NodeRun> runs_of(const std::vector<NodeSpec>& nodes) {
+  std::vector<NodeRun> on_one_host;
+  for (const NodeSpec& node : nodes) {
+    NodeRun run{node, {node.address.host}};
+    NodeRun* last = on_one_host.empty() ? nullptr : &on_one_host.back();
+    if (last != nullptr && last->hosts == run.hosts &&
+        last->shape(last->per_host) == run.shape(0)) {
+      ++last->per_host;
+    } else {
+      on_one_host.push_back(std::move(run));
+    }
+  }
+  std::vector<NodeRun> runs;
+  for (NodeRun& run : on_one_host) {
+    if (!runs.empty() && runs.back().per_host == run.per_host &&
+        runs.back().shape(0) == run.shape(0)) {
+      runs.back().hosts.push_back(run.hosts.front());
+    } else {
+      runs.push_back(std::move(run));
+    }
+  }
+  return runs;
+}
+
+/// Hosts and names need no escapes.
+std::string format_list(const auto& words) {
+  constexpr int kWordsPerLine = 5;
+  std::string text = "[";
+  int written = 0;
+  for (const std::string& word : words) {
+    if (written > 0) text += written % kWordsPerLine == 0 ? ",\n  " : ", ";
+    text += fmt::format("\"{}\"", word);
+    ++written;
+  }
+  return text + "]";
+}
+
+std::string format_settings(const wire::Settings& settings) {
+  std::string text = "\n# A new log starts with these settings and views, and records them.\n";
+  text += "[settings]\n";
+  for (const file_keys::Setting& setting : file_keys::kSettings) {
+    text += fmt::format("{} = {}\n", setting.key, (settings.*setting.get)());
+  }
+  text += fmt::format("max_spread = {}\nlines = {}\n", settings.max_spread_e4() / 1e4,
+                      format_list(settings.lines()));
+  for (const wire::View& view : settings.views()) {
+    text += fmt::format(
+        "\n[[views]]\nname = \"{}\"\nthreshold = {}\nmarket_neutral = {}\nhorizon = {}\n",
+        view.name(), view.threshold_e4() / 1e4, view.market_neutral(), view.horizon());
+  }
+  return text;
+}
+
+std::string format_tuning(const Tuning& tuning) {
+  std::string text = "\n[tuning]\n";
+  file_keys::for_each_tuning(
+      tuning, [&]<typename Field>(std::string_view key, const Field& field, auto, auto) {
+        if constexpr (std::is_same_v<Field, Duration>) {
+          text += fmt::format("{} = {}\n", key, to_millis(field));
+        } else {
+          text += fmt::format("{} = {}\n", key, field);
+        }
+      });
+  return text;
+}
+
+std::string format_nodes(const NodeRun& run) {
+  const NodeSpec& first = run.first;
+  std::string text = fmt::format("\n[[nodes]]\nrole = \"{}\"\nhosts = {}\n", to_string(first.role),
+                                 format_list(run.hosts));
+  if (run.per_host > 1) text += fmt::format("per_host = {}\n", run.per_host);
+  text += fmt::format("port = {}\n", first.address.port);
+  if (first.http_port != 0) text += fmt::format("http_port = {}\n", first.http_port);
+  if (first.metrics_port != 0) text += fmt::format("metrics_port = {}\n", first.metrics_port);
+  return text;
+}
+
+}  // namespace
+
+std::string format_cluster(const Cluster& cluster) {
+  std::string text = "# A comove cluster. Paths are relative to this file.\n";
+  text += fmt::format("format = {}\nid = \"{}\"\n", kClusterFormat, cluster.id);
+  if (!cluster.names_csv.empty()) text += fmt::format("names = \"{}\"\n", file_keys::kNamesFile);
+  text += format_settings(cluster.settings) + format_tuning(cluster.tuning);
+  if (cluster.credentials.secured()) {
+    text += "\n# A client needs only the authority and its own token.\n[credentials]\n";
+    for (const file_keys::Credential& credential : file_keys::kCredentials) {
+      text += fmt::format("{} = \"{}\"\n", credential.key, credential.file);
+    }
+  }
+  text += "\n# Each table puts per_host nodes on each host, with ports counting up. The nodes of\n";
+  text += "# a role are named ROLE-1, ROLE-2 and so on, in the order of this file.";
+  for (const NodeRun& run : runs_of(cluster.nodes)) text += format_nodes(run);
+  return text;
+}
+
+void save_cluster(const Cluster& cluster, const std::filesystem::path& path) {
+  const std::filesystem::path folder = path.parent_path();
+  for (const file_keys::Credential& credential : file_keys::kCredentials) {
+    const std::string& text = cluster.credentials.*credential.text;
+    if (text.empty()) continue;
+    write_small_file(folder / credential.file, text.ends_with('\n') ? text : text + '\n',
+                     credential.secret ? Readers::kOwner : Readers::kEveryone);
+  }
+  if (!cluster.names_csv.empty()) {
+    write_small_file(folder / file_keys::kNamesFile, cluster.names_csv, Readers::kEveryone);
+  }
+  write_small_file(path, format_cluster(cluster), Readers::kEveryone);
+}
+
+}  // namespace comove
