@@ -5,5 +5,6 @@ target_link_libraries(comove PRIVATE
   CLI11::CLI11
   comove::base
   comove::cluster
+  comove::files
   comove::graph
 )

@@ -1,0 +1,87 @@
+#include "cli/read_flags.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <map>
+#include <string>
+
+namespace comove::cli {
+namespace {
+
+/// Adds a flag that takes one of the words in `choices`.
+template <typename Value, typename Target>
+void add_choice(CLI::App& group, const std::string& flag, Target& target,
+                const std::map<std::string, Value>& choices, const std::string& help) {
+  const auto choose = [&target, choices](const std::string& word) { target = choices.at(word); };
+  group.add_option_function<std::string>(flag, choose, help)->check(CLI::IsMember(choices));
+}
+
+void show_progress(const ReadOptions::Progress& progress) {
+  constexpr std::string_view kClearLine = "\r\x1b[K";
+  if (progress.done) {
+    fmt::print(stderr, "{}", kClearLine);
+  } else if (progress.bytes_total == 0) {
+    fmt::print(stderr, "{}reading: {} quotes", kClearLine, progress.quotes);
+  } else {
+    fmt::print(stderr, "{}reading: {}%, {} quotes", kClearLine,
+               100 * progress.bytes / progress.bytes_total, progress.quotes);
+  }
+}
+
+void add_column_flags(CLI::App& group, ReadOptions& options) {
+  add_choice<Shape>(group, "--layout", options.shape,
+                    {{"long", Shape::kLong}, {"wide", Shape::kWide}},
+                    "A quote a row, or a time a row and a symbol a column");
+  group.add_option("--time-column", options.time_column, "A heading, or a number from 1");
+  group.add_option("--date-column", options.date_column, "Goes with times of day");
+  group.add_option("--symbol-column", options.symbol_column, "A heading or a number");
+  auto* bid = group.add_option("--bid-column", options.bid_column, "A heading or a number");
+  auto* ask = group.add_option("--ask-column", options.ask_column, "A heading or a number");
+  group.add_option("--price-column", options.price_column, "One price, for both bid and ask")
+      ->excludes(bid, ask);
+  group.add_option("--header", options.header, "Headings for a file with none: ts,symbol,bid,ask");
+  group.add_option("--symbol", options.symbol, "The symbol of a file with no symbol column");
+}
+
+void add_value_flags(CLI::App& group, ReadOptions& options) {
+  group.add_option("--date", options.date, "The day of a file with times of day alone: 2025-02-11");
+  group.add_option("--zone", options.zone, "For times with no zone: America/New_York, +05:30");
+  add_choice<DateOrder>(group, "--date-order", options.date_order,
+                        {{"dmy", DateOrder::kDayFirst}, {"mdy", DateOrder::kMonthFirst}},
+                        "How to read 01/02/2024");
+  group.add_option("--time-format", options.time_format, "Any other written time: '%d %b %Y %T'");
+  add_choice<std::int64_t>(group, "--time-unit", options.time_unit_ns,
+                           {{"s", 1'000'000'000}, {"ms", 1'000'000}, {"us", 1'000}, {"ns", 1}},
+                           "The unit of times that are numbers");
+  add_choice<char>(group, "--separator", options.separator,
+                   {{",", ','}, {";", ';'}, {"|", '|'}, {"tab", '\t'}, {"space", ' '}},
+                   "What is between cells");
+  add_choice<char>(group, "--decimal", options.decimal_mark, {{"point", '.'}, {"comma", ','}},
+                   "The decimal mark in prices");
+  group.add_option("--price-decimals", options.price_decimals, "With 4, 1234500 means 123.45")
+      ->check(CLI::Range(0, 18));
+}
+
+}  // namespace
+
+void add_read_flags(CLI::App& command, ReadOptions& options) {
+  CLI::App& group = *command.add_option_group("Reading the file",
+                                              "Needed only where the file itself does not say");
+  add_column_flags(group, options);
+  add_value_flags(group, options);
+  group.add_flag("--skip-bad-rows", options.skip_bad_rows, "Count unreadable rows and go on");
+  group.add_flag("--in-order", options.in_order,
+                 "Start at once, and stop at any step back in time");
+  group
+      .add_option("--sort-memory", options.memory_mib, "MiB of quotes to hold before using TMPDIR")
+      ->check(CLI::Range(1, 1 << 20))
+      ->capture_default_str();
+  group.add_option("--read-threads", options.threads, "Default: one a core, up to 8")
+      ->check(CLI::Range(1, 64));
+  if (isatty(STDERR_FILENO) != 0) {
+    options.on_progress = show_progress;
+  }
+}
+
+}  // namespace comove::cli

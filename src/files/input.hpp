@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace comove {
+
+/// The bytes of a file, of each file in an archive (tar, zip, 7z) or of each file below a folder,
+/// decompressed (gzip, bzip2, xz, zstd, lz4) whatever their names. "-" is standard input.
+///
+/// A folder's files come in name order, an archive's in stored order, and hidden ones not at all.
+/// Every failure is an Error that names the file.
+class Input {
+ public:
+  explicit Input(const std::filesystem::path& path);
+  Input(const Input&) = delete;
+  Input& operator=(const Input&) = delete;
+  ~Input();
+
+  /// Moves to the next file, the first included. False after the last.
+  bool next_file();
+
+  /// The current file, as "archive/member" if it is inside one.
+  const std::string& name() const;
+
+  /// Whether the current file was found in a folder or an archive.
+  bool is_member() const;
+
+  /// The next bytes of the current file, valid until the next call. Empty at its end.
+  std::string_view read();
+
+  /// Bytes as stored, for showing progress. A pipe's total is 0.
+  std::uint64_t bytes_read() const;
+  std::uint64_t bytes_total() const { return bytes_total_; }
+
+ private:
+  class Layer;
+
+  std::vector<std::filesystem::path> paths_;
+  std::size_t next_path_ = 0;
+  bool is_folder_ = false;
+  std::uint64_t bytes_total_ = 0;
+  std::uint64_t bytes_finished_ = 0;
+  /// The open file, then the member that is open inside it, and so on.
+  std::vector<std::unique_ptr<Layer>> layers_;
+};
+
+/// The lines of one file, compressed or not.
+class LineReader {
+ public:
+  /// A longer line is an Error.
+  static constexpr std::size_t kMaxLineBytes = 16 << 20;
+
+  /// Reads the first file at `path`, or with `name` the one that Input calls so.
+  explicit LineReader(const std::filesystem::path& path, std::string_view name = {});
+
+  /// The next line without its LF or CRLF, valid until the next call. Nothing after the last.
+  std::optional<std::string_view> next();
+
+  /// The number of the line that next() last returned, from 1.
+  std::uint64_t line() const { return line_; }
+  const std::string& name() const { return input_.name(); }
+
+ private:
+  Input input_;
+  std::string_view unread_;
+  std::string joined_;
+  std::uint64_t line_ = 0;
+  bool ended_ = false;
+};
+
+}  // namespace comove
