@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.hpp"
+#include "cluster/cluster.hpp"
+#include "comove/record.pb.h"
+#include "runtime/dialer.hpp"
+#include "runtime/env.hpp"
+
+namespace comove {
+
+/// Reads the committed log, a page at a time, from any gateway that is up to date.
+///
+/// A query calls its item handler for each item in order, and then `done` once. If a gateway fails
+/// it goes on at another, and it fails itself when none has answered for `patience`. Dropping its
+/// handle cancels it, also from inside a handler. A handler that throws Error ends the query with
+/// that error. Ranges are inclusive, and leave out what retention has dropped.
+class Archive {
+ public:
+  using Done = std::function<void(const std::optional<Error>& error)>;
+  template <typename Item>
+  using Each = std::function<void(Item& item)>;
+
+  Archive(Env& env, const Cluster& cluster, std::string_view name, Duration patience = 5s);
+
+  /// The settings, the newest version, the extent of the log and its table of symbols.
+  [[nodiscard]] Handle summary(Each<wire::Summary> each, Done done);
+
+  /// With `all_symbols`, the first step lists every instrument in new_symbols, so that a window can
+  /// start from it. The window of version V needs the steps from window_start(V, settings) on.
+  [[nodiscard]] Handle steps(Version from, Version to, Each<wire::Step> each, Done done,
+                             bool all_symbols = true);
+
+  [[nodiscard]] Handle results(std::string_view view, Version from, Version to,
+                               Each<wire::Result> each, Done done);
+
+  /// The newest result at or before `version`, if there is one.
+  [[nodiscard]] Handle newest_result(std::string_view view, Version version,
+                                     Each<wire::Result> each, Done done);
+
+  /// Every record within the extent of `summary`, in log order. LogStepper turns them into steps.
+  [[nodiscard]] Handle records(const wire::Summary& summary, Each<wire::Record> each, Done done);
+
+ private:
+  struct Request;
+
+  Handle start(wire::Query query, std::function<void(wire::Page&, Request&)> unpack, Done done);
+  void ask(Request& request);
+  void receive(wire::Page& page);
+  void retry(Request& request, std::string_view reason);
+  void finish(Request& request, const std::optional<Error>& error);
+  std::vector<std::shared_ptr<Request>> live_requests();
+
+  Env& env_;
+  Duration patience_;
+  std::vector<std::unique_ptr<Dialer>> gateways_;
+  std::size_t preferred_;
+  std::uint64_t next_id_ = 1;
+  std::map<std::uint64_t, std::weak_ptr<Request>> requests_;
+  std::string last_failure_ = "no gateway has answered";
+};
+
+/// The oldest version whose step bears on the window of `version`, in any view.
+Version window_start(Version version, const wire::Settings& settings);
+
+}  // namespace comove

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "base/quote.hpp"
+#include "client/feed_client.hpp"
+#include "cluster/cluster.hpp"
+
+namespace comove {
+
+/// A feed line for ordinary programs: a FeedClient on a thread of its own, behind blocking calls.
+/// Use it from one thread at a time.
+///
+///     Feed feed(cluster, {.line = "nyse"});
+///     feed.send(Quote{time, feed.symbol("BRK.B"), bid, ask});
+///     feed.finish();
+///
+/// Calls throw Error once the run is fenced or refused, or when they have waited for `patience`
+/// with no acknowledgement.
+class Feed {
+ public:
+  struct Totals {
+    std::uint64_t sent = 0;
+    std::uint64_t acked = 0;  ///< Durably stored.
+    std::uint64_t refused = 0;
+  };
+
+  /// `handlers` are called on the feed's own thread, and must not call the feed.
+  Feed(Cluster cluster, FeedOptions options, FeedClient::Handlers handlers = {},
+       Duration patience = 120s);
+  /// Without finish(), drops what is unacknowledged, and the line counts as missing.
+  ~Feed();
+
+  /// As FeedClient's. A QuoteSource's symbols, given in order, keep their numbers.
+  SymbolId symbol(std::string_view name);
+
+  /// Blocks only while too many quotes are unacknowledged.
+  void send(std::span<const Quote> quotes);
+  void send(const Quote& quote) { send({&quote, 1}); }
+
+  /// As FeedClient's.
+  void heartbeat(UnixNanos time);
+  void go_live();
+
+  /// Waits until a leader has the line open, and all that was sent is acknowledged.
+  Totals flush();
+
+  /// Ends the line cleanly, and waits until that is durable.
+  Totals finish();
+
+  Totals totals() const;
+
+ private:
+  class Worker;
+  std::unique_ptr<Worker> worker_;
+};
+
+}  // namespace comove

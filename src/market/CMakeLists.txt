@@ -1,0 +1,1 @@
+comove_library(market PUBLIC comove::wire PRIVATE PkgConfig::zstd)

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/quote.hpp"
+#include "comove/feed.pb.h"
+
+namespace comove {
+
+inline constexpr std::size_t kMaxBatchQuotes = 65'536;
+
+/// The form in which producers send quotes. Both forms hold any 64-bit time and price exactly.
+wire::QuoteColumns to_columns(std::span<const Quote> quotes);
+
+/// Replaces `quotes`. Throws Error if the columns are malformed or longer than kMaxBatchQuotes, or
+/// name a symbol beyond the first `symbols`.
+void from_columns(const wire::QuoteColumns& columns, std::size_t symbols,
+                  std::vector<Quote>& quotes);
+
+/// The compressed form in which the log stores up to kMaxBatchQuotes quotes.
+std::string pack_quotes(std::span<const Quote> quotes);
+
+/// Replaces `quotes`, and throws as from_columns does.
+void unpack_quotes(std::string_view packed, std::size_t symbols, std::vector<Quote>& quotes);
+
+}  // namespace comove
