@@ -1,0 +1,1 @@
+comove_library(correlation PUBLIC comove::graph comove::wire PRIVATE Boost::headers)

@@ -1,0 +1,70 @@
+#include "correlation/exact.hpp"
+
+#include <boost/multiprecision/cpp_int.hpp>
+#include <cmath>
+
+namespace comove {
+namespace {
+
+/// A residual is below 2^160, so the two sides of the comparison are below 2^347.
+using Wide = boost::multiprecision::int512_t;
+
+/// The covariance of two series, times the square of the window's length.
+__int128_t scatter(const Window& window, __int128_t products, __int128_t sum_a, __int128_t sum_b) {
+  return window.settings().window() * products - sum_a * sum_b;
+}
+
+__int128_t market_scatter(const Window& window) {
+  const MarketMoments& market = window.market();
+  return scatter(window, market.squares, market.sum, market.sum);
+}
+
+__int128_t scatter_with_market(const Window& window, const Moments& x) {
+  return scatter(window, x.with_market, x.sum, window.market().sum);
+}
+
+/// The scatter that the market leaves unexplained, times the market's own if it has any.
+Wide residual(const Window& window, const Moments& a, const Moments& b, std::int64_t products) {
+  Wide plain = scatter(window, products, a.sum, b.sum);
+  const __int128_t market = market_scatter(window);
+  if (market == 0) return plain;
+  return plain * market - Wide{scatter_with_market(window, a)} * scatter_with_market(window, b);
+}
+
+}  // namespace
+
+std::int64_t sum_of_products(const Window& window, Vertex a, Vertex b) {
+  std::int64_t sum = 0;
+  for (const SlicePtr& slice : window.slices()) sum += std::int64_t{(*slice)[a]} * (*slice)[b];
+  return sum;
+}
+
+bool reaches_threshold(const Window& window, Vertex a, Vertex b, std::int64_t products) {
+  const Moments& x = window.moments(a);
+  const Moments& y = window.moments(b);
+  const Wide shared = residual(window, x, y, products) * 10'000;
+  const std::uint32_t threshold = window.view().threshold_e4();
+  return shared > 0 && shared * shared >= residual(window, x, x, x.squares) *
+                                              residual(window, y, y, y.squares) *
+                                              (threshold * threshold);
+}
+
+Loading loading(const Window& window, Vertex v) {
+  const Moments& x = window.moments(v);
+  const double length = window.settings().window();
+  const auto total = static_cast<double>(scatter(window, x.squares, x.sum, x.sum)) / length;
+  Loading result{.mean = static_cast<double>(x.sum) / std::sqrt(length)};
+  double unexplained = total;
+  if (const auto market = static_cast<double>(market_scatter(window)) * length; market != 0) {
+    result.market = static_cast<double>(scatter_with_market(window, x)) / std::sqrt(market);
+    unexplained -= result.market * result.market;
+    // Where the market explains nearly everything, that difference has lost too many digits.
+    if (unexplained < total / 256) {
+      unexplained = residual(window, x, x, x.squares).convert_to<double>() / market;
+    }
+  }
+  result.spread = std::sqrt(unexplained);
+  return result;
+}
+
+}  // namespace comove

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+
+#include "correlation/window.hpp"
+
+/// The definition of an edge, in integers wide enough that nothing is rounded.
+namespace comove {
+
+/// The sum over the window of the products of two instruments' returns.
+std::int64_t sum_of_products(const Window& window, Vertex a, Vertex b);
+
+/// Whether the pair's correlation is at least the view's threshold, as real numbers. `products` is
+/// their sum_of_products(), and both have variance.
+bool reaches_threshold(const Window& window, Vertex a, Vertex b, std::int64_t products);
+
+/// One instrument's share in its correlations. With `products` as above, a pair's correlation is
+/// (products - a.mean * b.mean - a.market * b.market) / (a.spread * b.spread).
+/// Each field is within 2^-45 * sqrt(Moments::squares) of its true value.
+struct Loading {
+  double mean = 0;
+  double market = 0;
+  /// Exactly 0 if, and only if, the instrument has no variance in this view.
+  double spread = 0;
+};
+
+Loading loading(const Window& window, Vertex v);
+
+}  // namespace comove

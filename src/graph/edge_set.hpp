@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "graph/graph.hpp"
+#include "graph/stripes.hpp"
+
+/// An edge set is a set of pairs (row, column) with column < row, as bytes. It carries both the
+/// flips between two graphs and a whole graph, which is the flips from the empty one.
+///
+/// Each row that has pairs is written in ascending order, in LEB128 numbers: how many rows were
+/// passed over, and how many pairs follow; then for each pair how many columns were passed over.
+/// Where a bitmap is smaller the count is 0, and ceil(row / 8) bytes follow, lowest bit first.
+/// The empty set has no bytes.
+namespace comove {
+
+class EdgeSetWriter {
+ public:
+  /// Adds the pairs of `row`, which is greater than any added before. Bit c % 64 of word c / 64
+  /// stands for column c. `words` reaches column row - 1, and later bits are ignored.
+  void add_row(Vertex row, std::span<const std::uint64_t> words);
+
+  std::string finish() && { return std::move(bytes_); }
+
+ private:
+  std::string bytes_;
+  std::string gaps_;  // Scratch space for one row.
+  Vertex next_row_ = 0;
+};
+
+/// Reads a row at a time. The bytes are untrusted, and must outlive the reader.
+class EdgeSetReader {
+ public:
+  EdgeSetReader(std::string_view bytes, Vertex vertices, StripeId stripe = {})
+      : rest_(bytes), vertices_(vertices), stripe_(stripe) {}
+
+  /// Moves to the next row, or returns false at the end. Throws Error if the bytes are malformed
+  /// or the row is not one of the stripe's below `vertices`.
+  bool next();
+
+  Vertex row() const { return next_row_ - 1; }
+
+  /// Ascending, and valid until the next call of next().
+  std::span<const Vertex> columns() const { return {columns_.data(), count_}; }
+
+ private:
+  std::uint32_t read_number();
+  void read_gaps();
+  void read_bitmap();
+
+  std::string_view rest_;
+  Vertex vertices_;
+  StripeId stripe_;
+  Vertex next_row_ = 0;
+  std::size_t count_ = 0;
+  std::vector<Vertex> columns_;
+};
+
+/// The number of pairs. Throws Error as EdgeSetReader does.
+std::uint64_t check_edge_set(std::string_view bytes, Vertex vertices, StripeId stripe = {});
+
+/// Flips every pair in `graph`, which must have grown to hold them. If it throws, some are flipped
+/// already, so check untrusted bytes first or drop the graph.
+void apply_edge_set(std::string_view bytes, Graph& graph);
+
+/// The edges of `graph` in the rows of `stripe`: a snapshot.
+std::string encode_edges(const Graph& graph, StripeId stripe = {});
+
+}  // namespace comove
