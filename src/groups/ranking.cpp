@@ -1,0 +1,133 @@
+#include "groups/ranking.hpp"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "groups/crossover.hpp"
+#include "search/cliques.hpp"
+
+namespace comove {
+namespace {
+
+constexpr std::size_t kMaxCandidatesPerGroup = 6;
+/// For each rank, only this many of the largest candidates are looked at closely.
+constexpr std::size_t kShortlist = 6;
+
+Clique part_in(const VertexSet& set, const Clique& clique) {
+  Clique part;
+  part.reserve(clique.size());
+  std::ranges::copy_if(clique, std::back_inserter(part), [&](Vertex v) { return set.contains(v); });
+  return part;
+}
+
+std::size_t count_in(const VertexSet& set, const Clique& clique) {
+  return std::ranges::count_if(clique, [&](Vertex v) { return set.contains(v); });
+}
+
+/// Whether two cliques are variants of one group, and so both worth crossing and cheap to cross.
+bool related(const Clique& a, const Clique& b) {
+  return 2 * overlap(a, b) > std::min(a.size(), b.size());
+}
+
+}  // namespace
+
+void Ranking::prefer(std::span<const Clique> previous) {
+  const VertexSet all = VertexSet::all(*graph_);
+  previous_.clear();
+  previous_members_ = VertexSet::none(*graph_);
+  for (const Clique& group : previous) {
+    previous_.push_back(repair_clique(*graph_, all, group));
+    previous_members_.insert(part_in(all, group));
+  }
+  rank_from(0);
+}
+
+void Ranking::add(std::span<const Clique> cliques, std::size_t rank) {
+  candidates_.insert(candidates_.end(), cliques.begin(), cliques.end());
+  rank_from(std::min(rank, groups_.size()));
+  const std::size_t limit = kMaxCandidatesPerGroup * rules_.groups;
+  if (candidates_.size() > limit) candidates_.erase(candidates_.begin(), candidates_.end() - limit);
+}
+
+VertexSet Ranking::left_for(std::size_t rank) const {
+  VertexSet left = VertexSet::all(*graph_);
+  for (std::size_t i = 0; i < std::min(rank, groups_.size()); ++i) left.erase(groups_[i]);
+  return left;
+}
+
+std::size_t Ranking::size_to_beat(std::size_t rank) const {
+  return rank < groups_.size() ? groups_[rank].size() : rules_.min_size - 1;
+}
+
+void Ranking::rank_from(std::size_t rank) {
+  const auto withdraw_last = [&] {
+    std::erase(candidates_, groups_.back());
+    candidates_.push_back(std::move(groups_.back()));
+    groups_.pop_back();
+  };
+  while (groups_.size() > rank) withdraw_last();
+  while (!full()) {
+    Clique best = best_among(left_for(groups_.size()));
+    if (best.size() < rules_.min_size) return;
+    if (groups_.empty() || best.size() <= groups_.back().size()) {
+      groups_.push_back(std::move(best));
+      continue;
+    }
+    // It belongs higher up. That rank then gets a larger group than before, so this ends.
+    while (!groups_.empty() && groups_.back().size() < best.size()) withdraw_last();
+    candidates_.push_back(std::move(best));
+  }
+}
+
+Clique Ranking::best_among(const VertexSet& left) const {
+  const auto merit = [&](const Clique& clique) {
+    return std::pair{clique.size(), count_in(previous_members_, clique)};
+  };
+  Clique best;
+  for (Clique& lead : leads_among(left)) {
+    Clique settled = settle(std::move(lead), left);
+    if (merit(settled) > merit(best)) best = std::move(settled);
+  }
+  return best;
+}
+
+/// The largest few candidates within `left`, with the variants of each group crossed into one.
+std::vector<Clique> Ranking::leads_among(const VertexSet& left) const {
+  using Sized = std::pair<std::size_t, const Clique*>;
+  std::vector<Sized> sized;
+  sized.reserve(previous_.size() + candidates_.size());
+  for (const Clique& clique : previous_) sized.emplace_back(count_in(left, clique), &clique);
+  for (auto it = candidates_.rbegin(); it != candidates_.rend(); ++it) {
+    sized.emplace_back(count_in(left, *it), &*it);
+  }
+  std::ranges::stable_sort(sized, std::greater{}, &Sized::first);
+  sized.resize(std::min(sized.size(), kShortlist));
+
+  std::vector<Clique> leads;
+  for (const auto& [size, clique] : sized) {
+    if (size == 0 || 3 * (size + 1) < 2 * sized.front().first) break;
+    Clique part = part_in(left, *clique);
+    const auto kin = std::ranges::find_if(leads, [&](const Clique& c) { return related(c, part); });
+    if (kin == leads.end()) {
+      leads.push_back(std::move(part));
+    } else {
+      *kin = cross(*graph_, *kin, part);
+    }
+  }
+  return leads;
+}
+
+/// Makes `lead` maximal, and as like the previous groups as it can be without getting smaller.
+Clique Ranking::settle(Clique lead, const VertexSet& left) const {
+  lead = extend_clique(*graph_, left, std::move(lead));
+  for (const Clique& group : previous_) {
+    const Clique part = part_in(left, group);
+    if (!related(part, lead)) continue;
+    Clique crossed = cross(*graph_, part, lead);
+    if (crossed != lead) lead = extend_clique(*graph_, left, std::move(crossed));
+  }
+  return lead;
+}
+
+}  // namespace comove
