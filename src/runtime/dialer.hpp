@@ -58,6 +58,7 @@ class Dialer {
   std::size_t current_ = 0;
   std::size_t failures_ = 0;
   int silent_checks_ = 0;
+  std::uint64_t received_bytes_ = 0;
   bool open_ = false;
   std::unique_ptr<Link> link_;
   Handle timer_;

@@ -48,6 +48,9 @@ class Link {
   /// Bytes sent but not yet taken by the network.
   virtual std::size_t backlog_bytes() const = 0;
 
+  /// Grows while anything arrives, also in the middle of a long frame.
+  virtual std::uint64_t received_bytes() const = 0;
+
   /// While paused, no message is delivered and the peer's sends back up.
   virtual void set_paused(bool paused) = 0;
 

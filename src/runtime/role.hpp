@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "runtime/link.hpp"
@@ -19,6 +20,10 @@ class Role {
 
   /// Fills in state, ready, leader, version and detail.
   virtual void describe(wire::NodeStatus& status) const = 0;
+
+  /// The node is about to stop. Hands over what others would otherwise wait for, then calls `done`.
+  /// The node stops after a second regardless.
+  virtual void leave(const std::function<void()>& done) { done(); }
 };
 
 }  // namespace comove

@@ -1,0 +1,73 @@
+#include "node/admitted_link.hpp"
+
+#include <utility>
+
+#include "runtime/dialer.hpp"
+
+namespace comove {
+namespace {
+
+// A caller that probes without reading gets no further answers past this.
+constexpr std::size_t kMaxProbeBacklogBytes = 1 << 20;
+
+class AdmittedLink final : public Link {
+ public:
+  AdmittedLink(Env& env, std::unique_ptr<Link> link) : env_(env), link_(std::move(link)) {
+    watch(0ms);
+  }
+
+  void set_handlers(Handlers handlers) override {
+    link_->set_handlers({[this, next = std::move(handlers.on_message)](wire::Message& message) {
+                           if (message.has_clock_probe()) return answer(message);
+                           if (!message.has_keepalive() && next) next(message);
+                         },
+                         std::move(handlers.on_close)});
+  }
+
+  using Link::send;
+  void send(wire::Frame frame) override {
+    last_sent_ = env_.now();
+    link_->send(std::move(frame));
+  }
+
+  std::size_t backlog_bytes() const override { return link_->backlog_bytes(); }
+  std::uint64_t received_bytes() const override { return link_->received_bytes(); }
+  void set_paused(bool paused) override { link_->set_paused(paused); }
+  void set_max_frame_bytes(std::size_t bytes) override { link_->set_max_frame_bytes(bytes); }
+  std::string peer() const override { return link_->peer(); }
+
+ private:
+  void watch(Duration delay) {
+    timer_ = env_.after(delay, [this] {
+      const Duration left = last_sent_ + kKeepalivePeriod - env_.now();
+      if (left > 0ms) return watch(left);
+      if (backlog_bytes() == 0) {
+        wire::Message message;
+        message.mutable_keepalive();
+        send(message);
+      }
+      watch(kKeepalivePeriod);
+    });
+  }
+
+  void answer(wire::Message& probe) {
+    if (backlog_bytes() > kMaxProbeBacklogBytes) return;
+    wire::Message reply;
+    reply.mutable_clock_probe()->set_sent_ns(probe.clock_probe().sent_ns());
+    reply.mutable_clock_probe()->set_wall_ns(count(env_.wall_clock()));
+    send(reply);
+  }
+
+  Env& env_;
+  std::unique_ptr<Link> link_;
+  Instant last_sent_ = env_.now() - kKeepalivePeriod;
+  Handle timer_;
+};
+
+}  // namespace
+
+std::unique_ptr<Link> make_admitted_link(Env& env, std::unique_ptr<Link> link) {
+  return std::make_unique<AdmittedLink>(env, std::move(link));
+}
+
+}  // namespace comove

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <memory>
+
+#include "runtime/env.hpp"
+
+namespace comove {
+
+/// Wraps a caller's link so that the caller hears from us at once and then every kKeepalivePeriod,
+/// and has its clock probes answered, without the role taking part.
+std::unique_ptr<Link> make_admitted_link(Env& env, std::unique_ptr<Link> link);
+
+}  // namespace comove

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <memory>
+
+#include "cluster/cluster.hpp"
+#include "runtime/env.hpp"
+#include "runtime/role.hpp"
+
+namespace comove {
+
+/// A node's port. It checks each caller's Hello, answers status and clock callers itself, and
+/// hands the others to the role on links that send keepalives and answer clock probes.
+class Reception {
+ public:
+  /// Callers that have yet to say Hello. One more pushes out the oldest.
+  static constexpr std::size_t kMaxStrangers = 1024;
+  /// Status and clock callers. One more is refused.
+  static constexpr std::size_t kMaxVisitors = 4096;
+  static constexpr Duration kHelloTimeout = 5s;
+
+  /// `identity` holds the pid and data folder to report. The references outlive this.
+  Reception(Env& env, const Cluster& cluster, const NodeSpec& spec, Role& role,
+            wire::NodeStatus identity = {});
+
+  wire::NodeStatus status() const;
+
+ private:
+  struct Stranger {
+    std::unique_ptr<Link> link;
+    Handle timeout;
+  };
+
+  void greet(std::unique_ptr<Link> link);
+  void admit(std::uint64_t ticket, const wire::Message& first);
+  void check(const wire::Message& first) const;
+  void keep_visitor(std::uint64_t ticket, std::unique_ptr<Link>&& link);
+
+  Env& env_;
+  const Cluster& cluster_;
+  Role& role_;
+  wire::NodeStatus identity_;
+  std::uint64_t next_ticket_ = 0;
+  std::map<std::uint64_t, Stranger> strangers_;
+  std::map<std::uint64_t, std::unique_ptr<Link>> visitors_;
+  Handle listener_;
+};
+
+}  // namespace comove

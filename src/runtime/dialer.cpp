@@ -1,0 +1,77 @@
+#include "runtime/dialer.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.hpp"
+
+namespace comove {
+namespace {
+
+// Silence is counted in checks, not in time, so that our own pause does not condemn the peer.
+constexpr int kChecksPerSilence = 5;
+constexpr Duration kRetryStep = 10ms;
+constexpr Duration kMaxRetryDelay = 200ms;
+
+}  // namespace
+
+Dialer::Dialer(Env& env, std::vector<Address> addresses, const wire::Hello& hello,
+               Handlers handlers, Duration max_silence)
+    : env_(env),
+      addresses_(std::move(addresses)),
+      handlers_(std::make_shared<const Handlers>(std::move(handlers))),
+      max_silence_(max_silence) {
+  invariant(!addresses_.empty(), "a dialer has an address");
+  wire::Message message;
+  *message.mutable_hello() = hello;
+  hello_ = wire::encode(message);
+  dial();
+}
+
+void Dialer::send(wire::Frame frame) {
+  if (open_) link_->send(std::move(frame));
+}
+
+void Dialer::redial(std::string_view reason) {
+  const std::string why(reason);  // It may live in the link.
+  link_.reset();
+  open_ = false;
+  const auto rounds = static_cast<int>(++failures_ / addresses_.size());
+  timer_ = env_.after(std::min(kRetryStep * rounds, kMaxRetryDelay), [this] {
+    current_ = (current_ + 1) % addresses_.size();
+    dial();
+  });
+  if (const auto handlers = handlers_; handlers->on_close) handlers->on_close(why);
+}
+
+void Dialer::dial() {
+  link_ = env_.connect(address());
+  link_->set_handlers({[this](wire::Message& message) { receive(message); },
+                       [this](std::string_view reason) { redial(reason); }});
+  link_->send(hello_);
+  silent_checks_ = 0;
+  received_bytes_ = 0;
+  timer_ = env_.every(max_silence_ / kChecksPerSilence, [this] { watch(); });
+}
+
+void Dialer::receive(wire::Message& message) {
+  const auto handlers = handlers_;
+  if (!std::exchange(open_, true)) {
+    if (handlers->on_open) handlers->on_open();
+    const bool destroyed = handlers.use_count() == 1;
+    if (destroyed || !open_) return;
+  }
+  if (!message.has_keepalive() && handlers->on_message) handlers->on_message(message);
+}
+
+void Dialer::watch() {
+  const std::uint64_t received = link_->received_bytes();
+  if (std::exchange(received_bytes_, received) != received) {
+    silent_checks_ = 0;
+    failures_ = 0;
+  } else if (++silent_checks_ >= kChecksPerSilence) {
+    redial(open_ ? "went silent" : "no answer");
+  }
+}
+
+}  // namespace comove

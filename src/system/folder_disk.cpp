@@ -1,0 +1,164 @@
+#include "system/folder_disk.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <system_error>
+#include <utility>
+
+#include "base/error.hpp"
+
+namespace comove {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Makes a system call, again if a signal interrupts it, and throws if it fails.
+template <typename Call>
+auto checked(std::string_view verb, const fs::path& path, Call call) {
+  for (;;) {
+    const auto result = call();
+    if (result >= 0) return result;
+    if (errno != EINTR) {
+      throw Error("cannot {} {}: {}", verb, path.string(), std::generic_category().message(errno));
+    }
+  }
+}
+
+class PosixFile final : public File {
+ public:
+  PosixFile(fs::path path, int flags)
+      : path_(std::move(path)), fd_(checked("open", path_, [&] {
+          return ::open(path_.c_str(), flags | O_CLOEXEC, 0640);
+        })) {}
+  PosixFile(const PosixFile&) = delete;
+  PosixFile& operator=(const PosixFile&) = delete;
+  ~PosixFile() override { ::close(fd_); }
+
+  int fd() const { return fd_; }
+
+  std::uint64_t size() override {
+    struct stat status {};
+    checked("measure", path_, [&] { return ::fstat(fd_, &status); });
+    return status.st_size;
+  }
+
+  std::string read(std::uint64_t offset, std::size_t bytes) override {
+    const std::uint64_t end = size();
+    std::string data(std::min<std::uint64_t>(bytes, end - std::min(end, offset)), '\0');
+    for (std::size_t have = 0; have < data.size();) {
+      const auto got = checked("read", path_, [&] {
+        return ::pread(fd_, &data[have], data.size() - have, static_cast<off_t>(offset + have));
+      });
+      have += got;
+      if (got == 0) data.resize(have);
+    }
+    return data;
+  }
+
+  void write(std::uint64_t offset, std::string_view data) override {
+    while (!data.empty()) {
+      const auto written = checked("write", path_, [&] {
+        return ::pwrite(fd_, data.data(), data.size(), static_cast<off_t>(offset));
+      });
+      data.remove_prefix(written);
+      offset += written;
+    }
+  }
+
+  void truncate(std::uint64_t bytes) override {
+    checked("truncate", path_, [&] { return ::ftruncate(fd_, static_cast<off_t>(bytes)); });
+  }
+
+  void sync() override {
+    checked("sync", path_, [&] { return ::fdatasync(fd_); });
+  }
+
+ private:
+  fs::path path_;
+  int fd_;
+};
+
+void sync_folder(const fs::path& path) {
+  const PosixFile folder(path, O_RDONLY | O_DIRECTORY);
+  checked("sync", path, [&] { return ::fsync(folder.fd()); });
+}
+
+void create_durably(const fs::path& folder) {
+  if (fs::exists(folder)) return;
+  create_durably(folder.parent_path());
+  std::error_code error;
+  fs::create_directory(folder, error);
+  if (error) throw Error("cannot create {}: {}", folder.string(), error.message());
+  sync_folder(folder.parent_path());
+}
+
+class FolderDisk final : public Disk {
+ public:
+  explicit FolderDisk(fs::path path)
+      : path_(std::move(path)), lock_(path_, O_RDONLY | O_DIRECTORY) {
+    if (::flock(lock_.fd(), LOCK_EX | LOCK_NB) != 0) {
+      throw Error("the data folder {} is in use by another process", path_.string());
+    }
+  }
+
+  std::vector<std::string> list() override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (const auto& entry : fs::directory_iterator(path_, error)) {
+      if (std::error_code gone; entry.is_regular_file(gone))
+        names.push_back(entry.path().filename());
+    }
+    if (error) throw Error("cannot list {}: {}", path_.string(), error.message());
+    std::ranges::sort(names);
+    return names;
+  }
+
+  std::unique_ptr<File> open(const std::string& name) override {
+    return std::make_unique<PosixFile>(path_ / name, O_RDWR);
+  }
+
+  std::unique_ptr<File> create(const std::string& name) override {
+    return std::make_unique<PosixFile>(path_ / name, O_RDWR | O_CREAT | O_TRUNC);
+  }
+
+  void rename(const std::string& from, const std::string& to) override {
+    checked("rename", path_ / from,
+            [&] { return ::renameat(lock_.fd(), from.c_str(), lock_.fd(), to.c_str()); });
+  }
+
+  void remove(const std::string& name) override {
+    checked("remove", path_ / name, [&] { return ::unlinkat(lock_.fd(), name.c_str(), 0); });
+  }
+
+  void sync_names() override { sync_folder(path_); }
+
+  std::uint64_t free_bytes() override {
+    struct statvfs status {};
+    checked("measure", path_, [&] { return ::fstatvfs(lock_.fd(), &status); });
+    return std::uint64_t{status.f_bavail} * status.f_frsize;
+  }
+
+ private:
+  fs::path path_;
+  PosixFile lock_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> open_folder(const fs::path& folder) {
+  const fs::path path = fs::absolute(folder);
+  create_durably(path);
+  auto disk = std::make_unique<FolderDisk>(path);
+  // A killed process, or a copy from a backup, leaves data that reads back but is not yet durable.
+  for (const std::string& name : disk->list()) PosixFile(path / name, O_RDONLY).sync();
+  disk->sync_names();
+  return disk;
+}
+
+}  // namespace comove

@@ -1,0 +1,126 @@
+#include "system/system_env.hpp"
+
+#include <utility>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <boost/asio/ssl/context.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <csignal>
+#include <optional>
+#include <random>
+
+#include "base/error.hpp"
+#include "system/folder_disk.hpp"
+#include "system/tcp_link.hpp"
+#include "system/tcp_listener.hpp"
+#include "system/thread_lane.hpp"
+
+namespace comove {
+
+namespace asio = boost::asio;
+
+struct SystemEnv::Parts {
+  // Before `io`, whose unfinished handlers own the streams that use them.
+  std::optional<asio::ssl::context> client_tls;
+  std::optional<asio::ssl::context> server_tls;
+  asio::io_context io{1};
+  std::unique_ptr<Disk> disk;
+  Metrics discarded_metrics;
+  Metrics* metrics = &discarded_metrics;
+};
+
+SystemEnv::SystemEnv(const Credentials& credentials, const std::filesystem::path& data,
+                     Metrics* metrics) try
+    : parts_(std::make_unique<Parts>()) {
+  if (metrics != nullptr) parts_->metrics = metrics;
+  if (!data.empty()) parts_->disk = open_folder(data);
+  if (credentials.secured()) {
+    auto& tls = parts_->client_tls.emplace(asio::ssl::context::tlsv13_client);
+    tls.add_certificate_authority(asio::buffer(credentials.authority));
+    tls.set_verify_mode(asio::ssl::verify_peer);
+  }
+  if (!credentials.private_key.empty()) {
+    auto& tls = parts_->server_tls.emplace(asio::ssl::context::tlsv13_server);
+    tls.use_certificate_chain(asio::buffer(credentials.certificate));
+    tls.use_private_key(asio::buffer(credentials.private_key), asio::ssl::context::pem);
+  }
+} catch (const boost::system::system_error& error) {
+  throw Error("cannot use the cluster's certificate or key: {}", error.code().message());
+}
+
+SystemEnv::~SystemEnv() = default;
+
+void SystemEnv::run() {
+  const auto busy = asio::make_work_guard(io());
+  io().run();
+  io().restart();
+}
+
+void SystemEnv::stop() { io().stop(); }
+
+void SystemEnv::post(std::function<void()> callback) { asio::post(io(), std::move(callback)); }
+
+Handle SystemEnv::on_interrupt(std::function<void()> callback) {
+  auto signals = std::make_shared<asio::signal_set>(io(), SIGINT, SIGTERM);
+  signals->async_wait([alive = std::weak_ptr(signals), callback = std::move(callback)](auto, int) {
+    if (!alive.expired()) callback();
+  });
+  return signals;
+}
+
+asio::io_context& SystemEnv::io() { return parts_->io; }
+
+asio::ssl::context* SystemEnv::client_tls() {
+  return parts_->client_tls ? &*parts_->client_tls : nullptr;
+}
+
+asio::ssl::context* SystemEnv::server_tls() {
+  return parts_->server_tls ? &*parts_->server_tls : nullptr;
+}
+
+Instant SystemEnv::now() const { return std::chrono::steady_clock::now(); }
+
+UnixNanos SystemEnv::wall_clock() const { return std::chrono::system_clock::now(); }
+
+std::uint64_t SystemEnv::entropy() {
+  std::random_device device("/dev/urandom");
+  return std::uniform_int_distribution<std::uint64_t>{}(device);
+}
+
+Handle SystemEnv::after(Duration delay, std::function<void()> callback) {
+  auto timer = std::make_shared<asio::steady_timer>(io(), delay);
+  // A timer that has already fired cannot be cancelled, so the handler looks for itself.
+  timer->async_wait([alive = std::weak_ptr(timer), callback = std::move(callback)](auto) {
+    if (!alive.expired()) callback();
+  });
+  return timer;
+}
+
+std::unique_ptr<Link> SystemEnv::connect(const Address& address) {
+  return dial_tcp(io(), client_tls(), address);
+}
+
+Handle SystemEnv::listen(const Address& address,
+                         std::function<void(std::unique_ptr<Link>)> on_accept) {
+  if (client_tls() != nullptr && server_tls() == nullptr) {
+    throw Error("cannot listen on {} without the cluster's private key", to_string(address));
+  }
+  return listen_tcp(io(), address,
+                    [this, on_accept = std::move(on_accept)](asio::ip::tcp::socket socket) {
+                      on_accept(adopt_tcp(std::move(socket), server_tls()));
+                    });
+}
+
+std::unique_ptr<Lane> SystemEnv::make_lane(std::string_view name) {
+  return make_thread_lane(name, [this](std::function<void()> done) { post(std::move(done)); });
+}
+
+Disk& SystemEnv::disk() {
+  invariant(parts_->disk != nullptr, "only a node has a disk");
+  return *parts_->disk;
+}
+
+Metrics& SystemEnv::metrics() { return *parts_->metrics; }
+
+}  // namespace comove

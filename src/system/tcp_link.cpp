@@ -1,0 +1,264 @@
+#include "system/tcp_link.hpp"
+
+#include <netinet/tcp.h>
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <deque>
+#include <optional>
+
+#include "base/error.hpp"
+#include "base/time.hpp"
+#include "wire/frame_reader.hpp"
+
+namespace comove {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr Duration kLinger = 1s;
+constexpr std::size_t kMaxFramesPerWrite = 64;
+// Callers are sent keepalives, so this is how long a vanished one holds its place.
+constexpr unsigned kCallerTimeoutMs = 20'000;
+
+/// The socket and its unfinished operations, which outlive the Link for as long as they need.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(tcp::socket socket, asio::ssl::context* tls, std::size_t max_frame_bytes)
+      : reader(max_frame_bytes), socket_(std::move(socket)), linger_(socket_.get_executor()) {
+    if (tls != nullptr) tls_.emplace(socket_, *tls);
+  }
+
+  void dial(const Address& address) {
+    peer = to_string(address);
+    if (tls_) tls_->set_verify_callback(asio::ssl::host_name_verification(address.host));
+    auto resolver = std::make_shared<tcp::resolver>(socket_.get_executor());
+    resolver->async_resolve(address.host, std::to_string(address.port),
+                            tcp::resolver::numeric_service,
+                            unless_failed([this, resolver](const auto& endpoints) {
+                              asio::async_connect(socket_, endpoints, unless_failed([this](auto&&) {
+                                                    shake_hands(asio::ssl::stream_base::client);
+                                                  }));
+                            }));
+  }
+
+  void answer() {
+    error_code ignored;
+    const auto caller = socket_.remote_endpoint(ignored);
+    peer = to_string(Address{caller.address().to_string(), caller.port()});
+    ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kCallerTimeoutMs,
+                 sizeof kCallerTimeoutMs);
+    shake_hands(asio::ssl::stream_base::server);
+  }
+
+  void send(wire::Frame frame) {
+    if (state_ != State::kOpen) return;
+    backlog_bytes += frame->size();
+    outbox_.push_back(std::move(frame));
+    if (backlog_bytes > Link::kMaxBacklogBytes) {
+      return soon([this] { fail("the peer is not reading"); });
+    }
+    write();
+  }
+
+  void set_paused(bool paused) {
+    if (std::exchange(paused_, paused) && !paused) soon([this] { deliver(); });
+  }
+
+  /// Stops delivering, and closes once the peer has had what is queued.
+  void finish() {
+    if (state_ != State::kOpen) return;
+    state_ = State::kFinishing;
+    linger_.expires_after(kLinger);
+    linger_.async_wait(unless_failed([this] { fail({}); }));
+    write();
+    read();
+  }
+
+  std::shared_ptr<const Link::Handlers> handlers;
+  wire::FrameReader reader;
+  std::string peer;
+  std::size_t backlog_bytes = 0;
+  std::uint64_t received_bytes = 0;
+
+ private:
+  enum class State { kOpen, kFinishing, kClosed };
+
+  /// A completion handler that keeps this alive, and goes on to `next` only if all is well.
+  template <typename Next>
+  struct Continuation {
+    void operator()(error_code error, auto&&... results) {
+      if (error) return self->fail(describe(error));
+      if (self->state_ != State::kClosed) next(results...);
+    }
+    std::shared_ptr<Connection> self;
+    Next next;
+  };
+
+  template <typename Next>
+  Continuation<Next> unless_failed(Next next) {
+    return {shared_from_this(), std::move(next)};
+  }
+
+  static std::string describe(error_code error) {
+    const bool ended = error == asio::error::eof || error == asio::ssl::error::stream_truncated;
+    return ended ? "closed by the peer" : error.message();
+  }
+
+  void soon(auto action) {
+    asio::post(socket_.get_executor(), [self = shared_from_this(), action] { action(); });
+  }
+
+  void with_stream(auto action) { tls_ ? action(*tls_) : action(socket_); }
+
+  void shake_hands(asio::ssl::stream_base::handshake_type side) {
+    error_code ignored;
+    socket_.set_option(tcp::no_delay(true), ignored);  // NOLINT(bugprone-unused-return-value)
+    const auto start = [this] {
+      connected_ = true;
+      write();
+      read();
+    };
+    tls_ ? tls_->async_handshake(side, unless_failed(start)) : start();
+  }
+
+  void read() {
+    if (!connected_ || reading_ || (paused_ && state_ == State::kOpen)) return;
+    reading_ = true;
+    const std::span<char> space = reader.space();
+    with_stream([&](auto& stream) {
+      stream.async_read_some(asio::buffer(space.data(), space.size()),
+                             unless_failed([this](std::size_t bytes) {
+                               reading_ = false;
+                               received_bytes += bytes;
+                               // Closing with input unread would reset away our own last words.
+                               if (state_ == State::kOpen) reader.filled(bytes);
+                               deliver();
+                             }));
+    });
+  }
+
+  void deliver() {
+    try {
+      while (state_ == State::kOpen && !paused_) {
+        auto message = reader.next();
+        if (!message) break;
+        if (message->has_refusal()) {
+          return fail(std::string(kRefusedPrefix) + message->refusal().reason());
+        }
+        if (const auto current = handlers; current && current->on_message)
+          current->on_message(*message);
+      }
+    } catch (const Error& error) {
+      send(wire::encode(wire::refusal(error.what())));
+      finish();
+      report(error.what());
+    }
+    if (state_ != State::kClosed) read();
+  }
+
+  void write() {
+    if (!connected_ || writing_) return;
+    if (outbox_.empty()) {
+      error_code ignored;
+      if (state_ == State::kFinishing)
+        socket_.shutdown(tcp::socket::shutdown_send, ignored);  // NOLINT
+      return;
+    }
+    writing_ = true;
+    std::vector<asio::const_buffer> buffers;
+    for (std::size_t i = 0; i < std::min(outbox_.size(), kMaxFramesPerWrite); ++i) {
+      buffers.push_back(asio::buffer(*outbox_[i]));
+    }
+    buffers.front() += front_written_;
+    with_stream([&](auto& stream) {
+      stream.async_write_some(buffers, [self = shared_from_this()](error_code error, auto bytes) {
+        self->wrote(error, bytes);
+      });
+    });
+  }
+
+  void wrote(error_code error, std::size_t bytes) {
+    // The reader reports the end, after any refusal that the peer sent before it.
+    if (error) return paused_ ? fail(describe(error)) : void();
+    writing_ = false;
+    backlog_bytes -= bytes;
+    front_written_ += bytes;
+    while (!outbox_.empty() && front_written_ >= outbox_.front()->size()) {
+      front_written_ -= outbox_.front()->size();
+      outbox_.pop_front();
+    }
+    if (state_ != State::kClosed) write();
+  }
+
+  void fail(std::string_view reason) {
+    if (std::exchange(state_, State::kClosed) == State::kClosed) return;
+    error_code ignored;
+    socket_.close(ignored);  // NOLINT(bugprone-unused-return-value)
+    linger_.cancel();
+    report(reason);
+  }
+
+  void report(std::string_view reason) {
+    const auto last = std::exchange(handlers, nullptr);
+    if (last && last->on_close) last->on_close(reason);
+  }
+
+  tcp::socket socket_;
+  std::optional<asio::ssl::stream<tcp::socket&>> tls_;
+  asio::steady_timer linger_;
+  std::deque<wire::Frame> outbox_;
+  std::size_t front_written_ = 0;
+  State state_ = State::kOpen;
+  bool connected_ = false;
+  bool reading_ = false;
+  bool writing_ = false;
+  bool paused_ = false;
+};
+
+class TcpLink final : public Link {
+ public:
+  explicit TcpLink(std::shared_ptr<Connection> connection) : connection_(std::move(connection)) {}
+  TcpLink(const TcpLink&) = delete;
+  TcpLink& operator=(const TcpLink&) = delete;
+  ~TcpLink() override {  // NOLINT(bugprone-exception-escape)
+    connection_->handlers.reset();
+    connection_->finish();
+  }
+
+  void set_handlers(Handlers handlers) override {
+    connection_->handlers = std::make_shared<const Handlers>(std::move(handlers));
+  }
+  void send(wire::Frame frame) override { connection_->send(std::move(frame)); }
+  std::size_t backlog_bytes() const override { return connection_->backlog_bytes; }
+  std::uint64_t received_bytes() const override { return connection_->received_bytes; }
+  void set_paused(bool paused) override { connection_->set_paused(paused); }
+  void set_max_frame_bytes(std::size_t bytes) override {
+    connection_->reader.set_max_frame_bytes(bytes);
+  }
+  std::string peer() const override { return connection_->peer; }
+
+ private:
+  std::shared_ptr<Connection> connection_;
+};
+
+}  // namespace
+
+std::unique_ptr<Link> dial_tcp(asio::io_context& io, asio::ssl::context* tls,
+                               const Address& address) {
+  auto connection = std::make_shared<Connection>(tcp::socket(io), tls, wire::kMaxFrameBytes);
+  connection->dial(address);
+  return std::make_unique<TcpLink>(std::move(connection));
+}
+
+std::unique_ptr<Link> adopt_tcp(tcp::socket socket, asio::ssl::context* tls) {
+  auto connection = std::make_shared<Connection>(std::move(socket), tls, wire::kMaxHelloBytes);
+  connection->answer();
+  return std::make_unique<TcpLink>(std::move(connection));
+}
+
+}  // namespace comove

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "wire/frame.hpp"
+
+namespace comove::wire {
+
+/// Cuts a byte stream into messages. Its memory follows what has arrived, not what a header claims.
+class FrameReader {
+ public:
+  explicit FrameReader(std::size_t max_frame_bytes) : max_frame_bytes_(max_frame_bytes) {}
+
+  void set_max_frame_bytes(std::size_t bytes) { max_frame_bytes_ = bytes; }
+
+  /// Where the next bytes go. Valid until the next call of space(); next() leaves it alone.
+  std::span<char> space();
+
+  /// The first `bytes` of space() have been filled.
+  void filled(std::size_t bytes) { end_ += bytes; }
+
+  /// The next whole message, if there is one. Throws Error for a frame too long or malformed.
+  std::optional<Message> next();
+
+ private:
+  std::size_t max_frame_bytes_;
+  std::vector<char> buffer_;
+  std::size_t begin_ = 0;
+  std::size_t end_ = 0;
+};
+
+}  // namespace comove::wire
