@@ -1,0 +1,1 @@
+comove_add_subdirectories(.)
