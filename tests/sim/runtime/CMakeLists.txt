@@ -1,0 +1,1 @@
+comove_test(sim_runtime comove::sim comove::node)

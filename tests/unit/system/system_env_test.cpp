@@ -1,0 +1,181 @@
+#include "system/system_env.hpp"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/write.hpp>
+#include <thread>
+
+#include "base/error.hpp"
+
+namespace comove {
+namespace {
+
+using boost::asio::ip::tcp;
+using testing::HasSubstr;
+
+wire::Message text(std::string content) {
+  wire::Message message;
+  message.mutable_status()->set_detail(std::move(content));
+  return message;
+}
+
+class SystemEnvTest : public testing::Test {
+ protected:
+  SystemEnvTest() {
+    listener = env.listen(address, [this](auto link) {
+      server = std::move(link);
+      server->set_max_frame_bytes(server_limit);
+      server->set_paused(starts_paused);
+      server->set_handlers({[this](wire::Message& message) { on_message(message); },
+                            [this](std::string_view reason) { server_end = reason; }});
+    });
+  }
+
+  void dial() {
+    client = env.connect(address);
+    client->set_handlers({{}, [this](std::string_view reason) { client_end = reason; }});
+  }
+
+  void run_until(const std::function<bool()>& done) {
+    const Instant give_up = env.now() + 30s;
+    const Handle poll = env.every(1ms, [&] {
+      if (done() || env.now() > give_up) env.stop();
+    });
+    env.run();
+    ASSERT_TRUE(done());
+  }
+
+  SystemEnv env;
+  const tcp::endpoint endpoint =
+      tcp::acceptor(env.io(), {boost::asio::ip::address_v4::loopback(), 0}).local_endpoint();
+  const Address address{"127.0.0.1", endpoint.port()};
+  Handle listener;
+  std::unique_ptr<Link> server;
+  std::unique_ptr<Link> client;
+  std::size_t server_limit = wire::kMaxFrameBytes;
+  bool starts_paused = false;
+  std::vector<std::string> heard;
+  std::string server_end;
+  std::string client_end;
+  std::function<void(wire::Message&)> on_message = [this](wire::Message& message) {
+    heard.push_back(message.status().detail());
+  };
+};
+
+TEST_F(SystemEnvTest, FramesOfAnySizeArriveInOrderAfterTheSenderHasGone) {
+  const std::vector<std::string> sent{"a", std::string(3'000'000, 'b'), "", std::string(4093, 'c')};
+  dial();
+  for (const auto& each : sent) client->send(text(each));
+  client.reset();
+  run_until([&] { return !server_end.empty(); });
+  EXPECT_EQ(heard, sent);
+  EXPECT_EQ(server_end, "closed by the peer");
+}
+
+TEST_F(SystemEnvTest, AnErrorFromAHandlerReachesThePeerAsARefusal) {
+  on_message = [](wire::Message&) { throw Error("not today"); };
+  dial();
+  for (int i = 0; i < 100; ++i) client->send(text(std::string(100'000, 'x')));
+  run_until([&] { return !client_end.empty(); });
+  EXPECT_EQ(client_end, "refused: not today");
+  EXPECT_EQ(server_end, "not today");
+}
+
+TEST_F(SystemEnvTest, AnOversizedFrameIsRefusedWithItsSize) {
+  server_limit = 100;
+  dial();
+  client->send(text(std::string(1000, 'x')));
+  run_until([&] { return !client_end.empty(); });
+  EXPECT_THAT(client_end, HasSubstr("1006 bytes is over this connection's limit of 100"));
+  EXPECT_TRUE(heard.empty());
+}
+
+TEST_F(SystemEnvTest, GarbageClosesTheLink) {
+  tcp::socket socket(env.io());
+  socket.connect(endpoint);
+  boost::asio::write(socket, boost::asio::buffer("\x03\0\0\0\xff\xff\xff"));
+  run_until([&] { return !server_end.empty(); });
+  EXPECT_THAT(server_end, HasSubstr("not a comove message"));
+}
+
+TEST_F(SystemEnvTest, APausedLinkBacksUpAndLosesNothing) {
+  starts_paused = true;
+  dial();
+  for (int i = 0; i < 64; ++i) client->send(text(std::string(1 << 20, 'x')));
+  const Instant later = env.now() + 50ms;
+  run_until([&] { return server && env.now() > later; });
+  EXPECT_TRUE(heard.empty());
+  EXPECT_GT(client->backlog_bytes(), 0);
+  server->set_paused(false);
+  run_until([&] { return heard.size() == 64 && client->backlog_bytes() == 0; });
+}
+
+TEST_F(SystemEnvTest, ALinkMayBeDestroyedByItsOwnHandler) {
+  on_message = [&](wire::Message& message) {
+    server.reset();
+    heard.push_back(message.status().detail());
+  };
+  dial();
+  client->send(text("first"));
+  client->send(text("second"));
+  run_until([&] { return !client_end.empty(); });
+  EXPECT_EQ(heard, std::vector<std::string>{"first"});
+  EXPECT_EQ(server_end, "");
+}
+
+TEST_F(SystemEnvTest, ABusyPortAndAClosedPortAreNamed) {
+  EXPECT_THAT([&] { (void)env.listen(address, {}); },
+              testing::ThrowsMessage<Error>(HasSubstr(to_string(address))));
+  listener.reset();
+  dial();
+  run_until([&] { return !client_end.empty(); });
+  EXPECT_EQ(client_end, "Connection refused");
+}
+
+TEST_F(SystemEnvTest, ATimerDroppedAfterItIsDueStaysSilent) {
+  int fired = 0;
+  Handle second;
+  const Handle first = env.after(0ms, [&] {
+    second.reset();
+    ++fired;
+  });
+  second = env.after(0ms, [&] { fired += 10; });
+  run_until([&] { return fired > 0; });
+  EXPECT_EQ(fired, 1);
+}
+
+TEST_F(SystemEnvTest, LaneJobsRunInOrderOffTheLoopAndFinishOnIt) {
+  const auto loop = std::this_thread::get_id();
+  std::vector<int> worked;
+  std::vector<int> finished;
+  const auto lane = env.make_lane("test");
+  for (int i = 0; i < 3; ++i) {
+    lane->post([&, i] { worked.push_back(std::this_thread::get_id() != loop ? i : -1); },
+               [&, i] { finished.push_back(std::this_thread::get_id() == loop ? i : -1); });
+  }
+  run_until([&] { return finished.size() == 3; });
+  EXPECT_THAT(worked, testing::ElementsAre(0, 1, 2));
+  EXPECT_THAT(finished, testing::ElementsAre(0, 1, 2));
+}
+
+TEST(FolderDisk, KeepsFilesAndKeepsOthersOut) {
+  const auto root = std::filesystem::path(testing::TempDir()) / fmt::format("disk-{}", ::getpid());
+  {
+    SystemEnv env({}, root / "node");
+    Disk& disk = env.disk();
+    disk.create("new")->write(2, "hello");
+    disk.rename("new", "kept");
+    EXPECT_EQ(disk.list(), std::vector<std::string>{"kept"});
+    EXPECT_EQ(disk.open("kept")->read(3, 1'000'000'000'000), "ello");
+    EXPECT_EQ(disk.open("kept")->read(99, 1), "");
+    EXPECT_THROW(disk.open("new"), Error);
+    EXPECT_THAT([&] { SystemEnv({}, root / "node"); },
+                testing::ThrowsMessage<Error>(HasSubstr("in use by another process")));
+  }
+  std::filesystem::remove_all(root);
+}
+
+}  // namespace
+}  // namespace comove
