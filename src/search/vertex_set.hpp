@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bit>
+#include <boost/align/aligned_allocator.hpp>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -8,6 +9,9 @@
 #include "graph/graph.hpp"
 
 namespace comove {
+
+/// Bits aligned like the rows of a Graph.
+using Words = std::vector<std::uint64_t, boost::alignment::aligned_allocator<std::uint64_t, 64>>;
 
 /// Calls `visit` with the number of each set bit, in rising order.
 template <typename Visit>
@@ -23,8 +27,10 @@ void for_each_bit(std::span<const std::uint64_t> words, Visit visit) {
 class VertexSet {
  public:
   VertexSet() = default;
-  static VertexSet none(const Graph& graph);
-  static VertexSet all(const Graph& graph);
+  static VertexSet none(const Graph& graph) { return first(0, graph.row_words()); }
+  static VertexSet all(const Graph& graph) { return first(graph.size(), graph.row_words()); }
+  /// The vertices below `count`, in a row of `words`.
+  static VertexSet first(Vertex count, std::size_t words);
 
   /// False for any number beyond the graph.
   bool contains(Vertex v) const {
@@ -49,7 +55,7 @@ class VertexSet {
   bool operator==(const VertexSet&) const = default;
 
  private:
-  std::vector<std::uint64_t> words_;
+  Words words_;
 };
 
 }  // namespace comove

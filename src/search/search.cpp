@@ -1,0 +1,131 @@
+#include "search/search.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.hpp"
+#include "search/cliques.hpp"
+#include "search/core.hpp"
+#include "search/walk.hpp"
+
+namespace comove {
+namespace {
+
+/// The walk's turn. Long enough to hide the cost of resuming it.
+constexpr Work kWalkTurn = 20'000;
+
+/// How much walking a unit of wasted shrinking must be followed by.
+constexpr Work kWastePenalty = 24;
+
+}  // namespace
+
+/// Takes turns between a walk, which finds cliques, and the core, which takes away the vertices
+/// that the walk need not visit.
+class Search::State {
+ public:
+  explicit State(std::uint64_t seed) : walk_(seed) {}
+
+  void rebase(const Graph& graph, const VertexSet& allowed) {
+    invariant(allowed.words().size() == graph.row_words(), "the mask is as wide as the graph");
+    leave_core();
+    graph_ = &graph;
+    allowed_ = allowed;
+    best_ = complete(best_);
+    current_ = repair_clique(graph, allowed, current_);
+    if (current_.empty()) current_ = best_;
+    core_.reset(graph, allowed, best_.size());
+    walk_owed_ = core_.is_settling() ? 0 : kWalkTurn;
+  }
+
+  void offer(std::span<const Vertex> vertices) {
+    invariant(graph_ != nullptr, "rebase comes first");
+    Clique clique = complete(vertices);
+    if (clique.size() < best_.size()) return;
+    leave_core();
+    current_ = best_ = std::move(clique);
+  }
+
+  bool run(Work work, std::uint32_t target) {
+    const std::size_t before = best_.size();
+    for (Work spent = 0; spent < work && best_.size() < target && !proven();) {
+      const Work turn = walk_owed_ > 0 && !core_.is_packing() ? walk() : shrink();
+      spent += turn;
+      work_ += turn;
+    }
+    return best_.size() > before;
+  }
+
+  const Clique& best() const { return best_; }
+  bool proven() const { return core_.size() <= best_.size(); }
+  Work work() const { return work_; }
+  std::uint64_t selections() const { return walk_.selections(); }
+
+ private:
+  Clique complete(std::span<const Vertex> vertices) const {
+    return extend_clique(*graph_, allowed_, repair_clique(*graph_, allowed_, vertices));
+  }
+
+  void leave_core() {
+    if (!walk_.is_inside()) return;
+    current_ = core_.to_global(walk_.clique());
+    walk_.leave(core_.globals());
+  }
+
+  Work walk() {
+    Work work = 0;
+    const bool entering = !walk_.is_inside();
+    if (entering) {
+      walk_.enter(core_.rows(), core_.globals());
+      work += walk_.jump(core_.live(), core_.to_local(current_));
+    }
+    if (entering || ranked_count_ != core_.counts()) {
+      ranked_count_ = core_.counts();
+      walk_.rank(core_.live(), core_.degrees());
+      work += 4 * core_.size();
+    }
+    work += walk_.advance(core_.live(), kWalkTurn, best_.size());
+    if (walk_.size() > best_.size()) {
+      best_ = extend_clique(*graph_, allowed_, core_.to_global(walk_.clique()));
+    }
+    walk_owed_ -= static_cast<std::int64_t>(work);
+    return work;
+  }
+
+  Work shrink() {
+    if (core_.is_packing()) leave_core();
+    const bool settling = core_.is_settling();
+    search::Core::Step step = core_.shrink(best_.size());
+    if (step.found) offer(*step.found);
+    if (!settling) walk_owed_ += step.wasted ? step.work * kWastePenalty : step.work;
+    return step.work;
+  }
+
+  const Graph* graph_ = nullptr;
+  VertexSet allowed_;
+  Clique best_;
+  /// Where the walk stands while it is outside the core.
+  Clique current_;
+  search::Core core_;
+  search::Walk walk_;
+  std::uint64_t ranked_count_ = 0;
+  /// The core takes its next step once the walk has had this much.
+  std::int64_t walk_owed_ = 0;
+  Work work_ = 0;
+};
+
+Search::Search(std::uint64_t seed) : state_(std::make_unique<State>(seed)) {}
+Search::Search(Search&&) noexcept = default;
+Search& Search::operator=(Search&&) noexcept = default;
+Search::~Search() = default;
+
+void Search::rebase(const Graph& graph, const VertexSet& allowed) {
+  state_->rebase(graph, allowed);
+}
+void Search::offer(std::span<const Vertex> vertices) { state_->offer(vertices); }
+bool Search::run(Work work, std::uint32_t target) { return state_->run(work, target); }
+const Clique& Search::best() const { return state_->best(); }
+bool Search::proven() const { return state_->proven(); }
+Work Search::work() const { return state_->work(); }
+std::uint64_t Search::selections() const { return state_->selections(); }
+
+}  // namespace comove
