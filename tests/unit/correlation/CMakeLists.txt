@@ -1,0 +1,1 @@
+comove_test(correlation comove::correlation Boost::headers)

@@ -1,0 +1,1 @@
+comove_test(graph comove::graph)

@@ -1,0 +1,96 @@
+#include "graph/edge_set.hpp"
+
+#include <gtest/gtest.h>
+
+#include "base/error.hpp"
+#include "base/random.hpp"
+
+namespace comove {
+namespace {
+
+using namespace std::string_view_literals;
+
+Graph random_graph(Random& random, Vertex vertices, double density) {
+  Graph graph(vertices);
+  for (Vertex a = 0; a < vertices; ++a) {
+    for (Vertex b = 0; b < a; ++b) {
+      if (random.chance(density)) graph.flip(a, b);
+    }
+  }
+  return graph;
+}
+
+void expect_equal(const Graph& a, const Graph& b) {
+  ASSERT_EQ(a.edges(), b.edges());
+  for (Vertex v = 0; v < a.size(); ++v) {
+    ASSERT_TRUE(std::ranges::equal(a.row(v), b.row(v))) << "row " << v;
+    ASSERT_EQ(a.degree(v), b.degree(v));
+  }
+}
+
+TEST(EdgeSet, StripesFlipExactlyTheirPairsAtEveryDensity) {
+  Random random(1);
+  for (const double density : {0.0, 0.002, 0.05, 0.13, 0.6, 1.0}) {
+    for (const Vertex vertices : {0, 1, 2, 64, 65, 700}) {
+      const Graph flips = random_graph(random, vertices, density);
+      Graph graph = random_graph(random, vertices, 0.3);
+      Graph expected(vertices);
+      for (Vertex a = 0; a < vertices; ++a) {
+        for (Vertex b = 0; b < a; ++b) {
+          if (graph.adjacent(a, b) != flips.adjacent(a, b)) expected.flip(a, b);
+        }
+      }
+      const std::uint32_t stripes = 1 + random.below(4);
+      std::uint64_t pairs = 0;
+      for (std::uint32_t index = 0; index < stripes; ++index) {
+        const std::string bytes = encode_edges(flips, {index, stripes});
+        pairs += check_edge_set(bytes, vertices, {index, stripes});
+        apply_edge_set(bytes, graph);
+      }
+      EXPECT_EQ(pairs, flips.edges());
+      expect_equal(graph, expected);
+    }
+  }
+}
+
+TEST(EdgeSet, TakesTwoBytesAFlipOrABitAPair) {
+  Random random(2);
+  const Graph sparse = random_graph(random, 4000, 0.004);
+  EXPECT_LT(encode_edges(sparse).size(), 2 * sparse.edges());
+  EXPECT_LT(encode_edges(random_graph(random, 1000, 0.7)).size(), 500'000 / 8 + 3 * 1000);
+}
+
+TEST(EdgeSet, RefusesMalformedBytes) {
+  EXPECT_EQ(check_edge_set("\x05\x02\x00\x03"sv, 6), 2);
+  EXPECT_THROW(check_edge_set("\x05\x02\x00\x03"sv, 5), Error);          // No such row.
+  EXPECT_THROW(check_edge_set("\x05\x02\x00\x03"sv, 6, {1, 2}), Error);  // Another stripe's.
+  EXPECT_THROW(check_edge_set("\x05\x02\x00\x04"sv, 6), Error);          // A loop.
+  EXPECT_THROW(check_edge_set("\x05\x00\x20"sv, 6), Error);              // A loop in a bitmap.
+  EXPECT_THROW(check_edge_set("\x05\x02\x00"sv, 6), Error);              // Cut short.
+  EXPECT_THROW(check_edge_set("\x05\x00"sv, 6), Error);
+  EXPECT_THROW(check_edge_set("\xff\xff\xff\xff\x0f"sv, 6), Error);
+}
+
+TEST(EdgeSet, DamagedBytesAreRefusedOrMakeAValidGraph) {
+  Random random(3);
+  const std::string bytes = encode_edges(random_graph(random, 90, 0.12));
+  int accepted = 0;
+  for (int trial = 0; trial < 3000; ++trial) {
+    std::string damaged = bytes;
+    damaged[random.below(damaged.size())] = static_cast<char>(random());
+    std::uint64_t pairs = 0;
+    try {
+      pairs = check_edge_set(damaged, 90);
+    } catch (const Error&) {
+      continue;
+    }
+    Graph graph(90);
+    apply_edge_set(damaged, graph);
+    EXPECT_EQ(graph.edges(), pairs);
+    ++accepted;
+  }
+  EXPECT_GT(accepted, 0);
+}
+
+}  // namespace
+}  // namespace comove
