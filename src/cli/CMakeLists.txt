@@ -2,9 +2,12 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(comove ${sources})
 target_compile_definitions(comove PRIVATE COMOVE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(comove PRIVATE
+  absl::strings
   CLI11::CLI11
   comove::base
   comove::cluster
   comove::files
   comove::graph
+  comove::monitoring
+  comove::supervisor
 )

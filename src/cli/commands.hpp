@@ -4,4 +4,10 @@
 
 /// Each function adds one subcommand. Its callback throws Error to fail with a message, or
 /// CLI::RuntimeError to choose the exit code.
-namespace comove::cli {}  // namespace comove::cli
+namespace comove::cli {
+
+void add_plan(CLI::App& app);
+void add_status(CLI::App& app);
+void add_up(CLI::App& app);
+
+}  // namespace comove::cli

@@ -13,6 +13,9 @@ int main(int argc, char** argv) try {
   CLI::App app{"Finds the groups of instruments that move together, every second.", "comove"};
   app.set_version_flag("--version", COMOVE_VERSION);
   app.require_subcommand(1);
+  comove::cli::add_plan(app);
+  comove::cli::add_status(app);
+  comove::cli::add_up(app);
 
   CLI11_PARSE(app, argc, argv);
   return 0;

@@ -90,4 +90,11 @@ wire::Hello Cluster::hello(std::string_view name, wire::Hello::Purpose purpose) 
   return greeting;
 }
 
+std::string screen_url(const Cluster& cluster, const NodeSpec& publisher) {
+  const std::string& host = publisher.address.host;
+  const bool is_ipv6 = host.find(':') != std::string::npos;
+  return fmt::format("{}://{}:{}/", cluster.credentials.secured() ? "https" : "http",
+                     is_ipv6 ? "[" + host + "]" : host, publisher.http_port);
+}
+
 }  // namespace comove

@@ -43,10 +43,14 @@ struct NodeSpec {
   std::uint16_t http_port = 0;
   /// The port for metrics and health checks, or 0 for none.
   std::uint16_t metrics_port = 0;
+
+  bool operator==(const NodeSpec&) const = default;
 };
 
 /// Every address that the node listens on.
 std::vector<Address> listeners(const NodeSpec& node);
+
+inline constexpr std::uint32_t kMaxStripes = 1024;
 
 /// Choices that affect time and cost but never a window's values. file_keys.hpp lists their keys.
 struct Tuning {
@@ -104,5 +108,8 @@ struct Cluster {
   /// The greeting of caller `name`, with the strongest token held.
   wire::Hello hello(std::string_view name, wire::Hello::Purpose purpose) const;
 };
+
+/// Where a browser finds a publisher's screen.
+std::string screen_url(const Cluster& cluster, const NodeSpec& publisher);
 
 }  // namespace comove

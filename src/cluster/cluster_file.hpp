@@ -28,4 +28,7 @@ std::string format_cluster(const Cluster& cluster);
 /// file comes last and appears whole or not at all.
 void save_cluster(const Cluster& cluster, const std::filesystem::path& path);
 
+/// As save_cluster(), but throws Error rather than replace another cluster's file or credentials.
+void save_new_cluster(const Cluster& cluster, const std::filesystem::path& path);
+
 }  // namespace comove

@@ -3,6 +3,7 @@
 #include <tuple>
 #include <type_traits>
 
+#include "base/error.hpp"
 #include "cluster/cluster_file.hpp"
 #include "cluster/file_keys.hpp"
 #include "cluster/small_file.hpp"
@@ -100,6 +101,10 @@ std::string format_nodes(const NodeRun& run) {
   return text;
 }
 
+bool holds(const std::filesystem::path& file, const std::string& text) {
+  return std::filesystem::exists(file) && read_small_file(file) == text;
+}
+
 }  // namespace
 
 std::string format_cluster(const Cluster& cluster) {
@@ -131,6 +136,21 @@ void save_cluster(const Cluster& cluster, const std::filesystem::path& path) {
     write_small_file(folder / file_keys::kNamesFile, cluster.names_csv, Readers::kEveryone);
   }
   write_small_file(path, format_cluster(cluster), Readers::kEveryone);
+}
+
+void save_new_cluster(const Cluster& cluster, const std::filesystem::path& path) {
+  const auto refuse_to_replace = [](const std::filesystem::path& file) {
+    if (!std::filesystem::exists(file)) return;
+    throw Error("{} exists, and a cluster may depend on it; remove it or write to another folder",
+                file.string());
+  };
+  refuse_to_replace(path);
+  for (const file_keys::Credential& credential : file_keys::kCredentials) {
+    if (cluster.credentials.secured()) refuse_to_replace(path.parent_path() / credential.file);
+  }
+  const std::filesystem::path names = path.parent_path() / file_keys::kNamesFile;
+  if (!cluster.names_csv.empty() && !holds(names, cluster.names_csv)) refuse_to_replace(names);
+  save_cluster(cluster, path);
 }
 
 }  // namespace comove

@@ -1,0 +1,101 @@
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <memory>
+#include <set>
+
+#include "base/error.hpp"
+#include "base/quote.hpp"
+#include "cli/cluster_flags.hpp"
+#include "cli/commands.hpp"
+#include "cluster/cluster_file.hpp"
+#include "cluster/credentials.hpp"
+#include "cluster/hosts_file.hpp"
+
+namespace comove::cli {
+namespace {
+
+struct Options {
+  std::string hosts;
+  std::string out = "cluster.toml";
+  unsigned cores = 4;
+  Demand demand;
+  std::uint32_t fan_out = Tuning{}.fan_out;
+  ClusterFlags flags;
+  bool secure = false;
+  std::vector<std::string> aliases;
+  int valid_days = 825;  // The longest that every browser accepts from a private authority.
+};
+
+void print_summary(const Cluster& cluster, const std::string& file) {
+  for (const RoleKind role : kRoles) {
+    std::set<std::string> hosts;
+    for (const Address& address : cluster.addresses(role)) hosts.insert(address.host);
+    fmt::print("{:<10} {:>5} on {} machine{}\n", to_string(role), cluster.with_role(role).size(),
+               hosts.size(), hosts.size() == 1 ? "" : "s");
+  }
+  fmt::print("\nWrote {}{}. Copy its folder to each machine, and run there:\n", file,
+             cluster.credentials.secured() ? " and the credentials beside it" : "");
+  fmt::print("  comove up --cluster {} --host HOST --data DIR\n", file);
+  fmt::print("The screen will be at {}\n",
+             screen_url(cluster, *cluster.with_role(RoleKind::kPublisher).front()));
+}
+
+void run(const Options& options) {
+  const std::vector<Machine> machines = read_hosts(options.hosts, options.cores);
+  Cluster cluster = new_cluster();
+  options.flags.apply_to(cluster);
+  cluster.tuning.fan_out = options.fan_out;
+  lay_out(cluster, machines, options.demand);
+
+  std::vector<std::string> hosts = options.aliases;
+  std::ranges::for_each(hosts, require_host);
+  for (const Machine& machine : machines) hosts.push_back(machine.host);
+  if (options.secure || !std::ranges::all_of(hosts, is_loopback)) {
+    cluster.credentials = create_credentials(hosts, options.valid_days);
+  }
+  save_new_cluster(cluster, options.out);
+  if (machines.size() < 3) {
+    spdlog::warn("with fewer than three machines, the loss of one can stop the cluster");
+  }
+  print_summary(cluster, options.out);
+}
+
+}  // namespace
+
+void add_plan(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  Demand& demand = options->demand;
+  CLI::App& command = *app.add_subcommand("plan", "Lay a cluster out over many machines");
+  command.add_option("--hosts", options->hosts, "A file with a host, and its cores, on each line")
+      ->required();
+  command.add_option("--out", options->out, "The cluster file to write [cluster.toml]");
+  command.add_option("--cores", options->cores, "Cores of a host whose line gives none [4]")
+      ->check(CLI::Range(1U, kMaxCores));
+  command.add_option("--port", demand.port, "The screen's port; the rest are just above [7400]")
+      ->check(CLI::Range(1, 65'535));
+  options->flags.add_to(*command.add_option_group("Settings"));
+
+  CLI::App& size = *command.add_option_group("Size");
+  size.add_option("--instruments", demand.instruments, "Instruments to size for [4000]")
+      ->check(CLI::Range(1U, kMaxInstruments));
+  size.add_option("--screens", demand.screens, "Screens to size for [200]")
+      ->check(CLI::Range(0, 1'000'000));
+  size.add_option("--searchers", demand.searchers, "[one for each spare core]")
+      ->check(CLI::Range(std::size_t{0}, kMaxNodes));
+  size.add_option("--gateways", demand.gateways, "[5 from eight machines up, else 3]")
+      ->check(CLI::IsMember({1, 3, 5}));
+  size.add_option("--stripes", demand.stripes, "[by instruments, views and machines]")
+      ->check(CLI::Range(1U, kMaxStripes));
+  size.add_option("--fan-out", options->fan_out, "The most children of a relay [16]")
+      ->check(CLI::Range(2, 1024));
+
+  CLI::App& security = *command.add_option_group("Credentials");
+  security.add_flag("--secure", options->secure, "Create them even if every host is loopback");
+  security.add_option("--alias", options->aliases, "Another name for the certificate; repeatable");
+  security.add_option("--valid-days", options->valid_days, "The certificate's life [825]")
+      ->check(CLI::Range(1, 36'500));
+  command.callback([options] { run(*options); });
+}
+
+}  // namespace comove::cli

@@ -1,0 +1,73 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <memory>
+#include <thread>
+
+#include "cli/commands.hpp"
+#include "cluster/cluster_file.hpp"
+#include "monitoring/status_text.hpp"
+#include "system/system_env.hpp"
+
+namespace comove::cli {
+namespace {
+
+constexpr Duration kPatience = 1s;
+constexpr Duration kRetryPause = 100ms;
+
+struct Options {
+  std::string cluster;
+  bool json = false;
+  bool all = false;
+  double wait_s = 0;
+  std::string expect = "quotes";
+};
+
+bool is_as_expected(const std::vector<NodeReport>& reports, std::string_view expect) {
+  return can_take_quotes(reports) && std::ranges::all_of(reports, [&](const NodeReport& report) {
+           return expect == "quotes" || (expect == "up" ? report.answered : report.status.ready());
+         });
+}
+
+void run(const Options& options) {
+  const auto deadline = std::chrono::steady_clock::now() + options.wait_s * 1s;
+  const auto may_retry = [&] {
+    if (std::chrono::steady_clock::now() >= deadline) return false;
+    std::this_thread::sleep_for(kRetryPause);
+    return true;
+  };
+  // An `up` that has only just been started has yet to write the file.
+  while (!std::filesystem::exists(options.cluster) && may_retry()) continue;
+  const Cluster cluster = load_cluster(options.cluster);
+
+  SystemEnv env(cluster.credentials);
+  std::vector<NodeReport> reports;
+  do {
+    const Survey survey(env, cluster, kPatience, [&](std::vector<NodeReport> answers) {
+      reports = std::move(answers);
+      env.stop();
+    });
+    env.run();
+  } while (!is_as_expected(reports, options.expect) && may_retry());
+
+  fmt::print("{}", options.json ? status_json(reports) : status_table(reports, options.all));
+  if (!is_as_expected(reports, options.expect)) throw CLI::RuntimeError(1);
+}
+
+}  // namespace
+
+void add_status(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  CLI::App& command =
+      *app.add_subcommand("status", "Show every node; exit 0 if the cluster can take quotes");
+  command.add_option("--cluster", options->cluster, "The cluster file")->required();
+  command.add_flag("--json", options->json, "One JSON object a node");
+  command.add_flag("--all", options->all, "A row for each node, however many are alike");
+  command.add_option("--wait", options->wait_s, "Keep asking for up to this many seconds")
+      ->check(CLI::Range(0.0, 86'400.0));
+  command.add_option("--expect", options->expect, "Exit 0 only if every node is also up, or ready")
+      ->check(CLI::IsMember({"quotes", "up", "ready"}));
+  command.callback([options] { run(*options); });
+}
+
+}  // namespace comove::cli

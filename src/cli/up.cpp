@@ -1,0 +1,160 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "base/error.hpp"
+#include "cli/cluster_flags.hpp"
+#include "cli/commands.hpp"
+#include "cluster/cluster_file.hpp"
+#include "cluster/layout.hpp"
+#include "cluster/small_file.hpp"
+#include "supervisor/host_share.hpp"
+
+namespace comove::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kLocalHost = "127.0.0.1";
+constexpr std::string_view kDemoIdPrefix = "demo-";
+constexpr const char* kDemoProfile = "desk";
+constexpr std::uint32_t kDemoThresholdE4 = 4000;
+constexpr std::uint32_t kDemoNeutralThresholdE4 = 3000;
+/// About eight minutes of the demo's quotes, on each gateway.
+constexpr std::uint64_t kDemoRetentionBytes = 1'000'000'000;
+
+struct Options {
+  std::string data;
+  std::string cluster;
+  std::string host = kLocalHost;
+  std::optional<std::uint16_t> port;
+  std::optional<std::uint32_t> searchers;
+  bool demo = false;
+  ClusterFlags flags;
+};
+
+void make_demo(Cluster& cluster) {
+  cluster.id.insert(0, kDemoIdPrefix);
+  cluster.tuning.retention_bytes = kDemoRetentionBytes;
+  cluster.settings.mutable_views(0)->set_threshold_e4(kDemoThresholdE4);
+  wire::View& neutral = *cluster.settings.add_views();
+  neutral.set_name("neutral");
+  neutral.set_threshold_e4(kDemoNeutralThresholdE4);
+  neutral.set_market_neutral(true);
+  neutral.set_horizon(1);
+}
+
+void lay_out_here(Cluster& cluster, const Demand& demand) {
+  const Machine here{kLocalHost, count_cores()};
+  lay_out(cluster, {&here, 1}, demand);
+}
+
+Cluster create(const Options& options) {
+  Cluster cluster = new_cluster();
+  if (options.demo) make_demo(cluster);
+  options.flags.apply_to(cluster);
+  lay_out_here(cluster,
+               {.searchers = options.searchers, .port = options.port.value_or(kDefaultPort)});
+  return cluster;
+}
+
+/// Refuses flags that the existing log contradicts, and applies --port and --searchers.
+Cluster reopen(const Options& options, const fs::path& file) {
+  const Cluster stored = load_cluster(file);
+  if (options.demo && !stored.id.starts_with(kDemoIdPrefix)) {
+    throw Error("{} is not a demo, and --demo would put made-up quotes into its log; {}",
+                file.string(), "choose another --data");
+  }
+  Cluster cluster = stored;
+  options.flags.apply_to(cluster);
+  if (cluster.settings.SerializeAsString() != stored.settings.SerializeAsString() ||
+      cluster.names_csv != stored.names_csv) {
+    throw Error("the flags disagree with the settings in {}; {}", file.string(),
+                "leave them out, or choose another --data");
+  }
+  const std::uint16_t port = stored.with_role(RoleKind::kPublisher).front()->http_port;
+  const std::uint32_t searchers = stored.with_role(RoleKind::kSearcher).size();
+  const Demand demand{.searchers = options.searchers.value_or(searchers),
+                      .gateways = stored.with_role(RoleKind::kGateway).size(),
+                      .stripes = stored.tuning.stripes,
+                      .port = options.port.value_or(port)};
+  if (demand.port == port && demand.searchers == searchers) return cluster;
+  if (read_small_file(file) != format_cluster(stored) ||
+      nodes_on(stored, kLocalHost).size() != stored.nodes.size()) {
+    throw Error("{} has port {} and {} searchers, and `up` rewrites only a file of its own; {}",
+                file.string(), port, searchers, "edit it, or leave the flags out");
+  }
+  lay_out_here(cluster, demand);
+  return cluster;
+}
+
+/// Returns the cluster of the first form of `up`, saved only once it is known to fit.
+Cluster prepare_local(const Options& options, const fs::path& file) {
+  const bool exists = fs::exists(file);
+  const Cluster cluster = exists ? reopen(options, file) : create(options);
+  const std::vector<NodeSpec> nodes = nodes_on(cluster, kLocalHost);
+  if (nodes.size() != cluster.nodes.size()) {
+    throw Error("{} has nodes on other hosts; use --cluster and --host", file.string());
+  }
+  try {
+    require_free_ports(nodes);
+  } catch (const Error& error) {
+    throw Error("{}; choose another --port", error.what());
+  }
+  if (!exists || cluster.nodes != load_cluster(file).nodes) save_cluster(cluster, file);
+  return cluster;
+}
+
+void run(const Options& options) {
+  const bool local = options.cluster.empty();
+  const fs::path file = local ? fs::path(options.data) / "cluster.toml" : fs::path(options.cluster);
+  require_host(options.host);
+  lock_share(options.data, options.host);
+  const Cluster cluster = local ? prepare_local(options, file) : load_cluster(file);
+  const std::vector<NodeSpec> nodes = nodes_on(cluster, options.host);
+  require_node_credentials(cluster);
+  if (!local) require_free_ports(nodes);
+
+  std::vector<Supervisor::Program> programs = node_programs(nodes, file, options.data);
+  if (options.demo) {
+    programs.push_back({"generator", own_command({"gen", "--profile", kDemoProfile, "--seed", "1",
+                                                  "--cluster", fs::absolute(file)})});
+  }
+  Supervisor supervisor(std::move(programs));
+  fmt::print("Running {} nodes of {} until interrupted.\n", nodes.size(), file.string());
+  const auto publisher = std::ranges::find(nodes, RoleKind::kPublisher, &NodeSpec::role);
+  if (publisher != nodes.end()) fmt::print("Screen: {}\n", screen_url(cluster, *publisher));
+  std::fflush(stdout);
+  supervisor.run();
+}
+
+}  // namespace
+
+void add_up(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand("up", "Run a cluster, or one machine's share of one");
+  command.add_option("--data", options->data, "The folder for the nodes' data")->required();
+
+  CLI::App& local = *command.add_option_group("A cluster on this machine, kept in DATA");
+  local.add_flag("--demo", options->demo, "Feed it a synthetic market of 4,000 instruments");
+  local.add_option("--port", options->port, "The screen's port; the rest are just above [7400]")
+      ->check(CLI::Range(1, 65'535));
+  local.add_option("--searchers", options->searchers, "[half the cores, up to 8]")
+      ->check(CLI::Range(std::size_t{0}, kMaxNodes));
+  options->flags.add_to(local);
+
+  CLI::App& share = *command.add_option_group("One machine's share of a planned cluster");
+  auto* cluster = share.add_option("--cluster", options->cluster, "The file from `comove plan`");
+  auto* host = share.add_option("--host", options->host, "This machine, as that file names it");
+  cluster->needs(host);
+  host->needs(cluster);
+  command.callback([options, &local, cluster] {
+    if (cluster->count() > 0 && local.count_all() > 0) {
+      throw Error("with --cluster, the file decides everything; give only --host and --data");
+    }
+    run(*options);
+  });
+}
+
+}  // namespace comove::cli

@@ -1,0 +1,114 @@
+#include "cluster/credentials.hpp"
+
+#include <fmt/ranges.h>
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/rand.h>
+#include <openssl/x509v3.h>
+
+#include <memory>
+
+#include "base/error.hpp"
+
+namespace comove {
+namespace {
+
+constexpr std::size_t kTokenBytes = 24;
+
+using Key = std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)>;
+using Certificate = std::unique_ptr<X509, decltype(&X509_free)>;
+
+/// OpenSSL fails with a null pointer or 0.
+template <typename Result>
+Result check(Result result) {
+  if (result) return result;
+  throw Error("cannot create credentials: {}", ERR_error_string(ERR_get_error(), nullptr));
+}
+
+Key make_key() { return {check(EVP_EC_gen("P-256")), EVP_PKEY_free}; }
+
+Certificate begin_certificate(const std::string& name, const Key& key, int days) {
+  Certificate certificate{check(X509_new()), X509_free};
+  X509* raw = certificate.get();
+  const std::uint64_t serial = std::stoull(random_hex(8), nullptr, 16);
+  check(X509_set_version(raw, X509_VERSION_3));
+  check(ASN1_INTEGER_set_uint64(X509_get_serialNumber(raw), serial));
+  // Valid from yesterday, for machines whose clocks are behind.
+  check(X509_time_adj_ex(X509_getm_notBefore(raw), -1, 0, nullptr));
+  check(X509_time_adj_ex(X509_getm_notAfter(raw), days, 0, nullptr));
+  check(X509_set_pubkey(raw, key.get()));
+  check(X509_NAME_add_entry_by_txt(X509_get_subject_name(raw), "CN", MBSTRING_ASC,
+                                   reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1,
+                                   0));
+  return certificate;
+}
+
+void sign(const Certificate& subject, const Certificate& issuer, const Key& issuer_key,
+          std::vector<std::pair<int, std::string>> extensions) {
+  check(X509_set_issuer_name(subject.get(), X509_get_subject_name(issuer.get())));
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer.get(), subject.get(), nullptr, nullptr, 0);
+  extensions.emplace_back(NID_subject_key_identifier, "hash");
+  extensions.emplace_back(NID_authority_key_identifier, "keyid:always");
+  for (const auto& [id, value] : extensions) {
+    const std::unique_ptr<X509_EXTENSION, decltype(&X509_EXTENSION_free)> extension{
+        check(X509V3_EXT_conf_nid(nullptr, &context, id, value.c_str())), X509_EXTENSION_free};
+    check(X509_add_ext(subject.get(), extension.get(), -1));
+  }
+  check(X509_sign(subject.get(), issuer_key.get(), EVP_sha256()));
+}
+
+std::string alternative_names(const std::vector<std::string>& hosts) {
+  std::vector<std::string> names;
+  for (const std::string& host : hosts) {
+    ASN1_OCTET_STRING* address = a2i_IPADDRESS(host.c_str());
+    names.push_back((address != nullptr ? "IP:" : "DNS:") + host);
+    ASN1_OCTET_STRING_free(address);
+  }
+  return fmt::to_string(fmt::join(names, ","));
+}
+
+std::string to_pem(const auto& write, const auto&... arguments) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> memory{check(BIO_new(BIO_s_mem())), BIO_free};
+  check(write(memory.get(), arguments...));
+  char* text = nullptr;
+  const std::size_t bytes = BIO_get_mem_data(memory.get(), &text);
+  return {text, bytes};
+}
+
+}  // namespace
+
+Credentials create_credentials(const std::vector<std::string>& hosts, int days) {
+  const Key authority_key = make_key();
+  const Certificate authority =
+      begin_certificate("comove authority " + random_hex(4), authority_key, days);
+  sign(authority, authority, authority_key,
+       {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+        {NID_key_usage, "critical,keyCertSign"}});
+
+  const Key key = make_key();
+  const Certificate certificate = begin_certificate("comove node", key, days);
+  sign(certificate, authority, authority_key,
+       {{NID_basic_constraints, "critical,CA:FALSE"},
+        {NID_key_usage, "critical,digitalSignature"},
+        {NID_ext_key_usage, "serverAuth"},
+        {NID_subject_alt_name, alternative_names(hosts)}});
+
+  return {
+      .authority = to_pem(PEM_write_bio_X509, authority.get()),
+      .certificate = to_pem(PEM_write_bio_X509, certificate.get()),
+      .private_key =
+          to_pem(PEM_write_bio_PrivateKey, key.get(), nullptr, nullptr, 0, nullptr, nullptr),
+      .node_token = random_hex(kTokenBytes),
+      .feed_token = random_hex(kTokenBytes),
+      .view_token = random_hex(kTokenBytes),
+  };
+}
+
+std::string random_hex(std::size_t bytes) {
+  std::vector<unsigned char> random(bytes);
+  check(RAND_bytes(random.data(), static_cast<int>(bytes)) == 1);
+  return fmt::format("{:02x}", fmt::join(random, ""));
+}
+
+}  // namespace comove

@@ -1,0 +1,196 @@
+#include "cluster/layout.hpp"
+
+#include <algorithm>
+#include <iterator>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "base/error.hpp"
+#include "cluster/cluster_file.hpp"
+
+namespace comove {
+namespace {
+
+/// From this many machines up there are five gateways, and a third judge and publisher.
+constexpr std::size_t kPlentyOfMachines = 8;
+/// A stripe's pairs, over all views, are bounded by the first. While machines are left, stripes
+/// are cut down towards the second.
+constexpr std::uint64_t kMaxStripePairs = 25'000'000;
+constexpr std::uint64_t kQuickStripePairs = 2'000'000;
+constexpr std::size_t kMachinesPerQuickStripe = 8;
+constexpr std::size_t kCopies = 2;
+constexpr std::size_t kScreensPerPublisher = 1000;
+/// Searchers that share their machines with other roles take half the cores, up to this many.
+constexpr unsigned kMaxGuestSearchers = 8;
+constexpr std::size_t kSearchersWorthARelay = 4;
+
+constexpr std::size_t divide_up(std::size_t a, std::size_t b) { return (a + b - 1) / b; }
+
+/// How many of each role a version must pass through.
+struct Counts {
+  std::size_t gateways;
+  std::size_t stripes;
+  std::size_t judges;
+  std::size_t publishers;
+
+  std::size_t nodes() const { return gateways + kCopies * stripes + judges + publishers + kCopies; }
+};
+
+Counts count_roles(std::size_t machines, std::size_t views, const Demand& demand) {
+  const bool plenty = machines >= kPlentyOfMachines;
+  const std::uint64_t pairs = views * demand.instruments * demand.instruments / 2;
+  const std::size_t quick =
+      std::min(divide_up(pairs, kQuickStripePairs), machines / kMachinesPerQuickStripe);
+  const std::size_t spares = plenty ? 3 : 2;
+  return {
+      .gateways = demand.gateways.value_or(plenty ? 5 : 3),
+      .stripes = demand.stripes.value_or(
+          std::max({divide_up(pairs, kMaxStripePairs), quick, std::size_t{1}})),
+      .judges = spares,
+      .publishers = std::max(spares, divide_up(demand.screens, kScreensPerPublisher) + 1),
+  };
+}
+
+struct Slot {
+  Machine machine;
+  /// Nodes placed here, a gateway counting double.
+  unsigned load = 0;
+};
+
+/// Places `count` nodes that stand in for each other: on different machines while there are any,
+/// and otherwise where there is most room.
+std::vector<std::string> place(std::span<Slot> slots, std::size_t count, unsigned weight = 1) {
+  std::vector<std::string> hosts;
+  std::vector<std::size_t> placed(slots.size());
+  const auto crowding = [&](const Slot& slot) {
+    return std::pair(placed[&slot - slots.data()], 1.0 * slot.load / slot.machine.cores);
+  };
+  while (hosts.size() < count) {
+    const auto best = std::ranges::min_element(slots, {}, crowding);
+    ++placed[best - slots.begin()];
+    best->load += weight;
+    hosts.push_back(best->machine.host);
+  }
+  return hosts;
+}
+
+/// How many of the largest machines are kept for the roles that a version must pass through: one
+/// each while that leaves half to the searchers, and in any case a core each. If that leaves the
+/// searchers under a quarter of the machines, all are shared.
+std::size_t count_reserved(std::span<const Slot> slots, const Counts& counts) {
+  const std::size_t least = std::max(counts.gateways, std::min(counts.nodes(), slots.size() / 2));
+  std::size_t reserved = 0;
+  std::size_t cores = 0;
+  while (reserved < slots.size() && (reserved < least || cores < counts.nodes())) {
+    cores += slots[reserved++].machine.cores;
+  }
+  return 4 * (slots.size() - reserved) < slots.size() ? slots.size() : reserved;
+}
+
+/// Deals searchers out in proportion to cores, and lists them machine by machine.
+std::vector<std::string> place_searchers(std::span<const Slot> slots, bool shared,
+                                         std::optional<std::size_t> wanted) {
+  const auto share = [shared](const Slot& slot) {
+    const unsigned cores = slot.machine.cores;
+    return shared ? std::clamp(cores / 2, 1U, kMaxGuestSearchers) : cores;
+  };
+  std::size_t total = 0;
+  for (const Slot& slot : slots) total += share(slot);
+  const std::size_t count = wanted.value_or(total);
+  std::vector<std::string> hosts;
+  std::size_t extra = count;
+  for (const Slot& slot : slots) extra -= count * share(slot) / total;
+  for (const Slot& slot : slots) {
+    const std::size_t one_more = std::min<std::size_t>(extra, 1);
+    extra -= one_more;
+    hosts.insert(hosts.end(), count * share(slot) / total + one_more, slot.machine.host);
+  }
+  return hosts;
+}
+
+/// The relays beyond the first two live among the searchers. Where machines have several searchers,
+/// each gets a relay, so that the graph crosses the network once a machine.
+std::vector<std::string> place_farm_relays(const std::vector<std::string>& searchers,
+                                           std::size_t fan_out) {
+  std::vector<std::string> hosts;
+  if (searchers.size() <= kCopies * (fan_out - 1)) return hosts;
+  const std::size_t machines = std::set(searchers.begin(), searchers.end()).size();
+  const bool one_each = searchers.size() >= kSearchersWorthARelay * machines;
+  const std::size_t count =
+      std::max(divide_up(searchers.size(), fan_out - 1), one_each ? machines : 0);
+  for (std::size_t i = 0; i < count; ++i) {
+    hosts.push_back(searchers[(2 * i + 1) * searchers.size() / (2 * count)]);
+  }
+  return hosts;
+}
+
+/// Gives each role a block of ports as long as its largest number on one machine, so that a role
+/// has the same ports everywhere.
+std::vector<NodeSpec> assign_ports(const std::map<RoleKind, std::vector<std::string>>& hosts,
+                                   std::uint16_t first_port) {
+  std::vector<NodeSpec> nodes;
+  std::map<RoleKind, std::size_t> widths;
+  for (const auto& [role, list] : hosts) {
+    std::map<std::string, std::uint16_t> on_host;
+    for (std::size_t rank = 0; rank < list.size(); ++rank) {
+      const std::uint16_t offset = on_host[list[rank]]++;
+      widths[role] = std::max<std::size_t>(widths[role], offset + 1);
+      nodes.push_back({node_name(role, rank), role, {list[rank], offset}});
+    }
+  }
+  const std::size_t first_node_port = first_port + widths[RoleKind::kPublisher];
+  std::map<RoleKind, std::size_t> starts;
+  std::size_t width = 0;
+  for (const auto& [role, role_width] : widths) {
+    starts[role] = first_node_port + std::exchange(width, width + role_width);
+  }
+  if (first_node_port + 2 * width > 65'536) {
+    throw Error("the nodes need {} ports from {} up; choose a lower --port",
+                first_node_port - first_port + 2 * width, first_port);
+  }
+  for (NodeSpec& node : nodes) {
+    if (node.role == RoleKind::kPublisher) node.http_port = first_port + node.address.port;
+    node.address.port += starts[node.role];
+    node.metrics_port = node.address.port + width;
+  }
+  return nodes;
+}
+
+}  // namespace
+
+void lay_out(Cluster& cluster, std::span<const Machine> machines, const Demand& demand) {
+  const Counts counts = count_roles(machines.size(), cluster.settings.views_size(), demand);
+  std::vector<Slot> slots;
+  for (const Machine& machine : machines) slots.push_back({machine});
+  std::ranges::stable_sort(slots, std::greater{},
+                           [](const Slot& slot) { return slot.machine.cores; });
+  const std::span reserved = std::span(slots).first(count_reserved(slots, counts));
+  const bool shared = reserved.size() == slots.size();
+  const std::span farm = std::span(slots).subspan(shared ? 0 : reserved.size());
+
+  std::map<RoleKind, std::vector<std::string>> hosts;
+  hosts[RoleKind::kGateway] = place(reserved, counts.gateways, 2);
+  std::vector<std::string>& correlators = hosts[RoleKind::kCorrelator];
+  correlators.resize(kCopies * counts.stripes);
+  for (std::size_t stripe = 0; stripe < counts.stripes; ++stripe) {
+    const std::vector<std::string> copies = place(reserved, kCopies);
+    for (std::size_t i = 0; i < kCopies; ++i) correlators[i * counts.stripes + stripe] = copies[i];
+  }
+  hosts[RoleKind::kJudge] = place(reserved, counts.judges);
+  hosts[RoleKind::kPublisher] = place(reserved, counts.publishers);
+  hosts[RoleKind::kSearcher] = place_searchers(farm, shared, demand.searchers);
+
+  hosts[RoleKind::kRelay] = place(reserved, kCopies);
+  std::ranges::copy(place_farm_relays(hosts[RoleKind::kSearcher], cluster.tuning.fan_out),
+                    std::back_inserter(hosts[RoleKind::kRelay]));
+
+  cluster.tuning.stripes = counts.stripes;
+  cluster.nodes = assign_ports(hosts, demand.port);
+  if (cluster.nodes.size() > kMaxNodes) {
+    throw Error("that makes {} nodes, but a cluster has at most {}; ask for fewer --searchers",
+                cluster.nodes.size(), kMaxNodes);
+  }
+}
+
+}  // namespace comove

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "cluster/cluster.hpp"
+
+namespace comove {
+
+inline constexpr unsigned kMaxCores = 1024;
+inline constexpr std::uint16_t kDefaultPort = 7400;
+
+struct Machine {
+  std::string host;
+  unsigned cores = 1;
+};
+
+/// What a cluster must carry.
+struct Demand {
+  std::uint32_t instruments = 4000;
+  std::uint32_t screens = 200;
+  /// By default, one for each core of the machines that are left to searchers.
+  std::optional<std::uint32_t> searchers;
+  /// 1, 3 or 5. By default five from eight machines up, else three.
+  std::optional<std::uint32_t> gateways;
+  /// By default, by instruments, views and machines.
+  std::optional<std::uint32_t> stripes;
+  /// The first publisher's port for screens. Every other port is just above it.
+  std::uint16_t port = kDefaultPort;
+};
+
+/// Sets the cluster's nodes and stripes. Its settings and fan-out are taken as given.
+///
+/// With three machines or more, losing any one leaves a quorum of gateways, a copy of every stripe,
+/// a root relay, a judge and a publisher. Throws Error if the nodes or their ports do not fit.
+void lay_out(Cluster& cluster, std::span<const Machine> machines, const Demand& demand);
+
+}  // namespace comove

@@ -1,0 +1,1 @@
+comove_library(monitoring PUBLIC comove::system PkgConfig::prometheus PRIVATE Boost::json)

@@ -1,0 +1,86 @@
+#include "monitoring/prometheus_metrics.hpp"
+
+#include <fmt/format.h>
+#include <prometheus/text_serializer.h>
+#include <unistd.h>
+
+#include <ctime>
+#include <fstream>
+#include <utility>
+
+namespace comove {
+namespace {
+
+/// Finest below 100 ms, where a version spends its time, and with an edge at the 2 s that is late.
+const prometheus::Histogram::BucketBoundaries& stage_buckets_s() {
+  static const prometheus::Histogram::BucketBoundaries kBuckets{
+      0.0002, 0.0005, 0.001, 0.002, 0.005, 0.01, 0.015, 0.02, 0.03,
+      0.05,   0.075,  0.1,   0.15,  0.25,  0.5,  1,     2,    5};
+  return kBuckets;
+}
+
+auto& find_or_make(auto& table, std::string_view name, const auto& make) {
+  auto found = table.find(name);
+  if (found == table.end()) found = table.emplace(name, &make()).first;
+  return *found->second;
+}
+
+double resident_bytes() {
+  double mapped_pages = 0;
+  double resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
+  return resident_pages * ::getpagesize();
+}
+
+}  // namespace
+
+PrometheusMetrics::PrometheusMetrics(const NodeSpec& node)
+    : labels_{{"node", node.name}, {"role", std::string(to_string(node.role))}},
+      stage_family_(prometheus::BuildHistogram()
+                        .Name("comove_stage_seconds")
+                        .Help("The time that each stage takes")
+                        .Labels(labels_)
+                        .Register(registry_)) {
+  set("start_time_seconds", static_cast<double>(std::time(nullptr)));
+}
+
+void PrometheusMetrics::add(std::string_view name, double amount) {
+  find_or_make(
+      counters_, name,
+      [&]() -> auto& {
+        const std::string full_name = fmt::format("comove_{}_total", name);
+        return prometheus::BuildCounter().Name(full_name).Register(registry_).Add(labels_);
+      })
+      .Increment(amount);
+}
+
+void PrometheusMetrics::set(std::string_view name, double value) {
+  find_or_make(
+      gauges_, name,
+      [&]() -> auto& {
+        const std::string full_name = fmt::format("comove_{}", name);
+        return prometheus::BuildGauge().Name(full_name).Register(registry_).Add(labels_);
+      })
+      .Set(value);
+}
+
+void PrometheusMetrics::time(std::string_view stage, Duration taken) {
+  find_or_make(
+      stages_, stage,
+      [&]() -> auto& {
+        return stage_family_.Add({{"stage", std::string(stage)}}, stage_buckets_s());
+      })
+      .Observe(taken / 1.0s);
+}
+
+std::string PrometheusMetrics::scrape(const wire::NodeStatus& status) {
+  set("ready", status.ready() ? 1 : 0);
+  set("leader", status.leader() ? 1 : 0);
+  set("version", static_cast<double>(status.version()));
+  set("resident_bytes", resident_bytes());
+  const double cpu_s = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+  add("cpu_seconds", cpu_s - std::exchange(cpu_s_, cpu_s));
+  return prometheus::TextSerializer().Serialize(registry_.Collect());
+}
+
+}  // namespace comove

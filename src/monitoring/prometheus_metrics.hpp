@@ -1,0 +1,41 @@
+#pragma once
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <prometheus/histogram.h>
+#include <prometheus/registry.h>
+
+#include <map>
+#include <string>
+
+#include "cluster/cluster.hpp"
+#include "runtime/metrics.hpp"
+
+namespace comove {
+
+/// A node's figures, each labelled with its `node` and `role`. A series exists from its first use.
+class PrometheusMetrics final : public Metrics {
+ public:
+  explicit PrometheusMetrics(const NodeSpec& node);
+
+  void add(std::string_view name, double amount) override;
+  void set(std::string_view name, double value) override;
+  void time(std::string_view stage, Duration taken) override;
+
+  /// In Prometheus's text format, with the node's status and its process's usage as of now.
+  std::string scrape(const wire::NodeStatus& status);
+
+ private:
+  template <typename Series>
+  using Table = std::map<std::string, Series*, std::less<>>;
+
+  prometheus::Labels labels_;
+  prometheus::Registry registry_;
+  prometheus::Family<prometheus::Histogram>& stage_family_;
+  Table<prometheus::Counter> counters_;
+  Table<prometheus::Gauge> gauges_;
+  Table<prometheus::Histogram> stages_;
+  double cpu_s_ = 0;
+};
+
+}  // namespace comove

@@ -1,0 +1,125 @@
+#include "monitoring/status_text.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/json.hpp>
+#include <cctype>
+#include <optional>
+
+namespace comove {
+namespace {
+
+/// More nodes than this with one role and state share a row.
+constexpr std::size_t kMaxAlikeRows = 8;
+
+using Row = std::array<std::string, 7>;
+using Reports = std::vector<NodeReport>;
+
+std::int64_t newest_version(const Reports& reports) {
+  std::int64_t newest = 0;
+  for (const NodeReport& report : reports) newest = std::max(newest, report.status.version());
+  return newest;
+}
+
+std::optional<std::int64_t> lag_s(const NodeReport& report, std::int64_t newest) {
+  if (report.status.version() <= 0) return {};
+  return newest - report.status.version();
+}
+
+Row node_row(const NodeReport& report, std::int64_t newest) {
+  const wire::NodeStatus& status = report.status;
+  const auto lag = lag_s(report, newest);
+  return {report.spec->name,
+          to_string(report.spec->address),
+          report.answered ? std::to_string(status.pid()) : "-",
+          status.state() + (status.leader() ? ", leader" : ""),
+          lag ? std::to_string(status.version()) : "-",
+          lag ? fmt::format("{} s", *lag) : "-",
+          status.detail()};
+}
+
+/// Shows the one that is furthest behind.
+Row shared_row(const std::vector<const NodeReport*>& alike, std::int64_t newest) {
+  const NodeReport& last = **std::ranges::min_element(
+      alike, {}, [](const NodeReport* report) { return report->status.version(); });
+  Row row = node_row(last, newest);
+  row[6] = fmt::format("such as {}{}{}", row[0], row[6].empty() ? "" : ": ", row[6]);
+  row[0] = fmt::format("{} {}s", alike.size(), to_string(last.spec->role));
+  row[1] = row[2] = "";
+  return row;
+}
+
+std::string align(const std::vector<Row>& rows) {
+  std::array<std::size_t, std::tuple_size_v<Row>> widths{};
+  for (const Row& row : rows) {
+    for (std::size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
+  }
+  std::string text;
+  for (const Row& row : rows) {
+    std::string line;
+    for (std::size_t i = 0; i < row.size(); ++i) line += fmt::format("{:{}}  ", row[i], widths[i]);
+    // What a node sent must not steer the terminal.
+    std::ranges::replace_if(
+        line, [](unsigned char c) { return std::iscntrl(c) != 0; }, ' ');
+    text += line.substr(0, line.find_last_not_of(' ') + 1) + '\n';
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string status_json(const Reports& reports) {
+  const std::int64_t newest = newest_version(reports);
+  const auto known = [](bool is_known, const auto& value) {
+    return is_known ? boost::json::value(value) : nullptr;
+  };
+  std::string text;
+  for (const NodeReport& report : reports) {
+    const wire::NodeStatus& status = report.status;
+    const auto lag = lag_s(report, newest);
+    text += boost::json::serialize(boost::json::object{
+        {"name", report.spec->name},
+        {"role", to_string(report.spec->role)},
+        {"host", report.spec->address.host},
+        {"port", report.spec->address.port},
+        {"http_port", known(report.spec->http_port != 0, report.spec->http_port)},
+        {"metrics_port", known(report.spec->metrics_port != 0, report.spec->metrics_port)},
+        {"pid", known(report.answered, status.pid())},
+        {"state", status.state()},
+        {"ready", status.ready()},
+        {"leader", status.leader()},
+        {"version", known(lag.has_value(), status.version())},
+        {"lag", known(lag.has_value(), lag.value_or(0))},
+        {"data", known(report.answered, status.data())},
+        {"detail", status.detail()},
+    });
+    text += '\n';
+  }
+  return text;
+}
+
+std::string status_table(const Reports& reports, bool every_node) {
+  const std::int64_t newest = newest_version(reports);
+  std::map<std::pair<RoleKind, std::string>, std::vector<const NodeReport*>> kinds;
+  for (const NodeReport& report : reports) {
+    kinds[{report.spec->role, report.status.state()}].push_back(&report);
+  }
+  std::vector<Row> rows{{"NODE", "ADDRESS", "PID", "STATE", "VERSION", "LAG", "DETAIL"}};
+  for (const NodeReport& report : reports) {
+    const auto& alike = kinds.at({report.spec->role, report.status.state()});
+    if (every_node || alike.size() <= kMaxAlikeRows) {
+      rows.push_back(node_row(report, newest));
+    } else if (&report == alike.front()) {
+      rows.push_back(shared_row(alike, newest));
+    }
+  }
+  const auto is_ready = [](const NodeReport& report) { return report.status.ready(); };
+  return fmt::format("{}\nThe cluster {} take quotes. Of {} nodes, {} answered and {} are ready.\n",
+                     align(rows), can_take_quotes(reports) ? "can" : "CANNOT", reports.size(),
+                     std::ranges::count(reports, true, &NodeReport::answered),
+                     std::ranges::count_if(reports, is_ready));
+}
+
+}  // namespace comove

@@ -1,0 +1,63 @@
+#include "monitoring/survey.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace comove {
+
+Survey::Survey(Env& env, const Cluster& cluster, Duration patience,
+               std::function<void(std::vector<NodeReport>)> done)
+    : env_(env), cluster_(cluster), patience_(patience), done_(std::move(done)) {
+  while (reports_.size() < std::min(kMaxOpen, cluster.nodes.size())) call_next();
+}
+
+void Survey::call_next() {
+  const std::size_t node = reports_.size();
+  const NodeSpec& spec = cluster_.nodes[node];
+  reports_.push_back({.spec = &spec});
+  Call& call = calls_[node];
+  call.link = env_.connect(spec.address);
+  call.link->set_max_frame_bytes(wire::kMaxClientFrameBytes);
+  call.link->set_handlers({
+      .on_message =
+          [this, node](wire::Message& message) {
+            if (!message.has_status()) return;
+            reports_[node].answered = true;
+            reports_[node].status = std::move(*message.mutable_status());
+            hang_up(node);
+          },
+      .on_close =
+          [this, node](std::string_view reason) {
+            if (!reason.starts_with(kRefusedPrefix)) return fail(node, "down", reason);
+            fail(node, "refused", reason.substr(kRefusedPrefix.size()));
+          },
+  });
+  wire::Message hello;
+  *hello.mutable_hello() = cluster_.hello("status", wire::Hello::STATUS);
+  call.link->send(hello);
+  call.timeout = env_.after(patience_, [this, node] {
+    fail(node, "silent", fmt::format("no answer in {} ms", patience_ / 1ms));
+  });
+}
+
+void Survey::fail(std::size_t node, std::string_view state, std::string_view detail) {
+  reports_[node].status.set_state(std::string(state));
+  reports_[node].status.set_detail(std::string(detail));
+  hang_up(node);
+}
+
+void Survey::hang_up(std::size_t node) {
+  calls_.erase(node);
+  if (reports_.size() < cluster_.nodes.size()) call_next();
+  if (calls_.empty()) done_(std::move(reports_));
+}
+
+bool can_take_quotes(const std::vector<NodeReport>& reports) {
+  return std::ranges::any_of(reports, [](const NodeReport& report) {
+    return report.spec->role == RoleKind::kGateway && report.status.leader() &&
+           report.status.ready();
+  });
+}
+
+}  // namespace comove

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cluster/cluster.hpp"
+#include "runtime/env.hpp"
+
+namespace comove {
+
+struct NodeReport {
+  const NodeSpec* spec = nullptr;
+  bool answered = false;
+  /// Without an answer, the state is "down", "silent" or "refused", and the detail says why.
+  wire::NodeStatus status;
+};
+
+/// Asks every node of a cluster for its status, many at a time.
+class Survey {
+ public:
+  /// Well under the usual limit of 1,024 open files.
+  static constexpr std::size_t kMaxOpen = 256;
+
+  /// `done` gets a report for each node, in file order. Each node has `patience` to answer. The
+  /// references outlive this.
+  Survey(Env& env, const Cluster& cluster, Duration patience,
+         std::function<void(std::vector<NodeReport>)> done);
+
+ private:
+  struct Call {
+    std::unique_ptr<Link> link;
+    Handle timeout;
+  };
+
+  void call_next();
+  void fail(std::size_t node, std::string_view state, std::string_view detail);
+  void hang_up(std::size_t node);
+
+  Env& env_;
+  const Cluster& cluster_;
+  Duration patience_;
+  std::function<void(std::vector<NodeReport>)> done_;
+  std::vector<NodeReport> reports_;
+  std::map<std::size_t, Call> calls_;
+};
+
+/// Whether a gateway leads the log and is ready.
+bool can_take_quotes(const std::vector<NodeReport>& reports);
+
+}  // namespace comove

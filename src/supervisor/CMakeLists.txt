@@ -1,0 +1,1 @@
+comove_library(supervisor PUBLIC comove::cluster PRIVATE comove::system)

@@ -1,0 +1,89 @@
+#include "supervisor/host_share.hpp"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <cstring>
+#include <iterator>
+#include <thread>
+
+#include "base/error.hpp"
+#include "system/system_env.hpp"
+
+namespace comove {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// The nodes of an `up` that has just been killed take a moment to let their ports go.
+constexpr Duration kPortPatience = 1s;
+
+}  // namespace
+
+unsigned count_cores() {
+  cpu_set_t cores;
+  if (::sched_getaffinity(0, sizeof cores, &cores) != 0) return 1;
+  return CPU_COUNT(&cores);
+}
+
+std::vector<std::string> own_command(std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), fs::read_symlink("/proc/self/exe"));
+  return arguments;
+}
+
+void lock_share(const fs::path& data, const std::string& host) {
+  std::error_code failure;
+  fs::create_directories(data, failure);
+  if (failure) throw Error("cannot make the folder {}: {}", data.string(), failure.message());
+  const fs::path path = data / fmt::format("up-{}.lock", host);
+  const int file = ::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
+  if (file < 0) throw Error("cannot write {}: {}", path.string(), std::strerror(errno));
+  if (::flock(file, LOCK_EX | LOCK_NB) != 0) {
+    throw Error("another `comove up` is using {}; stop it, or choose another --data",
+                data.string());
+  }
+}
+
+std::vector<NodeSpec> nodes_on(const Cluster& cluster, const std::string& host) {
+  std::vector<NodeSpec> found;
+  std::ranges::copy_if(cluster.nodes, std::back_inserter(found),
+                       [&](const NodeSpec& node) { return node.address.host == host; });
+  if (found.empty()) {
+    throw Error("the cluster file has no node on \"{}\"; write --host as it does, such as {}", host,
+                cluster.nodes.front().address.host);
+  }
+  return found;
+}
+
+void require_free_ports(const std::vector<NodeSpec>& nodes) {
+  SystemEnv env;
+  const Instant deadline = env.now() + kPortPatience;
+  for (std::size_t i = 0; i < nodes.size();) {
+    try {
+      for (const Address& address : listeners(nodes[i])) env.listen(address, {}).reset();
+      ++i;
+    } catch (const Error& error) {
+      if (env.now() >= deadline) throw Error("{} {}", nodes[i].name, error.what());
+      std::this_thread::sleep_for(kPortPatience / 20);
+    }
+  }
+}
+
+std::vector<Supervisor::Program> node_programs(const std::vector<NodeSpec>& nodes,
+                                               const fs::path& cluster_file, const fs::path& data) {
+  std::vector<Supervisor::Program> programs;
+  programs.reserve(nodes.size());
+  for (const NodeSpec& node : nodes) {
+    programs.push_back({
+        .name = node.name,
+        .command = own_command({"node", "--cluster", fs::absolute(cluster_file), "--name",
+                                node.name, "--data", fs::absolute(data / node.name)}),
+        .stop_stage = static_cast<int>(kRoles.size()) - static_cast<int>(node.role),
+    });
+  }
+  return programs;
+}
+
+}  // namespace comove

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster.hpp"
+#include "supervisor/supervisor.hpp"
+
+namespace comove {
+
+/// The cores that this process may run on.
+unsigned count_cores();
+
+/// A command that runs this executable.
+std::vector<std::string> own_command(std::vector<std::string> arguments);
+
+/// Makes the folder, and keeps any other `up` from running `host` in it until this process ends.
+/// Throws Error if one is running.
+void lock_share(const std::filesystem::path& data, const std::string& host);
+
+/// The nodes on `host`. Throws Error if there are none.
+std::vector<NodeSpec> nodes_on(const Cluster& cluster, const std::string& host);
+
+/// Throws Error, naming the node, unless this machine can listen on all of their addresses.
+void require_free_ports(const std::vector<NodeSpec>& nodes);
+
+/// A `comove node` for each, with its data in data/NAME. They stop from stage 1 up, against the
+/// flow of data, so that the gateways go last.
+std::vector<Supervisor::Program> node_programs(const std::vector<NodeSpec>& nodes,
+                                               const std::filesystem::path& cluster_file,
+                                               const std::filesystem::path& data);
+
+}  // namespace comove

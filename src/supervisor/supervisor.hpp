@@ -1,0 +1,62 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <csignal>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/time.hpp"
+
+namespace comove {
+
+/// Keeps child processes running until this one is told to stop. If it is killed, so are they.
+/// The process must have no other threads or children.
+class Supervisor {
+ public:
+  struct Program {
+    std::string name;
+    /// The executable's path, then its arguments.
+    std::vector<std::string> command;
+    /// Lower stages are stopped first, and each is waited for before the next.
+    int stop_stage = 0;
+  };
+
+  /// A program that dies is restarted after a delay that doubles from the first to the last, and
+  /// starts again from the first once the program has lasted kSteadyAfter.
+  static constexpr Duration kFirstDelay = 100ms;
+  static constexpr Duration kLastDelay = 5s;
+  static constexpr Duration kSteadyAfter = 5s;
+  /// A program that has not obeyed SIGTERM by then is killed.
+  static constexpr Duration kStopPatience = 5s;
+
+  explicit Supervisor(std::vector<Program> programs);
+
+  /// Returns once SIGINT, SIGTERM or SIGHUP has arrived and every program has ended.
+  void run();
+
+ private:
+  struct Child {
+    Program program;
+    /// 0 while it is not running.
+    pid_t pid = 0;
+    /// When it started, or when it is to start.
+    Instant start;
+    Duration delay = kFirstDelay;
+  };
+
+  /// Returns when the next start is due.
+  Instant start_due();
+  void start(Child& child);
+  void retry_later(Child& child, const std::string& cause);
+  /// Waits for a signal or the deadline, and collects the children that have ended.
+  void wait_until(Instant deadline);
+  void stop_stage(int stage);
+
+  std::vector<Child> children_;
+  sigset_t signals_{};
+  bool stopping_ = false;
+};
+
+}  // namespace comove
