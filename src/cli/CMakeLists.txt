@@ -6,6 +6,7 @@ target_link_libraries(comove PRIVATE
   CLI11::CLI11
   comove::base
   comove::cluster
+  comove::crowd
   comove::files
   comove::graph
   comove::monitoring

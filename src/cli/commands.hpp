@@ -7,7 +7,9 @@
 namespace comove::cli {
 
 void add_plan(CLI::App& app);
+void add_screens(CLI::App& app);
 void add_status(CLI::App& app);
 void add_up(CLI::App& app);
+void add_watch(CLI::App& app);
 
 }  // namespace comove::cli

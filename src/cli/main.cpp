@@ -14,8 +14,10 @@ int main(int argc, char** argv) try {
   app.set_version_flag("--version", COMOVE_VERSION);
   app.require_subcommand(1);
   comove::cli::add_plan(app);
+  comove::cli::add_screens(app);
   comove::cli::add_status(app);
   comove::cli::add_up(app);
+  comove::cli::add_watch(app);
 
   CLI11_PARSE(app, argc, argv);
   return 0;

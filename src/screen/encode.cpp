@@ -68,6 +68,11 @@ std::string stale_json(Version last, std::string_view reason) {
                      json_string(reason));
 }
 
+std::string probe_answer_json(UnixNanos latest) {
+  const auto millis = std::chrono::ceil<std::chrono::milliseconds>(latest.time_since_epoch());
+  return fmt::format(R"({{"type":"heartbeat","time_ms":{}}})", millis.count());
+}
+
 std::string json_string(std::string_view text) {
   return boost::json::serialize(boost::json::string_view{text.data(), text.size()});
 }

@@ -1,0 +1,1 @@
+comove_library(crowd PUBLIC comove::screen PRIVATE PkgConfig::xxhash)

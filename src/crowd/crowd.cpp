@@ -1,0 +1,251 @@
+#include "crowd/crowd.hpp"
+
+#include <algorithm>
+#include <atomic>
+#include <fstream>
+#include <future>
+#include <list>
+#include <mutex>
+#include <optional>
+
+#include "base/error.hpp"
+#include "runtime/cluster_clock.hpp"
+#include "screen/client.hpp"
+#include "screen/open_files.hpp"
+#include "wire/settings.hpp"
+
+namespace comove::crowd {
+namespace {
+
+using screen::Message;
+
+constexpr Duration kPollPeriod = 100ms;
+constexpr Duration kClockPatience = 10s;
+/// How long after the last window's close its result is still waited for.
+constexpr Duration kOverdue = 5s;
+
+/// What the threads share.
+struct Run {
+  const Cluster& cluster;
+  const Options& options;
+  std::vector<Address> publishers;
+  Span span;
+  /// Cluster time minus the monotonic clock.
+  std::atomic<Duration> offset;
+  std::atomic<bool> abandoned = false;
+  std::mutex record_mutex;
+  std::ofstream record;
+
+  UnixNanos time(const Env& env) const {
+    return UnixNanos{env.now().time_since_epoch() + offset.load()};
+  }
+};
+
+/// One thread's share of the screens.
+class Section {
+ public:
+  Section(Run& run, std::size_t number)
+      : run_(run), env_(run.cluster.credentials), tally_(run.span) {
+    for (std::size_t index = number; index < run.options.screens; index += run.options.threads) {
+      add_screen(index);
+    }
+  }
+
+  Tally play() {
+    const Handle poll = env_.every(kPollPeriod, [this] {
+      flush_record();
+      if (finished_ == clients_.size() || run_.time(env_) > run_.span.last + kOverdue ||
+          run_.abandoned) {
+        env_.stop();
+      }
+    });
+    env_.run();
+    flush_record();
+    return tally_;
+  }
+
+ private:
+  void add_screen(std::size_t index) {
+    clients_.emplace_back(
+        env_, run_.cluster,
+        screen::Client::Options{.view = run_.options.view,
+                                .publishers = run_.publishers,
+                                .first = index,
+                                .links = run_.options.links},
+        screen::Client::Handlers{
+            .on_message = [this, index](const Message& message) { shown(index, message); },
+            .on_arrival = [this, index](auto&&... what) { arrived(index, what...); },
+            .on_close =
+                [this](const Address& publisher, std::string_view reason, bool refused) {
+                  if (refused) {
+                    throw Error("{} refused: {}", to_string(publisher), reason);
+                  }
+                  tally_.add_disconnect();
+                }});
+  }
+
+  void shown(std::size_t index, const Message& message) {
+    const UnixNanos arrival = run_.time(env_);
+    tally_.add_shown(message, arrival);
+    if (index == 0 && message.type == Message::Type::kResult) {
+      tally_.add_stages(message, arrival);
+    }
+    const bool covers_last = message.from <= run_.span.last && run_.span.last <= message.to;
+    finished_ += covers_last && message.type != Message::Type::kStale ? 1 : 0;
+  }
+
+  void arrived(std::size_t index, std::size_t link, const Address& publisher, std::string_view text,
+               const Message& message) {
+    const UnixNanos arrival = run_.time(env_);
+    const bool is_result = message.type == Message::Type::kResult;
+    const std::uint64_t hash = is_result ? hash_groups(message.body) : 0;
+    if (is_result) {
+      tally_.add_groups(message.to, hash);
+    }
+    if (run_.options.record.empty()) {
+      return;
+    }
+    auto out = std::back_inserter(unwritten_);
+    fmt::format_to(out, R"({{"screen":{},"link":{},"publisher":{},"arrival_ns":{},"type":"{}")",
+                   index, link, screen::json_string(to_string(publisher)), count(arrival),
+                   to_string(message.type));
+    if (is_result) {
+      fmt::format_to(out, R"(,"version":{},"late":{},"age_ms":{:.0f},"groups_hash":"{:016x}")",
+                     count(message.to), message.late, to_millis(message.age), hash);
+    }
+    if (index == 0 || !is_result) {
+      fmt::format_to(out, R"(,"message":{})", text);
+    }
+    unwritten_ += "}\n";
+  }
+
+  void flush_record() {
+    if (unwritten_.empty()) {
+      return;
+    }
+    const std::lock_guard lock{run_.record_mutex};
+    if (!(run_.record << unwritten_ << std::flush)) {
+      throw Error("cannot write to {}", run_.options.record.string());
+    }
+    unwritten_.clear();
+  }
+
+  Run& run_;
+  SystemEnv env_;
+  Tally tally_;
+  std::list<screen::Client> clients_;
+  std::size_t finished_ = 0;
+  std::string unwritten_;
+};
+
+/// Keeps Run::offset true to the gateways' clock, or to this machine's.
+class Timekeeper {
+ public:
+  Timekeeper(SystemEnv& env, Run& run) : env_(env), run_(run) {
+    if (!run.options.local_clock) {
+      clock_.emplace(env, run.cluster.addresses(RoleKind::kGateway),
+                     run.cluster.hello("screens", wire::Hello::STATUS));
+    }
+  }
+
+  /// False while the time is unknown.
+  bool update() {
+    const auto earliest = clock_ ? clock_->earliest() : env_.wall_clock();
+    const auto latest = clock_ ? clock_->latest() : earliest;
+    if (!earliest || !latest) {
+      return false;
+    }
+    error_ = (*latest - *earliest) / 2;
+    run_.offset = (*earliest + error_).time_since_epoch() - env_.now().time_since_epoch();
+    return true;
+  }
+
+  Duration error() const { return error_; }
+
+ private:
+  SystemEnv& env_;
+  Run& run_;
+  std::optional<ClusterClock> clock_;
+  Duration error_{};
+};
+
+void run_until(SystemEnv& env, const std::function<bool()>& done) {
+  const Handle poll = env.every(kPollPeriod, [&] {
+    if (done()) {
+      env.stop();
+    }
+  });
+  env.run();
+}
+
+std::vector<Address> chosen_publishers(const Cluster& cluster, const std::string& name) {
+  if (name.empty()) {
+    return screen::publisher_addresses(cluster);
+  }
+  const NodeSpec& node = cluster.node(name);
+  if (node.role != RoleKind::kPublisher) {
+    throw Error("{} is not a publisher", name);
+  }
+  return {{node.address.host, node.http_port}};
+}
+
+Span span_after(UnixNanos start, std::chrono::seconds duration, std::chrono::seconds step) {
+  const auto second = std::chrono::floor<std::chrono::seconds>(start);
+  const Version first = second - second.time_since_epoch() % step + step;
+  return {first, first + (std::max(duration, step) / step - 1) * step, step};
+}
+
+}  // namespace
+
+Outcome run(const Cluster& cluster, const Options& options) {
+  if (const std::size_t sockets = options.screens * options.links;
+      screen::reserve_sockets(sockets) < sockets) {
+    throw Error("{} connections need more open files than `ulimit -Hn` allows", sockets);
+  }
+  Run run{cluster, options, chosen_publishers(cluster, options.publisher)};
+  if (!options.record.empty()) {
+    run.record.open(options.record);
+    if (!run.record) {
+      throw Error("cannot create {}", options.record.string());
+    }
+  }
+
+  SystemEnv env{cluster.credentials};
+  const Handle interrupt = env.on_interrupt([&] {
+    run.abandoned = true;
+    throw Error("interrupted");
+  });
+  Timekeeper timekeeper{env, run};
+  const Instant give_up = env.now() + kClockPatience;
+  run_until(env, [&] { return timekeeper.update() || env.now() > give_up; });
+  if (!timekeeper.update()) {
+    throw Error(
+        "a majority of the gateways did not tell the time; start them, or use "
+        "--local-clock");
+  }
+  run.span = span_after(run.time(env) + options.warm_up, options.duration,
+                        wire::step_of(cluster.settings));
+
+  std::vector<std::future<Tally>> sections;
+  sections.reserve(options.threads);
+  for (std::size_t number = 0; number < options.threads; ++number) {
+    sections.push_back(std::async(std::launch::async, [&run, number] {
+      return Section{run, number}.play();
+    }));
+  }
+  Outcome outcome{Tally{run.span}};
+  run_until(env, [&] {
+    timekeeper.update();
+    if (run.time(env) >= run.span.first) {
+      outcome.clock_error = std::max(outcome.clock_error, timekeeper.error());
+    }
+    return std::ranges::all_of(
+        sections, [](auto& section) { return section.wait_for(0s) == std::future_status::ready; });
+  });
+  for (auto& section : sections) {
+    outcome.tally.merge(section.get());
+  }
+  return outcome;
+}
+
+}  // namespace comove::crowd

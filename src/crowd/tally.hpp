@@ -1,0 +1,80 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "base/time.hpp"
+#include "screen/message.hpp"
+
+namespace comove::crowd {
+
+/// Times counted in tenths of a millisecond, so that memory does not grow with the samples.
+class Histogram {
+ public:
+  void add(double millis);
+  void merge(const Histogram& other);
+  std::uint64_t samples() const { return samples_; }
+
+  /// The nearest-rank quantile of `total` samples, of which those never added are infinite.
+  double quantile(double share, std::uint64_t total) const;
+
+ private:
+  std::map<std::int64_t, std::uint64_t> counts_;
+  std::uint64_t samples_ = 0;
+};
+
+/// The versions that are measured, both ends included.
+struct Span {
+  Version first;
+  Version last;
+  std::chrono::seconds step{1};
+
+  std::int64_t versions() const { return last < first ? 0 : (last - first) / step + 1; }
+};
+
+/// A hash of the groups in a result's body, equal wherever they are equal.
+std::uint64_t hash_groups(std::string_view body);
+
+/// What some screens received in a span. A version that a screen did not get as a result, for
+/// whatever reason, counts as infinitely late.
+class Tally {
+ public:
+  explicit Tally(Span span) : span_(span) {}
+
+  /// Counts a message that a screen showed at cluster time `arrival`.
+  void add_shown(const screen::Message& message, UnixNanos arrival);
+  /// Compares a result's groups with all others of its version.
+  void add_groups(Version version, std::uint64_t hash);
+  /// Takes the stage times of a result. One screen's results are enough.
+  void add_stages(const screen::Message& result, UnixNanos arrival);
+  void add_disconnect() { ++disconnects_; }
+  void merge(const Tally& other);
+
+  std::uint64_t results() const { return latency_.samples(); }
+
+  /// `clock_error` is how far the arrival times may be off.
+  std::string to_json(std::uint64_t screens, Duration clock_error) const;
+  std::string to_text(std::uint64_t screens, Duration clock_error) const;
+
+ private:
+  static constexpr std::array<const char*, 5> kStages{"sealed", "graph", "chosen", "decided",
+                                                      "arrived"};
+
+  bool measures(Version version) const { return span_.first <= version && version <= span_.last; }
+  std::uint64_t disagreements() const;
+
+  Span span_;
+  Histogram latency_;
+  std::array<Histogram, kStages.size()> stages_;
+  std::map<Version, std::set<std::uint64_t>> hashes_;
+  std::uint64_t late_ = 0;
+  std::uint64_t skipped_ = 0;
+  std::uint64_t stale_ = 0;
+  std::uint64_t disconnects_ = 0;
+};
+
+}  // namespace comove::crowd

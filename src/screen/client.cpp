@@ -1,0 +1,246 @@
+#include "screen/client.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/ssl/host_name_verification.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+
+#include "base/error.hpp"
+#include "screen/transport.hpp"
+#include "wire/settings.hpp"
+
+namespace comove::screen {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr Duration kCheckPeriod = 200ms;
+/// The wait after every publisher has been tried in vain.
+constexpr Duration kRetryPause = 200ms;
+
+Client::Options checked(Client::Options options) {
+  if (options.publishers.empty()) {
+    throw Error("the cluster file lists no publisher");
+  }
+  if (!options.view.empty() && !wire::is_name(options.view)) {
+    throw Error("\"{}\" is not the name of a view", options.view);
+  }
+  options.links = std::clamp<std::size_t>(options.links, 1, options.publishers.size());
+  return options;
+}
+
+}  // namespace
+
+/// One attempt at one publisher. Its slot and its pending operations share it.
+class Client::Connection : public std::enable_shared_from_this<Connection> {
+  /// A completion handler that runs `step` on success, and does nothing once we are closed.
+  auto then(auto step) {
+    return [this, self = shared_from_this(), step](error_code error, auto&&... values) {
+      if (!closed_) {
+        error ? fail(error) : step(values...);
+      }
+    };
+  }
+
+ public:
+  Connection(Client& client, std::size_t link, Address address, std::string target)
+      : client_(client),
+        link_(link),
+        address_(std::move(address)),
+        target_(std::move(target)),
+        resolver_(client.env_.io()),
+        stream_(tcp::socket{client.env_.io()}, client.env_.client_tls()) {}
+
+  void start() {
+    resolver_.async_resolve(address_.host, std::to_string(address_.port),
+                            tcp::resolver::numeric_service, then([this](const auto& endpoints) {
+                              asio::async_connect(stream_.next_layer().socket(), endpoints,
+                                                  then([this](const auto&) { secure(); }));
+                            }));
+  }
+
+  /// The client hears no more of it.
+  void close() {
+    closed_ = true;
+    stream_.next_layer().close();
+  }
+
+  bool can_probe() const { return stream_.is_open() && !probing_; }
+
+  void probe() {
+    static constexpr std::string_view kProbe = "time";
+    probing_ = true;
+    stream_.async_write(asio::buffer(kProbe), then([this](std::size_t) { probing_ = false; }));
+  }
+
+ private:
+  void secure() {
+    Transport::Tls* tls = stream_.next_layer().tls();
+    if (tls == nullptr) {
+      return upgrade();
+    }
+    tls->set_verify_callback(asio::ssl::host_name_verification(address_.host));
+    tls->async_handshake(Transport::Tls::client, then([this] { upgrade(); }));
+  }
+
+  void upgrade() {
+    const Credentials& credentials = client_.cluster_.credentials;
+    if (credentials.secured()) {
+      stream_.set_option(beast::websocket::stream_base::decorator(
+          [token = credentials.view_token](beast::websocket::request_type& request) {
+            request.set(beast::http::field::authorization, "Bearer " + token);
+          }));
+    }
+    stream_.read_message_max(kMaxMessageBytes);
+    stream_.async_handshake(response_, url_authority(address_), target_, then([this] {
+                              client_.probe(link_);
+                              read();
+                            }));
+  }
+
+  void read() {
+    buffer_.clear();
+    stream_.async_read(
+        buffer_, then([this](std::size_t bytes) {
+          client_.receive(link_, {static_cast<const char*>(buffer_.data().data()), bytes});
+          read();
+        }));
+  }
+
+  void fail(error_code error) {
+    if (error != beast::websocket::error::upgrade_declined) {
+      return client_.drop(link_, error.message());
+    }
+    const bool our_fault =
+        beast::http::to_status_class(response_.result()) == beast::http::status_class::client_error;
+    client_.drop(link_, fmt::format("{} {}", response_.result_int(), response_.body()), our_fault);
+  }
+
+  Client& client_;
+  std::size_t link_;
+  Address address_;
+  std::string target_;
+  tcp::resolver resolver_;
+  WebSocket stream_;
+  beast::websocket::response_type response_;
+  beast::flat_buffer buffer_;
+  bool probing_ = false;
+  bool closed_ = false;
+};
+
+std::vector<Address> publisher_addresses(const Cluster& cluster) {
+  std::vector<Address> addresses;
+  for (const NodeSpec* node : cluster.with_role(RoleKind::kPublisher)) {
+    addresses.push_back({node->address.host, node->http_port});
+  }
+  return addresses;
+}
+
+std::string url_authority(const Address& address) {
+  const bool is_ipv6 = address.host.find(':') != std::string::npos;
+  return is_ipv6 ? fmt::format("[{}]:{}", address.host, address.port) : to_string(address);
+}
+
+Client::Client(SystemEnv& env, const Cluster& cluster, Options options, Handlers handlers)
+    : env_(env),
+      cluster_(cluster),
+      options_(checked(std::move(options))),
+      handlers_(std::move(handlers)),
+      slots_(options_.links),
+      merger_(wire::step_of(cluster.settings), options_.links, env.now(), options_.after),
+      timer_(env.every(kCheckPeriod, [this] { check(); })) {
+  for (std::size_t link = 0; link < slots_.size(); ++link) {
+    slots_[link].publisher = (options_.first + link) % options_.publishers.size();
+    dial(link);
+  }
+}
+
+Client::~Client() {
+  for (const Slot& slot : slots_) {
+    if (slot.connection) {
+      slot.connection->close();
+    }
+  }
+}
+
+void Client::dial(std::size_t link) {
+  std::string target = "/v1/stream?view=" + options_.view;
+  if (const auto covered = merger_.covered()) {
+    target += fmt::format("&after={}", count(*covered));
+  }
+  Slot& slot = slots_[link];
+  merger_.dialing(link, env_.now());
+  slot.connection = std::make_shared<Connection>(*this, link, options_.publishers[slot.publisher],
+                                                 std::move(target));
+  slot.connection->start();
+}
+
+void Client::receive(std::size_t link, std::string_view text) {
+  Message message;
+  try {
+    message = decode(text);
+  } catch (const Error& error) {
+    return drop(link, error.what());
+  }
+  Slot& slot = slots_[link];
+  slot.failures = 0;
+  if (handlers_.on_arrival) {
+    handlers_.on_arrival(link, options_.publishers[slot.publisher], text, message);
+  }
+  for (const Message& shown : merger_.receive(link, std::move(message), env_.now())) {
+    handlers_.on_message(shown);
+  }
+}
+
+void Client::drop(std::size_t link, std::string_view reason, bool refused) {
+  Slot& slot = slots_[link];
+  std::exchange(slot.connection, nullptr)->close();
+  merger_.closed(link);
+  const std::size_t publishers = options_.publishers.size();
+  const Address& failed = options_.publishers[slot.publisher];
+  const auto shares_publisher = [&](const Slot& other) {
+    return &other != &slot && other.publisher == slot.publisher;
+  };
+  do {
+    slot.publisher = (slot.publisher + 1) % publishers;
+  } while (std::ranges::any_of(slots_, shares_publisher));
+  const bool all_tried = ++slot.failures > publishers - slots_.size();
+  slot.retry = env_.after(all_tried ? kRetryPause : 0s, [this, link] { dial(link); });
+  if (handlers_.on_close) {
+    handlers_.on_close(failed, reason, refused);
+  }
+}
+
+void Client::probe(std::size_t link) {
+  Connection& connection = *slots_[link].connection;
+  if (connection.can_probe() && merger_.take_probe(link, env_.now())) {
+    connection.probe();
+  }
+}
+
+void Client::check() {
+  const Instant now = env_.now();
+  const bool has_spare = options_.publishers.size() > slots_.size();
+  for (std::size_t link = 0; link < slots_.size(); ++link) {
+    if (!slots_[link].connection) {
+      continue;
+    }
+    if (merger_.is_silent(link, now)) {
+      drop(link, "it went silent");
+    } else if (has_spare && merger_.should_move(link, now)) {
+      drop(link, "it is stale");
+    } else {
+      probe(link);
+    }
+  }
+  if (const auto stale = merger_.check(now)) {
+    handlers_.on_message(*stale);
+  }
+}
+
+}  // namespace comove::screen

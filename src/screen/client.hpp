@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/cluster.hpp"
+#include "screen/merger.hpp"
+#include "system/system_env.hpp"
+
+namespace comove::screen {
+
+/// Where each of the cluster's publishers serves screens, in file order.
+std::vector<Address> publisher_addresses(const Cluster& cluster);
+
+/// Host and port as a URL writes them.
+std::string url_authority(const Address& address);
+
+/// A screen: it keeps WebSockets to the cluster's publishers, replaces those that fail, and shows
+/// one ordered stream (see Merger). It may not be destroyed from inside its own handlers.
+class Client {
+ public:
+  struct Options {
+    /// Empty for the cluster's first view.
+    std::string view;
+    std::optional<Version> after;
+    /// Tried in turn, starting with number `first`.
+    std::vector<Address> publishers;
+    std::size_t first = 0;
+    /// How many publishers to listen to at once. With two, losing one costs no time at all.
+    std::size_t links = 2;
+  };
+
+  /// The arguments are valid only during the call. Any but the first may be empty.
+  struct Handlers {
+    /// Results, skips and stale messages, to be shown in this order.
+    std::function<void(const Message&)> on_message;
+    /// Each message as it came, before on_message.
+    std::function<void(std::size_t link, const Address&, std::string_view text, const Message&)>
+        on_arrival;
+    /// A connection or an attempt has ended, and another follows. `refused` means that the
+    /// publisher rejected the request itself (the token, the view), so trying again is futile.
+    std::function<void(const Address&, std::string_view reason, bool refused)> on_close;
+  };
+
+  /// `env` and `cluster` outlive this.
+  Client(SystemEnv& env, const Cluster& cluster, Options options, Handlers handlers);
+  ~Client();
+
+ private:
+  class Connection;
+  struct Slot {
+    std::size_t publisher = 0;
+    std::size_t failures = 0;
+    std::shared_ptr<Connection> connection;
+    Handle retry;
+  };
+
+  void dial(std::size_t link);
+  void receive(std::size_t link, std::string_view text);
+  void drop(std::size_t link, std::string_view reason, bool refused = false);
+  void probe(std::size_t link);
+  void check();
+
+  SystemEnv& env_;
+  const Cluster& cluster_;
+  Options options_;
+  Handlers handlers_;
+  std::vector<Slot> slots_;
+  Merger merger_;
+  Handle timer_;
+};
+
+}  // namespace comove::screen

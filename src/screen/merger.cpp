@@ -1,0 +1,154 @@
+#include "screen/merger.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace comove::screen {
+namespace {
+
+/// Enough that one slow answer does no harm, and few enough that clock drift does none.
+constexpr std::size_t kOffsetsKept = 4;
+
+}  // namespace
+
+Merger::Merger(std::chrono::seconds step, std::size_t links, Instant now,
+               std::optional<Version> after)
+    : step_(step),
+      links_(links),
+      fresh_until_(now + step + kStaleMargin),
+      trusted_until_(now),
+      heard_(now) {
+  if (after) {
+    covered_ = *after - after->time_since_epoch() % step;
+  }
+}
+
+void Merger::dialing(std::size_t link, Instant now) {
+  links_.at(link) = {.dialed = now, .heard = now};
+}
+
+void Merger::closed(std::size_t link) { links_.at(link).open = false; }
+
+std::vector<Message> Merger::receive(std::size_t link, Message message, Instant now) {
+  LinkState& state = links_.at(link);
+  state.open = true;
+  state.heard = heard_ = now;
+
+  std::vector<Message> shown;
+  switch (message.type) {
+    case Message::Type::kResult:
+      state.had_result = true;
+      state.stale.reset();
+      if (!covered_ || message.to > *covered_) {
+        correct_age(state, message, now);
+        last_result_ = message.to;
+        stale_ = false;
+        shown = cover(std::move(message));
+      }
+      break;
+    case Message::Type::kSkipped:
+      if (covered_ && message.to > *covered_) {
+        shown = cover(std::move(message));
+      }
+      break;
+    case Message::Type::kStale:
+      state.stale = std::move(message.reason);
+      break;
+    case Message::Type::kHeartbeat:
+      if (message.time && state.probe_pending) {
+        record_time(state, *message.time);
+      }
+      break;
+  }
+  if (auto stale = check(now)) {
+    shown.push_back(std::move(*stale));
+  }
+  return shown;
+}
+
+void Merger::record_time(LinkState& state, UnixNanos time) {
+  state.probe_pending = false;
+  offsets_.push_back(time.time_since_epoch() - state.probed->time_since_epoch());
+  if (offsets_.size() > kOffsetsKept) {
+    offsets_.pop_front();
+  }
+}
+
+void Merger::correct_age(const LinkState& state, Message& result, Instant now) {
+  const Duration stated = result.age;
+  if (offsets_.empty()) {
+    // All we know is that it was written after we dialled.
+    result.age += now - state.dialed;
+  } else {
+    const UnixNanos latest{now.time_since_epoch() + std::ranges::min(offsets_)};
+    result.age = std::max(stated, latest - result.to);
+  }
+  result.late = result.age > kLateAfter;
+  const Duration in_transit = result.age - stated;
+  fresh_until_ = now - in_transit + step_ + kStaleMargin;
+  trusted_until_ = now + kLateAfter;
+}
+
+std::vector<Message> Merger::cover(Message message) {
+  std::vector<Message> shown;
+  if (covered_) {
+    const Version next = *covered_ + step_;
+    if (message.from > next) {
+      // Two publishers that were dialled with no `after` can begin at different versions.
+      shown.push_back({.type = Message::Type::kSkipped,
+                       .from = next,
+                       .to = message.from - step_,
+                       .reason = "changed publisher"});
+    } else if (message.type == Message::Type::kSkipped) {
+      message.from = next;
+    }
+  }
+  covered_ = message.to;
+  shown.push_back(std::move(message));
+  return shown;
+}
+
+std::optional<Message> Merger::check(Instant now) {
+  if (stale_) {
+    return {};
+  }
+  std::optional<std::string> told;
+  bool any_current = false;
+  for (const LinkState& state : links_) {
+    if (state.open && state.stale) {
+      told = state.stale;
+    }
+    any_current = any_current || (state.open && !state.stale);
+  }
+  // One stale publisher says nothing about a result that another has only just delivered.
+  const bool refused = told && !any_current && now >= trusted_until_;
+  if (!refused && now <= fresh_until_ && now - heard_ <= kMaxSilence) {
+    return {};
+  }
+  stale_ = true;
+  return Message{.type = Message::Type::kStale,
+                 .from = last_result_,
+                 .to = last_result_,
+                 .reason = told.value_or(any_current ? "no new version" : "no publisher")};
+}
+
+bool Merger::take_probe(std::size_t link, Instant now) {
+  LinkState& state = links_.at(link);
+  if (state.probe_pending || (state.probed && now - *state.probed < kProbePeriod)) {
+    return false;
+  }
+  state.probed = now;
+  state.probe_pending = true;
+  return true;
+}
+
+bool Merger::is_silent(std::size_t link, Instant now) const {
+  return now - links_.at(link).heard > kMaxSilence;
+}
+
+bool Merger::should_move(std::size_t link, Instant now) const {
+  const LinkState& state = links_.at(link);
+  return state.stale && (state.had_result || now - state.dialed > kStalePatience);
+}
+
+}  // namespace comove::screen

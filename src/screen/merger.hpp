@@ -1,0 +1,82 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.hpp"
+#include "screen/encode.hpp"
+#include "screen/message.hpp"
+
+namespace comove::screen {
+
+/// The logic of a screen, free of I/O. It turns the messages of one or more connections to
+/// publishers ("links", numbered from 0) into one stream that covers each version once, in order.
+///
+/// It never reads a wall clock. A publisher's statement of the time was made after we asked for
+/// it, so that time plus all that has passed since we asked is an upper bound on cluster time,
+/// however long the statement or any later message lay in a buffer.
+class Merger {
+ public:
+  /// A link that brings nothing for this long is given up.
+  static constexpr Duration kMaxSilence = 2 * kHeartbeatPeriod;
+  static constexpr Duration kProbePeriod = 5s;
+  /// How long we stay with a publisher that has been stale from the start.
+  static constexpr Duration kStalePatience = 5s;
+
+  Merger(std::chrono::seconds step, std::size_t links, Instant now,
+         std::optional<Version> after = {});
+
+  /// What a new connection passes as `after`.
+  std::optional<Version> covered() const { return covered_; }
+
+  /// Call before each attempt to connect, and closed() when the attempt or connection ends.
+  void dialing(std::size_t link, Instant now);
+  void closed(std::size_t link);
+
+  /// What to show now: results and skips, and perhaps a stale message. Ages are corrected.
+  std::vector<Message> receive(std::size_t link, Message message, Instant now);
+
+  /// Call several times a second. Gives a stale message once each time the screen goes stale.
+  std::optional<Message> check(Instant now);
+
+  /// Whether to send a probe on this link now. The caller must do so if it says yes.
+  bool take_probe(std::size_t link, Instant now);
+
+  bool is_silent(std::size_t link, Instant now) const;
+
+  /// Whether the link's publisher is stale and another, if there is one, should be tried.
+  bool should_move(std::size_t link, Instant now) const;
+
+ private:
+  struct LinkState {
+    Instant dialed;
+    Instant heard;
+    bool open = false;
+    bool had_result = false;
+    /// The publisher's reason, while it says that it is stale.
+    std::optional<std::string> stale;
+    std::optional<Instant> probed;
+    bool probe_pending = false;
+  };
+
+  void record_time(LinkState& state, UnixNanos time);
+  void correct_age(const LinkState& state, Message& result, Instant now);
+  std::vector<Message> cover(Message message);
+
+  std::chrono::seconds step_;
+  std::vector<LinkState> links_;
+  std::optional<Version> covered_;
+  Version last_result_{};
+  /// Recent upper bounds on cluster time minus our monotonic clock.
+  std::deque<Duration> offsets_;
+  Instant fresh_until_;
+  Instant trusted_until_;
+  Instant heard_;
+  bool stale_ = false;
+};
+
+}  // namespace comove::screen

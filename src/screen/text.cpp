@@ -1,0 +1,99 @@
+#include "screen/text.hpp"
+
+#include <fmt/chrono.h>
+
+#include <algorithm>
+#include <boost/json/parse.hpp>
+#include <boost/json/value.hpp>
+
+namespace comove::screen {
+namespace {
+
+namespace json = boost::json;
+
+/// A list of names is cut here, which keeps a group's line within 100 columns.
+constexpr std::size_t kListColumns = 48;
+
+std::string printable(std::string_view text) {
+  std::string out{text};
+  std::ranges::replace_if(
+      out, [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; }, '?');
+  return out;
+}
+
+std::string clock_time(Version version) {
+  return fmt::format("{:%F %T}Z", fmt::gmtime(static_cast<std::time_t>(count(version))));
+}
+
+std::string list_names(const json::array& names) {
+  std::string out;
+  std::size_t listed = 0;
+  for (; listed < names.size() && out.size() < kListColumns; ++listed) {
+    out += " " + printable(names[listed].as_string());
+  }
+  return listed < names.size() ? fmt::format("{} +{}", out, names.size() - listed) : out;
+}
+
+double number(const json::value& value) { return value.is_null() ? 0 : value.to_number<double>(); }
+
+std::string warnings(const Message& message, const json::object& result) {
+  std::string out = message.late ? "  LATE" : "";
+  if (result.at("warming_up").as_bool()) {
+    out += "  WARMING UP";
+  }
+  if (number(result.at("searchers")) == 0) {
+    out += "  NO SEARCHERS";
+  }
+  if (const json::array& missing = result.at("missing_lines").as_array(); !missing.empty()) {
+    out += "  MISSING LINES:" + list_names(missing);
+  }
+  if (const json::value* notice = result.if_contains("notice")) {
+    out += "\n  " + printable(notice->as_string());
+  }
+  return out;
+}
+
+std::string result_text(const Message& message) {
+  const json::value parsed = json::parse(encode(message));
+  const json::object& result = parsed.as_object();
+  std::string out = fmt::format(
+      "{}  version {}  {}  age {:.0f} ms  {} instruments  {} edges  {} searchers{}\n",
+      clock_time(message.to), count(message.to), printable(result.at("view").as_string()),
+      to_millis(message.age), result.at("instruments").as_int64(), result.at("edges").as_int64(),
+      result.at("searchers").as_int64(), warnings(message, result));
+  const json::array& groups = result.at("groups").as_array();
+  if (groups.empty()) {
+    return out + "  no groups\n";
+  }
+  out += "      id  size  corr  move bp   age s  members\n";
+  for (const json::value& group : groups) {
+    const json::array& members = group.at("members").as_array();
+    out += fmt::format("  {:6} {:5} {:5.2f} {:+8.1f} {:7} {}\n", group.at("id").as_int64(),
+                       members.size(), number(group.at("mean_correlation")),
+                       number(group.at("return_bp")),
+                       count(message.to) - group.at("since").as_int64(), list_names(members));
+  }
+  return out;
+}
+
+}  // namespace
+
+std::string to_text(const Message& message) {
+  switch (message.type) {
+    case Message::Type::kResult:
+      return result_text(message);
+    case Message::Type::kSkipped:
+      return fmt::format("SKIPPED {} to {}: {}\n", clock_time(message.from), clock_time(message.to),
+                         printable(message.reason));
+    case Message::Type::kStale:
+      return fmt::format("STALE: {}; {}\n", printable(message.reason),
+                         message.to == Version{}
+                             ? "there is no result yet"
+                             : "the last result was for " + clock_time(message.to));
+    case Message::Type::kHeartbeat:
+      break;
+  }
+  return {};
+}
+
+}  // namespace comove::screen
