@@ -26,12 +26,14 @@ std::uint32_t read_fraction(TomlSection& section, std::string_view key, std::uin
 }
 
 void read_settings(TomlSection section, wire::Settings& settings) {
+  // Checking after each key places the error. min_moves is bounded by the window, so it is held
+  // at 0 until its turn.
+  const wire::Settings defaults = settings;
+  settings.set_min_moves(0);
   for (const file_keys::Setting& setting : file_keys::kSettings) {
-    if (const auto value = section.integer(setting.key, 0, UINT32_MAX)) {
-      (settings.*setting.set)(*value);
-    }
-    // The default of min_moves may exceed a short window until its own key has been read.
-    if (setting.key != "window") section.checking(setting.key, [&] { wire::validate(settings); });
+    const auto value = section.integer(setting.key, 0, UINT32_MAX);
+    (settings.*setting.set)(value.value_or((defaults.*setting.get)()));
+    section.checking(setting.key, [&] { wire::validate(settings); });
   }
   settings.set_max_spread_e4(read_fraction(section, "max_spread", settings.max_spread_e4()));
   for (const std::string& line : section.texts("lines")) settings.add_lines(line);

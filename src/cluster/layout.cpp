@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <iterator>
 #include <map>
-#include <set>
 #include <utility>
 
 #include "base/error.hpp"
@@ -109,18 +108,19 @@ std::vector<std::string> place_searchers(std::span<const Slot> slots, bool share
   return hosts;
 }
 
-/// The relays beyond the first two live among the searchers. Where machines have several searchers,
-/// each gets a relay, so that the graph crosses the network once a machine.
+/// The relays beyond the first two live among the searchers. A machine with several searchers has
+/// its own, so that the graph crosses the network to it once. The other searchers share relays.
 std::vector<std::string> place_farm_relays(const std::vector<std::string>& searchers,
                                            std::size_t fan_out) {
   std::vector<std::string> hosts;
   if (searchers.size() <= kCopies * (fan_out - 1)) return hosts;
-  const std::size_t machines = std::set(searchers.begin(), searchers.end()).size();
-  const bool one_each = searchers.size() >= kSearchersWorthARelay * machines;
-  const std::size_t count =
-      std::max(divide_up(searchers.size(), fan_out - 1), one_each ? machines : 0);
-  for (std::size_t i = 0; i < count; ++i) {
-    hosts.push_back(searchers[(2 * i + 1) * searchers.size() / (2 * count)]);
+  std::map<std::string, std::size_t> crowds;
+  for (const std::string& host : searchers) ++crowds[host];
+  std::map<std::string, std::size_t> served;
+  std::size_t scattered = 0;
+  for (const std::string& host : searchers) {
+    std::size_t& earlier = crowds[host] >= kSearchersWorthARelay ? served[host] : scattered;
+    if (earlier++ % (fan_out - 1) == 0) hosts.push_back(host);
   }
   return hosts;
 }

@@ -1,0 +1,1 @@
+comove_test(cluster comove::cluster OpenSSL::Crypto)

@@ -1,0 +1,35 @@
+#include "cluster/credentials.hpp"
+
+#include <gtest/gtest.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <memory>
+#include <set>
+
+namespace comove {
+namespace {
+
+std::shared_ptr<X509> parse(const std::string& pem) {
+  const std::shared_ptr<BIO> text(BIO_new_mem_buf(pem.c_str(), -1), BIO_free);
+  return {PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free};
+}
+
+TEST(Credentials, CertificateNamesEveryHostAndOnlyItsAuthoritySignedIt) {
+  const Credentials ours = create_credentials({"a.example", "192.0.2.7", "2001:db8::1"}, 30);
+  const auto certificate = parse(ours.certificate);
+  EXPECT_EQ(X509_check_host(certificate.get(), "a.example", 0, 0, nullptr), 1);
+  EXPECT_EQ(X509_check_host(certificate.get(), "b.example", 0, 0, nullptr), 0);
+  EXPECT_EQ(X509_check_ip_asc(certificate.get(), "192.0.2.7", 0), 1);
+  EXPECT_EQ(X509_check_ip_asc(certificate.get(), "2001:db8::1", 0), 1);
+  EXPECT_EQ(X509_check_ca(certificate.get()), 0);
+
+  const Credentials theirs = create_credentials({"a.example"}, 30);
+  EXPECT_EQ(X509_verify(certificate.get(), X509_get0_pubkey(parse(ours.authority).get())), 1);
+  EXPECT_NE(X509_verify(certificate.get(), X509_get0_pubkey(parse(theirs.authority).get())), 1);
+  const std::set tokens{ours.node_token, ours.feed_token, ours.view_token, theirs.view_token};
+  EXPECT_EQ(tokens.size(), 4);
+}
+
+}  // namespace
+}  // namespace comove

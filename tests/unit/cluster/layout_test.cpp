@@ -1,0 +1,99 @@
+#include "cluster/layout.hpp"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <set>
+
+#include "base/error.hpp"
+#include "base/random.hpp"
+#include "wire/settings.hpp"
+
+namespace comove {
+namespace {
+
+Cluster plan(const std::vector<Machine>& machines, const Demand& demand) {
+  Cluster cluster{.settings = wire::default_settings()};
+  lay_out(cluster, machines, demand);
+  return cluster;
+}
+
+std::vector<Machine> alike(std::size_t count, unsigned cores) {
+  std::vector<Machine> machines(count);
+  for (std::size_t i = 0; i < count; ++i) machines[i] = {fmt::format("host{}", i), cores};
+  return machines;
+}
+
+/// The number of different hosts among the role's nodes whose rank satisfies `chosen`.
+std::size_t spread(const Cluster& cluster, RoleKind role, const auto& chosen) {
+  std::set<std::string> hosts;
+  const std::vector<Address> addresses = cluster.addresses(role);
+  for (std::size_t rank = 0; rank < addresses.size(); ++rank) {
+    if (chosen(rank)) hosts.insert(addresses[rank].host);
+  }
+  return hosts.size();
+}
+
+void expect_survives_any_one_machine(const Cluster& cluster) {
+  const auto all = [](std::size_t) { return true; };
+  EXPECT_EQ(spread(cluster, RoleKind::kGateway, all), cluster.with_role(RoleKind::kGateway).size());
+  EXPECT_GE(spread(cluster, RoleKind::kJudge, all), 2);
+  EXPECT_GE(spread(cluster, RoleKind::kPublisher, all), 2);
+  EXPECT_EQ(spread(cluster, RoleKind::kRelay, [](std::size_t rank) { return rank < 2; }), 2);
+  const std::size_t stripes = cluster.tuning.stripes;
+  for (std::size_t stripe = 0; stripe < stripes; ++stripe) {
+    const auto copies = [&](std::size_t rank) { return rank % stripes == stripe; };
+    EXPECT_GE(spread(cluster, RoleKind::kCorrelator, copies), 2);
+  }
+}
+
+TEST(Layout, AnyMixOfMachinesSurvivesTheLossOfOne) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    std::vector<Machine> machines = alike(3 + random.below(seed % 10 == 0 ? 998 : 20), 1);
+    for (Machine& machine : machines) machine.cores = 1 << random.below(5);
+    const Demand demand{.instruments = static_cast<std::uint32_t>(1 + random.below(40'000)),
+                        .screens = static_cast<std::uint32_t>(random.below(10'000)),
+                        .searchers = random.below(1000)};
+    const Cluster cluster = plan(machines, demand);
+
+    expect_survives_any_one_machine(cluster);
+    EXPECT_EQ(cluster.with_role(RoleKind::kSearcher).size(), demand.searchers);
+    EXPECT_GE(cluster.with_role(RoleKind::kRelay).size() * (cluster.tuning.fan_out - 1),
+              demand.searchers);
+    EXPECT_LE(1ULL * demand.instruments * demand.instruments / 2 / cluster.tuning.stripes, 25e6);
+    std::set<Address> taken;
+    for (const NodeSpec& node : cluster.nodes) {
+      for (const Address& address : listeners(node)) ASSERT_TRUE(taken.insert(address).second);
+    }
+    for (const Address& address : taken) ASSERT_LT(address.port, 16'384);
+  }
+}
+
+TEST(Layout, SixtyFourMachinesKeepSearchersApartWithARelayEach) {
+  const Cluster cluster = plan(alike(64, 8), {.searchers = 500});
+  EXPECT_EQ(cluster.with_role(RoleKind::kGateway).size(), 5);
+  std::map<std::string, std::set<RoleKind>> roles;
+  for (const NodeSpec& node : cluster.nodes) roles[node.address.host].insert(node.role);
+  EXPECT_EQ(roles.size(), 64);
+  for (const auto& [host, here] : roles) {
+    if (here.contains(RoleKind::kSearcher)) {
+      EXPECT_THAT(here, testing::ElementsAre(RoleKind::kRelay, RoleKind::kSearcher)) << host;
+    } else {
+      EXPECT_EQ(here.size(), 1) << host;
+    }
+  }
+}
+
+TEST(Layout, OneMachineGetsEveryRoleOnPortsJustAboveTheScreen) {
+  const Cluster cluster = plan(alike(1, 2), {.port = 9000});
+  EXPECT_EQ(cluster.node("publisher-1").http_port, 9000);
+  EXPECT_EQ(cluster.with_role(RoleKind::kGateway).size(), 3);
+  EXPECT_EQ(cluster.with_role(RoleKind::kSearcher).size(), 1);
+  EXPECT_EQ(cluster.nodes.back().metrics_port, 9025);
+  EXPECT_THROW(plan(alike(1, 2), {.port = 65'530}), Error);
+}
+
+}  // namespace
+}  // namespace comove

@@ -1,0 +1,1 @@
+comove_test(monitoring comove::monitoring comove::node comove::sim)

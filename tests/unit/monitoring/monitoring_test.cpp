@@ -1,0 +1,102 @@
+#include <gmock/gmock.h>
+
+#include "cluster/layout.hpp"
+#include "monitoring/prometheus_metrics.hpp"
+#include "monitoring/status_text.hpp"
+#include "node/reception.hpp"
+#include "sim/world/world.hpp"
+#include "wire/settings.hpp"
+
+namespace comove {
+namespace {
+
+using testing::ContainsRegex;
+using testing::HasSubstr;
+using testing::Not;
+
+/// Ready at version 100, except that judges are at 97. The first gateway leads.
+class FakeNode : public Role {
+ public:
+  FakeNode(Env& env, const Cluster& cluster, const NodeSpec& spec)
+      : spec_(spec), reception_(env, cluster, spec, *this) {}
+
+  void accept(std::unique_ptr<Link>&& /*link*/, const wire::Hello& /*hello*/) override {}
+
+  void describe(wire::NodeStatus& status) const override {
+    status.set_state("ready");
+    status.set_ready(true);
+    status.set_leader(spec_.name == "gateway-1");
+    status.set_version(spec_.role == RoleKind::kJudge ? 97 : 100);
+    status.set_detail("a\x1b[2J\nb");
+  }
+
+ private:
+  const NodeSpec& spec_;
+  Reception reception_;
+};
+
+class Status : public testing::Test {
+ protected:
+  void SetUp() override {
+    const Machine machine{"unused", 2};
+    lay_out(cluster, {&machine, 1}, {.searchers = 600});
+    for (NodeSpec& node : cluster.nodes) {
+      node.address.host = node.name;
+      world.machine(node.name).boot(
+          [&](Env& env) { return std::make_shared<FakeNode>(env, cluster, node); });
+    }
+  }
+
+  std::vector<NodeReport> survey(const Cluster& as) {
+    world.machine("operator").boot([&](Env& env) {
+      return std::make_shared<Survey>(env, as, 1s, [&](auto all) { reports = std::move(all); });
+    });
+    EXPECT_TRUE(world.run_until([&] { return !reports.empty(); }, 2s));
+    return reports;
+  }
+
+  Cluster cluster{.id = "test", .settings = wire::default_settings()};
+  std::vector<NodeReport> reports;
+  sim::World world{1};
+};
+
+TEST_F(Status, OneSilentSearcherStandsOutAmongSixHundred) {
+  world.network().cut("searcher-77", "operator");
+  const std::string table = status_table(survey(cluster), false);
+  EXPECT_THAT(table, ContainsRegex("searcher-77 [^\n]* silent"));
+  EXPECT_THAT(table, ContainsRegex("599 searchers +ready"));
+  EXPECT_THAT(table, ContainsRegex("judge-1 [^\n]* 97 +3 s"));
+  EXPECT_THAT(table, HasSubstr("can take quotes"));
+  EXPECT_THAT(table, Not(HasSubstr("\x1b")));
+  EXPECT_LT(std::ranges::count(table, '\n'), 20);
+  EXPECT_EQ(std::ranges::count(status_json(reports), '\n'), cluster.nodes.size());
+}
+
+TEST_F(Status, WithoutALeaderNoQuotesCanBeTaken) {
+  world.machine("gateway-1").lose_power();
+  EXPECT_FALSE(can_take_quotes(survey(cluster)));
+  EXPECT_THAT(status_json(reports), HasSubstr(R"("pid":null)"));
+}
+
+TEST_F(Status, AnotherClustersFileIsRefused) {
+  Cluster other = cluster;
+  other.id = "other";
+  EXPECT_EQ(survey(other).front().status.state(), "refused");
+}
+
+TEST(PrometheusMetrics, ExportsCountersGaugesAndStages) {
+  PrometheusMetrics metrics({.name = "judge-1", .role = RoleKind::kJudge});
+  metrics.add("results", 2);
+  metrics.add("results", 3);
+  metrics.set("edges", 9);
+  metrics.time("choose", 3ms);
+  const std::string text = metrics.scrape({});
+  EXPECT_THAT(text, HasSubstr("comove_results_total{node=\"judge-1\",role=\"judge\"} 5\n"));
+  EXPECT_THAT(text, HasSubstr("comove_edges{node=\"judge-1\",role=\"judge\"} 9\n"));
+  EXPECT_THAT(text, HasSubstr("comove_ready{node=\"judge-1\",role=\"judge\"} 0\n"));
+  EXPECT_THAT(text, HasSubstr("stage=\"choose\",le=\"0.002\"} 0\n"));
+  EXPECT_THAT(text, HasSubstr("stage=\"choose\",le=\"0.005\"} 1\n"));
+}
+
+}  // namespace
+}  // namespace comove
