@@ -1,5 +1,6 @@
 #include "correlation/exact.hpp"
 
+#include <algorithm>
 #include <boost/multiprecision/cpp_int.hpp>
 #include <cmath>
 
@@ -65,6 +66,11 @@ Loading loading(const Window& window, Vertex v) {
   }
   result.spread = std::sqrt(unexplained);
   return result;
+}
+
+double correlation(const Loading& a, const Loading& b, std::int64_t products) {
+  const double shared = static_cast<double>(products) - a.mean * b.mean - a.market * b.market;
+  return std::clamp(shared / (a.spread * b.spread), -1.0, 1.0);
 }
 
 }  // namespace comove

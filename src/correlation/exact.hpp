@@ -26,4 +26,7 @@ struct Loading {
 
 Loading loading(const Window& window, Vertex v);
 
+/// In floating point, for people to read. Both have variance.
+double correlation(const Loading& a, const Loading& b, std::int64_t products);
+
 }  // namespace comove

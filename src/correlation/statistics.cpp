@@ -11,9 +11,7 @@ std::optional<double> correlation(const Window& window, Vertex a, Vertex b) {
   const Loading x = loading(window, a);
   const Loading y = loading(window, b);
   if (x.spread == 0 || y.spread == 0) return std::nullopt;
-  const auto products = static_cast<double>(sum_of_products(window, a, b));
-  const double shared = products - x.mean * y.mean - x.market * y.market;
-  return std::clamp(shared / (x.spread * y.spread), -1.0, 1.0);
+  return correlation(x, y, sum_of_products(window, a, b));
 }
 
 double mean_correlation(const Window& window, std::span<const Vertex> members) {
