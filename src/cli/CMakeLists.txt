@@ -3,6 +3,7 @@ add_executable(comove ${sources})
 target_compile_definitions(comove PRIVATE COMOVE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(comove PRIVATE
   absl::strings
+  Boost::json
   CLI11::CLI11
   comove::base
   comove::cluster
@@ -10,5 +11,6 @@ target_link_libraries(comove PRIVATE
   comove::files
   comove::graph
   comove::monitoring
+  comove::search
   comove::supervisor
 )

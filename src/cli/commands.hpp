@@ -8,6 +8,7 @@ namespace comove::cli {
 
 void add_plan(CLI::App& app);
 void add_screens(CLI::App& app);
+void add_solve(CLI::App& app);
 void add_status(CLI::App& app);
 void add_up(CLI::App& app);
 void add_watch(CLI::App& app);

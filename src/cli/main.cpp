@@ -15,6 +15,7 @@ int main(int argc, char** argv) try {
   app.require_subcommand(1);
   comove::cli::add_plan(app);
   comove::cli::add_screens(app);
+  comove::cli::add_solve(app);
   comove::cli::add_status(app);
   comove::cli::add_up(app);
   comove::cli::add_watch(app);

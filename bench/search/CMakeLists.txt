@@ -1,0 +1,4 @@
+foreach(name IN ITEMS runs)
+  add_executable(search_${name} ${name}.cpp)
+  target_link_libraries(search_${name} PRIVATE CLI11::CLI11 comove::files comove::search)
+endforeach()
