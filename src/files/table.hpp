@@ -22,12 +22,16 @@ struct TableRow {
   std::vector<std::string> cells;
 };
 
-/// A table with more rows is an Error.
-inline constexpr std::size_t kMaxTableRows = 1'000'000;
+/// A larger table is an Error.
+inline constexpr std::size_t kMaxTableBytes = 64 << 20;
 
 /// Reads a small CSV file, compressed or not, with any common separator, passing over title rows
 /// and empty ones. Throws Error with the file, line and cause.
 std::vector<TableRow> read_table(const std::filesystem::path& path,
                                  const std::vector<TableColumn>& columns);
+
+/// The same for text that is already in memory. Messages call it `name`.
+std::vector<TableRow> parse_table(std::string_view name, std::string_view text,
+                                  const std::vector<TableColumn>& columns);
 
 }  // namespace comove

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "files/input.hpp"
+#include "files/layout.hpp"
+#include "files/read_options.hpp"
+#include "files/read_report.hpp"
+
+namespace comove {
+
+/// Whole rows of one file, which can be parsed apart from the rest.
+struct Block {
+  std::shared_ptr<const Layout> layout;
+  std::string text;
+  /// In a file's first block: how many lines of the file come before the text.
+  std::optional<std::uint64_t> header_lines;
+};
+
+/// Cuts the files of an input into blocks, and works out each file's layout on the way.
+class BlockReader {
+ public:
+  static constexpr std::size_t kBlockBytes = 2 << 20;
+
+  /// Counts files and adds notes in `report`. It and `options` must outlive this.
+  BlockReader(const std::filesystem::path& path, const ReadOptions& options, ReadReport& report);
+
+  /// Nothing after the last. `buffer` is storage to use again.
+  std::optional<Block> next(std::string buffer);
+
+  const Input& input() const { return input_; }
+
+ private:
+  std::optional<Block> open_file(std::string& buffer);
+  ReadOptions open_lobster(const std::string& book);
+  void skip_file(std::string_view why);
+  void read_rows(std::string& text);
+  void join_lobster_rows(std::string& text);
+
+  std::filesystem::path path_;
+  const ReadOptions& options_;
+  ReadReport& report_;
+  Input input_;
+  std::shared_ptr<const Layout> layout_;
+  bool file_ended_ = true;
+  /// The start of a row that the last block did not finish.
+  std::string carried_;
+  /// While a LOBSTER message file is open: its book file.
+  std::optional<LineReader> book_;
+};
+
+}  // namespace comove

@@ -1,0 +1,167 @@
+#include "files/csv.hpp"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/locale/utf.hpp>
+
+#include "base/error.hpp"
+
+namespace comove {
+namespace {
+
+constexpr std::size_t kNone = std::string_view::npos;
+
+bool is_blank(char c) { return c == ' ' || c == '\t' || c == '\r'; }
+
+/// The quote that closes the one at `open`.
+std::size_t closing_quote(std::string_view text, std::size_t open) {
+  std::size_t at = text.find('"', open + 1);
+  while (at != kNone && at + 1 < text.size() && text[at + 1] == '"') {
+    at = text.find('"', at + 2);
+  }
+  return at;
+}
+
+}  // namespace
+
+bool CsvRows::next() {
+  while (at_ < text_.size()) {
+    if (read_row()) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool CsvRows::read_row() {
+  cells_.clear();
+  if (!unescaped_.empty()) {
+    unescaped_.clear();
+  }
+  line_ = ++lines_read_;
+  bool any = false;
+  for (bool more = true; more;) {
+    while (at_ < text_.size() && text_[at_] == ' ') {
+      ++at_;
+    }
+    std::optional<std::string_view> cell;
+    if (at_ < text_.size() && text_[at_] == '"') {
+      cell = read_quoted();
+    }
+    std::string_view text = cell ? *cell : read_plain();
+    while (!text.empty() && is_blank(text.back())) {
+      text.remove_suffix(1);
+    }
+    while (!text.empty() && is_blank(text.front())) {
+      text.remove_prefix(1);
+    }
+    any |= !text.empty();
+    cells_.emplace_back(text.data(), text.size());
+    more = at_ < text_.size() && text_[at_++] == separator_;
+  }
+  return any;
+}
+
+std::string_view CsvRows::read_plain() {
+  const char* const start = text_.data() + at_;
+  const char* end = start;
+  for (const char* last = text_.end(); end != last && *end != separator_ && *end != '\n';) {
+    ++end;
+  }
+  at_ += end - start;
+  return {start, end};
+}
+
+std::optional<std::string_view> CsvRows::read_quoted() {
+  const std::size_t close = closing_quote(text_, at_);
+  if (close == kNone) {
+    return std::nullopt;
+  }
+  std::size_t end = close + 1;
+  while (end < text_.size() && text_[end] != separator_ && is_blank(text_[end])) {
+    ++end;
+  }
+  if (end < text_.size() && text_[end] != separator_ && text_[end] != '\n') {
+    return std::nullopt;
+  }
+  const std::string_view cell = text_.substr(at_ + 1, close - at_ - 1);
+  lines_read_ += std::ranges::count(cell, '\n');
+  at_ = end;
+  if (cell.find('"') == kNone) {
+    return cell;
+  }
+  return unescaped_.emplace_back(absl::StrReplaceAll(std::string{cell}, {{"\"\"", "\""}}));
+}
+
+std::size_t whole_rows_size(std::string_view text) {
+  constexpr std::string_view kBeforeCell = ",;\t| \n";
+  std::size_t size = 0;
+  for (std::size_t from = 0; from < text.size();) {
+    const std::size_t quote = text.find('"', from);
+    const std::size_t newline = text.substr(from, quote - from).rfind('\n');
+    size = newline == kNone ? size : from + newline + 1;
+    if (quote == kNone) {
+      break;
+    }
+    const bool opens = quote == 0 || kBeforeCell.find(text[quote - 1]) != kNone;
+    const std::size_t end = opens ? closing_quote(text, quote) : quote;
+    from = end == kNone ? text.size() : end + 1;
+  }
+  return size;
+}
+
+std::string_view text_of(std::string_view file, std::string_view start) {
+  if (start.starts_with("\xff\xfe") || start.starts_with("\xfe\xff")) {
+    throw Error("{}: is UTF-16 text; save it as UTF-8", file);
+  }
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  return start.substr(start.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+}
+
+std::string heading_key(std::string_view heading) {
+  std::string key;
+  for (const char c : heading) {
+    if (absl::ascii_isalnum(c)) {
+      key += absl::ascii_tolower(c);
+    }
+  }
+  return key;
+}
+
+std::optional<std::size_t> find_heading(std::span<const std::string> keys,
+                                        std::span<const std::string_view> wanted) {
+  for (const std::string_view key : wanted) {
+    if (const auto found = std::ranges::find(keys, key); found != keys.end()) {
+      return found - keys.begin();
+    }
+  }
+  return std::nullopt;
+}
+
+bool is_missing(std::string_view cell) {
+  constexpr auto kWords = std::to_array<std::string_view>(
+      {"",     "-",   "--", ".",  "nan", "nat", "na",  "n/a", "#n/a", "<na>", "null",
+       "none", "\\n", "0n", "0w", "-0w", "0np", "0nt", "0nn", "0nz",  "inf",  "-inf"});
+  return cell.size() <= 4 &&
+         std::ranges::find(kWords, absl::AsciiStrToLower(std::string{cell})) != kWords.end();
+}
+
+bool is_utf8(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  for (const char* at = text.begin(); at != text.end();) {
+    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(at, text.end()))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+std::string shown(std::string_view cell) {
+  constexpr std::size_t kMaxBytes = 60;
+  return fmt::format("{:?}{}", cell.substr(0, kMaxBytes), cell.size() > kMaxBytes ? "..." : "");
+}
+
+}  // namespace comove

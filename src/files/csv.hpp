@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace comove {
+
+/// The separators that are tried when none is given.
+inline constexpr std::string_view kSeparators = ",;\t|";
+
+/// A header is looked for among this many rows; those above it are titles.
+inline constexpr std::size_t kMaxTitleRows = 50;
+
+/// The rows of CSV text (RFC 4180, with any separator), trimmed, without the empty ones.
+class CsvRows {
+ public:
+  /// `text` must outlive this.
+  CsvRows(std::string_view text, char separator) : text_(text), separator_(separator) {}
+
+  /// False after the last row. A double quote that is never closed is an ordinary character.
+  bool next();
+
+  /// Valid until the next call of next().
+  std::span<const std::string_view> cells() const { return cells_; }
+
+  /// The line on which the row starts, from 1.
+  std::uint64_t line() const { return line_; }
+
+  /// How much of the text has been read.
+  std::size_t bytes_read() const { return at_; }
+  std::uint64_t lines_read() const { return lines_read_; }
+
+ private:
+  bool read_row();
+  std::string_view read_plain();
+  std::optional<std::string_view> read_quoted();
+
+  std::string_view text_;
+  char separator_;
+  std::size_t at_ = 0;
+  std::uint64_t line_ = 0;
+  std::uint64_t lines_read_ = 0;
+  std::vector<std::string_view> cells_;
+  std::deque<std::string> unescaped_;
+};
+
+/// The length of the rows of `text` that are complete: up to the last newline outside quotes.
+std::size_t whole_rows_size(std::string_view text);
+
+/// The start of a file without its byte-order mark. Throws Error if it is not UTF-8 text at all.
+std::string_view text_of(std::string_view file, std::string_view start);
+
+/// A heading's letters and digits in lower case, so that "Bid Price" and "bid_price" are equal.
+std::string heading_key(std::string_view heading);
+
+/// The place in `keys` of the first of `wanted` that is there.
+std::optional<std::size_t> find_heading(std::span<const std::string> keys,
+                                        std::span<const std::string_view> wanted);
+
+/// Whether a cell says that it has no value: empty, NaN, null, N/A, kdb+'s 0n and the like.
+bool is_missing(std::string_view cell);
+
+bool is_utf8(std::string_view text);
+
+/// A cell as a message shows it: in quotes, cut short, with control characters escaped.
+std::string shown(std::string_view cell);
+
+}  // namespace comove

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace comove {
+
+/// The symbol that a one-symbol file is named for: the name without its folders, extensions and
+/// date. "BRK.B.csv.gz" gives BRK.B, and "BTCUSDT-bookTicker-2024-01-01.csv" BTCUSDT.
+std::string symbol_in_name(std::string_view file);
+
+/// The date, as 2024-01-31 or 20240131, in a file's name, or else in its nearest folder's.
+std::optional<std::chrono::sys_days> date_in_name(std::string_view file);
+
+/// LOBSTER keeps times in a message file and prices in a book file. Given the first, this is the
+/// name of the second.
+std::optional<std::string> lobster_book_name(std::string_view file);
+bool is_lobster_book(std::string_view file);
+
+}  // namespace comove

@@ -1,0 +1,146 @@
+#include "files/header.hpp"
+
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "files/csv.hpp"
+#include "files/headings.hpp"
+
+namespace comove {
+namespace {
+
+/// Enough to see a decimal mark in, without copying a wide table whole.
+constexpr std::size_t kSampleCells = 5'000;
+
+Row keys_of(const Row& row) {
+  Row keys;
+  std::ranges::transform(row, std::back_inserter(keys), heading_key);
+  return keys;
+}
+
+Row row_of(const CsvRows& rows) { return {rows.cells().begin(), rows.cells().end()}; }
+
+bool has_digit(std::string_view cell) { return cell.find_first_of("0123456789") != cell.npos; }
+
+/// A number, a date or a clock time. A symbol can be all digits, so this settles nothing alone.
+bool starts_with_digit(std::string_view cell) { return has_digit(cell.substr(0, 1)); }
+
+bool names_time(const Row& row, const ReadOptions& options) {
+  if (options.time_column.empty()) {
+    return row.front().empty() || find_heading(keys_of(row), headings::kTime);
+  }
+  if (starts_with_digit(options.time_column)) {
+    return !std::ranges::all_of(row, starts_with_digit);
+  }
+  return std::ranges::count(keys_of(row), heading_key(options.time_column)) != 0;
+}
+
+/// Whether every heading after the first is the likes of Close or Volume.
+bool is_field_row(const Row& row) {
+  const auto is_field = [](const std::string& key) {
+    return std::ranges::count(headings::kPrice, key) + std::ranges::count(headings::kOther, key) >
+           0;
+  };
+  const Row keys = keys_of(row);
+  return keys.size() > 1 && std::count_if(keys.begin() + 1, keys.end(), is_field) * 2 >=
+                                static_cast<std::ptrdiff_t>(keys.size());
+}
+
+/// Whether these are yfinance's rows of fields and of symbols, in either order.
+bool is_two_level(const Row& upper, const Row& lower) {
+  const auto is_label = [](const Row& row) {
+    const std::string key = heading_key(row.front());
+    return key.empty() || key == "price" || key == "ticker";
+  };
+  const auto is_full = [](const Row& row) {
+    return std::count(row.begin() + 1, row.end(), "") == 0;
+  };
+  return upper.size() == lower.size() && is_label(upper) && is_label(lower) && is_full(upper) &&
+         is_full(lower) && is_field_row(upper) != is_field_row(lower);
+}
+
+/// Whether `below` can be the first row of data under `headings`, which a title's next row is not.
+bool fits(const Row& headings, const Row& below) {
+  const auto width = [](const Row& row) {
+    return row.rend() - std::ranges::find_if(row.rbegin(), row.rend(), &std::string::size);
+  };
+  const bool is_header = find_heading(keys_of(below), headings::kTime) &&
+                         width(below) > width(headings) &&
+                         std::ranges::none_of(below, starts_with_digit);
+  return width(headings) >= 2 && !is_header && std::ranges::any_of(below, has_digit);
+}
+
+/// `rows` has just read the last row of headings.
+Header make_header(std::string_view start, char separator, const CsvRows& rows, Row headings) {
+  Header header{.separator = separator,
+                .line = rows.line(),
+                .lines = rows.lines_read(),
+                .bytes = rows.bytes_read(),
+                .headings = std::move(headings)};
+  while (header.headings.size() > 1 && header.headings.back().empty()) {
+    header.headings.pop_back();
+  }
+  header.keys = keys_of(header.headings);
+  CsvRows below{start.substr(header.bytes), separator};
+  for (std::size_t cells = 0; cells < kSampleCells && below.next(); cells += header.keys.size()) {
+    header.sample.push_back(row_of(below));
+    header.sample.back().resize(header.headings.size());
+  }
+  return header;
+}
+
+std::optional<Header> find_with(std::string_view start, char separator,
+                                const ReadOptions& options) {
+  CsvRows rows{start, separator};
+  if (!options.header.empty()) {
+    return make_header(start, separator, rows, absl::StrSplit(options.header, ','));
+  }
+  for (std::size_t tried = 0; tried < kMaxTitleRows && rows.next(); ++tried) {
+    Row row = row_of(rows);
+    CsvRows ahead = rows;
+    const Row below = ahead.next() ? row_of(ahead) : Row{};
+    if (row.size() < 2) {
+      continue;
+    }
+    if (is_two_level(row, below)) {
+      const bool fields_first = is_field_row(row);
+      Header header = make_header(start, separator, ahead, fields_first ? below : row);
+      header.fields = keys_of(fields_first ? row : below);
+      header.headings.front() = header.keys.front() = "time";
+      return header;
+    }
+    if (names_time(row, options) && (below.empty() || fits(row, below))) {
+      return make_header(start, separator, rows, std::move(row));
+    }
+  }
+  return std::nullopt;
+}
+
+/// How many cells of the sample hold anything: the right separator finds the most.
+std::size_t first_row_cells(const Header& header) {
+  const Row& row = header.sample.empty() ? header.headings : header.sample.front();
+  return header.headings.size() + row.size() - std::ranges::count(row, "");
+}
+
+}  // namespace
+
+std::optional<Header> find_header(std::string_view start, const ReadOptions& options) {
+  if (options.separator) {
+    return find_with(start, *options.separator, options);
+  }
+  constexpr std::size_t kMaxTitleBytes = 64 << 10;
+  std::optional<Header> best;
+  for (const char separator : kSeparators) {
+    if (start.substr(0, kMaxTitleBytes).find(separator) == start.npos) {
+      continue;
+    }
+    auto header = find_with(start, separator, options);
+    if (header && (!best || first_row_cells(*header) > first_row_cells(*best))) {
+      best = std::move(header);
+    }
+  }
+  return best;
+}
+
+}  // namespace comove

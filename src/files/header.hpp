@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "files/read_options.hpp"
+
+namespace comove {
+
+using Row = std::vector<std::string>;
+
+/// A file's headings, with a sample of the rows below them.
+struct Header {
+  char separator = ',';
+  /// The line of the headings, and the lines and bytes up to the first row of data.
+  std::uint64_t line = 0;
+  std::uint64_t lines = 0;
+  std::size_t bytes = 0;
+  Row headings;
+  /// heading_key() of each.
+  Row keys;
+  /// In a table with two rows of headings, as yfinance writes: each column's Close, Volume, ...
+  /// The headings are then the symbols.
+  Row fields;
+  /// Each as long as the headings.
+  std::vector<Row> sample;
+};
+
+/// Finds the separator and the headings at the start of a file: the first row that has a heading
+/// for the time and is as wide as the rows below it. Nothing if there is none.
+std::optional<Header> find_header(std::string_view start, const ReadOptions& options);
+
+}  // namespace comove

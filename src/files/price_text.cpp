@@ -1,0 +1,152 @@
+#include "files/price_text.hpp"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <limits>
+#include <string>
+
+#include "base/error.hpp"
+#include "files/csv.hpp"
+
+namespace comove {
+namespace {
+
+constexpr int kPlaces = 9;
+constexpr std::int64_t kMax = std::numeric_limits<std::int64_t>::max();
+
+constexpr auto kPowers = [] {
+  std::array<std::int64_t, 19> powers{1};
+  for (std::size_t i = 1; i < powers.size(); ++i) {
+    powers[i] = 10 * powers[i - 1];
+  }
+  return powers;
+}();
+
+constexpr bool is_digit(char c) { return c >= '0' && c <= '9'; }
+
+std::size_t leading_digits(std::string_view text) {
+  return std::ranges::find_if_not(text, is_digit) - text.begin();
+}
+
+/// The usual case: up to nine digits either side of the mark, and nothing else.
+std::optional<Price> parse_simple(std::string_view text, char mark) {
+  const char* at = text.begin();
+  std::int64_t digits = 0;
+  const auto take_digits = [&] {
+    const char* const start = at;
+    for (; at != text.end() && at - start < kPlaces && is_digit(*at); ++at) {
+      digits = 10 * digits + (*at - '0');
+    }
+    return at - start;
+  };
+  if (take_digits() == 0) {
+    return std::nullopt;
+  }
+  std::ptrdiff_t places = 0;
+  if (at != text.end() && *at == mark) {
+    ++at;
+    places = take_digits();
+    at = std::find_if_not(at, text.end(), is_digit);
+  }
+  return at == text.end() ? std::optional{Price{digits * kPowers[kPlaces - places]}} : std::nullopt;
+}
+
+/// digits * 10^exponent
+struct Decimal {
+  bool negative = false;
+  std::string digits;
+  int exponent = 0;
+};
+
+std::size_t thousands_mark_size(std::string_view text, char decimal_mark) {
+  const std::string_view other = decimal_mark == '.' ? "," : ".";
+  // The last two are the no-break spaces that spreadsheets write in much of Europe.
+  for (const auto mark : std::to_array<std::string_view>({other, "'", " ", "\u00a0", "\u202f"})) {
+    if (text.starts_with(mark) && leading_digits(text.substr(mark.size())) == 3) {
+      return mark.size();
+    }
+  }
+  return 0;
+}
+
+std::optional<Decimal> parse_decimal(std::string_view text, char mark) {
+  Decimal number{.negative = text.starts_with('-')};
+  text.remove_prefix(number.negative || text.starts_with('+') ? 1 : 0);
+  const auto take_digits = [&] {
+    const std::size_t size = leading_digits(text);
+    number.digits += text.substr(0, size);
+    text.remove_prefix(size);
+    return size;
+  };
+  if (const std::size_t size = take_digits(); size >= 1 && size <= 3 && number.digits[0] != '0') {
+    while (const std::size_t mark_size = thousands_mark_size(text, mark)) {
+      text.remove_prefix(mark_size);
+      take_digits();
+    }
+  }
+  if (text.starts_with(mark)) {
+    text.remove_prefix(1);
+    number.exponent = -static_cast<int>(take_digits());
+  }
+  if (text.starts_with('e') || text.starts_with('E')) {
+    text.remove_prefix(text.substr(1).starts_with('+') ? 2 : 1);
+    std::int16_t exponent = 0;
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), exponent);
+    if (error != std::errc{}) {
+      return std::nullopt;
+    }
+    text.remove_prefix(end - text.begin());
+    number.exponent += exponent;
+  }
+  return text.empty() && !number.digits.empty() ? std::optional{number} : std::nullopt;
+}
+
+PriceCell to_price(const Decimal& number, int decimals) {
+  const int size = static_cast<int>(number.digits.size());
+  const int kept = size + number.exponent + kPlaces - decimals;
+  std::int64_t nanos = 0;
+  for (int i = 0; i < kept; ++i) {
+    const int digit = i < size ? number.digits[i] - '0' : 0;
+    if (nanos > (kMax - digit) / 10) {
+      return {PriceStatus::kHuge};
+    }
+    nanos = 10 * nanos + digit;
+  }
+  return {.price = Price{number.negative ? -nanos : nanos}};
+}
+
+/// Databento's and LOBSTER's numbers for an empty side of the book.
+bool is_sentinel(std::string_view text) {
+  return text == "9223372036854775807" || text == "9999999999" || text == "-9999999999";
+}
+
+}  // namespace
+
+PriceCell parse_price(std::string_view text, PriceStyle style) {
+  if (style.decimals == 0) {
+    if (const auto price = parse_simple(text, style.decimal_mark)) {
+      return {.price = *price};
+    }
+  }
+  if (text.empty() || is_sentinel(text) || is_missing(text)) {
+    return {PriceStatus::kMissing};
+  }
+  if (const auto number = parse_decimal(text, style.decimal_mark)) {
+    return to_price(*number, style.decimals);
+  }
+  const bool point = style.decimal_mark == '.';
+  if (parse_decimal(text, point ? ',' : '.')) {
+    throw Error("the price {} has a decimal {}, but this file is read with a {}; see --decimal",
+                shown(text), point ? "comma" : "point", point ? "point" : "comma");
+  }
+  throw Error("{} is not a price; write a number alone, such as 123.45", shown(text));
+}
+
+std::optional<char> proven_decimal_mark(std::string_view text) {
+  const bool point = parse_decimal(text, '.').has_value();
+  const bool comma = parse_decimal(text, ',').has_value();
+  return point == comma ? std::nullopt : std::optional{point ? '.' : ','};
+}
+
+}  // namespace comove

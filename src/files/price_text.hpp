@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "base/quote.hpp"
+
+namespace comove {
+
+struct PriceStyle {
+  char decimal_mark = '.';
+  /// Prices are written in units of 10^-decimals.
+  int decimals = 0;
+};
+
+/// What a cell held in place of a price, if anything.
+enum class PriceStatus { kPrice, kMissing, kHuge };
+
+struct PriceCell {
+  PriceStatus status = PriceStatus::kPrice;
+  Price price;
+};
+
+/// Reads a decimal exactly, cutting digits after the ninth place. Takes a sign, an exponent and
+/// thousands marks. Throws Error for any other text that is not a known way to say "no price".
+PriceCell parse_price(std::string_view text, PriceStyle style);
+
+/// The decimal mark that a number proves: "1,5" and "1.234,567" prove a comma, "1,234" nothing.
+std::optional<char> proven_decimal_mark(std::string_view text);
+
+}  // namespace comove

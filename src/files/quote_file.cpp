@@ -1,0 +1,90 @@
+#include "files/quote_file.hpp"
+
+#include <limits>
+#include <optional>
+
+#include "files/scan.hpp"
+#include "files/sorter.hpp"
+
+namespace comove {
+namespace {
+
+namespace fs = std::filesystem;
+
+class OrderedFile : public QuoteFile {
+ public:
+  OrderedFile(const fs::path& path, ReadOptions options) {
+    scan_.emplace(path, options);
+    if (options.in_order) {
+      return;
+    }
+    sorter_.emplace(std::uint64_t{options.memory_mib} << 20);
+    const bool can_reread = fs::is_regular_file(path) || fs::is_directory(path);
+    if (load(can_reread)) {
+      return;
+    }
+    // Too large to hold, and in order so far. If it stays so, it needs no sorting and no disk.
+    sorter_.reset();
+    while (scan_->report().steps_back == 0 && !scan_->next().empty()) {
+    }
+    if (scan_->report().steps_back == 0) {
+      checked_ = scan_->report();
+      options.in_order = true;
+      options.on_progress = nullptr;
+      scan_.emplace(path, options);
+    } else {
+      scan_.emplace(path, options);
+      sorter_.emplace(std::uint64_t{options.memory_mib} << 20);
+      load(false);
+    }
+  }
+
+  std::span<const Quote> next() override {
+    block_ = sorter_ ? sorter_->next() : scan_->next();
+    ids_.resize(scan_->symbols().size(), kUnused);
+    for (Quote& quote : block_) {
+      SymbolId& id = ids_[index(quote.symbol)];
+      if (id == kUnused) {
+        id = static_cast<SymbolId>(symbols_.size());
+        symbols_.push_back(scan_->symbols()[index(quote.symbol)]);
+      }
+      quote.symbol = id;
+    }
+    return block_;
+  }
+
+  std::span<const std::string> symbols() const override { return symbols_; }
+  const ReadReport& report() const override { return checked_ ? *checked_ : scan_->report(); }
+
+ private:
+  static constexpr auto kUnused = SymbolId{std::numeric_limits<std::uint32_t>::max()};
+
+  /// Gives the sorter the whole scan, unless it may give up on a sorted one that overflows memory.
+  bool load(bool may_give_up) {
+    for (auto quotes = scan_->next(); !quotes.empty(); quotes = scan_->next()) {
+      if (may_give_up && sorter_->full() && scan_->report().steps_back == 0) {
+        return false;
+      }
+      sorter_->add(std::move(quotes));
+    }
+    return true;
+  }
+
+  std::optional<Scan> scan_;
+  /// Without it, quotes come straight from the scan.
+  std::optional<Sorter> sorter_;
+  /// The report of the first pass, if there are two.
+  std::optional<ReadReport> checked_;
+  /// From the scan's ids to those in order of first use.
+  std::vector<SymbolId> ids_;
+  std::vector<std::string> symbols_;
+  std::vector<Quote> block_;
+};
+
+}  // namespace
+
+std::unique_ptr<QuoteFile> open_quote_file(const fs::path& path, const ReadOptions& options) {
+  return std::make_unique<OrderedFile>(path, options);
+}
+
+}  // namespace comove

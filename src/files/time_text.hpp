@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/time.hpp"
+#include "files/read_options.hpp"
+
+namespace comove {
+
+/// What a file's times leave unsaid.
+struct TimeStyle {
+  /// For written times with no offset. Without it they are UTC.
+  std::optional<absl::TimeZone> zone;
+  /// For times of day in a row with no date.
+  std::optional<std::chrono::sys_days> day;
+  DateOrder date_order = DateOrder::kUnknown;
+  std::string format;
+  std::int64_t unit_ns = 0;
+  /// Numbers are HHMMSS followed by the second's fraction, as in NYSE's TAQ files.
+  bool packed_clock = false;
+};
+
+/// An IANA name or an offset such as +05:30. Throws Error.
+absl::TimeZone parse_zone(std::string_view text);
+
+/// A date with nothing else. Throws Error.
+std::chrono::sys_days parse_date(std::string_view text, DateOrder order);
+
+/// Reads the times of one file. Not for two threads at once.
+class TimeParser {
+ public:
+  /// `style` must outlive this.
+  explicit TimeParser(const TimeStyle& style) : style_(style) {}
+
+  /// Nothing if the cell says that it has no time. `date` is the row's date cell, if it has one.
+  /// Times before 1970 come back as its first instant. Throws Error with the cause and remedy.
+  std::optional<UnixNanos> parse(std::string_view time, std::string_view date = {});
+
+  /// Whether any time so far was taken for UTC for want of a zone, and whether any needed none.
+  bool assumed_utc() const { return assumed_utc_; }
+  bool saw_absolute() const { return saw_absolute_; }
+
+ private:
+  std::optional<UnixNanos> parse_number(std::string_view text, std::string_view date);
+  UnixNanos parse_written(std::string_view text, std::string_view date);
+  UnixNanos parse_formatted(std::string_view text, std::string_view date);
+  std::chrono::sys_days day_of(std::string_view text, std::string_view date) const;
+  UnixNanos from_local(std::chrono::sys_days day, Duration clock);
+
+  const TimeStyle& style_;
+  bool assumed_utc_ = false;
+  bool saw_absolute_ = false;
+  /// The zone's offset in the local minute that was last asked about.
+  std::optional<std::chrono::sys_time<std::chrono::minutes>> minute_;
+  Duration offset_{};
+};
+
+}  // namespace comove
