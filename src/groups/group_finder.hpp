@@ -20,8 +20,8 @@ class GroupFinder {
       : search_(seed), budget_(budget) {}
 
   /// The result for the window's version, whose graph is `graph`, valid until the next call.
-  /// Versions must rise, and may be skipped. The timing fields are 0.
-  const wire::Result& find(const Window& window, const Graph& graph);
+  /// `graph_hash` is as in correlation/digest.hpp. Versions must rise, and may be skipped.
+  const wire::Result& find(const Window& window, const Graph& graph, std::uint64_t graph_hash);
 
  private:
   RankedSearch search_;

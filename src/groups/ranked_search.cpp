@@ -49,7 +49,7 @@ void RankedSearch::offer(std::span<const Clique> cliques) {
 }
 
 void RankedSearch::run(Work work) {
-  for (const Work until = spent_ + work; spent_ < until && !proven();) {
+  for (const Work until = spent_ + work; spent_ < until && promising();) {
     if (turn_ < ranks_in_play()) {
       const double turns = 1 + kPayoffBonus * workers_[turn_].payoff;
       search_rank(turn_++, static_cast<Work>(turns * plain_turn(ranking_->graph())));
@@ -91,7 +91,7 @@ bool RankedSearch::proven() const {
 
 bool RankedSearch::promising() const {
   const Work patience = std::max(kPatiencePerVertex * ranking_->graph().size(), spent_at_gain_);
-  return spent_ - spent_at_gain_ < patience && !proven();
+  return (tireless_ || spent_ - spent_at_gain_ < patience) && !proven();
 }
 
 /// The ranks that have a group, and the first vacant one.

@@ -19,7 +19,9 @@ namespace comove {
 /// comes a scout, which searches only the vertices of low degree that the others seldom visit.
 class RankedSearch {
  public:
-  explicit RankedSearch(std::uint64_t seed) : random_(seed), scout_{Search(random_())} {}
+  /// A `tireless` search stays promising until it is proven.
+  explicit RankedSearch(std::uint64_t seed, bool tireless = false)
+      : tireless_(tireless), random_(seed), scout_{Search(random_())} {}
 
   /// Moves to a new version of the graph, which is borrowed and must not change until the next
   /// begin(). Repairs the groups held so far. Ties go to `previous`, which may be any numbers.
@@ -31,7 +33,7 @@ class RankedSearch {
   /// Takes cliques found elsewhere, which the caller has checked against this graph.
   void offer(std::span<const Clique> cliques);
 
-  /// Searches for about `work`, or until proven().
+  /// Searches for about `work`, and less if it stops being promising().
   void run(Work work);
 
   /// Gives every rank a short turn, and then fills any vacant rank by exhaustive search. Returns
@@ -65,6 +67,7 @@ class RankedSearch {
   void record_gain(const Clique& clique, std::size_t rank);
   Work rows(std::size_t count) const;
 
+  bool tireless_;
   Random random_;
   std::optional<Ranking> ranking_;
   std::vector<Worker> workers_;

@@ -1,0 +1,1 @@
+comove_library(farm PUBLIC comove::cluster comove::groups PRIVATE spdlog::spdlog)

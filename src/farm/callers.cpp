@@ -1,0 +1,52 @@
+#include "farm/callers.hpp"
+
+#include <utility>
+
+#include "base/error.hpp"
+#include "wire/settings.hpp"
+
+namespace comove {
+
+void Callers::admit(std::unique_ptr<Link>&& link, const std::string& name) {
+  if (!wire::is_name(name)) throw Error("a node that reports cliques needs a valid name");
+  dismiss(name);
+  if (links_.size() == kMaxCallers) {
+    throw Error("{} nodes report here already; add relays to the cluster file", kMaxCallers);
+  }
+  link->set_max_frame_bytes(wire::kMaxClientFrameBytes);
+  link->set_handlers({
+      .on_message =
+          [this, name](wire::Message& message) {
+            handlers_.on_message(name, *message.mutable_farm());
+          },
+      .on_close = [this, name](std::string_view) { dismiss(name); },
+  });
+  links_.emplace(name, std::move(link));
+}
+
+void Callers::dismiss_all() {
+  for (const std::string& name : names()) dismiss(name);
+}
+
+bool Callers::keeps_up(const std::string& name) const {
+  return links_.at(name)->backlog_bytes() <= kMaxBacklogBytes;
+}
+
+void Callers::broadcast(const wire::Frame& frame) {
+  for (const auto& [name, link] : links_) {
+    if (keeps_up(name)) link->send(frame);
+  }
+}
+
+std::vector<std::string> Callers::names() const {
+  std::vector<std::string> all;
+  all.reserve(links_.size());
+  for (const auto& entry : links_) all.push_back(entry.first);
+  return all;
+}
+
+void Callers::dismiss(const std::string& name) {
+  if (const auto leaver = links_.extract(name)) handlers_.on_leave(leaver.key());
+}
+
+}  // namespace comove

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "runtime/link.hpp"
+
+namespace comove {
+
+/// The nodes that have dialled a relay or a judge to report to it, by name.
+class Callers {
+ public:
+  /// More are refused, and try elsewhere.
+  static constexpr std::size_t kMaxCallers = 256;
+  /// A caller with more than this still waiting to be sent to it is passed over.
+  static constexpr std::size_t kMaxBacklogBytes = 1 << 20;
+
+  struct Handlers {
+    /// May throw Error, which closes the caller's link.
+    std::function<void(const std::string& name, wire::FarmMessage&)> on_message;
+    std::function<void(const std::string& name)> on_leave;
+  };
+
+  explicit Callers(Handlers handlers) : handlers_(std::move(handlers)) {}
+
+  /// As Role::accept. An earlier caller of the same name leaves.
+  void admit(std::unique_ptr<Link>&& link, const std::string& name);
+  void dismiss_all();
+
+  /// Whether the caller is taking what it is sent.
+  bool keeps_up(const std::string& name) const;
+  void send(const std::string& name, wire::Frame frame) { links_.at(name)->send(std::move(frame)); }
+  /// To all that keep up.
+  void broadcast(const wire::Frame& frame);
+
+  std::vector<std::string> names() const;
+  std::size_t size() const { return links_.size(); }
+
+ private:
+  void dismiss(const std::string& name);
+
+  Handlers handlers_;
+  std::map<std::string, std::unique_ptr<Link>> links_;
+};
+
+}  // namespace comove

@@ -1,0 +1,93 @@
+#include "farm/collector.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "farm/messages.hpp"
+
+namespace comove {
+namespace {
+
+/// Keeps a sum of counts off the wire from wrapping.
+constexpr std::uint32_t kMaxSearchers = 1'000'000;
+
+}  // namespace
+
+void Collector::open(const GraphCopy& copy, const std::vector<std::string>& reporters) {
+  version_ = copy.version();
+  deadline_ = env_.now() + patience_;
+  pool_.emplace(copy.graph(), copy.rules());
+  searchers_ = 0;
+  for (auto& [name, reporter] : reporters_) {
+    if (reporter.expected) reporter.punctual = reporter.heard;
+    reporter.expected = reporter.heard = false;
+    for (; !reporter.early.empty(); reporter.early.pop_front()) {
+      Report& report = reporter.early.front();
+      if (report.version > version_) break;
+      if (report.version == version_) hear(name, reporter, report);
+    }
+  }
+  for (const std::string& name : reporters) reporters_[name].expected = true;
+  timer_ = env_.after(patience_, [this] {
+    env_.metrics().add("report_deadlines", 1);
+    on_due_();
+  });
+  check_due();
+}
+
+Tally Collector::close() {
+  Tally tally{pool_->best(), searchers_};
+  pool_.reset();
+  timer_.reset();
+  return tally;
+}
+
+void Collector::take(const std::string& name, const wire::Cliques& message) {
+  Report report{to_version(message.version()),
+                {unpack_cliques(message), std::min(message.searchers(), kMaxSearchers)}};
+  Reporter& reporter = reporters_[name];
+  if (report.version > version_) {
+    if (reporter.early.size() == kMaxEarlyReports) reporter.early.pop_front();
+    reporter.early.push_back(std::move(report));
+  } else if (report.version == version_ && is_open()) {
+    hear(name, reporter, report);
+  } else {
+    if (report.version == version_ && env_.now() <= deadline_) reporter.heard = true;
+    env_.metrics().add("late_reports", 1);
+  }
+  check_due();
+}
+
+void Collector::forget(const std::string& name) {
+  reporters_.erase(name);
+  check_due();
+}
+
+void Collector::hear(const std::string& name, Reporter& reporter, Report& report) {
+  if (std::exchange(reporter.heard, true)) return;
+  searchers_ = std::min(searchers_ + report.claims.searchers, kMaxSearchers);
+  for (Clique& clique : report.claims.cliques) {
+    if (pool_->add(std::move(clique))) continue;
+    env_.metrics().add("false_cliques", 1);
+    if (std::exchange(reporter.accused, true)) continue;
+    spdlog::warn("{} reported a false clique for version {}; such cliques are dropped", name,
+                 count(version_));
+  }
+}
+
+void Collector::check_due() {
+  if (!is_open()) return;
+  bool waiting = false;
+  for (const auto& [name, reporter] : reporters_) {
+    // One that has moved on to a later version will not report this one.
+    if (!reporter.expected || reporter.heard || !reporter.early.empty()) continue;
+    if (reporter.punctual) return;
+    waiting = true;
+  }
+  // With no searcher heard, even an unpunctual one is worth the wait.
+  if (!waiting || searchers_ > 0) timer_ = env_.after(0ns, on_due_);
+}
+
+}  // namespace comove

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "farm/graph_copy.hpp"
+#include "groups/pool.hpp"
+#include "runtime/env.hpp"
+
+namespace comove {
+
+/// What a round of reports brought.
+struct Tally {
+  /// Checked against the graph, and bounded as a CliquePool is.
+  std::vector<Clique> cliques;
+  std::uint32_t searchers = 0;
+};
+
+/// Gathers one view's reports for a relay or a judge, in one round for each version.
+///
+/// A round is due when all its reporters have been heard, or at its deadline. One that missed the
+/// last deadline is not waited for until it makes one again, so a stalled node costs one wait and
+/// not one a version. Reports that come after the round has closed are dropped: their searchers
+/// carry what they found into the next version.
+class Collector {
+ public:
+  /// `on_due` is called at most once a round, and should close() it.
+  Collector(Env& env, Duration patience, std::function<void()> on_due)
+      : env_(env), patience_(patience), on_due_(std::move(on_due)) {}
+
+  /// Starts the round for `copy`, which must not change until close().
+  void open(const GraphCopy& copy, const std::vector<std::string>& reporters);
+  bool is_open() const { return pool_.has_value(); }
+  Tally close();
+
+  /// Takes a report for any version. Throws Error if it is malformed.
+  void take(const std::string& name, const wire::Cliques& message);
+
+  /// The reporter's link has closed.
+  void forget(const std::string& name);
+
+ private:
+  /// How many of one reporter's reports are kept for rounds to come. The oldest go first.
+  static constexpr std::size_t kMaxEarlyReports = 4;
+
+  struct Report {
+    Version version;
+    Tally claims;
+  };
+  struct Reporter {
+    std::deque<Report> early;
+    bool punctual = true;
+    /// Of the latest round.
+    bool expected = false;
+    bool heard = false;
+    bool accused = false;
+  };
+
+  void hear(const std::string& name, Reporter& reporter, Report& report);
+  void check_due();
+
+  Env& env_;
+  Duration patience_;
+  std::function<void()> on_due_;
+  std::map<std::string, Reporter> reporters_;
+  Version version_;
+  Instant deadline_;
+  std::optional<CliquePool> pool_;
+  std::uint32_t searchers_ = 0;
+  Handle timer_;
+};
+
+}  // namespace comove

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/time.hpp"
+#include "groups/rules.hpp"
+#include "wire/frame.hpp"
+
+namespace comove {
+
+/// The bound on the cliques of one message that is not a searcher's.
+inline constexpr std::size_t kMaxCliquesBytes = 1 << 20;
+
+/// Takes `cliques` in order, leaving out any that would take them past `max_bytes`.
+wire::Cliques pack_cliques(const std::string& view, Version version,
+                           std::span<const Clique> cliques,
+                           std::size_t max_bytes = kMaxCliquesBytes);
+
+/// Sorted lists of vertices, which need not be cliques. Throws Error if there are more than any
+/// pool holds, or a vertex is beyond the most that a graph can have.
+std::vector<Clique> unpack_cliques(const wire::Cliques& message);
+
+wire::Frame report_frame(wire::Cliques cliques, std::uint32_t searchers);
+wire::Frame published_frame(wire::Cliques cliques);
+wire::Frame snapshot_request_frame(const std::string& view);
+wire::Frame update_frame(const wire::GraphUpdate& update);
+
+/// Throws Error unless the fields that the two kinds of update share are in range.
+void check_update(const wire::StripeUpdate& update);
+void check_update(const wire::GraphUpdate& update);
+
+}  // namespace comove

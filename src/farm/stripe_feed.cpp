@@ -1,0 +1,88 @@
+#include "farm/stripe_feed.hpp"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "base/error.hpp"
+#include "farm/messages.hpp"
+
+namespace comove {
+namespace {
+
+constexpr Duration kAskAgainAfter = 1s;
+
+}  // namespace
+
+StripeFeed::StripeFeed(Env& env, const Cluster& cluster, const NodeSpec& self,
+                       std::function<void(const std::string&)> on_change)
+    : env_(env), stripes_(cluster.tuning.stripes), on_change_(std::move(on_change)) {
+  const wire::Hello hello = cluster.hello(self.name, wire::Hello::STRIPES);
+  for (const Address& address : cluster.addresses(RoleKind::kCorrelator)) {
+    const std::size_t copy = copies_.size();
+    Dialer::Handlers handlers{
+        .on_message = [this, copy](wire::Message& message) { receive(copy, message); },
+        .on_close =
+            [this, copy](std::string_view) {
+              for (auto& entry : views_) entry.second.copies.erase(copy);
+            },
+    };
+    copies_.push_back({static_cast<std::uint32_t>(copy % stripes_),
+                       std::make_unique<Dialer>(env, std::vector{address}, hello, handlers)});
+  }
+}
+
+std::vector<Version> StripeFeed::complete(const std::string& view) {
+  const View* found = views_.find(view);
+  return found != nullptr ? found->assembly.complete() : std::vector<Version>{};
+}
+
+wire::GraphUpdate StripeFeed::take(const std::string& view, Version version) {
+  View& found = *views_.find(view);
+  wire::GraphUpdate update = found.assembly.take(version);
+  ask_for_snapshots(view, found);
+  return update;
+}
+
+void StripeFeed::restart(const std::string& view) {
+  if (View* found = views_.find(view)) found->assembly = Assembly(stripes_);
+}
+
+bool StripeFeed::is_connected() const {
+  std::set<std::uint32_t> linked;
+  for (const Copy& copy : copies_) {
+    if (copy.dialer->is_open()) linked.insert(copy.stripe);
+  }
+  return linked.size() == stripes_;
+}
+
+void StripeFeed::receive(std::size_t copy, wire::Message& message) {
+  if (!message.farm().has_stripe_update()) throw Error("expected a stripe's update");
+  wire::StripeUpdate& update = *message.mutable_farm()->mutable_stripe_update();
+  check_update(update);
+  if (update.stripe() != copies_[copy].stripe) {
+    throw Error("expected stripe {} but got {}; do the nodes have the same cluster file?",
+                copies_[copy].stripe, update.stripe());
+  }
+  const std::string name = update.view();
+  View& view = views_.find_or_add(name, stripes_);
+  Progress& progress = view.copies[copy];
+  progress.newest = to_version(update.version());
+  if (update.base() == 0) progress.asked_at.reset();
+  view.newest = std::max(view.newest, progress.newest);
+  view.assembly.add(std::move(update));
+  ask_for_snapshots(name, view);
+  on_change_(name);
+}
+
+void StripeFeed::ask_for_snapshots(const std::string& name, View& view) {
+  for (auto& [copy, progress] : view.copies) {
+    if (progress.asked_at && env_.now() - *progress.asked_at < kAskAgainAfter) continue;
+    if (view.assembly.reaches(copies_[copy].stripe, progress.newest)) continue;
+    progress.asked_at = env_.now();
+    copies_[copy].dialer->send(snapshot_request_frame(name));
+    env_.metrics().add("snapshots_requested", 1);
+  }
+}
+
+}  // namespace comove

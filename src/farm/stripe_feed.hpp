@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster.hpp"
+#include "farm/assembly.hpp"
+#include "farm/view_table.hpp"
+#include "runtime/dialer.hpp"
+#include "runtime/env.hpp"
+
+namespace comove {
+
+/// A judge's or root relay's links to every correlator. It takes each stripe from whichever copy is
+/// first, and asks a copy for a snapshot when that copy is at a version which it cannot reach.
+class StripeFeed {
+ public:
+  /// `on_change` is told the view whose complete() may have grown.
+  StripeFeed(Env& env, const Cluster& cluster, const NodeSpec& self,
+             std::function<void(const std::string& view)> on_change);
+
+  /// As Assembly's.
+  std::vector<Version> complete(const std::string& view);
+  wire::GraphUpdate take(const std::string& view, Version version);
+
+  /// Starts the view again from snapshots, for a caller that has lost its graph.
+  void restart(const std::string& view);
+
+  /// Whether some copy of every stripe is linked.
+  bool is_connected() const;
+
+ private:
+  struct Copy {
+    std::uint32_t stripe = 0;
+    std::unique_ptr<Dialer> dialer;
+  };
+  /// What is known of one copy in one view, since its link opened.
+  struct Progress {
+    Version newest;
+    std::optional<Instant> asked_at;
+  };
+  struct View {
+    explicit View(std::uint32_t stripes) : assembly(stripes) {}
+    Version version() const { return newest; }
+
+    Assembly assembly;
+    Version newest;
+    std::map<std::size_t, Progress> copies;
+  };
+
+  void receive(std::size_t copy, wire::Message& message);
+  void ask_for_snapshots(const std::string& name, View& view);
+
+  Env& env_;
+  std::uint32_t stripes_;
+  std::function<void(const std::string&)> on_change_;
+  ViewTable<View> views_;
+  std::vector<Copy> copies_;
+};
+
+}  // namespace comove

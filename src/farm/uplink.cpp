@@ -1,0 +1,61 @@
+#include "farm/uplink.hpp"
+
+#include <utility>
+
+#include "base/error.hpp"
+#include "farm/messages.hpp"
+#include "farm/tree.hpp"
+
+namespace comove {
+
+Uplink::Uplink(Env& env, const Cluster& cluster, const NodeSpec& self, Handlers handlers)
+    : env_(env),
+      hello_(cluster.hello(self.name, wire::Hello::GRAPH)),
+      handlers_(std::move(handlers)) {
+  const std::vector<Address> parents = Tree(cluster).parents(self);
+  if (parents.empty()) throw Error("{} needs a relay, but the cluster file has none", self.name);
+  foster_addresses_.assign(parents.begin() + 1, parents.end());
+  Dialer::Handlers from_home{
+      .on_message =
+          [this](wire::Message& message) {
+            if (message.farm().has_graph_update()) foster_.reset();
+            receive(*home_, message);
+          },
+      .on_close = [this](std::string_view) { dial_foster_parents(); },
+  };
+  home_ = std::make_unique<Dialer>(env, std::vector{parents.front()}, hello_, from_home);
+}
+
+void Uplink::send(wire::Frame frame) { parent()->send(std::move(frame)); }
+
+bool Uplink::is_connected() const { return parent()->is_open(); }
+
+std::string Uplink::describe() const {
+  if (!is_connected()) return "no relay takes this node";
+  return (parent() == home_.get() ? "parent " : "foster parent ") + to_string(parent()->address());
+}
+
+void Uplink::dial_foster_parents() {
+  if (foster_ || foster_addresses_.empty()) return;
+  Dialer::Handlers handlers{
+      .on_open = [this] { env_.metrics().add("foster_parents", 1); },
+      .on_message = [this](wire::Message& message) { receive(*foster_, message); },
+  };
+  foster_ = std::make_unique<Dialer>(env_, foster_addresses_, hello_, handlers);
+}
+
+void Uplink::receive(Dialer& from, wire::Message& message) {
+  if (message.farm().has_published()) {
+    return handlers_.on_published(*message.mutable_farm()->mutable_published());
+  }
+  if (!message.farm().has_graph_update()) throw Error("expected a graph or its published groups");
+  const wire::GraphUpdate& update = message.farm().graph_update();
+  check_update(update);
+  const std::int64_t held = count(handlers_.version_held(update.view()));
+  if (update.version() <= held) return;
+  if (update.base() == 0 || update.base() == held) return handlers_.on_update(update);
+  from.send(snapshot_request_frame(update.view()));
+  env_.metrics().add("snapshots_requested", 1);
+}
+
+}  // namespace comove

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster.hpp"
+#include "runtime/dialer.hpp"
+#include "runtime/env.hpp"
+
+namespace comove {
+
+/// A searcher's or lower relay's link to its parent. While the parent is away it uses a foster
+/// parent, keeps dialling its own, and goes back once that sends it a graph.
+class Uplink {
+ public:
+  struct Handlers {
+    /// The version of the view's graph that the node holds, or 0.
+    std::function<Version(const std::string& view)> version_held;
+    /// A newer version, as a snapshot or based on the one held.
+    std::function<void(const wire::GraphUpdate&)> on_update;
+    std::function<void(wire::Cliques&)> on_published;
+  };
+
+  Uplink(Env& env, const Cluster& cluster, const NodeSpec& self, Handlers handlers);
+
+  /// Sends to one parent only, so that no searcher is counted twice. Dropped if there is none.
+  void send(wire::Frame frame);
+
+  bool is_connected() const;
+
+  /// Where reports go, in words.
+  std::string describe() const;
+
+ private:
+  Dialer* parent() const { return foster_ && foster_->is_open() ? foster_.get() : home_.get(); }
+  void dial_foster_parents();
+  void receive(Dialer& from, wire::Message& message);
+
+  Env& env_;
+  wire::Hello hello_;
+  Handlers handlers_;
+  std::vector<Address> foster_addresses_;
+  std::unique_ptr<Dialer> home_;
+  std::unique_ptr<Dialer> foster_;
+};
+
+}  // namespace comove

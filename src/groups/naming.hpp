@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+
+#include "comove/result.pb.h"
+
+namespace comove {
+
+/// For how many steps a group that has left the ranks can come back under its old id.
+inline constexpr std::int64_t kLapseSteps = 30;
+/// The bound on the groups remembered that way. The longest gone are forgotten first.
+inline constexpr int kMaxLapsed = 10;
+
+/// Makes `result` the successor of `previous`, which is empty for a view's first: sets `follows`
+/// and each group's `id` and `since`. A group takes over the identity of the earlier one that it
+/// most resembles, so after a split or a merger the id goes with the larger part.
+///
+/// It needs nothing but `previous`, so any judge can go on from any other's result, and it may be
+/// called again with a later `previous`.
+void name_groups(wire::Result& result, const wire::Result& previous);
+
+}  // namespace comove

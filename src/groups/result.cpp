@@ -1,0 +1,72 @@
+#include "groups/result.hpp"
+
+#include <algorithm>
+#include <string_view>
+#include <unordered_map>
+
+#include "base/error.hpp"
+#include "correlation/digest.hpp"
+#include "correlation/statistics.hpp"
+
+namespace comove {
+namespace {
+
+constexpr const char* kUnprovenNotice =
+    "The search could not rule out further groups in time. A smaller min_size would let it.";
+
+void describe_group(const Window& window, Clique members, wire::Group& group) {
+  group.set_mean_correlation(mean_correlation(window, members));
+  group.set_return_bp(return_bp(window, members));
+  const auto& names = window.symbols().names;
+  std::ranges::sort(members, {}, [&](Vertex v) -> const std::string& { return names[v]; });
+  for (const Vertex v : members) {
+    group.add_members(names[v]);
+    if (window.quiet(v)) group.add_quiet(names[v]);
+  }
+}
+
+}  // namespace
+
+wire::Result draft_result(const Window& window, const Graph& graph, std::uint64_t graph_hash,
+                          RankedSearch& search) {
+  const bool complete = search.finish();
+  const wire::Step& step = window.step();
+  wire::Result result;
+  result.set_view(window.view().name());
+  result.set_version(step.version());
+  result.set_step_s(window.settings().step_s());
+  result.set_threshold_e4(window.view().threshold_e4());
+  result.set_warming_up(window.warming_up());
+  result.set_instruments(window.instruments());
+  result.set_edges(graph.edges());
+  result.set_digest(digest(window, graph_hash));
+  *result.mutable_missing_lines() = step.missing_lines();
+  result.set_notice(complete ? window.notice() : kUnprovenNotice);
+  result.set_empty_until(empty_until(step));
+  result.set_sealed_at_ns(step.sealed_at_ns());
+  for (const Clique& group : search.groups()) {
+    invariant(graph.is_clique(group), "a chosen group is a clique");
+    describe_group(window, group, *result.add_groups());
+  }
+  return result;
+}
+
+std::int64_t empty_until(const wire::Step& step) {
+  const std::int64_t before = step.version() - step.settings().step_s();
+  return step.previous() != 0 && step.previous() < before ? before : 0;
+}
+
+Groups groups_of(const wire::Result& result, const Symbols& symbols) {
+  std::unordered_map<std::string_view, int> group_of;
+  for (int g = 0; g < result.groups_size(); ++g) {
+    for (const std::string& member : result.groups(g).members()) group_of.emplace(member, g);
+  }
+  Groups groups(result.groups_size());
+  for (Vertex v = 0; v < symbols.names.size(); ++v) {
+    const auto found = group_of.find(symbols.names[v]);
+    if (found != group_of.end()) groups[found->second].push_back(v);
+  }
+  return groups;
+}
+
+}  // namespace comove

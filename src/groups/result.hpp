@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+
+#include "comove/result.pb.h"
+#include "correlation/window.hpp"
+#include "groups/ranked_search.hpp"
+
+namespace comove {
+
+/// Finishes `search`, which has begun on the window's `graph`, and describes its groups. The caller
+/// adds `searchers` and the times after the seal, and calls name_groups().
+wire::Result draft_result(const Window& window, const Graph& graph, std::uint64_t graph_hash,
+                          RankedSearch& search);
+
+/// The last of the empty versions just before `step`, or 0 if there is none.
+std::int64_t empty_until(const wire::Step& step);
+
+/// A result's groups as vertices. Members that `symbols` does not name are left out.
+Groups groups_of(const wire::Result& result, const Symbols& symbols);
+
+}  // namespace comove

@@ -1,0 +1,38 @@
+#include "roles/judge/proposals.hpp"
+
+#include <utility>
+
+#include "groups/naming.hpp"
+
+namespace comove {
+
+void Proposals::add(wire::Result draft, Version previous) {
+  if (draft.version() <= committed_.version()) return;
+  drafts_.push_back({std::move(draft), previous, env_.now()});
+  const bool overflows = drafts_.size() > kMaxDrafts;
+  if (overflows) drafts_.pop_front();
+  if (overflows || drafts_.size() == 1) propose_first();
+}
+
+void Proposals::note_committed(const wire::Result& result) {
+  committed_ = result;
+  while (!drafts_.empty() && drafts_.front().result.version() <= result.version()) {
+    drafts_.pop_front();
+  }
+  propose_first();
+}
+
+void Proposals::propose_first() {
+  timer_.reset();
+  if (drafts_.empty()) return;
+  Draft& draft = drafts_.front();
+  const Duration waited = env_.now() - draft.made_at;
+  if (count(draft.previous) > committed_.version() && waited < kSkipDelay) {
+    timer_ = env_.after(kSkipDelay - waited, [this] { propose_first(); });
+    return;
+  }
+  name_groups(draft.result, committed_);
+  propose_(draft.result);
+}
+
+}  // namespace comove

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <functional>
+
+#include "comove/result.pb.h"
+#include "runtime/env.hpp"
+
+namespace comove {
+
+/// One view's results on their way into the log.
+///
+/// The log takes only a result that follows the last one it took, so drafts wait in line, and the
+/// first is named and proposed anew whenever any judge's result is committed.
+class Proposals {
+ public:
+  /// Drafts that can wait for a log without a leader. Beyond this the oldest is dropped.
+  static constexpr std::size_t kMaxDrafts = 8;
+  /// A draft that would skip a version waits this long, in case another judge has that version.
+  static constexpr Duration kSkipDelay = 100ms;
+
+  Proposals(Env& env, std::function<void(const wire::Result&)> propose)
+      : env_(env), propose_(std::move(propose)) {}
+
+  /// `draft` is later than newest(). `previous` is the version of the step before it, or 0.
+  void add(wire::Result draft, Version previous);
+
+  void note_committed(const wire::Result& result);
+
+  /// The last draft, or else the last committed result, or else an empty one.
+  const wire::Result& newest() const {
+    return drafts_.empty() ? committed_ : drafts_.back().result;
+  }
+
+ private:
+  struct Draft {
+    wire::Result result;
+    Version previous;
+    Instant made_at;
+  };
+
+  void propose_first();
+
+  Env& env_;
+  std::function<void(const wire::Result&)> propose_;
+  wire::Result committed_;
+  std::deque<Draft> drafts_;
+  Handle timer_;
+};
+
+}  // namespace comove

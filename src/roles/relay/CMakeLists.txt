@@ -1,0 +1,1 @@
+comove_library(relay PUBLIC comove::farm)

@@ -1,0 +1,1 @@
+comove_library(searcher PUBLIC comove::farm)

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "cluster/cluster.hpp"
+#include "farm/graph_copy.hpp"
+#include "farm/uplink.hpp"
+#include "farm/view_table.hpp"
+#include "groups/ranked_search.hpp"
+#include "runtime/role.hpp"
+
+namespace comove {
+
+/// Searches every view's graph with a seed of its own, and reports to its relay once a version.
+///
+/// It works flat out from a version's arrival until tuning.search_budget has passed, reports, and
+/// then goes on within tuning.search_duty for as long as that pays. What it finds then carries over
+/// to the next version. The work is done in slices, between which it reads its link.
+class Searcher : public Role {
+ public:
+  /// The bound on the cliques that it reports for one version, over all views.
+  static constexpr std::size_t kMaxReportBytes = 7000;
+
+  Searcher(Env& env, const Cluster& cluster, const NodeSpec& self);
+
+  void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override;
+  void describe(wire::NodeStatus& status) const override;
+
+ private:
+  enum class Stage { kArrived, kHurrying, kReported, kResting };
+
+  struct View {
+    View(const Tuning& tuning, std::uint64_t seed)
+        : copy(tuning.stripes), search(seed, /*tireless=*/tuning.search_duty >= 1) {}
+    Version version() const { return copy.version(); }
+
+    GraphCopy copy;
+    RankedSearch search;
+    Stage stage = Stage::kResting;
+    Instant arrived_at;
+    /// The groups published since the search last began a version.
+    std::optional<Groups> published;
+    std::uint64_t last_slice = 0;
+  };
+
+  void take_update(const wire::GraphUpdate& update);
+  void take_published(const wire::Cliques& message);
+  void wake(Duration delay);
+  void run_slice();
+  void advance(const std::string& name, View& view);
+
+  Env& env_;
+  const Tuning& tuning_;
+  Random seeds_;
+  ViewTable<View> views_;
+  std::uint64_t slices_ = 0;
+  Uplink uplink_;
+  Handle timer_;
+};
+
+}  // namespace comove
