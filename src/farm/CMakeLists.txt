@@ -1,1 +1,1 @@
-comove_library(farm PUBLIC comove::cluster comove::groups PRIVATE spdlog::spdlog)
+comove_library(farm PUBLIC comove::cluster comove::groups)

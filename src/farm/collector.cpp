@@ -32,7 +32,8 @@ void Collector::open(const GraphCopy& copy, const std::vector<std::string>& repo
   for (const std::string& name : reporters) reporters_[name].expected = true;
   timer_ = env_.after(patience_, [this] {
     env_.metrics().add("report_deadlines", 1);
-    on_due_();
+    // On a busy core reports may have arrived unread, and this lets them in first.
+    timer_ = env_.after(0ns, on_due_);
   });
   check_due();
 }

@@ -1,1 +1,0 @@
-comove_library(judge PUBLIC comove::client comove::farm PRIVATE spdlog::spdlog)
