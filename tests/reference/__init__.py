@@ -1,0 +1,9 @@
+"""A second implementation of docs/concepts.md that shares no code with the system.
+
+It recomputes every window from scratch, so it is slow and plain.
+"""
+
+from reference.returns import Returns, Rules, read_returns
+from reference.window import View, Window
+
+__all__ = ["Returns", "Rules", "View", "Window", "read_returns"]

@@ -1,0 +1,104 @@
+"""From a CSV of quotes to the one-step returns of every version."""
+
+from dataclasses import dataclass
+from decimal import Decimal
+
+import numpy as np
+import pandas as pd
+
+SECOND = 10**9
+CLAMP = 10**6
+NEVER = -(2**62)
+
+
+@dataclass(frozen=True)
+class Rules:
+    step: int = 1
+    window: int = 300
+    min_moves: int = 20
+    max_gap: int = 10
+    max_spread_e4: int = 1000
+    groups: int = 10
+    min_size: int = 3
+
+
+@dataclass
+class Returns:
+    """Arrays are by symbol, and dicts by the versions that a quote counts for."""
+
+    rules: Rules
+    symbols: list
+    joined: np.ndarray
+    by_version: dict
+    quoted_at: dict
+
+    def at(self, version):
+        return self.by_version.get(version, np.zeros(len(self.symbols), np.int64))
+
+
+def one_step(a, b):
+    size = (4 * 10**7 * abs(b - a) + (b + a)) // (2 * (b + a))
+    return min(size, CLAMP) * (1 if b > a else -1)
+
+
+def _nanos(column):
+    """Billionths, cut and not rounded. Each distinct text is converted once."""
+    values = [int(Decimal(text) * SECOND) for text in column.cat.categories]
+    return np.array([max(-1, min(v, 10**18)) for v in values], np.int64)[column.cat.codes]
+
+
+def _usable(bid, ask, rules):
+    plausible = (0 < bid) & (bid <= ask) & (ask < 10**18)
+    spread, total = np.where(plausible, ask - bid, 0), np.where(plausible, ask + bid, 1)
+    # Split so that no product passes 2^63: this is floor(max_spread_e4 * total / 20000).
+    whole, rest = np.divmod(total, 20_000)
+    widest = whole * rules.max_spread_e4 + rest * rules.max_spread_e4 // 20_000
+    return plausible & (spread <= widest)
+
+
+def _last_quotes(table):
+    return table.sort_values("ts", kind="stable").drop_duplicates(
+        ["version", "symbol"], keep="last"
+    )
+
+
+def _reduce(chunk, rules):
+    if "version" in chunk:
+        chunk = chunk[chunk.version.notna()]
+        version = chunk.version.to_numpy(np.int64)
+    else:
+        version = (chunk.ts.to_numpy() // (rules.step * SECOND) + 1) * rules.step
+    bid, ask = _nanos(chunk.bid), _nanos(chunk.ask)
+    ts = np.where(_usable(bid, ask, rules), chunk.ts, NEVER)
+    table = {"version": version, "symbol": chunk.symbol.array, "ts": ts, "price": bid + ask}
+    return _last_quotes(pd.DataFrame(table)).astype({"symbol": str})
+
+
+def read_returns(source, rules=Rules()):
+    """Reads ts (epoch ns), symbol, bid, ask and, from an export, version."""
+    chunks = pd.read_csv(
+        source,
+        dtype={"ts": np.int64, "symbol": "category", "bid": "category", "ask": "category"},
+        keep_default_na=False,
+        na_values={"version": [""]},
+        chunksize=2_000_000,
+    )
+    quotes = _last_quotes(pd.concat(_reduce(chunk, rules) for chunk in chunks))
+    quotes["column"], symbols = pd.factorize(quotes.symbol, sort=True)
+    joined = quotes.groupby("column").version.min().to_numpy()
+    result = Returns(rules, list(symbols), joined, {}, {})
+
+    price = np.zeros(len(symbols), np.int64)
+    stamped = np.full(len(symbols), NEVER)
+    for version, rows in quotes.groupby("version", sort=True):
+        rows = rows[(rows.ts > NEVER) & (rows.ts >= stamped[rows.column])]
+        returns = np.zeros(len(symbols), np.int64)
+        oldest = (version - rules.max_gap * rules.step) * SECOND
+        for column, b in zip(rows.column.tolist(), rows.price.tolist()):
+            if stamped[column] >= oldest:
+                returns[column] = one_step(int(price[column]), b)
+        price[rows.column] = rows.price
+        stamped[rows.column] = rows.ts
+        result.by_version[int(version)] = returns
+        result.quoted_at[int(version)] = stamped.copy()
+    return result

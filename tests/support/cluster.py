@@ -1,0 +1,111 @@
+import contextlib
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import time
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+BINARY = Path(os.environ.get("COMOVE_BINARY", Path(__file__).parents[2] / "build" / "comove"))
+PORTS_PER_CLUSTER = 100
+
+
+def comove(*arguments, check=True, timeout=300):
+    done = subprocess.run(
+        [BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=timeout
+    )
+    assert not check or done.returncode == 0, f"comove {arguments}: {done.stderr}"
+    return done
+
+
+def json_lines(text):
+    return [json.loads(line) for line in text.splitlines()]
+
+
+def wait_for(probe, seconds=60):
+    """The first true value of probe()."""
+    deadline = time.monotonic() + seconds
+    while not (value := probe()):
+        assert time.monotonic() < deadline, f"nothing came of {probe} in {seconds} s"
+        time.sleep(0.05)
+    return value
+
+
+def reserve_ports():
+    """A block of ports, and a socket on its last that keeps other tests out of it."""
+    for first in random.sample(range(20_000, 32_000, PORTS_PER_CLUSTER), 100):
+        with contextlib.suppress(OSError):
+            return first, socket.create_server(("127.0.0.1", first + PORTS_PER_CLUSTER - 1))
+    raise AssertionError("no block of ports is free")
+
+
+class LocalCluster:
+    """`comove up` in a folder, and the clients started against it. Use it in a `with`."""
+
+    def __init__(self, folder, *flags):
+        self.folder = Path(folder)
+        self.file = self.folder / "cluster.toml"
+        self.port, self._reservation = reserve_ports()
+        self._flags = flags
+        self._processes = []
+
+    def __enter__(self):
+        try:
+            self.start()
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        self.stop()
+        self._reservation.close()
+
+    def start(self):
+        self._launch("up", "--data", self.folder, "--port", self.port, *self._flags)
+        self.run("status", "--wait", 60)
+
+    def stop(self):
+        while self._processes:
+            process = self._processes.pop()
+            process.send_signal(signal.SIGINT)
+            try:
+                process.communicate(timeout=20)
+            except subprocess.TimeoutExpired:
+                process.kill()
+                raise
+
+    def _launch(self, *arguments, **options):
+        process = subprocess.Popen([BINARY, *map(str, arguments)], text=True, **options)
+        self._processes.append(process)
+        return process
+
+    def run(self, *arguments, **options):
+        return comove(*arguments, "--cluster", self.file, **options)
+
+    def spawn(self, *arguments, stdout=subprocess.PIPE):
+        """A client that runs until it ends or the cluster stops."""
+        return self._launch(*arguments, "--cluster", self.file, stdout=stdout)
+
+    def nodes(self, role=None):
+        nodes = json_lines(self.run("status", "--json", check=False).stdout)
+        return [node for node in nodes if role in (None, node["role"])]
+
+    def get(self, path):
+        """The status and body of an HTTP request to the first publisher."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            with opener.open(f"http://127.0.0.1:{self.port}{path}", timeout=30) as response:
+                return response.status, response.read().decode()
+        except urllib.error.HTTPError as error:
+            return error.code, error.read().decode()
+
+    def latest(self, view="default"):
+        """The newest result, or None while there is none to be had."""
+        with contextlib.suppress(OSError):
+            status, body = self.get(f"/v1/latest?view={view}")
+            return json.loads(body) if status == 200 else None
