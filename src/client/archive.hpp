@@ -22,7 +22,8 @@ namespace comove {
 /// A query calls its item handler for each item in order, and then `done` once. If a gateway fails
 /// it goes on at another, and it fails itself when none has answered for `patience`. Dropping its
 /// handle cancels it, also from inside a handler. A handler that throws Error ends the query with
-/// that error. Ranges are inclusive, and leave out what retention has dropped.
+/// that error. Ranges are inclusive, and leave out what retention has dropped. Drop the
+/// handles before the archive.
 class Archive {
  public:
   using Done = std::function<void(const std::optional<Error>& error)>;
@@ -53,11 +54,12 @@ class Archive {
   struct Request;
 
   Handle start(wire::Query query, std::function<void(wire::Page&, Request&)> unpack, Done done);
+  Handle start_results(wire::Query query, Each<wire::Result> each, Done done);
+  void ask_for_page(Request& request);
   void ask(Request& request);
+  void move_on(Request& request);
   void receive(wire::Page& page);
-  void retry(Request& request, std::string_view reason);
-  void finish(Request& request, const std::optional<Error>& error);
-  std::vector<std::shared_ptr<Request>> live_requests();
+  static void finish(Request& request, const std::optional<Error>& error);
 
   Env& env_;
   Duration patience_;

@@ -35,7 +35,8 @@ class FeedClient {
  public:
   /// Any may be empty.
   struct Handlers {
-    /// Every quote up to this number is durable, except those reported as refused before.
+    /// Every quote up to this number is durable, except those reported as refused before. Also
+    /// called whenever the line opens.
     std::function<void(std::uint64_t through)> on_acked;
     /// These numbers were not stored, for instance for being stamped in the future.
     std::function<void(const wire::RefusedQuotes& quotes)> on_refused;
@@ -76,7 +77,6 @@ class FeedClient {
  private:
   struct Pending {
     std::uint64_t last = 0;  ///< The number of the last quote up to and including this batch.
-    bool marks = false;      ///< It has a heartbeat or the end, which no receipt's number covers.
     wire::Frame frame;
   };
 
@@ -84,7 +84,11 @@ class FeedClient {
   void lose(std::size_t gateway, std::string_view reason);
   void open_at(std::size_t gateway, std::uint64_t term);
   void take_receipt(const wire::Receipt& receipt);
-  void flush(UnixNanos heartbeat = {}, bool ends = false);
+  void flush(bool marks);
+  void send_symbols();
+  void drop_acked();
+  void resend();
+  void close_line(std::string reason);
   void pump();
   void arm_heartbeat();
   void finish(const std::optional<std::string>& error);
@@ -95,7 +99,7 @@ class FeedClient {
   std::uint64_t run_;
   SymbolTable symbols_;
   std::vector<std::unique_ptr<Dialer>> gateways_;
-  std::vector<bool> denied_;
+  std::vector<bool> denied_;  ///< By gateway: its last link was refused.
   std::optional<std::size_t> leader_;
   std::uint64_t term_ = 0;
   bool open_ = false;
@@ -103,6 +107,8 @@ class FeedClient {
   bool live_;
   bool ending_ = false;
   bool finished_ = false;
+  bool held_back_ = false;  ///< It has been full since the last heartbeat was due.
+  UnixNanos last_heartbeat_;
   std::vector<Quote> filling_;
   std::deque<Pending> pending_;
   std::size_t next_pending_ = 0;  ///< The first that has not been sent to this leader.
@@ -110,8 +116,9 @@ class FeedClient {
   std::uint64_t sent_ = 0;
   std::uint64_t acked_ = 0;
   std::uint64_t refused_ = 0;
-  Duration step_;
-  Duration grace_;
+  std::uint64_t refusals_told_through_ = 0;
+  Duration step_{};
+  Duration grace_{};
   std::string trouble_ = "no gateway has answered";
   Handle linger_;
   Handle pump_;

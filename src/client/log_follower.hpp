@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -25,8 +24,8 @@ class LogFollower {
   /// Leave on_step or on_result empty to be sent none of those.
   struct Handlers {
     /// Forget all earlier steps. Called before the first step, and again if the follower fell more
-    /// than a window behind or the settings call for a longer one. The next step starts a new
-    /// chain, whatever its `previous`, and lists every instrument in new_symbols.
+    /// than a window behind. The next step starts a new chain,
+    /// whatever its `previous`, and lists every instrument in new_symbols.
     std::function<void()> on_restart;
     /// Each step names the one before as `previous`. `more` says that a newer one is committed, so
     /// this one need only be absorbed. Whenever it is false, the steps since the restart fill the
@@ -63,21 +62,25 @@ class LogFollower {
  private:
   void greet(Dialer& gateway);
   void receive(wire::ArchiveMessage& message);
-  void note_head(Version version, const wire::Settings& settings);
+  void take_head(const wire::Head& head);
   void take_step(wire::Step& step);
   void take_result(const wire::Result& result);
   void advance();
   void fetch(Version from, bool restarts);
   void deliver(const wire::Step& step);
+  void schedule_advance(Duration delay);
+  void send_to_all(const wire::Message& message);
 
   Env& env_;
   Handlers handlers_;
   std::uint32_t recent_results_;
   std::vector<std::unique_ptr<Dialer>> gateways_;
   std::optional<wire::Settings> settings_;
+  std::uint64_t settings_serial_ = 0;
   Version newest_;
   Version delivered_;    ///< The last step's version, or 0 before a restart.
   Version filled_from_;  ///< Every step from this version on has been delivered.
+  Version needed_from_;  ///< Where the window of the last step starts, until one has been full.
   std::map<Version, wire::Step> waiting_;
   std::vector<std::string> symbols_;
   std::map<std::string, Version, std::less<>> decided_;
@@ -85,6 +88,7 @@ class LogFollower {
   Archive archive_;
   Handle fetch_;
   Handle advance_;
+  Handle resend_;
 };
 
 }  // namespace comove

@@ -84,6 +84,7 @@ void PriceBook::add(std::span<const Quote> quotes) {
       second = quote_second;
       version = first_version(quote.time, sealed_, wire::step_of(settings_));
       window = &open_[version];
+      if (window->size() > 2 * slots_.size()) compact(version, *window);
     }
     put(version, *window,
         is_usable(quote, max_spread_e4)
@@ -102,6 +103,14 @@ inline void PriceBook::put(Version version, std::vector<Tick>& window, const Tic
   } else if (tick.time_ns >= window[slot.position].time_ns) {
     window[slot.position] = tick;
   }
+}
+
+// Quotes that go back and forth between windows leave several ticks of a symbol in each.
+void PriceBook::compact(Version version, std::vector<Tick>& window) {
+  const std::vector<Tick> ticks = std::exchange(window, {});
+  open_prices_ -= ticks.size();
+  for (const Tick& tick : ticks) slots_[index(tick.symbol)].version = {};
+  for (const Tick& tick : ticks) put(version, window, tick);
 }
 
 std::uint32_t PriceBook::join(SymbolId symbol) {

@@ -81,6 +81,7 @@ class PriceBook {
   };
 
   void put(Version version, std::vector<Tick>& window, const Tick& tick);
+  void compact(Version version, std::vector<Tick>& window);
   std::uint32_t join(SymbolId symbol);
 
   wire::Settings settings_;

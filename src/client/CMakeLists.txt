@@ -1,0 +1,1 @@
+comove_library(client PUBLIC comove::cluster comove::market PRIVATE comove::system)

@@ -1,0 +1,198 @@
+#include "client/archive.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "wire/settings.hpp"
+
+namespace comove {
+namespace {
+
+/// A gateway that takes longer than this is not given up on, but the next is asked too.
+constexpr Duration kAnswerWait = 300ms;
+/// The pause after every gateway has declined.
+constexpr Duration kRoundPause = 25ms;
+
+wire::Query make_query(wire::Query::Kind kind, Version from, Version to, std::string_view view) {
+  wire::Query query;
+  query.set_kind(kind);
+  query.set_from(std::max<std::int64_t>(count(from), 0));
+  query.set_to(std::max<std::int64_t>(count(to), 0));
+  query.set_view(std::string(view));
+  return query;
+}
+
+}  // namespace
+
+/// The caller's handle owns it, through a wrapper that marks it over when dropped.
+struct Archive::Request : std::enable_shared_from_this<Request> {
+  wire::Query query;
+  std::function<void(wire::Page&, Request&)> unpack;
+  Done done;
+  bool over = false;
+  std::size_t gateway = 0;
+  std::size_t attempts = 0;
+  Duration waited{};  ///< Counted by our timers, so that our own pause does not use it up.
+  Handle timer;
+
+  void give(auto& items, const auto& each) {
+    for (auto& item : items) {
+      if (!over) each(item);
+    }
+  }
+};
+
+Archive::Archive(Env& env, const Cluster& cluster, std::string_view name, Duration patience)
+    : env_(env), patience_(patience), preferred_(env.entropy()) {
+  for (const Address& address : cluster.addresses(RoleKind::kGateway)) {
+    Dialer::Handlers handlers{
+        .on_message =
+            [this](wire::Message& message) { receive(*message.mutable_archive()->mutable_page()); },
+        .on_close =
+            [this, address](std::string_view reason) {
+              last_failure_ = fmt::format("{}: {}", to_string(address), reason);
+            }};
+    gateways_.push_back(std::make_unique<Dialer>(
+        env, std::vector{address}, cluster.hello(name, wire::Hello::READ), std::move(handlers)));
+  }
+  if (gateways_.empty()) throw Error("the cluster file lists no gateway");
+  preferred_ %= gateways_.size();
+}
+
+Handle Archive::summary(Each<wire::Summary> each, Done done) {
+  const auto unpack = [each = std::move(each)](wire::Page& page, Request&) {
+    each(*page.mutable_summary());
+  };
+  return start(make_query(wire::Query::SUMMARY, {}, {}, {}), unpack, std::move(done));
+}
+
+Handle Archive::steps(Version from, Version to, Each<wire::Step> each, Done done,
+                      bool all_symbols) {
+  wire::Query query = make_query(wire::Query::STEPS, from, to, {});
+  query.set_all_symbols(all_symbols);
+  const auto unpack = [each = std::move(each)](wire::Page& page, Request& request) {
+    request.give(*page.mutable_steps(), each);
+  };
+  return start(std::move(query), unpack, std::move(done));
+}
+
+Handle Archive::results(std::string_view view, Version from, Version to, Each<wire::Result> each,
+                        Done done) {
+  return start_results(make_query(wire::Query::RESULTS, from, to, view), std::move(each),
+                       std::move(done));
+}
+
+Handle Archive::newest_result(std::string_view view, Version version, Each<wire::Result> each,
+                              Done done) {
+  return start_results(make_query(wire::Query::NEWEST_RESULT, {}, version, view), std::move(each),
+                       std::move(done));
+}
+
+Handle Archive::start_results(wire::Query query, Each<wire::Result> each, Done done) {
+  const auto unpack = [each = std::move(each)](wire::Page& page, Request& request) {
+    request.give(*page.mutable_results(), each);
+  };
+  return start(std::move(query), unpack, std::move(done));
+}
+
+Handle Archive::records(const wire::Summary& summary, Each<wire::Record> each, Done done) {
+  wire::Query query;
+  query.set_kind(wire::Query::RECORDS);
+  query.set_from(summary.first_position());
+  query.set_to(summary.last_position());
+  const auto unpack = [each = std::move(each)](wire::Page& page, Request& request) {
+    wire::Record record;
+    request.give(page.records(), [&](const std::string& bytes) {
+      if (!record.ParseFromString(bytes)) throw Error("a gateway sent a malformed record");
+      each(record);
+    });
+  };
+  return start(std::move(query), unpack, std::move(done));
+}
+
+Handle Archive::start(wire::Query query, std::function<void(wire::Page&, Request&)> unpack,
+                      Done done) {
+  const auto request = std::make_shared<Request>();
+  request->query = std::move(query);
+  request->unpack = std::move(unpack);
+  request->done = std::move(done);
+  request->gateway = preferred_;
+  ask_for_page(*request);
+  return Handle(request.get(), [request](void*) {
+    request->over = true;
+    request->timer.reset();
+  });
+}
+
+/// Each page has its own id, so that only the first answer to it counts.
+void Archive::ask_for_page(Request& request) {
+  std::erase_if(requests_, [](const auto& entry) { return entry.second.expired(); });
+  request.query.set_id(next_id_++);
+  requests_[request.query.id()] = request.weak_from_this();
+  request.attempts = 0;
+  request.waited = {};
+  ask(request);
+}
+
+void Archive::ask(Request& request) {
+  Dialer& gateway = *gateways_[request.gateway];
+  if (!gateway.is_open()) return move_on(request);
+  wire::Message message;
+  *message.mutable_archive()->mutable_query() = request.query;
+  gateway.send(message);
+  request.timer = env_.after(kAnswerWait, [this, &request] {
+    request.waited += kAnswerWait;
+    last_failure_ = "no answer";
+    preferred_ = (request.gateway + 1) % gateways_.size();
+    move_on(request);
+  });
+}
+
+void Archive::move_on(Request& request) {
+  request.gateway = (request.gateway + 1) % gateways_.size();
+  const Duration pause = ++request.attempts % gateways_.size() == 0 ? kRoundPause : 0s;
+  request.waited += pause;
+  request.timer = env_.after(pause, [this, &request] {
+    if (request.waited < patience_) return ask(request);
+    finish(request, Error("cannot read the log from any gateway ({})", last_failure_));
+  });
+}
+
+void Archive::receive(wire::Page& page) {
+  const auto found = requests_.find(page.id());
+  const std::shared_ptr<Request> request =
+      found == requests_.end() ? nullptr : found->second.lock();
+  if (!request || request->over) return;
+  if (!page.error().empty()) {
+    last_failure_ = page.error();
+    return move_on(*request);
+  }
+  requests_.erase(found);
+  const bool is_last = page.next() <= request->query.from();
+  if (!is_last) {
+    // The gateway reads the next page while this one is worked through.
+    request->query.set_from(page.next());
+    request->query.set_all_symbols(false);
+    ask_for_page(*request);
+  }
+  try {
+    request->unpack(page, *request);
+  } catch (const Error& error) {
+    return finish(*request, error);
+  }
+  if (is_last) finish(*request, std::nullopt);
+}
+
+void Archive::finish(Request& request, const std::optional<Error>& error) {
+  const auto keep_alive = request.shared_from_this();
+  request.timer.reset();
+  if (!std::exchange(request.over, true) && request.done) request.done(error);
+}
+
+Version window_start(Version version, const wire::Settings& settings) {
+  std::uint32_t horizon = 1;
+  for (const wire::View& view : settings.views()) horizon = std::max(horizon, view.horizon());
+  return version - (settings.window() + horizon - 2) * wire::step_of(settings);
+}
+
+}  // namespace comove

@@ -1,0 +1,224 @@
+#include "client/feed_client.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.hpp"
+#include "market/quote_codec.hpp"
+#include "wire/settings.hpp"
+
+namespace comove {
+namespace {
+
+constexpr std::size_t kBatchQuotes = 8192;
+constexpr std::size_t kBatchSymbols = 8192;
+/// Batches wait in the client, not in the link, while the link has more than this to send.
+constexpr std::size_t kMaxBacklogBytes = 2 << 20;
+
+}  // namespace
+
+FeedClient::FeedClient(Env& env, const Cluster& cluster, FeedOptions options, Handlers handlers)
+    : env_(env),
+      options_(std::move(options)),
+      handlers_(std::move(handlers)),
+      run_(env.entropy() | 1),
+      live_(!options_.history) {
+  if (!wire::is_name(options_.line)) {
+    throw Error("the line {:?} must be 1 to 64 letters, digits, dots, dashes or underscores",
+                options_.line);
+  }
+  const wire::Hello hello = cluster.hello(options_.line, wire::Hello::FEED);
+  for (const Address& address : cluster.addresses(RoleKind::kGateway)) {
+    const std::size_t i = gateways_.size();
+    Dialer::Handlers link{
+        .on_open = [this, i] { denied_[i] = false; },
+        .on_message = [this, i](wire::Message& message) { receive(i, message.feed()); },
+        .on_close = [this, i](std::string_view reason) { lose(i, reason); }};
+    gateways_.push_back(
+        std::make_unique<Dialer>(env, std::vector{address}, hello, std::move(link)));
+  }
+  denied_.resize(gateways_.size());
+}
+
+void FeedClient::send(std::span<const Quote> quotes) {
+  if (ending_) throw Error("line \"{}\" has ended, and takes no more quotes", options_.line);
+  for (const Quote& quote : quotes) {
+    if (index(quote.symbol) >= symbols_.size()) {
+      throw Error("a quote names symbol number {}, which symbol() has not given out",
+                  index(quote.symbol));
+    }
+  }
+  while (!quotes.empty()) {
+    const auto part = quotes.first(std::min(quotes.size(), kBatchQuotes - filling_.size()));
+    filling_.insert(filling_.end(), part.begin(), part.end());
+    sent_ += part.size();
+    quotes = quotes.subspan(part.size());
+    if (filling_.size() == kBatchQuotes) flush(false);
+  }
+  held_back_ = held_back_ || is_full();
+  if (!filling_.empty() && !linger_)
+    linger_ = env_.after(options_.linger, [this] { flush(false); });
+}
+
+void FeedClient::heartbeat(UnixNanos time) {
+  if (ending_) return;
+  last_heartbeat_ = time;
+  // Opening the line sends the last heartbeat, so they need not pile up meanwhile.
+  if (open_) flush(true);
+}
+
+void FeedClient::go_live() {
+  live_ = true;
+  held_back_ = false;
+  arm_heartbeat();
+}
+
+void FeedClient::end() {
+  ending_ = true;
+  heartbeat_.reset();
+  flush(true);
+}
+
+/// Closes the batch being filled. With `marks`, it carries the last heartbeat, and the end.
+void FeedClient::flush(bool marks) {
+  linger_.reset();
+  wire::Message message;
+  wire::Batch& batch = *message.mutable_feed()->mutable_batch();
+  batch.set_first(sent_ - filling_.size() + 1);
+  *batch.mutable_quotes() = to_columns(filling_);
+  if (marks) batch.set_heartbeat_ns(count(last_heartbeat_));
+  batch.set_ends(marks && ending_);
+  filling_.clear();
+  pending_.push_back({sent_, wire::encode(message)});
+  pump();
+}
+
+void FeedClient::pump() {
+  pump_.reset();
+  if (!open_) return;
+  send_symbols();
+  Dialer& leader = *gateways_[*leader_];
+  while (next_pending_ < pending_.size() && leader.backlog_bytes() < kMaxBacklogBytes) {
+    leader.send(pending_[next_pending_++].frame);
+  }
+  drop_acked();
+  if (next_pending_ < pending_.size()) pump_ = env_.after(1ms, [this] { pump(); });
+}
+
+void FeedClient::send_symbols() {
+  while (symbols_sent_ < symbols_.size()) {
+    const auto names = symbols_.names().subspan(
+        symbols_sent_, std::min(kBatchSymbols, symbols_.size() - symbols_sent_));
+    wire::Message message;
+    message.mutable_feed()->mutable_batch()->mutable_new_symbols()->Add(names.begin(), names.end());
+    gateways_[*leader_]->send(message);
+    symbols_sent_ += names.size();
+  }
+}
+
+void FeedClient::drop_acked() {
+  for (; next_pending_ > 0 && pending_.front().last <= acked_; --next_pending_)
+    pending_.pop_front();
+}
+
+void FeedClient::arm_heartbeat() {
+  if (!live_ || ending_ || !resumes_) return;
+  const Duration due = step_ - ((env_.wall_clock() - grace_).time_since_epoch() % step_);
+  // At least once a second, so that a step of the wall clock is soon made up for.
+  heartbeat_ = env_.after(std::min<Duration>(due, 1s), [this] {
+    // A caller that was held back has older quotes still to send, which this would make late.
+    if (!std::exchange(held_back_, is_full())) heartbeat(env_.wall_clock());
+    arm_heartbeat();
+  });
+}
+
+void FeedClient::receive(std::size_t gateway, const wire::FeedMessage& message) {
+  if (finished_) return;
+  if (message.has_leadership()) {
+    const wire::Leadership& leadership = message.leadership();
+    if (leadership.leads() && leadership.term() >= term_)
+      return open_at(gateway, leadership.term());
+    if (leader_ == gateway || !leader_) close_line("no gateway leads");
+  } else if (message.has_receipt()) {
+    if (leader_ == gateway && message.receipt().term() == term_) take_receipt(message.receipt());
+  } else if (message.has_notice()) {
+    if (message.notice().fatal() && leader_ == gateway) return finish(message.notice().text());
+    if (std::exchange(trouble_, message.notice().text()) != message.notice().text()) {
+      spdlog::warn("line {}: {}", options_.line, trouble_);
+    }
+  }
+}
+
+void FeedClient::lose(std::size_t gateway, std::string_view reason) {
+  if (finished_) return;
+  const std::string text = fmt::format("{}: {}", to_string(gateways_[gateway]->address()), reason);
+  if (leader_ == gateway || !leader_) close_line(text);
+  denied_[gateway] = reason.starts_with(kRefusedPrefix);
+  if (2 * std::ranges::count(denied_, true) > std::ssize(denied_) && !resumes_) finish(text);
+}
+
+void FeedClient::close_line(std::string reason) {
+  leader_.reset();
+  open_ = false;
+  trouble_ = std::move(reason);
+}
+
+void FeedClient::open_at(std::size_t gateway, std::uint64_t term) {
+  close_line("the leader has not answered");
+  leader_ = gateway;
+  term_ = term;
+  wire::Message message;
+  wire::OpenLine& open = *message.mutable_feed()->mutable_open();
+  open.set_line(options_.line);
+  open.set_run(run_);
+  open.set_history(options_.history);
+  open.set_term(term);
+  open.set_resumes(resumes_);
+  gateways_[gateway]->send(message);
+}
+
+void FeedClient::take_receipt(const wire::Receipt& receipt) {
+  if (receipt.through() < acked_ || receipt.through() > sent_ || receipt.step_s() == 0) {
+    return finish(
+        fmt::format("the gateway has {} quotes of this run, but {} were acknowledged and "
+                    "{} sent",
+                    receipt.through(), acked_, sent_));
+  }
+  acked_ = receipt.through();
+  refused_ = receipt.refused();
+  step_ = std::chrono::seconds{receipt.step_s()};
+  grace_ = std::chrono::milliseconds{receipt.grace_ms()};
+  if (!open_) resend();
+  drop_acked();
+  for (const wire::RefusedQuotes& quotes : receipt.refusals()) {
+    if (quotes.last() <= refusals_told_through_) continue;
+    refusals_told_through_ = quotes.last();
+    if (handlers_.on_refused) handlers_.on_refused(quotes);
+  }
+  if (handlers_.on_acked) handlers_.on_acked(acked_);
+  if (receipt.ended()) finish(std::nullopt);
+}
+
+void FeedClient::resend() {
+  open_ = resumes_ = true;
+  trouble_ = "the leader is not acknowledging";
+  symbols_sent_ = 0;
+  next_pending_ = pending_.size();
+  drop_acked();
+  next_pending_ = 0;
+  // No number covers a heartbeat or the end, so the last of them goes again.
+  flush(true);
+  if (!heartbeat_) arm_heartbeat();
+}
+
+void FeedClient::finish(const std::optional<std::string>& error) {
+  finished_ = true;
+  close_line(error.value_or("the line has ended"));
+  live_ = false;
+  heartbeat_.reset();
+  if (handlers_.on_end) handlers_.on_end(error);
+}
+
+}  // namespace comove

@@ -1,0 +1,1 @@
+comove_library(gateway PUBLIC comove::cluster comove::market)

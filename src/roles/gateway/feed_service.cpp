@@ -1,0 +1,131 @@
+#include "roles/gateway/feed_service.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/error.hpp"
+
+namespace comove {
+namespace {
+
+/// A producer that leaves more than this unread is not read from either.
+constexpr std::size_t kMaxBacklogBytes = 1 << 20;
+
+wire::Message notice(const std::string& text, bool fatal) {
+  wire::Message message;
+  message.mutable_feed()->mutable_notice()->set_text(text);
+  message.mutable_feed()->mutable_notice()->set_fatal(fatal);
+  return message;
+}
+
+}  // namespace
+
+void FeedService::accept(std::unique_ptr<Link>&& link) {
+  if (producers_.size() == kMaxProducers) {
+    throw Error("this gateway has {} producers already", kMaxProducers);
+  }
+  const auto producer = producers_.insert(producers_.end(), {std::move(link)});
+  producer->link->set_max_frame_bytes(wire::kMaxClientFrameBytes);
+  producer->link->set_handlers({
+      .on_message =
+          [this, producer](wire::Message& message) {
+            receive(*producer, message.feed());
+            regulate(*producer);
+          },
+      .on_close = [this, producer](std::string_view) { producers_.erase(producer); },
+  });
+  announce(*producer);
+}
+
+void FeedService::set_leader(Leader* leader, std::uint64_t term) {
+  leader_ = leader;
+  term_ = term;
+  for (Producer& producer : producers_) {
+    producer.session.reset();
+    regulate(producer);
+    announce(producer);
+  }
+}
+
+void FeedService::announce(Producer& producer) const {
+  wire::Message message;
+  message.mutable_feed()->mutable_leadership()->set_term(term_);
+  message.mutable_feed()->mutable_leadership()->set_leads(leader_ != nullptr);
+  producer.link->send(message);
+}
+
+void FeedService::receive(Producer& producer, const wire::FeedMessage& message) {
+  if (!message.has_open() && !message.has_batch()) {
+    throw Error("a producer may send only OpenLine and Batch");
+  }
+  // Anything meant for an earlier leadership is dropped. The producer has been told, and resends.
+  try {
+    if (message.has_batch()) {
+      if (producer.session) take(producer, message.batch());
+    } else if (leader_ != nullptr && message.open().term() == term_) {
+      producer.session = leader_->open(message.open());
+      producer.receipt.reset();
+      producer.timed.reset();
+      acknowledge(producer);
+    }
+  } catch (const Error& error) {
+    spdlog::warn("producer at {}: {}", producer.link->peer(), error.what());
+    producer.session.reset();
+    producer.link->send(notice(error.what(), true));
+  }
+}
+
+void FeedService::take(Producer& producer, const wire::Batch& batch) {
+  if (const int size = batch.quotes().symbol_size(); size > 0 && !producer.timed) {
+    producer.timed = {batch.first() + size - 1, env_.now()};
+  }
+  if (const auto text = leader_->take(*producer.session, batch)) {
+    producer.link->send(notice(*text, false));
+  }
+}
+
+void FeedService::regulate() {
+  for (Producer& producer : producers_) regulate(producer);
+}
+
+void FeedService::regulate(Producer& producer) {
+  const bool paused = producer.link->backlog_bytes() > kMaxBacklogBytes ||
+                      (producer.session && !leader_->may_send(*producer.session));
+  if (paused == producer.paused) return;
+  producer.paused = paused;
+  producer.link->set_paused(paused);
+  if (paused) env_.metrics().add("feed_pushbacks", 1);
+}
+
+void FeedService::acknowledge() {
+  for (Producer& producer : producers_) acknowledge(producer);
+}
+
+void FeedService::acknowledge(Producer& producer) {
+  if (!producer.session) return;
+  const wire::LineState* line = committed_.find_line(producer.session->line);
+  if (line == nullptr || line->run() != producer.session->run) return;
+
+  wire::Message message;
+  wire::Receipt& receipt = *message.mutable_feed()->mutable_receipt();
+  receipt.set_term(term_);
+  receipt.set_through(line->through());
+  receipt.set_refused(line->refused());
+  receipt.set_ended(line->ended());
+  receipt.set_step_s(committed_.settings().step_s());
+  receipt.set_grace_ms(committed_.settings().grace_ms());
+  const std::optional<wire::Receipt> last = std::exchange(producer.receipt, receipt);
+  if (last && last->SerializeAsString() == receipt.SerializeAsString()) return;
+  if (!last || last->refused() != line->refused()) *receipt.mutable_refusals() = line->refusals();
+  producer.link->send(message);
+
+  if (producer.timed && producer.timed->through <= line->through()) {
+    env_.metrics().time("acknowledge", env_.now() - producer.timed->at);
+    producer.timed.reset();
+  }
+}
+
+void FeedService::notify_all(const std::string& text) {
+  for (Producer& producer : producers_) producer.link->send(notice(text, false));
+}
+
+}  // namespace comove

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "roles/gateway/leader.hpp"
+#include "roles/gateway/ledger.hpp"
+#include "runtime/env.hpp"
+
+namespace comove {
+
+/// A gateway's conversations with producers. Batches go to the Leader, and receipts come only from
+/// the committed ledger.
+class FeedService {
+ public:
+  /// Further producers are refused.
+  static constexpr std::size_t kMaxProducers = 256;
+
+  FeedService(Env& env, const Ledger& committed) : env_(env), committed_(committed) {}
+
+  void accept(std::unique_ptr<Link>&& link);
+
+  /// Closes every line, and tells the producers. `leader` is null unless this gateway leads.
+  void set_leader(Leader* leader, std::uint64_t term);
+
+  /// Pauses or resumes each producer, as the leader has room.
+  void regulate();
+
+  /// Sends a receipt to each producer whose line has moved in the committed ledger.
+  void acknowledge();
+
+  void notify_all(const std::string& text);
+
+ private:
+  struct Arrival {
+    std::uint64_t through = 0;
+    Instant at;
+  };
+  struct Producer {
+    std::unique_ptr<Link> link;
+    std::optional<Leader::Session> session;
+    std::optional<wire::Receipt> receipt;  ///< The last one sent in this session.
+    std::optional<Arrival> timed;          ///< One batch at a time is timed to its receipt.
+    bool paused = false;
+  };
+
+  void receive(Producer& producer, const wire::FeedMessage& message);
+  void take(Producer& producer, const wire::Batch& batch);
+  void regulate(Producer& producer);
+  void acknowledge(Producer& producer);
+  void announce(Producer& producer) const;
+
+  Env& env_;
+  const Ledger& committed_;
+  Leader* leader_ = nullptr;
+  std::uint64_t term_ = 0;
+  std::list<Producer> producers_;
+};
+
+}  // namespace comove

@@ -1,0 +1,171 @@
+#include "roles/gateway/gateway.hpp"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <utility>
+#include <vector>
+
+#include "base/error.hpp"
+#include "wire/settings.hpp"
+
+namespace comove {
+namespace {
+
+constexpr Duration kTickPeriod = 20ms;
+constexpr Duration kReportPeriod = 2s;
+
+log::Config log_config(const Cluster& cluster, const NodeSpec& spec) {
+  log::Config config;
+  for (const NodeSpec* gateway : cluster.with_role(RoleKind::kGateway)) {
+    config.replicas.push_back({gateway->name, gateway->address});
+  }
+  config.rank = cluster.rank(spec);
+  config.cluster_id = cluster.id;
+  config.hello = cluster.hello(spec.name, wire::Hello::REPLICA);
+  config.election_timeout = cluster.tuning.election_timeout;
+  config.retention.max_bytes = cluster.tuning.retention_bytes;
+  return config;
+}
+
+std::string describe_lines(const Ledger& ledger) {
+  std::vector<std::string> lines;
+  for (const auto& [name, line] : ledger.lines()) {
+    if (!line.ended()) lines.push_back(line.misses() > 0 ? name + " (missing)" : name);
+  }
+  return lines.empty() ? "no feed line" : fmt::format("lines: {}", fmt::join(lines, ", "));
+}
+
+}  // namespace
+
+Gateway::Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec)
+    : env_(env),
+      cluster_(cluster),
+      clock_(env, cluster.addresses(RoleKind::kGateway),
+             cluster.hello(spec.name, wire::Hello::READ)),
+      log_(log::ReplicatedLog::open(env, log_config(cluster, spec), *this)),
+      feeds_(env, committed_),
+      readers_(*log_, committed_, [this](wire::ArchiveMessage& proposal) { propose(proposal); }),
+      ticker_(env.every(kTickPeriod, [this] { tick(); })),
+      reporter_(env.every(kReportPeriod, [this] { report(); })) {}
+
+void Gateway::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
+  switch (hello.purpose()) {
+    case wire::Hello::REPLICA:
+      return log_->accept(std::move(link), hello);
+    case wire::Hello::FEED:
+      return feeds_.accept(std::move(link));
+    case wire::Hello::READ:
+    case wire::Hello::PROPOSE:
+      return readers_.accept(std::move(link), hello.purpose() == wire::Hello::PROPOSE);
+    default:
+      throw Error("this node is a gateway, and serves only replicas, producers and readers");
+  }
+}
+
+void Gateway::describe(wire::NodeStatus& status) const {
+  const log::Status log = log_->status();
+  status.set_leader(leader_.has_value());
+  if (committed_.is_started()) {
+    status.set_version(count(committed_.book().sealed()));
+    status.set_detail(describe_lines(committed_));
+  }
+  if (!log.disk_error.empty()) {
+    status.set_state("disk error");
+    status.set_detail(log.disk_error);
+  } else if (!log.leader) {
+    status.set_state("no quorum");
+  } else if (log.gated || log.catching_up || !committed_.is_started() || !clock_.latest()) {
+    status.set_state("catching up");
+  } else {
+    status.set_state("ready");
+    status.set_ready(true);
+  }
+}
+
+void Gateway::leave(const std::function<void()>& done) {
+  if (!leader_ || cluster_.with_role(RoleKind::kGateway).size() == 1) return done();
+  log_->hand_over();
+  // The successor may need this replica's vote, so stay until it leads.
+  leaving_ = env_.every(5ms, [this, done] {
+    if (leader_ || !log_->status().leader) return;
+    leaving_.reset();
+    done();
+  });
+}
+
+void Gateway::on_restore(log::Index index, std::string_view checkpoint) {
+  committed_ = Ledger(checkpoint);
+  applied_ = checkpointed_ = index;
+  readers_.restart();
+}
+
+void Gateway::on_apply(log::Index index, std::string_view payload) {
+  wire::Record record;
+  invariant(record.ParseFromArray(payload.data(), payload.size()), "a committed record parses");
+  committed_.apply(record);
+  applied_ = index;
+  readers_.publish(record);
+  if (leader_ && !after_commits_) after_commits_ = env_.after(0s, [this] { after_commits(); });
+}
+
+void Gateway::after_commits() {
+  after_commits_.reset();
+  feeds_.acknowledge();
+  if (leader_) leader_->poll();
+}
+
+void Gateway::on_leadership(bool leading) {
+  const std::uint64_t term = log_->status().term;
+  spdlog::info("{} in term {}", leading ? "leading" : "no longer leading", term);
+  feeds_.acknowledge();
+  if (!leading) {
+    feeds_.set_leader(nullptr, term);
+    leader_.reset();
+    return;
+  }
+  leader_.emplace(env_, *log_, clock_, committed_, cluster_.settings,
+                  [this] { feeds_.regulate(); });
+  feeds_.set_leader(&*leader_, term);
+  for (const auto& [view, result] : proposals_) leader_->propose(result);
+  leader_->poll();
+  env_.metrics().add("leaderships", 1);
+}
+
+void Gateway::propose(wire::ArchiveMessage& proposal) {
+  if (!committed_.is_started()) return;
+  const wire::Settings& settings = committed_.settings();
+  if (proposal.has_settings()) {
+    wire::validate(proposal.settings());
+    if (proposal.settings().step_s() != settings.step_s()) {
+      throw Error("the step is {} s for the life of this cluster", settings.step_s());
+    }
+    if (leader_) leader_->propose(proposal.settings());
+    return;
+  }
+  wire::Result& result = *proposal.mutable_result();
+  if (wire::find_view(settings, result.view()) == nullptr) return;
+  if (leader_) leader_->propose(result);
+  wire::Result& kept = proposals_[result.view()];
+  if (result.follows() >= kept.follows()) kept = std::move(result);
+}
+
+void Gateway::tick() {
+  readers_.greet_followers();
+  feeds_.regulate();
+  if (leader_) leader_->poll();
+}
+
+void Gateway::report() {
+  const log::Status log = log_->status();
+  if (!log.disk_error.empty()) feeds_.notify_all("a gateway cannot store: " + log.disk_error);
+  if (applied_ == checkpointed_) return;
+  log_->save_checkpoint(checkpointed_ = applied_, committed_.checkpoint());
+  env_.metrics().set("instruments", committed_.book().instruments().size());
+  env_.metrics().set("missing_lines",
+                     std::ranges::count_if(committed_.lines(), [](const auto& line) {
+                       return line.second.misses() > 0;
+                     }));
+}
+
+}  // namespace comove

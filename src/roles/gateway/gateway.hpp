@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "cluster/cluster.hpp"
+#include "log/replicated_log.hpp"
+#include "roles/gateway/feed_service.hpp"
+#include "roles/gateway/leader.hpp"
+#include "roles/gateway/ledger.hpp"
+#include "roles/gateway/read_service.hpp"
+#include "runtime/cluster_clock.hpp"
+#include "runtime/env.hpp"
+#include "runtime/role.hpp"
+
+namespace comove {
+
+/// One replica of the log. It takes quotes and seals windows while it leads, and always passes on
+/// what is committed.
+class Gateway : public Role, private log::Listener {
+ public:
+  Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec);
+
+  void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override;
+  void describe(wire::NodeStatus& status) const override;
+
+  /// Hands over the leadership first, so that a planned stop costs no election timeout.
+  void leave(const std::function<void()>& done) override;
+
+ private:
+  void on_restore(log::Index index, std::string_view checkpoint) override;
+  void on_apply(log::Index index, std::string_view payload) override;
+  void on_leadership(bool leading) override;
+
+  void propose(wire::ArchiveMessage& proposal);
+  void after_commits();
+  void tick();
+  void report();
+
+  Env& env_;
+  const Cluster& cluster_;
+  ClusterClock clock_;
+  Ledger committed_;
+  log::Index applied_ = 0;
+  log::Index checkpointed_ = 0;
+  std::unique_ptr<log::ReplicatedLog> log_;
+  FeedService feeds_;
+  ReadService readers_;
+  std::optional<Leader> leader_;
+  /// The latest proposal for each view, kept so that a new leader need not wait for it again.
+  std::map<std::string, wire::Result> proposals_;
+  Handle after_commits_;
+  Handle ticker_;
+  Handle reporter_;
+  Handle leaving_;
+};
+
+}  // namespace comove

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "log/replicated_log.hpp"
+#include "roles/gateway/ledger.hpp"
+#include "roles/gateway/sealer.hpp"
+#include "runtime/cluster_clock.hpp"
+#include "runtime/env.hpp"
+
+namespace comove {
+
+/// The writing side of a gateway, for one leadership: it checks what is offered, and appends it.
+///
+/// It applies each record to its own copy of the ledger as it appends it, so that nothing waits
+/// for a commit. That copy runs ahead of what is durable, so no promise is ever made from it.
+class Leader {
+ public:
+  /// Producers are held back while the log has more than this to commit.
+  static constexpr std::size_t kMaxPendingBytes = 8 << 20;
+  /// Lines that are ahead of the others are held back while the book has more than this.
+  static constexpr std::size_t kMaxOpenPrices = 1 << 20;
+  /// How far after cluster time a quote or heartbeat may be stamped.
+  static constexpr Duration kMaxLead = 1s;
+
+  /// One connection's hold on a line.
+  struct Session {
+    std::string line;
+    std::uint64_t run = 0;
+    /// The connection's symbols, and their numbers in the log once they have one.
+    std::vector<std::string> symbols;
+    std::vector<std::optional<SymbolId>> logged_as;
+  };
+
+  /// Starts an empty log with `settings`. Calls `on_room` when may_send() may have become true.
+  Leader(Env& env, log::ReplicatedLog& log, const ClusterClock& clock, Ledger committed,
+         const wire::Settings& settings, std::function<void()> on_room);
+
+  /// Throws Error if the run is fenced or the request is invalid.
+  Session open(const wire::OpenLine& request);
+
+  /// Logs what is new in the batch. Returns the reason if its heartbeat was refused. Throws Error
+  /// if the run is fenced or the batch is malformed. The clock must be known.
+  std::optional<std::string> take(Session& session, const wire::Batch& batch);
+
+  /// Whether to read another batch from this line. A line that a seal waits for is never held back
+  /// for the sake of the book, so lines cannot deadlock.
+  bool may_send(const Session& session) const;
+
+  /// Logs the result if it follows the last one of its view, and otherwise ignores it.
+  void propose(wire::Result result);
+
+  /// `settings` must be valid, and keep the step.
+  void propose(const wire::Settings& settings);
+
+  /// Seals what is due. Call it whenever the log has committed.
+  void poll();
+
+ private:
+  void sift(Session& session, std::uint64_t first, wire::QuotesRecord& record);
+  void apply_and_append(wire::Record& record, std::optional<log::Mark> mark = {});
+  void append(wire::Record& record, std::optional<log::Mark> mark = {});
+  std::optional<Duration> seal_due_versions();
+  void seal(const Sealer::Seal& seal, UnixNanos clock);
+  bool is_congested() const { return log_.pending_bytes() > kMaxPendingBytes; }
+
+  Env& env_;
+  log::ReplicatedLog& log_;
+  const ClusterClock& clock_;
+  Ledger ledger_;
+  std::function<void()> on_room_;
+  Sealer sealer_;
+  bool was_congested_ = false;
+  std::vector<Quote> quotes_;
+  Handle timer_;
+};
+
+}  // namespace comove

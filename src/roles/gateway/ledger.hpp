@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "comove/archive.pb.h"
+#include "comove/record.pb.h"
+#include "market/price_book.hpp"
+
+namespace comove {
+
+/// The format of records and checkpoints.
+inline constexpr std::uint32_t kRecordFormat = 1;
+
+/// The log's streams of marks, keyed by version.
+inline const std::string kStepStream = "step";
+inline std::string result_stream(const std::string& view) { return "result/" + view; }
+
+/// All that the log's records add up to. It depends on nothing else, so every replica has the same.
+/// Records are checked before they are logged, and applying one cannot fail.
+class Ledger {
+ public:
+  using Lines = std::map<std::string, wire::LineState, std::less<>>;
+  using Results = std::map<std::string, wire::Result, std::less<>>;
+
+  Ledger() = default;
+  /// Throws Error for a checkpoint in a newer format.
+  explicit Ledger(std::string_view checkpoint);
+  std::string checkpoint() const;
+
+  /// Throws Error for a record in a newer format.
+  void apply(const wire::Record& record);
+
+  /// For the leader, which has the quotes unpacked already.
+  void apply(const wire::QuotesRecord& record, std::span<const Quote> quotes);
+
+  /// For the leader: seals a version, and returns the step for its record.
+  wire::Step seal(Version version, std::span<const std::string> missing_lines, UnixNanos sealed_at);
+
+  /// For the leader, whose next record must list the symbol as new.
+  SymbolId intern(std::string_view symbol) { return book_->symbols().intern(symbol); }
+
+  /// False until the first record, which holds the settings. Until then there is no book.
+  bool is_started() const { return book_.has_value(); }
+  const PriceBook& book() const { return *book_; }
+  const wire::Settings& settings() const { return book_->settings(); }
+  wire::Head head() const;
+
+  /// Whether a version has ever been sealed on time, which ends the wait for history.
+  bool is_live() const { return live_; }
+
+  /// At most wire::kMaxLines that producers opened, and as many declared ones.
+  const Lines& lines() const { return lines_; }
+  const wire::LineState* find_line(std::string_view name) const;
+  /// Whether the line is known, or there is room for it, if need be in place of a dead one.
+  bool has_room_for(std::string_view line) const;
+
+  /// The last result of each view.
+  const Results& results() const { return results_; }
+  Version last_result(std::string_view view) const;
+
+ private:
+  void set_settings(const wire::Settings& settings);
+  void start_run(const wire::RunRecord& record);
+  void replay_seal(const wire::Step& logged);
+  bool is_declared(std::string_view line) const;
+  const wire::LineState* deadest_line() const;
+
+  std::optional<PriceBook> book_;
+  Lines lines_;
+  Results results_;
+  bool live_ = false;
+  std::uint64_t settings_serial_ = 0;
+  std::vector<Quote> unpacked_;
+};
+
+}  // namespace comove

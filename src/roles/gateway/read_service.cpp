@@ -1,0 +1,124 @@
+#include "roles/gateway/read_service.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.hpp"
+#include "roles/gateway/queries.hpp"
+
+namespace comove {
+
+void ReadService::accept(std::unique_ptr<Link>&& link, bool may_propose) {
+  if (readers_.size() == kMaxReaders)
+    throw Error("this gateway has {} readers already", kMaxReaders);
+  const auto reader = readers_.insert(readers_.end(), {std::move(link), may_propose});
+  reader->link->set_max_frame_bytes(may_propose ? log::kMaxPayloadBytes / 2 : wire::kMaxHelloBytes);
+  reader->link->set_handlers({
+      .on_message =
+          [this, reader](wire::Message& message) { receive(*reader, *message.mutable_archive()); },
+      .on_close = [this, reader](std::string_view) { readers_.erase(reader); },
+  });
+}
+
+void ReadService::receive(Reader& reader, wire::ArchiveMessage& message) {
+  if (message.has_query()) return query(reader, message.query());
+  if (message.has_follow()) {
+    reader.follow = message.follow();
+    reader.greeted = false;
+    return greet(reader);
+  }
+  if (!message.has_result() && !message.has_settings()) {
+    throw Error("a reader may send only Follow, Query and proposals");
+  }
+  if (!reader.may_propose) throw Error("proposing results or settings needs the node token");
+  propose_(message);
+}
+
+void ReadService::query(Reader& reader, const wire::Query& query) {
+  if (reader.link->backlog_bytes() > kMaxQueries * kMaxBacklogBytes) {
+    throw Error("the reader asks for more than it reads");
+  }
+  const auto reply = [&reader, id = query.id()](wire::Page& page) {
+    page.set_id(id);
+    wire::Message message;
+    *message.mutable_archive()->mutable_page() = std::move(page);
+    reader.link->send(message);
+    reader.queries.erase(std::uint64_t{id});
+  };
+  if (reader.queries.contains(query.id())) return;
+  if (reader.queries.size() == kMaxQueries) {
+    wire::Page busy;
+    busy.set_error("the gateway is busy with this reader's other queries");
+    return reply(busy);
+  }
+  if (Handle reading = answer_query(query, log_, committed_, reply)) {
+    reader.queries[query.id()] = std::move(reading);
+  }
+}
+
+void ReadService::publish(wire::Record& record) {
+  const bool is_step = record.has_seal();
+  const bool is_result = record.has_result();
+  wire::Frame frame;
+  if (is_step) {
+    wire::Message message;
+    *message.mutable_archive()->mutable_step() = std::move(*record.mutable_seal());
+    frame = wire::encode(message);
+  } else if (is_result) {
+    frame = remember(std::move(*record.mutable_result()));
+  } else if (record.has_settings()) {
+    frame = head();
+  } else {
+    return;
+  }
+  for (Reader& reader : readers_) {
+    if (reader.link->backlog_bytes() > kMaxBacklogBytes) reader.greeted = false;
+    if (!reader.greeted || (is_step && !reader.follow->steps()) ||
+        (is_result && reader.follow->results() == 0)) {
+      continue;
+    }
+    reader.link->send(frame);
+  }
+}
+
+void ReadService::restart() {
+  recent_results_.clear();
+  for (const auto& [view, result] : committed_.results()) remember(result);
+  for (Reader& reader : readers_) reader.greeted = false;
+}
+
+void ReadService::greet_followers() {
+  for (Reader& reader : readers_) greet(reader);
+}
+
+void ReadService::greet(Reader& reader) {
+  if (!reader.follow || reader.greeted || reader.link->backlog_bytes() > kMaxBacklogBytes / 2) {
+    return;
+  }
+  const log::Status status = log_.status();
+  if (status.gated || status.catching_up || !status.leader || !committed_.is_started()) return;
+  reader.greeted = true;
+  reader.link->send(head());
+  for (const auto& [view, frames] : recent_results_) {
+    const std::size_t wanted = std::min<std::size_t>(reader.follow->results(), frames.size());
+    for (auto frame = frames.end() - wanted; frame != frames.end(); ++frame) {
+      reader.link->send(*frame);
+    }
+  }
+}
+
+wire::Frame ReadService::remember(wire::Result result) {
+  std::deque<wire::Frame>& frames = recent_results_[result.view()];
+  if (frames.size() == kRecentResults) frames.pop_front();
+  wire::Message message;
+  *message.mutable_archive()->mutable_result() = std::move(result);
+  return frames.emplace_back(wire::encode(message));
+}
+
+wire::Frame ReadService::head() const {
+  wire::Message message;
+  *message.mutable_archive()->mutable_head() = committed_.head();
+  return wire::encode(message);
+}
+
+}  // namespace comove

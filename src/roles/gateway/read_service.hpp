@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "log/replicated_log.hpp"
+#include "roles/gateway/ledger.hpp"
+#include "runtime/env.hpp"
+
+namespace comove {
+
+/// A gateway's conversations with those who follow or query the committed log.
+class ReadService {
+ public:
+  /// Further readers are refused.
+  static constexpr std::size_t kMaxReaders = 4096;
+  /// A reader's further queries are declined, and it tries another gateway.
+  static constexpr std::size_t kMaxQueries = 8;
+  /// A follower with more than this unread is sent nothing until it has drained. It then gets a
+  /// Head, and fetches what it wants of the steps that it missed.
+  static constexpr std::size_t kMaxBacklogBytes = 4 << 20;
+  static constexpr std::size_t kRecentResults = 64;
+
+  /// Takes a proposed result or settings, and may throw Error.
+  using Propose = std::function<void(wire::ArchiveMessage&)>;
+
+  ReadService(log::ReplicatedLog& log, const Ledger& committed, Propose propose)
+      : log_(log), committed_(committed), propose_(std::move(propose)) {}
+
+  void accept(std::unique_ptr<Link>&& link, bool may_propose);
+
+  /// Passes on a record that has just been applied to the ledger.
+  void publish(wire::Record& record);
+
+  /// The ledger has been replaced by a checkpoint.
+  void restart();
+
+  /// Brings new and drained followers up to date, if this gateway itself is. Call it often.
+  void greet_followers();
+
+ private:
+  struct Reader {
+    std::unique_ptr<Link> link;
+    bool may_propose = false;
+    std::optional<wire::Follow> follow;
+    bool greeted = false;
+    std::map<std::uint64_t, Handle> queries;
+  };
+
+  void receive(Reader& reader, wire::ArchiveMessage& message);
+  void query(Reader& reader, const wire::Query& query);
+  void greet(Reader& reader);
+  wire::Frame remember(wire::Result result);
+  wire::Frame head() const;
+
+  log::ReplicatedLog& log_;
+  const Ledger& committed_;
+  Propose propose_;
+  std::map<std::string, std::deque<wire::Frame>> recent_results_;
+  std::list<Reader> readers_;
+};
+
+}  // namespace comove
