@@ -1,0 +1,1 @@
+comove_test(sim_farm comove::node comove::relay comove::searcher comove::sim)

@@ -1,0 +1,1 @@
+comove_test(farm comove::farm comove::sim)

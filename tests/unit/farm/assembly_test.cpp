@@ -1,0 +1,129 @@
+#include "farm/assembly.hpp"
+
+#include <gmock/gmock.h>
+
+#include "base/error.hpp"
+#include "correlation/digest.hpp"
+#include "farm/graph_copy.hpp"
+#include "unit/farm/history.hpp"
+
+namespace comove::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+Symbols symbols_for(const Graph& graph) {
+  Symbols symbols;
+  for (Vertex v = 0; v < graph.size(); ++v) {
+    symbols.keys.push_back(symbol_key(symbols.names.emplace_back(std::to_string(v))));
+  }
+  return symbols;
+}
+
+TEST(Assembly, CompletesOnlyVersionsAtWhichAllStripesAgree) {
+  const History history(1, 2, 5);
+  Assembly assembly(2);
+  assembly.add(history.update(0, 0, 1));
+  assembly.add(history.update(0, 1, 3));
+  assembly.add(history.update(1, 0, 2));
+  EXPECT_THAT(assembly.complete(), IsEmpty());
+  assembly.add(history.update(1, 2, 3));
+  EXPECT_THAT(assembly.complete(), ElementsAre(to_version(3)));
+}
+
+TEST(Assembly, JoinsTheUpdatesOfDifferentCopiesInAnyOrder) {
+  const History history(1, 1, 5);
+  Assembly assembly(1);
+  assembly.add(history.update(0, 2, 4));
+  EXPECT_FALSE(assembly.reaches(0, to_version(4)));
+  assembly.add(history.update(0, 0, 1));
+  assembly.add(history.update(0, 1, 2));
+  EXPECT_THAT(assembly.complete(), ElementsAre(to_version(1), to_version(2), to_version(4)));
+}
+
+TEST(Assembly, DropsTheOldestUpdatesOfAStripeThatIsFarAhead) {
+  const History history(1, 2, 40);
+  Assembly assembly(2);
+  for (std::size_t v = 1; v <= Assembly::kMaxUpdates; ++v)
+    assembly.add(history.update(0, v - 1, v));
+  EXPECT_TRUE(assembly.reaches(0, to_version(Assembly::kMaxUpdates)));
+  assembly.add(history.update(0, Assembly::kMaxUpdates, Assembly::kMaxUpdates + 1));
+  EXPECT_FALSE(assembly.reaches(0, to_version(Assembly::kMaxUpdates)));
+}
+
+TEST(Assembly, RefusesMalformedUpdatesAndKeepsNothingOfThem) {
+  const History history(1, 2, 1);
+  const std::vector<void (*)(wire::StripeUpdate&)> damages{
+      [](auto& u) { u.set_stripe(2); },
+      [](auto& u) { u.set_stripe(1); },
+      [](auto& u) { u.set_base(1); },
+      [](auto& u) { u.set_instruments(3); },
+      [](auto& u) { u.set_instruments(70000); },
+      [](auto& u) { u.set_groups(0); },
+      [](auto& u) { u.set_view("a b"); },
+      [](auto& u) { u.set_flips("\xff"); },
+  };
+  Assembly assembly(2);
+  for (const auto damage : damages) {
+    wire::StripeUpdate update = history.update(0, 0, 1);
+    damage(update);
+    EXPECT_THROW(assembly.add(update), Error);
+  }
+  EXPECT_FALSE(assembly.reaches(0, to_version(1)));
+  EXPECT_FALSE(assembly.reaches(1, to_version(1)));
+}
+
+TEST(Assembly, GivesTheTrueGraphWhileCopiesLagJumpAndLoseUpdates) {
+  constexpr int kVersions = 60;
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    const std::uint32_t stripes = 1 + random.below(4);
+    const History history(seed, stripes, kVersions);
+    Assembly assembly(stripes);
+    GraphCopy copy(stripes);
+    std::vector<std::int64_t> positions(2 * stripes);
+    while (copy.version() < to_version(kVersions)) {
+      const std::size_t c = random.below(positions.size());
+      const std::uint32_t stripe = c % stripes;
+      const std::int64_t base = positions[c];
+      const auto version = std::min<std::int64_t>(base + 1 + random.below(3) / 2, kVersions);
+      positions[c] = version;
+      if (random.chance(0.2)) continue;
+      if (version > base) assembly.add(history.update(stripe, base, version));
+      if (!assembly.reaches(stripe, to_version(version))) {
+        assembly.add(history.update(stripe, 0, version));
+      }
+
+      const std::vector<Version> complete = assembly.complete();
+      if (complete.empty() || random.chance(0.3)) continue;
+      const Version taken = complete[random.below(complete.size())];
+      const Graph& truth = history.at(count(taken));
+      const Symbols symbols = symbols_for(truth);
+      copy.apply(assembly.take(taken), &symbols);
+      ASSERT_EQ(encode_edges(copy.graph()), encode_edges(truth));
+      ASSERT_EQ(copy.hash(), hash_graph(truth, symbols));
+    }
+  }
+}
+
+TEST(GraphCopy, IsDroppedByAMalformedUpdateAndRestoredByASnapshot) {
+  const History history(1, 1, 2);
+  Assembly assembly(1);
+  assembly.add(history.update(0, 0, 1));
+  assembly.add(history.update(0, 1, 2));
+  GraphCopy copy(1);
+  copy.apply(assembly.take(to_version(1)));
+  const wire::GraphUpdate snapshot = copy.snapshot("default");
+
+  wire::GraphUpdate damaged = assembly.take(to_version(2));
+  damaged.mutable_parts(0)->mutable_flips()->push_back('\xff');
+  EXPECT_THROW(copy.apply(damaged), Error);
+  EXPECT_EQ(copy.version(), Version{});
+  copy.apply(snapshot);
+  EXPECT_EQ(encode_edges(copy.graph()), encode_edges(history.at(1)));
+}
+
+}  // namespace
+}  // namespace comove::testing
