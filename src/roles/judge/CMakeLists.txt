@@ -1,0 +1,1 @@
+comove_library(judge PUBLIC comove::client comove::farm)

@@ -1,0 +1,1 @@
+comove_test(judge comove::judge comove::sim)
