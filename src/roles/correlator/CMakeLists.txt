@@ -1,0 +1,3 @@
+comove_library(correlator
+  PUBLIC comove::client comove::cluster comove::correlation comove::runtime
+  PRIVATE spdlog::spdlog)

@@ -1,0 +1,29 @@
+#include "roles/correlator/backlog.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+
+namespace comove {
+namespace {
+
+int roundness(const WindowPtr& window) {
+  return std::countr_zero<std::uint64_t>(count(window->version()) / window->settings().step_s());
+}
+
+}  // namespace
+
+void Backlog::push(WindowPtr window) {
+  windows_.push_back(std::move(window));
+  if (windows_.size() > kMaxWindows) windows_.pop_front();
+}
+
+WindowPtr Backlog::take() {
+  auto next = windows_.begin();
+  if (windows_.size() > kMaxInTurn) next = std::ranges::max_element(windows_, {}, roundness);
+  WindowPtr window = std::move(*next);
+  windows_.erase(windows_.begin(), next + 1);
+  return window;
+}
+
+}  // namespace comove

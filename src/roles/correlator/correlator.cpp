@@ -1,0 +1,162 @@
+#include "roles/correlator/correlator.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "wire/settings.hpp"
+
+namespace comove {
+namespace {
+
+/// How soon a slow caller is looked at again.
+constexpr Duration kDrainCheck = 20ms;
+
+StripeId stripe_of(const Cluster& cluster, const NodeSpec& node) {
+  const std::uint32_t stripes = cluster.tuning.stripes;
+  return {static_cast<std::uint32_t>(cluster.rank(node) % stripes), stripes};
+}
+
+wire::Frame encode_update(StripeId id, const Window& window, Version base, std::string flips) {
+  wire::Message message;
+  wire::StripeUpdate& update = *message.mutable_farm()->mutable_stripe_update();
+  update.set_view(window.view().name());
+  update.set_stripe(id.index);
+  update.set_version(count(window.version()));
+  update.set_base(count(base));
+  update.set_instruments(window.instruments());
+  update.set_flips(std::move(flips));
+  update.set_groups(window.settings().groups());
+  update.set_min_size(window.settings().min_size());
+  return wire::encode(message);
+}
+
+}  // namespace
+
+Correlator::Correlator(Env& env, const Cluster& cluster, const NodeSpec& node)
+    : env_(env),
+      id_(stripe_of(cluster, node)),
+      follower_(env, cluster, node.name,
+                {.on_restart =
+                     [this] {
+                       tape_ = {};
+                       filled_ = false;
+                     },
+                 .on_step = [this](const wire::Step& step, bool more) { take_step(step, more); }}),
+      lane_(env.make_lane("stripe")) {}
+
+void Correlator::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
+  if (hello.purpose() != wire::Hello::STRIPES) throw Error("a correlator serves only its stripe");
+  if (callers_.size() >= kMaxCallers) throw Error("a correlator serves {} callers", kMaxCallers);
+  const CallerId caller = next_caller_++;
+  link->set_handlers({.on_message = [=, this](wire::Message& message) { receive(caller, message); },
+                      .on_close = [=, this](std::string_view) { callers_.erase(caller); }});
+  callers_.emplace(caller, std::move(link));
+  work();
+}
+
+void Correlator::describe(wire::NodeStatus& status) const {
+  const auto allowance =
+      Backlog::kMaxInTurn *
+      (tape_.windows().empty() ? 0s : wire::step_of(tape_.windows()[0]->settings()));
+  const bool behind = follower_.newest() - computed_ > allowance && (computing_ || !filled_);
+  status.set_ready(follower_.is_connected() && !behind);
+  status.set_state(!follower_.is_connected() ? "no gateway" : behind ? "catching up" : "ready");
+  status.set_version(count(computed_));
+  status.set_detail(
+      fmt::format("stripe {} of {}, {} callers", id_.index + 1, id_.count, callers_.size()));
+}
+
+void Correlator::take_step(const wire::Step& step, bool more) {
+  tape_.push(step);
+  filled_ = filled_ || !more;
+  if (!filled_) return;
+
+  std::vector<std::shared_ptr<View>> views;
+  for (const WindowPtr& window : tape_.windows()) {
+    const std::string& name = window->view().name();
+    const auto known = std::ranges::find(views_, name, &View::name);
+    // A log that was restored from a backup may have fewer instruments or earlier versions.
+    const bool continues = known != views_.end() &&
+                           (*known)->newest->instruments() <= window->instruments() &&
+                           (*known)->newest->version() < window->version();
+    if (!continues) spdlog::info("computing view {} from version {}", name, step.version());
+    View& view = *views.emplace_back(
+        continues ? *known : std::make_shared<View>(View{.name = name, .stripe = Stripe(id_)}));
+    view.newest = window;
+    view.backlog.push(window);
+  }
+  views_ = std::move(views);
+  work();
+}
+
+void Correlator::receive(CallerId caller, const wire::Message& message) {
+  if (!message.farm().has_snapshot_request()) {
+    throw Error("a correlator takes only requests for snapshots");
+  }
+  for (const auto& view : views_) {
+    if (view->name == message.farm().snapshot_request().view()) std::erase(view->current, caller);
+  }
+  work();
+}
+
+void Correlator::work() {
+  if (computing_) return;
+  for (const auto& view : views_) send_snapshots(*view);
+  // The views take turns, so that none starves when the node is behind.
+  for (std::size_t tried = 0; tried < views_.size(); ++tried) {
+    const auto& view = views_[next_view_++ % views_.size()];
+    if (view->backlog.size() > 0) return compute(view);
+  }
+  next_view_ = 0;
+}
+
+void Correlator::compute(const std::shared_ptr<View>& view) {
+  const std::size_t waiting = view->backlog.size();
+  const WindowPtr window = view->backlog.take();
+  env_.metrics().add("correlator_skipped_versions", waiting - view->backlog.size() - 1);
+  const Version base = view->stripe.window() ? view->stripe.window()->version() : Version{};
+  const auto frame = std::make_shared<wire::Frame>();
+  computing_ = true;
+  lane_->post(
+      [=, id = id_] { *frame = encode_update(id, *window, base, view->stripe.advance(window)); },
+      [=, this, started = env_.now()] {
+        computing_ = false;
+        computed_ = window->version();
+        // Flips from the empty graph are a snapshot already.
+        view->snapshot = base == Version{} ? *frame : nullptr;
+        send_flips(*view, *frame);
+        env_.metrics().time("correlate", env_.now() - started);
+        env_.metrics().add("correlator_flip_bytes", (*frame)->size());
+        work();
+      });
+}
+
+void Correlator::send_flips(View& view, const wire::Frame& frame) {
+  std::erase_if(view.current, [&](CallerId caller) {
+    const auto link = callers_.find(caller);
+    return link == callers_.end() || link->second->backlog_bytes() > kMaxCallerBacklogBytes;
+  });
+  for (const CallerId caller : view.current) callers_.at(caller)->send(frame);
+}
+
+void Correlator::send_snapshots(View& view) {
+  if (!view.stripe.window()) return;
+  std::erase_if(view.current, [&](CallerId caller) { return !callers_.contains(caller); });
+  for (const auto& [caller, link] : callers_) {
+    if (std::ranges::find(view.current, caller) != view.current.end()) continue;
+    if (link->backlog_bytes() > kMaxCallerBacklogBytes) {
+      retry_ = env_.after(kDrainCheck, [this] { work(); });
+      continue;
+    }
+    if (!view.snapshot) {
+      view.snapshot = encode_update(id_, *view.stripe.window(), {}, view.stripe.snapshot());
+    }
+    link->send(view.snapshot);
+    view.current.push_back(caller);
+    env_.metrics().add("correlator_snapshots", 1);
+  }
+}
+
+}  // namespace comove

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/log_follower.hpp"
+#include "cluster/cluster.hpp"
+#include "correlation/stripe.hpp"
+#include "correlation/tape.hpp"
+#include "roles/correlator/backlog.hpp"
+#include "runtime/env.hpp"
+#include "runtime/role.hpp"
+
+namespace comove {
+
+/// Follows the log's steps, and sends one stripe of every view's graph to each caller: a snapshot
+/// first, and then each version's flips.
+///
+/// The arithmetic runs on a lane, so the node goes on answering during a rebuild. Nobody waits for
+/// a slow caller: it is sent nothing until it has drained, and then a snapshot.
+class Correlator : public Role {
+ public:
+  /// Further callers are refused.
+  static constexpr std::size_t kMaxCallers = 256;
+  /// A caller with more than this still to receive counts as slow.
+  static constexpr std::size_t kMaxCallerBacklogBytes = 4 << 20;
+
+  Correlator(Env& env, const Cluster& cluster, const NodeSpec& node);
+
+  void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override;
+  void describe(wire::NodeStatus& status) const override;
+
+ private:
+  using CallerId = std::uint64_t;
+
+  struct View {
+    std::string name;
+    Backlog backlog;
+    /// The newest window given to the backlog.
+    WindowPtr newest;
+    /// The lane's while `computing_`.
+    Stripe stripe;
+    /// Of the stripe as it is; made when first needed.
+    wire::Frame snapshot;
+    /// The callers that have been sent the stripe as it is.
+    std::vector<CallerId> current;
+  };
+
+  void take_step(const wire::Step& step, bool more);
+  void receive(CallerId caller, const wire::Message& message);
+  void work();
+  void compute(const std::shared_ptr<View>& view);
+  void send_flips(View& view, const wire::Frame& frame);
+  void send_snapshots(View& view);
+
+  Env& env_;
+  StripeId id_;
+  Tape tape_;
+  /// Whether the tape has had a whole window since the follower last started afresh.
+  bool filled_ = false;
+  std::vector<std::shared_ptr<View>> views_;
+  std::size_t next_view_ = 0;
+  bool computing_ = false;
+  Version computed_;
+  std::map<CallerId, std::unique_ptr<Link>> callers_;
+  CallerId next_caller_ = 0;
+  Handle retry_;
+  LogFollower follower_;
+  std::unique_ptr<Lane> lane_;
+};
+
+}  // namespace comove
