@@ -149,4 +149,17 @@ std::optional<char> proven_decimal_mark(std::string_view text) {
   return point == comma ? std::nullopt : std::optional{point ? '.' : ','};
 }
 
+void append_price(std::string& text, Price price) {
+  const auto nanos = static_cast<std::uint64_t>(price.nanos);
+  const std::uint64_t size = price.nanos < 0 ? 0 - nanos : nanos;
+  text += price.nanos < 0 ? "-" : "";
+  text += fmt::format_int{size / Price::kOne}.c_str();
+  if (size % Price::kOne != 0) {
+    // The added one keeps the fraction's leading zeros.
+    const fmt::format_int padded{Price::kOne + size % Price::kOne};
+    const std::string_view fraction{padded.data() + 1, kPlaces};
+    (text += '.') += fraction.substr(0, fraction.find_last_not_of('0') + 1);
+  }
+}
+
 }  // namespace comove

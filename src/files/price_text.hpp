@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "base/quote.hpp"
@@ -28,5 +29,8 @@ PriceCell parse_price(std::string_view text, PriceStyle style);
 
 /// The decimal mark that a number proves: "1,5" and "1.234,567" prove a comma, "1,234" nothing.
 std::optional<char> proven_decimal_mark(std::string_view text);
+
+/// Appends the shortest decimal that reads back as `price`.
+void append_price(std::string& text, Price price);
 
 }  // namespace comove

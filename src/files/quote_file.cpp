@@ -1,8 +1,8 @@
 #include "files/quote_file.hpp"
 
-#include <limits>
 #include <optional>
 
+#include "base/first_use.hpp"
 #include "files/scan.hpp"
 #include "files/sorter.hpp"
 
@@ -41,24 +41,14 @@ class OrderedFile : public QuoteFile {
 
   std::span<const Quote> next() override {
     block_ = sorter_ ? sorter_->next() : scan_->next();
-    ids_.resize(scan_->symbols().size(), kUnused);
-    for (Quote& quote : block_) {
-      SymbolId& id = ids_[index(quote.symbol)];
-      if (id == kUnused) {
-        id = static_cast<SymbolId>(symbols_.size());
-        symbols_.push_back(scan_->symbols()[index(quote.symbol)]);
-      }
-      quote.symbol = id;
-    }
+    table_.renumber(block_, scan_->symbols());
     return block_;
   }
 
-  std::span<const std::string> symbols() const override { return symbols_; }
+  std::span<const std::string> symbols() const override { return table_.symbols(); }
   const ReadReport& report() const override { return checked_ ? *checked_ : scan_->report(); }
 
  private:
-  static constexpr auto kUnused = SymbolId{std::numeric_limits<std::uint32_t>::max()};
-
   /// Gives the sorter the whole scan, unless it may give up on a sorted one that overflows memory.
   bool load(bool may_give_up) {
     for (auto quotes = scan_->next(); !quotes.empty(); quotes = scan_->next()) {
@@ -75,9 +65,7 @@ class OrderedFile : public QuoteFile {
   std::optional<Sorter> sorter_;
   /// The report of the first pass, if there are two.
   std::optional<ReadReport> checked_;
-  /// From the scan's ids to those in order of first use.
-  std::vector<SymbolId> ids_;
-  std::vector<std::string> symbols_;
+  FirstUse table_;
   std::vector<Quote> block_;
 };
 

@@ -1,0 +1,1 @@
+comove_library(generator PUBLIC comove::base)

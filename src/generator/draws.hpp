@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cmath>
+#include <cstdint>
+#include <numbers>
+#include <vector>
+
+#include "base/random.hpp"
+
+/// Distributions on Random. The standard library's own differ from one implementation to the next.
+namespace comove::generator {
+
+inline double uniform(Random& random, double low, double high) {
+  return low + (high - low) * random.unit();
+}
+
+/// Box and Muller's method.
+inline double normal(Random& random) {
+  const double radius = std::sqrt(-2 * std::log(1 - random.unit()));
+  return radius * std::cos(2 * std::numbers::pi * random.unit());
+}
+
+/// `count` different elements, or all of them if there are fewer.
+inline std::vector<std::uint32_t> sample(Random& random, std::vector<std::uint32_t> from,
+                                         std::size_t count) {
+  count = std::min(count, from.size());
+  for (std::size_t i = 0; i < count; ++i) {
+    std::swap(from[i], from[i + random.below(from.size() - i)]);
+  }
+  from.resize(count);
+  return from;
+}
+
+template <typename Choices>
+auto pick(Random& random, const Choices& choices) {
+  return choices[random.below(choices.size())];
+}
+
+}  // namespace comove::generator

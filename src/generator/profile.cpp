@@ -1,0 +1,48 @@
+#include "generator/profile.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <ranges>
+
+#include "base/error.hpp"
+
+namespace comove::generator {
+namespace {
+
+constexpr auto kProfiles = std::to_array<Profile>({
+    {"small", 200, 2'000, 0.75, 12},
+    {"desk", 4'000, 300'000, 0.73, 70},
+    {"busy", 4'000, 300'000, 0.73, 70, /*busy=*/true},
+    {"shock", 4'000, 300'000, 0.73, 70, /*busy=*/false, /*crashes=*/true},
+    {"hard", 4'000, 300'000, 0, 32, /*busy=*/false, /*crashes=*/false, /*flat=*/true},
+    {"market", 12'000, 1'000'000, 0.68, 130},
+    {"stress", 40'000, 3'000'000, 0.61, 220},
+});
+
+}  // namespace
+
+std::span<const Profile> profiles() { return kProfiles; }
+
+Profile find_profile(std::string_view name) {
+  const auto* found = std::ranges::find(kProfiles, name, &Profile::name);
+  if (found == kProfiles.end()) {
+    throw Error("there is no profile \"{}\"; the profiles are {}", name,
+                fmt::join(kProfiles | std::views::transform(&Profile::name), ", "));
+  }
+  return *found;
+}
+
+Profile scaled(Profile profile, std::uint32_t instruments) {
+  const double factor = static_cast<double>(instruments) / profile.instruments;
+  profile.instruments = instruments;
+  profile.rate = static_cast<std::uint32_t>(profile.rate * factor);
+  // Natural groups grow with the market, and far more slowly in a flat one.
+  const double planted = profile.planted * std::pow(factor, profile.flat ? 0.15 : 0.6);
+  profile.planted = std::max(3U, static_cast<std::uint32_t>(std::lround(planted)));
+  return profile;
+}
+
+}  // namespace comove::generator
