@@ -1,0 +1,171 @@
+#include <spdlog/spdlog.h>
+
+#include <cerrno>
+#include <cstring>
+#include <fstream>
+#include <memory>
+#include <optional>
+
+#include "base/error.hpp"
+#include "cli/commands.hpp"
+#include "cli/send.hpp"
+#include "cluster/cluster_file.hpp"
+#include "feeding/log_head.hpp"
+#include "files/quote_writer.hpp"
+#include "generator/describe.hpp"
+#include "generator/generator.hpp"
+#include "wire/settings.hpp"
+
+namespace comove::cli {
+namespace {
+
+using std::chrono::seconds;
+
+/// A file starts at 2026-03-10 14:35:00 UTC and lasts a minute, unless told otherwise.
+constexpr Version kFileStart = to_version(1'773'153'300);
+constexpr seconds kFileLength = 60s;
+
+struct GenFlags {
+  std::string profile = "desk";
+  std::uint64_t seed = 1;
+  std::optional<std::uint32_t> instruments;
+  std::optional<std::uint32_t> rate;
+  std::optional<std::uint32_t> length_s;
+  std::optional<std::uint32_t> start;
+  std::uint32_t history_s = generator::kWindow;
+  std::pair<std::uint32_t, std::uint32_t> part{1, 1};
+  std::string out;
+  std::string truth;
+  std::string names;
+  SendFlags send;
+};
+
+/// Flushed at each write, so that others can follow it while a feed runs.
+class TextFile {
+ public:
+  explicit TextFile(const std::string& path) : path_(path), file_(path) { write(""); }
+
+  void write(std::string_view text) {
+    if (!(file_ << text << std::flush)) {
+      throw Error("{}: cannot be written: {}", path_, std::strerror(errno));
+    }
+  }
+
+ private:
+  std::string path_;
+  std::ofstream file_;
+};
+
+/// All but the start.
+generator::Options to_options(const GenFlags& flags) {
+  generator::Options options{.profile = generator::find_profile(flags.profile),
+                             .seed = flags.seed,
+                             .history = seconds{flags.history_s},
+                             .part = flags.part.first - 1,
+                             .parts = flags.part.second};
+  if (flags.instruments) {
+    options.profile = scaled(options.profile, *flags.instruments);
+  }
+  options.profile.rate = flags.rate.value_or(options.profile.rate);
+  if (flags.length_s) {
+    options.length = seconds{*flags.length_s};
+  }
+  if (options.part >= options.parts || options.parts > options.profile.instruments) {
+    throw Error("--part I/N needs 1 <= I <= N, and no more parts than instruments");
+  }
+  if (options.parts > 1 && !flags.send.cluster.empty() && !flags.start) {
+    throw Error("--part needs --start, the same for every part, such as a second from `date +%s`");
+  }
+  if (!flags.truth.empty()) {
+    options.on_planted = [file = std::make_shared<TextFile>(flags.truth)](const auto& group) {
+      file->write(to_json(group) + '\n');
+    };
+  }
+  return options;
+}
+
+/// When a run may begin on a log that is in use. A market with a new start has other prices than
+/// the last had. Were the jump between them a return, it would tie every instrument together, so
+/// the run leaves a gap too long for one. With the same start it is the same market, and goes on.
+UnixNanos earliest_time(const wire::Head& head, bool same_market) {
+  const seconds gap = wire::step_of(head.settings()) * (head.settings().max_gap() + 2);
+  return to_version(head.version()) + (same_market ? 0s : gap);
+}
+
+void generate_to_cluster(const GenFlags& flags, generator::Options options) {
+  const Cluster cluster = load_cluster(flags.send.cluster);
+  const feeding::Schedule schedule{
+      .not_before = earliest_time(feeding::read_log_head(cluster), flags.start.has_value())};
+  const Version now = std::chrono::floor<seconds>(std::chrono::system_clock::now());
+  options.start = flags.start ? to_version(*flags.start) : now;
+  if (schedule.not_before > options.start - options.history) {
+    const Version resumes = std::chrono::floor<seconds>(schedule.not_before);
+    spdlog::info("the log already holds quotes, so these begin at version {}", count(resumes));
+    options.start = flags.start ? options.start : std::max(now, resumes);
+  }
+  SendFlags send = flags.send;
+  if (send.line.empty() && options.parts > 1) {
+    send.line = fmt::format("part-{}", flags.part.first);
+  }
+  generator::Generator source{std::move(options)};
+  send_to_cluster(send, cluster, source, schedule);
+}
+
+void generate_to_file(const GenFlags& flags, generator::Options options) {
+  options.start = flags.start ? to_version(*flags.start) : kFileStart;
+  options.length = options.length.value_or(kFileLength);
+  const std::int64_t start = count(options.start);
+  generator::Generator source{std::move(options)};
+  const std::uint64_t quotes = write_quote_file(flags.out, source);
+  if (flags.send.json && flags.out != "-") {
+    fmt::print("{{\"quotes\": {}, \"start\": {}}}\n", quotes, start);
+  } else {
+    fmt::print(stderr, "wrote {} quotes; history ends at {}\n", fmt::group_digits(quotes), start);
+  }
+}
+
+void generate(const GenFlags& flags) {
+  if (flags.send.cluster.empty() && flags.out.empty() && flags.names.empty()) {
+    throw Error("say where the quotes go: --cluster FILE or --out FILE");
+  }
+  generator::Options options = to_options(flags);
+  if (!flags.names.empty()) {
+    TextFile{flags.names}.write(names_csv(generator::Generator{options}.listings()));
+  }
+  if (!flags.send.cluster.empty()) {
+    generate_to_cluster(flags, std::move(options));
+  } else if (!flags.out.empty()) {
+    generate_to_file(flags, std::move(options));
+  }
+}
+
+}  // namespace
+
+void add_gen(CLI::App& app) {
+  auto flags = std::make_shared<GenFlags>();
+  CLI::App& command = *app.add_subcommand("gen", "Make a synthetic market, live or in a file");
+  command.add_option("--profile", flags->profile, "small, desk, busy, shock, hard, market or stress")
+      ->capture_default_str();
+  command.add_option("--seed", flags->seed, "The same seed gives the same market")
+      ->capture_default_str();
+  CLI::Option* cluster = flags->send.add_to(command);
+  command.add_option("--out", flags->out, "A .csv file, perhaps with .gz, .xz or .zst, or -")
+      ->excludes(cluster);
+  command.add_option("--truth", flags->truth, "Write the planted groups here, as JSON lines");
+  command.add_option("--names", flags->names, "Write the names and sectors here, as CSV");
+  command.add_option("--instruments", flags->instruments, "Scale the profile, its rate included")
+      ->check(CLI::Range(1U, kMaxInstruments));
+  command.add_option("--rate", flags->rate, "Quotes a second")->check(CLI::Range(0, 20'000'000));
+  command.add_option("--seconds", flags->length_s, "After history. Default: endless, 60 for a file");
+  command.add_option("--start", flags->start, "The Unix second at which history ends. Default: now")
+      ->check(CLI::Range(100'000'000U, 4'000'000'000U));
+  command.add_option("--history", flags->history_s, "Seconds of history")
+      ->check(CLI::Range(0, 86'400))
+      ->capture_default_str();
+  command.add_option("--part", flags->part, "One of N lines that carry the market between them")
+      ->delimiter('/')
+      ->type_name("I/N");
+  command.callback([flags] { generate(*flags); });
+}
+
+}  // namespace comove::cli

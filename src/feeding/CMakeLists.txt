@@ -1,0 +1,1 @@
+comove_library(feeding PUBLIC comove::client PRIVATE comove::system)
