@@ -1,13 +1,12 @@
 #include "base/histogram.hpp"
 
-#include <algorithm>
 #include <cmath>
 #include <limits>
 
 namespace comove {
 
 void Histogram::add(double millis, std::uint64_t times) {
-  counts_[static_cast<std::int64_t>(std::ceil(millis * 10))] += times;
+  counts_[std::llround(millis * 10)] += times;
   samples_ += times;
 }
 
@@ -19,7 +18,7 @@ void Histogram::merge(const Histogram& other) {
 }
 
 double Histogram::quantile(double share, std::uint64_t total) const {
-  const double rank = std::max(1.0, std::ceil(share * static_cast<double>(total)));
+  const double rank = std::ceil(share * static_cast<double>(total) - 1e-6);
   std::uint64_t seen = 0;
   for (const auto& [tenths, count] : counts_) {
     seen += count;

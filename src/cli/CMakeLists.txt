@@ -8,7 +8,9 @@ target_link_libraries(comove PRIVATE
   comove::base
   comove::cluster
   comove::crowd
+  comove::feeding
   comove::files
+  comove::generator
   comove::graph
   comove::monitoring
   comove::search

@@ -6,6 +6,8 @@
 /// CLI::RuntimeError to choose the exit code.
 namespace comove::cli {
 
+void add_feed(CLI::App& app);
+void add_gen(CLI::App& app);
 void add_plan(CLI::App& app);
 void add_screens(CLI::App& app);
 void add_solve(CLI::App& app);

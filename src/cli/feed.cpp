@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <memory>
 #include <optional>
 
@@ -20,7 +22,8 @@ struct FeedFlags {
 
 /// The most whole steps that leave `moment` in the past.
 std::chrono::seconds shift_to_now(Version moment, std::chrono::seconds step) {
-  const auto ahead = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) - moment;
+  const auto ahead =
+      std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) - moment;
   return ahead - (ahead % step + step) % step;
 }
 
@@ -38,8 +41,10 @@ void feed(const FeedFlags& flags) {
     schedule.shift = shift_to_now(to_version(*flags.live_from), wire::step_of(head.settings()));
   }
   if (!flags.read.in_order && file->report().first + schedule.shift < to_version(head.version())) {
-    fmt::print(stderr, "  the cluster has sealed version {}; earlier quotes are stored, and change "
-               "no past window\n", head.version());
+    fmt::print(stderr,
+               "  the cluster has sealed version {}; earlier quotes are stored, and change "
+               "no past window\n",
+               head.version());
   }
   send_to_cluster(flags.send, cluster, *file, schedule);
   if (flags.read.in_order) {

@@ -144,7 +144,8 @@ void generate(const GenFlags& flags) {
 void add_gen(CLI::App& app) {
   auto flags = std::make_shared<GenFlags>();
   CLI::App& command = *app.add_subcommand("gen", "Make a synthetic market, live or in a file");
-  command.add_option("--profile", flags->profile, "small, desk, busy, shock, hard, market or stress")
+  command
+      .add_option("--profile", flags->profile, "small, desk, busy, shock, hard, market or stress")
       ->capture_default_str();
   command.add_option("--seed", flags->seed, "The same seed gives the same market")
       ->capture_default_str();
@@ -156,8 +157,10 @@ void add_gen(CLI::App& app) {
   command.add_option("--instruments", flags->instruments, "Scale the profile, its rate included")
       ->check(CLI::Range(1U, kMaxInstruments));
   command.add_option("--rate", flags->rate, "Quotes a second")->check(CLI::Range(0, 20'000'000));
-  command.add_option("--seconds", flags->length_s, "After history. Default: endless, 60 for a file");
-  command.add_option("--start", flags->start, "The Unix second at which history ends. Default: now")
+  command.add_option("--seconds", flags->length_s,
+                     "After history. Default: endless, 60 for a file");
+  command
+      .add_option("--start", flags->start, "The Unix second at which history ends. Default: now")
       ->check(CLI::Range(100'000'000U, 4'000'000'000U));
   command.add_option("--history", flags->history_s, "Seconds of history")
       ->check(CLI::Range(0, 86'400))

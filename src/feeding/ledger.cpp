@@ -63,8 +63,8 @@ std::string Ledger::to_json() const {
 
 std::string Ledger::to_text() const {
   const std::scoped_lock lock{mutex_};
-  std::string text =
-      fmt::format("{} of {} quotes acknowledged", fmt::group_digits(acked()), fmt::group_digits(sent_));
+  std::string text = fmt::format("{} of {} quotes acknowledged", fmt::group_digits(acked()),
+                                 fmt::group_digits(sent_));
   if (shift_ != 0s) {
     text += fmt::format(", shifted by {} s", shift_.count());
   }

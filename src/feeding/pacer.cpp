@@ -101,7 +101,8 @@ void Pacer::send_live(const std::stop_token& stop) {
   spdlog::info("live, after {} quotes of history", feed_.totals().sent);
   feed_.go_live();
   while (!stop.stop_requested() && !peek().empty()) {
-    const UnixNanos limit = std::chrono::floor<std::chrono::milliseconds>(peek().front().time) + 1ms;
+    const UnixNanos limit =
+        std::chrono::floor<std::chrono::milliseconds>(peek().front().time) + 1ms;
     if (const Duration wait = limit - now(); wait > 0ns) {
       std::this_thread::sleep_for(std::min(wait, kLongestSleep));
     } else {

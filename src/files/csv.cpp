@@ -164,11 +164,4 @@ std::string shown(std::string_view cell) {
   return fmt::format("{:?}{}", cell.substr(0, kMaxBytes), cell.size() > kMaxBytes ? "..." : "");
 }
 
-std::string to_cell(std::string_view text) {
-  if (text.find_first_of(",\"\r\n") == kNone) {
-    return std::string{text};
-  }
-  return fmt::format("\"{}\"", absl::StrReplaceAll(std::string{text}, {{"\"", "\"\""}}));
-}
-
 }  // namespace comove

@@ -70,7 +70,4 @@ bool is_utf8(std::string_view text);
 /// A cell as a message shows it: in quotes, cut short, with control characters escaped.
 std::string shown(std::string_view cell);
 
-/// Text as a cell of a comma-separated file: in double quotes if it needs them.
-std::string to_cell(std::string_view text);
-
 }  // namespace comove

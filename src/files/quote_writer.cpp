@@ -6,9 +6,10 @@
 
 #include <cstring>
 #include <memory>
+#include <vector>
 
+#include "base/csv.hpp"
 #include "base/error.hpp"
-#include "files/csv.hpp"
 #include "files/price_text.hpp"
 
 namespace comove {
@@ -60,7 +61,7 @@ std::uint64_t write_quote_file(const std::filesystem::path& path, QuoteSource& s
   std::string text;
   for (auto quotes = source.next(); !quotes.empty(); quotes = source.next()) {
     for (const std::string& symbol : source.symbols().subspan(cells.size())) {
-      cells.push_back(to_cell(symbol));
+      cells.push_back(csv_cell(symbol));
     }
     text.clear();
     for (const Quote& quote : quotes) {
