@@ -144,7 +144,7 @@ class Timekeeper {
   Timekeeper(SystemEnv& env, Run& run) : env_(env), run_(run) {
     if (!run.options.local_clock) {
       clock_.emplace(env, run.cluster.addresses(RoleKind::kGateway),
-                     run.cluster.hello("screens", wire::Hello::STATUS));
+                     run.cluster.hello("screens", wire::Hello::CLOCK));
     }
   }
 

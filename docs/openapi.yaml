@@ -1,0 +1,374 @@
+openapi: 3.1.0
+info:
+  title: comove screen API
+  version: "1"
+  description: Live and past groups from any publisher. api.md explains the rules.
+security:
+  - {}
+  - token: []
+paths:
+  /v1/stream:
+    get:
+      operationId: stream
+      summary: A WebSocket of results, skips, stale messages and heartbeats
+      parameters:
+        - $ref: "#/components/parameters/view"
+        - name: after
+          in: query
+          description: Resume after this version.
+          schema: { $ref: "#/components/schemas/Version" }
+      responses:
+        "101":
+          description: Each WebSocket text message is one of these.
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/LiveResult"
+                  - $ref: "#/components/schemas/Skipped"
+                  - $ref: "#/components/schemas/Stale"
+                  - $ref: "#/components/schemas/Heartbeat"
+        default: { $ref: "#/components/responses/Error" }
+  /v1/latest:
+    get:
+      operationId: latest
+      summary: The newest result, if it is current
+      parameters:
+        - $ref: "#/components/parameters/view"
+      responses:
+        "200":
+          description: The newest result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/LiveResult" }
+        "503":
+          description: This publisher is stale.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Stale" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/cluster:
+    get:
+      operationId: cluster
+      summary: The views and publishers
+      responses:
+        "200":
+          description: The cluster as it is now.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Cluster" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/instruments:
+    get:
+      operationId: instruments
+      summary: Names and sectors
+      responses:
+        "200":
+          description: Sorted by symbol. Empty if the cluster has no names file.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [instruments]
+                properties:
+                  instruments:
+                    type: array
+                    items:
+                      type: object
+                      required: [symbol, name, sector]
+                      properties:
+                        symbol: { type: string }
+                        name: { type: string }
+                        sector: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/results:
+    get:
+      operationId: results
+      summary: The results of up to 120 steps (10 by default)
+      parameters:
+        - $ref: "#/components/parameters/view"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/format"
+      responses:
+        "200":
+          description: Oldest first. Skipped versions are left out.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Range"
+                required: [results]
+                properties:
+                  results: { type: array, items: { $ref: "#/components/schemas/PastResult" } }
+            text/csv:
+              schema: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/results/{version}:
+    get:
+      operationId: result
+      summary: One past result
+      parameters:
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/view"
+        - $ref: "#/components/parameters/format"
+        - name: or_earlier
+          in: query
+          description: Take the newest result at or before the version.
+          schema: { type: boolean, default: false }
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/PastResult" }
+            text/csv:
+              schema: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/results/{version}/groups/{id}:
+    get:
+      operationId: group
+      summary: A group's price paths and correlations
+      parameters:
+        - $ref: "#/components/parameters/version"
+        - { name: id, in: path, required: true, schema: { type: integer, minimum: 0 } }
+        - $ref: "#/components/parameters/view"
+        - name: limit
+          in: query
+          description: The most members to show.
+          schema: { type: integer, minimum: 1, maximum: 200, default: 40 }
+      responses:
+        "200":
+          description: The group at that version.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/GroupDetail" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/sizes:
+    get:
+      operationId: sizes
+      summary: Group sizes over up to 3,600 steps (300 by default)
+      parameters:
+        - $ref: "#/components/parameters/view"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+      responses:
+        "200":
+          description: Oldest first.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Range"
+                required: [sizes]
+                properties:
+                  sizes: { type: array, items: { $ref: "#/components/schemas/Sizes" } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/events:
+    get:
+      operationId: events
+      summary: The events of up to 3,600 steps (300 by default)
+      parameters:
+        - $ref: "#/components/parameters/view"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+      responses:
+        "200":
+          description: Oldest first.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Range"
+                required: [events]
+                properties:
+                  events: { type: array, items: { $ref: "#/components/schemas/Event" } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/session:
+    post:
+      operationId: signIn
+      summary: Trade the view token for a cookie
+      responses:
+        "204": { description: Signed in. }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: signOut
+      summary: Clear the cookie
+      responses:
+        "204": { description: Signed out. }
+        default: { $ref: "#/components/responses/Error" }
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: The view token or a ticket. Needed only if the cluster has credentials.
+  parameters:
+    view:
+      name: view
+      in: query
+      description: The first view by default.
+      schema: { type: string }
+    version:
+      { name: version, in: path, required: true, schema: { $ref: "#/components/schemas/Version" } }
+    from: { name: from, in: query, schema: { $ref: "#/components/schemas/Version" } }
+    to:
+      name: to
+      in: query
+      description: The newest version by default.
+      schema: { $ref: "#/components/schemas/Version" }
+    format: { name: format, in: query, schema: { enum: [json, csv], default: json } }
+  responses:
+    Error:
+      description: >-
+        400 for a bad parameter, 401 without the token, 403 from a foreign page or host, 404 for an
+        unknown view, version or group, 503 if the log cannot be read just now.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [type, reason]
+            properties:
+              type: { const: error }
+              reason: { type: string }
+  schemas:
+    Version:
+      type: integer
+      minimum: 0
+      maximum: 4102444800
+      description: The Unix second at which a window closed.
+    Names: { type: array, items: { type: string } }
+    Group:
+      type: object
+      required: [id, since, members, mean_correlation, return_bp, quiet]
+      properties:
+        id: { type: integer }
+        since: { $ref: "#/components/schemas/Version" }
+        members: { $ref: "#/components/schemas/Names" }
+        mean_correlation: { type: number }
+        return_bp: { type: number }
+        quiet: { $ref: "#/components/schemas/Names" }
+    Result:
+      type: object
+      required: [type, version, view, step, threshold, warming_up, instruments, edges, digest,
+        searchers, missing_lines, groups]
+      properties:
+        type: { const: result }
+        version: { $ref: "#/components/schemas/Version" }
+        view: { type: string }
+        step: { type: integer, description: Seconds. }
+        threshold: { type: number }
+        warming_up: { type: boolean }
+        instruments: { type: integer }
+        edges: { type: integer }
+        digest: { type: string, pattern: "^[0-9a-f]{16}$" }
+        searchers: { type: integer }
+        missing_lines: { $ref: "#/components/schemas/Names" }
+        notice: { type: string }
+        stages_ms:
+          type: object
+          properties:
+            sealed: { type: number }
+            graph: { type: number }
+            chosen: { type: number }
+            decided: { type: number }
+        groups: { type: array, items: { $ref: "#/components/schemas/Group" } }
+    LiveResult:
+      $ref: "#/components/schemas/Result"
+      required: [late, age_ms]
+      properties:
+        late: { type: boolean }
+        age_ms: { type: integer }
+    PastResult:
+      $ref: "#/components/schemas/Result"
+      required: [history]
+      properties:
+        history: { const: true }
+    Skipped:
+      type: object
+      required: [type, from, to, reason]
+      properties:
+        type: { const: skipped }
+        from: { $ref: "#/components/schemas/Version" }
+        to: { $ref: "#/components/schemas/Version" }
+        reason: { type: string }
+    Stale:
+      type: object
+      required: [type, last_version, reason]
+      properties:
+        type: { const: stale }
+        last_version: { $ref: "#/components/schemas/Version" }
+        reason: { type: string }
+    Heartbeat:
+      type: object
+      required: [type]
+      properties:
+        type: { const: heartbeat }
+        time_ms:
+          type: integer
+          description: In answer to a message from the client, an upper bound on cluster time.
+    Cluster:
+      type: object
+      required: [id, publisher, publishers, ticket, step, window, groups, min_size, views]
+      properties:
+        id: { type: string }
+        publisher: { type: string, description: The one that answered. }
+        publishers: { type: array, items: { type: string, format: uri } }
+        ticket: { type: [string, "null"] }
+        step: { type: integer, description: Seconds. }
+        window: { type: integer, description: Steps. }
+        groups: { type: integer }
+        min_size: { type: integer }
+        views:
+          type: array
+          items:
+            type: object
+            required: [name, threshold, market_neutral, horizon]
+            properties:
+              name: { type: string }
+              threshold: { type: number }
+              market_neutral: { type: boolean }
+              horizon: { type: integer }
+    Range:
+      type: object
+      required: [view, from, to]
+      properties:
+        view: { type: string }
+        from: { $ref: "#/components/schemas/Version" }
+        to: { $ref: "#/components/schemas/Version" }
+    Sizes:
+      type: object
+      required: [version, groups]
+      properties:
+        version: { $ref: "#/components/schemas/Version" }
+        groups:
+          type: array
+          items:
+            type: object
+            required: [id, size, mean_correlation, return_bp]
+            properties:
+              id: { type: integer }
+              size: { type: integer }
+              mean_correlation: { type: number }
+              return_bp: { type: number }
+    Event:
+      type: object
+      required: [kind, version, id, listed_at, size_before, size, sample]
+      properties:
+        kind: { enum: [formed, grew, broke_up] }
+        version: { $ref: "#/components/schemas/Version" }
+        id: { type: integer }
+        listed_at: { $ref: "#/components/schemas/Version" }
+        size_before: { type: integer }
+        size: { type: integer }
+        sample: { $ref: "#/components/schemas/Names" }
+    GroupDetail:
+      type: object
+      required: [view, version, id, since, members, shown, times, paths_bp, correlations]
+      properties:
+        view: { type: string }
+        version: { $ref: "#/components/schemas/Version" }
+        id: { type: integer }
+        since: { $ref: "#/components/schemas/Version" }
+        members: { $ref: "#/components/schemas/Names" }
+        shown: { $ref: "#/components/schemas/Names" }
+        times: { type: array, items: { type: integer } }
+        paths_bp: { type: array, items: { type: array, items: { type: number } } }
+        correlations: { type: array, items: { type: array, items: { type: [number, "null"] } } }

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "comove/result.pb.h"
+#include "history/names.hpp"
+
+namespace comove::history {
+
+/// A header, and a row for each member of each group. Text that a spreadsheet would run as a
+/// formula gets an apostrophe in front.
+std::string results_csv(std::span<const wire::Result> results, const Names& names);
+
+}  // namespace comove::history

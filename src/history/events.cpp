@@ -1,0 +1,174 @@
+#include "history/events.hpp"
+
+#include <algorithm>
+#include <optional>
+
+#include "screen/encode.hpp"
+#include "wire/settings.hpp"
+
+namespace comove::history {
+namespace {
+
+enum class Level { kAbsent, kMarginal, kFirm };
+
+/// One group, followed back in time from a result. Age 0 is that result, 1 the one before it.
+class Trail {
+ public:
+  Trail(std::span<const OutlinePtr> past, const GroupOutline& group, const wire::Settings& settings)
+      : past_(past), group_(group), settings_(settings) {}
+
+  /// 0 where it is not listed.
+  std::uint32_t size(std::size_t age) const {
+    const auto& groups = at(age).groups;
+    const auto found = std::ranges::find_if(
+        groups, [this](const GroupOutline& other) { return is_same_group(group_, other); });
+    return found == groups.end() ? 0 : found->size;
+  }
+
+  /// If the group has just completed a spell at level `now`, and its last one was at level
+  /// `before`, the age at which that one ended.
+  std::optional<std::size_t> turned(Level before, Level now) const {
+    if (level(kHoldResults) == now || !holds(0, now)) {
+      return {};
+    }
+    for (std::size_t age = kHoldResults; age + kHoldResults <= past_.size(); ++age) {
+      if (holds(age, now)) {
+        return {};
+      }
+      if (holds(age, before)) {
+        return age;
+      }
+    }
+    return {};
+  }
+
+  /// Its size before, if it has just grown and had not lately done so.
+  std::optional<std::uint32_t> grew() const {
+    const std::optional<std::uint32_t> before = grown_from(0);
+    for (std::size_t age = 1; before && age <= kGrowthSpan; ++age) {
+      if (grown_from(age)) {
+        return {};
+      }
+    }
+    return before;
+  }
+
+ private:
+  /// Growth compares the last spell with the older half of this many results.
+  static constexpr std::size_t kGrowthSpan = 6 * kHoldResults;
+
+  const Outline& at(std::size_t age) const { return *past_[past_.size() - 1 - age]; }
+
+  Level level(std::size_t age) const {
+    const std::uint32_t members = size(age);
+    if (members == 0) {
+      return Level::kAbsent;
+    }
+    const auto& groups = at(age).groups;
+    const std::uint32_t cut = groups.size() >= std::max(2U, settings_.groups())
+                                  ? groups.back().size
+                                  : settings_.min_size();
+    return members >= cut + std::max(2U, cut / 10) ? Level::kFirm : Level::kMarginal;
+  }
+
+  bool holds(std::size_t from_age, Level wanted) const {
+    for (std::size_t age = from_age; age < from_age + kHoldResults; ++age) {
+      if (level(age) != wanted) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /// Its largest earlier size, if the spell ending at `from_age` is throughout a quarter larger.
+  std::optional<std::uint32_t> grown_from(std::size_t from_age) const {
+    if (from_age + kGrowthSpan > past_.size()) {
+      return {};
+    }
+    std::uint32_t smallest = size(from_age);
+    for (std::size_t age = 1; age < kHoldResults; ++age) {
+      smallest = std::min(smallest, size(from_age + age));
+    }
+    std::uint32_t largest = 0;
+    for (std::size_t age = kGrowthSpan / 2; age < kGrowthSpan; ++age) {
+      const std::uint32_t members = size(from_age + age);
+      largest = std::max(largest, members);
+      if (members == 0 || smallest < largest + std::max(3U, largest / 4)) {
+        return {};
+      }
+    }
+    return largest;
+  }
+
+  std::span<const OutlinePtr> past_;
+  const GroupOutline& group_;
+  const wire::Settings& settings_;
+};
+
+/// Appends the events of the last result in `past`.
+void add_events(std::span<const OutlinePtr> past, const wire::Settings& settings,
+                std::vector<Event>& events) {
+  const Outline& now = *past.back();
+  for (const GroupOutline& group : now.groups) {
+    const Trail trail{past, group, settings};
+    if (trail.turned(Level::kAbsent, Level::kFirm)) {
+      events.push_back({Event::Kind::kFormed, now.version, now.version, group, 0, group.size});
+    } else if (const auto before = trail.grew()) {
+      events.push_back({Event::Kind::kGrew, now.version, now.version, group, *before, group.size});
+    }
+  }
+  const Outline& then = *past[past.size() - 1 - kHoldResults];
+  for (const GroupOutline& group : then.groups) {
+    const Trail trail{past, group, settings};
+    if (const auto age = trail.turned(Level::kFirm, Level::kAbsent)) {
+      events.push_back(
+          {Event::Kind::kBrokeUp, now.version, then.version, group, trail.size(*age), 0});
+    }
+  }
+}
+
+std::string_view to_string(Event::Kind kind) {
+  switch (kind) {
+    case Event::Kind::kFormed:
+      return "formed";
+    case Event::Kind::kGrew:
+      return "grew";
+    case Event::Kind::kBrokeUp:
+      break;
+  }
+  return "broke_up";
+}
+
+}  // namespace
+
+std::vector<Event> find_events(std::span<const OutlinePtr> outlines, Version from,
+                               const wire::Settings& settings) {
+  const auto lookback = kEventLookbackSteps * wire::step_of(settings);
+  std::vector<Event> events;
+  std::size_t first = 0;
+  for (std::size_t last = 0; last < outlines.size(); ++last) {
+    const Outline& now = *outlines[last];
+    while (outlines[first]->version < now.version - lookback) {
+      ++first;
+    }
+    if (now.warming_up) {
+      // Groups come and go as a window fills, which says nothing about the market.
+      first = last + 1;
+    } else if (now.version >= from && last - first >= kHoldResults) {
+      add_events(outlines.subspan(first, last + 1 - first), settings, events);
+    }
+  }
+  return events;
+}
+
+std::string events_json(std::span<const Event> events) {
+  return screen::json_array(events, [](const Event& event) {
+    return fmt::format(
+        R"({{"kind":"{}","version":{},"id":{},"listed_at":{},"size_before":{},"size":{},)"
+        R"("sample":{}}})",
+        to_string(event.kind), count(event.version), event.group.id, count(event.listed_at),
+        event.size_before, event.size, screen::json_array(event.group.sample, screen::json_string));
+  });
+}
+
+}  // namespace comove::history

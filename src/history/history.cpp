@@ -1,0 +1,242 @@
+#include "history/history.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "correlation/tape.hpp"
+#include "history/csv.hpp"
+#include "history/detail.hpp"
+#include "history/events.hpp"
+#include "screen/encode.hpp"
+#include "wire/settings.hpp"
+
+namespace comove::history {
+namespace {
+
+constexpr std::size_t kKeptOutlines = History::kMaxOutlineSteps + 2 * kEventLookbackSteps;
+
+std::string range_json(const Range& range, std::string_view key, std::string_view list) {
+  return fmt::format(R"({{"view":{},"from":{},"to":{},"{}":{}}})", screen::json_string(range.view),
+                     count(range.from), count(range.to), key, list);
+}
+
+Answer no_result(std::string_view view, Version version) {
+  return {Answer::Status::kNotFound,
+          fmt::format("view {} has no result for version {}", view, count(version))};
+}
+
+/// Builds a window on the lane, a step at a time.
+struct WindowJob {
+  Tape tape;
+  std::optional<Error> failure;
+};
+
+}  // namespace
+
+History::History(Env& env, const Cluster& cluster, std::string_view name)
+    : names_(parse_names(cluster.names_csv)),
+      archive_(env, cluster, name),
+      lane_(env.make_lane("history")) {}
+
+void History::note(const wire::Result& result) {
+  std::deque<OutlinePtr>& recent = recent_[result.view()];
+  if (!recent.empty() && count(recent.back()->version) != result.follows()) {
+    recent.clear();
+  }
+  recent.push_back(outline_of(result));
+  if (recent.size() > kKeptOutlines) {
+    recent.pop_front();
+  }
+}
+
+void History::result(const std::string& view, Version version, bool or_earlier, Format format,
+                     Reply reply) {
+  const auto begun = begin(std::move(reply), false);
+  if (!begun) {
+    return;
+  }
+  const auto query = *begun;
+  const auto keep = [=](wire::Result& result) {
+    if (or_earlier || result.version() == count(version)) {
+      query->results.push_back(std::move(result));
+    }
+  };
+  const auto answer = [=, this] {
+    if (query->results.empty()) {
+      return finish(query, no_result(view, version));
+    }
+    compute(query, [=, this] {
+      return format == Format::kCsv ? results_csv(query->results, names_)
+                                    : screen::history_json(query->results.front());
+    });
+  };
+  query->reading = archive_.newest_result(view, version, keep, then(query, answer));
+}
+
+void History::results(const Range& range, Format format, Reply reply) {
+  const auto begun = begin(std::move(reply), true);
+  if (!begun) {
+    return;
+  }
+  read_results(*begun, range, [=, this, query = *begun] {
+    compute(query, [=, this] {
+      return format == Format::kCsv
+                 ? results_csv(query->results, names_)
+                 : range_json(range, "results",
+                              screen::json_array(query->results, screen::history_json));
+    });
+  });
+}
+
+void History::sizes(const Range& range, Reply reply) {
+  const auto begun = begin(std::move(reply), false);
+  if (!begun) {
+    return;
+  }
+  read_outlines(*begun, range, [=, this, query = *begun] {
+    compute(query, [=] { return range_json(range, "sizes", sizes_json(query->outlines)); });
+  });
+}
+
+void History::events(const Range& range, const wire::Settings& settings, Reply reply) {
+  const auto begun = begin(std::move(reply), false);
+  if (!begun) {
+    return;
+  }
+  const Version start =
+      std::max(Version{}, range.from - kEventLookbackSteps * wire::step_of(settings));
+  read_outlines(*begun, {range.view, start, range.to}, [=, this, query = *begun] {
+    compute(query, [=] {
+      return range_json(range, "events",
+                        events_json(find_events(query->outlines, range.from, settings)));
+    });
+  });
+}
+
+void History::group(const std::string& view, Version version, std::uint64_t id, std::size_t limit,
+                    Reply reply) {
+  const auto begun = begin(std::move(reply), true);
+  if (!begun) {
+    return;
+  }
+  read_results(*begun, {view, version, version}, [=, this, query = *begun] {
+    if (query->results.empty()) {
+      return finish(query, no_result(view, version));
+    }
+    const auto& groups = query->results.front().groups();
+    const auto found = std::ranges::find(groups, id, &wire::Group::id);
+    if (found == groups.end()) {
+      return finish(query, {Answer::Status::kNotFound,
+                            fmt::format("version {} has no group {}", count(version), id)});
+    }
+    // How far the window reaches depends on the settings of that time, which its step holds.
+    const auto start = std::make_shared<Version>(version);
+    query->reading = archive_.steps(
+        version, version,
+        [=](wire::Step& step) { *start = window_start(version, step.settings()); },
+        then(query, [=, this] { read_window(query, *found, limit, *start); }), false);
+  });
+}
+
+void History::read_window(QueryRef query, const wire::Group& group, std::size_t limit,
+                          Version start) {
+  const wire::Result& result = query->results.front();
+  const Version version = to_version(result.version());
+  const auto job = std::make_shared<WindowJob>();
+  const auto push = [=, this](wire::Step& step) {
+    lane_->post(
+        [job, step = std::move(step)] {
+          try {
+            job->tape.push(step);
+          } catch (const Error& error) {
+            job->failure = error;
+          }
+        },
+        [] {});
+  };
+  const auto describe = [=, view = result.view()] {
+    if (job->failure) {
+      throw Error(*job->failure);
+    }
+    const WindowPtr window = job->tape.window(view);
+    if (!window || window->version() != version) {
+      throw Error("the log no longer holds the window of version {}", count(version));
+    }
+    return detail_json(*window, group, limit);
+  };
+  query->reading =
+      archive_.steps(start, version, push, then(query, [=, this] { compute(query, describe); }));
+}
+
+void History::read_results(QueryRef query, const Range& range, std::function<void()> next) {
+  query->reading = archive_.results(
+      range.view, range.from, range.to,
+      [query](wire::Result& result) { query->results.push_back(std::move(result)); },
+      then(query, std::move(next)));
+}
+
+void History::read_outlines(QueryRef query, const Range& range, std::function<void()> next) {
+  std::deque<OutlinePtr>& recent = recent_[range.view];
+  std::vector<OutlinePtr> known;
+  Version unknown_to = range.to;
+  if (!recent.empty() && range.to <= recent.back()->version) {
+    std::ranges::copy_if(recent, std::back_inserter(known), [&](const OutlinePtr& outline) {
+      return range.from <= outline->version && outline->version <= range.to;
+    });
+    unknown_to = std::min(range.to, recent.front()->follows);
+  }
+  if (unknown_to < range.from || unknown_to == Version{}) {
+    query->outlines = std::move(known);
+    return next();
+  }
+  const auto join = [=, &recent] {
+    for (auto older = query->outlines.rbegin(); older != query->outlines.rend(); ++older) {
+      if (!recent.empty() && recent.size() < kKeptOutlines &&
+          recent.front()->follows == (*older)->version) {
+        recent.push_front(*older);
+      }
+    }
+    query->outlines.insert(query->outlines.end(), known.begin(), known.end());
+    next();
+  };
+  query->reading = archive_.results(
+      range.view, range.from, unknown_to,
+      [query](wire::Result& result) { query->outlines.push_back(outline_of(result)); },
+      then(query, join));
+}
+
+std::optional<History::QueryRef> History::begin(Reply reply, bool heavy) {
+  const std::size_t heavy_queries = std::ranges::count(queries_, true, &Query::heavy);
+  if (queries_.size() >= kMaxQueries || (heavy && heavy_queries >= kMaxHeavyQueries)) {
+    reply({Answer::Status::kUnavailable, "too many history queries at once; try again"});
+    return {};
+  }
+  return queries_.insert(queries_.end(), {std::move(reply), heavy});
+}
+
+Archive::Done History::then(QueryRef query, std::function<void()> next) {
+  return [this, query, next = std::move(next)](const std::optional<Error>& error) {
+    error ? finish(query, {Answer::Status::kUnavailable, error->what()}) : next();
+  };
+}
+
+void History::compute(QueryRef query, std::function<std::string()> make) {
+  const auto answer = std::make_shared<Answer>();
+  lane_->post(
+      [answer, make = std::move(make)] {
+        try {
+          answer->text = make();
+        } catch (const Error& error) {
+          *answer = {Answer::Status::kNotFound, error.what()};
+        }
+      },
+      [this, query, answer] { finish(query, std::move(*answer)); });
+}
+
+void History::finish(QueryRef query, Answer answer) {
+  const Reply reply = std::move(query->reply);
+  queries_.erase(query);
+  reply(std::move(answer));
+}
+
+}  // namespace comove::history

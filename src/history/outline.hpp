@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/time.hpp"
+#include "comove/result.pb.h"
+
+namespace comove::history {
+
+/// A group in a few hundred bytes, however many members it has.
+struct GroupOutline {
+  static constexpr std::size_t kSketchHashes = 16;
+  static constexpr int kSampleMembers = 4;
+
+  std::uint64_t id = 0;
+  std::uint32_t size = 0;
+  double mean_correlation = 0;
+  double return_bp = 0;
+  /// The smallest hashes of its members' names, in order: a random sample that two groups draw
+  /// alike, which tells how much they overlap.
+  std::vector<std::uint32_t> sketch;
+  /// Its first members, to label it with.
+  std::vector<std::string> sample;
+};
+
+/// What charts and events need of a result.
+struct Outline {
+  Version version;
+  Version follows;
+  bool warming_up = false;
+  std::vector<GroupOutline> groups;
+};
+using OutlinePtr = std::shared_ptr<const Outline>;
+
+OutlinePtr outline_of(const wire::Result& result);
+
+/// Whether the two have the same id, or about a quarter of all their members in common. A group
+/// that drops off the list for one version returns under a new id, and is still the same group.
+bool is_same_group(const GroupOutline& a, const GroupOutline& b);
+
+/// A JSON array with each result's version, and its groups' ids, sizes and figures.
+std::string sizes_json(std::span<const OutlinePtr> outlines);
+
+}  // namespace comove::history

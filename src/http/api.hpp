@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "history/history.hpp"
+#include "http/access.hpp"
+#include "http/message.hpp"
+#include "roles/publisher/publisher.hpp"
+
+namespace comove::http {
+
+/// What each request means, apart from sockets. See docs/api.md.
+class Api {
+ public:
+  /// The connection that a request came on. Exactly one of the two is called, now or later.
+  struct Caller {
+    std::function<void(Response)> respond;
+    /// Turns the connection into a WebSocket. It subscribes before it answers, and lets an Error
+    /// from that pass.
+    std::function<void(const std::string& view, std::optional<Version> after)> stream;
+  };
+
+  Api(Env& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publisher);
+  Api(const Api&) = delete;
+  Api& operator=(const Api&) = delete;
+  ~Api() { publisher_.observe({}); }
+
+  void handle(const Request& request, Caller caller);
+
+ private:
+  void route(const Request& request, const Caller& caller);
+  void route_history(const Target& target, const std::string& view, const Caller& caller);
+  Response session(const Request& request) const;
+  Response describe_cluster(std::chrono::sys_seconds expiry) const;
+  history::Range range_of(const Target& target, const std::string& view, int usual_steps,
+                          int most_steps) const;
+  void add_headers(Response& response, std::string_view origin) const;
+
+  Env& env_;
+  const Cluster& cluster_;
+  const NodeSpec& spec_;
+  Publisher& publisher_;
+  Access access_;
+  history::History history_;
+  std::string names_json_;
+};
+
+}  // namespace comove::http

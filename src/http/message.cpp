@@ -1,0 +1,85 @@
+#include "http/message.hpp"
+
+#include <algorithm>
+#include <charconv>
+
+#include "screen/encode.hpp"
+
+namespace comove::http {
+
+Response make_response(Status status, std::string_view content_type, std::string body) {
+  constexpr unsigned kHttp11 = 11;
+  Response response{status, kHttp11, std::move(body)};
+  response.set(Field::content_type, content_type);
+  return response;
+}
+
+Response json_response(std::string body, Status status) {
+  return make_response(status, "application/json", std::move(body));
+}
+
+Response error_response(Status status, std::string_view reason) {
+  Response response = json_response(
+      fmt::format(R"({{"type":"error","reason":{}}})", screen::json_string(reason)), status);
+  if (status == Status::unauthorized) {
+    response.set(Field::www_authenticate, "Bearer");
+  } else if (status == Status::service_unavailable) {
+    response.set(Field::retry_after, "1");
+  }
+  return response;
+}
+
+std::vector<std::string_view> split(std::string_view text, char separator) {
+  std::vector<std::string_view> parts;
+  while (!text.empty()) {
+    const std::string_view part = text.substr(0, text.find(separator));
+    text.remove_prefix(std::min(part.size() + 1, text.size()));
+    if (const std::size_t first = part.find_first_not_of(' '); first != std::string_view::npos) {
+      parts.push_back(part.substr(first, part.find_last_not_of(' ') + 1 - first));
+    }
+  }
+  return parts;
+}
+
+std::int64_t parse_number(std::string_view what, std::string_view text, std::int64_t low,
+                          std::int64_t high) {
+  std::int64_t value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc{} || end != text.data() + text.size() || value < low || value > high) {
+    throw Error("{} must be a whole number from {} to {}, not {}", what, low, high, text);
+  }
+  return value;
+}
+
+Target::Target(std::string_view text) : path_(text.substr(0, text.find('?'))) {
+  if (std::ranges::any_of(text, [](unsigned char byte) { return byte <= ' ' || byte > '~'; })) {
+    throw Error("the address has a character that is not printable ASCII");
+  }
+  for (const std::string_view pair :
+       split(text.substr(std::min(path_.size() + 1, text.size())), '&')) {
+    if (const std::size_t equals = pair.find('='); equals != std::string_view::npos) {
+      parameters_[pair.substr(0, equals)] = pair.substr(equals + 1);
+    }
+  }
+}
+
+std::string_view Target::text(std::string_view name) const {
+  const auto found = parameters_.find(name);
+  return found != parameters_.end() ? found->second : std::string_view{};
+}
+
+std::optional<std::int64_t> Target::number(std::string_view name, std::int64_t low,
+                                           std::int64_t high) const {
+  const std::string_view value = text(name);
+  return value.empty() ? std::nullopt : std::optional{parse_number(name, value, low, high)};
+}
+
+bool Target::choice(std::string_view name, std::string_view no, std::string_view yes) const {
+  const std::string_view value = text(name);
+  if (!value.empty() && value != no && value != yes) {
+    throw Error("{} must be {} or {}, not {}", name, no, yes, value);
+  }
+  return value == yes;
+}
+
+}  // namespace comove::http

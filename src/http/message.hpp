@@ -1,0 +1,69 @@
+#pragma once
+
+#include <utility>
+
+#include <boost/beast/http/empty_body.hpp>
+#include <boost/beast/http/message.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.hpp"
+
+namespace comove::http {
+
+using Field = boost::beast::http::field;
+using Status = boost::beast::http::status;
+using Verb = boost::beast::http::verb;
+using Request = boost::beast::http::request<boost::beast::http::empty_body>;
+using Response = boost::beast::http::response<boost::beast::http::string_body>;
+
+/// A request that is answered with an error status. A plain Error is answered with 400.
+class Refusal : public Error {
+ public:
+  template <typename... Args>
+  Refusal(Status status, fmt::format_string<Args...> format, Args&&... args)
+      : Error(format, std::forward<Args>(args)...), status_(status) {}
+
+  Status status() const { return status_; }
+
+ private:
+  Status status_;
+};
+
+Response make_response(Status status, std::string_view content_type, std::string body);
+Response json_response(std::string body, Status status = Status::ok);
+Response error_response(Status status, std::string_view reason);
+
+/// The parts of `text` between separators, without the spaces around them and without empty ones.
+std::vector<std::string_view> split(std::string_view text, char separator);
+
+/// A whole number from `low` to `high`. Throws Error, naming `what`, if the text is anything else.
+std::int64_t parse_number(std::string_view what, std::string_view text, std::int64_t low,
+                          std::int64_t high);
+
+/// A request's path and parameters, pointing into the request. Nothing is percent-decoded, as no
+/// valid value needs it. A parameter without a value counts as absent.
+class Target {
+ public:
+  /// Throws Error unless `text` is printable ASCII.
+  explicit Target(std::string_view text);
+
+  std::string_view path() const { return path_; }
+  std::string_view text(std::string_view name) const;
+  std::optional<std::int64_t> number(std::string_view name, std::int64_t low,
+                                     std::int64_t high) const;
+
+  /// Whether parameter `name` is `yes`. Throws Error unless it is that, `no` or absent.
+  bool choice(std::string_view name, std::string_view no, std::string_view yes) const;
+
+ private:
+  std::string_view path_;
+  std::map<std::string_view, std::string_view> parameters_;
+};
+
+}  // namespace comove::http

@@ -1,0 +1,129 @@
+#include "http/server.hpp"
+
+#include <algorithm>
+
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/write.hpp>
+
+#include "http/api.hpp"
+#include "http/peer.hpp"
+#include "http/stream.hpp"
+#include "screen/open_files.hpp"
+#include "system/tcp_listener.hpp"
+
+namespace comove::http {
+namespace {
+
+namespace beast = boost::beast;
+using boost::system::error_code;
+using screen::Transport;
+
+/// Reads a connection's requests and answers them in turn.
+class Exchange : public std::enable_shared_from_this<Exchange> {
+  auto then(auto step) { return peer_->then(shared_from_this(), step); }
+
+ public:
+  Exchange(std::shared_ptr<Peer> peer, Api& api, Publisher& publisher)
+      : peer_(std::move(peer)), api_(api), publisher_(publisher) {}
+
+  void start() {
+    Transport::Tls* tls = peer_->transport().tls();
+    if (tls == nullptr) {
+      return read();
+    }
+    peer_->set_deadline(Server::kPatience);
+    tls->async_handshake(Transport::Tls::server, then([this] { read(); }));
+  }
+
+ private:
+  void read() {
+    parser_.emplace().header_limit(Server::kMaxHeaderBytes);
+    peer_->set_deadline(Server::kPatience);
+    beast::http::async_read(peer_->transport(), buffer_, *parser_,
+                            [this, self = shared_from_this()](error_code error, std::size_t) {
+                              if (peer_->is_open()) {
+                                error ? reject(error) : handle();
+                              }
+                            });
+  }
+
+  void reject(error_code error) {
+    const error_code ended = beast::http::error::end_of_stream;
+    if (error == ended || error.category() != ended.category()) {
+      return peer_->close();
+    }
+    const Status status = error == beast::http::error::header_limit
+                              ? Status::request_header_fields_too_large
+                              : Status::bad_request;
+    write(error_response(status, "malformed request: " + error.message()), false);
+  }
+
+  void handle() {
+    const auto self = shared_from_this();
+    const Request& request = parser_->get();
+    api_.handle(request, {.respond =
+                              [self, keep_alive = request.keep_alive()](Response response) {
+                                self->write(std::move(response), keep_alive);
+                              },
+                          .stream =
+                              [&](const std::string& view, std::optional<Version> after) {
+                                start_stream(peer_, request, publisher_, view, after);
+                              }});
+  }
+
+  void write(Response response, bool keep_alive) {
+    response_ = std::move(response);
+    response_.keep_alive(keep_alive);
+    response_.prepare_payload();
+    if (parser_->get().method() == Verb::head) {
+      response_.body().clear();
+    }
+    peer_->set_deadline(Server::kPatience);
+    beast::http::async_write(peer_->transport(), response_, then([this, keep_alive] {
+                               std::exchange(response_,
+                                             {});  // An idle connection keeps no large body.
+                               keep_alive ? read() : peer_->close();
+                             }));
+  }
+
+  std::shared_ptr<Peer> peer_;
+  Api& api_;
+  Publisher& publisher_;
+  beast::flat_buffer buffer_{2 * Server::kMaxHeaderBytes};
+  std::optional<beast::http::request_parser<beast::http::empty_body>> parser_;
+  Response response_;
+};
+
+}  // namespace
+
+struct Server::Parts {
+  Api api;
+  std::shared_ptr<Peer::Registry> peers = std::make_shared<Peer::Registry>();
+  Handle listener;
+};
+
+Server::Server(SystemEnv& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publisher)
+    : parts_(new Parts{{env, cluster, spec, publisher}}) {
+  invariant(!cluster.credentials.secured() || env.server_tls() != nullptr,
+            "a secured publisher has the cluster's key");
+  const std::size_t most = screen::reserve_sockets(kMaxConnections);
+  const auto admit = [this, &env, &publisher, most](Transport::Socket socket) {
+    if (parts_->peers->size() >= most) {
+      return env.metrics().add("refused_connections", 1);
+    }
+    error_code ignored;  // If it has closed already, the first read will say so.
+    socket.set_option(boost::asio::ip::tcp::no_delay{true}, ignored);
+    auto peer = std::make_shared<Peer>(std::move(socket), env.server_tls(), parts_->peers);
+    std::make_shared<Exchange>(std::move(peer), parts_->api, publisher)->start();
+  };
+  parts_->listener = listen_tcp(env.io(), {spec.address.host, spec.http_port}, admit);
+}
+
+Server::~Server() {
+  for (Peer* peer : *parts_->peers) {
+    peer->close();
+  }
+}
+
+}  // namespace comove::http

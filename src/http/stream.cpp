@@ -1,0 +1,109 @@
+#include "http/stream.hpp"
+
+#include <netinet/tcp.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/beast/core/flat_static_buffer.hpp>
+
+#include "http/access.hpp"
+
+namespace comove::http {
+namespace {
+
+namespace asio = boost::asio;
+namespace websocket = boost::beast::websocket;
+
+/// All that a screen ever sends is a probe. A longer message closes the connection.
+constexpr std::size_t kMaxProbeBytes = 128;
+/// A screen that takes no bytes for this long, or has vanished, is dropped by the kernel.
+constexpr std::chrono::milliseconds kMaxStall = 2min;
+
+void set_tcp_option(screen::Transport::Socket& socket, int option, int value) {
+  ::setsockopt(socket.native_handle(), IPPROTO_TCP, option, &value, sizeof value);
+}
+
+class Stream : public std::enable_shared_from_this<Stream> {
+  auto then(auto step) { return peer_->then(shared_from_this(), step); }
+
+ public:
+  explicit Stream(std::shared_ptr<Peer> peer) : peer_(std::move(peer)) {}
+
+  void start(const Request& request, Publisher& publisher, const std::string& view,
+             std::optional<Version> after) {
+    subscription_ = publisher.subscribe(view, after, [this] { pump(); });
+    // With this mark the socket is writable only when it holds nothing unsent, so a message is
+    // never given an age and then left to grow old behind others in our kernel.
+    set_tcp_option(peer_->transport().socket(), TCP_NOTSENT_LOWAT, 1);
+    set_tcp_option(peer_->transport().socket(), TCP_USER_TIMEOUT, kMaxStall.count());
+
+    screen::WebSocket& socket = peer_->websocket();
+    socket.auto_fragment(false);
+    socket.read_message_max(kMaxProbeBytes);
+    socket.set_option(websocket::stream_base::timeout{
+        .handshake_timeout = 10s, .idle_timeout = websocket::stream_base::none()});
+    const auto offered = split(request[Field::sec_websocket_protocol], ',');
+    const bool agreed = std::ranges::count(offered, Access::kProtocol) > 0;
+    socket.set_option(websocket::stream_base::decorator([agreed](websocket::response_type& answer) {
+      answer.set(Field::server, "comove");
+      if (agreed) {
+        answer.set(Field::sec_websocket_protocol, Access::kProtocol);
+      }
+    }));
+    peer_->clear_deadline();
+    socket.async_accept(request, then([this] {
+                          read();
+                          resume();
+                        }));
+  }
+
+ private:
+  void read() {
+    incoming_.clear();
+    peer_->websocket().async_read(incoming_, then([this] {
+                                    subscription_->probe();
+                                    pump();
+                                    read();
+                                  }));
+  }
+
+  void pump() {
+    if (busy_) {
+      return;
+    }
+    outgoing_ = subscription_->next();
+    if (!outgoing_) {
+      return;
+    }
+    busy_ = true;
+    const std::array<asio::const_buffer, 2> parts{
+        asio::buffer(outgoing_->head),
+        outgoing_->body ? asio::buffer(*outgoing_->body) : asio::const_buffer{}};
+    peer_->websocket().async_write(parts, then([this] { await_drain(); }));
+  }
+
+  void await_drain() {
+    peer_->transport().socket().async_wait(screen::Transport::Socket::wait_write,
+                                           then([this] { resume(); }));
+  }
+
+  void resume() {
+    busy_ = false;
+    pump();
+  }
+
+  std::shared_ptr<Peer> peer_;
+  std::shared_ptr<Publisher::Subscription> subscription_;
+  std::optional<publisher::Outgoing> outgoing_;
+  boost::beast::flat_static_buffer<kMaxProbeBytes> incoming_;
+  bool busy_ = true;
+};
+
+}  // namespace
+
+void start_stream(std::shared_ptr<Peer> peer, const Request& request, Publisher& publisher,
+                  const std::string& view, std::optional<Version> after) {
+  std::make_shared<Stream>(std::move(peer))->start(request, publisher, view, after);
+}
+
+}  // namespace comove::http
