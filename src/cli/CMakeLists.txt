@@ -13,6 +13,7 @@ target_link_libraries(comove PRIVATE
   comove::generator
   comove::graph
   comove::monitoring
+  comove::replay
   comove::search
   comove::supervisor
 )

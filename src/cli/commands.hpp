@@ -11,8 +11,12 @@ void add_gen(CLI::App& app);
 void add_plan(CLI::App& app);
 void add_screens(CLI::App& app);
 void add_solve(CLI::App& app);
+void add_replay(CLI::App& app);
 void add_status(CLI::App& app);
 void add_up(CLI::App& app);
 void add_watch(CLI::App& app);
+
+/// Adds `graph` and `correlations` to the export command.
+void add_window_exports(CLI::App& parent);
 
 }  // namespace comove::cli

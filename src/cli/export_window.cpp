@@ -1,0 +1,52 @@
+#include <iostream>
+#include <memory>
+
+#include "base/error.hpp"
+#include "cli/commands.hpp"
+#include "cli/past_flags.hpp"
+#include "replay/export.hpp"
+
+namespace comove::cli {
+namespace {
+
+struct Options {
+  PastFlags past;
+  std::int64_t version = 0;
+  std::vector<std::string> symbols;
+  double least = -1;
+};
+
+CLI::App& add_kind(CLI::App& parent, const std::string& name, const std::string& help,
+                   const std::shared_ptr<Options>& options, const EachWindow& write) {
+  CLI::App& command = *parent.add_subcommand(name, help);
+  command.add_option("--version", options->version, "The Unix second at which the window closed")
+      ->required();
+  options->past.add_to(command);
+  command.callback([options, write] {
+    const Version version = to_version(options->version);
+    options->past.read(version, version, LogReturns::kStored, write);
+    if (!std::cout.flush()) throw Error("cannot write to standard output");
+  });
+  return command;
+}
+
+}  // namespace
+
+void add_window_exports(CLI::App& parent) {
+  const auto options = std::make_shared<Options>();
+  add_kind(parent, "graph", "One version's graph, as DIMACS", options,
+           [](const WindowPtr& window) { export_graph(std::cout, window); });
+  CLI::App& correlations =
+      add_kind(parent, "correlations", "One version's correlations, as CSV", options,
+               [options](const WindowPtr& window) {
+                 export_correlations(std::cout, *window, options->symbols, options->least);
+               });
+  correlations.add_option("--among", options->symbols, "Only the pairs among these symbols")
+      ->type_name("A,B,...")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  correlations.add_option("--min", options->least, "Only correlations of at least this")
+      ->check(CLI::Range(-1.0, 1.0));
+}
+
+}  // namespace comove::cli

@@ -1,0 +1,63 @@
+#include "cli/past_flags.hpp"
+
+#include "base/error.hpp"
+#include "cli/read_flags.hpp"
+#include "cluster/cluster_file.hpp"
+#include "wire/settings.hpp"
+
+namespace comove::cli {
+
+void PastFlags::add_to(CLI::App& command) {
+  CLI::Option* file = command.add_option("file", file_, "A file, archive or folder of quotes");
+  CLI::Option* cluster =
+      command.add_option("--cluster", cluster_, "Read this running cluster's log instead")
+          ->excludes(file);
+  command.add_option("--view", selection_.view, "The view [the first]")->type_name("NAME");
+
+  const auto setting = [&](const std::string& flag, auto& value, const std::string& help) {
+    return command.add_option(flag, value, help)->group("Settings (a log has its own)");
+  };
+  setting("--threshold", threshold_, "The correlation that makes an edge [0.5]")->type_name("X");
+  command.add_flag("--market-neutral", selection_.market_neutral, "Remove the common market move")
+      ->group("Settings (a log has its own)");
+  setting("--horizon", selection_.horizon, "Steps in one overlapping return [1]");
+  setting("--window", selection_.window, "Steps in a window [300]");
+  setting("--min-moves", selection_.min_moves, "Price moves needed in a window [20]");
+  setting("--groups", selection_.groups, "The most groups in a result [10]");
+  setting("--min-size", selection_.min_size, "The fewest members in a group [3]");
+  // These decide where a log was sealed, or the returns that its seals hold.
+  setting("--step", step_s_, "Seconds between versions [1]")->excludes(cluster);
+  setting("--max-gap", max_gap_, "Steps after which a price is too old [10]")->excludes(cluster);
+  setting("--max-spread", max_spread_, "The widest usable spread, of the mid [0.1]")
+      ->type_name("X")
+      ->excludes(cluster);
+  add_read_flags(command, read_options_);
+}
+
+void PastFlags::read(Version from, Version to, LogReturns returns, const EachWindow& each) const {
+  if (file_.empty() && cluster_.empty()) throw Error("name a file of quotes, or give --cluster");
+  if (from > to) throw Error("--from {} is after --to {}", count(from), count(to));
+  Selection selection = selection_;
+  selection.from = from;
+  selection.to = to;
+  if (threshold_) selection.threshold_e4 = wire::parse_fraction("--threshold", *threshold_);
+  if (!cluster_.empty()) return read_windows(load_cluster(cluster_), returns, selection, each);
+
+  const wire::Settings settings = selection.applied_to(file_settings());
+  const auto quotes = open_quote_file(file_, read_options_);
+  const auto report = [&] { fmt::print(stderr, "{}", to_string(quotes->report())); };
+  if (!read_options_.in_order) report();
+  read_windows(*quotes, settings, selection, each);
+  if (read_options_.in_order) report();
+}
+
+wire::Settings PastFlags::file_settings() const {
+  wire::Settings settings = wire::default_settings();
+  if (!selection_.view.empty()) settings.mutable_views(0)->set_name(selection_.view);
+  if (step_s_) settings.set_step_s(*step_s_);
+  if (max_gap_) settings.set_max_gap(*max_gap_);
+  if (max_spread_) settings.set_max_spread_e4(wire::parse_fraction("--max-spread", *max_spread_));
+  return settings;
+}
+
+}  // namespace comove::cli

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "files/read_options.hpp"
+#include "replay/windows.hpp"
+
+namespace comove::cli {
+
+/// How `replay` and `export` name a file or a cluster, and the settings to look at it with.
+class PastFlags {
+ public:
+  /// This must outlive `command`.
+  void add_to(CLI::App& command);
+
+  /// As read_windows(). What was read from a file is reported on standard error.
+  void read(Version from, Version to, LogReturns returns, const EachWindow& each) const;
+
+ private:
+  wire::Settings file_settings() const;
+
+  std::string file_;
+  std::string cluster_;
+  ReadOptions read_options_;
+  Selection selection_;
+  std::optional<std::string> threshold_;
+  std::optional<std::uint32_t> step_s_;
+  std::optional<std::uint32_t> max_gap_;
+  std::optional<std::string> max_spread_;
+};
+
+}  // namespace comove::cli

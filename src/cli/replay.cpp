@@ -1,0 +1,70 @@
+#include <algorithm>
+#include <iostream>
+#include <memory>
+#include <thread>
+
+#include "base/error.hpp"
+#include "cli/commands.hpp"
+#include "cli/past_flags.hpp"
+#include "replay/pipeline.hpp"
+#include "screen/encode.hpp"
+#include "screen/text.hpp"
+
+namespace comove::cli {
+namespace {
+
+struct Options {
+  PastFlags past;
+  std::int64_t from = count(Version::min());
+  std::int64_t to = count(Version::max());
+  bool json = false;
+  bool stored_returns = false;
+  double effort = 1;
+  // Beyond a few stripes, the search is the slowest stage.
+  Pipeline::Options pipeline{.stripes =
+                                 std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U)};
+};
+
+void print(const wire::Result& result, bool as_json) {
+  const std::string json = screen::result_json(result);
+  std::cout << (as_json ? json + "\n" : screen::to_text(screen::decode(json)));
+  if (!std::cout.flush()) throw Error("cannot write to standard output");
+}
+
+void run(Options options) {
+  options.pipeline.budget = static_cast<Work>(options.effort * GroupFinder::kDefaultBudget);
+  std::string notice;
+  Pipeline pipeline(options.pipeline, [&](const wire::Result& result) {
+    notice = result.notice();
+    print(result, options.json);
+  });
+  options.past.read(to_version(options.from), to_version(options.to),
+                    options.stored_returns ? LogReturns::kStored : LogReturns::kRecomputed,
+                    [&](const WindowPtr& window) { pipeline.push(window); });
+  pipeline.finish();
+  if (!notice.empty()) fmt::print(stderr, "comove: {}\n", notice);
+}
+
+}  // namespace
+
+void add_replay(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  CLI::App& command =
+      *app.add_subcommand("replay", "Find the groups in a file or a cluster's log, at full speed");
+  options->past.add_to(command);
+  command.add_option("--from", options->from, "The first version, in Unix seconds");
+  command.add_option("--to", options->to, "The last version");
+  command.add_flag("--json", options->json, "One JSON object a version");
+  command
+      .add_flag("--stored-returns", options->stored_returns,
+                "Start from the returns in the log's seals, not from its quotes")
+      ->needs("--cluster");
+  command.add_option("--effort", options->effort, "Search this many times as long [1]")
+      ->check(CLI::Range(0.01, 10'000.0));
+  command.add_option("--seed", options->pipeline.seed, "The search's seed [1]");
+  command.add_option("--threads", options->pipeline.stripes, "Threads that correlate")
+      ->check(CLI::Range(1, 256));
+  command.callback([options] { run(*options); });
+}
+
+}  // namespace comove::cli

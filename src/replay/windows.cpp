@@ -1,0 +1,155 @@
+#include "replay/windows.hpp"
+
+#include <algorithm>
+#include <optional>
+
+#include "base/error.hpp"
+#include "client/archive.hpp"
+#include "correlation/tape.hpp"
+#include "market/stepper.hpp"
+#include "system/system_env.hpp"
+
+namespace comove {
+namespace {
+
+/// Takes a chain of steps and hands on the selected windows.
+class Selector {
+ public:
+  Selector(const Selection& selection, const EachWindow& each)
+      : selection_(selection), each_(each) {}
+
+  /// Whether later steps are wanted.
+  bool take(wire::Step& step) {
+    const Version version = to_version(step.version());
+    if (version > selection_.to) {
+      after_ = version;
+      return false;
+    }
+    *step.mutable_settings() = selection_.applied_to(step.settings());
+    tape_.push(step);
+    if (version < selection_.from) {
+      before_ = version;
+      return true;
+    }
+    in_range_ = true;
+    const std::string& view = selection_.view;
+    if (const WindowPtr window = view.empty() ? tape_.windows().front() : tape_.window(view)) {
+      found_ = true;
+      each_(window);
+    }
+    return version < selection_.to;
+  }
+
+  void require_found() const {
+    if (found_) return;
+    if (in_range_) throw Error("there is no view named \"{}\" at that time", selection_.view);
+    std::string hint;
+    if (before_) hint += fmt::format("; the nearest earlier one is {}", count(*before_));
+    if (after_) hint += fmt::format("; the nearest later one is {}", count(*after_));
+    throw Error("no version that was asked for is sealed and holds quotes{}", hint);
+  }
+
+ private:
+  const Selection& selection_;
+  const EachWindow& each_;
+  Tape tape_;
+  bool in_range_ = false;
+  bool found_ = false;
+  std::optional<Version> before_;
+  std::optional<Version> after_;
+};
+
+/// As LogStepper::apply(), and checks the step against what the cluster sealed.
+std::optional<wire::Step> recompute(LogStepper& stepper, const wire::Record& record) try {
+  std::optional<wire::Step> step = stepper.apply(record);
+  if (step && !std::ranges::equal(step->returns(), record.seal().returns())) {
+    throw Error("the log's quotes do not give the returns sealed as version {}", step->version());
+  }
+  return step;
+} catch (const Error& error) {
+  throw Error("{}; --stored-returns replays from the seals alone", error.what());
+}
+
+/// The archive behind blocking calls.
+class LogReader {
+ public:
+  explicit LogReader(const Cluster& cluster)
+      : env_(cluster.credentials), archive_(env_, cluster, "replay") {
+    await(archive_.summary([this](wire::Summary& summary) { summary_ = summary; }, done()));
+  }
+
+  void read_recomputed(Selector& selector) {
+    LogStepper stepper;
+    const auto each = [&](const wire::Record& record) {
+      std::optional<wire::Step> step = recompute(stepper, record);
+      if (step && !selector.take(*step)) stop();
+    };
+    await(archive_.records(summary_, each, done()));
+  }
+
+  void read_stored(const Selection& selection, Selector& selector) {
+    const Version newest = to_version(summary_.head().version());
+    // The first version's own settings say how far back its window reaches.
+    std::optional<Version> start;
+    const Version from = std::clamp(selection.from, Version{}, newest);
+    const auto note_start = [&](const wire::Step& step) {
+      start = window_start(from, selection.applied_to(step.settings()));
+      stop();
+    };
+    await(archive_.steps(from, newest, note_start, done()));
+    if (!start) return;
+    const auto each = [&](wire::Step& step) {
+      if (!selector.take(step)) stop();
+    };
+    await(archive_.steps(std::max(*start, Version{}), newest, each, done()));
+  }
+
+ private:
+  Archive::Done done() {
+    return [this](const std::optional<Error>& error) {
+      error_ = error;
+      stop();
+    };
+  }
+
+  void await(Handle query) {
+    query_ = std::move(query);
+    env_.run();
+    if (error_) throw Error(*error_);
+  }
+
+  void stop() {
+    query_ = nullptr;
+    env_.stop();
+  }
+
+  SystemEnv env_;
+  Archive archive_;
+  wire::Summary summary_;
+  Handle query_;
+  std::optional<Error> error_;
+};
+
+}  // namespace
+
+void read_windows(QuoteSource& source, const wire::Settings& settings, const Selection& selection,
+                  const EachWindow& each) {
+  Selector selector(selection, each);
+  SourceStepper stepper(source, settings);
+  for (auto step = stepper.next(); step && selector.take(*step);) step = stepper.next();
+  selector.require_found();
+}
+
+void read_windows(const Cluster& cluster, LogReturns returns, const Selection& selection,
+                  const EachWindow& each) {
+  Selector selector(selection, each);
+  LogReader log(cluster);
+  if (returns == LogReturns::kRecomputed) {
+    log.read_recomputed(selector);
+  } else {
+    log.read_stored(selection, selector);
+  }
+  selector.require_found();
+}
+
+}  // namespace comove
