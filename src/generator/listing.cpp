@@ -29,30 +29,44 @@ constexpr std::array<Sector, kSectors> kSectorTable = {{
     {"Utilities", {"Power", "Water", "Electric", "Solar", "Grid", "Wind"}},
 }};
 
-constexpr std::string_view kConsonants = "bcdfghklmnprstvwxz";
-constexpr std::string_view kVowels = "aeiou";
+// Names are made of set parts, and symbols of consonants, so that chance spells no rude word.
+constexpr auto kStarts = std::to_array<std::string_view>(
+    {"Ald",  "Arv",  "Bel",  "Brem", "Cal", "Corv", "Dal", "Dren", "Elm",  "Esk",
+     "Fal",  "Fern", "Gal",  "Grel", "Hal", "Hest", "Ilv", "Jor",  "Kel",  "Lum",
+     "Lorv", "Mar",  "Mont", "Nor",  "Nov", "Orl",  "Pal", "Prem", "Quil", "Rav",
+     "Sol",  "Stel", "Tam",  "Trev", "Ulm", "Val",  "Wex", "Yar",  "Zel"});
+constexpr auto kMiddles =
+    std::to_array<std::string_view>({"a", "e", "i", "o", "an", "en", "ar", "er", "il", "ol"});
+constexpr auto kEnds =
+    std::to_array<std::string_view>({"via", "ton", "dex", "ris", "mont", "field", "max", "tis",
+                                     "wood", "by", "gate", "co", "line"});
+constexpr std::string_view kConsonants = "BCDFGHJLMNPQRTVWXYZ";
 
-char upper(char letter) { return static_cast<char>(letter - 'a' + 'A'); }
-
-/// Five to seven letters that can be said aloud.
 std::string make_word(Random& random) {
-  std::string word;
-  const std::size_t first = random.chance(0.2) ? 1 : 0;
-  for (std::size_t at = first, end = first + 5 + random.below(3); at < end; ++at) {
-    word += pick(random, at % 2 == 0 ? kConsonants : kVowels);
-  }
+  std::string word{pick(random, kStarts)};
+  word += pick(random, kMiddles);
+  word += pick(random, kEnds);
   return word;
 }
 
-/// The word's first letter and some of the rest, most often three, and now and then a share class.
-std::string abbreviate(Random& random, std::string_view word) {
-  constexpr auto kSizes = std::to_array<std::size_t>({2, 3, 3, 3, 4, 4, 4, 4, 4, 4, 4, 5});
-  std::string symbol{word};
+/// The name's first letter and a few of its consonants, and now and then a share class. A large
+/// market runs out of those, so `extra` random letters follow.
+std::string abbreviate(Random& random, std::string_view name, std::size_t extra) {
+  constexpr auto kSizes = std::to_array<std::size_t>({2, 3, 3, 3, 4, 4, 4, 4, 4, 4});
+  std::string symbol{name.front()};
+  for (const char letter : name.substr(1)) {
+    const auto capital = static_cast<char>(letter & ~' ');
+    if (kConsonants.find(capital) != std::string_view::npos && capital != symbol.back()) {
+      symbol += capital;
+    }
+  }
   for (const std::size_t size = pick(random, kSizes); symbol.size() > size;) {
     symbol.erase(1 + random.below(symbol.size() - 1), 1);
   }
-  std::ranges::transform(symbol, symbol.begin(), upper);
-  return random.chance(0.01) ? symbol + ".B" : symbol;
+  for (; extra > 0; --extra) {
+    symbol += pick(random, kConsonants);
+  }
+  return random.chance(0.005) ? symbol + ".B" : symbol;
 }
 
 void set_price(Listing& listing, Random& random, bool flat) {
@@ -82,16 +96,14 @@ std::vector<Listing> make_listings(const Profile& profile, Random random) {
   std::vector<Listing> listings(profile.instruments);
   std::set<std::string> taken;
   for (Listing& listing : listings) {
-    std::string word;
-    do {
-      word = make_word(random);
-      listing.symbol = abbreviate(random, word);
-    } while (!taken.insert(listing.symbol).second);
     listing.industry = random.below(kSectors * kIndustriesPerSector);
-    word.front() = upper(word.front());
-    listing.name = word + ' ';
-    listing.name +=
-        kSectorTable[listing.sector()].industries[listing.industry % kIndustriesPerSector];
+    const auto& industries = kSectorTable[listing.sector()].industries;
+    listing.name = make_word(random) + ' ';
+    listing.name += industries[listing.industry % kIndustriesPerSector];
+    for (std::size_t tries = 0; listing.symbol.empty() || !taken.insert(listing.symbol).second;
+         ++tries) {
+      listing.symbol = abbreviate(random, listing.name, tries / 4);
+    }
     set_price(listing, random, profile.flat);
   }
   return listings;
