@@ -64,20 +64,23 @@ struct Config {
   wire::Hello hello;
   Duration election_timeout = 150ms;
   Retention retention;
-  /// A segment is closed once it passes this size.
+  /// A segment is closed once it passes this size or this age.
   std::uint64_t segment_bytes = 64 << 20;
-  /// Recent entries stay in memory up to this size.
-  std::uint64_t cache_bytes = 128 << 20;
+  Duration segment_age = 10min;
+  /// Entries of sealed segments leave memory once it holds more than this.
+  std::uint64_t cache_bytes = 32 << 20;
   /// The disk counts as full with less than this free.
   std::uint64_t reserve_bytes = 64 << 20;
   /// How fast stored files are re-read in search of damage.
   std::uint64_t scrub_bytes_per_s = 8 << 20;
+  /// A replica with more entries than this to apply skips ahead to a peer's checkpoint.
+  std::uint64_t max_replay_entries = 100'000;
 };
 
 struct Status {
   /// This replica has yet to prove that its disk is not an old one, so it cannot stand for leader.
   bool gated = true;
-  /// Committed entries are known that have yet to be applied here, or no leader has been heard yet.
+  /// No leader has been heard yet, or this replica is working through a backlog.
   bool catching_up = true;
   /// As Listener::on_leadership last said.
   bool leading = false;
@@ -89,7 +92,7 @@ struct Status {
   std::uint64_t disk_bytes = 0;
   /// Segments known to be damaged and not yet repaired.
   std::size_t damaged_segments = 0;
-  /// If not empty, why this replica cannot store entries (a full or failed disk), fit for a user.
+  /// If not empty, why this replica, or a majority, cannot store entries. Fit for a user.
   std::string disk_error;
 };
 
@@ -99,7 +102,7 @@ class Listener {
   virtual ~Listener() = default;
 
   /// Replaces all state with a checkpoint saved at `index`, here or on another replica. Comes at
-  /// start-up if there is a checkpoint, and whenever this replica has fallen behind retention.
+  /// start-up if there is a checkpoint, and whenever this replica has fallen far behind.
   virtual void on_restore(Index index, std::string_view checkpoint) = 0;
 
   /// Each committed entry, once and in order. A long backlog comes in slices.

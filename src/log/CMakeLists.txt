@@ -1,0 +1,1 @@
+comove_library(log PUBLIC comove::runtime PRIVATE raft PkgConfig::xxhash)

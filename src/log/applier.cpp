@@ -1,0 +1,52 @@
+#include "log/applier.hpp"
+
+#include <utility>
+
+namespace comove::log {
+namespace {
+
+constexpr std::size_t kSliceBytes = 256 << 10;
+
+}  // namespace
+
+Applier::Applier(Store& store, Reader& reader, Listener& listener, std::function<void()> wake)
+    : store_(store), reader_(reader), listener_(listener), wake_(std::move(wake)) {}
+
+void Applier::pump() {
+  if (const auto checkpoint = store_.checkpoints().latest(); checkpoint->index() > applied_) {
+    applied_ = checkpoint->index();
+    failed_ = false;
+    listener_.on_restore(applied_, checkpoint->state());
+  }
+  apply(std::exchange(loaded_, {}));
+  if (applied_ >= store_.committed() || applied_ < store_.base().index || read_ || resting_) {
+    return;
+  }
+  const Selection slice{applied_ + 1, store_.committed(), kSliceBytes};
+  if (applied_ >= store_.cache_base()) {
+    const Found found = reader_.select_cached(slice);
+    apply(found.entries);
+    return found.more ? wake_() : void();
+  }
+  read_ = reader_.select(slice, [this](Found found) {
+    read_.reset();
+    failed_ = resting_ = !found.error.empty();
+    loaded_ = std::move(found.entries);
+    wake_();
+  });
+}
+
+void Applier::apply(const Entries& entries) {
+  for (const Entry& entry : entries) {
+    if (entry->index() != applied_ + 1) {
+      continue;  // A checkpoint, or retention, came while it was being read.
+    }
+    ++applied_;
+    failed_ = false;
+    if (!entry->barrier()) {
+      listener_.on_apply(applied_, entry->payload());
+    }
+  }
+}
+
+}  // namespace comove::log

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+
+#include "log/storage/reader.hpp"
+
+namespace comove::log {
+
+/// Hands the listener checkpoints and committed entries, in order.
+class Applier {
+ public:
+  /// `wake` asks for a call of pump().
+  Applier(Store& store, Reader& reader, Listener& listener, std::function<void()> wake);
+
+  /// Applies one slice.
+  void pump();
+
+  /// Lets pump() try again after a failed read.
+  void retry() { resting_ = false; }
+
+  Index applied() const { return applied_; }
+
+  /// The next entry is damaged, or no longer retained.
+  bool is_blocked() const { return failed_ || applied_ < store_.base().index; }
+
+ private:
+  void apply(const Entries& entries);
+
+  Store& store_;
+  Reader& reader_;
+  Listener& listener_;
+  std::function<void()> wake_;
+  Index applied_ = kOrigin.index;
+  Handle read_;
+  /// Read from the archive, and not yet applied.
+  Entries loaded_;
+  bool failed_ = false;
+  bool resting_ = false;
+};
+
+}  // namespace comove::log

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "comove/log.pb.h"
+#include "log/replicated_log.hpp"
+
+namespace comove::log {
+
+using Term = std::uint64_t;
+
+/// The end of a log. Of two logs, the one with the greater position is the more up to date.
+struct Position {
+  Term term = 0;
+  Index index = 0;
+  auto operator<=>(const Position&) const = default;
+};
+
+/// The position of an empty log.
+inline constexpr Position kOrigin{.term = 1, .index = 1};
+
+/// Entries never change, so the node's thread and its lanes share them.
+using Entry = std::shared_ptr<const wire::LogEntry>;
+using Entries = std::vector<Entry>;
+
+inline Entry share(wire::LogEntry&& entry) {
+  return std::make_shared<const wire::LogEntry>(std::move(entry));
+}
+
+inline Position position_of(const wire::LogEntry& entry) { return {entry.term(), entry.index()}; }
+inline Position from_wire(const wire::LogPosition& from) { return {from.term(), from.index()}; }
+
+inline void to_wire(Position from, wire::LogPosition* to) {
+  to->set_term(from.term);
+  to->set_index(from.index);
+}
+
+/// What an entry counts for against a byte bound: roughly its size in memory.
+inline std::size_t weight(const wire::LogEntry& entry) { return entry.payload().size() + 160; }
+
+/// The entries in [first, last] and, if `stream` is given, only its keys in [first_key, last_key].
+/// A read stops once the entries that it has found weigh `max_bytes`.
+struct Selection {
+  Index first = 0;
+  Index last = 0;
+  std::size_t max_bytes = 0;
+  std::string stream;
+  std::int64_t first_key = 0;
+  std::int64_t last_key = 0;
+  bool with_barriers = true;
+
+  bool has_key(std::int64_t key) const { return first_key <= key && key <= last_key; }
+  bool wants(const wire::LogEntry& entry) const {
+    return stream.empty() ? with_barriers || !entry.barrier()
+                          : entry.stream() == stream && has_key(entry.key());
+  }
+};
+
+}  // namespace comove::log

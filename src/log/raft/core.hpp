@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+
+#include "log/storage/store.hpp"
+
+struct raft;
+struct raft_event;
+struct raft_message;
+struct raft_update;
+
+namespace comove::log {
+
+/// All contact with libraft, which decides terms, votes, what a follower keeps and what is
+/// committed, and records those decisions in the Store. The caller decides when to stand, and ships
+/// a leader's entries: libraft's own shipping counts entries and not bytes, cannot wait for a disk
+/// read, and never resends to a follower that has lost what it acknowledged.
+///
+/// Written against libraft 0.22.1, whose faults are guarded against here.
+class Core {
+ public:
+  /// The message must not leave before the Store's vote is on disk.
+  using Send = std::function<void(std::size_t peer, wire::LogMessage)>;
+
+  /// Starts from what `store` holds, whose entries must all be on disk.
+  Core(Env& env, const Config& config, Store& store, Send send);
+  ~Core();
+  Core(const Core&) = delete;
+  Core& operator=(const Core&) = delete;
+
+  bool is_leader() const;
+  bool is_candidate() const;
+  Term term() const { return store_.vote().term; }
+
+  /// The most that `peer` has ever acknowledged to this leader.
+  Index match(std::size_t peer) const;
+
+  /// These throw Error if the message is malformed or contradicts a committed entry.
+  void receive(std::size_t peer, wire::LogAppend& append);
+  void receive(std::size_t peer, const wire::LogAppended& appended);
+  void receive(std::size_t peer, const wire::LogVoteRequest& request, bool leader_is_alive);
+  void receive(std::size_t peer, const wire::LogVote& vote);
+  void receive(std::size_t peer, const wire::LogInvitation& invitation);
+
+  /// Takes note of what the Store has put on disk.
+  void flushed();
+
+  /// Starts a pre-vote, unless entries are waiting for the disk. Not for a leader.
+  void stand();
+
+  /// Steps down if a majority has been silent for the election timeout. Only for a leader, like the
+  /// rest.
+  void check_quorum();
+
+  /// Gives `entry` its index and term, and returns the index. Does nothing and returns 0 while an
+  /// invitation is out.
+  Index submit(wire::LogEntry entry);
+
+  /// Tells `peer`, which must have the whole log, to stand now. Lapses after the election timeout.
+  void invite(std::size_t peer);
+  bool has_invited() const;
+
+ private:
+  void skip_committed(wire::LogAppend& append) const;
+  void install(std::size_t peer, const wire::LogAppend& append);
+  raft_update deliver(std::size_t peer, raft_message& message);
+  raft_update step(raft_event& event);
+  void send_all(const raft_update& update, std::uint64_t attempt = 0);
+  void reject_or_confirm(const raft_message& result, wire::LogAppended& reply) const;
+
+  Env& env_;
+  const Config& config_;
+  Store& store_;
+  Send send_;
+  Instant started_;
+  std::unique_ptr<raft> raft_;
+};
+
+}  // namespace comove::log

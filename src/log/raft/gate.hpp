@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "log/entry.hpp"
+
+namespace comove::log {
+
+/// The rejoin gate. A disk that was wiped or restored from an old copy looks like any other, so at
+/// every start a replica learns from its peers' answers what it may have promised and forgotten:
+/// a term, which it adopts before it takes any part, and a floor. Until its own disk reaches the
+/// floor it does not stand, and votes for nobody below it.
+///
+/// Either of two kinds of evidence gives a floor:
+/// - Answers from a majority of ungated replicas, and from the leader of their highest term. That
+///   leader holds every committed entry, and answers only once its disk has all that we once
+///   acknowledged to it.
+/// - Two answers from every peer, the second asked for after all the first had come. The first ones
+///   show that nobody still counts on us for an entry that only we hold, and the second ones show
+///   every entry that was committed meanwhile.
+class Gate {
+ public:
+  explicit Gate(std::size_t replicas);
+
+  /// `next_round` is that of the next poll. Returns true if that poll should go out at once.
+  bool hear(std::size_t peer, const wire::LogAnswer& answer, std::uint64_t next_round);
+
+  /// Empty until there is evidence enough. It may fall later, but never rises.
+  std::optional<Position> floor() const;
+
+  /// The highest term heard of.
+  Term term() const { return term_; }
+
+ private:
+  struct Peer {
+    bool heard = false;
+    /// From its first answer as an ungated replica.
+    std::optional<Term> ungated_term;
+    /// The lowest among its second answers: a peer that loses its disk must not leave us waiting
+    /// for an entry that nobody has.
+    std::optional<Position> lowest;
+  };
+
+  bool is_current(Term leader_term) const;
+
+  std::vector<Peer> peers_;
+  Term term_ = 0;
+  std::optional<std::uint64_t> second_round_;
+  std::optional<Position> leader_floor_;
+};
+
+}  // namespace comove::log

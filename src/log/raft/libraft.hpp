@@ -1,0 +1,15 @@
+#pragma once
+
+// raft.h of 0.22.1 defines types inside static assertions, which C++ forbids.
+#include <cassert>
+#include <cstddef>
+#include <cstdint>
+#include <cstdio>
+
+#pragma push_macro("static_assert")
+#undef static_assert
+#define static_assert(...) static_assert(true)
+extern "C" {
+#include <raft.h>
+}
+#pragma pop_macro("static_assert")

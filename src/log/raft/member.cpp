@@ -1,0 +1,319 @@
+#include "log/raft/member.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+
+namespace comove::log {
+namespace {
+
+constexpr int kTicksPerHeartbeat = 3;
+constexpr int kTicksPerPoll = 9;
+/// Beyond this the oldest is dropped, as a network might drop it.
+constexpr std::size_t kMaxHeldMessages = 64;
+/// A write that takes this long makes a replica unfit to lead.
+constexpr Duration kMaxWriteLag = 1s;
+/// The least time between two hand-overs that nobody asked for.
+constexpr Duration kHandoverSpacing = 1s;
+/// An unfit replica stands only if nobody else has won for this many election timeouts.
+constexpr int kUnfitPatience = 4;
+/// With this much in memory beyond the cache and a segment, a leader takes no more entries.
+constexpr std::uint64_t kMaxUnsealedBytes = 512 << 20;
+
+}  // namespace
+
+Member::Member(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers)
+    : env_(env),
+      config_(config),
+      store_(store),
+      reader_(reader),
+      peers_(peers),
+      boot_(env.entropy()),
+      reports_(config.replicas.size()),
+      gate_(config.replicas.size()),
+      timer_(env, config),
+      ballot_(config.replicas.size()),
+      last_tick_(env.now()) {}
+
+void Member::receive(std::size_t peer, wire::LogMessage& message) {
+  if (message.has_poll()) {
+    answer(peer, message.poll());
+  } else if (message.has_answer()) {
+    hear(peer, message.answer());
+  } else if (core_) {
+    take_part(peer, message);
+  }
+  settle();
+}
+
+void Member::dialled(std::size_t peer) {
+  // They were meant for what may have been an earlier boot.
+  std::erase_if(held_, [peer](const auto& held) { return held.first == peer; });
+  if (const auto shipper = shippers_.find(peer); shipper != shippers_.end()) {
+    shipper->second.restart();
+  }
+  poll();
+}
+
+void Member::flushed() {
+  if (store_.vote() == store_.stored_vote() && !held_.empty()) {
+    for (auto& [peer, message] : std::exchange(held_, {})) {
+      peers_.send(peer, std::move(message));
+    }
+    timer_.wait_for_election(store_.vote().term);
+  }
+  if (core_) {
+    core_->flushed();
+  }
+  settle();
+}
+
+void Member::tick(bool can_apply) {
+  can_apply_ = can_apply;
+  const Duration gap = env_.now() - std::exchange(last_tick_, env_.now());
+  const bool was_paused = gap > config_.election_timeout / 2;
+  ++ticks_;
+  if (ticks_ % (gated_ ? kTicksPerHeartbeat : kTicksPerPoll) == 0) {
+    poll();
+  }
+  if (was_paused || ticks_ % kTicksPerHeartbeat == 0) {
+    for (auto& [peer, shipper] : shippers_) {
+      shipper.heartbeat();
+    }
+  }
+  const Duration patience = is_fit() ? Duration{} : config_.election_timeout * kUnfitPatience;
+  if (was_paused) {
+    timer_.excuse(gap);
+  } else if (is_leader()) {
+    core_->check_quorum();
+  } else if (!gated_ && store_.vote() == store_.stored_vote() && timer_.overdue() >= patience) {
+    core_->stand();
+    timer_.wait_for_election(core_->term());
+  }
+  if (is_leader() && !is_fit() && env_.now() >= next_handover_) {
+    hand_over();
+  }
+  settle();
+}
+
+void Member::pump() {
+  for (auto& [peer, shipper] : shippers_) {
+    shipper.pump();
+  }
+}
+
+Index Member::submit(wire::LogEntry entry) {
+  const Index index = core_->submit(std::move(entry));
+  invariant(index != 0, "a reigning leader takes entries");
+  return index;
+}
+
+void Member::hand_over() {
+  std::optional<std::size_t> successor;
+  // Only one that is nearly level: no entry is taken until it has caught up.
+  Index best = std::min(store_.committed(), store_.stored().index);
+  for (const auto& [peer, shipper] : shippers_) {
+    const wire::LogAnswer* answer = recent_answer(peer);
+    if (answer != nullptr && answer->fit() && shipper.acknowledged() >= best) {
+      best = shipper.acknowledged();
+      successor = peer;
+    }
+  }
+  if (!successor || handover_) {
+    return;
+  }
+  spdlog::info("log: handing over to {}", config_.replicas[*successor].name);
+  handover_ = Handover{*successor, env_.now() + config_.election_timeout};
+  next_handover_ = env_.now() + kHandoverSpacing;
+  settle();
+}
+
+std::string Member::disk_error() const {
+  std::size_t failing = 0;
+  for (const std::size_t peer : peers_.ranks()) {
+    const wire::LogAnswer* answer = recent_answer(peer);
+    if (store_.error().empty() && answer != nullptr && !answer->disk_error().empty() &&
+        ++failing > config_.replicas.size() / 2) {
+      return fmt::format("on {}: {}", config_.replicas[peer].name, answer->disk_error());
+    }
+  }
+  return store_.error();
+}
+
+void Member::poll() {
+  wire::LogMessage message;
+  message.mutable_poll()->set_boot(boot_);
+  message.mutable_poll()->set_round(next_round_++);
+  message.mutable_poll()->set_gated(gated_);
+  for (const std::size_t peer : peers_.ranks()) {
+    peers_.send(peer, message);
+  }
+}
+
+void Member::answer(std::size_t peer, const wire::LogPoll& poll) {
+  // The asker may have lost entries that we still count it as having. Our answer must cover them.
+  if (poll.gated() && is_leader() && store_.stored().index < core_->match(peer)) {
+    return;
+  }
+  wire::LogMessage message;
+  wire::LogAnswer& answer = *message.mutable_answer();
+  answer.set_boot(poll.boot());
+  answer.set_round(poll.round());
+  answer.set_term(store_.stored_vote().term);
+  to_wire(store_.stored(), answer.mutable_stored());
+  answer.set_gated(gated_);
+  answer.set_leader(is_leader());
+  answer.set_fit(is_fit());
+  answer.set_disk_error(store_.error());
+  peers_.send(peer, std::move(message));
+}
+
+void Member::hear(std::size_t peer, const wire::LogAnswer& answer) {
+  if (answer.boot() != boot_) {
+    return;
+  }
+  reports_[peer] = {env_.now(), answer};
+  if (gated_) {
+    return gate_.hear(peer, answer, next_round_) ? poll() : void();
+  }
+  wire::LogVote vote;
+  vote.set_term(core_->term());
+  vote.set_granted(true);
+  for (const std::size_t voter : ballot_.hear(vote.term(), peer, answer.round())) {
+    core_->receive(voter, vote);
+  }
+}
+
+void Member::pass_gate() {
+  const std::optional<Position> floor = gate_.floor();
+  if (!floor) {
+    return;
+  }
+  if (!core_) {
+    // We may have voted in this term and forgotten for whom, so the vote is spent on ourselves.
+    Vote vote = gate_.term() > store_.vote().term ? Vote{.term = gate_.term()} : store_.vote();
+    vote.voted_for = vote.voted_for != 0 ? vote.voted_for : config_.rank + 1;
+    store_.set_vote(vote);
+    core_.emplace(env_, config_, store_,
+                  [this](std::size_t peer, wire::LogMessage out) { send(peer, std::move(out)); });
+  }
+  if (store_.stored() >= *floor && store_.stored_vote() == store_.vote()) {
+    spdlog::info("log: rejoined at entry {} in term {}", store_.stored().index, core_->term());
+    gated_ = false;
+  }
+}
+
+void Member::take_part(std::size_t peer, wire::LogMessage& message) {
+  if (message.has_append()) {
+    follow(peer, *message.mutable_append());
+  } else if (message.has_appended()) {
+    core_->receive(peer, message.appended());
+    if (is_leader() && message.appended().term() == led_term_) {
+      shippers_.at(peer).receive(message.appended());
+    }
+  } else if (message.has_vote_request()) {
+    consider(peer, message.vote_request());
+  } else if (message.has_vote()) {
+    count(peer, message.vote());
+  } else if (message.has_invitation() && !gated_) {
+    core_->receive(peer, message.invitation());
+  } else if (message.has_resignation()) {
+    timer_.lost(peer);
+  }
+}
+
+void Member::follow(std::size_t peer, wire::LogAppend& append) {
+  core_->receive(peer, append);
+  if (append.term() == core_->term()) {
+    timer_.heard(peer, append.term());
+    known_committed_ = std::max(known_committed_.value_or(0), append.committed());
+  }
+}
+
+void Member::consider(std::size_t peer, const wire::LogVoteRequest& request) {
+  if (!gated_ || from_wire(request.last()) >= *gate_.floor()) {
+    core_->receive(peer, request, timer_.live_leader().has_value());
+  }
+}
+
+void Member::count(std::size_t peer, const wire::LogVote& vote) {
+  if (vote.pre_vote() || !vote.granted()) {
+    core_->receive(peer, vote);
+  } else if (core_->is_candidate() && vote.term() == core_->term()) {
+    ballot_.add_vote(vote.term(), peer, next_round_);
+    poll();
+  }
+}
+
+void Member::send(std::size_t peer, wire::LogMessage message) {
+  if (store_.vote() == store_.stored_vote()) {
+    return peers_.send(peer, std::move(message));
+  }
+  if (held_.size() == kMaxHeldMessages) {
+    held_.pop_front();
+  }
+  held_.emplace_back(peer, std::move(message));
+}
+
+/// Acts on whatever the last event has changed.
+void Member::settle() {
+  if (gated_) {
+    pass_gate();
+  }
+  if (is_leader()) {
+    return lead();
+  }
+  if (std::exchange(led_term_, 0) == 0) {
+    return;
+  }
+  spdlog::info("log: no longer leading, in term {}", core_->term());
+  shippers_.clear();
+  reign_.reset();
+  handover_.reset();
+  timer_.lost(config_.rank);
+  wire::LogMessage resignation;
+  resignation.mutable_resignation();
+  for (const std::size_t peer : peers_.ranks()) {
+    peers_.send(peer, resignation);
+  }
+}
+
+void Member::lead() {
+  if (std::exchange(led_term_, core_->term()) == 0) {
+    spdlog::info("log: elected in term {}", led_term_);
+    env_.metrics().add("log_elections_won", 1);
+    for (const std::size_t peer : peers_.ranks()) {
+      shippers_.try_emplace(peer, store_, reader_, peers_, peer);
+    }
+  }
+  timer_.heard(config_.rank, led_term_);
+  known_committed_ = std::max(known_committed_.value_or(0), store_.committed());
+  if (handover_ && !core_->has_invited()) {
+    if (env_.now() >= handover_->deadline) {
+      handover_.reset();
+    } else if (shippers_.at(handover_->successor).acknowledged() == store_.last().index) {
+      core_->invite(handover_->successor);
+    }
+  }
+  const std::uint64_t max_cached = config_.cache_bytes + config_.segment_bytes + kMaxUnsealedBytes;
+  if (handover_ || store_.cached_bytes() > max_cached) {
+    reign_.reset();
+  } else if (!reign_) {
+    wire::LogEntry barrier;
+    barrier.set_barrier(true);
+    reign_ = submit(std::move(barrier));
+  }
+}
+
+bool Member::is_fit() const {
+  return !gated_ && can_apply_ && store_.error().empty() && store_.write_lag() < kMaxWriteLag;
+}
+
+const wire::LogAnswer* Member::recent_answer(std::size_t peer) const {
+  const Report& report = reports_[peer];
+  return env_.now() - report.at < config_.election_timeout * 2 ? &report.answer : nullptr;
+}
+
+}  // namespace comove::log

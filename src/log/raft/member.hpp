@@ -1,0 +1,119 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "log/raft/ballot.hpp"
+#include "log/raft/core.hpp"
+#include "log/raft/election_timer.hpp"
+#include "log/raft/gate.hpp"
+#include "log/raft/shipper.hpp"
+
+namespace comove::log {
+
+/// One replica's part in the agreement: it passes the gate, follows, votes, stands, leads and hands
+/// over. Its effect is that the Store grows and commits.
+class Member {
+ public:
+  /// tick() is due this many times in an election timeout.
+  static constexpr int kTicksPerTimeout = 15;
+
+  Member(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers);
+
+  /// Takes any message but those of repair.
+  void receive(std::size_t peer, wire::LogMessage& message);
+
+  /// As Peers::Handlers.
+  void dialled(std::size_t peer);
+  void accepted(std::size_t peer) { ballot_.forget(peer); }
+  void lost(std::size_t peer) { timer_.lost(peer); }
+
+  /// The Store has finished a batch.
+  void flushed();
+
+  /// `can_apply` says that this replica's listener is keeping up, without which it leads badly.
+  void tick(bool can_apply);
+
+  /// Sends what is due to the followers.
+  void pump();
+
+  /// A stretch of time in which this replica takes entries. It starts at this index.
+  const std::optional<Index>& reign() const { return reign_; }
+
+  /// Only during a reign.
+  Index submit(wire::LogEntry entry);
+
+  void hand_over();
+
+  bool is_gated() const { return gated_; }
+  std::optional<std::size_t> leader() const { return timer_.live_leader(); }
+
+  /// The highest index that a leader has called committed. Empty until one is heard.
+  std::optional<Index> known_committed() const { return known_committed_; }
+
+  /// Why this replica, or a majority, cannot store entries. Otherwise empty.
+  std::string disk_error() const;
+
+ private:
+  struct Report {
+    Instant at{};
+    wire::LogAnswer answer;
+  };
+  struct Handover {
+    std::size_t successor = 0;
+    Instant deadline;
+  };
+
+  void poll();
+  void answer(std::size_t peer, const wire::LogPoll& poll);
+  void hear(std::size_t peer, const wire::LogAnswer& answer);
+  void pass_gate();
+  void take_part(std::size_t peer, wire::LogMessage& message);
+  void follow(std::size_t peer, wire::LogAppend& append);
+  void consider(std::size_t peer, const wire::LogVoteRequest& request);
+  void count(std::size_t peer, const wire::LogVote& vote);
+  void send(std::size_t peer, wire::LogMessage message);
+  void settle();
+  void lead();
+  bool is_leader() const { return core_ && core_->is_leader(); }
+  bool is_fit() const;
+  const wire::LogAnswer* recent_answer(std::size_t peer) const;
+
+  Env& env_;
+  const Config& config_;
+  Store& store_;
+  Reader& reader_;
+  Peers& peers_;
+
+  std::uint64_t boot_;
+  std::uint64_t next_round_ = 1;
+  std::vector<Report> reports_;
+  Gate gate_;
+  bool gated_ = true;
+  /// Empty until the gate has a floor.
+  std::optional<Core> core_;
+  /// Messages that wait for the vote to reach the disk.
+  std::deque<std::pair<std::size_t, wire::LogMessage>> held_;
+
+  ElectionTimer timer_;
+  Ballot ballot_;
+  std::uint64_t ticks_ = 0;
+  Instant last_tick_;
+  bool can_apply_ = false;
+  std::optional<Index> known_committed_;
+
+  /// The term that this replica leads, or 0.
+  Term led_term_ = 0;
+  std::map<std::size_t, Shipper> shippers_;
+  std::optional<Index> reign_;
+  std::optional<Handover> handover_;
+  Instant next_handover_{};
+};
+
+}  // namespace comove::log

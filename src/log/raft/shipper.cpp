@@ -1,0 +1,111 @@
+#include "log/raft/shipper.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace comove::log {
+namespace {
+
+/// Heartbeats queue behind entries, so the link is kept short of work.
+constexpr std::size_t kMaxLinkBacklogBytes = 4 * Shipper::kMessageBytes;
+
+}  // namespace
+
+Shipper::Shipper(Store& store, Reader& reader, Peers& peers, std::size_t peer)
+    : store_(store), reader_(reader), peers_(peers), peer_(peer), term_(store.vote().term) {
+  restart();
+}
+
+void Shipper::heartbeat() {
+  resting_ = false;
+  send({});
+}
+
+void Shipper::pump() {
+  if (sent_.index < store_.base().index) {
+    probe(store_.base().index);
+  }
+  if (probing_ || !peers_.is_open(peer_)) {
+    return;
+  }
+  while (!read_ && !resting_ && sent_ != store_.last() && in_flight_bytes_ < kWindowBytes &&
+         peers_.backlog_bytes(peer_) < kMaxLinkBacklogBytes) {
+    if (sent_.index >= store_.cache_base()) {
+      send(reader_.select_cached({sent_.index + 1, store_.last().index, kMessageBytes}).entries);
+    } else {
+      read_archive({sent_.index + 1, store_.cache_base(), kMessageBytes});
+    }
+  }
+  if (told_committed_ < std::min(store_.committed(), sent_.index)) {
+    send({});
+  }
+}
+
+void Shipper::receive(const wire::LogAppended& reply) {
+  const Position last = from_wire(reply.last());
+  const bool current = reply.attempt() == attempt_;
+  if (last.index > store_.last().index) {
+    return;
+  }
+  if (reply.rejected()) {
+    return current ? probe(last.index) : void();
+  }
+  if (probing_ && !current) {
+    return;
+  }
+  if (std::exchange(probing_, false)) {
+    // From what is on its disk, so that the window also bounds what it holds only in memory.
+    sent_ = last.index < store_.base().index ? sent_ : last;
+  }
+  acknowledged_ = std::max(acknowledged_, last.index);
+  while (!in_flight_.empty() && in_flight_.front().last <= acknowledged_) {
+    in_flight_bytes_ -= in_flight_.front().bytes;
+    in_flight_.pop_front();
+  }
+}
+
+void Shipper::probe(Index index) {
+  ++attempt_;
+  probing_ = true;
+  sent_ = store_.position(std::max(index, store_.base().index));
+  acknowledged_ = 0;
+  in_flight_.clear();
+  in_flight_bytes_ = 0;
+  read_.reset();
+  heartbeat();
+}
+
+void Shipper::read_archive(const Selection& selection) {
+  read_ = reader_.select(selection, [this](const Found& found) {
+    read_.reset();
+    resting_ = found.entries.empty() || found.entries.front()->index() != sent_.index + 1;
+    if (!resting_) {
+      send(found.entries);
+      pump();
+    }
+  });
+}
+
+void Shipper::send(const Entries& entries) {
+  wire::LogMessage message;
+  wire::LogAppend& append = *message.mutable_append();
+  append.set_term(term_);
+  to_wire(sent_, append.mutable_previous());
+  append.set_committed(store_.committed());
+  append.set_attempt(attempt_);
+  append.set_from_base(sent_ == store_.base());
+  std::size_t bytes = 0;
+  for (const Entry& entry : entries) {
+    *append.add_entries() = *entry;
+    bytes += weight(*entry);
+  }
+  if (!entries.empty()) {
+    sent_ = position_of(*entries.back());
+    in_flight_.push_back({sent_.index, bytes});
+    in_flight_bytes_ += bytes;
+  }
+  told_committed_ = std::min(store_.committed(), sent_.index);
+  peers_.send(peer_, std::move(message));
+}
+
+}  // namespace comove::log

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+
+#include "log/peers.hpp"
+#include "log/storage/reader.hpp"
+
+namespace comove::log {
+
+/// Sends a leader's entries to one follower, for one term. It first probes, with no entries, for
+/// the place where the two logs agree, and then streams from there. Any rejection starts that over,
+/// so a follower that has lost its disk is filled like one that is merely behind.
+class Shipper {
+ public:
+  /// No more is sent while this much is not yet on the follower's disk.
+  static constexpr std::size_t kWindowBytes = 16 << 20;
+  static constexpr std::size_t kMessageBytes = 512 << 10;
+
+  Shipper(Store& store, Reader& reader, Peers& peers, std::size_t peer);
+
+  /// Starts over from the end of the log.
+  void restart() { probe(store_.last().index); }
+
+  void heartbeat();
+
+  /// Sends new entries, and news of commits.
+  void pump();
+
+  /// Takes a reply of this term.
+  void receive(const wire::LogAppended& reply);
+
+  /// How far the follower's disk is known to match, or 0 while probing.
+  Index acknowledged() const { return acknowledged_; }
+
+ private:
+  struct InFlight {
+    Index last = 0;
+    std::size_t bytes = 0;
+  };
+
+  void probe(Index index);
+  void read_archive(const Selection& selection);
+  void send(const Entries& entries);
+
+  Store& store_;
+  Reader& reader_;
+  Peers& peers_;
+  std::size_t peer_;
+  Term term_;
+  std::uint64_t attempt_ = 0;
+  bool probing_ = true;
+  Position sent_;
+  Index acknowledged_ = 0;
+  Index told_committed_ = 0;
+  std::deque<InFlight> in_flight_;
+  std::size_t in_flight_bytes_ = 0;
+  Handle read_;
+  /// A read has failed: wait for the next heartbeat before trying again.
+  bool resting_ = false;
+};
+
+}  // namespace comove::log

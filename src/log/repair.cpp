@@ -1,0 +1,175 @@
+#include "log/repair.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace comove::log {
+namespace {
+
+constexpr int kScrubReadsPerSecond = 10;
+constexpr Duration kScrubRest = 5s;
+constexpr Duration kRepairPeriod = 100ms;
+constexpr std::size_t kCopyBytes = 4 << 20;
+constexpr std::size_t kFetchBytes = 512 << 10;
+constexpr std::size_t kMaxMisses = 20;
+constexpr const char* kDraftName = "repair.new";
+
+}  // namespace
+
+Scrubber::Scrubber(Env& env, const Config& config, Store& store)
+    : env_(env), config_(config), store_(store) {
+  rest(1s);
+}
+
+void Scrubber::read_next() {
+  Archive& archive = store_.archive();
+  next_ = std::max(next_, archive.base().index + 1);
+  if (next_ > archive.last().index) {
+    next_ = 0;
+    store_.scrub_small_files();
+    return rest(kScrubRest);
+  }
+  const Index last = archive.find(next_)->last();
+  const std::size_t bytes = config_.scrub_bytes_per_s / kScrubReadsPerSecond + 1;
+  archive.read({next_, last, bytes}, [this, last](const SegmentRead& read) {
+    next_ = read.damaged ? last + 1 : read.next;
+    rest(Duration(1s) / kScrubReadsPerSecond);
+  });
+}
+
+void Scrubber::rest(Duration delay) {
+  timer_ = env_.after(delay, [this] { read_next(); });
+}
+
+struct Repairer::Draft {
+  SegmentName name;
+  Index next;
+  /// These belong to the lane.
+  TableBuilder table;
+  std::unique_ptr<File> file;
+  std::optional<SealedSegment> sealed;
+
+  void add(const Folder& folder, const Entries& entries, UnixNanos now) {
+    if (!file) {
+      file = folder.disk().create(kDraftName);
+      file->write(0, folder.header());
+    }
+    const std::uint64_t offset = table.end();
+    std::string blocks;
+    for (const Entry& entry : entries) {
+      put_block(blocks, *entry);
+      table.add(*entry);
+    }
+    file->write(offset, blocks);
+    file->sync();
+    if (position_of(*entries.back()) == name.last) {
+      sealed = table.seal(*file, name, now);
+      folder.disk().rename(kDraftName, name.text());
+      folder.disk().sync_names();
+    }
+  }
+};
+
+Repairer::Repairer(Env& env, Store& store, Reader& reader, Peers& peers)
+    : env_(env),
+      store_(store),
+      reader_(reader),
+      peers_(peers),
+      serving_(peers.ranks().size() + 1),
+      timer_(env.every(kRepairPeriod, [this] { check(); })) {}
+
+void Repairer::receive(std::size_t peer, const wire::LogFetch& fetch) {
+  if (serving_[peer] || peers_.backlog_bytes(peer) > kFetchBytes) {
+    return;
+  }
+  const Selection selection{fetch.first(), std::min(fetch.last(), store_.committed()), kFetchBytes};
+  serving_[peer] = reader_.select(selection, [this, peer](const Found& found) {
+    wire::LogMessage message;
+    wire::LogFetched& fetched = *message.mutable_fetched();
+    for (const Entry& entry : found.entries) {
+      *fetched.add_entries() = *entry;
+    }
+    peers_.send(peer, std::move(message));
+    serving_[peer].reset();
+  });
+}
+
+void Repairer::receive(wire::LogFetched& fetched) {
+  Entries entries;
+  for (wire::LogEntry& entry : *fetched.mutable_entries()) {
+    if (needs_peer_ && entry.index() == draft_->next + entries.size() &&
+        entry.index() <= draft_->name.last->index) {
+      entries.push_back(share(std::move(entry)));
+    }
+  }
+  if (!entries.empty()) {
+    needs_peer_ = false;
+    --next_peer_;
+    write(std::move(entries));
+  }
+}
+
+void Repairer::check() {
+  if (needs_peer_ && (peers_.ranks().empty() || ++misses_ > kMaxMisses)) {
+    needs_peer_ = false;
+    draft_.reset();
+  }
+  if (needs_peer_) {
+    wire::LogMessage message;
+    message.mutable_fetch()->set_first(draft_->next);
+    message.mutable_fetch()->set_last(draft_->name.last->index);
+    peers_.send(peers_.ranks()[next_peer_++ % peers_.ranks().size()], std::move(message));
+  }
+  if (draft_) {
+    return;
+  }
+  const auto& segments = store_.archive().segments();
+  const auto damaged = std::ranges::find_if(
+      segments, [this](const SealedSegment& s) { return s.damaged && s.last() > last_tried_; });
+  if (damaged == segments.end()) {
+    last_tried_ = 0;
+    return;
+  }
+  last_tried_ = damaged->last();
+  draft_ = std::make_shared<Draft>(
+      Draft{damaged->name, damaged->first(), TableBuilder(store_.folder())});
+  read_own();
+}
+
+void Repairer::read_own() {
+  read_ = reader_.select({draft_->next, draft_->name.last->index, kCopyBytes}, [this](Found found) {
+    misses_ = 0;
+    needs_peer_ = found.entries.empty();
+    if (needs_peer_) {
+      return check();
+    }
+    write(std::move(found.entries));
+  });
+}
+
+void Repairer::write(Entries entries) {
+  if (store_.archive().find(draft_->next) == nullptr) {
+    draft_.reset();  // Retention has taken it.
+    return;
+  }
+  draft_->next += entries.size();
+  auto work = [draft = draft_, &folder = store_.folder(), entries = std::move(entries),
+               now = env_.wall_clock()] { draft->add(folder, entries, now); };
+  attempt(store_.archive().upkeep_lane(), std::move(work), [this](const std::string& error) {
+    if (error.empty() && draft_->next <= draft_->name.last->index) {
+      return read_own();
+    }
+    const auto draft = std::exchange(draft_, nullptr);
+    if (!error.empty() || !draft->sealed) {
+      spdlog::warn("log: cannot repair {} yet: {}", draft->name.text(), error);
+      return;
+    }
+    spdlog::info("log: repaired {}", draft->name.text());
+    env_.metrics().add("log_repairs", 1);
+    store_.archive().repaired(*draft->sealed);
+  });
+}
+
+}  // namespace comove::log

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <vector>
+
+#include "log/peers.hpp"
+#include "log/storage/reader.hpp"
+
+namespace comove::log {
+
+/// Re-reads the stored files, slowly and for ever, so that damage is found while the other replicas
+/// still have good copies.
+class Scrubber {
+ public:
+  Scrubber(Env& env, const Config& config, Store& store);
+
+ private:
+  void read_next();
+  void rest(Duration delay);
+
+  Env& env_;
+  const Config& config_;
+  Store& store_;
+  Index next_ = 0;
+  Handle timer_;
+};
+
+/// Rewrites damaged segments, one at a time. It takes each entry from this replica if that copy is
+/// sound and otherwise from a peer, so a segment is whole again if each entry survives somewhere.
+class Repairer {
+ public:
+  Repairer(Env& env, Store& store, Reader& reader, Peers& peers);
+
+  /// Serves a peer's repair.
+  void receive(std::size_t peer, const wire::LogFetch& fetch);
+  void receive(wire::LogFetched& fetched);
+
+ private:
+  struct Draft;
+
+  void check();
+  void read_own();
+  void write(Entries entries);
+
+  Env& env_;
+  Store& store_;
+  Reader& reader_;
+  Peers& peers_;
+  std::shared_ptr<Draft> draft_;
+  /// The draft's next entry is damaged here.
+  bool needs_peer_ = false;
+  /// Peers asked in vain for that entry. After a few rounds, other segments get a turn.
+  std::size_t misses_ = 0;
+  std::size_t next_peer_ = 0;
+  Index last_tried_ = 0;
+  Handle read_;
+  std::vector<Handle> serving_;
+  Handle timer_;
+};
+
+}  // namespace comove::log

@@ -1,0 +1,262 @@
+#include "log/replicated_log.hpp"
+
+#include <algorithm>
+#include <deque>
+#include <limits>
+#include <utility>
+
+#include "base/error.hpp"
+#include "log/applier.hpp"
+#include "log/raft/member.hpp"
+#include "log/repair.hpp"
+
+namespace comove::log {
+namespace {
+
+/// A replica that was level counts as catching up again once it is this many entries behind.
+constexpr Index kMaxLagEntries = 2000;
+constexpr Duration kCheckpointAskPeriod = 200ms;
+
+/// Joins the parts, and runs them in turns: whatever one pass of the loop brought in is written,
+/// shipped and applied together.
+class Log final : public ReplicatedLog {
+ public:
+  Log(Env& env, Config config, Listener& listener)
+      : env_(env),
+        config_(std::move(config)),
+        listener_(listener),
+        store_(env, config_, [this] { flushed(); }),
+        reader_(env, store_),
+        peers_(env, config_, peer_handlers()),
+        member_(env, config_, store_, reader_, peers_),
+        applier_(store_, reader_, listener, [this] { wake(); }),
+        scrubber_(env, config_, store_),
+        repairer_(env, store_, reader_, peers_),
+        ticker_(env.every(config_.election_timeout / Member::kTicksPerTimeout, [this] { tick(); })),
+        checkpoint_asker_(env.every(kCheckpointAskPeriod, [this] { ask_for_checkpoint(); })) {
+    wake();
+  }
+
+  void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override {
+    peers_.accept(std::move(link), hello);
+  }
+
+  Index append(std::string payload, std::optional<Mark> mark) override {
+    invariant(payload.size() <= kMaxPayloadBytes, "an entry is within its bound");
+    if (!told_reign_ || told_reign_ != member_.reign()) {
+      return 0;
+    }
+    const std::size_t bytes = payload.size();
+    wire::LogEntry entry;
+    entry.set_payload(std::move(payload));
+    if (mark) {
+      entry.set_stream(std::move(mark->stream));
+      entry.set_key(mark->key);
+    }
+    const Index index = member_.submit(std::move(entry));
+    pending_.push_back({index, bytes, env_.now()});
+    pending_bytes_ += bytes;
+    wake();
+    return index;
+  }
+
+  std::size_t pending_bytes() const override { return pending_bytes_; }
+
+  void save_checkpoint(Index index, std::string state) override {
+    invariant(index <= applier_.applied(), "a checkpoint is of applied entries");
+    invariant(state.size() <= kMaxCheckpointBytes, "a checkpoint is within its bound");
+    wire::LogCheckpoint checkpoint;
+    checkpoint.set_index(index);
+    if (index >= store_.cache_base() && index <= store_.committed()) {
+      checkpoint.set_term(store_.position(index).term);
+    }
+    checkpoint.set_state(std::move(state));
+    store_.checkpoints().save(std::move(checkpoint));
+  }
+
+  Handle read(Index first, Index last, std::size_t max_bytes, ReadCallback callback) override {
+    return select({first, last, max_bytes}, std::move(callback));
+  }
+
+  Handle read_marked(std::string stream, std::int64_t first_key, std::int64_t last_key,
+                     std::size_t max_bytes, ReadCallback callback) override {
+    invariant(!stream.empty(), "a stream has a name");
+    constexpr Index kEnd = std::numeric_limits<Index>::max();
+    return select({0, kEnd, max_bytes, std::move(stream), first_key, last_key},
+                  std::move(callback));
+  }
+
+  std::optional<std::int64_t> first_key(std::string_view stream) const override {
+    return reader_.first_key(stream);
+  }
+
+  void hand_over() override {
+    member_.hand_over();
+    wake();
+  }
+
+  Status status() const override {
+    const auto damaged =
+        std::ranges::count(store_.archive().segments(), true, &SealedSegment::damaged);
+    return {.gated = member_.is_gated(),
+            .catching_up = catching_up_,
+            .leading = told_reign_.has_value(),
+            .leader = member_.leader(),
+            .term = store_.vote().term,
+            .first = store_.base().index + 1,
+            .applied = applier_.applied(),
+            .committed = std::max(store_.committed(), member_.known_committed().value_or(0)),
+            .disk_bytes = store_.disk_bytes(),
+            .damaged_segments = static_cast<std::size_t>(damaged),
+            .disk_error = member_.disk_error()};
+  }
+
+ private:
+  struct Pending {
+    Index index = 0;
+    std::size_t bytes = 0;
+    Instant since;
+  };
+
+  Peers::Handlers peer_handlers() {
+    return {.on_message = [this](std::size_t peer, auto& message) { receive(peer, message); },
+            .on_dialled = [this](std::size_t peer) { member_.dialled(peer); },
+            .on_accepted = [this](std::size_t peer) { member_.accepted(peer); },
+            .on_lost = [this](std::size_t peer) { member_.lost(peer); }};
+  }
+
+  void receive(std::size_t peer, wire::LogMessage& message) {
+    wake();
+    if (message.has_fetch()) {
+      repairer_.receive(peer, message.fetch());
+    } else if (message.has_fetched()) {
+      repairer_.receive(*message.mutable_fetched());
+    } else if (message.has_fetch_checkpoint()) {
+      send_checkpoint(peer, message.fetch_checkpoint());
+    } else if (message.has_checkpoint()) {
+      if (wants_checkpoint()) {
+        store_.checkpoints().save(std::move(*message.mutable_checkpoint()));
+      }
+    } else {
+      member_.receive(peer, message);
+    }
+  }
+
+  void flushed() {
+    member_.flushed();
+    wake();
+  }
+
+  void tick() {
+    member_.tick(!applier_.is_blocked() && lag() <= kMaxLagEntries);
+    applier_.retry();
+    turn();
+  }
+
+  void wake() {
+    if (!turn_) {
+      turn_ = env_.after({}, [this] { turn(); });
+    }
+  }
+
+  void turn() {
+    turn_.reset();
+    store_.flush();
+    member_.pump();
+    if (told_reign_ && told_reign_ != member_.reign()) {
+      told_reign_.reset();
+      pending_.clear();
+      pending_bytes_ = 0;
+      listener_.on_leadership(false);
+    }
+    applier_.pump();
+    for (; !pending_.empty() && pending_.front().index <= applier_.applied();
+         pending_.pop_front()) {
+      pending_bytes_ -= pending_.front().bytes;
+      env_.metrics().time("log_commit", env_.now() - pending_.front().since);
+    }
+    catching_up_ = !member_.known_committed() || lag() > (catching_up_ ? 0 : kMaxLagEntries);
+    if (!told_reign_ && member_.reign() && readable() >= *member_.reign()) {
+      told_reign_ = member_.reign();
+      listener_.on_leadership(true);
+    }
+  }
+
+  /// A checkpoint can put the listener ahead of this replica's copy of the log.
+  Index readable() const { return std::min(applier_.applied(), store_.committed()); }
+
+  Index lag() const {
+    return std::max(member_.known_committed().value_or(0), readable()) - readable();
+  }
+
+  bool wants_checkpoint() const {
+    const Index limit = applier_.applied() + config_.max_replay_entries;
+    return !told_reign_ && (applier_.is_blocked() || member_.known_committed() > limit);
+  }
+
+  void ask_for_checkpoint() {
+    if (wants_checkpoint() && !peers_.ranks().empty()) {
+      wire::LogMessage message;
+      message.set_fetch_checkpoint(std::max(applier_.applied() + 1, store_.base().index));
+      peers_.send(peers_.ranks()[checkpoint_asks_++ % peers_.ranks().size()], std::move(message));
+    }
+  }
+
+  void send_checkpoint(std::size_t peer, Index at_least) {
+    const wire::LogCheckpoint& checkpoint = *store_.checkpoints().latest();
+    if (checkpoint.index() >= at_least && peers_.backlog_bytes(peer) <= Shipper::kWindowBytes) {
+      wire::LogMessage message;
+      *message.mutable_checkpoint() = checkpoint;
+      peers_.send(peer, std::move(message));
+    }
+  }
+
+  Handle select(Selection selection, ReadCallback callback) {
+    selection.with_barriers = false;
+    selection.last = std::min(selection.last, applier_.applied());
+    if (selection.last > store_.committed()) {
+      return env_.after({}, [callback = std::move(callback)] {
+        callback({.error = "this replica is still copying the log"});
+      });
+    }
+    return reader_.select(std::move(selection), [callback = std::move(callback)](Found found) {
+      ReadResult result{.more = found.more, .error = std::move(found.error)};
+      for (const Entry& entry : found.entries) {
+        result.records.push_back({entry->index(), entry->key(), entry->payload()});
+      }
+      callback(std::move(result));
+    });
+  }
+
+  Env& env_;
+  Config config_;
+  Listener& listener_;
+  Store store_;
+  Reader reader_;
+  Peers peers_;
+  Member member_;
+  Applier applier_;
+  Scrubber scrubber_;
+  Repairer repairer_;
+  /// The reign that the listener believes in.
+  std::optional<Index> told_reign_;
+  std::deque<Pending> pending_;
+  std::size_t pending_bytes_ = 0;
+  bool catching_up_ = true;
+  std::size_t checkpoint_asks_ = 0;
+  Handle turn_;
+  Handle ticker_;
+  Handle checkpoint_asker_;
+};
+
+}  // namespace
+
+std::unique_ptr<ReplicatedLog> ReplicatedLog::open(Env& env, Config config, Listener& listener) {
+  if (config.replicas.size() % 2 == 0 || config.rank >= config.replicas.size()) {
+    throw Error("the log needs an odd number of replicas, this one among them, but has {}",
+                config.replicas.size());
+  }
+  return std::make_unique<Log>(env, std::move(config), listener);
+}
+
+}  // namespace comove::log

@@ -1,0 +1,154 @@
+#include "log/storage/archive.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.hpp"
+
+namespace comove::log {
+namespace {
+
+constexpr Duration kRetryDelay = 500ms;
+
+}  // namespace
+
+Archive::Archive(Env& env, const Folder& folder, const std::vector<SegmentName>& names)
+    : env_(env),
+      folder_(folder),
+      base_(names.empty() ? kOrigin : names.front().after),
+      read_lane_(env.make_lane("log-read")),
+      upkeep_lane_(env.make_lane("log-upkeep")) {
+  for (const SegmentName& name : names) {
+    if (!name.last) {
+      continue;
+    }
+    if (name.after.index > last().index) {
+      add({.name = {last(), name.after}, .damaged = true});
+    }
+    if (name.after != last() || name.last->index <= name.after.index) {
+      throw Error("data file {} overlaps the segment before it: remove the one that was copied in",
+                  name.text());
+    }
+    add(inspect_segment(folder_, name));
+  }
+}
+
+const SealedSegment* Archive::find(Index index) const {
+  const auto found = std::ranges::lower_bound(segments_, index, {}, &SealedSegment::last);
+  return found != segments_.end() && found->first() <= index ? &*found : nullptr;
+}
+
+SealedSegment* Archive::find(const SegmentName& name) {
+  const auto found = std::ranges::find(segments_, name, &SealedSegment::name);
+  return found == segments_.end() ? nullptr : &*found;
+}
+
+void Archive::read(Selection selection, std::function<void(SegmentRead)> done) {
+  const SealedSegment* segment = find(selection.first);
+  invariant(segment != nullptr, "a read starts inside the archive");
+  selection.last = std::min(selection.last, segment->last());
+  auto read = std::make_shared<SegmentRead>();
+  read_lane_->post(
+      [this, read, name = segment->name, selection = std::move(selection)] {
+        *read = read_segment(folder_, name, selection);
+      },
+      [this, read, name = segment->name, done = std::move(done)] {
+        SealedSegment* damaged = read->damaged ? find(name) : nullptr;
+        if (damaged != nullptr && !std::exchange(damaged->damaged, true)) {
+          spdlog::warn("log: {} is damaged", name.text());
+        }
+        done(std::move(*read));
+      });
+}
+
+void Archive::seal(const SegmentName& name, Entries entries) {
+  sealing_ = std::make_shared<Sealing>(Sealing{name, std::move(entries)});
+  try_seal();
+}
+
+void Archive::try_seal() {
+  const auto work = [this, sealing = sealing_, now = env_.wall_clock()] {
+    if (!sealing->sealed) {
+      TableBuilder table(folder_);
+      for (const Entry& entry : sealing->entries) {
+        table.add(*entry);
+      }
+      const std::string open_name = SegmentName{sealing->name.after}.text();
+      SealedSegment sealed = table.seal(*folder_.disk().open(open_name), sealing->name, now);
+      folder_.disk().rename(open_name, sealing->name.text());
+      sealing->sealed = std::move(sealed);
+    }
+    folder_.disk().sync_names();
+  };
+  attempt(*upkeep_lane_, work, [this, sealing = sealing_](const std::string& error) {
+    if (sealing != sealing_) {
+      return;
+    }
+    if (error.empty()) {
+      add(*std::exchange(sealing_, nullptr)->sealed);
+      return;
+    }
+    spdlog::warn("log: cannot seal {} yet: {}", sealing->name.text(), error);
+    seal_retry_ = env_.after(kRetryDelay, [this] { try_seal(); });
+  });
+}
+
+void Archive::apply_retention(const Retention& retention, std::uint64_t other_bytes, Index limit) {
+  if (removing_ || segments_.empty() || segments_.front().last() > limit) {
+    return;
+  }
+  // A segment whose age is unknown is at least as old as the next.
+  const auto dated = std::ranges::find_if(segments_, [](const auto& s) { return !!s.summary; });
+  const bool too_old = retention.max_age > Duration{} && dated != segments_.end() &&
+                       to_time(dated->summary->sealed_ns()) + retention.max_age < env_.wall_clock();
+  const bool too_big = retention.max_bytes > 0 && bytes_ + other_bytes > retention.max_bytes;
+  if (!too_old && !too_big) {
+    return;
+  }
+  const SegmentName name = segments_.front().name;
+  base_ = *name.last;
+  bytes_ -= segments_.front().bytes;
+  segments_.pop_front();
+  removing_ = true;
+  try_remove(name);
+}
+
+void Archive::try_remove(const SegmentName& name) {
+  attempt(
+      *upkeep_lane_, [this, name] { remove_segment(folder_.disk(), name); },
+      [this, name](const std::string& error) {
+        removing_ = !error.empty();
+        if (removing_) {
+          spdlog::warn("log: cannot remove {} yet: {}", name.text(), error);
+          remove_retry_ = env_.after(kRetryDelay, [this, name] { try_remove(name); });
+        }
+      });
+}
+
+void Archive::forget(Position base, std::function<void()> done) {
+  base_ = base;
+  segments_.clear();
+  bytes_ = 0;
+  sealing_.reset();
+  seal_retry_.reset();
+  upkeep_lane_->post([] {}, std::move(done));
+}
+
+void Archive::repaired(SealedSegment segment) {
+  if (SealedSegment* old = find(segment.name)) {
+    bytes_ = bytes_ - old->bytes + segment.bytes;
+    *old = std::move(segment);
+  }
+}
+
+void Archive::add(SealedSegment segment) {
+  if (segment.damaged) {
+    spdlog::warn("log: {} is damaged or missing", segment.name.text());
+  }
+  bytes_ += segment.bytes;
+  segments_.push_back(std::move(segment));
+}
+
+}  // namespace comove::log

@@ -1,0 +1,113 @@
+#include "log/storage/blocks.hpp"
+
+#include <xxhash.h>
+
+#include <boost/endian/conversion.hpp>
+#include <memory>
+#include <utility>
+
+#include "base/error.hpp"
+#include "comove/log_files.pb.h"
+
+namespace comove::log {
+namespace {
+
+constexpr std::size_t kChecksumBytes = 8;
+constexpr std::size_t kPrefixBytes = kChecksumBytes + 4;
+
+/// Covers the length as well as the body.
+std::uint64_t checksum(const unsigned char* block, std::size_t body_bytes) {
+  return XXH3_64bits(block + kChecksumBytes, kPrefixBytes - kChecksumBytes + body_bytes);
+}
+
+}  // namespace
+
+void put_block(std::string& out, const Stored& message) {
+  const std::size_t start = out.size();
+  out.append(kPrefixBytes, '\0');
+  message.AppendToString(&out);
+  const std::size_t body_bytes = out.size() - start - kPrefixBytes;
+  auto* block = reinterpret_cast<unsigned char*>(out.data() + start);
+  boost::endian::store_little_u32(block + kChecksumBytes, static_cast<std::uint32_t>(body_bytes));
+  boost::endian::store_little_u64(block, checksum(block, body_bytes));
+}
+
+std::size_t block_bytes(const Stored& message) { return kPrefixBytes + message.ByteSizeLong(); }
+
+bool take_block(std::string_view& bytes, Stored& message) {
+  if (bytes.size() < kPrefixBytes) {
+    return false;
+  }
+  const auto* block = reinterpret_cast<const unsigned char*>(bytes.data());
+  const std::size_t body_bytes = boost::endian::load_little_u32(block + kChecksumBytes);
+  if (body_bytes > bytes.size() - kPrefixBytes ||
+      boost::endian::load_little_u64(block) != checksum(block, body_bytes) ||
+      !message.ParseFromArray(block + kPrefixBytes, static_cast<int>(body_bytes))) {
+    return false;
+  }
+  bytes.remove_prefix(kPrefixBytes + body_bytes);
+  return true;
+}
+
+Folder::Folder(Disk& disk, std::string cluster_id)
+    : disk_(disk), cluster_id_(std::move(cluster_id)) {
+  wire::FileHeader header;
+  header.set_format(kFormat);
+  header.set_cluster_id(cluster_id_);
+  put_block(header_, header);
+}
+
+bool Folder::take_header(std::string_view& bytes, std::string_view name) const {
+  wire::FileHeader header;
+  if (!take_block(bytes, header)) {
+    return false;
+  }
+  if (header.format() != kFormat) {
+    throw Error("data file {} has format {}, but this comove reads format {}: run a newer comove",
+                name, header.format(), kFormat);
+  }
+  if (header.cluster_id() != cluster_id_) {
+    throw Error("data file {} belongs to cluster {}, not {}: give this node its own data folder",
+                name, header.cluster_id(), cluster_id_);
+  }
+  return true;
+}
+
+void Folder::save(const std::string& name, const Stored& message) const {
+  std::string bytes = header_;
+  put_block(bytes, message);
+  const std::string draft = name + ".new";
+  const auto file = disk_.create(draft);
+  file->write(0, bytes);
+  file->sync();
+  disk_.rename(draft, name);
+  disk_.sync_names();
+}
+
+bool Folder::load(const std::string& name, Stored& message) const {
+  std::string content;
+  try {
+    const auto file = disk_.open(name);
+    content = file->read(0, file->size());
+  } catch (const Error&) {
+    return false;
+  }
+  std::string_view bytes = content;
+  return take_header(bytes, name) && take_block(bytes, message);
+}
+
+void attempt(Lane& lane, std::function<void()> work,
+             std::function<void(const std::string& error)> done) {
+  auto error = std::make_shared<std::string>();
+  lane.post(
+      [error, work = std::move(work)] {
+        try {
+          work();
+        } catch (const Error& failure) {
+          *error = failure.what();
+        }
+      },
+      [error, done = std::move(done)] { done(*error); });
+}
+
+}  // namespace comove::log

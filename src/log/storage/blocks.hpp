@@ -1,0 +1,59 @@
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "runtime/env.hpp"
+
+namespace comove::log {
+
+/// The version of every file of the log.
+inline constexpr std::uint32_t kFormat = 1;
+
+using Stored = google::protobuf::MessageLite;
+
+/// Appends `message` as a block: a checksum, a length and the encoded message.
+void put_block(std::string& out, const Stored& message);
+
+/// How much put_block() appends.
+std::size_t block_bytes(const Stored& message);
+
+/// Decodes the block at the front of `bytes` and steps past it. False if it is torn or damaged.
+bool take_block(std::string_view& bytes, Stored& message);
+
+/// The data folder, and the cluster whose files it must hold. Calls block, as Disk's do.
+class Folder {
+ public:
+  Folder(Disk& disk, std::string cluster_id);
+
+  Disk& disk() const { return disk_; }
+
+  /// The block that every file starts with.
+  const std::string& header() const { return header_; }
+
+  /// Steps past the header of file `name`. False if it is damaged; throws Error if it is sound but
+  /// names another cluster or format.
+  bool take_header(std::string_view& bytes, std::string_view name) const;
+
+  /// Atomically and durably replaces a file of one message.
+  void save(const std::string& name, const Stored& message) const;
+
+  /// Reads such a file. False if it is missing or damaged; throws as take_header() does.
+  bool load(const std::string& name, Stored& message) const;
+
+ private:
+  Disk& disk_;
+  std::string cluster_id_;
+  std::string header_;
+};
+
+/// Runs `work` on `lane`, and then `done` with the text of the Error that it threw, if any.
+void attempt(Lane& lane, std::function<void()> work,
+             std::function<void(const std::string& error)> done);
+
+}  // namespace comove::log

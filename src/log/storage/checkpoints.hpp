@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+
+#include "log/entry.hpp"
+#include "log/storage/blocks.hpp"
+
+namespace comove::log {
+
+/// The latest checkpoint, in memory and, soon after, on disk. One that is overtaken while it waits
+/// for the disk is never written.
+class Checkpoints {
+ public:
+  /// Loads the stored checkpoint, unless it is damaged.
+  Checkpoints(Env& env, const Folder& folder);
+
+  /// With no checkpoint, its index is 0.
+  const std::shared_ptr<const wire::LogCheckpoint>& latest() const { return latest_; }
+
+  /// The index of the checkpoint on disk.
+  Index stored() const { return stored_; }
+
+  /// Ignored unless it is newer than latest().
+  void save(wire::LogCheckpoint checkpoint);
+
+  /// Re-reads the file, and rewrites it if it is damaged.
+  void scrub();
+
+ private:
+  void write();
+
+  Env& env_;
+  const Folder& folder_;
+  std::shared_ptr<const wire::LogCheckpoint> latest_;
+  Index stored_ = 0;
+  bool busy_ = false;
+  Handle retry_;
+  std::unique_ptr<Lane> lane_;
+};
+
+}  // namespace comove::log

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "comove/log_files.pb.h"
+#include "log/entry.hpp"
+#include "log/storage/blocks.hpp"
+
+// A segment is a file of consecutive entries. An open one may still grow or be cut back. A sealed
+// one holds only committed entries, ends in a table of them, and never changes. Functions that take
+// a File or a Folder block.
+namespace comove::log {
+
+/// A segment's name tells its place in the log, so that no damage inside it can hide that.
+struct SegmentName {
+  Position after;
+  /// Empty while the segment is open.
+  std::optional<Position> last;
+
+  static std::optional<SegmentName> parse(const std::string& text);
+  std::string text() const;
+  bool operator==(const SegmentName&) const = default;
+};
+
+/// The segments in `disk`, in log order.
+std::vector<SegmentName> list_segments(Disk& disk);
+
+/// Removes the file, if it exists, and syncs: a crash cannot undo this yet keep a later change.
+void remove_segment(Disk& disk, const SegmentName& name);
+
+struct SealedSegment {
+  SegmentName name;
+  std::uint64_t bytes = 0;
+  /// Empty if it could not be read.
+  std::optional<wire::SegmentSummary> summary;
+  bool damaged = false;
+
+  Index first() const { return name.after.index + 1; }
+  Index last() const { return name.last->index; }
+  bool may_hold(const Selection& selection) const;
+};
+
+/// Collects the table of a segment, entry by entry.
+class TableBuilder {
+ public:
+  explicit TableBuilder(const Folder& folder);
+
+  void add(const wire::LogEntry& entry);
+
+  /// Where the next entry goes.
+  std::uint64_t end() const { return end_; }
+
+  /// Writes the table and summary after the entries, and syncs.
+  SealedSegment seal(File& file, const SegmentName& name, UnixNanos now) const;
+
+ private:
+  wire::SegmentTable table_;
+  std::map<std::string, wire::SegmentTable::Stream> streams_;
+  std::uint64_t end_;
+};
+
+/// The sound entries at the start of a segment, and where each begins and the last ends. Both are
+/// empty if the header is damaged. Throws as Folder::take_header() does.
+struct Scan {
+  Entries entries;
+  std::vector<std::uint64_t> offsets;
+};
+Scan scan_segment(const Folder& folder, File& file, const SegmentName& name);
+
+/// Reads only the header and the summary. Throws as Folder::take_header() does.
+SealedSegment inspect_segment(const Folder& folder, const SegmentName& name);
+
+struct SegmentRead {
+  Entries entries;
+  /// Every selected entry before this is in `entries`.
+  Index next = 0;
+  /// The file needs repair. What was read is sound all the same.
+  bool damaged = false;
+};
+
+/// `selection` must lie within the sealed segment `name`. Never throws.
+SegmentRead read_segment(const Folder& folder, const SegmentName& name, const Selection& selection);
+
+}  // namespace comove::log

@@ -1,0 +1,118 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "log/storage/archive.hpp"
+#include "log/storage/checkpoints.hpp"
+#include "log/storage/tail_files.hpp"
+
+namespace comove::log {
+
+struct Vote {
+  Term term = kOrigin.term;
+  /// A rank plus one, or 0.
+  std::uint64_t voted_for = 0;
+  bool operator==(const Vote&) const = default;
+};
+
+/// One replica's copy of the log, and its vote. Changes take effect in memory at once, and flush()
+/// makes the disk follow, one synced batch at a time. Every entry that is not yet in the archive
+/// stays in memory, so a failed write is simply made again and readers never open a changing file.
+class Store {
+ public:
+  /// Reads the disk. `on_flushed` is called after each batch, whether or not it was stored.
+  Store(Env& env, const Config& config, std::function<void()> on_flushed);
+
+  Position base() const { return archive_.base(); }
+  Position last() const { return cache_.empty() ? cache_base_ : position_of(*cache_.back()); }
+  /// The disk has the log up to here.
+  Position stored() const { return resetting_ ? kOrigin : position(stored_); }
+  /// The log is known to be committed up to here. Never falls.
+  Index committed() const { return committed_; }
+
+  /// Entries after this are in memory.
+  Index cache_base() const { return cache_base_.index; }
+  const Entry& entry(Index index) const { return cache_[index - cache_base_.index - 1]; }
+
+  /// The position at `index` if it is at least cache_base(). Otherwise the nearest earlier one that
+  /// needs no read, or base() if there is none.
+  Position position(Index index) const;
+
+  /// Adds `entry`, in place of any at its index or later.
+  void put(Entry entry);
+  void commit(Index index);
+
+  /// Discards the whole log, and continues after the committed position `base`.
+  void reset(Position base);
+  bool is_resetting() const { return resetting_; }
+
+  const Vote& vote() const { return vote_; }
+  const Vote& stored_vote() const { return stored_vote_; }
+  void set_vote(Vote vote) { vote_ = vote; }
+
+  /// Starts whatever writing, sealing and removal is due.
+  void flush();
+
+  /// Re-reads the vote and checkpoint files, and rewrites them if they are damaged.
+  void scrub_small_files();
+
+  /// Why the last batch failed, or empty.
+  const std::string& error() const { return error_; }
+  /// How long the batch in progress has taken.
+  Duration write_lag() const { return writing_since_ ? env_.now() - *writing_since_ : Duration{}; }
+  /// The weight of the entries in memory.
+  std::uint64_t cached_bytes() const { return cached_bytes_; }
+  std::uint64_t disk_bytes() const { return archive_.bytes() + tail_bytes_; }
+
+  const Folder& folder() const { return folder_; }
+  Archive& archive() { return archive_; }
+  const Archive& archive() const { return archive_; }
+  Checkpoints& checkpoints() { return checkpoints_; }
+
+ private:
+  struct Batch;
+
+  Store(Env& env, const Config& config, std::function<void()> on_flushed,
+        const std::vector<SegmentName>& names);
+
+  void tidy();
+  void write(Batch& batch);
+  void finish(const Batch& batch, const std::string& error);
+
+  Env& env_;
+  const Config& config_;
+  std::function<void()> on_flushed_;
+  Folder folder_;
+  Archive archive_;
+  Checkpoints checkpoints_;
+  /// Belongs to the lane while a batch is in progress.
+  TailFiles tail_;
+  std::uint64_t tail_bytes_ = 0;
+
+  Position cache_base_;
+  std::deque<Entry> cache_;
+  std::uint64_t cached_bytes_ = 0;
+  Index stored_ = 0;
+  Index committed_ = 0;
+  Vote vote_;
+  Vote stored_vote_;
+  bool vote_damaged_ = false;
+  bool checking_vote_ = false;
+
+  std::optional<Instant> writing_since_;
+  /// How far the batch in progress still agrees with the log in memory.
+  Index writing_to_ = 0;
+  bool resetting_ = false;
+  bool awaiting_archive_ = false;
+  Instant roll_at_;
+  Instant retry_at_{};
+  std::string error_;
+  std::unique_ptr<Lane> lane_;
+};
+
+}  // namespace comove::log

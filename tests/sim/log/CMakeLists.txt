@@ -1,0 +1,1 @@
+comove_test(sim_log comove::log comove::node comove::sim)

@@ -1,0 +1,282 @@
+#include "sim/log/log_cluster.hpp"
+
+#include <spdlog/cfg/env.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <limits>
+#include <sstream>
+#include <utility>
+
+#include "base/error.hpp"
+#include "log/storage/segment.hpp"
+#include "node/reception.hpp"
+
+namespace comove::log {
+namespace {
+
+constexpr const char* kStream = "even";
+constexpr std::size_t kMaxPendingBytes = 16 << 10;
+constexpr Index kEnd = std::numeric_limits<Index>::max();
+
+}  // namespace
+
+/// A node whose whole state is a digest of the entries that it has applied.
+class LogCluster::Process final : public Role, public Listener {
+ public:
+  Process(LogCluster& cluster, std::size_t rank, Env& env, const Config& config)
+      : cluster_(cluster),
+        rank_(rank),
+        log_(ReplicatedLog::open(env, config, *this)),
+        reception_(env, cluster.cluster_, cluster.cluster_.nodes[rank], *this),
+        worker_(env.every(5ms, [this] { work(); })),
+        saver_(env.every(200ms, [this] { save(); })) {
+    cluster_.nodes_[rank_].process = this;
+  }
+  ~Process() override { cluster_.nodes_[rank_].process = nullptr; }
+
+  ReplicatedLog& log() { return *log_; }
+  Index applied() const { return index_; }
+
+  Index append() {
+    if (!leading_) return 0;
+    const std::string payload = fmt::format("<{}>{}", ++cluster_.serial_,
+                                            std::string(cluster_.world_.random().below(200), '.'));
+    const std::int64_t number = next_number_++;
+    return log_->append(payload,
+                        number % 2 == 0 ? std::optional(Mark{kStream, number}) : std::nullopt);
+  }
+
+  Handle read;
+
+ private:
+  void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override {
+    log_->accept(std::move(link), hello);
+  }
+  void describe(wire::NodeStatus& /*status*/) const override {}
+
+  void on_restore(Index index, std::string_view checkpoint) override {
+    std::istringstream(std::string(checkpoint)) >> digest_ >> count_;
+    const auto known = cluster_.truth_.find(index);
+    if (leading_ || known == cluster_.truth_.end() || known->second.digest != digest_) {
+      cluster_.fail(fmt::format("r{} restored a wrong checkpoint at {}", rank_, index));
+    }
+    index_ = index;
+  }
+
+  void on_apply(Index index, std::string_view payload) override {
+    digest_ = mix(digest_ ^ std::hash<std::string_view>{}(payload));
+    index_ = index;
+    cluster_.applied(rank_, index, {std::string(payload), digest_, count_++});
+  }
+
+  void on_leadership(bool leading) override {
+    if (std::exchange(leading_, leading) == leading) cluster_.fail("leadership was told twice");
+    next_number_ = count_;
+  }
+
+  void work() {
+    Node& node = cluster_.nodes_[rank_];
+    if (node.damaged && !log_->status().gated) {
+      node.damaged = false;
+      if (!cluster_.truth_.empty()) cluster_.audit(cluster_.truth_.rbegin()->first);
+    }
+    if (!cluster_.load_period || log_->pending_bytes() > kMaxPendingBytes) return;
+    const double mean = to_millis(5ms) / to_millis(*cluster_.load_period);
+    for (auto n = static_cast<int>(mean + cluster_.world_.random().unit()); n > 0; --n) append();
+  }
+
+  void save() {
+    if (index_ != 0) log_->save_checkpoint(index_, fmt::format("{} {}", digest_, count_));
+  }
+
+  LogCluster& cluster_;
+  std::size_t rank_;
+  Index index_ = 0;
+  std::uint64_t digest_ = 0;
+  std::int64_t count_ = 0;
+  std::int64_t next_number_ = 0;
+  bool leading_ = false;
+  std::unique_ptr<ReplicatedLog> log_;
+  Reception reception_;
+  Handle worker_;
+  Handle saver_;
+};
+
+Config LogCluster::small_config() {
+  return {.segment_bytes = 6 << 10, .cache_bytes = 4 << 10, .reserve_bytes = 32 << 10};
+}
+
+LogCluster::LogCluster(std::uint64_t seed, std::size_t replicas, Config config)
+    : config_(std::move(config)), nodes_(replicas), world_(seed) {
+  spdlog::set_level(spdlog::level::off);
+  spdlog::cfg::load_env_levels();
+  cluster_.id = config_.cluster_id = "test";
+  for (std::size_t rank = 0; rank < replicas; ++rank) {
+    cluster_.nodes.push_back({.name = host(rank), .address = {host(rank), 1}});
+    config_.replicas.push_back({host(rank), {host(rank), 1}});
+  }
+  network().inspector = [this](const auto& from, const auto& to, const wire::Message& message) {
+    return !message.has_log() || inspect(from[1] - '0', to[1] - '0', message.log());
+  };
+  for (std::size_t rank = 0; rank < replicas; ++rank) {
+    machine(rank).boot([this, rank](Env& env) {
+      Config own = config_;
+      own.rank = rank;
+      own.hello = cluster_.hello(host(rank), wire::Hello::REPLICA);
+      return std::make_shared<Process>(*this, rank, env, own);
+    });
+  }
+}
+
+LogCluster::~LogCluster() = default;
+
+ReplicatedLog& LogCluster::log(std::size_t rank) { return nodes_[rank].process->log(); }
+
+Status LogCluster::status(std::size_t rank) {
+  return nodes_[rank].process != nullptr ? log(rank).status() : Status{};
+}
+
+std::optional<std::size_t> LogCluster::leader() {
+  std::optional<std::size_t> best;
+  for (std::size_t rank = 0; rank < size(); ++rank) {
+    if (status(rank).leading && (!best || status(rank).term > status(*best).term)) best = rank;
+  }
+  return best;
+}
+
+std::size_t LogCluster::settle() {
+  const auto is_settled = [this] {
+    for (std::size_t rank = 0; rank < size(); ++rank) {
+      if (machine(rank).is_up() && (status(rank).gated || status(rank).catching_up)) return false;
+    }
+    return leader().has_value();
+  };
+  if (!world_.run_until(is_settled, 20s)) fail("the replicas do not settle");
+  return leader().value_or(0);
+}
+
+bool LogCluster::commits(std::size_t count, Duration limit) {
+  return world_.run_until([this, goal = committed() + count] { return committed() >= goal; },
+                          limit);
+}
+
+bool LogCluster::converges(Duration limit) {
+  const Index goal = truth_.empty() ? 0 : truth_.rbegin()->first;
+  const auto has_applied = [goal](const Node& node) {
+    return node.process != nullptr && node.process->applied() >= goal;
+  };
+  return world_.run_until([&] { return std::ranges::all_of(nodes_, has_applied); }, limit);
+}
+
+Index LogCluster::append(std::size_t rank) { return nodes_[rank].process->append(); }
+
+void LogCluster::read_some(std::size_t rank) {
+  Process* process = nodes_[rank].process;
+  if (process == nullptr || process->applied() == 0) return;
+  Random& random = world_.random();
+  const auto from = truth_.lower_bound(random.below(process->applied()));
+  const auto to = truth_.lower_bound(std::min(from->first + random.below(300), process->applied()));
+  if (from == truth_.end() || to == truth_.end()) return;
+  const bool marked = random.chance(0.5);
+  const std::size_t max_bytes = random.below(30'000);
+  const auto check = [this, rank, marked, first = from->first,
+                      last = to->first](const auto& result) {
+    // Retention may have moved during the read, so an answer may start anywhere up to its limit.
+    Index start = std::max(first, status(rank).first);
+    if (!result.records.empty()) start = std::clamp(result.records.front().index, first, start);
+    if (result.error.empty()) check_read(result, start, last, marked);
+  };
+  process->read = marked ? log(rank).read_marked(kStream, from->second.number, to->second.number,
+                                                 max_bytes, check)
+                         : log(rank).read(from->first, to->first, max_bytes, check);
+}
+
+bool LogCluster::reads_everything(std::size_t rank) {
+  const Status before = status(rank);
+  std::optional<ReadResult> result;
+  const Handle read =
+      log(rank).read(0, kEnd, 16 << 20, [&](ReadResult r) { result = std::move(r); });
+  if (!world_.run_until([&] { return result.has_value(); }, 10s) || !result->error.empty()) {
+    return false;
+  }
+  const Index first = result->records.empty() ? kEnd : result->records.front().index;
+  check_read(*result, std::min(first, status(rank).first), before.applied, false);
+  return !result->more;
+}
+
+void LogCluster::check_read(const ReadResult& result, Index first, Index last, bool marked) {
+  auto record = result.records.begin();
+  for (auto it = truth_.lower_bound(first); it != truth_.end() && it->first <= last; ++it) {
+    const auto& [index, entry] = *it;
+    const bool has_mark = entry.number % 2 == 0;
+    if (marked && !has_mark) continue;
+    if (record == result.records.end() && result.more && !result.records.empty()) return;
+    if (record == result.records.end() || record->index != index ||
+        record->payload != entry.payload || record->key != (has_mark ? entry.number : 0)) {
+      return fail(fmt::format("a read of {}..{} is wrong at {}", first, last, index));
+    }
+    ++record;
+  }
+  if (record != result.records.end()) fail(fmt::format("a read added entry {}", record->index));
+}
+
+void LogCluster::replace_disk(std::size_t rank, const sim::DiskImage& image) {
+  machine(rank).lose_power();
+  disk(rank).restore(image);
+  nodes_[rank].damaged = true;
+}
+
+std::vector<std::string> LogCluster::sealed_segments(std::size_t rank) {
+  std::vector<std::string> names;
+  for (const SegmentName& name : list_segments(disk(rank))) {
+    if (name.last) names.push_back(name.text());
+  }
+  return names;
+}
+
+void LogCluster::fail(const std::string& what) {
+  spdlog::critical("violation: {}", what);
+  if (violation_.empty())
+    violation_ = fmt::format("at {} ms: {}", to_millis(world_.elapsed()), what);
+}
+
+bool LogCluster::inspect(std::size_t from, std::size_t to, const wire::LogMessage& message) {
+  if (message.has_append() &&
+      leaders_.try_emplace(message.append().term(), from).first->second != from) {
+    fail(fmt::format("term {} has two leaders", message.append().term()));
+  }
+  return !hold || !hold(from, to, message);
+}
+
+void LogCluster::applied(std::size_t rank, Index index, const Committed& entry) {
+  const bool is_next = std::cmp_equal(entry.number, truth_.size()) &&
+                       (truth_.empty() || index > truth_.rbegin()->first);
+  if (is_next) {
+    truth_[index] = entry;
+    if (world_.random().chance(audit_share)) audit(index);
+  } else if (!truth_.contains(index) || truth_[index].digest != entry.digest) {
+    fail(fmt::format("r{} applied a different history at {}", rank, index));
+  }
+}
+
+void LogCluster::audit(Index index) {
+  std::size_t copies = 0;
+  for (std::size_t rank = 0; rank < size(); ++rank) {
+    copies += nodes_[rank].damaged || holds(rank, index) ? 1 : 0;
+  }
+  if (copies <= size() / 2) fail(fmt::format("committed entry {} is on {} disks", index, copies));
+}
+
+bool LogCluster::holds(std::size_t rank, Index index) {
+  const std::string& payload = truth_[index].payload;
+  return std::ranges::any_of(disk(rank).durable_image(), [&](const auto& file) {
+    const auto name = SegmentName::parse(file.first);
+    // An entry before a sealed position may have been dropped by retention, or await repair.
+    return name && (file.second.find(payload) != std::string::npos ||
+                    (name->last ? name->last->index >= index
+                                : name->after.index >= index && status(rank).first > index));
+  });
+}
+
+}  // namespace comove::log

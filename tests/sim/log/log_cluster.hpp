@@ -1,0 +1,102 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster.hpp"
+#include "log/replicated_log.hpp"
+#include "sim/world/world.hpp"
+
+namespace comove::log {
+
+/// Replicas of the log in a simulated world, under checkers that watch every event for:
+/// - an entry that is lost, changed, skipped or applied twice, or a checkpoint that is wrong;
+/// - two leaders in one term;
+/// - an entry that is applied, or a gate that opens, without a majority of disks holding the entry;
+/// - a read that gives a wrong or incomplete answer.
+class LogCluster {
+ public:
+  /// `config` is completed for each replica.
+  LogCluster(std::uint64_t seed, std::size_t replicas, Config config = small_config());
+  ~LogCluster();
+
+  /// Segments of a few dozen entries, so that every run seals and reads many.
+  static Config small_config();
+
+  sim::World& world() { return world_; }
+  sim::Network& network() { return world_.network(); }
+  std::size_t size() const { return nodes_.size(); }
+  static std::string host(std::size_t rank) { return "r" + std::to_string(rank); }
+  sim::Machine& machine(std::size_t rank) { return world_.machine(host(rank)); }
+  sim::Disk& disk(std::size_t rank) { return machine(rank).sim_disk(); }
+
+  /// The replica must be up.
+  ReplicatedLog& log(std::size_t rank);
+  Status status(std::size_t rank);
+
+  /// The replica that leads the highest term, if any does.
+  std::optional<std::size_t> leader();
+  /// Waits until every running replica has passed its gate and one leads, and returns that one.
+  std::size_t settle();
+  /// Whether `count` more entries are committed within `limit`.
+  bool commits(std::size_t count, Duration limit);
+  /// Whether every replica comes to have applied all that is now committed.
+  bool converges(Duration limit);
+
+  /// Appends one entry at `rank`, if it leads.
+  Index append(std::size_t rank);
+  /// Checks that what `rank` returns for a random range, or for everything, is right.
+  void read_some(std::size_t rank);
+  bool reads_everything(std::size_t rank);
+
+  /// Cuts the power and replaces the disk. The replica counts as damaged until its gate opens.
+  void replace_disk(std::size_t rank, const sim::DiskImage& image);
+  bool is_damaged(std::size_t rank) const { return nodes_[rank].damaged; }
+  std::vector<std::string> sealed_segments(std::size_t rank);
+
+  std::size_t committed() const { return truth_.size(); }
+  /// The first violation, or empty.
+  const std::string& violation() const { return violation_; }
+
+  /// While set, every replica that believes it leads appends about this often.
+  std::optional<Duration> load_period = 5ms;
+  /// The share of entries whose durability is checked, which is slow.
+  double audit_share = 1;
+  /// While it returns true, the message and all behind it on its link wait.
+  std::function<bool(std::size_t from, std::size_t to, const wire::LogMessage&)> hold;
+
+ private:
+  class Process;
+  struct Node {
+    Process* process = nullptr;
+    bool damaged = false;
+  };
+  struct Committed {
+    std::string payload;
+    /// Of all payloads up to this one.
+    std::uint64_t digest = 0;
+    /// How many came before it. Even ones are marked with this key.
+    std::int64_t number = 0;
+  };
+
+  void fail(const std::string& what);
+  bool inspect(std::size_t from, std::size_t to, const wire::LogMessage& message);
+  void applied(std::size_t rank, Index index, const Committed& entry);
+  void audit(Index index);
+  bool holds(std::size_t rank, Index index);
+  void check_read(const ReadResult& result, Index first, Index last, bool marked);
+
+  Cluster cluster_;
+  Config config_;
+  std::vector<Node> nodes_;
+  std::map<Index, Committed> truth_;
+  std::map<std::uint64_t, std::size_t> leaders_;
+  std::uint64_t serial_ = 0;
+  std::string violation_;
+  sim::World world_;
+};
+
+}  // namespace comove::log

@@ -1,0 +1,233 @@
+// COMOVE_SEEDS=FIRST:COUNT chooses the seeds, and SPDLOG_LEVEL=info shows the replicas' logs.
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+#include <sstream>
+
+#include "sim/log/log_cluster.hpp"
+
+namespace comove::log {
+namespace {
+
+template <typename T>
+T one_of(Random& random, std::initializer_list<T> choices) {
+  return choices.begin()[random.below(choices.size())];
+}
+
+Config draw_config(std::uint64_t seed) {
+  Random random(seed);
+  Config config = LogCluster::small_config();
+  config.segment_bytes = one_of(random, {1 << 10, 6 << 10, 64 << 10});
+  config.segment_age = one_of<Duration>(random, {300ms, 10min});
+  config.retention.max_bytes = one_of(random, {0, 0, 1, 30 << 10});
+  config.max_replay_entries = one_of(random, {100, 100'000});
+  return config;
+}
+
+/// Does harm at random, but never more than the log promises to survive: a minority of disks has
+/// lost data at any one time, and one replica's sealed segments rot.
+class Vandal {
+ public:
+  explicit Vandal(LogCluster& cluster)
+      : cluster_(cluster),
+        world_(cluster.world()),
+        random_(world_.random()),
+        backups_(cluster.size()),
+        rotting_(random_.below(cluster.size())) {}
+
+  void run(Duration duration) {
+    auto& conditions = cluster_.network().conditions;
+    conditions.max_delay = one_of<Duration>(random_, {500us, 5ms, 30ms});
+    conditions.loss = one_of(random_, {0.0, 0.0, 0.002});
+    const auto gap = one_of<Duration>(random_, {100ms, 400ms, 1s});
+    for (const Duration end = world_.elapsed() + duration; world_.elapsed() < end;) {
+      world_.run_for(world_.between(0s, gap));
+      const std::size_t any = random_.below(cluster_.size());
+      const std::size_t rank = random_.chance(0.4) ? cluster_.leader().value_or(any) : any;
+      if (random_.chance(0.3)) backups_[any].push_back(cluster_.disk(any).durable_image());
+      cluster_.read_some(any);
+      (this->*one_of(random_, {&Vandal::crash, &Vandal::cut, &Vandal::hinder, &Vandal::damage}))(
+          rank);
+      for (std::size_t other = 0; other < cluster_.size(); ++other) {
+        if (random_.chance(0.6)) cluster_.machine(other).reboot();
+      }
+    }
+    world_.run_for(2s);  // Until every fault has been undone.
+    conditions = {};
+    for (std::size_t rank = 0; rank < cluster_.size(); ++rank) {
+      cluster_.disk(rank).faults = {};
+      cluster_.machine(rank).conditions = {};
+      cluster_.machine(rank).reboot();
+    }
+  }
+
+ private:
+  Duration draw_length() { return world_.between(0s, random_.chance(0.5) ? 200ms : 2000ms); }
+  void later(std::function<void()> undo) { world_.after(draw_length(), std::move(undo)); }
+
+  void crash(std::size_t rank) {
+    sim::Machine& machine = cluster_.machine(rank);
+    spdlog::info("fault: crash r{}", rank);
+    switch (random_.below(7)) {
+      case 0:
+        for (std::size_t other = 0; other < cluster_.size(); ++other) {
+          cluster_.machine(other).lose_power();
+        }
+        break;
+      case 1:
+      case 2:
+        machine.sim_disk().faults.calls_until_power_cut = 1 + random_.below(30);
+        break;
+      case 3:
+      case 4:
+        machine.kill();
+        break;
+      default:
+        machine.lose_power();
+    }
+    later([&machine] { machine.reboot(); });
+  }
+
+  void cut(std::size_t rank) {
+    sim::Network& network = cluster_.network();
+    const std::string host = LogCluster::host(rank);
+    spdlog::info("fault: cut r{}", rank);
+    if (random_.chance(0.2)) return network.reset_connections(host);
+    const double outward = one_of(random_, {0.0, 0.5, 1.0});
+    const double inward = one_of(random_, {0.0, 0.5, 1.0, 1.0});
+    const Duration length = draw_length();
+    const auto sever = [&](const std::string& from, const std::string& to) {
+      network.cut(from, to);
+      world_.after(length, [&network, from, to] { network.heal(from, to); });
+    };
+    for (std::size_t other = 0; other < cluster_.size(); ++other) {
+      if (random_.chance(outward)) sever(host, LogCluster::host(other));
+      if (random_.chance(inward)) sever(LogCluster::host(other), host);
+    }
+  }
+
+  void hinder(std::size_t rank) {
+    sim::Machine& machine = cluster_.machine(rank);
+    sim::Disk& disk = machine.sim_disk();
+    const auto kind = random_.below(6);
+    spdlog::info("fault: hindrance {} on r{}", kind, rank);
+    switch (kind) {
+      case 0:
+        return machine.pause(draw_length());
+      case 1:
+        machine.conditions.lanes_stalled = true;
+        return later([&machine] { machine.conditions.lanes_stalled = false; });
+      case 2:
+        machine.conditions.lane_delay = one_of<Duration>(random_, {100us, 1ms, 10ms, 40ms});
+        return;
+      case 3:
+        disk.faults.syncs_fail = true;
+        return later([&disk] { disk.faults.syncs_fail = false; });
+      case 4:
+        disk.faults.capacity_bytes -=
+            disk.free_bytes() - std::min(disk.free_bytes(), random_.below(40'000));
+        return later([&disk] { disk.faults.capacity_bytes = sim::Disk::Faults{}.capacity_bytes; });
+      default:
+        if (machine.is_up() && !machine.is_paused()) cluster_.log(rank).hand_over();
+    }
+  }
+
+  void damage(std::size_t rank) {
+    if (random_.chance(0.3)) return rot();
+    std::size_t others = 0;
+    for (std::size_t other = 0; other < cluster_.size(); ++other) {
+      others += other != rank && cluster_.is_damaged(other) ? 1 : 0;
+    }
+    if (others >= cluster_.size() / 2) return;
+    const auto kind = random_.below(3);
+    spdlog::info("fault: damage {} on r{}", kind, rank);
+    sim::DiskImage image;
+    if (kind == 0 && !backups_[rank].empty()) {
+      image = backups_[rank][random_.below(backups_[rank].size())];
+    } else if (kind == 1) {
+      image = cluster_.disk(rank).durable_image();
+      for (auto& [name, content] : image) {
+        const bool is_sealed = name.starts_with("segment") && !name.ends_with("open");
+        if (!is_sealed && !content.empty() && random_.chance(0.5)) {
+          content[random_.below(content.size())] ^= static_cast<char>(1 << random_.below(8));
+        }
+      }
+    }
+    cluster_.replace_disk(rank, image);
+    later([this, rank] { cluster_.machine(rank).reboot(); });
+  }
+
+  /// Only entries that every replica has, or the rest of the faults could take the last good copy.
+  void rot() {
+    const std::vector<std::string> names = cluster_.sealed_segments(rotting_);
+    if (names.empty()) return;
+    const std::string& name = names[random_.below(names.size())];
+    for (std::size_t rank = 0; rank < cluster_.size(); ++rank) {
+      const std::vector<std::string> theirs = cluster_.sealed_segments(rank);
+      if (cluster_.is_damaged(rank) || theirs.empty() || theirs.back() <= name) return;
+    }
+    spdlog::info("fault: rot in {} on r{}", name, rotting_);
+    sim::Disk& disk = cluster_.disk(rotting_);
+    disk.flip_bit(name, random_.below(disk.open(name)->size() * 8));
+  }
+
+  LogCluster& cluster_;
+  sim::World& world_;
+  Random& random_;
+  std::vector<std::vector<sim::DiskImage>> backups_;
+  std::size_t rotting_;
+};
+
+std::string describe(LogCluster& cluster) {
+  std::string text;
+  for (std::size_t rank = 0; rank < cluster.size(); ++rank) {
+    const Status s = cluster.status(rank);
+    text += fmt::format(
+        "\nr{}: up {} gated {} leading {} term {} first {} applied {} damaged {} {} {}", rank,
+        cluster.machine(rank).is_up(), s.gated, s.leading, s.term, s.first, s.applied,
+        s.damaged_segments, s.disk_error, cluster.machine(rank).last_error());
+  }
+  return text;
+}
+
+void run_seed(std::uint64_t seed, std::size_t replicas) {
+  SCOPED_TRACE(fmt::format("COMOVE_SEEDS={}:1", seed));
+  LogCluster cluster(seed, replicas, draw_config(seed));
+  cluster.audit_share = 0.05;
+  cluster.load_period = one_of<Duration>(cluster.world().random(), {3ms, 10ms, 100ms});
+  Vandal(cluster).run(15s);
+  ASSERT_EQ(cluster.violation(), "");
+
+  ASSERT_TRUE(cluster.commits(10, 10s)) << describe(cluster);
+  cluster.settle();
+  ASSERT_TRUE(cluster.converges(10s)) << describe(cluster);
+  for (std::size_t rank = 0; rank < replicas; ++rank) {
+    int tries = 0;
+    for (; tries < 100 && !cluster.reads_everything(rank); ++tries) cluster.world().run_for(200ms);
+    ASSERT_LT(tries, 100) << "r" << rank << " is never repaired" << describe(cluster);
+  }
+  for (std::size_t down = 0; down < replicas / 2; ++down) {
+    cluster.machine(cluster.settle()).lose_power();
+    ASSERT_TRUE(cluster.commits(10, 10s)) << describe(cluster);
+  }
+  ASSERT_EQ(cluster.violation(), "") << describe(cluster);
+}
+
+class RandomFaults : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(RandomFaults, LoseNothingAndHeal) {
+  std::uint64_t first = 1;
+  std::uint64_t count = 40;
+  if (const char* seeds = std::getenv("COMOVE_SEEDS")) {
+    char colon = 0;
+    std::istringstream(seeds) >> first >> colon >> count;
+  }
+  for (std::uint64_t seed = first; seed < first + count; ++seed) run_seed(seed, GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(Replicas, RandomFaults, testing::Values(3, 5),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace comove::log
