@@ -1,0 +1,39 @@
+"""A connection to a node: each frame is a 4-byte little-endian length and one message."""
+
+import asyncio
+import ssl
+
+from comove.cluster import Address
+from comove.message_pb2 import Message
+
+HEADER_BYTES = 4
+MAX_FRAME_BYTES = 4 << 20
+MAX_SILENCE_S = 1.5
+"""A node sends something every 200 ms."""
+
+
+class Link:
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self._reader = reader
+        self._writer = writer
+
+    @staticmethod
+    async def dial(address: Address, tls: ssl.SSLContext | None) -> "Link":
+        async with asyncio.timeout(MAX_SILENCE_S):
+            return Link(*await asyncio.open_connection(address.host, address.port, ssl=tls))
+
+    async def send(self, message: Message) -> None:
+        """Waits while the node pushes back."""
+        body = message.SerializeToString()
+        self._writer.write(len(body).to_bytes(HEADER_BYTES, "little") + body)
+        await self._writer.drain()
+
+    async def receive(self) -> Message:
+        async with asyncio.timeout(MAX_SILENCE_S):
+            size = int.from_bytes(await self._reader.readexactly(HEADER_BYTES), "little")
+            if size > MAX_FRAME_BYTES:
+                raise ConnectionError("this is not a comove node's port")
+            return Message.FromString(await self._reader.readexactly(size))
+
+    def close(self) -> None:
+        self._writer.transport.abort()

@@ -1,0 +1,112 @@
+"""The package against running clusters."""
+
+import csv
+import os
+import signal
+import subprocess
+import sys
+import time
+from dataclasses import replace
+from decimal import Decimal
+from itertools import islice
+from pathlib import Path
+
+import pytest
+
+import comove
+from support import LocalCluster, wait_for
+
+EXAMPLES = Path(__file__).parents[1] / "examples"
+
+
+def results(messages, count, seen):
+    """The next `count` results. Every message on the way is added to `seen`."""
+    found = []
+    for message in islice(messages, 60):
+        seen.append(message)
+        found += [message] if isinstance(message, comove.Result) else []
+        if len(found) == count:
+            return found
+    raise AssertionError(f"too few results in {seen}")
+
+
+def test_the_examples_find_the_two_sectors(tmp_path):
+    with LocalCluster(tmp_path, "--searchers", 1) as cluster:
+        command = [sys.executable, "-u", EXAMPLES / "subscribe.py", cluster.file]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as subscriber:
+            try:
+                published = subprocess.check_output(
+                    [sys.executable, EXAMPLES / "publish.py", cluster.file], text=True, timeout=60
+                )
+            finally:
+                subscriber.terminate()
+            printed = subscriber.stdout.read()
+    assert "sent=2135, acked=2135, refused=0" in published
+    assert "[['APA', 'COP', 'CVX', 'XOM'], ['BAC', 'C', 'JPM']]" in printed
+
+
+def test_each_quote_is_stored_once_while_leaders_die_and_pause(secured):
+    per_round = 30_000
+    with comove.Feed(secured.file, "nyse", max_unacked=20_000) as feed:
+        for index, fault in enumerate([signal.SIGKILL, signal.SIGSTOP, signal.SIGKILL]):
+            secured.run("status", "--wait", 60, "--expect", "up")
+            leader = wait_for(lambda: [node for node in secured.nodes() if node["leader"]])[0]
+            for number in range(index * per_round, (index + 1) * per_round):
+                if number % per_round == per_round // 2:
+                    os.kill(leader["pid"], fault)
+                feed.send(f"S{number % 1000}", number + 1, f"{number + 1}.25")
+            feed.flush()
+            if fault == signal.SIGSTOP:
+                os.kill(leader["pid"], signal.SIGCONT)
+    assert feed.totals() == comove.Totals(3 * per_round, 3 * per_round, 0)
+    rows = csv.DictReader(secured.run("export", "quotes").stdout.splitlines())
+    assert [(row["symbol"], Decimal(row["ask"])) for row in rows] == [
+        (f"S{number % 1000}", number + Decimal("1.25")) for number in range(3 * per_round)
+    ]
+
+
+def test_a_subscriber_resumes_in_order_and_notices_lateness_and_silence(secured):
+    seen = []
+    messages = comove.subscribe(secured.file)
+    with comove.Feed(secured.file) as feed:
+        feed.send("A", 1)
+        results(messages, 2, seen)
+        for publisher in secured.nodes("publisher"):
+            os.kill(publisher["pid"], signal.SIGKILL)
+            results(messages, 2, seen)
+        time.sleep(4)
+        assert results(messages, 5, seen)[0].late
+    assert any(isinstance(message, comove.Stale) for message in islice(messages, 10))
+    messages.close()
+
+    covered = []
+    for message in seen:
+        if isinstance(message, comove.Result):
+            covered.append(message.version)
+        elif isinstance(message, comove.Skipped):
+            covered += range(message.first, message.last + 1)
+    assert covered == list(range(covered[0], covered[-1] + 1))
+
+
+def test_a_newer_run_fences_the_old_and_a_future_quote_is_refused(secured, caplog):
+    old = comove.Feed(secured.file)
+    old.send("A", 1, time_ns=time.time_ns() + 3600 * 10**9)
+    assert old.flush() == comove.Totals(sent=1, acked=0, refused=1)
+    assert "after the cluster's clock" in caplog.text
+    with comove.Feed(secured.file) as new:
+        new.flush()
+        with pytest.raises(comove.Error, match="fences"):
+            old.send("A", 1)
+            old.finish()
+    old.close()
+
+
+def test_each_token_opens_only_its_own_door(secured):
+    cluster = comove.Cluster.load(secured.file)
+    swapped = replace(cluster, feed_token=cluster.view_token, view_token=cluster.feed_token)
+    with pytest.raises(comove.Error, match="feed token"):
+        comove.Feed(swapped).finish()
+    with pytest.raises(comove.Error, match="view token"):
+        results(comove.subscribe(swapped), 1, [])
+    with pytest.raises(comove.Error, match="no such view"):
+        results(comove.subscribe(cluster, view="absent"), 1, [])
