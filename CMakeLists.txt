@@ -6,6 +6,8 @@ include(cmake/Dependencies.cmake)
 include(cmake/Targets.cmake)
 
 comove_add_subdirectories(src)
+include(cmake/Install.cmake)
+include(cmake/Package.cmake)
 
 include(CTest)
 if(BUILD_TESTING)

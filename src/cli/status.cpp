@@ -29,6 +29,17 @@ bool is_as_expected(const std::vector<NodeReport>& reports, std::string_view exp
          });
 }
 
+std::vector<NodeReport> ask_everyone(const Cluster& cluster) {
+  SystemEnv env(cluster.credentials);
+  std::vector<NodeReport> reports;
+  const Survey survey(env, cluster, kPatience, [&](std::vector<NodeReport> answers) {
+    reports = std::move(answers);
+    env.stop();
+  });
+  env.run();
+  return reports;
+}
+
 void run(const Options& options) {
   const auto deadline = std::chrono::steady_clock::now() + options.wait_s * 1s;
   const auto may_retry = [&] {
@@ -36,18 +47,13 @@ void run(const Options& options) {
     std::this_thread::sleep_for(kRetryPause);
     return true;
   };
-  // An `up` that has only just been started has yet to write the file.
+  // An `up` that has only just been started has yet to write the file, or to change its ports.
   while (!std::filesystem::exists(options.cluster) && may_retry()) continue;
-  const Cluster cluster = load_cluster(options.cluster);
-
-  SystemEnv env(cluster.credentials);
+  Cluster cluster;
   std::vector<NodeReport> reports;
   do {
-    const Survey survey(env, cluster, kPatience, [&](std::vector<NodeReport> answers) {
-      reports = std::move(answers);
-      env.stop();
-    });
-    env.run();
+    cluster = load_cluster(options.cluster);
+    reports = ask_everyone(cluster);
   } while (!is_as_expected(reports, options.expect) && may_retry());
 
   fmt::print("{}", options.json ? status_json(reports) : status_table(reports, options.all));

@@ -9,6 +9,8 @@
 #include "cluster/cluster_file.hpp"
 #include "cluster/layout.hpp"
 #include "cluster/small_file.hpp"
+#include "generator/describe.hpp"
+#include "generator/generator.hpp"
 #include "supervisor/host_share.hpp"
 
 namespace comove::cli {
@@ -19,6 +21,7 @@ namespace fs = std::filesystem;
 constexpr const char* kLocalHost = "127.0.0.1";
 constexpr std::string_view kDemoIdPrefix = "demo-";
 constexpr const char* kDemoProfile = "desk";
+constexpr std::uint64_t kDemoSeed = 1;
 constexpr std::uint32_t kDemoThresholdE4 = 4000;
 constexpr std::uint32_t kDemoNeutralThresholdE4 = 3000;
 /// About eight minutes of the demo's quotes, on each gateway.
@@ -36,6 +39,9 @@ struct Options {
 
 void make_demo(Cluster& cluster) {
   cluster.id.insert(0, kDemoIdPrefix);
+  const generator::Generator market(
+      {.profile = generator::find_profile(kDemoProfile), .seed = kDemoSeed});
+  cluster.names_csv = names_csv(market.listings());
   cluster.tuning.retention_bytes = kDemoRetentionBytes;
   cluster.settings.mutable_views(0)->set_threshold_e4(kDemoThresholdE4);
   wire::View& neutral = *cluster.settings.add_views();
@@ -118,8 +124,9 @@ void run(const Options& options) {
 
   std::vector<Supervisor::Program> programs = node_programs(nodes, file, options.data);
   if (options.demo) {
-    programs.push_back({"generator", own_command({"gen", "--profile", kDemoProfile, "--seed", "1",
-                                                  "--cluster", fs::absolute(file)})});
+    programs.push_back(
+        {"generator", own_command({"gen", "--profile", kDemoProfile, "--seed",
+                                   std::to_string(kDemoSeed), "--cluster", fs::absolute(file)})});
   }
   Supervisor supervisor(std::move(programs));
   fmt::print("Running {} nodes of {} until interrupted.\n", nodes.size(), file.string());

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <ctime>
+#include <filesystem>
 #include <fstream>
 #include <utility>
 
@@ -78,6 +79,9 @@ std::string PrometheusMetrics::scrape(const wire::NodeStatus& status) {
   set("leader", status.leader() ? 1 : 0);
   set("version", static_cast<double>(status.version()));
   set("resident_bytes", resident_bytes());
+  std::error_code unknown;
+  const std::uintmax_t free_bytes = std::filesystem::space(status.data(), unknown).available;
+  if (!unknown) set("disk_free_bytes", static_cast<double>(free_bytes));
   const double cpu_s = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
   add("cpu_seconds", cpu_s - std::exchange(cpu_s_, cpu_s));
   return prometheus::TextSerializer().Serialize(registry_.Collect());

@@ -1,0 +1,76 @@
+# Prometheus alert rules for one comove cluster, scraped as the job "comove".
+# docs/operations.md says what to do about each.
+groups:
+  - name: comove
+    rules:
+      - alert: ComoveNoLeader
+        expr: absent(comove_leader{role="gateway"} == 1)
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "No gateway leads, so no quote is acknowledged."}
+
+      - alert: ComoveScreensStale
+        expr: max(comove_ready{role="publisher"}) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "No publisher has a current result."}
+
+      - alert: ComoveLateResults
+        expr: sum(increase(comove_late_results_total[5m])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Results have reached screens more than two seconds late."}
+
+      - alert: ComoveSlow
+        expr: >
+          histogram_quantile(0.99, sum by (le)
+            (rate(comove_stage_seconds_bucket{stage="close_to_screens"}[5m]))) > 0.5
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "One version in a hundred takes over half a second."}
+
+      - alert: ComoveNodeDown
+        expr: up{job="comove"} == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+
+      - alert: ComoveGatewayNotReady
+        expr: comove_ready{role="gateway"} == 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.node }} is not a working replica of the log."}
+
+      - alert: ComoveNodeRestarting
+        expr: changes(comove_start_time_seconds[15m]) > 3
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} keeps restarting."}
+
+      - alert: ComoveLeaderFlapping
+        expr: sum(increase(comove_leaderships_total[15m])) > 5
+        labels: {severity: ticket}
+        annotations: {summary: "The log keeps changing leader."}
+
+      - alert: ComoveDiskFilling
+        expr: >
+          predict_linear(comove_disk_free_bytes{role="gateway"}[30m], 6 * 3600) < 0
+          or comove_disk_free_bytes{role="gateway"} < 2e9
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "The disk of {{ $labels.node }} is nearly full, or will be in six hours."}
+
+      - alert: ComoveLineMissing
+        expr: comove_missing_lines > 0 and on (node) comove_leader == 1
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Versions are being sealed without a feed line."}
+
+      - alert: ComoveQuotesRefused
+        expr: sum(increase(comove_refused_quotes_total[5m])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Quotes are being refused; a producer's clock may be ahead."}
+
+      - alert: ComoveNoSearchers
+        expr: max(comove_searchers_heard{role="judge"}) == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "No searcher reports in time."}

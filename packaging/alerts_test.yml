@@ -1,0 +1,30 @@
+# Run with: promtool test rules packaging/alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: a healthy cluster raises nothing
+    interval: 1m
+    input_series:
+      - {series: 'comove_leader{node="gateway-1",role="gateway"}', values: 1x60}
+      - {series: 'comove_leader{node="gateway-2",role="gateway"}', values: 0x60}
+      - {series: 'comove_missing_lines{node="gateway-2",role="gateway"}', values: 1x60}
+      - {series: 'comove_ready{node="publisher-1",role="publisher"}', values: 1x60}
+      - {series: 'comove_ready{node="publisher-2",role="publisher"}', values: 0x60}
+      - {series: 'comove_disk_free_bytes{node="gateway-1",role="gateway"}', values: 1e12-1e8x60}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 45m, exp_samples: []}
+
+  - name: a lost quorum, stale screens and a filling disk page
+    interval: 1m
+    input_series:
+      - {series: 'comove_leader{node="gateway-1",role="gateway"}', values: 1 0x60}
+      - {series: 'comove_ready{node="publisher-1",role="publisher"}', values: 1 0x60}
+      - {series: 'comove_disk_free_bytes{node="gateway-1",role="gateway"}', values: 2e10-1e8x60}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="page"})
+        eval_time: 45m
+        exp_samples:
+          - {labels: '{alertname="ComoveNoLeader"}', value: 1}
+          - {labels: '{alertname="ComoveScreensStale"}', value: 1}
+          - {labels: '{alertname="ComoveDiskFilling"}', value: 1}

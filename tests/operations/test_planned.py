@@ -1,0 +1,90 @@
+"""A secured cluster on three machines: its monitoring, and a rolling restart under load."""
+
+import http.client
+import json
+import re
+import socket
+import ssl
+from pathlib import Path
+
+import pytest
+
+from support import wait_for
+from support.planned import PlannedCluster
+
+ROOT = Path(__file__).parents[2]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with PlannedCluster(tmp_path_factory.mktemp("planned"), "--threshold", 0.4) as running:
+        running.spawn("gen", "--profile", "desk", "--seed", 1)
+        running.run("status", "--wait", 120, "--expect", "ready")
+        yield running
+
+
+def get(cluster, node, path, token=None):
+    tls = ssl.create_default_context(cadata=cluster.credential("authority.pem"))
+    connection = http.client.HTTPSConnection(node["host"], node["metrics_port"], context=tls)
+    headers = {"Authorization": f"Bearer {cluster.credential(token)}"} if token else {}
+    connection.request("GET", path, headers=headers)
+    with connection.getresponse() as response:
+        return response.status, response.read().decode()
+
+
+def scrape(cluster):
+    return "".join(get(cluster, node, "/metrics", "view.token")[1] for node in cluster.nodes())
+
+
+def test_health_is_open_and_metrics_need_the_view_token(cluster):
+    for node in cluster.nodes():
+        assert get(cluster, node, "/healthz") == (200, "ok\n")
+        wait_for(lambda: get(cluster, node, "/readyz")[0] == 200)
+        assert get(cluster, node, "/metrics")[0] == 401
+        assert get(cluster, node, "/metrics", "feed.token")[0] == 401
+        assert f'node="{node["name"]}"' in get(cluster, node, "/metrics", "view.token")[1]
+
+
+def test_garbage_and_idle_callers_do_not_block_a_health_check(cluster):
+    node = cluster.nodes("judge")[0]
+    idle = [socket.create_connection((node["host"], node["metrics_port"])) for _ in range(100)]
+    idle[-1].sendall(bytes(range(256)))
+    assert get(cluster, node, "/healthz")[0] == 200
+    for caller in idle:
+        caller.close()
+
+
+def test_every_stage_is_timed(cluster):
+    stages = {"acknowledge", "seal", "correlate", "search", "choose", "close_to_screens"}
+    wait_for(lambda: stages <= set(re.findall(r'stage="(\w+)"', scrape(cluster))))
+
+
+def test_alert_rules_name_real_metrics():
+    source = "".join(path.read_text() for path in (ROOT / "src").rglob("*.cpp"))
+    rules = (ROOT / "packaging/alerts.yml").read_text()
+    for name in re.findall(r"\bcomove_(?!stage_)(\w+?)(?:_total)?\b", rules):
+        assert f'"{name}"' in source, name
+
+
+def test_a_rolling_restart_skips_no_version(cluster, tmp_path):
+    record = tmp_path / "screen.jsonl"
+
+    def messages():
+        return [json.loads(line) for line in record.read_text().split("\n")[:-1]]
+
+    def await_results():
+        seen = len(messages())
+        wait_for(lambda: sum(message["type"] == "result" for message in messages()[seen:]) >= 2)
+
+    with record.open("w") as out:
+        cluster.spawn("watch", "--json", stdout=out)
+    await_results()
+    for host in cluster.HOSTS:
+        cluster.stop_machine(host)
+        await_results()
+        cluster.start_machine(host)
+        cluster.run("status", "--wait", 120, "--expect", "ready")
+    await_results()
+
+    versions = [message["version"] for message in messages() if message["type"] == "result"]
+    assert versions == list(range(versions[0], versions[-1] + 1))
