@@ -76,7 +76,7 @@ def test_a_result_that_lay_in_a_buffer_is_late_whatever_it_says():
     assert tracker.take_result(result(1000), dialed=0, now=5)[0].late
     tracker.learn_time(1005, asked=5)
     assert tracker.take_result(result(1001), dialed=0, now=5)[0].age_ms == 4000
-    assert not tracker.take_result(result(1006), dialed=0, now=6.05)[0].late
+    assert not tracker.take_result(result(1006), dialed=0, now=6.05)[-1].late
 
 
 def test_silence_is_announced_once():

@@ -20,6 +20,9 @@ Cluster load_cluster(const std::filesystem::path& path);
 /// Throws Error unless a node could run with what load_cluster() was able to read.
 void require_node_credentials(const Cluster& cluster);
 
+/// The [settings] and [[views]] tables.
+std::string format_settings(const wire::Settings& settings);
+
 /// The text of the cluster file. Names are not stored: the nodes of a role are ROLE-1, ROLE-2 and
 /// so on, in file order.
 std::string format_cluster(const Cluster& cluster);

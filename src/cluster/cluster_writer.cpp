@@ -61,22 +61,6 @@ std::string format_list(const auto& words) {
   return text + "]";
 }
 
-std::string format_settings(const wire::Settings& settings) {
-  std::string text = "\n# A new log starts with these settings and views, and records them.\n";
-  text += "[settings]\n";
-  for (const file_keys::Setting& setting : file_keys::kSettings) {
-    text += fmt::format("{} = {}\n", setting.key, (settings.*setting.get)());
-  }
-  text += fmt::format("max_spread = {}\nlines = {}\n", settings.max_spread_e4() / 1e4,
-                      format_list(settings.lines()));
-  for (const wire::View& view : settings.views()) {
-    text += fmt::format(
-        "\n[[views]]\nname = \"{}\"\nthreshold = {}\nmarket_neutral = {}\nhorizon = {}\n",
-        view.name(), view.threshold_e4() / 1e4, view.market_neutral(), view.horizon());
-  }
-  return text;
-}
-
 std::string format_tuning(const Tuning& tuning) {
   std::string text = "\n[tuning]\n";
   file_keys::for_each_tuning(
@@ -107,10 +91,27 @@ bool holds(const std::filesystem::path& file, const std::string& text) {
 
 }  // namespace
 
+std::string format_settings(const wire::Settings& settings) {
+  std::string text = "[settings]\n";
+  for (const file_keys::Setting& setting : file_keys::kSettings) {
+    text += fmt::format("{} = {}\n", setting.key, (settings.*setting.get)());
+  }
+  text += fmt::format("max_spread = {}\nlines = {}\n", settings.max_spread_e4() / 1e4,
+                      format_list(settings.lines()));
+  for (const wire::View& view : settings.views()) {
+    text += fmt::format(
+        "\n[[views]]\nname = \"{}\"\nthreshold = {}\nmarket_neutral = {}\nhorizon = {}\n",
+        view.name(), view.threshold_e4() / 1e4, view.market_neutral(), view.horizon());
+  }
+  return text;
+}
+
 std::string format_cluster(const Cluster& cluster) {
   std::string text = "# A comove cluster. Paths are relative to this file.\n";
   text += fmt::format("format = {}\nid = \"{}\"\n", kClusterFormat, cluster.id);
   if (!cluster.names_csv.empty()) text += fmt::format("names = \"{}\"\n", file_keys::kNamesFile);
+  text +=
+      "\n# A new log starts with these settings and views. `comove settings` changes them later.\n";
   text += format_settings(cluster.settings) + format_tuning(cluster.tuning);
   if (cluster.credentials.secured()) {
     text += "\n# A client needs only the authority and its own token.\n[credentials]\n";
