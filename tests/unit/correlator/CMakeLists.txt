@@ -1,0 +1,1 @@
+comove_test(correlator comove::correlator comove::node comove::sim)

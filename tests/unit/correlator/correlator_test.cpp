@@ -1,0 +1,265 @@
+#include "roles/correlator/correlator.hpp"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "graph/edge_set.hpp"
+#include "node/reception.hpp"
+#include "sim/world/world.hpp"
+#include "unit/correlation/steps.hpp"
+
+namespace comove::test {
+namespace {
+
+template <typename R>
+struct Hosted {
+  template <typename... Extra>
+  Hosted(Env& env, const Cluster& cluster, const NodeSpec& spec, Extra&... extra)
+      : role(env, cluster, spec, extra...), reception(env, cluster, spec, role) {}
+  R role;
+  Reception reception;
+};
+
+/// Seals a step of random returns every second, and serves followers.
+class FakeGateway : public Role {
+ public:
+  FakeGateway(Env& env, const Cluster& /*cluster*/, const NodeSpec& /*spec*/, Steps& steps)
+      : steps_(steps), timer_(env.every(1s, [this] { seal(); })) {}
+
+  void accept(std::unique_ptr<Link>&& link, const wire::Hello& /*hello*/) override {
+    link->set_handlers({.on_message = [this, &to = *link](wire::Message& m) { answer(to, m); }});
+    links_.push_back(std::move(link));
+  }
+  void describe(wire::NodeStatus& /*status*/) const override {}
+
+ private:
+  void seal() {
+    wire::Message message;
+    *message.mutable_archive()->mutable_step() =
+        steps_.next(random_returns(random_, 30 + steps_.made.size() / 5, 1000));
+    for (Link* link : followers_) link->send(message);
+  }
+
+  void answer(Link& link, const wire::Message& request) {
+    wire::Message message;
+    if (request.archive().has_follow()) {
+      followers_.push_back(&link);
+      wire::Head& head = *message.mutable_archive()->mutable_head();
+      head.set_version(steps_.version);
+      head.set_settings_serial(1);
+      *head.mutable_settings() = steps_.settings;
+      return link.send(message);
+    }
+    const wire::Query& query = request.archive().query();
+    wire::Page& page = *message.mutable_archive()->mutable_page();
+    page.set_id(query.id());
+    for (wire::Step step : steps_.made) {
+      if (step.version() < query.from() || step.version() > query.to()) continue;
+      if (query.all_symbols() && page.steps().empty()) {
+        step.clear_new_symbols();
+        for (int v = 0; v < step.returns_size(); ++v) step.add_new_symbols("S" + std::to_string(v));
+      }
+      *page.add_steps() = step;
+    }
+    link.send(message);
+  }
+
+  Steps& steps_;
+  Random random_{1};
+  std::vector<std::unique_ptr<Link>> links_;
+  std::vector<Link*> followers_;
+  Handle timer_;
+};
+
+/// Adds up what one correlator sends, and checks each version against a fresh computation.
+class Caller {
+ public:
+  Caller(Env& env, const Cluster& cluster, std::uint32_t stripe, const Steps& steps)
+      : steps_(steps),
+        id_{stripe, 2},
+        dialer_(env, {cluster.nodes[1 + stripe].address},
+                cluster.hello("caller", wire::Hello::STRIPES),
+                {.on_message = [this](wire::Message& m) { take(m.farm().stripe_update()); },
+                 .on_close = [this](std::string_view) { ++closes; }}) {}
+
+  void ask_for_snapshot(const std::string& view) {
+    wire::Message message;
+    message.mutable_farm()->mutable_snapshot_request()->set_view(view);
+    dialer_.send(message);
+  }
+
+  std::map<std::string, std::set<std::int64_t>> versions;
+  int snapshots = 0;
+  int closes = 0;
+
+ private:
+  void take(const wire::StripeUpdate& update) {
+    Graph& graph = graphs_[update.view()];
+    if (update.base() == 0) {
+      graph = Graph();
+      ++snapshots;
+    } else {
+      ASSERT_EQ(update.base(), *versions.at(update.view()).rbegin());
+    }
+    versions[update.view()].insert(update.version());
+    graph.grow(update.instruments());
+    apply_edge_set(update.flips(), graph);
+
+    Tape tape;
+    for (const wire::Step& step : steps_.made) {
+      if (step.version() <= update.version()) tape.push(step);
+    }
+    EXPECT_EQ(update.stripe(), id_.index);
+    EXPECT_EQ(encode_edges(graph), Stripe(id_).advance(tape.window(update.view())));
+  }
+
+  const Steps& steps_;
+  StripeId id_;
+  std::map<std::string, Graph> graphs_;
+  Dialer dialer_;
+};
+
+class CorrelatorTest : public testing::Test {
+ protected:
+  CorrelatorTest() {
+    cluster.id = "test";
+    cluster.tuning.stripes = 2;
+    cluster.nodes = {{"gateway", RoleKind::kGateway, {"gateway", 1}},
+                     {"a", RoleKind::kCorrelator, {"a", 1}},
+                     {"b", RoleKind::kCorrelator, {"b", 1}}};
+    world.machine("gateway").boot([&](Env& env) {
+      return std::make_shared<Hosted<FakeGateway>>(env, cluster, cluster.nodes[0], steps);
+    });
+    for (const char* name : {"a", "b"}) {
+      world.machine(name).boot([this, name](Env& env) {
+        return std::make_shared<Hosted<Correlator>>(env, cluster, cluster.node(name));
+      });
+    }
+    world.machine("caller").boot([](Env&) { return Handle(); });
+    world.run_for(500ms);
+  }
+
+  Caller call(std::uint32_t stripe) { return {world.machine("caller"), cluster, stripe, steps}; }
+
+  Steps steps{settings_for({}, 10, 4000)};
+  Cluster cluster;
+  sim::World world{1};
+};
+
+TEST_F(CorrelatorTest, SendsEveryVersionAsFlipsAfterOneSnapshot) {
+  Caller early = call(1);
+  world.run_for(20s);
+  Caller late = call(1);
+  world.run_for(10s);
+  EXPECT_EQ(early.versions["default"].size(), 30);
+  EXPECT_EQ(late.versions["default"].size(), 11);
+  EXPECT_EQ(early.snapshots, 1);
+  EXPECT_EQ(late.snapshots, 1);
+  late.ask_for_snapshot("default");
+  late.ask_for_snapshot("no such view");
+  world.run_for(100ms);
+  EXPECT_EQ(late.snapshots, 2);
+}
+
+TEST_F(CorrelatorTest, RestartRebuildsTheNewestVersionAndNoPartOfAWindow) {
+  world.run_for(25s);
+  world.machine("a").kill();
+  world.run_for(2s);
+  world.machine("a").reboot();
+  Caller caller = call(0);
+  world.run_for(2s);
+  EXPECT_EQ(caller.versions["default"], (std::set<std::int64_t>{27, 28, 29}));
+}
+
+TEST_F(CorrelatorTest, ViewsComeAndGoAtTheirVersions) {
+  Caller caller = call(0);
+  world.run_for(15s);
+  wire::View& view = *steps.settings.add_views();
+  view = settings_for({true, 3}, 10, 2000).views(0);
+  view.set_name("neutral");
+  world.run_for(3s);
+  steps.settings.mutable_views()->DeleteSubrange(0, 1);
+  world.run_for(1s);
+  EXPECT_EQ(caller.versions["neutral"], (std::set<std::int64_t>{16, 17, 18, 19}));
+  EXPECT_EQ(*caller.versions["default"].rbegin(), 18);
+}
+
+TEST_F(CorrelatorTest, LongComputationDoesNotSilenceTheNode) {
+  Caller caller = call(0);
+  world.run_for(3s);
+  world.machine("a").conditions.lanes_stalled = true;
+  world.run_for(40s);
+  world.machine("a").conditions.lanes_stalled = false;
+  world.run_for(1s);
+  EXPECT_EQ(caller.closes, 0);
+  EXPECT_TRUE(caller.versions["default"].contains(44));
+  EXPECT_LT(caller.versions["default"].size(), 15);
+}
+
+/// A link whose backlog the test sets. It notes each update's base and version.
+struct ClogLink : Link {
+  void set_handlers(Handlers /*handlers*/) override {}
+  void send(wire::Frame frame) override {
+    wire::Message message;
+    ASSERT_TRUE(message.ParseFromString(frame->substr(wire::kFrameHeaderBytes)));
+    const wire::StripeUpdate& update = message.farm().stripe_update();
+    sent.emplace_back(update.base(), update.version());
+  }
+  std::size_t backlog_bytes() const override { return backlog; }
+  void set_paused(bool /*paused*/) override {}
+  void set_max_frame_bytes(std::size_t /*bytes*/) override {}
+  std::string peer() const override { return "clogged"; }
+
+  std::size_t backlog = 0;
+  std::vector<std::pair<int, int>> sent;
+};
+
+TEST_F(CorrelatorTest, SlowCallerHoldsNobodyUpAndGetsASnapshotOnceDrained) {
+  auto link = std::make_unique<ClogLink>();
+  ClogLink& slow = *link;
+  world.machine("a").boot([&](Env& env) {
+    auto node = std::make_shared<Hosted<Correlator>>(env, cluster, cluster.node("a"));
+    node->role.accept(std::move(link), cluster.hello("slow", wire::Hello::STRIPES));
+    return node;
+  });
+  Caller quick = call(0);
+  world.run_for(2s);
+  slow.backlog = Correlator::kMaxCallerBacklogBytes + 1;
+  world.run_for(3s);
+  slow.backlog = 0;
+  world.run_for(1s);
+  EXPECT_EQ(slow.sent, (std::vector<std::pair<int, int>>{{0, 1}, {1, 2}, {0, 5}, {5, 6}}));
+  EXPECT_EQ(quick.versions["default"].size(), 6);
+}
+
+/// The versions that a correlator computes in 1,000 s if each takes it `cost_ms`.
+std::set<std::int64_t> computed_at_cost(int cost_ms, int start_s) {
+  Steps steps{settings_for({}, 2, 5000)};
+  Tape tape;
+  Backlog backlog;
+  std::set<std::int64_t> versions;
+  for (int now_ms = start_s * 1000; now_ms < 1'000'000; now_ms += cost_ms) {
+    while (steps.version < now_ms / 1000) {
+      tape.push(steps.next({}));
+      backlog.push(tape.windows().front());
+    }
+    if (backlog.size() > 0) versions.insert(count(backlog.take()->version()));
+  }
+  return versions;
+}
+
+TEST(Backlog, CorrelatorsThatAreBehindMeetAtRoundVersions) {
+  for (const int cost_ms : {1100, 2000, 3000, 3700}) {
+    for (const int start_s : {1, 2, 3}) {
+      const std::set<std::int64_t> versions = computed_at_cost(cost_ms, start_s);
+      for (std::int64_t version = 8; version < 990; version += 8) {
+        ASSERT_TRUE(versions.contains(version)) << cost_ms << " ms, version " << version;
+      }
+    }
+  }
+  EXPECT_EQ(computed_at_cost(500, 3).size(), 999);
+}
+
+}  // namespace
+}  // namespace comove::test

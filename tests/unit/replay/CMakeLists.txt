@@ -1,0 +1,1 @@
+comove_test(replay comove::files comove::replay)
