@@ -1,0 +1,69 @@
+#include "client/blocking.hpp"
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/error.hpp"
+
+namespace comove {
+
+void await_query(SystemEnv& env, const std::function<Handle(Archive::Done)>& start) {
+  std::optional<Error> failure;
+  const Handle query = start([&](const std::optional<Error>& error) {
+    failure = error;
+    env.stop();
+  });
+  env.run();
+  if (failure) throw Error("{}", failure->what());
+}
+
+wire::Summary read_summary(SystemEnv& env, Archive& archive) {
+  wire::Summary summary;
+  await_query(env, [&](Archive::Done done) {
+    return archive.summary([&](wire::Summary& answer) { summary.Swap(&answer); }, std::move(done));
+  });
+  return summary;
+}
+
+wire::Head change_settings(SystemEnv& env, const Cluster& cluster, const wire::Settings& settings) {
+  Archive archive(env, cluster, "settings");
+  const wire::Head before = read_summary(env, archive).head();
+  if (before.settings().SerializeAsString() == settings.SerializeAsString()) return before;
+  if (settings.step_s() != before.settings().step_s()) {
+    throw Error("the step is {} s for the life of this cluster: another step needs a new cluster",
+                before.settings().step_s());
+  }
+
+  wire::Message follow;
+  follow.mutable_archive()->mutable_follow();
+  wire::Message proposal;
+  *proposal.mutable_archive()->mutable_settings() = settings;
+  std::optional<wire::Head> after;
+  std::string trouble = "no gateway leads";
+  std::vector<std::unique_ptr<Dialer>> gateways;
+  for (const Address& address : cluster.addresses(RoleKind::kGateway)) {
+    Dialer::Handlers handlers{
+        .on_open = [&, i = gateways.size()] { gateways[i]->send(follow); },
+        .on_message = [&](wire::Message& message) {
+          const wire::Head& head = message.archive().head();
+          if (after || head.settings_serial() <= before.settings_serial()) return;
+          if (head.settings().SerializeAsString() != settings.SerializeAsString()) return;
+          after = head;
+          env.stop();
+        },
+        .on_close = [&](std::string_view reason) { trouble = reason; }};
+    gateways.push_back(std::make_unique<Dialer>(
+        env, std::vector{address}, cluster.hello("settings", wire::Hello::PROPOSE), handlers));
+  }
+  const Handle resend = env.every(100ms, [&] {
+    for (const auto& gateway : gateways) gateway->send(proposal);
+  });
+  const Handle timeout = env.after(5s, [&] { env.stop(); });
+  env.run();
+  if (!after) throw Error("the gateways did not confirm the settings ({})", trouble);
+  return *after;
+}
+
+}  // namespace comove
