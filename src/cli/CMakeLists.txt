@@ -6,6 +6,7 @@ target_link_libraries(comove PRIVATE
   Boost::json
   CLI11::CLI11
   comove::base
+  comove::client
   comove::cluster
   comove::crowd
   comove::feeding

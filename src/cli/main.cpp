@@ -13,6 +13,7 @@ int main(int argc, char** argv) try {
   CLI::App app{"Finds the groups of instruments that move together, every second.", "comove"};
   app.set_version_flag("--version", COMOVE_VERSION);
   app.require_subcommand(1);
+  comove::cli::add_export(app);
   comove::cli::add_feed(app);
   comove::cli::add_gen(app);
   comove::cli::add_plan(app);

@@ -46,13 +46,14 @@ wire::Head change_settings(SystemEnv& env, const Cluster& cluster, const wire::S
   for (const Address& address : cluster.addresses(RoleKind::kGateway)) {
     Dialer::Handlers handlers{
         .on_open = [&, i = gateways.size()] { gateways[i]->send(follow); },
-        .on_message = [&](wire::Message& message) {
-          const wire::Head& head = message.archive().head();
-          if (after || head.settings_serial() <= before.settings_serial()) return;
-          if (head.settings().SerializeAsString() != settings.SerializeAsString()) return;
-          after = head;
-          env.stop();
-        },
+        .on_message =
+            [&](wire::Message& message) {
+              const wire::Head& head = message.archive().head();
+              if (after || head.settings_serial() <= before.settings_serial()) return;
+              if (head.settings().SerializeAsString() != settings.SerializeAsString()) return;
+              after = head;
+              env.stop();
+            },
         .on_close = [&](std::string_view reason) { trouble = reason; }};
     gateways.push_back(std::make_unique<Dialer>(
         env, std::vector{address}, cluster.hello("settings", wire::Hello::PROPOSE), handlers));

@@ -1,0 +1,100 @@
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <iostream>
+#include <memory>
+
+#include "base/csv.hpp"
+#include "cli/commands.hpp"
+#include "client/blocking.hpp"
+#include "cluster/cluster_file.hpp"
+#include "files/price_text.hpp"
+#include "market/price_book.hpp"
+#include "market/quote_codec.hpp"
+#include "wire/settings.hpp"
+
+namespace comove::cli {
+namespace {
+
+/// Prints the quotes of the log's records, which it takes in order.
+class QuotePrinter {
+ public:
+  /// `sealed` is the last version that was sealed before the first record.
+  QuotePrinter(const wire::Summary& summary, Version sealed)
+      : step_(wire::step_of(summary.head().settings())),
+        newest_(to_version(summary.head().version())),
+        sealed_(sealed) {
+    for (const std::string& symbol : summary.symbols()) cells_.push_back(csv_cell(symbol));
+  }
+
+  void print(const wire::Record& record) {
+    if (record.has_seal()) sealed_ = to_version(record.seal().version());
+    unpack_quotes(record.quotes().packed(), cells_.size(), quotes_);
+    text_.clear();
+    for (const Quote& quote : quotes_) {
+      text_ += fmt::format_int(count(quote.time)).c_str();
+      text_.append(1, ',').append(cells_[index(quote.symbol)]).append(1, ',');
+      append_price(text_, quote.bid);
+      text_ += ',';
+      append_price(text_, quote.ask);
+      text_ += ',';
+      const Version version = first_version(quote.time, sealed_, step_);
+      if (version <= newest_) text_ += fmt::format_int(count(version)).c_str();
+      text_ += '\n';
+    }
+    if (!(std::cout << text_)) throw Error("cannot write to standard output");
+  }
+
+ private:
+  std::chrono::seconds step_;
+  Version newest_;
+  Version sealed_;
+  std::vector<std::string> cells_;
+  std::vector<Quote> quotes_;
+  std::string text_;
+};
+
+/// The version before the oldest retained step: 0 unless retention has dropped some.
+Version last_dropped_version(SystemEnv& env, Archive& archive, Version newest) {
+  Version dropped = newest;
+  await_query(env, [&](const Archive::Done& done) {
+    const auto take_first = [&, done](const wire::Step& step) {
+      dropped = std::min(dropped, to_version(step.previous()));
+      done(std::nullopt);
+    };
+    return archive.steps({}, newest, take_first, done, false);
+  });
+  return dropped;
+}
+
+void export_quotes(const std::string& cluster_file) {
+  const Cluster cluster = load_cluster(cluster_file);
+  SystemEnv env(cluster.credentials);
+  Archive archive(env, cluster, "export");
+  const wire::Summary summary = read_summary(env, archive);
+  const Version dropped = last_dropped_version(env, archive, to_version(summary.head().version()));
+  if (dropped != Version{}) {
+    spdlog::warn("retention has dropped the quotes up to version {}", count(dropped));
+  }
+  QuotePrinter printer(summary, dropped);
+  std::cout << "ts,symbol,bid,ask,version\n";
+  await_query(env, [&](Archive::Done done) {
+    return archive.records(
+        summary, [&](const wire::Record& record) { printer.print(record); }, std::move(done));
+  });
+  if (!std::cout.flush()) throw Error("cannot write to standard output");
+}
+
+}  // namespace
+
+void add_export(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("export", "Write quotes, a graph or correlations");
+  command.require_subcommand(1);
+  const auto cluster = std::make_shared<std::string>();
+  CLI::App& quotes = *command.add_subcommand("quotes", "The log's quotes, in its order, as CSV");
+  quotes.add_option("--cluster", *cluster, "The cluster file")->required();
+  quotes.callback([cluster] { export_quotes(*cluster); });
+  add_window_exports(command);
+}
+
+}  // namespace comove::cli

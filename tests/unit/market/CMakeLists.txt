@@ -1,0 +1,1 @@
+comove_test(market comove::market)

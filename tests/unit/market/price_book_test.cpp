@@ -1,0 +1,180 @@
+#include "market/price_book.hpp"
+
+#include <gmock/gmock.h>
+
+#include "base/error.hpp"
+#include "base/random.hpp"
+#include "market/stepper.hpp"
+#include "wire/settings.hpp"
+
+namespace comove {
+namespace {
+
+using testing::ElementsAre;
+using testing::ElementsAreArray;
+
+constexpr Version kT = to_version(1'700'000'000);
+constexpr std::int64_t kCent = Price::kOne / 100;
+
+Quote spread(std::int64_t bid, std::int64_t ask) { return {kT, {}, {bid}, {ask}}; }
+
+class PriceBookTest : public testing::Test {
+ protected:
+  void add(std::string_view symbol, UnixNanos time, std::int64_t cents) {
+    const Quote quote{time, book.symbols().intern(symbol), {cents * kCent}, {cents * kCent}};
+    book.add({&quote, 1});
+  }
+
+  PriceBook book{wire::default_settings()};
+};
+
+TEST(StepReturn, RoundsHalfAwayFromZeroAndClamps) {
+  EXPECT_EQ(step_return(10'000 * kCent, 10'001 * kCent), 1000);
+  EXPECT_EQ(step_return(19'999'999, 20'000'001), 1);
+  EXPECT_EQ(step_return(39'999'999, 40'000'001), 1);  // Exactly a half.
+  EXPECT_EQ(step_return(40'000'001, 39'999'999), -1);
+  EXPECT_EQ(step_return(40'000'000, 40'000'002), 0);
+  EXPECT_EQ(step_return(2, 1'999'999'999'999'999'998), 1'000'000);
+  EXPECT_EQ(step_return(1'999'999'999'999'999'998, 2), -1'000'000);
+}
+
+TEST(Usable, NeedsAPositiveUncrossedNarrowQuote) {
+  constexpr std::int64_t kLimit = Price::kOne * Price::kOne;
+  EXPECT_TRUE(is_usable(spread(95, 105), 1000));
+  EXPECT_FALSE(is_usable(spread(95'000, 105'001), 1000));
+  EXPECT_FALSE(is_usable(spread(0, 0), 1000));
+  EXPECT_FALSE(is_usable(spread(101, 100), 1000));
+  EXPECT_TRUE(is_usable(spread(kLimit - 1, kLimit - 1), 1000));
+  EXPECT_FALSE(is_usable(spread(kLimit - 1, kLimit), 1000));
+  EXPECT_FALSE(is_usable(spread(INT64_MIN, INT64_MAX), 1000));
+}
+
+TEST_F(PriceBookTest, AQuoteAtTheCloseBelongsToTheNextWindow) {
+  add("A", kT - 1ns, 10'000);
+  add("A", kT, 10'001);
+  add("B", kT, 500);
+  const wire::Step first = book.seal(kT);
+  EXPECT_THAT(first.new_symbols(), ElementsAre("A"));
+  EXPECT_THAT(first.returns(), ElementsAre(0));
+  const wire::Step second = book.seal(kT + 1s);
+  EXPECT_THAT(second.new_symbols(), ElementsAre("B"));
+  EXPECT_THAT(second.returns(), ElementsAre(1000, 0));
+  EXPECT_EQ(second.previous(), count(kT));
+}
+
+TEST_F(PriceBookTest, ALateQuoteCountsFromTheNextVersionUnlessOlderThanThePrice) {
+  add("A", kT - 500ms, 10'000);
+  add("B", kT - 500ms, 10'000);
+  book.seal(kT);
+  add("A", kT - 500ms, 10'001);
+  add("B", kT - 501ms, 10'001);
+  EXPECT_EQ(book.first_open(), kT + 1s);
+  EXPECT_THAT(book.seal(kT + 1s).returns(), ElementsAre(1000, 0));
+}
+
+TEST_F(PriceBookTest, AGapYieldsNoCatchUpReturn) {
+  add("A", kT - 1s, 10'000);
+  add("B", kT - 1s - 1ns, 10'000);
+  book.seal(kT - 1s);
+  book.seal(kT);
+  EXPECT_EQ(book.seal(kT + 8s).quiet(), std::string(1, 0));
+  add("A", kT + 8s, 10'001);
+  add("B", kT + 8s, 10'001);
+  EXPECT_THAT(book.seal(kT + 9s).returns(), testing::UnorderedElementsAre(1000, 0));
+  EXPECT_EQ(book.seal(kT + 19s).quiet(), "\3");
+}
+
+TEST_F(PriceBookTest, QuotesThatAlternateBetweenWindowsTakeBoundedRoom) {
+  for (int i = 0; i < 1000; ++i) add("A", kT - 1ns + Duration{i % 2}, 10'000 + i);
+  EXPECT_LE(book.open_prices(), 8U);
+  book.seal(kT);
+  EXPECT_THAT(book.seal(kT + 1s).returns(), ElementsAre(step_return(10'998, 10'999)));
+}
+
+/// The definition, applied to the whole log at each seal.
+struct Definition {
+  const Quote* latest(SymbolId symbol, Version version) const {
+    const Quote* best = nullptr;
+    for (const Quote& quote : log) {
+      if (quote.symbol == symbol && quote.time < version && is_usable(quote, 1000) &&
+          (best == nullptr || quote.time >= best->time)) {
+        best = &quote;
+      }
+    }
+    return best;
+  }
+
+  std::int32_t seal(SymbolId symbol, Version version) {
+    const Quote* now = latest(symbol, version);
+    if (now == nullptr) return 0;
+    const auto before = std::exchange(prices[symbol], *now);
+    if (!before || before->time < version - 10s) return 0;
+    return step_return(before->bid.nanos + before->ask.nanos, now->bid.nanos + now->ask.nanos);
+  }
+
+  std::vector<Quote> log;
+  std::map<SymbolId, std::optional<Quote>> prices;
+};
+
+TEST(PriceBook, MatchesTheDefinitionOnDisorderlyQuotesAcrossCheckpoints) {
+  for (std::uint64_t seed = 0; seed < 50; ++seed) {
+    Random random(seed);
+    PriceBook book(wire::default_settings());
+    Definition definition;
+    for (Version version = kT; version < kT + 60s; version += 1s) {
+      const Duration offset = version == kT ? 0s : -3s;
+      for (auto left = random.below(6); left > 0; --left) {
+        const auto bid = static_cast<std::int64_t>(1000 + random.below(50));
+        const auto ask = static_cast<std::int64_t>(bid - 10 + random.below(140));
+        const SymbolId symbol = book.symbols().intern(std::to_string(random.below(12)));
+        definition.log.push_back(
+            {version + offset + random.below(12) * 500ms, symbol, {bid}, {ask}});
+        book.add({&definition.log.back(), 1});
+      }
+      if (random.chance(0.2)) book = PriceBook(book.save());
+      const wire::Step step = book.seal(version);
+      std::vector<std::int32_t> expected;
+      for (const SymbolId symbol : book.instruments()) {
+        expected.push_back(definition.seal(symbol, version));
+      }
+      ASSERT_THAT(step.returns(), ElementsAreArray(expected)) << "seed " << seed;
+    }
+  }
+}
+
+TEST(SymbolTable, RefusesWhatIsNotShortText) {
+  SymbolTable table;
+  for (const std::string& bad :
+       {std::string(), std::string(65, 'A'), std::string("A\n"), std::string("\xff")}) {
+    EXPECT_THROW(table.intern(bad), Error);
+  }
+  EXPECT_EQ(index(table.intern("日経 225")), 0U);
+  for (std::uint32_t i = 1; i < kMaxInstruments; ++i) table.intern(std::to_string(i));
+  EXPECT_THROW(table.intern("one more"), Error);
+}
+
+/// Gives one quote a block.
+struct ListSource : QuoteSource {
+  std::span<const Quote> next() override {
+    return given < quotes.size() ? std::span{quotes}.subspan(given++, 1) : std::span<Quote>{};
+  }
+  std::span<const std::string> symbols() const override { return names; }
+
+  std::vector<Quote> quotes;
+  std::vector<std::string> names{"A"};
+  std::size_t given = 0;
+};
+
+TEST(SourceStepper, SkipsEmptyWindowsFrom1970ToTheEndOfTime) {
+  ListSource source;
+  for (const UnixNanos time : {UnixNanos{-5s}, UnixNanos{kT}, kT + 1ns, UnixNanos::max() - 1ns}) {
+    source.quotes.push_back({time, {}, {kCent}, {kCent}});
+  }
+  SourceStepper stepper(source, wire::default_settings());
+  std::vector<std::int64_t> versions;
+  while (const auto step = stepper.next()) versions.push_back(step->version());
+  EXPECT_THAT(versions, ElementsAre(1, count(kT + 1s), 9'223'372'037));
+}
+
+}  // namespace
+}  // namespace comove
