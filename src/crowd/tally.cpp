@@ -5,15 +5,11 @@
 #include <algorithm>
 #include <boost/json/parse.hpp>
 #include <boost/json/value.hpp>
-#include <cmath>
-#include <limits>
 
 #include "screen/encode.hpp"
 
 namespace comove::crowd {
 namespace {
-
-constexpr double kBinsPerMilli = 10;
 
 /// Where a result's body ends its small fields. A string cannot hold this: its quotes are escaped.
 std::size_t groups_offset(std::string_view body) {
@@ -21,30 +17,6 @@ std::size_t groups_offset(std::string_view body) {
 }
 
 }  // namespace
-
-void Histogram::add(double millis) {
-  ++counts_[std::llround(millis * kBinsPerMilli)];
-  ++samples_;
-}
-
-void Histogram::merge(const Histogram& other) {
-  for (const auto& [bin, samples] : other.counts_) {
-    counts_[bin] += samples;
-  }
-  samples_ += other.samples_;
-}
-
-double Histogram::quantile(double share, std::uint64_t total) const {
-  const double rank = std::ceil(share * static_cast<double>(total) - 1e-6);
-  double seen = 0;
-  for (const auto& [bin, samples] : counts_) {
-    seen += static_cast<double>(samples);
-    if (seen >= rank) {
-      return static_cast<double>(bin) / kBinsPerMilli;
-    }
-  }
-  return std::numeric_limits<double>::infinity();
-}
 
 std::uint64_t hash_groups(std::string_view body) {
   body.remove_prefix(groups_offset(body));

@@ -7,25 +7,11 @@
 #include <string>
 #include <string_view>
 
+#include "base/histogram.hpp"
 #include "base/time.hpp"
 #include "screen/message.hpp"
 
 namespace comove::crowd {
-
-/// Times counted in tenths of a millisecond, so that memory does not grow with the samples.
-class Histogram {
- public:
-  void add(double millis);
-  void merge(const Histogram& other);
-  std::uint64_t samples() const { return samples_; }
-
-  /// The nearest-rank quantile of `total` samples, of which those never added are infinite.
-  double quantile(double share, std::uint64_t total) const;
-
- private:
-  std::map<std::int64_t, std::uint64_t> counts_;
-  std::uint64_t samples_ = 0;
-};
 
 /// The versions that are measured, both ends included.
 struct Span {

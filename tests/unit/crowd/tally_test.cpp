@@ -1,0 +1,52 @@
+#include "crowd/tally.hpp"
+
+#include <gtest/gtest.h>
+
+#include <boost/json.hpp>
+
+namespace comove::crowd {
+namespace {
+
+using screen::Message;
+
+constexpr Span kSpan{to_version(100), to_version(149)};
+
+void add_result(Tally& tally, std::int64_t second, Duration latency) {
+  const Version version = to_version(second);
+  tally.add_shown({.type = Message::Type::kResult, .from = version, .to = version},
+                  version + latency);
+}
+
+TEST(Tally, WindowsThatNeverCameAreInfinitelyLate) {
+  Tally first{kSpan};
+  Tally second{kSpan};
+  for (int version = 90; version < 160; ++version) add_result(first, version, 10ms);
+  for (int version = 100; version < 148; ++version) add_result(second, version, 30ms);
+  second.add_shown(
+      {.type = Message::Type::kSkipped, .from = to_version(149), .to = to_version(170)},
+      to_version(171));
+  first.merge(second);
+
+  const auto report = boost::json::parse(first.to_json(2, 0s));
+  EXPECT_EQ(report.at("expected"), 100);
+  EXPECT_EQ(report.at("results"), 98);
+  EXPECT_EQ(report.at("skipped"), 1);
+  EXPECT_EQ(report.at("missing"), 1);
+  EXPECT_EQ(report.at("latency_ms").at("p50"), 10);
+  EXPECT_EQ(report.at("latency_ms").at("p90"), 30);
+  EXPECT_TRUE(report.at("latency_ms").at("p99").is_null());
+}
+
+TEST(Tally, CountsVersionsWhoseGroupsDifferBetweenThreads) {
+  Tally first{kSpan};
+  Tally second{kSpan};
+  first.add_groups(to_version(100), hash_groups(R"("edges":1,"groups":["A"]})"));
+  second.add_groups(to_version(100), hash_groups(R"("edges":2,"groups":["A"]})"));
+  first.add_groups(to_version(101), hash_groups(R"("edges":1,"groups":["A"]})"));
+  second.add_groups(to_version(101), hash_groups(R"("edges":1,"groups":["B"]})"));
+  first.merge(second);
+  EXPECT_EQ(boost::json::parse(first.to_json(2, 0s)).at("disagreements"), 1);
+}
+
+}  // namespace
+}  // namespace comove::crowd

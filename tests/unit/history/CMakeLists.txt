@@ -1,0 +1,1 @@
+comove_test(history comove::history)

@@ -1,0 +1,85 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <boost/json.hpp>
+
+#include "base/error.hpp"
+#include "correlation/tape.hpp"
+#include "history/csv.hpp"
+#include "history/detail.hpp"
+#include "wire/settings.hpp"
+
+namespace comove::history {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(Csv, TextThatASpreadsheetWouldRunIsDefused) {
+  wire::Result result;
+  result.set_view("raw");
+  result.set_version(1644438600);
+  wire::Group& group = *result.add_groups();
+  group.set_id(7);
+  group.set_return_bp(-1.5);
+  for (const char* member : {"=1+1", "A,\"B\"", "XOM"}) group.add_members(member);
+  group.add_quiet("XOM");
+  const std::string csv =
+      results_csv({&result, 1}, parse_names("Ticker;Name;GICS Sector\nXOM;-Exxon, Inc.;Energy\n"));
+
+  EXPECT_THAT(csv,
+              HasSubstr("1644438600,2022-02-09T20:30:00Z,raw,1,7,0,3,0.0000,-1.50,\"'=1+1\","));
+  EXPECT_THAT(csv, HasSubstr(R"(,"A,""B""",,,false)"));
+  EXPECT_THAT(csv, HasSubstr(R"(,XOM,"'-Exxon, Inc.",Energy,true)"));
+}
+
+TEST(Names, ATableWithoutSymbolsIsAnError) {
+  EXPECT_THROW(parse_names("name,sector\nExxon,Energy\n"), Error);
+  EXPECT_TRUE(parse_names("").empty());
+}
+
+/// Every instrument zigzags by 1 bp while rising 1 bp a step, the odd ones against the even ones.
+WindowPtr zigzag(int instruments, int steps, wire::Group& everyone) {
+  Tape tape;
+  for (int version = 1; version <= steps; ++version) {
+    wire::Step step;
+    step.set_version(10'000 + version);
+    step.set_previous(version > 1 ? 10'000 + version - 1 : 0);
+    *step.mutable_settings() = wire::default_settings();
+    step.mutable_settings()->set_window(steps);
+    for (int index = 0; index < instruments; ++index) {
+      step.add_returns((version + index) % 2 == 0 ? 2000 : 0);
+      if (version == 1) {
+        step.add_new_symbols(fmt::format("S{:03}", index));
+        everyone.add_members(step.new_symbols(index));
+      }
+    }
+    tape.push(step);
+  }
+  return tape.window("default");
+}
+
+TEST(Detail, GivesPathsAndCorrelations) {
+  wire::Group group;
+  const WindowPtr window = zigzag(3, 20, group);
+  const auto detail = boost::json::parse(detail_json(*window, group, kDefaultShownMembers));
+  EXPECT_EQ(detail.at("correlations"), boost::json::parse("[[1,-1,1],[-1,1,-1],[1,-1,1]]"));
+  EXPECT_EQ(detail.at("times").at(0), 10'000);
+  EXPECT_EQ(detail.at("times").at(20), 10'020);
+  EXPECT_EQ(detail.at("paths_bp").at(1).at(0), 0);
+  EXPECT_EQ(detail.at("paths_bp").at(1).at(1), 2);
+  EXPECT_EQ(detail.at("paths_bp").at(1).at(20), 20);
+}
+
+TEST(Detail, IsBoundedForALargeGroupAndALongWindow) {
+  wire::Group group;
+  const WindowPtr window = zigzag(550, 1000, group);
+  const auto detail = boost::json::parse(detail_json(*window, group, 10));
+  EXPECT_EQ(detail.at("members").as_array().size(), 550);
+  EXPECT_EQ(detail.at("shown").at(9), "S495");
+  EXPECT_EQ(detail.at("correlations").as_array().size(), 10);
+  EXPECT_LE(detail.at("times").as_array().size(), kMaxPathSteps + 1);
+  EXPECT_EQ(detail.at("paths_bp").at(0).as_array().back(), 1000);
+}
+
+}  // namespace
+}  // namespace comove::history

@@ -1,0 +1,1 @@
+comove_test(http comove::crowd comove::http comove::node)

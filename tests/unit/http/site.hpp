@@ -1,0 +1,130 @@
+#pragma once
+
+#include <utility>
+
+#include <gtest/gtest.h>
+
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/read.hpp>
+#include <future>
+
+#include "cluster/credentials.hpp"
+#include "http/message.hpp"
+#include "http/server.hpp"
+#include "screen/transport.hpp"
+#include "unit/publisher/fake_log.hpp"
+
+namespace comove::http {
+
+/// A stand-in log and two real publishers on loopback. They run while the test waits.
+class Site {
+ public:
+  explicit Site(bool secured)
+      : cluster(make_cluster(secured)),
+        env(cluster.credentials),
+        log(env, cluster, cluster.nodes[0]) {
+    start(0);
+    start(1);
+  }
+
+  void start(std::size_t number) { nodes_[number].emplace(*this, cluster.nodes[1 + number]); }
+  void stop(std::size_t number) { nodes_[number].reset(); }
+  std::uint16_t port(std::size_t number = 0) const { return cluster.nodes[1 + number].http_port; }
+
+  Version now() const { return std::chrono::floor<std::chrono::seconds>(env.wall_clock()); }
+
+  void run_until(const std::function<bool()>& done) {
+    const Instant deadline = env.now() + 30s;
+    const Handle poll = env.every(1ms, [&] {
+      if (done() || env.now() > deadline) env.stop();
+    });
+    env.run();
+    ASSERT_TRUE(done());
+  }
+
+  /// Decides a result, and waits until the running publishers can serve it.
+  void publish(Version version, int members = 3) {
+    log.decide(version, "default", members);
+    run_until([&] {
+      return std::ranges::all_of(nodes_, [&](auto& node) {
+        return !node || (node->publisher.newest("default") == version &&
+                         node->publisher.is_current("default"));
+      });
+    });
+  }
+
+  /// Runs `work`, which blocks, on another thread.
+  auto meanwhile(auto work) {
+    auto outcome = std::async(std::launch::async, work);
+    run_until([&] { return outcome.wait_for(0s) == std::future_status::ready; });
+    return outcome.get();
+  }
+
+  screen::Transport connect(std::size_t number = 0) {
+    screen::Transport transport{screen::Transport::Socket{client_io_}, env.client_tls()};
+    transport.socket().connect({boost::asio::ip::address_v4::loopback(), port(number)});
+    if (transport.tls() != nullptr) transport.tls()->handshake(screen::Transport::Tls::client);
+    return transport;
+  }
+
+  Response send(const std::string& bytes, std::size_t number = 0) {
+    return meanwhile([&] {
+      screen::Transport transport = connect(number);
+      Response response;
+      const auto exchange = [&](auto& stream) {
+        boost::asio::write(stream, boost::asio::buffer(bytes));
+        boost::beast::flat_buffer buffer;
+        boost::beast::http::read(stream, buffer, response);
+      };
+      transport.tls() != nullptr ? exchange(*transport.tls()) : exchange(transport.socket());
+      return response;
+    });
+  }
+
+  /// Each of `headers` ends with CRLF.
+  Response get(std::string_view target, std::string_view headers = {}, std::size_t number = 0) {
+    return send(fmt::format("GET {} HTTP/1.1\r\nHost: 127.0.0.1:{}\r\n{}\r\n", target, port(number),
+                            headers),
+                number);
+  }
+
+  Cluster cluster;
+  SystemEnv env;
+  FakeLog log;
+
+ private:
+  struct Node {
+    Node(Site& site, const NodeSpec& spec)
+        : publisher(site.env, site.cluster, spec),
+          server(site.env, site.cluster, spec, publisher) {}
+    Publisher publisher;
+    Server server;
+  };
+
+  static Cluster make_cluster(bool secured) {
+    using boost::asio::ip::tcp;
+    boost::asio::io_context io;
+    std::list<tcp::acceptor> held;
+    const auto free_port = [&] {
+      const tcp::endpoint any{boost::asio::ip::address_v4::loopback(), 0};
+      return held.emplace_back(io, any).local_endpoint().port();
+    };
+    return {.id = "test",
+            .settings = wire::default_settings(),
+            .credentials = secured ? create_credentials({"127.0.0.1"}, 1) : Credentials{},
+            .nodes = {{"gateway-1", RoleKind::kGateway, {"127.0.0.1", free_port()}},
+                      {"publisher-1", RoleKind::kPublisher, {"127.0.0.1", 0}, free_port()},
+                      {"publisher-2", RoleKind::kPublisher, {"127.0.0.1", 0}, free_port()}}};
+  }
+
+  boost::asio::io_context client_io_;
+  std::array<std::optional<Node>, 2> nodes_;
+};
+
+/// The headers that ask for a WebSocket.
+inline const std::string kUpgrade =
+    "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
+    "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n";
+
+}  // namespace comove::http

@@ -1,0 +1,101 @@
+#include <gmock/gmock.h>
+
+#include <boost/json.hpp>
+
+#include "crowd/crowd.hpp"
+#include "screen/client.hpp"
+#include "unit/http/site.hpp"
+
+namespace comove::http {
+namespace {
+
+using screen::Message;
+
+/// The parameters: whether there are credentials, and how many publishers a client listens to.
+class StreamTest : public testing::TestWithParam<std::tuple<bool, std::size_t>> {
+ protected:
+  Site site{std::get<0>(GetParam())};
+  std::size_t links = std::get<1>(GetParam());
+};
+
+TEST_P(StreamTest, AClientGetsEveryVersionWhileThePublishersRestartInTurn) {
+  std::vector<std::int64_t> versions;
+  const auto note = [&](const Message& message) {
+    ASSERT_NE(message.type, Message::Type::kSkipped);
+    if (message.type == Message::Type::kResult) versions.push_back(count(message.to));
+  };
+  const screen::Client client{site.env,
+                              site.cluster,
+                              {.after = to_version(999),
+                               .publishers = screen::publisher_addresses(site.cluster),
+                               .links = links},
+                              {.on_message = note}};
+  for (int version = 1000; version < 1004; ++version) {
+    site.stop(version % 2);
+    site.publish(to_version(version), 5000);
+    site.run_until([&] { return !versions.empty() && versions.back() == version; });
+    site.start(version % 2);
+  }
+  EXPECT_THAT(versions, testing::ElementsAre(1000, 1001, 1002, 1003));
+}
+
+TEST_P(StreamTest, ACrowdReceivesEveryWindow) {
+  Version decided;
+  const Handle feed = site.env.every(10ms, [&] {
+    if (site.now() > decided) site.log.decide(decided = site.now());
+  });
+  const crowd::Options options{
+      .screens = 50, .links = links, .threads = 2, .warm_up = 1s, .duration = 1s};
+  const auto outcome = site.meanwhile([&] { return crowd::run(site.cluster, options); });
+  const auto report = boost::json::parse(outcome.tally.to_json(options.screens, 0s));
+  EXPECT_EQ(report.at("results"), 50);
+  EXPECT_EQ(report.at("disagreements"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(, StreamTest, testing::Values(std::tuple{false, 1}, std::tuple{true, 2}));
+
+TEST(Stream, AScreenThatStopsReadingIsToldWhatItMissedAndHoldsUpNobody) {
+  Site site{false};
+  screen::Transport transport = site.connect();
+  transport.socket().set_option(boost::asio::socket_base::receive_buffer_size{64 << 10});
+  boost::beast::websocket::stream<screen::Transport::Socket&> stalled{transport.socket()};
+  site.meanwhile([&] { stalled.handshake("127.0.0.1", "/v1/stream?after=999"); });
+  for (int version = 1000; version <= 1050; ++version) site.publish(to_version(version), 5000);
+
+  const std::string reasons = site.meanwhile([&] {
+    std::string seen;
+    for (Version covered = to_version(999); covered < to_version(1050);) {
+      boost::beast::flat_buffer buffer;
+      stalled.read(buffer);
+      const Message message =
+          screen::decode({static_cast<const char*>(buffer.data().data()), buffer.size()});
+      if (message.type == Message::Type::kResult || message.type == Message::Type::kSkipped) {
+        EXPECT_EQ(message.from, covered + 1s);
+        covered = message.to;
+        seen += message.reason;
+      }
+    }
+    return seen;
+  });
+  EXPECT_EQ(reasons, "slow reader");
+}
+
+TEST(Stream, AClientLearnsThatItsTokenIsWrong) {
+  Site site{true};
+  Cluster stranger = site.cluster;
+  stranger.credentials.view_token = "wrong";
+  std::string refusal;
+  const screen::Client client{site.env,
+                              stranger,
+                              {.publishers = screen::publisher_addresses(stranger)},
+                              {.on_message = [](const Message&) {},
+                               .on_close =
+                                   [&](const Address&, std::string_view reason, bool refused) {
+                                     if (refused) refusal = reason;
+                                   }}};
+  site.run_until([&] { return !refusal.empty(); });
+  EXPECT_THAT(refusal, testing::HasSubstr("view token"));
+}
+
+}  // namespace
+}  // namespace comove::http

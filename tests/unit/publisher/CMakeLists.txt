@@ -1,0 +1,1 @@
+comove_test(publisher comove::node comove::publisher comove::sim)

@@ -1,0 +1,194 @@
+#include "roles/publisher/publisher.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "screen/message.hpp"
+#include "sim/world/world.hpp"
+#include "unit/publisher/fake_log.hpp"
+
+namespace comove {
+namespace {
+
+using screen::Message;
+using testing::HasSubstr;
+using Type = Message::Type;
+
+/// A screen that reads at once, unless it is blocked.
+struct Screen {
+  void pull() {
+    while (!blocked) {
+      const auto next = subscription->next();
+      if (!next) return;
+      Message message = screen::decode(next->text());
+      message.body = {};
+      (message.type == Type::kHeartbeat ? heartbeats : messages).push_back(message);
+    }
+  }
+
+  /// With versions counted from the start of the world.
+  std::string take() {
+    std::string out;
+    for (const Message& message : std::exchange(messages, {})) {
+      const auto second = (message.to - sim::World::kStart).count();
+      out += message.type == Type::kResult
+                 ? fmt::format("{}{}; ", second, message.late ? " late" : "")
+                 : fmt::format("{}; ", message.reason);
+    }
+    return out;
+  }
+
+  std::shared_ptr<Publisher::Subscription> subscription;
+  std::vector<Message> messages;
+  std::vector<Message> heartbeats;
+  bool blocked = false;
+};
+
+/// Each second's result is decided 40 ms after its close, for as long as `feeding` is set.
+class PublisherTest : public testing::Test {
+ protected:
+  PublisherTest() {
+    cluster.settings = wire::default_settings();
+    *cluster.settings.add_views() = cluster.settings.views(0);
+    cluster.settings.mutable_views(1)->set_name("other");
+    cluster.nodes = {{"gateway", RoleKind::kGateway, {"g", 1}},
+                     {"publisher", RoleKind::kPublisher, {"p", 1}}};
+    world.machine("g").boot([this](Env& env) {
+      return log = std::make_shared<FakeLog>(env, cluster, cluster.nodes[0]);
+    });
+    world.after(1040ms, [this] { feed(); });
+    boot();
+  }
+
+  void boot() {
+    host.boot([this](Env& env) {
+      const auto made = std::make_shared<Publisher>(env, cluster, cluster.nodes[1]);
+      publisher = made.get();
+      return made;
+    });
+  }
+
+  void feed() {
+    if (feeding) log->decide(std::chrono::floor<std::chrono::seconds>(world.true_time()));
+    world.after(1s, [this] { feed(); });
+  }
+
+  void run_to(Duration time) { world.run_for(time - world.elapsed()); }
+
+  void attach(std::optional<Version> after = {}, const char* view = "default") {
+    screen.subscription = publisher->subscribe(view, after, [this] { screen.pull(); });
+    screen.pull();
+  }
+
+  Cluster cluster{.id = "test"};
+  sim::World world{1};
+  sim::Machine& host = world.machine("p");
+  std::shared_ptr<FakeLog> log;
+  Publisher* publisher = nullptr;
+  bool feeding = true;
+  Screen screen;
+};
+
+TEST_F(PublisherTest, StreamsResultsWithTheirTrueAgeWhateverItsOwnClockSays) {
+  run_to(1500ms);
+  attach();
+  for (const Duration error : {-30s, 30s}) {
+    host.conditions.clock_error = error;
+    world.run_for(1s);
+    EXPECT_GE(screen.messages.back().age, 40ms);
+    EXPECT_LE(screen.messages.back().age, 45ms);
+  }
+  EXPECT_EQ(screen.take(), "1; 2; 3; ");
+  EXPECT_THAT(publisher->latest("default").json, HasSubstr(R"("late":false,"age_ms":50)"));
+}
+
+TEST_F(PublisherTest, GoesStaleAStepAndASecondAfterTheLastVersionAndRecovers) {
+  run_to(1500ms);
+  attach();
+  feeding = false;
+  run_to(3s);
+  EXPECT_FALSE(publisher->latest("default").stale);
+  run_to(3200ms);
+  EXPECT_TRUE(publisher->latest("default").stale);
+  EXPECT_EQ(screen.take(), "1; no new version; ");
+  screen.heartbeats.clear();
+  run_to(6500ms);
+  EXPECT_EQ(screen.heartbeats.size(), 2);
+  feeding = true;
+  run_to(7500ms);
+  EXPECT_EQ(screen.take(), "pipeline behind; 7; ");
+}
+
+TEST_F(PublisherTest, CutOffItRefusesOldAndNewScreens) {
+  run_to(2500ms);
+  world.network().isolate("p");
+  run_to(9s);
+  attach(sim::World::kStart);
+  EXPECT_EQ(screen.take(), "no quorum; ");
+  EXPECT_TRUE(publisher->latest("default").stale);
+}
+
+TEST_F(PublisherTest, AfterAPauseOldResultsAreLateAndNotServedAsCurrent) {
+  run_to(1500ms);
+  attach();
+  host.pause(5s);
+  run_to(3500ms);
+  feeding = false;
+  run_to(6600ms);
+  EXPECT_EQ(screen.take(), "1; no new version; ");
+  feeding = true;
+  run_to(7500ms);
+  EXPECT_EQ(screen.take(), "2 late; 3 late; pipeline behind; 7; ");
+}
+
+TEST_F(PublisherTest, StartedAfterTheFeedStoppedItDoesNotServeTheLastResult) {
+  run_to(2500ms);
+  feeding = false;
+  run_to(5s);
+  boot();
+  run_to(5100ms);
+  EXPECT_EQ(publisher->newest("default"), sim::World::kStart + 2s);
+  EXPECT_TRUE(publisher->latest("default").stale);
+}
+
+TEST_F(PublisherTest, AfterARestartAScreenResumesWithNothingSkipped) {
+  run_to(40500ms);
+  boot();
+  attach(sim::World::kStart + 10s);
+  run_to(40600ms);
+  EXPECT_THAT(screen.take(),
+              testing::MatchesRegex("(no [a-z ]+; )+11 late; ([0-9]+ late; )+39; 40; "));
+}
+
+TEST_F(PublisherTest, AgeIsDecidedWhenABlockedScreenCanBeWrittenTo) {
+  run_to(1500ms);
+  attach();
+  screen.blocked = true;
+  run_to(5500ms);
+  screen.blocked = false;
+  screen.pull();
+  EXPECT_EQ(screen.take(), "1; 2 late; 3 late; 4; 5; ");
+}
+
+TEST_F(PublisherTest, ViewsAreSeparate) {
+  run_to(1500ms);
+  attach({}, "other");
+  log->decide(sim::World::kStart + 1s, "other");
+  run_to(2500ms);
+  EXPECT_EQ(screen.take(), "no result yet; 1; ");
+  EXPECT_EQ(publisher->resolve_view(""), "default");
+  EXPECT_EQ(publisher->resolve_view("nope"), std::nullopt);
+}
+
+TEST_F(PublisherTest, AnswersAProbeWithAnUpperBoundOnTheTime) {
+  run_to(1500ms);
+  attach();
+  screen.subscription->probe();
+  screen.pull();
+  EXPECT_GE(screen.heartbeats.at(0).time, world.true_time());
+  EXPECT_LE(screen.heartbeats.at(0).time, world.true_time() + 3ms);
+  EXPECT_THROW(attach(sim::World::kStart + 24h), Error);
+}
+
+}  // namespace
+}  // namespace comove

@@ -1,0 +1,1 @@
+comove_test(screen comove::screen)
