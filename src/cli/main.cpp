@@ -18,6 +18,7 @@ int main(int argc, char** argv) try {
   comove::cli::add_gen(app);
   comove::cli::add_plan(app);
   comove::cli::add_screens(app);
+  comove::cli::add_settings(app);
   comove::cli::add_solve(app);
   comove::cli::add_replay(app);
   comove::cli::add_status(app);

@@ -1,0 +1,70 @@
+#include "wire/settings.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/json.hpp>
+#include <memory>
+
+#include "cli/commands.hpp"
+#include "client/blocking.hpp"
+#include "cluster/cluster_file.hpp"
+#include "cluster/file_keys.hpp"
+
+namespace comove::cli {
+namespace {
+
+struct Options {
+  std::string cluster;
+  bool apply = false;
+  bool json = false;
+};
+
+/// With the keys of the cluster file.
+std::string settings_json(const wire::Head& head) {
+  const wire::Settings& settings = head.settings();
+  boost::json::object object{{"after_version", head.version()}};
+  for (const file_keys::Setting& setting : file_keys::kSettings) {
+    object[setting.key] = (settings.*setting.get)();
+  }
+  object["max_spread"] = settings.max_spread_e4() / 1e4;
+  object["lines"] = boost::json::array(settings.lines().begin(), settings.lines().end());
+  boost::json::array& views = object["views"].emplace_array();
+  for (const wire::View& view : settings.views()) {
+    views.push_back(boost::json::object{{"name", view.name()},
+                                        {"threshold", view.threshold_e4() / 1e4},
+                                        {"market_neutral", view.market_neutral()},
+                                        {"horizon", view.horizon()}});
+  }
+  return boost::json::serialize(object) + '\n';
+}
+
+void run(const Options& options) {
+  const Cluster cluster = load_cluster(options.cluster);
+  SystemEnv env(cluster.credentials);
+  Archive archive(env, cluster, "settings");
+  const wire::Head head = options.apply ? change_settings(env, cluster, cluster.settings)
+                                        : read_summary(env, archive).head();
+  if (options.json) {
+    fmt::print("{}", settings_json(head));
+  } else {
+    fmt::print("# In force for the versions after {}.\n{}", head.version(),
+               format_settings(head.settings()));
+  }
+  if (format_settings(head.settings()) != format_settings(cluster.settings)) {
+    spdlog::warn("{} has other settings; --apply puts those in force", options.cluster);
+  }
+}
+
+}  // namespace
+
+void add_settings(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand("settings", "Show the settings in force, or change them");
+  command.add_option("--cluster", options->cluster, "The cluster file")->required();
+  command.add_flag("--apply", options->apply, "Record the cluster file's settings in the log");
+  command.add_flag("--json", options->json, "One JSON object");
+  command.callback([options] { run(*options); });
+}
+
+}  // namespace comove::cli

@@ -1,0 +1,210 @@
+#include "sim/gateway/rig.hpp"
+
+namespace comove {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+enum class Loss { kKill, kPowerLoss, kPause, kCutOff, kMute, kStalledDisk, kLeave };
+
+void lose_leader(Rig& rig, Loss loss) {
+  const std::string leader = rig.leader();
+  sim::Machine& machine = rig.world.machine(leader);
+  switch (loss) {
+    case Loss::kKill:
+      return machine.kill();
+    case Loss::kPowerLoss:
+      return machine.lose_power();
+    case Loss::kPause:
+      return machine.pause(3s);
+    case Loss::kCutOff:
+      return rig.world.network().isolate(leader);
+    case Loss::kMute:
+      for (const NodeSpec& peer : rig.cluster.nodes) rig.world.network().cut(leader, peer.name);
+      return;
+    case Loss::kStalledDisk:
+      machine.conditions.lanes_stalled = true;
+      return;
+    case Loss::kLeave:
+      return rig.gateways[leader].lock()->gateway.leave(
+          [&] { rig.world.after(0s, [&] { machine.kill(); }); });
+  }
+}
+
+class LeaderLoss : public testing::TestWithParam<Loss> {};
+
+TEST_P(LeaderLoss, SkipsNoVersionAndSealsOutNoQuote) {
+  Duration worst{};
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Rig rig(seed);
+    Producer& a = rig.produce("a", {.line = "a"});
+    Producer& b = rig.produce("b", {.line = "b"});
+    const Watcher& watcher = rig.watch("watcher");
+    rig.run_to_next_close(rig.world.between(-50ms, 12ms));
+    lose_leader(rig, GetParam());
+    rig.world.run_for(4500ms);
+
+    const Rig::Stored stored = rig.finish({&a, &b});
+    EXPECT_EQ(stored.late, 0);
+    for (const wire::Step& step : stored.steps) EXPECT_THAT(step.missing_lines(), IsEmpty());
+    EXPECT_GE(watcher.steps.size(), 6U);
+    EXPECT_EQ(watcher.steps.back().version() - watcher.steps[0].version() + 1,
+              std::ssize(watcher.steps));
+    EXPECT_EQ(watcher.results.size(), watcher.steps.size());
+    worst = std::max(worst, watcher.worst_delay);
+  }
+  RecordProperty("worst_ms", static_cast<int>(to_millis(worst)));
+  EXPECT_LT(to_millis(worst), GetParam() == Loss::kLeave ? 100 : 800);
+}
+
+INSTANTIATE_TEST_SUITE_P(Feed, LeaderLoss,
+                         testing::Values(Loss::kKill, Loss::kPowerLoss, Loss::kPause, Loss::kCutOff,
+                                         Loss::kMute, Loss::kStalledDisk, Loss::kLeave));
+
+TEST(Feed, EachQuoteIsStoredOnceThroughRandomFaults) {
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Rig rig(seed);
+    Producer& a = rig.produce("a", {.line = "a"});
+    Producer& b = rig.produce("b", {.line = "b"});
+    const Watcher& first = rig.watch("first");
+    const Watcher& second = rig.watch("second");
+    sim::World& world = rig.world;
+    for (int round = 0; round < 12; ++round) {
+      sim::Machine& machine = world.machine(rig.cluster.nodes[world.random().below(3)].name);
+      const std::array<std::function<void()>, 5> faults{
+          [&] { machine.lose_power(); }, [&] { machine.pause(world.between(10ms, 2s)); },
+          [&] { world.network().isolate(machine.host()); },
+          [&] { world.network().reset_connections("a"); },
+          [&] {
+            for (const NodeSpec& spec : rig.cluster.nodes) world.machine(spec.name).lose_power();
+          }};
+      faults[world.random().below(faults.size())]();
+      world.run_for(world.between(10ms, 1500ms));
+      world.network().heal();
+      for (const NodeSpec& spec : rig.cluster.nodes) world.machine(spec.name).reboot();
+      world.run_for(world.between(10ms, 1500ms));
+    }
+    rig.finish({&a, &b});
+    world.run_for(3s);
+    ASSERT_EQ(first.results.back().version(), first.steps.back().version());
+    std::map<std::int64_t, std::uint64_t> digests;
+    for (const wire::Result& result : first.results) digests[result.version()] = result.digest();
+    for (const wire::Result& result : second.results) {
+      EXPECT_EQ(digests.try_emplace(result.version(), result.digest()).first->second,
+                result.digest());
+    }
+  }
+}
+
+TEST(Feed, ANewRunFencesTheOldAndIsNotTakenForAResend) {
+  Rig rig(1);
+  Producer& old = rig.produce("old", {});
+  rig.world.run_for(2s);
+  Producer& fresh = rig.produce("new", {});
+  rig.world.run_for(2s);
+  EXPECT_THAT(old.outcome, HasSubstr("fences"));
+  fresh.end();
+  rig.world.run_for(1s);
+  Rig::Stored stored = rig.read_log();
+  for (const Quote& quote : fresh.sent) EXPECT_EQ(stored.bids[quote.bid.nanos], 1);
+  ASSERT_GT(old.client.acked(), 500U);
+  for (const Quote& quote : std::span{old.sent}.first(old.client.acked())) {
+    EXPECT_EQ(stored.bids[quote.bid.nanos], 1);
+  }
+}
+
+TEST(Feed, AnOldRunThatReturnsAfterAPartitionCannotFenceTheNew) {
+  Rig rig(1);
+  const Producer& old = rig.produce("old", {});
+  rig.world.run_for(1s);
+  rig.world.network().isolate("old");
+  const Producer& fresh = rig.produce("new", {});
+  rig.world.run_for(3s);
+  rig.world.network().heal();
+  rig.world.run_for(5s);
+  EXPECT_THAT(old.outcome, HasSubstr("fences"));
+  EXPECT_EQ(fresh.outcome, "");
+}
+
+TEST(Feed, AQuoteOrHeartbeatFarAheadIsRefusedAndTheLineGoesOn) {
+  Rig rig(1);
+  Producer& a = rig.produce("a", {});
+  const Watcher& watcher = rig.watch("watcher");
+  rig.world.run_for(1s);
+  a.send(rig.world.true_time() + 1h);
+  const std::size_t number = a.sent.size();
+  a.sent.pop_back();
+  a.client.heartbeat(rig.world.true_time() + 1h);
+  rig.world.run_for(100ms);
+  EXPECT_THAT(a.client.trouble(), HasSubstr("heartbeat was refused"));
+  rig.world.machine(rig.leader()).kill();
+  rig.world.run_for(3s);
+  EXPECT_EQ(rig.finish({&a}).late, 0);
+  ASSERT_EQ(a.refusals.size(), 1U);
+  EXPECT_EQ(a.refusals[0].first(), number);
+  EXPECT_EQ(a.refusals[0].last(), number);
+  EXPECT_THAT(a.refusals[0].reason(), HasSubstr("after the cluster's clock"));
+  EXPECT_EQ(a.client.refused(), 1U);
+  EXPECT_GE(watcher.steps.size(), 4U);
+}
+
+TEST(Feed, ALaggingLineIsNamedAndLosesNothing) {
+  Rig rig(1);
+  Producer& a = rig.produce("a", {.line = "a"});
+  Producer& b = rig.produce("b", {.line = "b"});
+  const Watcher& watcher = rig.watch("watcher");
+  rig.run_to_next_close(500ms);
+  rig.world.network().conditions.extra_delay["b"] = 400ms;
+  rig.world.run_for(5s);
+  EXPECT_THAT(watcher.steps.back().missing_lines(), ElementsAre("b"));
+  EXPECT_LT(watcher.worst_delay, 300ms);
+  rig.world.network().conditions.extra_delay.clear();
+  rig.world.run_for(3s);
+  EXPECT_THAT(watcher.steps.back().missing_lines(), IsEmpty());
+  EXPECT_GT(rig.finish({&a, &b}).late, 0);
+}
+
+TEST(Feed, TheLeadersWrongClockChangesNothing) {
+  for (const Duration error : {30s, -30s}) {
+    Rig rig(1);
+    Producer& a = rig.produce("a", {});
+    const Watcher& watcher = rig.watch("watcher");
+    rig.world.run_for(2s);
+    rig.world.machine(rig.leader()).conditions.clock_error = error;
+    rig.world.run_for(5s);
+    rig.finish({&a});
+    EXPECT_LT(watcher.worst_delay, 50ms);
+    EXPECT_GE(watcher.steps.size(), 7U);
+  }
+}
+
+TEST(Feed, HistoryLinesOfDifferentSpeedsAreMergedWithNoLateQuote) {
+  Rig rig(1);
+  Producer& fast = rig.produce("fast", {.line = "fast", .history = true});
+  Producer& slow = rig.produce("slow", {.line = "slow", .history = true});
+  fast.quoting = slow.quoting = false;
+  rig.world.run_for(200ms);
+  // More prices than the book may hold, so the fast line is pushed back.
+  constexpr int kSymbols = 2000;
+  constexpr int kSeconds = Leader::kMaxOpenPrices / kSymbols + 200;
+  const UnixNanos start = rig.world.true_time() - 1h;
+  for (int second = 0; second < kSeconds; ++second) {
+    for (int i = 0; i < kSymbols; ++i) fast.send(start + second * 1s, std::to_string(i));
+  }
+  rig.world.run_for(2s);
+  EXPECT_LT(fast.client.acked(), fast.client.sent());
+  for (int second = 0; second < kSeconds; ++second) {
+    slow.send(start + second * 1s);
+    rig.world.run_for(10ms);
+  }
+  const Rig::Stored stored = rig.finish({&fast, &slow});
+  EXPECT_EQ(stored.late, 0);
+  EXPECT_EQ(std::ssize(stored.steps), kSeconds);
+}
+
+}  // namespace
+}  // namespace comove

@@ -1,0 +1,104 @@
+#include "sim/gateway/rig.hpp"
+
+namespace comove {
+namespace {
+
+using testing::IsEmpty;
+
+TEST(Follower, StartsWithAFullWindowAndAgainAfterALongAbsence) {
+  Rig rig(1);
+  rig.produce("a", {});
+  rig.world.run_for(40s);
+  const Watcher& watcher = rig.watch("watcher");
+  rig.world.run_until([&] { return !watcher.results.empty(); }, 1s);
+  EXPECT_EQ(watcher.steps.size(), 30U);
+
+  for (const auto& [absence, restarts] : {std::pair{10s, 1}, std::pair{45s, 2}}) {
+    rig.world.network().isolate("watcher");
+    rig.world.run_for(absence);
+    rig.world.network().heal();
+    rig.world.run_for(3s);
+    EXPECT_EQ(watcher.restarts, restarts);
+    EXPECT_GE(watcher.steps.size(), 30U);
+    EXPECT_LT(rig.world.true_time() - to_version(watcher.steps.back().version()), 1100ms);
+  }
+}
+
+TEST(Archive, FindsResultsByVersionWithAGatewayPaused) {
+  Rig rig(2);
+  Producer& producer = rig.produce("a", {});
+  const Watcher& watcher = rig.watch("watcher");
+  rig.world.run_for(4s);
+  rig.world.machine("a").pause(10s);
+  rig.world.run_for(15s);
+  producer.end();
+  rig.world.run_for(2s);
+  rig.world.machine(rig.leader()).pause(1h);
+
+  const auto all = rig.query<wire::Result>([](Archive& archive, auto each, auto done) {
+    return archive.results("default", {}, Version::max(), each, done);
+  });
+  ASSERT_EQ(all.value().size(), watcher.results.size());
+  for (std::int64_t at = all->front().version() - 1; at <= all->back().version() + 1; ++at) {
+    const auto found = rig.query<wire::Result>([&](Archive& archive, auto each, auto done) {
+      return archive.newest_result("default", to_version(at), each, done);
+    });
+    std::int64_t expected = 0;
+    for (const wire::Result& result : *all)
+      expected = result.version() <= at ? result.version() : expected;
+    EXPECT_EQ(found.value().empty() ? 0 : found->front().version(), expected);
+  }
+}
+
+TEST(Archive, AGatewayWithNoQuorumAnswersForThePastButNotForThePresent) {
+  Rig rig(3);
+  rig.produce("a", {});
+  rig.world.run_for(5s);
+  const Version past = std::chrono::floor<std::chrono::seconds>(rig.world.true_time()) - 2s;
+  const std::string leader = rig.leader();
+  for (const NodeSpec& spec : rig.cluster.nodes) {
+    if (spec.name != leader) rig.world.machine(spec.name).kill();
+  }
+  rig.world.run_for(1s);
+  const auto steps_until = [&](Version to) {
+    return rig.query<wire::Step>([&](Archive& archive, auto each, auto done) {
+      return archive.steps(past, to, each, done);
+    });
+  };
+  EXPECT_EQ(steps_until(past).value().at(0).new_symbols_size(), 20);
+  EXPECT_FALSE(steps_until(past + 1h).has_value());
+  const Watcher& watcher = rig.watch("watcher");
+  rig.world.run_for(2s);
+  EXPECT_THAT(watcher.steps, IsEmpty());
+}
+
+TEST(Settings, AChangeRidesInTheStepsFromOneVersionOn) {
+  Rig rig(4);
+  rig.produce("a", {});
+  const Watcher& watcher = rig.watch("watcher");
+  rig.run_to_next_close(500ms);
+  const std::size_t before = watcher.steps.size();
+
+  wire::Message proposal;
+  wire::Settings& settings = *proposal.mutable_archive()->mutable_settings() = rig.cluster.settings;
+  settings.set_window(60);
+  std::string refusal;
+  Dialer dialer(rig.world.machine("watcher"), {{rig.leader(), 1}},
+                rig.cluster.hello("test", wire::Hello::PROPOSE),
+                {.on_close = [&](std::string_view reason) { refusal = reason; }});
+  rig.world.run_for(100ms);
+  dialer.send(proposal);
+  settings.set_step_s(2);
+  dialer.send(proposal);
+  rig.world.run_for(3s);
+
+  EXPECT_THAT(refusal, testing::HasSubstr("the step is 1 s"));
+  EXPECT_EQ(watcher.follower.settings()->window(), 60U);
+  ASSERT_EQ(watcher.steps.size(), before + 3);
+  for (std::size_t i = 0; i < watcher.steps.size(); ++i) {
+    EXPECT_EQ(watcher.steps[i].settings().window(), i < before ? 30U : 60U);
+  }
+}
+
+}  // namespace
+}  // namespace comove
