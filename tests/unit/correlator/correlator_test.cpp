@@ -207,6 +207,7 @@ struct ClogLink : Link {
     sent.emplace_back(update.base(), update.version());
   }
   std::size_t backlog_bytes() const override { return backlog; }
+  std::uint64_t received_bytes() const override { return 0; }
   void set_paused(bool /*paused*/) override {}
   void set_max_frame_bytes(std::size_t /*bytes*/) override {}
   std::string peer() const override { return "clogged"; }
