@@ -13,7 +13,7 @@ namespace comove {
 /// clock: the same seed, budget and windows give the same results everywhere.
 class GroupFinder {
  public:
-  /// About 15 ms of one core. A version that needs less, as most small graphs do, takes less.
+  /// Some 20 ms of one core. A version that needs less, as most small graphs do, takes less.
   static constexpr Work kDefaultBudget = 15'000'000;
 
   explicit GroupFinder(std::uint64_t seed, Work budget = kDefaultBudget)

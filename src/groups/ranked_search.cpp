@@ -62,7 +62,6 @@ void RankedSearch::run(Work work) {
 
 bool RankedSearch::finish() {
   const Graph& graph = ranking_->graph();
-  for (std::size_t rank = 0; rank < ranks_in_play(); ++rank) search_rank(rank, plain_turn(graph));
   while (!ranking_->full()) {
     const std::size_t rank = groups().size();
     const VertexSet left = ranking_->left_for(rank);

@@ -36,9 +36,9 @@ class RankedSearch {
   /// Searches for about `work`, and less if it stops being promising().
   void run(Work work);
 
-  /// Gives every rank a short turn, and then fills any vacant rank by exhaustive search. Returns
-  /// whether the list is full or no clique of min_size is left; false only if that proof is too
-  /// long, which takes a min_size far above the default.
+  /// Fills any vacant rank by exhaustive search. Returns whether the list is full or no clique of
+  /// min_size is left; false only if that proof is too long, which takes a far larger min_size than
+  /// the default.
   bool finish();
 
   /// As Ranking's. Empty before begin().
