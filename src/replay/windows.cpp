@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/error.hpp"
-#include "client/archive.hpp"
+#include "client/blocking.hpp"
 #include "correlation/tape.hpp"
 #include "market/stepper.hpp"
 #include "system/system_env.hpp"
@@ -70,64 +70,57 @@ std::optional<wire::Step> recompute(LogStepper& stepper, const wire::Record& rec
   throw Error("{}; --stored-returns replays from the seals alone", error.what());
 }
 
+/// An item handler that stops `env` once `wants_more` returns false, and then calls it no more.
+template <typename Handler>
+auto until_false(SystemEnv& env, Handler wants_more) {
+  return [&env, wants_more, going = true](auto& item) mutable {
+    going = going && wants_more(item);
+    if (!going) env.stop();
+  };
+}
+
 /// The archive behind blocking calls.
 class LogReader {
  public:
   explicit LogReader(const Cluster& cluster)
-      : env_(cluster.credentials), archive_(env_, cluster, "replay") {
-    await(archive_.summary([this](wire::Summary& summary) { summary_ = summary; }, done()));
-  }
+      : env_(cluster.credentials),
+        archive_(env_, cluster, "replay"),
+        summary_(read_summary(env_, archive_)) {}
 
   void read_recomputed(Selector& selector) {
     LogStepper stepper;
-    const auto each = [&](const wire::Record& record) {
-      std::optional<wire::Step> step = recompute(stepper, record);
-      if (step && !selector.take(*step)) stop();
-    };
-    await(archive_.records(summary_, each, done()));
+    await_query(env_, [&](Archive::Done done) {
+      const auto wants_more = [&](const wire::Record& record) {
+        std::optional<wire::Step> step = recompute(stepper, record);
+        return !step || selector.take(*step);
+      };
+      return archive_.records(summary_, until_false(env_, wants_more), std::move(done));
+    });
   }
 
   void read_stored(const Selection& selection, Selector& selector) {
-    const Version newest = to_version(summary_.head().version());
     // The first version's own settings say how far back its window reaches.
+    const Version from =
+        std::clamp(selection.from, Version{}, to_version(summary_.head().version()));
     std::optional<Version> start;
-    const Version from = std::clamp(selection.from, Version{}, newest);
-    const auto note_start = [&](const wire::Step& step) {
-      start = window_start(from, selection.applied_to(step.settings()));
-      stop();
-    };
-    await(archive_.steps(from, newest, note_start, done()));
-    if (!start) return;
-    const auto each = [&](wire::Step& step) {
-      if (!selector.take(step)) stop();
-    };
-    await(archive_.steps(std::max(*start, Version{}), newest, each, done()));
+    read_steps(from, [&](const wire::Step& step) {
+      start = std::max(Version{}, window_start(from, selection.applied_to(step.settings())));
+      return false;
+    });
+    if (start) read_steps(*start, [&](wire::Step& step) { return selector.take(step); });
   }
 
  private:
-  Archive::Done done() {
-    return [this](const std::optional<Error>& error) {
-      error_ = error;
-      stop();
-    };
-  }
-
-  void await(Handle query) {
-    query_ = std::move(query);
-    env_.run();
-    if (error_) throw Error(*error_);
-  }
-
-  void stop() {
-    query_ = nullptr;
-    env_.stop();
+  void read_steps(Version from, const std::function<bool(wire::Step&)>& wants_more) {
+    await_query(env_, [&](Archive::Done done) {
+      return archive_.steps(from, to_version(summary_.head().version()),
+                            until_false(env_, wants_more), std::move(done));
+    });
   }
 
   SystemEnv env_;
   Archive archive_;
   wire::Summary summary_;
-  Handle query_;
-  std::optional<Error> error_;
 };
 
 }  // namespace
