@@ -25,6 +25,11 @@ constexpr std::size_t kBlockQuotes = 8192;
 class Sorter::SpillFile {
  public:
   SpillFile() {
+    std::error_code error;
+    folder_ = std::filesystem::temp_directory_path(error);
+    if (error) {
+      throw Error("cannot sort in the temporary folder: {}; check TMPDIR", error.message());
+    }
     std::string name = folder_ / "comove-sort-XXXXXX";
     const int descriptor = mkstemp(name.data());
     check(descriptor >= 0);
@@ -54,7 +59,7 @@ class Sorter::SpillFile {
     }
   }
 
-  std::filesystem::path folder_ = std::filesystem::temp_directory_path();
+  std::filesystem::path folder_;
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_{nullptr, &std::fclose};
   std::uint64_t size_ = 0;
 };

@@ -1,0 +1,1 @@
+comove_test(feeding comove::feeding)

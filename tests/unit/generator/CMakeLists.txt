@@ -1,0 +1,1 @@
+comove_test(generator comove::generator)

@@ -1,0 +1,189 @@
+#include "generator/generator.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <numeric>
+#include <set>
+
+#include "base/error.hpp"
+
+namespace comove::generator {
+namespace {
+
+using std::chrono::seconds;
+
+constexpr Version kStart = to_version(1'800'000'000);
+
+struct Named {
+  Duration since_start;
+  std::string symbol;
+  Price bid;
+  Price ask;
+  auto operator<=>(const Named&) const = default;
+};
+
+/// Each symbol's bid + ask at the end of each second.
+using Closes = std::map<std::string, std::vector<double>>;
+
+Options options_for(std::string_view profile, std::uint32_t instruments, seconds length) {
+  return {.profile = scaled(find_profile(profile), instruments), .start = kStart, .length = length};
+}
+
+std::vector<Named> run(const Options& options) {
+  Generator source{options};
+  std::vector<Named> all;
+  for (auto quotes = source.next(); !quotes.empty(); quotes = source.next()) {
+    for (const Quote& quote : quotes) {
+      all.push_back({quote.time - options.start, source.symbols()[index(quote.symbol)], quote.bid,
+                     quote.ask});
+    }
+  }
+  return all;
+}
+
+Closes closes_of(const Options& options) {
+  Closes closes;
+  for (const Named& quote : run(options)) {
+    std::vector<double>& series = closes[quote.symbol];
+    series.resize((quote.since_start + options.history) / 1s + 1);
+    series.back() = static_cast<double>(quote.bid.nanos + quote.ask.nanos);
+  }
+  return closes;
+}
+
+/// The window's returns at `version`, centred and of length 1.
+std::vector<double> unit_returns(const std::vector<double>& closes, Version version) {
+  const std::int64_t end = (version - kStart).count() + kWindow;
+  std::vector<double> returns;
+  for (std::int64_t at = end - kWindow; at < end; ++at) {
+    returns.push_back(at < 1 ? 0 : closes[at] / closes[at - 1] - 1);
+  }
+  const double mean = std::reduce(returns.begin(), returns.end()) / kWindow;
+  std::ranges::for_each(returns, [&](double& value) { value -= mean; });
+  const double length =
+      std::sqrt(std::inner_product(returns.begin(), returns.end(), returns.begin(), 0.0));
+  std::ranges::for_each(returns, [&](double& value) { value /= length; });
+  return returns;
+}
+
+/// The share of the pairs among `symbols` that are edges.
+double density(const Closes& closes, const std::vector<std::string>& symbols, Version version) {
+  std::vector<std::vector<double>> units;
+  double edges = 0;
+  for (const std::string& symbol : symbols) {
+    const std::vector<double> unit = unit_returns(closes.at(symbol), version);
+    for (const auto& other : units) {
+      edges += std::inner_product(unit.begin(), unit.end(), other.begin(), 0.0) >= kThreshold;
+    }
+    units.push_back(unit);
+  }
+  return 2 * edges / static_cast<double>(units.size() * (units.size() - 1));
+}
+
+TEST(Generator, TheSeedDecidesTheQuotesAndTheStartOnlyShiftsThem) {
+  Options options = options_for("busy", 50, 4s);
+  const auto first = run(options);
+  options.start += 12'345s;
+  EXPECT_TRUE(run(options) == first);
+  options.seed = 2;
+  EXPECT_FALSE(run(options) == first);
+}
+
+TEST(Generator, QuotesAreInOrderUsableOnTicksAndSkewed) {
+  Options options = options_for("desk", 1'000, 2s);
+  options.history = 0s;
+  const auto quotes = run(options);
+  EXPECT_NEAR(quotes.size(), 2 * 75'000, 10);
+  EXPECT_TRUE(std::ranges::is_sorted(quotes, {}, &Named::since_start));
+  std::map<std::string, int> counts;
+  for (const Named& quote : quotes) {
+    ++counts[quote.symbol];
+    ASSERT_TRUE(quote.bid.nanos > 0 && quote.bid < quote.ask);
+    ASSERT_LT(10 * (quote.ask.nanos - quote.bid.nanos), quote.bid.nanos);
+    ASSERT_EQ(quote.bid.nanos % (quote.bid.nanos > 2 * Price::kOne ? 10'000'000 : 100'000), 0);
+  }
+  EXPECT_EQ(counts.size(), 1'000);
+  const auto [least, most] =
+      std::ranges::minmax(counts, {}, [](auto& entry) { return entry.second; });
+  EXPECT_GT(most.second, 30 * least.second);
+}
+
+TEST(Generator, HistoryHasTheClosingPricesOfTheFullRate) {
+  Options live = options_for("busy", 100, 12s);
+  live.history = 0s;
+  Options history = live;
+  history.history = 12s;
+  history.length = 0s;
+  EXPECT_TRUE(closes_of(live) == closes_of(history));
+}
+
+TEST(Generator, ThePartsTogetherAreTheWhole) {
+  Options options = options_for("small", 50, 3s);
+  const auto whole = run(options);
+  std::vector<Named> joined;
+  for (options.parts = 3; options.part < options.parts; ++options.part) {
+    std::ranges::copy(run(options), std::back_inserter(joined));
+  }
+  std::sort(joined.begin(), joined.end());
+  EXPECT_TRUE(joined == whole);
+}
+
+TEST(Generator, PlantedGroupsAreCliquesWhenTheTruthSaysAndThenDissolve) {
+  for (const std::string_view profile : {"desk", "shock", "hard"}) {
+    Options options = options_for(profile, 300, 700s);
+    options.profile.rate = 0;
+    std::vector<PlantedGroup> groups;
+    options.on_planted = [&](const PlantedGroup& group) { groups.push_back(group); };
+    const Closes closes = closes_of(options);
+    ASSERT_GE(groups.size(), 2);
+    for (const PlantedGroup& group : groups) {
+      for (Version at = group.from; at <= std::min(group.to, kStart + 700s); at += 7s) {
+        ASSERT_EQ(density(closes, group.members, at), 1) << profile << ' ' << count(at);
+      }
+    }
+    EXPECT_LT(density(closes, groups[0].members, groups[0].ends + seconds{kWindow}), 0.9);
+  }
+}
+
+TEST(Generator, ACrashMakesTheGraphDenseInOneSecondAndComesAgain) {
+  Options options = options_for("shock", 200, 360s);
+  options.profile.rate = 0;
+  const Closes closes = closes_of(options);
+  std::vector<std::string> all;
+  for (const auto& [symbol, series] : closes) {
+    all.push_back(symbol);
+  }
+  for (const Version calm : {kStart + 20s, kStart + 350s}) {
+    EXPECT_LT(density(closes, all, calm), 0.2);
+    EXPECT_GT(density(closes, all, calm + 1s), 0.5);
+  }
+}
+
+TEST(Traffic, BurstsReachTheirRatesAndOneStraddlesAClose) {
+  Traffic traffic{find_profile("busy")};
+  std::vector<std::uint32_t> due;
+  for (int millisecond = 0; millisecond < 14'000; ++millisecond) {
+    due.push_back(traffic.quotes_in(millisecond));
+  }
+  EXPECT_GT(due[0], 400);
+  EXPECT_LT(due[0], 500);
+  EXPECT_EQ(due[2'999], 3'000);
+  EXPECT_EQ(due[3'000], 3'000);
+  EXPECT_EQ(std::ranges::count(due, 1'000), 3'000);
+}
+
+TEST(Listings, TheLargestMarketHasDistinctSymbols) {
+  std::set<std::string> symbols;
+  for (const Listing& listing :
+       make_listings(scaled(find_profile("stress"), kMaxInstruments), Random{1})) {
+    symbols.insert(listing.symbol);
+  }
+  EXPECT_EQ(symbols.size(), kMaxInstruments);
+  EXPECT_THROW(find_profile("calm"), Error);
+}
+
+}  // namespace
+}  // namespace comove::generator
