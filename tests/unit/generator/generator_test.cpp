@@ -6,6 +6,7 @@
 #include <cmath>
 #include <map>
 #include <numeric>
+#include <ranges>
 #include <set>
 
 #include "base/error.hpp"
@@ -106,9 +107,8 @@ TEST(Generator, QuotesAreInOrderUsableOnTicksAndSkewed) {
     ASSERT_EQ(quote.bid.nanos % (quote.bid.nanos > 2 * Price::kOne ? 10'000'000 : 100'000), 0);
   }
   EXPECT_EQ(counts.size(), 1'000);
-  const auto [least, most] =
-      std::ranges::minmax(counts, {}, [](auto& entry) { return entry.second; });
-  EXPECT_GT(most.second, 30 * least.second);
+  const auto [least, most] = std::ranges::minmax(std::views::values(counts));
+  EXPECT_GT(most, 30 * least);
 }
 
 TEST(Generator, HistoryHasTheClosingPricesOfTheFullRate) {
