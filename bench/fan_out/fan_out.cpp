@@ -16,7 +16,7 @@ namespace comove {
 namespace {
 
 struct Flags {
-  crowd::Options crowd{.threads = 8, .warm_up = 5s, .duration = 10s};
+  crowd::Options crowd{.threads = 8, .warm_up = 15s, .duration = 10s};
   int publishers = 4;
   int members = 5000;
   int port = 7600;

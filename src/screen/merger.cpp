@@ -24,7 +24,12 @@ Merger::Merger(std::chrono::seconds step, std::size_t links, Instant now,
 }
 
 void Merger::dialing(std::size_t link, Instant now) {
-  links_.at(link) = {.dialed = now, .heard = now};
+  LinkState& state = links_.at(link);
+  const bool timed_out =
+      state.dialed != Instant{} && state.heard == state.dialed && is_silent(link, now);
+  state = {.dialed = now,
+           .heard = now,
+           .patience = timed_out ? std::min(2 * state.patience, kMaxDialTime) : kMaxSilence};
 }
 
 void Merger::closed(std::size_t link) { links_.at(link).open = false; }
@@ -32,6 +37,7 @@ void Merger::closed(std::size_t link) { links_.at(link).open = false; }
 std::vector<Message> Merger::receive(std::size_t link, Message message, Instant now) {
   LinkState& state = links_.at(link);
   state.open = true;
+  state.patience = kMaxSilence;
   state.heard = heard_ = now;
 
   std::vector<Message> shown;
@@ -143,7 +149,7 @@ bool Merger::take_probe(std::size_t link, Instant now) {
 }
 
 bool Merger::is_silent(std::size_t link, Instant now) const {
-  return now - links_.at(link).heard > kMaxSilence;
+  return now - links_.at(link).heard > links_.at(link).patience;
 }
 
 bool Merger::should_move(std::size_t link, Instant now) const {

@@ -23,6 +23,9 @@ class Merger {
  public:
   /// A link that brings nothing for this long is given up.
   static constexpr Duration kMaxSilence = 2 * kHeartbeatPeriod;
+  /// Each attempt that times out doubles the next one's time, up to this. Otherwise a crowd whose
+  /// handshakes queue for longer than the limit would give up and queue again for ever.
+  static constexpr Duration kMaxDialTime = 24s;
   static constexpr Duration kProbePeriod = 5s;
   /// How long we stay with a publisher that has been stale from the start.
   static constexpr Duration kStalePatience = 5s;
@@ -55,6 +58,7 @@ class Merger {
   struct LinkState {
     Instant dialed;
     Instant heard;
+    Duration patience = kMaxSilence;
     bool open = false;
     bool had_result = false;
     /// The publisher's reason, while it says that it is stale.

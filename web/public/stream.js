@@ -11,6 +11,7 @@
  * @property {WebSocket | null} socket
  * @property {number} dialed
  * @property {number} heard
+ * @property {number} patience How long it may stay silent.
  * @property {number} probed
  * @property {boolean} probing
  * @property {boolean} hadResult
@@ -21,6 +22,7 @@ const LINKS = 2;
 const LATE_MS = 2000;
 const STALE_MARGIN_MS = 1000;
 const MAX_SILENCE_MS = 3000;
+const MAX_DIAL_MS = 24_000;
 const PROBE_PERIOD_MS = 5000;
 const STALE_PATIENCE_MS = 5000;
 const CHECK_PERIOD_MS = 200;
@@ -56,9 +58,10 @@ export class Stream {
 
   /**
    * @param {number} publisher
+   * @param {number} patience
    * @returns {Link}
    */
-  dial(publisher) {
+  dial(publisher, patience = MAX_SILENCE_MS) {
     const url = new URL("/v1/stream", this.origins[publisher].replace(/^http/, "ws"));
     url.searchParams.set("view", this.view);
     if (this.covered) url.searchParams.set("after", String(this.covered));
@@ -71,6 +74,7 @@ export class Stream {
       socket,
       dialed: now,
       heard: now,
+      patience,
       probed: -Infinity,
       probing: false,
       hadResult: false,
@@ -88,6 +92,7 @@ export class Stream {
    */
   receive(link, message) {
     this.heard = link.heard = performance.now();
+    link.patience = MAX_SILENCE_MS;
     if (message.type === "result") {
       link.hadResult = true;
       link.stale = null;
@@ -157,7 +162,8 @@ export class Stream {
   tend(link, now) {
     const hasSpare = this.origins.length > this.links.length;
     const giveUp = link.stale && (link.hadResult || now - link.dialed > STALE_PATIENCE_MS);
-    if (link.socket && now - link.heard <= MAX_SILENCE_MS && !(hasSpare && giveUp)) {
+    const silent = now - link.heard > link.patience;
+    if (link.socket && !silent && !(hasSpare && giveUp)) {
       probe(link);
       return link;
     }
@@ -166,7 +172,9 @@ export class Stream {
     do {
       next = (next + 1) % this.origins.length;
     } while (this.links.some((other) => other !== link && other.publisher === next));
-    return this.dial(next);
+    // A crowd whose handshakes queue for longer than the limit must not give up for ever.
+    const timedOut = silent && link.heard === link.dialed;
+    return this.dial(next, timedOut ? Math.min(2 * link.patience, MAX_DIAL_MS) : MAX_SILENCE_MS);
   }
 }
 

@@ -25,6 +25,9 @@ class FakeLog final : public Role {
     result.set_follows(std::exchange(newest_[view], count(version)));
     result.set_empty_until(count(empty_until));
     result.set_decided_at_ns(count(env_.wall_clock()));
+    result.set_sealed_at_ns(result.decided_at_ns());
+    result.set_graph_at_ns(result.decided_at_ns());
+    result.set_chosen_at_ns(result.decided_at_ns());
     result.add_groups()->set_id(1);
     for (int member = 0; member < members; ++member) {
       result.mutable_groups(0)->add_members(fmt::format("S{}", member));

@@ -100,6 +100,14 @@ TEST_F(MergerTest, OneStalePublisherIsLeftWhileTheOtherServes) {
   EXPECT_FALSE(merger.should_move(0, at(102, 50ms)));
 }
 
+TEST_F(MergerTest, AnAttemptThatTimesOutGivesTheNextMoreTime) {
+  ASSERT_TRUE(merger.is_silent(0, at(104)));
+  merger.dialing(0, at(104));
+  EXPECT_FALSE(merger.is_silent(0, at(110)));
+  merger.receive(0, result(110), at(110));
+  EXPECT_TRUE(merger.is_silent(0, at(114)));
+}
+
 TEST(Merger, WithALongStepSilenceOrARefusalIsNoticedWithinSeconds) {
   for (const bool refusal : {false, true}) {
     Merger merger{60s, 1, at(120)};
