@@ -3,49 +3,128 @@
 #include <zstd.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <memory>
+#include <utility>
 
 #include "base/error.hpp"
+#include "comove/record.pb.h"
 
 namespace comove {
 namespace {
 
-/// Four varints a quote, and the columns' headers.
-constexpr std::size_t kMaxColumnsBytes = kMaxBatchQuotes * 35 + 64;
+/// Five varints a quote, and the columns' headers.
+constexpr std::size_t kMaxPackedBytes = kMaxBatchQuotes * 34 + 64;
+
+constexpr std::uint32_t kMinDecimals = 2;
+/// In billionths, by the number of decimals.
+constexpr std::array<std::int64_t, 10> kUnits{
+    1'000'000'000, 100'000'000, 10'000'000, 1'000'000, 100'000, 10'000, 1000, 100, 10, 1};
 
 std::int64_t wrapping_add(std::uint64_t a, std::uint64_t b) { return a + b; }
 std::int64_t wrapping_subtract(std::uint64_t a, std::uint64_t b) { return a - b; }
 std::int64_t wrapping_multiply(std::uint64_t a, std::uint64_t b) { return a * b; }
 
-/// The greatest power of ten, up to one currency unit, that divides every price.
-std::int64_t common_unit(std::span<const Quote> quotes) {
-  std::int64_t unit = Price::kOne;
-  for (const Quote& quote : quotes) {
-    while (quote.bid.nanos % unit != 0 || quote.ask.nanos % unit != 0) unit /= 10;
+/// The fewest decimals, from `decimals` up, that write both of the quote's prices.
+std::uint32_t decimals_of(const Quote& quote, std::uint32_t decimals) {
+  while (quote.bid.nanos % kUnits[decimals] != 0 || quote.ask.nanos % kUnits[decimals] != 0) {
+    ++decimals;
   }
-  return unit;
+  return decimals;
 }
 
-}  // namespace
+template <typename Value>
+std::span<Value> add_column(google::protobuf::RepeatedField<Value>* field, std::size_t size) {
+  field->Reserve(size);
+  return {field->AddNAlreadyReserved(size), size};
+}
 
-wire::QuoteColumns to_columns(std::span<const Quote> quotes) {
-  wire::QuoteColumns columns;
-  const std::int64_t unit = common_unit(quotes);
-  columns.set_price_unit(unit);
-  const auto column = [&](auto* field) {
-    field->Reserve(quotes.size());
-    return field->AddNAlreadyReserved(quotes.size());
-  };
-  auto* symbol = column(columns.mutable_symbol());
-  auto* time_delta = column(columns.mutable_time_delta());
-  auto* bid = column(columns.mutable_bid());
-  auto* spread = column(columns.mutable_spread());
+/// The symbol and time columns, which both forms share.
+void write_stamps(std::span<const Quote> quotes, auto& columns) {
+  const auto symbol = add_column(columns.mutable_symbol(), quotes.size());
+  const auto time_delta = add_column(columns.mutable_time_delta(), quotes.size());
   std::int64_t time_ns = 0;
   for (std::size_t i = 0; i < quotes.size(); ++i) {
     symbol[i] = index(quotes[i].symbol);
     time_delta[i] = wrapping_subtract(count(quotes[i].time), time_ns);
     time_ns = count(quotes[i].time);
+  }
+}
+
+/// Sizes `quotes` and fills in their symbols and times. `others` are the other columns' lengths.
+void read_stamps(const auto& columns, std::initializer_list<int> others, std::size_t symbols,
+                 std::vector<Quote>& quotes) {
+  const int size = columns.symbol_size();
+  if (columns.time_delta_size() != size || std::ranges::count(others, size) != std::ssize(others)) {
+    throw Error("a batch has {} symbols, but not as many times, bids and spreads", size);
+  }
+  if (std::cmp_greater(size, kMaxBatchQuotes)) {
+    throw Error("a batch has {} quotes, but the limit is {}", size, kMaxBatchQuotes);
+  }
+  quotes.resize(size);
+  std::int64_t time_ns = 0;
+  for (int i = 0; i < size; ++i) {
+    if (columns.symbol(i) >= std::min<std::size_t>(symbols, kMaxInstruments)) {
+      throw Error("a quote names symbol number {}, but only {} have been defined",
+                  columns.symbol(i), symbols);
+    }
+    time_ns = wrapping_add(time_ns, columns.time_delta(i));
+    quotes[i].time = to_time(time_ns);
+    quotes[i].symbol = SymbolId{columns.symbol(i)};
+  }
+}
+
+void set_prices(Quote& quote, std::int64_t bid, std::int64_t spread, std::int64_t unit) {
+  quote.bid = {wrapping_multiply(bid, unit)};
+  quote.ask = {wrapping_multiply(wrapping_add(bid, spread), unit)};
+}
+
+/// Room for each symbol's previous bid, with 0 for the symbols of `quotes`.
+std::span<std::int64_t> fresh_bids(std::span<const Quote> quotes) {
+  thread_local std::vector<std::int64_t> bids(kMaxInstruments);
+  for (const Quote& quote : quotes) bids.at(index(quote.symbol)) = 0;
+  return bids;
+}
+
+std::string compress(std::string_view plain) {
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context{ZSTD_createCCtx(),
+                                                                                  ZSTD_freeCCtx};
+  std::string packed(ZSTD_compressBound(plain.size()), '\0');
+  const std::size_t size =
+      ZSTD_compressCCtx(context.get(), packed.data(), packed.size(), plain.data(), plain.size(), 1);
+  invariant(ZSTD_isError(size) == 0, "zstd compresses within its own bound");
+  packed.resize(size);
+  return packed;
+}
+
+[[noreturn]] void throw_damaged() { throw Error("a stored batch of quotes is damaged"); }
+
+std::string decompress(std::string_view packed) {
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context{ZSTD_createDCtx(),
+                                                                                  ZSTD_freeDCtx};
+  const auto size = ZSTD_getFrameContentSize(packed.data(), packed.size());
+  if (size > kMaxPackedBytes) throw_damaged();
+  std::string plain(size, '\0');
+  if (ZSTD_decompressDCtx(context.get(), plain.data(), size, packed.data(), packed.size()) !=
+      size) {
+    throw_damaged();
+  }
+  return plain;
+}
+
+}  // namespace
+
+wire::QuoteColumns to_columns(std::span<const Quote> quotes) {
+  std::uint32_t decimals = kMinDecimals;
+  for (const Quote& quote : quotes) decimals = decimals_of(quote, decimals);
+  const std::int64_t unit = kUnits[decimals];
+  wire::QuoteColumns columns;
+  columns.set_price_unit(unit);
+  write_stamps(quotes, columns);
+  const auto bid = add_column(columns.mutable_bid(), quotes.size());
+  const auto spread = add_column(columns.mutable_spread(), quotes.size());
+  for (std::size_t i = 0; i < quotes.size(); ++i) {
     bid[i] = quotes[i].bid.nanos / unit;
     spread[i] = wrapping_subtract(quotes[i].ask.nanos / unit, bid[i]);
   }
@@ -54,58 +133,52 @@ wire::QuoteColumns to_columns(std::span<const Quote> quotes) {
 
 void from_columns(const wire::QuoteColumns& columns, std::size_t symbols,
                   std::vector<Quote>& quotes) {
-  const int size = columns.symbol_size();
-  if (columns.time_delta_size() != size || columns.bid_size() != size ||
-      columns.spread_size() != size) {
-    throw Error("a batch's columns differ in length: {} symbols, {} times, {} bids and {} spreads",
-                size, columns.time_delta_size(), columns.bid_size(), columns.spread_size());
-  }
-  if (static_cast<std::size_t>(size) > kMaxBatchQuotes) {
-    throw Error("a batch has {} quotes, but the limit is {}", size, kMaxBatchQuotes);
-  }
+  read_stamps(columns, {columns.bid_size(), columns.spread_size()}, symbols, quotes);
   const std::int64_t unit = columns.price_unit();
-  if (size > 0 && unit <= 0) throw Error("a batch's price_unit is {}, but must be positive", unit);
-  quotes.resize(size);
-  std::int64_t time_ns = 0;
-  for (int i = 0; i < size; ++i) {
-    if (columns.symbol(i) >= symbols) {
-      throw Error("a quote names symbol number {}, but only {} have been defined",
-                  columns.symbol(i), symbols);
-    }
-    time_ns = wrapping_add(time_ns, columns.time_delta(i));
-    quotes[i] = {to_time(time_ns),
-                 SymbolId{columns.symbol(i)},
-                 {wrapping_multiply(columns.bid(i), unit)},
-                 {wrapping_multiply(wrapping_add(columns.bid(i), columns.spread(i)), unit)}};
+  if (!quotes.empty() && unit <= 0) {
+    throw Error("a batch's price_unit is {}, but must be positive", unit);
+  }
+  for (int i = 0; i < columns.bid_size(); ++i) {
+    set_prices(quotes[i], columns.bid(i), columns.spread(i), unit);
   }
 }
 
 std::string pack_quotes(std::span<const Quote> quotes) {
   if (quotes.empty()) return {};
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> kContext{
-      ZSTD_createCCtx(), ZSTD_freeCCtx};
-  const std::string plain = to_columns(quotes).SerializeAsString();
-  std::string packed(ZSTD_compressBound(plain.size()), '\0');
-  const std::size_t size = ZSTD_compressCCtx(kContext.get(), packed.data(), packed.size(),
-                                             plain.data(), plain.size(), 1);
-  invariant(ZSTD_isError(size) == 0, "zstd compresses within its own bound");
-  packed.resize(size);
-  return packed;
+  wire::PackedQuotes columns;
+  write_stamps(quotes, columns);
+  const auto decimals = add_column(columns.mutable_decimals(), quotes.size());
+  const auto bid_delta = add_column(columns.mutable_bid_delta(), quotes.size());
+  const auto spread = add_column(columns.mutable_spread(), quotes.size());
+  const std::span<std::int64_t> bids = fresh_bids(quotes);
+  for (std::size_t i = 0; i < quotes.size(); ++i) {
+    const Quote& quote = quotes[i];
+    decimals[i] = decimals_of(quote, kMinDecimals);
+    const std::int64_t unit = kUnits[decimals[i]];
+    const std::int64_t previous = std::exchange(bids[index(quote.symbol)], quote.bid.nanos);
+    bid_delta[i] = wrapping_subtract(quote.bid.nanos / unit, previous / unit);
+    spread[i] = wrapping_subtract(quote.ask.nanos / unit, quote.bid.nanos / unit);
+  }
+  return compress(columns.SerializeAsString());
 }
 
 void unpack_quotes(std::string_view packed, std::size_t symbols, std::vector<Quote>& quotes) {
   if (packed.empty()) return quotes.clear();
-  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> kContext{
-      ZSTD_createDCtx(), ZSTD_freeDCtx};
-  const auto size = ZSTD_getFrameContentSize(packed.data(), packed.size());
-  std::string plain(size <= kMaxColumnsBytes ? size : 0, '\0');
-  wire::QuoteColumns columns;
-  if (ZSTD_decompressDCtx(kContext.get(), plain.data(), plain.size(), packed.data(),
-                          packed.size()) != size ||
-      !columns.ParseFromString(plain)) {
-    throw Error("a stored batch of quotes is damaged");
+  // Reused, so that its columns do not grow from nothing for every batch.
+  thread_local wire::PackedQuotes reused;
+  wire::PackedQuotes& columns = reused;
+  if (!columns.ParseFromString(decompress(packed))) throw_damaged();
+  read_stamps(columns, {columns.decimals_size(), columns.bid_delta_size(), columns.spread_size()},
+              symbols, quotes);
+  const std::span<std::int64_t> bids = fresh_bids(quotes);
+  for (int i = 0; i < columns.decimals_size(); ++i) {
+    if (columns.decimals(i) >= kUnits.size()) throw_damaged();
+    const std::int64_t unit = kUnits[columns.decimals(i)];
+    std::int64_t& previous = bids[index(quotes[i].symbol)];
+    set_prices(quotes[i], wrapping_add(previous / unit, columns.bid_delta(i)), columns.spread(i),
+               unit);
+    previous = quotes[i].bid.nanos;
   }
-  from_columns(columns, symbols, quotes);
 }
 
 }  // namespace comove
