@@ -13,7 +13,10 @@ target_link_libraries(comove PRIVATE
   comove::files
   comove::generator
   comove::graph
+  comove::http
   comove::monitoring
+  comove::node
+  comove::roles
   comove::replay
   comove::search
   comove::supervisor

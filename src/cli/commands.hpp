@@ -9,6 +9,7 @@ namespace comove::cli {
 void add_export(CLI::App& app);
 void add_feed(CLI::App& app);
 void add_gen(CLI::App& app);
+void add_node(CLI::App& app);
 void add_plan(CLI::App& app);
 void add_screens(CLI::App& app);
 void add_settings(CLI::App& app);

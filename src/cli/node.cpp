@@ -1,0 +1,75 @@
+#include <sched.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+
+#include "cli/commands.hpp"
+#include "cluster/cluster_file.hpp"
+#include "http/server.hpp"
+#include "monitoring/monitor_server.hpp"
+#include "node/reception.hpp"
+#include "roles/factory/make_role.hpp"
+#include "roles/publisher/publisher.hpp"
+#include "system/system_env.hpp"
+
+namespace comove::cli {
+namespace {
+
+constexpr Duration kLeaveTimeout = 1s;
+
+struct Options {
+  std::string cluster;
+  std::string name;
+  std::string data;
+};
+
+/// A searcher takes every cycle it is given, so it gets only those that no other role wants.
+void yield_to_other_roles() {
+  const sched_param none{};
+  if (::sched_setscheduler(0, SCHED_IDLE, &none) != 0) spdlog::warn("cannot lower the priority");
+}
+
+void run(const Options& options) {
+  const Cluster cluster = load_cluster(options.cluster);
+  require_node_credentials(cluster);
+  const NodeSpec& spec = cluster.node(options.name);
+  spdlog::set_default_logger(spdlog::default_logger()->clone(spec.name));
+
+  PrometheusMetrics metrics(spec);
+  SystemEnv env(cluster.credentials, options.data, &metrics);
+  const auto role = make_role(env, cluster, spec);
+  wire::NodeStatus identity;
+  identity.set_pid(::getpid());
+  identity.set_data(std::filesystem::absolute(options.data));
+  Reception reception(env, cluster, spec, *role, identity);
+  const Handle monitor =
+      serve_monitor(env, cluster, spec, metrics, [&] { return reception.status(); });
+  std::optional<http::Server> screens;
+  if (auto* publisher = dynamic_cast<Publisher*>(role.get())) {
+    screens.emplace(env, cluster, spec, *publisher);
+  }
+  if (spec.role == RoleKind::kSearcher) yield_to_other_roles();
+
+  Handle deadline;
+  const Handle interrupt = env.on_interrupt([&] {
+    deadline = env.after(kLeaveTimeout, [&] { env.stop(); });
+    role->leave([&] { env.stop(); });
+  });
+  env.run();
+}
+
+}  // namespace
+
+void add_node(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand("node", "Run one node of a cluster");
+  command.add_option("--cluster", options->cluster, "The cluster file")->required();
+  command.add_option("--name", options->name, "The node, such as gateway-1")->required();
+  command.add_option("--data", options->data, "The node's own folder")->required();
+  command.callback([options] { run(*options); });
+}
+
+}  // namespace comove::cli

@@ -1,0 +1,31 @@
+#include "roles/factory/make_role.hpp"
+
+#include "base/error.hpp"
+#include "roles/correlator/correlator.hpp"
+#include "roles/gateway/gateway.hpp"
+#include "roles/judge/judge.hpp"
+#include "roles/publisher/publisher.hpp"
+#include "roles/relay/relay.hpp"
+#include "roles/searcher/searcher.hpp"
+
+namespace comove {
+
+std::unique_ptr<Role> make_role(Env& env, const Cluster& cluster, const NodeSpec& spec) {
+  switch (spec.role) {
+    case RoleKind::kGateway:
+      return std::make_unique<Gateway>(env, cluster, spec);
+    case RoleKind::kCorrelator:
+      return std::make_unique<Correlator>(env, cluster, spec);
+    case RoleKind::kRelay:
+      return std::make_unique<Relay>(env, cluster, spec);
+    case RoleKind::kSearcher:
+      return std::make_unique<Searcher>(env, cluster, spec);
+    case RoleKind::kJudge:
+      return std::make_unique<Judge>(env, cluster, spec);
+    case RoleKind::kPublisher:
+      return std::make_unique<Publisher>(env, cluster, spec);
+  }
+  broken_invariant("every role can be built", std::source_location::current());
+}
+
+}  // namespace comove
