@@ -1,0 +1,95 @@
+#include "sim/cluster/deployment.hpp"
+
+#include <optional>
+
+#include "roles/factory/make_role.hpp"
+#include "sim/cluster/screens.hpp"
+#include "wire/settings.hpp"
+
+namespace comove::sim {
+namespace {
+
+Cluster make_cluster(int gateways) {
+  Cluster cluster{.id = "simulated", .settings = wire::default_settings()};
+  cluster.settings.set_window(12);
+  cluster.settings.set_min_moves(4);
+  cluster.settings.set_max_gap(4);
+  cluster.settings.set_groups(3);
+  wire::View& neutral = *cluster.settings.add_views();
+  neutral.set_name("neutral");
+  neutral.set_threshold_e4(4000);
+  neutral.set_market_neutral(true);
+  neutral.set_horizon(2);
+  cluster.tuning.stripes = 2;
+  cluster.tuning.fan_out = 4;
+
+  using enum RoleKind;
+  for (const auto& [role, count] : {std::pair{kGateway, gateways},
+                                    {kCorrelator, 4},
+                                    {kRelay, 3},
+                                    {kSearcher, 4},
+                                    {kJudge, 2},
+                                    {kPublisher, 3}}) {
+    for (int i = 1; i <= count; ++i) {
+      const std::string name = fmt::format("{}-{}", to_string(role), i);
+      cluster.nodes.push_back({.name = name, .role = role, .address = {name, 1}, .http_port = 2});
+    }
+  }
+  return cluster;
+}
+
+}  // namespace
+
+struct Deployment::Node {
+  Node(Env& env, const Cluster& cluster, const NodeSpec& spec)
+      : role(make_role(env, cluster, spec)), reception(env, cluster, spec, *role) {}
+
+  std::unique_ptr<Role> role;
+  Reception reception;
+  std::optional<ScreenPort> screens;
+};
+
+Deployment::Deployment(World& world, History& history, int gateways)
+    : world_(world), cluster_(make_cluster(gateways)) {
+  for (const NodeSpec& spec : cluster_.nodes) {
+    Machine& machine = world.machine(spec.name);
+    machine.conditions.slice = spec.role == RoleKind::kSearcher ? 5ms : 100us;
+    machine.boot([this, &history, &spec](Env& env) {
+      auto node = std::make_shared<Node>(env, cluster_, spec);
+      if (auto* publisher = dynamic_cast<Publisher*>(node->role.get())) {
+        node->screens.emplace(world_, history, spec, *publisher);
+      }
+      nodes_[spec.name] = node;
+      return node;
+    });
+  }
+}
+
+Deployment::~Deployment() {
+  for (const NodeSpec& spec : cluster_.nodes) world_.machine(spec.name).kill();
+}
+
+wire::NodeStatus Deployment::status(const std::string& name) const {
+  const auto node = nodes_.at(name).lock();
+  return node ? node->reception.status() : wire::NodeStatus();
+}
+
+std::string Deployment::leader() const {
+  for (const NodeSpec& spec : cluster_.nodes) {
+    if (status(spec.name).leader()) return spec.name;
+  }
+  return cluster_.nodes.front().name;
+}
+
+void Deployment::stop_gracefully(const std::string& name) {
+  Machine& machine = world_.machine(name);
+  const auto stop = [&machine, node = nodes_.at(name)] {
+    if (!node.expired()) machine.kill();
+  };
+  world_.after(1s, stop);
+  machine.schedule(0s, [this, name, stop] {
+    nodes_.at(name).lock()->role->leave([this, stop] { world_.after(0s, stop); });
+  });
+}
+
+}  // namespace comove::sim

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+
+#include "client/feed_client.hpp"
+#include "sim/cluster/history.hpp"
+#include "sim/world/world.hpp"
+
+namespace comove::sim {
+
+/// One run of one of `lines` feed lines, which share a market of 40 instruments in four sectors.
+/// Some of its quotes are unusable, late, far ahead or tied in time.
+class Producer {
+ public:
+  static constexpr int kInstruments = 40;
+
+  Producer(World& world, Env& env, const Cluster& cluster, History& history, int line, int lines);
+
+ private:
+  void tick();
+  void send(int instrument, UnixNanos time);
+
+  World& world_;
+  Env& env_;
+  Run& run_;
+  int line_;
+  int lines_;
+  FeedClient client_;
+  Handle ticker_;
+};
+
+}  // namespace comove::sim

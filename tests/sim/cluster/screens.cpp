@@ -1,0 +1,98 @@
+#include "sim/cluster/screens.hpp"
+
+#include <algorithm>
+
+namespace comove::sim {
+
+ScreenPort::ScreenPort(World& world, History& history, const NodeSpec& spec, Publisher& publisher)
+    : world_(world), history_(history), publisher_(publisher) {
+  Env& env = world.machine(spec.name);
+  listener_ = env.listen({spec.address.host, spec.http_port}, [this](std::unique_ptr<Link> link) {
+    const auto connection = connections_.insert(connections_.end(), {std::move(link)});
+    connection->link->set_handlers(
+        {[this, connection](wire::Message& message) { receive(*connection, message.status()); },
+         [this, connection](std::string_view) { connections_.erase(connection); }});
+  });
+  poller_ = env.every(world.between(200ms, 300ms), [this] {
+    history_.polled.push_back(
+        {world_.true_time(), publisher_.latest("default").json, publisher_.newest("default")});
+  });
+}
+
+void ScreenPort::receive(Connection& connection, const wire::NodeStatus& request) {
+  if (connection.subscription) {
+    connection.subscription->probe();
+  } else {
+    const auto after =
+        request.version() == 0 ? std::nullopt : std::optional{to_version(request.version())};
+    connection.record = &history_.written[history_.written.size()];
+    connection.record->view = request.name();
+    connection.subscription =
+        publisher_.subscribe(request.name(), after, [this, &connection] { write(connection); });
+  }
+  write(connection);
+}
+
+void ScreenPort::write(Connection& connection) {
+  while (const auto next = connection.subscription->next()) {
+    connection.record->messages.push_back(
+        {world_.true_time(), next->text(), publisher_.newest(connection.record->view)});
+    wire::Message message;
+    message.mutable_status()->set_detail(next->text());
+    connection.link->send(message);
+  }
+}
+
+Screen::Screen(World& world, Env& env, const Cluster& cluster, Stream& record, std::size_t links)
+    : world_(world),
+      env_(env),
+      publishers_(cluster.with_role(RoleKind::kPublisher)),
+      record_(record),
+      merger_(1s, links, env.now()),
+      links_(links),
+      targets_(links, publishers_.size()),
+      ticker_(env.every(100ms, [this] { tick(); })) {}
+
+void Screen::dial(std::size_t link) {
+  std::size_t target = world_.random().below(publishers_.size());
+  while (std::ranges::count(targets_, target) > 0) target = (target + 1) % publishers_.size();
+  targets_[link] = target;
+  merger_.dialing(link, env_.now());
+  links_[link] = env_.connect({publishers_[target]->address.host, publishers_[target]->http_port});
+  links_[link]->set_handlers({[this, link](wire::Message& message) {
+                                const auto decoded = screen::decode(message.status().detail());
+                                for (const auto& each :
+                                     merger_.receive(link, decoded, env_.now())) {
+                                  show(each);
+                                }
+                              },
+                              [this, link](std::string_view) { redial(link); }});
+  wire::Message request;
+  request.mutable_status()->set_name(record_.view);
+  request.mutable_status()->set_version(count(merger_.covered().value_or(Version{})));
+  links_[link]->send(request);
+}
+
+void Screen::redial(std::size_t link) {
+  merger_.closed(link);
+  links_[link].reset();
+}
+
+void Screen::tick() {
+  for (std::size_t link = 0; link < links_.size(); ++link) {
+    if (merger_.is_silent(link, env_.now()) || merger_.should_move(link, env_.now())) redial(link);
+    if (!links_[link]) dial(link);
+    if (merger_.take_probe(link, env_.now())) {
+      wire::Message probe;
+      probe.mutable_status();
+      links_[link]->send(probe);
+    }
+  }
+  if (const auto stale = merger_.check(env_.now())) show(*stale);
+}
+
+void Screen::show(const screen::Message& message) {
+  record_.messages.push_back({world_.true_time(), screen::encode(message)});
+}
+
+}  // namespace comove::sim
