@@ -11,13 +11,17 @@ Peers::Peers(Env& env, const Config& config, Handlers handlers)
     : config_(config),
       handlers_(std::move(handlers)),
       dialers_(config.replicas.size()),
-      callers_(config.replicas.size()) {
+      callers_(config.replicas.size()),
+      boots_(config.replicas.size()) {
   for (std::size_t peer = 0; peer < config.replicas.size(); ++peer) {
     if (peer != config.rank) {
       ranks_.push_back(peer);
-      dialers_[peer] = std::make_unique<Dialer>(
-          env, std::vector{config.replicas[peer].address}, config.hello,
-          Dialer::Handlers{.on_open = [this, peer] { handlers_.on_dialled(peer); }});
+      dialers_[peer] =
+          std::make_unique<Dialer>(env, std::vector{config.replicas[peer].address}, config.hello,
+                                   Dialer::Handlers{.on_open = [this, peer] {
+                                     boots_[peer].reset();
+                                     handlers_.on_dialled(peer);
+                                   }});
     }
   }
 }
@@ -35,6 +39,7 @@ void Peers::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
             if (!message.has_log()) {
               throw Error("a replica may send only log messages");
             }
+            if (message.log().has_poll()) notice_boot(peer, message.log().poll().boot());
             handlers_.on_message(peer, *message.mutable_log());
           },
       .on_close =
@@ -45,6 +50,13 @@ void Peers::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
   });
   callers_[peer] = std::move(link);
   handlers_.on_accepted(peer);
+}
+
+void Peers::notice_boot(std::size_t peer, std::uint64_t boot) {
+  // After a power cut our link to the earlier boot is merely silent, and slow to time out.
+  if (std::exchange(boots_[peer], boot).value_or(boot) != boot && is_open(peer)) {
+    dialers_[peer]->redial("the peer has restarted");
+  }
 }
 
 void Peers::send(std::size_t peer, wire::LogMessage message) {

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "log/entry.hpp"
@@ -43,11 +44,15 @@ class Peers {
   std::size_t backlog_bytes(std::size_t peer) const { return dialers_[peer]->backlog_bytes(); }
 
  private:
+  void notice_boot(std::size_t peer, std::uint64_t boot);
+
   const Config& config_;
   Handlers handlers_;
   std::vector<std::size_t> ranks_;
   std::vector<std::unique_ptr<Dialer>> dialers_;
   std::vector<std::unique_ptr<Link>> callers_;
+  /// The boot that each peer has polled from since our link to it opened.
+  std::vector<std::optional<std::uint64_t>> boots_;
 };
 
 }  // namespace comove::log

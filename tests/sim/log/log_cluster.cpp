@@ -116,8 +116,8 @@ LogCluster::LogCluster(std::uint64_t seed, std::size_t replicas, Config config)
     cluster_.nodes.push_back({.name = host(rank), .address = {host(rank), 1}});
     config_.replicas.push_back({host(rank), {host(rank), 1}});
   }
-  network().inspector = [this](const auto& from, const auto& to, const wire::Message& message) {
-    return !message.has_log() || inspect(from[1] - '0', to[1] - '0', message.log());
+  network().inspector = [this](const auto& from, const auto& to, wire::Message& message) {
+    return !message.has_log() || inspect(from[1] - '0', to[1] - '0', *message.mutable_log());
   };
   for (std::size_t rank = 0; rank < replicas; ++rank) {
     machine(rank).boot([this, rank](Env& env) {
@@ -241,12 +241,12 @@ void LogCluster::fail(const std::string& what) {
     violation_ = fmt::format("at {} ms: {}", to_millis(world_.elapsed()), what);
 }
 
-bool LogCluster::inspect(std::size_t from, std::size_t to, const wire::LogMessage& message) {
+bool LogCluster::inspect(std::size_t from, std::size_t to, wire::LogMessage& message) {
   if (message.has_append() &&
       leaders_.try_emplace(message.append().term(), from).first->second != from) {
     fail(fmt::format("term {} has two leaders", message.append().term()));
   }
-  return !hold || !hold(from, to, message);
+  return !tamper || tamper(from, to, message);
 }
 
 void LogCluster::applied(std::size_t rank, Index index, const Committed& entry) {

@@ -65,8 +65,8 @@ class LogCluster {
   std::optional<Duration> load_period = 5ms;
   /// The share of entries whose durability is checked, which is slow.
   double audit_share = 1;
-  /// While it returns true, the message and all behind it on its link wait.
-  std::function<bool(std::size_t from, std::size_t to, const wire::LogMessage&)> hold;
+  /// As Network::inspector, for the log's messages. One that it clears is lost.
+  std::function<bool(std::size_t from, std::size_t to, wire::LogMessage&)> tamper;
 
  private:
   class Process;
@@ -83,7 +83,7 @@ class LogCluster {
   };
 
   void fail(const std::string& what);
-  bool inspect(std::size_t from, std::size_t to, const wire::LogMessage& message);
+  bool inspect(std::size_t from, std::size_t to, wire::LogMessage& message);
   void applied(std::size_t rank, Index index, const Committed& entry);
   void audit(Index index);
   bool holds(std::size_t rank, Index index);

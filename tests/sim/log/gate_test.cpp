@@ -1,0 +1,293 @@
+// Schedules that break the log if one rule of the rejoin gate is left out. Random faults almost
+// never produce them.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "sim/log/log_cluster.hpp"
+
+namespace comove::log {
+namespace {
+
+using Message = wire::LogMessage;
+
+/// Starts from a quiet cluster whose replicas all hold the same log, and ends by healing it.
+class Scripted : public testing::TestWithParam<int> {
+ protected:
+  explicit Scripted(std::size_t replicas) : cluster(GetParam(), replicas, Config{}) {
+    cluster.settle();
+    EXPECT_TRUE(cluster.commits(20, 5s));
+    cluster.load_period.reset();
+    run_for(300ms);
+    leader = cluster.settle();
+    cluster.tamper = [this](std::size_t from, std::size_t to, Message& message) {
+      if (message.has_append() && starved.contains(to)) message.mutable_append()->clear_entries();
+      if (drop && drop(from, to, message)) message.Clear();
+      return !hold || !hold(from, to, message);
+    };
+  }
+
+  void TearDown() override {
+    cluster.tamper = nullptr;
+    cluster.network().heal();
+    for (std::size_t rank = 0; rank < cluster.size(); ++rank) {
+      cluster.machine(rank).conditions = {};
+      cluster.machine(rank).reboot();
+    }
+    cluster.load_period = 5ms;
+    EXPECT_TRUE(cluster.commits(20, 10s));
+    cluster.settle();
+    EXPECT_TRUE(cluster.converges(10s));
+    EXPECT_EQ(cluster.violation(), "");
+  }
+
+  void run_for(Duration duration) { cluster.world().run_for(duration); }
+  bool await(const std::function<bool()>& done, Duration limit = 2s) {
+    return cluster.world().run_until(done, limit);
+  }
+  bool opens(std::size_t rank, Duration limit) {
+    return await([&] { return !cluster.status(rank).gated; }, limit);
+  }
+  std::size_t follower(std::size_t n) const { return (leader + 1 + n) % cluster.size(); }
+  void stall(std::size_t rank, bool on) { cluster.machine(rank).conditions.lanes_stalled = on; }
+  void separate(std::size_t a, std::size_t b) {
+    cluster.network().cut(LogCluster::host(a), LogCluster::host(b));
+    cluster.network().cut(LogCluster::host(b), LogCluster::host(a));
+  }
+  void restart_from(std::size_t rank, const sim::DiskImage& image) {
+    cluster.replace_disk(rank, image);
+    cluster.machine(rank).reboot();
+  }
+
+  /// Puts a new entry on the disk of `only` and no other, and then restarts `only` without it. No
+  /// follower gets entries afterwards, and the leader's disk stays stalled if it was.
+  void store_and_forget(std::size_t only) {
+    const sim::DiskImage before = cluster.disk(only).durable_image();
+    for (std::size_t rank = 0; rank < cluster.size(); ++rank) starved.insert(rank);
+    starved.erase(only);
+    entry = cluster.append(leader);
+    run_for(30ms);
+    ASSERT_NE(cluster.disk(only).durable_image(), before);
+    starved.insert(only);
+    restart_from(only, before);
+  }
+
+  LogCluster cluster;
+  std::size_t leader = 0;
+  Index entry = 0;
+  /// These get heartbeats, but no entries.
+  std::set<std::size_t> starved;
+  std::function<bool(std::size_t from, std::size_t to, const Message&)> drop;
+  std::function<bool(std::size_t from, std::size_t to, const Message&)> hold;
+};
+
+struct GateOfThree : Scripted {
+  GateOfThree() : Scripted(3) {}
+};
+struct GateOfFive : Scripted {
+  GateOfFive() : Scripted(5) {}
+};
+
+TEST_P(GateOfThree, IgnoresAnAcknowledgementFromAnEarlierBoot) {
+  stall(leader, true);
+  hold = [&](std::size_t, std::size_t, const Message& message) {
+    return entry != 0 && message.appended().last().index() >= entry;
+  };
+  store_and_forget(follower(0));
+  ASSERT_TRUE(opens(follower(0), 500ms));
+  hold = nullptr;
+  stall(leader, false);
+  EXPECT_FALSE(cluster.commits(1, 300ms));
+}
+
+TEST_P(GateOfThree, StaysShutWhileTheLeaderCountsOnALostEntry) {
+  stall(leader, true);
+  store_and_forget(follower(0));
+  EXPECT_FALSE(opens(follower(0), 400ms));
+  stall(leader, false);
+  EXPECT_TRUE(cluster.commits(1, 100ms));
+  EXPECT_FALSE(opens(follower(0), 400ms));
+}
+
+TEST_P(GateOfThree, AsksAgainAfterEveryPeerHasAnswered) {
+  const std::size_t forgetful = follower(0);
+  const std::size_t other = follower(1);
+  stall(leader, true);
+  store_and_forget(forgetful);
+  run_for(100ms);
+  // `other` has answered without the entry. Now the entry commits, and the leader loses it too.
+  drop = [&](std::size_t from, std::size_t, const Message& m) {
+    return from == other && m.has_answer();
+  };
+  starved.erase(other);
+  ASSERT_TRUE(cluster.commits(1, 300ms));
+  cluster.machine(leader).lose_power();
+  stall(leader, false);
+  cluster.machine(leader).reboot();
+  EXPECT_FALSE(opens(forgetful, 500ms));
+}
+
+TEST_P(GateOfThree, AdoptsTheTermThatItHadForgotten) {
+  const std::size_t old_leader = leader;
+  const sim::DiskImage images[] = {cluster.disk(follower(0)).durable_image(),
+                                   cluster.disk(follower(1)).durable_image()};
+  cluster.machine(old_leader).pause(1s);
+  cluster.network().isolate(LogCluster::host(old_leader));
+  run_for(700ms);
+  const std::size_t new_leader = cluster.leader().value();
+  ASSERT_NE(new_leader, old_leader);
+  cluster.append(new_leader);
+  ASSERT_TRUE(cluster.commits(1, 100ms));
+
+  // The old leader wakes up to a follower that is back in the old term, and hears no other leader.
+  const std::size_t forgetful = new_leader == follower(0) ? follower(1) : follower(0);
+  drop = [&](std::size_t from, std::size_t, const Message& m) {
+    return from == new_leader && !m.has_answer();
+  };
+  restart_from(forgetful, images[forgetful == follower(0) ? 0 : 1]);
+  cluster.network().heal();
+  separate(old_leader, new_leader);
+  cluster.load_period = 5ms;
+  EXPECT_FALSE(cluster.commits(1, 1s));
+}
+
+TEST_P(GateOfThree, NeverVotesTwiceInATerm) {
+  const std::size_t winner = follower(0);
+  const std::size_t forgetful = follower(1);
+  const std::size_t rival = leader;
+  const sim::DiskImage before = cluster.disk(forgetful).durable_image();
+  const std::uint64_t term = cluster.status(leader).term + 1;
+  // The winner's first entry stays off its disk, so the floor does not keep the rival out.
+  cluster.machine(rival).pause(400ms);
+  cluster.network().isolate(LogCluster::host(rival));
+  drop = [&](std::size_t from, std::size_t, const Message& m) {
+    if (m.has_vote() && !m.vote().pre_vote()) stall(winner, true);
+    return from != rival && (m.has_append() || (m.has_vote_request() && from != winner));
+  };
+  ASSERT_TRUE(await([&] { return cluster.status(winner).leader == winner; }));
+  ASSERT_EQ(cluster.status(winner).term, term);
+  drop = [&](std::size_t from, std::size_t, const Message& m) {
+    return from != rival && (m.has_append() || m.has_vote_request());
+  };
+  restart_from(forgetful, before);
+  cluster.network().heal();
+  separate(rival, winner);
+  ASSERT_TRUE(await(
+      [&] { return cluster.status(rival).leader == rival && cluster.status(rival).term >= term; },
+      5s));
+  EXPECT_GT(cluster.status(rival).term, term);
+}
+
+TEST_P(GateOfThree, WaitsForTheOnlyOtherHolderOfAnEntry) {
+  starved = {follower(1)};
+  cluster.append(leader);
+  ASSERT_TRUE(cluster.commits(1, 100ms));
+  cluster.machine(leader).lose_power();
+  starved = {};
+  restart_from(follower(0), {});
+  cluster.load_period = 5ms;
+  EXPECT_FALSE(cluster.commits(1, 3s));
+  // The holder is back, but may not lead.
+  drop = [&](std::size_t from, std::size_t, const Message& m) {
+    return from == leader && m.has_vote_request();
+  };
+  cluster.machine(leader).reboot();
+  EXPECT_FALSE(cluster.commits(1, 3s));
+}
+
+TEST_P(GateOfThree, ABlankReplacementStandsInForAMachineThatIsGone) {
+  cluster.machine(follower(0)).lose_power();
+  cluster.machine(leader).lose_power();
+  cluster.machine(leader).reboot();
+  cluster.load_period = 5ms;
+  EXPECT_FALSE(cluster.commits(1, 2s));
+  restart_from(follower(0), {});
+  EXPECT_TRUE(cluster.commits(1, 3s));
+}
+
+TEST_P(GateOfFive, RestartsEachReplicaWhileAnotherIsDown) {
+  cluster.machine(leader).lose_power();
+  cluster.load_period = 5ms;
+  for (std::size_t n = 0; n < 4; ++n) {
+    restart_from(follower(n), {});
+    EXPECT_TRUE(opens(follower(n), 3s));
+    EXPECT_TRUE(cluster.commits(10, 1s));
+  }
+}
+
+TEST_P(GateOfFive, StaysShutWhileAnUnheardLeaderCountsOnALostEntry) {
+  store_and_forget(follower(0));
+  separate(leader, follower(0));
+  EXPECT_FALSE(opens(follower(0), 1s));
+  starved.erase(follower(1));
+  EXPECT_TRUE(cluster.commits(1, 300ms));
+  EXPECT_FALSE(opens(follower(0), 1s));
+}
+
+TEST_P(GateOfFive, DoesNotTakeTheWordOfAnotherGatedReplica) {
+  // A new leader commits an entry with two followers, which then both lose it. The old leader and
+  // its last follower know nothing of this.
+  const std::size_t old_leader = leader;
+  const std::size_t loyal = follower(3);
+  const std::vector<std::size_t> rest{follower(0), follower(1), follower(2)};
+  std::map<std::size_t, sim::DiskImage> before;
+  for (const std::size_t rank : rest) before[rank] = cluster.disk(rank).durable_image();
+  for (const std::size_t rank : {old_leader, loyal}) {
+    cluster.machine(rank).pause(800ms);
+    for (const std::size_t other : rest) separate(rank, other);
+  }
+  run_for(700ms);
+  const std::size_t new_leader = cluster.leader().value();
+  ASSERT_NE(new_leader, old_leader);
+  cluster.append(new_leader);
+  ASSERT_TRUE(cluster.commits(1, 50ms));
+  cluster.machine(new_leader).lose_power();
+  before.erase(new_leader);
+  for (const auto& [rank, image] : before) restart_from(rank, image);
+  cluster.network().heal();
+  cluster.load_period = 5ms;
+  EXPECT_FALSE(cluster.commits(1, 3s));
+}
+
+TEST_P(GateOfFive, ACandidateDoesNotCountAVoteThatWasLost) {
+  const std::size_t candidate = follower(0);
+  const std::size_t forgetful = follower(1);
+  const std::size_t late = follower(2);
+  const sim::DiskImage before = cluster.disk(forgetful).durable_image();
+  const std::uint64_t term = cluster.status(leader).term;
+  // The leader's invitation starts an election that at first only `forgetful` hears of.
+  hold = [&](std::size_t from, std::size_t to, const Message& m) {
+    return from == candidate && to != forgetful && m.has_vote_request();
+  };
+  drop = [&](std::size_t from, std::size_t to, const Message& m) {
+    return to == leader && m.has_appended() && m.appended().term() > term && from != late;
+  };
+  cluster.tamper = [&, inner = cluster.tamper](std::size_t from, std::size_t to, Message& m) {
+    if (m.has_answer() && from != candidate) m.mutable_answer()->set_fit(false);
+    return inner(from, to, m);
+  };
+  run_for(200ms);
+  cluster.log(leader).hand_over();
+  ASSERT_TRUE(await([&] { return cluster.status(forgetful).term > term; }));
+  run_for(20ms);
+  cluster.machine(candidate).pause(1s);
+  separate(candidate, forgetful);
+  restart_from(forgetful, before);
+  ASSERT_TRUE(opens(forgetful, 500ms));
+
+  // The old leader commits with `forgetful` and one more, and only then does `late` vote.
+  starved = {late};
+  ASSERT_TRUE(await([&] { return cluster.append(leader) != 0; }, 400ms));
+  ASSERT_TRUE(cluster.commits(1, 100ms));
+  for (const std::size_t rank : {leader, forgetful, follower(3)}) separate(late, rank);
+  hold = [&](std::size_t from, std::size_t to, const Message&) {
+    return from == candidate && to != late;
+  };
+  EXPECT_FALSE(await([&] { return cluster.status(candidate).leader == candidate; }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, GateOfThree, testing::Range(1, 9));
+INSTANTIATE_TEST_SUITE_P(Seeds, GateOfFive, testing::Range(1, 9));
+
+}  // namespace
+}  // namespace comove::log
