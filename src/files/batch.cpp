@@ -66,9 +66,8 @@ class BatchParser {
       return skip(Skip::kDated1970);
     }
     for (const Layout::Series& series : layout_.series) {
-      const PriceCell bid = parse_price(cells[series.bid], layout_.price_style);
-      const PriceCell ask =
-          series.ask == series.bid ? bid : parse_price(cells[series.ask], layout_.price_style);
+      const PriceCell bid = price_in(cells, series.bid);
+      const PriceCell ask = series.ask == series.bid ? bid : price_in(cells, series.ask);
       const std::string_view symbol = layout_.symbol ? symbol_of(cells) : series.symbol;
       if (bid.status == PriceStatus::kMissing || ask.status == PriceStatus::kMissing) {
         skip(Skip::kNoPrice);
@@ -82,10 +81,16 @@ class BatchParser {
     }
   }
 
+  PriceCell price_in(Cells cells, std::size_t column) const try {
+    return parse_price(cells[column], layout_.price_style);
+  } catch (const Error& error) {
+    throw Error("under {}: {}", shown(layout_.headings[column]), error.what());
+  }
+
   void check_width(Cells cells) const {
     const std::size_t width = layout_.headings.size();
     if (cells.size() < width) {
-      throw Error("{} cells under {} headings; is the row cut short?", cells.size(), width);
+      throw Error("the row has {} of its {} cells; is it cut short?", cells.size(), width);
     }
     if (!std::ranges::all_of(cells.subspan(width), &std::string_view::empty)) {
       throw Error("{} cells under {} headings; a cell that holds {} needs double quotes",

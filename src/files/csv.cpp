@@ -5,7 +5,9 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <boost/locale/utf.hpp>
+#include <cstring>
 
 #include "base/error.hpp"
 
@@ -15,6 +17,28 @@ namespace {
 constexpr std::size_t kNone = std::string_view::npos;
 
 bool is_blank(char c) { return c == ' ' || c == '\t' || c == '\r'; }
+
+/// The high bit of the first byte of `word` that is `byte`, and perhaps of later ones.
+constexpr std::uint64_t mark_byte(std::uint64_t word, char byte) {
+  static_assert(std::endian::native == std::endian::little);
+  constexpr std::uint64_t kOnes = 0x0101010101010101;
+  const std::uint64_t zeroed = word ^ (kOnes * static_cast<std::uint8_t>(byte));
+  return (zeroed - kOnes) & ~zeroed & (kOnes << 7);
+}
+
+/// The first separator or newline from `at` on, or the end. Cells are too short for memchr to pay.
+std::size_t cell_end(std::string_view text, std::size_t at, char separator) {
+  for (std::uint64_t word = 0; at + sizeof word <= text.size(); at += sizeof word) {
+    std::memcpy(&word, text.data() + at, sizeof word);
+    if (const std::uint64_t marks = mark_byte(word, separator) | mark_byte(word, '\n')) {
+      return at + std::countr_zero(marks) / 8;
+    }
+  }
+  while (at < text.size() && text[at] != separator && text[at] != '\n') {
+    ++at;
+  }
+  return at;
+}
 
 /// The quote that closes the one at `open`.
 std::size_t closing_quote(std::string_view text, std::size_t open) {
@@ -66,13 +90,8 @@ bool CsvRows::read_row() {
 }
 
 std::string_view CsvRows::read_plain() {
-  const char* const start = text_.data() + at_;
-  const char* end = start;
-  for (const char* last = text_.end(); end != last && *end != separator_ && *end != '\n';) {
-    ++end;
-  }
-  at_ += end - start;
-  return {start, end};
+  const std::size_t start = std::exchange(at_, cell_end(text_, at_, separator_));
+  return {text_.data() + start, at_ - start};
 }
 
 std::optional<std::string_view> CsvRows::read_quoted() {
@@ -142,7 +161,7 @@ std::optional<std::size_t> find_heading(std::span<const std::string> keys,
 }
 
 bool is_missing(std::string_view cell) {
-  constexpr auto kWords = std::to_array<std::string_view>(
+  static constexpr auto kWords = std::to_array<std::string_view>(
       {"",     "-",   "--", ".",  "nan", "nat", "na",  "n/a", "#n/a", "<na>", "null",
        "none", "\\n", "0n", "0w", "-0w", "0np", "0nt", "0nn", "0nz",  "inf",  "-inf"});
   return cell.size() <= 4 &&

@@ -60,21 +60,29 @@ bool is_two_level(const Row& upper, const Row& lower) {
          is_full(lower) && is_field_row(upper) != is_field_row(lower);
 }
 
-/// Whether `below` can be the first row of data under `headings`, which a title's next row is not.
-bool fits(const Row& headings, const Row& below) {
+/// Whether `below` cannot be under `headings`, as it is the real header and they are a title.
+bool is_title(const Row& headings, const Row& below) {
   const auto width = [](const Row& row) {
     return row.rend() - std::ranges::find_if(row.rbegin(), row.rend(), &std::string::size);
   };
-  const bool is_header = find_heading(keys_of(below), headings::kTime) &&
-                         width(below) > width(headings) &&
-                         std::ranges::none_of(below, starts_with_digit);
-  return width(headings) >= 2 && !is_header && std::ranges::any_of(below, has_digit);
+  const Row keys = keys_of(below);
+  // A symbol such as T or TS makes a row of data look like a header, but for its numbers.
+  const bool is_header =
+      find_heading(keys, headings::kTime) &&
+      (std::ranges::none_of(below, starts_with_digit) ||
+       (keys.front().size() > 2 && find_heading({keys.data(), 1}, headings::kTime)));
+  return width(headings) < 2 || (is_header && width(below) >= width(headings));
 }
 
-/// `rows` has just read the last row of headings.
-Header make_header(std::string_view start, char separator, const CsvRows& rows, Row headings) {
+/// `rows` has just read the last row of headings. A row of units below them is passed over.
+Header make_header(std::string_view start, char separator, CsvRows rows, Row headings) {
+  const std::uint64_t line = rows.line();
+  if (CsvRows ahead = rows;
+      line != 0 && ahead.next() && std::ranges::none_of(ahead.cells(), has_digit)) {
+    rows.next();
+  }
   Header header{.separator = separator,
-                .line = rows.line(),
+                .line = line,
                 .lines = rows.lines_read(),
                 .bytes = rows.bytes_read(),
                 .headings = std::move(headings)};
@@ -110,8 +118,11 @@ std::optional<Header> find_with(std::string_view start, char separator,
       header.headings.front() = header.keys.front() = "time";
       return header;
     }
-    if (names_time(row, options) && (below.empty() || fits(row, below))) {
-      return make_header(start, separator, rows, std::move(row));
+    if (names_time(row, options) && !is_title(row, below)) {
+      Header header = make_header(start, separator, rows, std::move(row));
+      if (header.sample.empty() || std::ranges::any_of(header.sample.front(), has_digit)) {
+        return header;
+      }
     }
   }
   return std::nullopt;

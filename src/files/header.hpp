@@ -30,7 +30,7 @@ struct Header {
 };
 
 /// Finds the separator and the headings at the start of a file: the first row that has a heading
-/// for the time and is as wide as the rows below it. Nothing if there is none.
+/// for the time and numbers below it. Nothing if there is none.
 std::optional<Header> find_header(std::string_view start, const ReadOptions& options);
 
 }  // namespace comove

@@ -129,7 +129,8 @@ PriceCell parse_price(std::string_view text, PriceStyle style) {
       return {.price = *price};
     }
   }
-  if (text.empty() || is_sentinel(text) || is_missing(text)) {
+  // A spreadsheet's failed formulas start with #.
+  if (text.empty() || text.starts_with('#') || is_sentinel(text) || is_missing(text)) {
     return {PriceStatus::kMissing};
   }
   if (const auto number = parse_decimal(text, style.decimal_mark)) {

@@ -1,5 +1,7 @@
 #include "files/scan.hpp"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -7,6 +9,22 @@
 #include "files/csv.hpp"
 
 namespace comove {
+namespace {
+
+/// Symbols are text, so "abc" and "ABC." are not "ABC". More often than not, that is a slip.
+void note_lookalikes(std::span<const std::string> symbols, ReadReport& report) {
+  absl::flat_hash_map<std::string, std::string_view> seen;
+  for (const std::string& symbol : symbols) {
+    const std::string key =
+        absl::AsciiStrToUpper(symbol.substr(0, symbol.find_last_not_of('.') + 1));
+    if (const auto [entry, added] = seen.try_emplace(key, symbol); !added) {
+      return report.note(fmt::format("some symbols look alike and were kept apart: {} and {}",
+                                     shown(entry->second), shown(symbol)));
+    }
+  }
+}
+
+}  // namespace
 
 Scan::Scan(const std::filesystem::path& path, ReadOptions options)
     : name_(path.string()), options_(std::move(options)), blocks_(path, options_, report_) {
@@ -113,6 +131,7 @@ void Scan::renumber(const Layout& layout, Batch& batch) {
 
 void Scan::finish() {
   show_progress(true);
+  note_lookalikes(symbols_, report_);
   if (report_.quotes == 0) {
     std::string summary = to_string(report_);
     summary.pop_back();

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 
 #include "base/error.hpp"
 #include "files/csv.hpp"
@@ -59,7 +58,8 @@ class Cursor {
 
   /// Passes over one of `characters`, and returns it or 0.
   char skip_one_of(std::string_view characters) {
-    const bool found = !rest_.empty() && std::ranges::count(characters, rest_.front()) != 0;
+    const bool found =
+        !rest_.empty() && std::ranges::find(characters, rest_.front()) != characters.end();
     return found ? take(1).front() : '\0';
   }
 
@@ -93,7 +93,7 @@ std::optional<sys_days> make_day(int year, int month, int day) {
 
 /// From 1, or 0 if no English month's name is next.
 int take_month_name(Cursor& text) {
-  constexpr auto kMonths = std::to_array<std::string_view>(
+  static constexpr auto kMonths = std::to_array<std::string_view>(
       {"january", "february", "march", "april", "may", "june", "july", "august", "september",
        "october", "november", "december"});
   for (std::size_t month = 0; month < kMonths.size(); ++month) {
@@ -200,6 +200,20 @@ std::optional<minutes> to_offset(Cursor text) {
   return (hours{hour} + minutes{minute}) * (sign == '-' ? -1 : 1);
 }
 
+/// The digits at the start of `text`, up to the 19 that cannot overflow, and how many they are.
+std::pair<std::uint64_t, std::size_t> leading_number(std::string_view text) {
+  std::uint64_t value = 0;
+  std::size_t size = 0;
+  for (const std::size_t limit = std::min<std::size_t>(text.size(), 19); size < limit; ++size) {
+    const auto digit = static_cast<unsigned>(text[size] - '0');
+    if (digit > 9) {
+      break;
+    }
+    value = 10 * value + digit;
+  }
+  return {value, size};
+}
+
 /// The unit in which `count` falls between 1973 and 5138. Only one does.
 std::int64_t unit_by_size(std::uint64_t count) {
   std::int64_t unit = kSecond;
@@ -262,15 +276,14 @@ std::optional<UnixNanos> TimeParser::parse(std::string_view time, std::string_vi
 }
 
 std::optional<UnixNanos> TimeParser::parse_number(std::string_view text, std::string_view date) {
-  std::int64_t whole = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), whole);
-  if (error != std::errc{} || whole < 0 || style_.packed_clock ||
-      (style_.unit_ns == 0 && is_compact_date(text, end - text.begin()))) {
+  const auto [whole, digits] = leading_number(text);
+  if (digits == 0 || style_.packed_clock ||
+      (style_.unit_ns == 0 && is_compact_date(text, digits))) {
     return std::nullopt;
   }
-  Cursor rest{{end, text.end()}};
+  Cursor rest{text.substr(digits)};
   const std::int64_t fraction = rest.skip_one_of(".,") != 0 ? rest.take_fraction() : 0;
-  if (rest.skip_one_of("eE") != 0) {
+  if (rest.rest().starts_with('e') || rest.rest().starts_with('E')) {
     throw Error("the time {} has been rounded, as spreadsheets do; export it with all its digits",
                 shown(text));
   }
@@ -282,7 +295,13 @@ std::optional<UnixNanos> TimeParser::parse_number(std::string_view text, std::st
     throw Error("the time {} would be after the year 2099; give its unit with --time-unit",
                 shown(text));
   }
-  const Duration since{whole * unit + fraction * unit / kSecond};
+  if (style_.unit_ns == 0 && whole < 1'000'000 && fraction != 0) {
+    throw Error(
+        "the time {} is too small for an epoch time; give --time-unit s and --date for seconds "
+        "after midnight, or export a spreadsheet's day numbers as dates",
+        shown(text));
+  }
+  const Duration since{static_cast<std::int64_t>(whole) * unit + fraction * unit / kSecond};
   if (style_.unit_ns != 0 && since < 24h && (style_.day || !date.empty())) {
     return from_local(day_of(text, date), since);
   }

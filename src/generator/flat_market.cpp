@@ -12,8 +12,8 @@ namespace {
 constexpr double kFresh = 0.001;
 /// The share that is the market's, and so the typical correlation.
 constexpr double kCommon = kThreshold;
-/// How far a buried pair is above the threshold: five standard deviations of the fresh noise.
-constexpr double kMargin = 0.013;
+/// How far a buried pair is above the threshold: about five standard deviations of the fresh noise.
+constexpr double kMargin = 0.015;
 /// A group is a clique for this long, and the next one follows at once.
 constexpr std::int64_t kLife = 300;
 

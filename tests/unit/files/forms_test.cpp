@@ -25,6 +25,7 @@ TEST_F(Forms, OtherWaysToSaveAFileGiveTheSameQuotes) {
            ",ts,symbol,bid,ask,note\n0,1739284200,NA,1234.5,1235,\"a \"\"b\"\",\nc\"\n",
            "# quotes\nts|symbol|bid|ask\n# open\nts|symbol|bid|ask\n1739284200|NA|1234.5|1235\n",
            "date,time,symbol,bid,ask\n\"Feb 11, 2025\",2:30 PM,NA,1234.5,1235\n",
+           "ts,symbol,bid,ask\nms,,USD,USD\n1739284200000,NA,1234.5,1235\n1739284200000,B,#REF!,1",
            "time,symbol,bid,ask\n20250211143000,NA,1234.5,1235\n",
            "time,symbol,bid,ask\n11-Feb-2025 20:00:00 +0530,NA,1234.5,1235\n",
        }) {
@@ -40,6 +41,7 @@ TEST_F(Forms, MistakesAreNamedWithTheirLine) {
            {"1739284201,A,\"1,5\",2", "decimal comma"},
            {"1739284201,A,1", "cut short"},
            {"1.73928E+18,A,1,2", "rounded"},
+           {"45699.6,A,1,2", "spreadsheet's day numbers"},
            {"9739284201,A,1,2", "--time-unit"},
            {"2025-02-30 10:00,A,1,2", "is not a time"},
            {"01/02/2025 10:00,A,1,2", "--date-order"},
@@ -110,6 +112,11 @@ TEST_F(Forms, WhatIsLeftOutIsCounted) {
     EXPECT_EQ(report.skipped[why].count, 1);
   }
   EXPECT_THAT(report.skipped[Skip::kBadRow].first, HasSubstr("quotes.csv:7: "));
+}
+
+TEST_F(Forms, SymbolsThatLookAlikeStayApartAndAreNoted) {
+  EXPECT_EQ(read_text(kHeader + "1739284200,ABC,1,2\n1739284200,abc,1,2\n").size(), 2);
+  EXPECT_THAT(to_string(report), HasSubstr("\"ABC\" and \"abc\""));
 }
 
 TEST_F(Forms, AGivenUnitKeepsTimesNearTheEpoch) {
