@@ -6,6 +6,11 @@
 #include "wire/settings.hpp"
 
 namespace comove::cli {
+namespace {
+
+constexpr const char* kSettingsGroup = "Settings (a log has its own)";
+
+}  // namespace
 
 void PastFlags::add_to(CLI::App& command) {
   CLI::Option* file = command.add_option("file", file_, "A file, archive or folder of quotes");
@@ -15,11 +20,14 @@ void PastFlags::add_to(CLI::App& command) {
   command.add_option("--view", selection_.view, "The view [the first]")->type_name("NAME");
 
   const auto setting = [&](const std::string& flag, auto& value, const std::string& help) {
-    return command.add_option(flag, value, help)->group("Settings (a log has its own)");
+    return command.add_option(flag, value, help)->group(kSettingsGroup);
   };
   setting("--threshold", threshold_, "The correlation that makes an edge [0.5]")->type_name("X");
-  command.add_flag("--market-neutral", selection_.market_neutral, "Remove the common market move")
-      ->group("Settings (a log has its own)");
+  command
+      .add_flag_callback(
+          "--market-neutral", [this] { selection_.market_neutral = true; },
+          "Remove the common market move")
+      ->group(kSettingsGroup);
   setting("--horizon", selection_.horizon, "Steps in one overlapping return [1]");
   setting("--window", selection_.window, "Steps in a window [300]");
   setting("--min-moves", selection_.min_moves, "Price moves needed in a window [20]");
