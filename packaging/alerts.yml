@@ -16,7 +16,10 @@ groups:
         annotations: {summary: "No publisher has a current result."}
 
       - alert: ComoveLateResults
-        expr: sum(increase(comove_late_results_total[5m])) > 0
+        # The counter appears with its first count, which increase() cannot see.
+        expr: >
+          sum(increase(comove_late_results_total[5m]) > 0
+            or (comove_late_results_total unless comove_late_results_total offset 5m))
         labels: {severity: ticket}
         annotations: {summary: "Results have reached screens more than two seconds late."}
 

@@ -28,3 +28,15 @@ tests:
           - {labels: '{alertname="ComoveNoLeader"}', value: 1}
           - {labels: '{alertname="ComoveScreensStale"}', value: 1}
           - {labels: '{alertname="ComoveDiskFilling"}', value: 1}
+
+  - name: the first late result is noticed, and forgotten
+    interval: 1m
+    input_series:
+      - {series: 'comove_late_results_total{node="publisher-1"}', values: _x10 1x30}
+    alert_rule_test:
+      - alertname: ComoveLateResults
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: Results have reached screens more than two seconds late.}
+      - {alertname: ComoveLateResults, eval_time: 20m, exp_alerts: []}
