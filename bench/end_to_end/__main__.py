@@ -1,0 +1,70 @@
+"""Measures the main job: the time from a window's close to its result's arrival at a screen.
+
+    python3 bench/end_to_end --profile desk --seconds 600 --seed 7
+
+It starts a cluster on this machine, or uses the empty one that --cluster names; feeds it; plays the
+screens; and then checks the answers of that same run. It prints one line of JSON, then the p99.
+"""
+
+import argparse
+import contextlib
+import json
+import sys
+import tempfile
+from pathlib import Path
+
+import answers
+import load
+from commands import Comove, Json
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add = parser.add_argument
+    add("--binary", type=Path, default=Path(__file__).parents[2] / "build" / "comove")
+    add("--cluster", type=Path, help="a running cluster with threshold 0.4 and an empty log")
+    add("--port", type=int, default=7400, help="for a cluster on this machine")
+    add("--searchers", type=int, help="for a cluster on this machine")
+    add("--profile", default="desk")
+    add("--seed", type=int, default=1)
+    add("--lines", type=int, default=1, help="feed lines that share the market")
+    add("--seconds", type=int, default=60, help="windows to measure")
+    add("--warm-up", type=int, default=10, help="seconds between the first result and measuring")
+    add("--screens", type=int, default=200)
+    add("--links", type=int, default=1, help="publishers that each screen listens to at once")
+    add("--reference", type=int, default=3, help="results to recompute from the exported quotes")
+    add("--quality", type=int, default=20, help="results to compare with a far longer search")
+    add("--keep", type=Path, help="a folder in which to leave the records")
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse_options()
+    with contextlib.ExitStack() as stack:
+        folder = options.keep or Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        folder.mkdir(parents=True, exist_ok=True)
+        comove = Comove(options.binary, options.cluster or folder / "data" / "cluster.toml")
+        if not options.cluster:
+            stack.enter_context(load.local_cluster(comove, options))
+        comove.run("status", "--wait", 60)
+
+        report: Json = {"profile": options.profile, "seed": options.seed}
+        report |= load.measure(comove, options, folder)
+        (folder / "report.json").write_text(json.dumps(report))
+        results = answers.read_results(folder / "screens.jsonl", report["from"], report["to"])
+        report["searchers_heard"] = answers.searchers_heard(results)
+        report["replay"] = answers.compare_with_replay(comove, results)
+        report["reference_checked"] = answers.check_with_reference(comove, results, options.reference)
+        report["quality"] = answers.quality(comove, results, folder / "truth.jsonl", options.quality)
+        (folder / "report.json").write_text(json.dumps(report))
+
+    print(json.dumps(report))
+    print(f"p99 {report['latency_ms']['p99']} ms")
+    if report["disagreements"] or report["replay"]["other_digests"]:
+        sys.exit("wrong answers")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,102 @@
+"""Checks the results that the first screen received, and measures their quality."""
+
+import json
+import os
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from commands import Comove, Json
+
+Results = dict[int, Json]
+
+TESTS = Path(__file__).parents[2] / "tests"
+EFFORT = 100
+# A long search runs over this many versions in a row, so that it too can carry groups over.
+RUN = 5
+# A planted group counts as shown when one group holds this share of its members.
+SHOWN_SHARE = 0.8
+
+
+def read_results(record: Path, first: int, last: int) -> Results:
+    with record.open() as lines:
+        whole = [json.loads(line)["message"] for line in lines if '"groups":' in line]
+    return {result["version"]: result for result in whole if first <= result["version"] <= last}
+
+
+def searchers_heard(results: Results) -> Json:
+    counts = [result["searchers"] for result in results.values()]
+    return {"least": min(counts), "median": statistics.median(counts)}
+
+
+def spread(results: Results, count: int) -> list[int]:
+    """Up to `count` versions, evenly spaced and ending with the last."""
+    return sorted(results, reverse=True)[:: max(1, len(results) // max(1, count))][:count]
+
+
+def replay(comove: Comove, *flags: object) -> Results:
+    return {m["version"]: m for m in comove.json("replay", *flags) if m["type"] == "result"}
+
+
+def compare_with_replay(comove: Comove, results: Results) -> Json:
+    start = time.monotonic()
+    replayed = replay(comove, "--from", min(results), "--to", max(results), "--effort", 0.01)
+    other = [v for v in results if replayed.get(v, {}).get("digest") != results[v]["digest"]]
+    seconds = round(time.monotonic() - start, 1)
+    return {"windows": len(results), "other_digests": other, "seconds": seconds}
+
+
+def check_with_reference(comove: Comove, results: Results, count: int) -> int:
+    """Raises if the second implementation disagrees with a sampled result."""
+    sample = [results[version] for version in spread(results, count)]
+    if not sample:
+        return 0
+    with tempfile.NamedTemporaryFile("w") as file:
+        json.dump(sample, file)
+        file.flush()
+        with subprocess.Popen(comove.command("export", "quotes"), stdout=subprocess.PIPE) as export:
+            check = [sys.executable, "-m", "reference", file.name]
+            subprocess.run(check, stdin=export.stdout, cwd=TESTS, check=True)
+    return len(sample)
+
+
+def sizes(result: Json) -> list[int]:
+    return [len(group["members"]) for group in result["groups"]] or [0]
+
+
+def shows(result: Json, planted: set[str]) -> bool:
+    needed = SHOWN_SHARE * len(planted)
+    return any(len(planted.intersection(group["members"])) >= needed for group in result["groups"])
+
+
+def quality(comove: Comove, results: Results, truth: Path, count: int) -> Json:
+    with truth.open() as lines:
+        plants = [json.loads(line) for line in lines]
+    due = [
+        shows(result, set(plant["members"]))
+        for plant in plants
+        for version, result in results.items()
+        if plant["from"] <= version <= plant["to"]
+    ]
+    report: Json = {"planted_due": len(due), "planted_shown": sum(due)}
+
+    def search_long(last: int) -> Results:
+        span = ["--from", last - RUN + 1, "--to", last]
+        return replay(comove, *span, "--stored-returns", "--effort", EFFORT, "--threads", 1)
+
+    with ThreadPoolExecutor(os.cpu_count()) as pool:
+        runs = list(pool.map(search_long, spread(results, count // RUN)))
+    pairs = [(sizes(results[v]), sizes(run[v])) for run in runs for v in run if v in results]
+    if pairs:
+        shares = [min(1, sum(live) / max(1, sum(long))) for live, long in pairs]
+        report["compared"] = len(pairs)
+        report["largest_matched"] = sum(live[0] >= long[0] for live, long in pairs)
+        report["total_size_share"] = {
+            "mean": round(statistics.mean(shares), 4),
+            "least": round(min(shares), 4),
+        }
+    return report

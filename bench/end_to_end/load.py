@@ -1,0 +1,96 @@
+"""Feeds a cluster, plays its screens, and watches what its nodes on this machine use."""
+
+import argparse
+import contextlib
+import json
+import os
+import signal
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
+
+from commands import Comove, Json, running
+
+THRESHOLD = 0.4
+SAMPLES = 10
+
+
+def local_cluster(
+    comove: Comove, options: argparse.Namespace
+) -> contextlib.AbstractContextManager[object]:
+    command = [comove.binary, "up", "--data", comove.cluster.parent, "--port", options.port]
+    command += ["--threshold", THRESHOLD]
+    if options.searchers is not None:
+        command += ["--searchers", options.searchers]
+    return running([str(word) for word in command])
+
+
+def sample_usage(nodes: list[Json]) -> dict[str, Counter[str]]:
+    """CPU seconds, resident bytes, open files and stored bytes, by role."""
+    usage: dict[str, Counter[str]] = {}
+    for node in nodes:
+        process = Path("/proc", str(node["pid"]))
+        with contextlib.suppress(OSError):
+            if node["name"].encode() not in (process / "cmdline").read_bytes().split(b"\0"):
+                continue  # It runs on another machine.
+            stat = (process / "stat").read_text().rpartition(")")[2].split()
+            usage.setdefault(node["role"], Counter()).update(
+                nodes=1,
+                ticks=int(stat[11]) + int(stat[12]),
+                memory=int(stat[21]) * os.sysconf("SC_PAGESIZE"),
+                files=len(os.listdir(process / "fd")),
+                disk=sum(file.stat().st_size for file in Path(node["data"]).iterdir()),
+            )
+    return usage
+
+
+def summarise_usage(samples: list[dict[str, Counter[str]]], seconds: float) -> Json:
+    first, last = samples[0], samples[-1]
+    ticks = seconds * os.sysconf("SC_CLK_TCK")
+    return {
+        role: {
+            "nodes": last[role]["nodes"],
+            "cores": round((last[role]["ticks"] - first[role]["ticks"]) / ticks, 2),
+            "memory_mb": [sample[role]["memory"] >> 20 for sample in samples if role in sample],
+            "open_files": [first[role]["files"], last[role]["files"]],
+            "disk_bytes": last[role]["disk"],
+        }
+        for role in last
+        if role in first
+    }
+
+
+def measure(comove: Comove, options: argparse.Namespace, folder: Path) -> Json:
+    with contextlib.ExitStack() as stack:
+        gen = ["gen", "--json", "--profile", options.profile, "--seed", options.seed]
+        gen += ["--start", int(time.time()) + 1]
+        feeds = []
+        for line in range(1, options.lines + 1):
+            part = ["--line", f"line-{line}", "--part", f"{line}/{options.lines}"]
+            truth = ["--truth", folder / "truth.jsonl"] if line == 1 else []
+            feeds.append(stack.enter_context(running(comove.command(*gen, *part, *truth))))
+        comove.run("watch", "--count", 1)
+
+        nodes = comove.json("status")
+        screens = ["screens", "--screens", options.screens, "--links", options.links]
+        screens += ["--seconds", options.seconds, "--warm-up", options.warm_up]
+        playing = stack.enter_context(ThreadPoolExecutor()).submit(
+            comove.json, *screens, "--record", folder / "screens.jsonl"
+        )
+        wait([playing], options.warm_up)
+        samples, start = [sample_usage(nodes)], time.monotonic()
+        for _ in range(SAMPLES):
+            wait([playing], options.seconds / SAMPLES)
+            samples.append(sample_usage(nodes))
+        usage = summarise_usage(samples, time.monotonic() - start)
+        (report,) = playing.result()
+
+        for feed in feeds:
+            feed.send_signal(signal.SIGINT)
+        totals = [json.loads(feed.communicate()[0].splitlines()[-1]) for feed in feeds]
+    report["quotes"] = sum(total["acked"] for total in totals)
+    report["ack_ms"] = {
+        name: max(total[f"ack_{name}_ms"] for total in totals) for name in ("p50", "p99", "max")
+    }
+    return report | {"usage": usage}
