@@ -15,13 +15,14 @@ namespace comove {
 /// The search for all the groups of one view, carried from version to version.
 ///
 /// Each rank has a phased local search of its own, among what the earlier ranks leave. They take
-/// turns from the top down, and a rank that has been gaining gets longer turns. After the last
-/// comes a scout, which searches only the vertices of low degree that the others seldom visit.
+/// turns from the top down, and a rank that has been gaining gets longer turns. A rank whose group
+/// is new spends one turn among the few vertices that nearly fit it. After the last rank comes a
+/// scout, which searches only the vertices of low degree that the others seldom visit.
 class RankedSearch {
  public:
   /// A `tireless` search stays promising until it is proven.
   explicit RankedSearch(std::uint64_t seed, bool tireless = false)
-      : tireless_(tireless), random_(seed), scout_{Search(random_())} {}
+      : tireless_(tireless), random_(seed), focus_(random_()), scout_{Search(random_())} {}
 
   /// Moves to a new version of the graph, which is borrowed and must not change until the next
   /// begin(). Repairs the groups held so far. Ties go to `previous`, which may be any numbers.
@@ -57,13 +58,31 @@ class RankedSearch {
     std::optional<VertexSet> allowed;
     /// The recent share of its turns that gained.
     double payoff = 0;
+    /// The group whose surroundings it last searched on this version.
+    Clique focused_on;
+  };
+
+  /// A turn can span several calls of run().
+  struct Turn {
+    /// Past the last rank in play, it is the scout's.
+    std::size_t rank = 0;
+    /// Null until the turn starts. begin() clears it, so the object may move between versions.
+    Search* search = nullptr;
+    Work work_left = 0;
+    /// Whether the search's best clique has yet to be considered in this turn.
+    bool unseen = true;
+    bool gained = false;
   };
 
   std::size_t ranks_in_play() const;
-  void search_rank(std::size_t rank, Work work);
-  void scout();
+  void start_turn();
+  void end_turn();
+  Search& prepare_rank(std::size_t rank);
+  Search& prepare_focus(std::size_t rank);
+  Search& prepare_scout();
+  void rebase(Search& search, const VertexSet& allowed);
   void try_rising_vertices();
-  void consider(const Clique& clique);
+  bool consider(Clique clique);
   void record_gain(const Clique& clique, std::size_t rank);
   Work rows(std::size_t count) const;
 
@@ -71,8 +90,10 @@ class RankedSearch {
   Random random_;
   std::optional<Ranking> ranking_;
   std::vector<Worker> workers_;
+  Search focus_;
   Worker scout_;
-  std::size_t turn_ = 0;
+  Turn turn_;
+  bool first_turn_ = true;
   std::vector<std::uint32_t> last_degrees_;
   /// On this version.
   Work spent_ = 0;
