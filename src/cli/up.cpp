@@ -23,7 +23,7 @@ constexpr std::string_view kDemoIdPrefix = "demo-";
 constexpr const char* kDemoProfile = "desk";
 constexpr std::uint64_t kDemoSeed = 1;
 constexpr std::uint32_t kDemoThresholdE4 = 4000;
-constexpr std::uint32_t kDemoNeutralThresholdE4 = 3000;
+constexpr std::uint32_t kDemoNeutralThresholdE4 = 2000;
 /// About eight minutes of the demo's quotes, on each gateway.
 constexpr std::uint64_t kDemoRetentionBytes = 1'000'000'000;
 

@@ -5,6 +5,13 @@
 #include <algorithm>
 
 namespace comove {
+namespace {
+
+/// Patience is counted in checks, not in time: hundreds of TLS handshakes keep our own thread busy
+/// for longer than a node is given to answer.
+constexpr int kChecksPerPatience = 10;
+
+}  // namespace
 
 Survey::Survey(Env& env, const Cluster& cluster, Duration patience,
                std::function<void(std::vector<NodeReport>)> done)
@@ -36,7 +43,8 @@ void Survey::call_next() {
   wire::Message hello;
   *hello.mutable_hello() = cluster_.hello("status", wire::Hello::STATUS);
   call.link->send(hello);
-  call.timeout = env_.after(patience_, [this, node] {
+  call.timeout = env_.every(patience_ / kChecksPerPatience, [this, node] {
+    if (++calls_.at(node).checks < kChecksPerPatience) return;
     fail(node, "silent", fmt::format("no answer in {} ms", patience_ / 1ms));
   });
 }

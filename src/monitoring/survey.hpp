@@ -32,6 +32,7 @@ class Survey {
   struct Call {
     std::unique_ptr<Link> link;
     Handle timeout;
+    int checks = 0;
   };
 
   void call_next();
