@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <boost/json.hpp>
 #include <memory>
 
 #include "cli/commands.hpp"
@@ -20,23 +19,22 @@ struct Options {
   bool json = false;
 };
 
-/// With the keys of the cluster file.
+/// With the keys of the cluster file. Names need no escapes.
 std::string settings_json(const wire::Head& head) {
   const wire::Settings& settings = head.settings();
-  boost::json::object object{{"after_version", head.version()}};
+  std::string text = fmt::format(R"({{"after_version":{},)", head.version());
   for (const file_keys::Setting& setting : file_keys::kSettings) {
-    object[setting.key] = (settings.*setting.get)();
+    text += fmt::format(R"("{}":{},)", setting.key, (settings.*setting.get)());
   }
-  object["max_spread"] = settings.max_spread_e4() / 1e4;
-  object["lines"] = boost::json::array(settings.lines().begin(), settings.lines().end());
-  boost::json::array& views = object["views"].emplace_array();
+  std::vector<std::string> views;
   for (const wire::View& view : settings.views()) {
-    views.push_back(boost::json::object{{"name", view.name()},
-                                        {"threshold", view.threshold_e4() / 1e4},
-                                        {"market_neutral", view.market_neutral()},
-                                        {"horizon", view.horizon()}});
+    views.push_back(
+        fmt::format(R"({{"name":"{}","threshold":{},"market_neutral":{},"horizon":{}}})",
+                    view.name(), view.threshold_e4() / 1e4, view.market_neutral(), view.horizon()));
   }
-  return boost::json::serialize(object) + '\n';
+  return text + fmt::format(R"("max_spread":{},"lines":[{:?}],"views":[{}]}})",
+                            settings.max_spread_e4() / 1e4, fmt::join(settings.lines(), ","),
+                            fmt::join(views, ","));
 }
 
 void run(const Options& options) {
@@ -46,7 +44,7 @@ void run(const Options& options) {
   const wire::Head head = options.apply ? change_settings(env, cluster, cluster.settings)
                                         : read_summary(env, archive).head();
   if (options.json) {
-    fmt::print("{}", settings_json(head));
+    fmt::print("{}\n", settings_json(head));
   } else {
     fmt::print("# In force for the versions after {}.\n{}", head.version(),
                format_settings(head.settings()));

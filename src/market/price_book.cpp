@@ -7,6 +7,12 @@
 #include "wire/settings.hpp"
 
 namespace comove {
+namespace {
+
+/// A tick is two dependent loads away, so it is fetched this many quotes early.
+constexpr std::size_t kLookAhead = 8;
+
+}  // namespace
 
 bool is_usable(const Quote& quote, std::uint32_t max_spread_e4) {
   const std::int64_t bid = quote.bid.nanos;
@@ -72,19 +78,27 @@ void PriceBook::set_settings(const wire::Settings& settings) {
 
 void PriceBook::add(std::span<const Quote> quotes) {
   slots_.resize(symbols_.size());
+  for (const Quote& quote : quotes) {
+    invariant(index(quote.symbol) < slots_.size(), "a quote's symbol is in the book's table");
+    __builtin_prefetch(&slots_[index(quote.symbol)]);
+  }
   const std::uint32_t max_spread_e4 = settings_.max_spread_e4();
   // Neighbouring quotes nearly always share a second, and so a window.
   Version second = Version::min();
   Version version;
   std::vector<Tick>* window = nullptr;
-  for (const Quote& quote : quotes) {
-    invariant(index(quote.symbol) < slots_.size(), "a quote's symbol is in the book's table");
+  for (std::size_t i = 0; i < quotes.size(); ++i) {
+    const Quote& quote = quotes[i];
     const auto quote_second = std::chrono::floor<std::chrono::seconds>(quote.time);
     if (quote_second != second) {
       second = quote_second;
       version = first_version(quote.time, sealed_, wire::step_of(settings_));
       window = &open_[version];
       if (window->size() > 2 * slots_.size()) compact(version, *window);
+    }
+    if (i + kLookAhead < quotes.size()) {
+      const std::uint32_t position = slots_[index(quotes[i + kLookAhead].symbol)].position;
+      if (position < window->size()) __builtin_prefetch(&(*window)[position]);
     }
     put(version, *window,
         is_usable(quote, max_spread_e4)
