@@ -20,8 +20,11 @@ class Trail {
   /// 0 where it is not listed.
   std::uint32_t size(std::size_t age) const {
     const auto& groups = at(age).groups;
-    const auto found = std::ranges::find_if(
-        groups, [this](const GroupOutline& other) { return is_same_group(group_, other); });
+    auto found = std::ranges::find(groups, group_.id, &GroupOutline::id);
+    if (found == groups.end()) {
+      found = std::ranges::find_if(
+          groups, [this](const GroupOutline& other) { return is_same_group(group_, other); });
+    }
     return found == groups.end() ? 0 : found->size;
   }
 

@@ -3,6 +3,8 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
+#include <tuple>
 
 #include "screen/encode.hpp"
 
@@ -39,20 +41,17 @@ bool is_same_group(const GroupOutline& a, const GroupOutline& b) {
   if (a.id == b.id) {
     return true;
   }
-  // The smallest hashes of the union are a sample of it, and those in both are its shared part.
-  std::size_t sampled = 0;
-  std::size_t shared = 0;
-  auto x = a.sketch.begin();
-  auto y = b.sketch.begin();
-  for (; sampled < GroupOutline::kSketchHashes && (x != a.sketch.end() || y != b.sketch.end());
-       ++sampled) {
-    const bool from_a = y == b.sketch.end() || (x != a.sketch.end() && *x <= *y);
-    const bool from_b = x == a.sketch.end() || (y != b.sketch.end() && *y <= *x);
-    shared += from_a && from_b ? 1 : 0;
-    x += from_a ? 1 : 0;
-    y += from_b ? 1 : 0;
-  }
-  return 4 * shared >= sampled;
+  const auto& [small, large] = a.size <= b.size ? std::tie(a, b) : std::tie(b, a);
+  // Up to the end of its sketch we know all of the larger group's hashes, so the smaller group's
+  // hashes in that range are a sample whose membership we can check.
+  const bool complete = large.sketch.size() == large.size;
+  const std::span<const std::uint32_t> sample{
+      small.sketch.begin(),
+      complete ? small.sketch.end() : std::ranges::upper_bound(small.sketch, large.sketch.back())};
+  std::array<std::uint32_t, GroupOutline::kSketchHashes> both;
+  const auto shared =
+      std::ranges::set_intersection(sample, large.sketch, both.begin()).out - both.begin();
+  return 2 * shared > std::ssize(sample);
 }
 
 std::string sizes_json(std::span<const OutlinePtr> outlines) {

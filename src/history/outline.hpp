@@ -14,7 +14,7 @@ namespace comove::history {
 
 /// A group in a few hundred bytes, however many members it has.
 struct GroupOutline {
-  static constexpr std::size_t kSketchHashes = 16;
+  static constexpr std::size_t kSketchHashes = 64;
   static constexpr int kSampleMembers = 4;
 
   std::uint64_t id = 0;
@@ -39,8 +39,8 @@ using OutlinePtr = std::shared_ptr<const Outline>;
 
 OutlinePtr outline_of(const wire::Result& result);
 
-/// Whether the two have the same id, or about a quarter of all their members in common. A group
-/// that drops off the list for one version returns under a new id, and is still the same group.
+/// Whether the two have the same id, or most of the smaller one is in the larger. A group may
+/// drop off the list and return under a new id, or merge with another, and has not broken up.
 bool is_same_group(const GroupOutline& a, const GroupOutline& b);
 
 /// A JSON array with each result's version, and its groups' ids, sizes and figures.

@@ -113,6 +113,7 @@ Server::Server(SystemEnv& env, const Cluster& cluster, const NodeSpec& spec, Pub
       return env.metrics().add("refused_connections", 1);
     }
     error_code ignored;  // If it has closed already, the first read will say so.
+    // NOLINTNEXTLINE(bugprone-unused-return-value)
     socket.set_option(boost::asio::ip::tcp::no_delay{true}, ignored);
     auto peer = std::make_shared<Peer>(std::move(socket), env.server_tls(), parts_->peers);
     std::make_shared<Exchange>(std::move(peer), parts_->api, publisher)->start();

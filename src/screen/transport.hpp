@@ -33,7 +33,7 @@ class Transport {
   /// Fails every operation, pending or later.
   void close() {
     boost::system::error_code ignored;
-    socket_->close(ignored);
+    socket_->close(ignored);  // NOLINT(bugprone-unused-return-value)
   }
 
   template <typename Buffers, typename Handler>

@@ -88,6 +88,14 @@ TEST(Events, NoiseInSizesIdsAndTheLastPlaceRaisesNone) {
   }
 }
 
+TEST(Events, AGroupThatIsAbsorbedHasNotBrokenUp) {
+  const auto script = [](int version) -> std::vector<Listed> {
+    if (version < 100) return {{1, "A", 12}};
+    return {{2, "A", 80}};
+  };
+  EXPECT_EQ(events_of(script), "109: #2 12>80; ");
+}
+
 TEST(Events, NoneComeOfAWindowFillingUp) {
   EXPECT_EQ(events_of(a_life, 1, 105), "209: #4 20>40; 309: #4 40>0; ");
 }
