@@ -1,4 +1,4 @@
 comove_library(files
   PUBLIC comove::base
   PRIVATE absl::flat_hash_map absl::strings absl::time Boost::headers LibArchive::LibArchive
-          Threads::Threads)
+          PkgConfig::isal Threads::Threads)

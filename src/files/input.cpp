@@ -6,8 +6,11 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
+#include <exception>
+#include <utility>
 
 #include "base/error.hpp"
+#include "files/gunzip.hpp"
 
 namespace comove {
 namespace {
@@ -16,7 +19,7 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t kReadBytes = 256 << 10;
 /// An archive can hold itself.
-constexpr std::size_t kMaxNesting = 4;
+constexpr std::size_t kMaxNesting = 8;
 
 bool is_hidden(const fs::path& path) { return path.filename().native().starts_with('.'); }
 
@@ -45,77 +48,89 @@ class Input::Layer {
   }
 
   /// Opens the current entry of `outer`, which must outlive this.
-  explicit Layer(Layer* outer) : name_(outer->name_ + "/" + outer->entry_) {
+  explicit Layer(Layer* outer)
+      : name_(outer->is_plain() ? outer->name_ : outer->name_ + "/" + outer->entry_),
+        outer_(outer) {
     configure();
-    check(archive_read_open(archive_.get(), outer, nullptr, &read_outer, nullptr));
+    check(archive_read_open(archive_.get(), this, nullptr, &read_outer, nullptr));
   }
 
   bool next_entry() {
+    if (gunzip_) {
+      // A tar file ends before its gzip does, and the checksum comes last.
+      while (!read().empty()) {
+      }
+    }
     archive_entry* entry = nullptr;
-    while (check(archive_read_next_header(archive_.get(), &entry)) != ARCHIVE_EOF) {
+    while (!is_plain() && check(archive_read_next_header(archive_.get(), &entry)) != ARCHIVE_EOF) {
       const char* path = archive_entry_pathname(entry);
       entry_ = path != nullptr ? path : "?";
       if (archive_entry_filetype(entry) == AE_IFREG && !is_hidden(entry_)) {
+        open_entry();
         return true;
       }
     }
     return false;
   }
 
-  std::string_view read() {
-    std::string_view block;
-    check(read_block(block));
-    return block;
-  }
+  std::string_view read() { return gunzip_ ? gunzip_->read() : read_stored(); }
 
-  bool is_plain() const { return archive_format(archive_.get()) == ARCHIVE_FORMAT_RAW; }
+  /// Whether read() gives a file's own bytes, with nothing more to unpack.
+  bool is_innermost() const { return is_plain() && !gunzip_; }
+  bool is_plain() const { return plain_; }
   const std::string& name() const { return name_; }
   std::uint64_t bytes_read() const { return archive_filter_bytes(archive_.get(), -1); }
 
  private:
   void configure() {
     // Not the *_all calls: some of their formats claim plain text, and some run other programs.
-    for (auto* support : {archive_read_support_filter_gzip, archive_read_support_filter_bzip2,
-                          archive_read_support_filter_xz, archive_read_support_filter_zstd,
-                          archive_read_support_filter_lz4, archive_read_support_format_tar,
-                          archive_read_support_format_zip, archive_read_support_format_7zip,
-                          archive_read_support_format_empty, archive_read_support_format_raw}) {
+    for (auto* support : {archive_read_support_filter_bzip2, archive_read_support_filter_xz,
+                          archive_read_support_filter_zstd, archive_read_support_filter_lz4,
+                          archive_read_support_format_tar, archive_read_support_format_zip,
+                          archive_read_support_format_7zip, archive_read_support_format_empty,
+                          archive_read_support_format_raw}) {
       check(support(archive_.get()));
     }
   }
 
-  /// Leaves `block` empty only at the end. Bad checksums are mere warnings to libarchive.
-  int read_block(std::string_view& block) {
-    const void* data = nullptr;
-    std::size_t size = 0;
-    la_int64_t offset = 0;
-    int status = ARCHIVE_OK;
-    while (status == ARCHIVE_OK && size == 0) {
-      status = archive_read_data_block(archive_.get(), &data, &size, &offset);
+  void open_entry() {
+    plain_ = archive_format(archive_.get()) == ARCHIVE_FORMAT_RAW;
+    entry_ended_ = false;
+    peeked_ = plain_ ? read_stored() : std::string_view{};
+    if (Gunzip::recognises(peeked_)) {
+      gunzip_.emplace(name_, [this] { return read_stored(); });
     }
-    if (status == ARCHIVE_OK) {
-      block = {static_cast<const char*>(data), size};
-    }
-    return status == ARCHIVE_WARN ? ARCHIVE_FATAL : status;
   }
 
-  static la_ssize_t read_outer(archive* inner, void* layer, const void** data) {
-    auto* outer = static_cast<Layer*>(layer);
-    std::string_view block;
-    if (outer->read_block(block) < ARCHIVE_OK) {
-      archive_set_error(inner, EILSEQ, "%s", outer->cause());
+  std::string_view read_stored() {
+    const void* data = peeked_.data();
+    std::size_t size = std::exchange(peeked_, {}).size();
+    la_int64_t offset = 0;
+    while (size == 0 && !entry_ended_) {
+      const int status = archive_read_data_block(archive_.get(), &data, &size, &offset);
+      // A bad checksum is a mere warning to libarchive.
+      entry_ended_ = check(status == ARCHIVE_WARN ? ARCHIVE_FATAL : status) == ARCHIVE_EOF;
+    }
+    return {static_cast<const char*>(data), size};
+  }
+
+  /// An exception must not pass through libarchive, so check() throws it afterwards.
+  static la_ssize_t read_outer(archive* /*reader*/, void* self, const void** data) {
+    auto* layer = static_cast<Layer*>(self);
+    try {
+      const std::string_view block = layer->outer_->read();
+      *data = block.data();
+      return static_cast<la_ssize_t>(block.size());
+    } catch (const std::exception&) {
+      layer->outer_failure_ = std::current_exception();
       return ARCHIVE_FATAL;
     }
-    *data = block.data();
-    return static_cast<la_ssize_t>(block.size());
-  }
-
-  const char* cause() const {
-    const char* text = archive_error_string(archive_.get());
-    return text != nullptr ? text : "damaged data";
   }
 
   int check(int status) const {
+    if (outer_failure_) {
+      std::rethrow_exception(outer_failure_);
+    }
     if (status >= ARCHIVE_WARN) {
       return status;
     }
@@ -123,13 +138,21 @@ class Input::Layer {
     if (code == ENOENT || code == EACCES) {
       throw Error("{}: {}", name_, std::strerror(code));
     }
-    throw Error("{}: cannot be read, and may be damaged or cut short: {}", name_, cause());
+    const char* cause = archive_error_string(archive_.get());
+    throw Error("{}: cannot be read, and may be damaged or cut short: {}", name_,
+                cause != nullptr ? cause : "bad data");
   }
 
   std::string name_;
-  std::string entry_;
+  Layer* outer_ = nullptr;
+  std::exception_ptr outer_failure_;
   std::unique_ptr<archive, decltype(&archive_read_free)> archive_{archive_read_new(),
                                                                   &archive_read_free};
+  std::string entry_;
+  bool plain_ = false;
+  bool entry_ended_ = false;
+  std::string_view peeked_;
+  std::optional<Gunzip> gunzip_;
 };
 
 Input::Input(const fs::path& path) : is_folder_(fs::is_directory(path)) {
@@ -147,10 +170,10 @@ bool Input::next_file() {
       layers_.push_back(std::make_unique<Layer>(paths_[next_path_++]));
     }
     Layer& layer = *layers_.back();
-    if (layer.is_plain() || !layer.next_entry()) {
+    if (!layer.next_entry()) {
       bytes_finished_ += layers_.size() == 1 ? layer.bytes_read() : 0;
       layers_.pop_back();
-    } else if (layer.is_plain()) {
+    } else if (layer.is_innermost()) {
       return true;
     } else if (layers_.size() == kMaxNesting) {
       throw Error("{}: archives are nested too deeply; unpack it first", layer.name());
@@ -163,7 +186,9 @@ bool Input::next_file() {
 
 const std::string& Input::name() const { return layers_.back()->name(); }
 
-bool Input::is_member() const { return is_folder_ || layers_.size() > 1; }
+bool Input::is_member() const {
+  return is_folder_ || !std::ranges::all_of(layers_, &Layer::is_plain);
+}
 
 std::string_view Input::read() { return layers_.back()->read(); }
 

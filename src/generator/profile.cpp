@@ -14,12 +14,12 @@ namespace {
 
 constexpr auto kProfiles = std::to_array<Profile>({
     {"small", 200, 2'000, 0.75, 12},
-    {"desk", 4'000, 300'000, 0.73, 70},
-    {"busy", 4'000, 300'000, 0.73, 70, /*busy=*/true},
-    {"shock", 4'000, 300'000, 0.73, 70, /*busy=*/false, /*crashes=*/true},
+    {"desk", 4'000, 300'000, 0.73, 100},
+    {"busy", 4'000, 300'000, 0.73, 100, /*busy=*/true},
+    {"shock", 4'000, 300'000, 0.73, 100, /*busy=*/false, /*crashes=*/true},
     {"hard", 4'000, 300'000, 0, 28, /*busy=*/false, /*crashes=*/false, /*flat=*/true},
-    {"market", 12'000, 1'000'000, 0.68, 130},
-    {"stress", 40'000, 3'000'000, 0.61, 220},
+    {"market", 12'000, 1'000'000, 0.68, 220},
+    {"stress", 40'000, 3'000'000, 0.61, 400},
 });
 
 }  // namespace

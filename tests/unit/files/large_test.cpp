@@ -89,6 +89,33 @@ TEST_F(Large, WhatIsWrittenReadsBackInEveryCompression) {
   }
 }
 
+TEST_F(Large, AFlippedBitNeverChangesAQuote) {
+  const Sample sample = make(300, 300);
+  const auto source = write("source.csv", sample.text);
+  pack("q.tar.gz", {{"q.csv", sample.text}});
+  pack("q.zip", {{"q.csv", sample.text}});
+  Random random{3};
+  // Not zstd: its checksum is optional, and libarchive writes none.
+  for (const std::string name : {"q.csv.gz", "q.csv.xz", "q.tar.gz", "q.zip"}) {
+    if (name.starts_with("q.csv")) {
+      write_quote_file(folder / name, *open_quote_file(source));
+    }
+    for (int trial = 0; trial < 100; ++trial) {
+      std::string bytes = bytes_of(name);
+      bytes[random.below(bytes.size())] ^= static_cast<char>(1 << random.below(8));
+      const auto damaged = write("damaged", bytes);
+      EXPECT_TRUE(error_of(damaged) != "no error" || read(damaged) == sample.expected) << name;
+    }
+  }
+}
+
+TEST_F(Large, JoinedGzipFilesAreOneFile) {
+  const Sample sample = make(10, 10);
+  write_quote_file(folder / "q.gz", *open_quote_file(write("source.csv", sample.text)));
+  const std::string twice = bytes_of("q.gz") + bytes_of("q.gz") + std::string(100, '\0');
+  EXPECT_EQ(read(write("twice.gz", twice)).size(), 20);
+}
+
 TEST_F(Large, LinesMaySpanReads) {
   const std::string long_line(1'000'000, 'x');
   LineReader lines{write("lines", "a\r\n\n" + long_line + "\nlast")};

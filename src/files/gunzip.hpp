@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+struct inflate_state;
+
+namespace comove {
+
+/// Decompresses gzip with ISA-L. libarchive's own gzip reader does not check the CRC, so with it a
+/// flipped bit becomes a wrong price.
+class Gunzip {
+ public:
+  static bool recognises(std::string_view start) { return start.starts_with("\x1f\x8b\x08"); }
+
+  /// `source` gives the compressed bytes, and nothing at their end. Messages say `name`.
+  Gunzip(std::string name, std::function<std::string_view()> source);
+  ~Gunzip();
+
+  /// The next bytes, valid until the next call. Empty at the end. Throws Error.
+  std::string_view read();
+
+ private:
+  /// False if the source has ended.
+  bool refill();
+
+  std::string name_;
+  std::function<std::string_view()> source_;
+  std::unique_ptr<inflate_state> state_;
+  std::vector<char> buffer_;
+};
+
+}  // namespace comove
