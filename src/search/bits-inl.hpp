@@ -60,15 +60,22 @@ HWY_INLINE std::uint64_t pack_word(std::uint64_t word, std::uint64_t keep) {
 
 #endif
 
+HWY_INLINE Vector count_lanes(Vector bits) {
+#if HWY_TARGET == HWY_SCALAR
+  return hn::PopulationCount(bits);
+#else
+  // Highway's count of wider lanes adds the bytes up in three steps, where this takes one.
+  return hn::SumsOf8(hn::PopulationCount(hn::BitCast(hn::Repartition<std::uint8_t, Tag>{}, bits)));
+#endif
+}
+
 HWY_INLINE std::uint32_t count_common(const std::uint64_t* a, const std::uint64_t* b,
                                       std::size_t words) {
-  std::size_t count = 0;
-  for (std::size_t block = 0; block < words; block += Graph::kBlockWords) {
-    for (std::size_t w = 0; w < Graph::kBlockWords; ++w) {
-      count += hwy::PopCount(a[block + w] & b[block + w]);
-    }
+  Vector counts = hn::Zero(Tag{});
+  for (std::size_t w = 0; w < words; w += lanes()) {
+    counts = hn::Add(counts, count_lanes(hn::And(load(a + w), load(b + w))));
   }
-  return count;
+  return hn::GetLane(hn::SumOfLanes(Tag{}, counts));
 }
 
 HWY_INLINE void keep_common(std::uint64_t* set, const std::uint64_t* row, std::size_t words) {

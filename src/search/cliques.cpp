@@ -2,27 +2,12 @@
 
 #include <algorithm>
 #include <limits>
-#include <numeric>
 #include <vector>
 
 #include "search/exact.hpp"
+#include "search/sort.hpp"
 
 namespace comove {
-namespace {
-
-/// A counting sort: a comparison sort would cost more than the rest of a cold start.
-std::vector<Vertex> by_falling_degree(const Graph& graph, const std::vector<Vertex>& vertices) {
-  std::uint32_t highest = 0;
-  for (const Vertex v : vertices) highest = std::max(highest, graph.degree(v));
-  std::vector<std::uint32_t> starts(highest + 2);
-  for (const Vertex v : vertices) ++starts[highest - graph.degree(v) + 1];
-  std::partial_sum(starts.begin(), starts.end(), starts.begin());
-  std::vector<Vertex> sorted(vertices.size());
-  for (const Vertex v : vertices) sorted[starts[highest - graph.degree(v)]++] = v;
-  return sorted;
-}
-
-}  // namespace
 
 Clique repair_clique(const Graph& graph, const VertexSet& allowed,
                      std::span<const Vertex> vertices) {
@@ -54,7 +39,8 @@ Clique repair_clique(const Graph& graph, const VertexSet& allowed,
 Clique extend_clique(const Graph& graph, const VertexSet& allowed, Clique clique) {
   VertexSet fitting = allowed;
   for (const Vertex v : clique) fitting.intersect(graph.row(v));
-  for (const Vertex v : by_falling_degree(graph, fitting.members())) {
+  const auto strangers = [&](Vertex v) { return graph.size() - graph.degree(v); };
+  for (const Vertex v : search::sorted_by(fitting.members(), strangers)) {
     if (!fitting.contains(v)) continue;
     clique.push_back(v);
     fitting.intersect(graph.row(v));

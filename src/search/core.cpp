@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "search/exact.hpp"
+#include "search/sort.hpp"
 
 namespace comove::search {
 namespace {
@@ -16,8 +17,7 @@ constexpr Work kLastProbeLimit = 100'000;
 /// Bounds the packed matrix at 8 MB. A larger core is searched in the graph's own rows.
 constexpr std::uint32_t kMaxPacked = 8192;
 
-Work count_work(Rows rows) { return 4 + 2 * rows.blocks(); }
-Work pack_work(Rows rows) { return 10 + 8 * rows.blocks(); }
+Work pack_work(Rows rows) { return 10 + 10 * rows.blocks(); }
 
 }  // namespace
 
@@ -42,8 +42,8 @@ Core::Step Core::shrink(std::uint32_t best) {
   if (queue_.empty()) {
     queue_ = live_.members();
     if (stage_ == Stage::kProbe) {
-      std::ranges::sort(queue_, {}, [&](Vertex v) { return std::pair(degrees_[v], v); });
-      return {.work = 40 * queue_.size()};
+      queue_ = sorted_by(queue_, [&](Vertex v) { return degrees_[v]; });
+      return {.work = 5 * queue_.size()};
     }
   }
   if (stage_ == Stage::kCount) return count_some(best);
@@ -91,13 +91,13 @@ void Core::remove(Vertex v) {
 
 Core::Step Core::count_some(std::uint32_t best) {
   Step step;
-  for (; visited_ < queue_.size() && step.work < kStepWork; step.work += count_work(rows_)) {
+  for (; visited_ < queue_.size() && step.work < kStepWork; step.work += row_work(rows_)) {
     const Vertex v = queue_[visited_++];
     degrees_[v] = live_.count_in({rows_[v], rows_.words});
     if (degrees_[v] < best) remove(v);
   }
   if (visited_ == queue_.size()) {
-    ++counts_;
+    step.recounted = true;
     choose_stage();
   }
   return step;
@@ -141,11 +141,11 @@ Core::Step Core::probe_one(std::uint32_t best) {
   const Vertex v = queue_[visited_++];
   VertexSet neighbours = live_;
   neighbours.intersect({rows_[v], rows_.words});
-  const auto limit = static_cast<std::int64_t>(probe_limit_ / count_work(rows_));
+  const auto limit = static_cast<std::int64_t>(probe_limit_ / row_work(rows_));
   std::int64_t steps = limit;
   ExactAnswer answer = branch_and_bound(rows_, neighbours, best, steps);
 
-  Step step{.work = 200 + (limit - steps) * count_work(rows_), .wasted = !answer.complete};
+  Step step{.work = 200 + (limit - steps) * row_work(rows_), .wasted = !answer.complete};
   if (answer.clique) {
     answer.clique->push_back(v);
     step.found = to_global(std::move(*answer.clique));

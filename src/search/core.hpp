@@ -22,6 +22,8 @@ class Core {
     Work work = 0;
     /// The work went into a neighbourhood that proved too hard to settle.
     bool wasted = false;
+    /// It finished counting degrees() again.
+    bool recounted = false;
     /// A clique of one more than `best`, in global numbers.
     std::optional<Clique> found;
   };
@@ -32,8 +34,6 @@ class Core {
   /// `best` must not fall between resets.
   Step shrink(std::uint32_t best);
 
-  /// Whether the next step is of a cheap kind that nearly always pays.
-  bool is_settling() const { return stage_ != Stage::kProbe; }
   /// While this holds, the numbers are about to change and rows() is not to be read.
   bool is_packing() const { return stage_ == Stage::kPack; }
 
@@ -42,8 +42,6 @@ class Core {
   std::uint32_t size() const { return size_; }
   /// For each live vertex, an upper bound on its live neighbours, exact when it was last counted.
   std::span<const std::uint32_t> degrees() const { return degrees_; }
-  /// Changes whenever degrees() has been counted again.
-  std::uint64_t counts() const { return counts_; }
 
   /// The global number of each local vertex, rising.
   std::span<const Vertex> globals() const { return globals_; }
@@ -74,7 +72,6 @@ class Core {
   std::vector<Vertex> queue_;
   std::size_t visited_ = 0;
 
-  std::uint64_t counts_ = 0;
   std::uint32_t size_when_counted_ = 0;
   std::uint32_t best_when_counted_ = 0;
   Work probe_limit_ = 0;

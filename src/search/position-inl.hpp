@@ -8,17 +8,19 @@
 
 #include <algorithm>
 #include <bit>
+#include <span>
 
 #include "search/bits-inl.hpp"
-#include "search/walk.hpp"
+#include "search/search.hpp"
+#include "search/walk_state.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace comove::search::HWY_NAMESPACE {
 
 /// A set of vertices, with a summary in which bit w % 64 is set if word w is not empty.
 struct Choice {
-  const std::uint64_t* words;
-  std::uint64_t summary;
+  const std::uint64_t* words = nullptr;
+  std::uint64_t summary = 0;
 
   bool empty() const { return summary == 0; }
 };
@@ -28,8 +30,6 @@ struct Choice {
 template <std::size_t kWords>
 class Position {
  public:
-  static constexpr Vertex kNobody = ~Vertex{0};
-
   /// The clique in the table has `size` members, and is not expected to outgrow `usual_size`.
   Position(const Ground& ground, std::uint32_t size, std::uint32_t usual_size)
       : ground_(ground), size_(size), planes_(std::bit_width(std::max(size, usual_size) | 3U)) {}
@@ -44,19 +44,45 @@ class Position {
   Choice swappable() const { return {row(table::kSwappable), swappable_}; }
 
   /// Finds the moves again, as after a change to the live vertices.
-  void refresh() { move<false>(kNobody, kNobody); }
+  void refresh() { move<false, false>(0, 0, false); }
 
-  /// Empties the clique. Must be followed by add() or refresh().
+  /// Empties the clique. The moves are out of date until a vertex is added.
   void clear() {
     std::fill_n(row(table::kMembers), words(), 0);
-    std::fill_n(row(table::kMisses), table::kMissPlanes * words(), 0);
+    std::fill_n(row(table::kMisses), planes_ * words(), 0);
     size_ = 0;
   }
 
-  /// Adds a vertex that is adjacent to every member, and reopens all that were closed.
-  void add(Vertex v) {
+  /// Replaces the clique, whose size need not be known. Must be followed by refresh().
+  void assign(std::span<const Vertex> clique) {
+    std::fill_n(row(0), table::kPenalties * words(), 0);
+    size_ = clique.size();
+    // A full adder takes two rows for each pass over the planes.
+    for (std::size_t i = 0; i < clique.size(); i += 2) {
+      const std::uint64_t* const first = neighbours(clique[i]);
+      const std::uint64_t* const second = i + 1 < size_ ? neighbours(clique[i + 1]) : nullptr;
+      const std::size_t planes = std::bit_width(i + 2);
+      for (std::size_t w = 0; w < words(); w += lanes()) {
+        const Vector a = hn::Not(load(first + w));
+        const Vector b = second ? hn::Not(load(second + w)) : hn::Zero(Tag{});
+        const Vector both = hn::And(a, b);
+        Vector carry = hn::Xor(a, b);
+        for (std::size_t plane = 0; plane < planes; ++plane) {
+          std::uint64_t* const at = row(table::kMisses + plane) + w;
+          const Vector before = load(at);
+          store(hn::Xor(before, carry), at);
+          carry = plane == 0 ? hn::OrAnd(both, before, carry) : hn::And(before, carry);
+        }
+      }
+    }
+    for (const Vertex v : clique) row(table::kMembers)[v / 64] |= std::uint64_t{1} << (v % 64);
+    work_ += size_ * (10 + words() / 2);
+  }
+
+  /// Adds a vertex that is adjacent to every member. With `reopen`, only members stay closed.
+  void add(Vertex v, bool reopen) {
     planes_ += ++size_ >> planes_;
-    move<true>(v, kNobody);
+    move<true, false>(v, 0, reopen);
   }
 
   /// Exchanges a swappable vertex for the member that it misses, which stays closed.
@@ -66,21 +92,21 @@ class Position {
     if constexpr (kWords == 0) {
       while (missed.words[w] == 0) w += 64;
     }
-    move<false>(v, w * 64 + hwy::Num0BitsBelowLS1Bit_Nonzero64(missed.words[w]));
+    move<true, true>(v, w * 64 + hwy::Num0BitsBelowLS1Bit_Nonzero64(missed.words[w]), false);
   }
 
   /// Adds any vertex, after dropping the members that it misses.
-  void force_in(Vertex v) {
+  void force_in(Vertex v, bool reopen) {
     const Choice missed = strangers(v);
     for (std::uint64_t columns = missed.summary; columns != 0; columns &= columns - 1) {
       for (std::size_t w = std::countr_zero(columns); w < words(); w += 64) {
         for (std::uint64_t bits = missed.words[w]; bits != 0; bits &= bits - 1) {
           --size_;
-          move<false>(kNobody, w * 64 + std::countr_zero(bits));
+          move<false, true>(0, w * 64 + std::countr_zero(bits), false);
         }
       }
     }
-    add(v);
+    add(v, reopen);
   }
 
   /// Writes `bits(w)` to the scratch row.
@@ -95,23 +121,56 @@ class Position {
     return {row(table::kScratch), summary};
   }
 
-  /// The vertices of `choice` whose counter, `planes` rows from `first` on, is the lowest.
-  Choice lowest(Choice choice, std::size_t first, std::size_t planes) {
-    const std::uint64_t* from = choice.words;
-    for (std::size_t plane = planes; plane-- > 0;) {
-      const std::uint64_t* const ones = row(first + plane);
-      Vector any = hn::Zero(Tag{});
-      for (std::size_t w = 0; w < words(); w += lanes()) {
-        any = hn::Or(any, hn::AndNot(load(ones + w), load(from + w)));
+  /// The vertices of `choice` whose counter, `kPlanes` rows from `first` on, is the lowest. Each
+  /// lane first finds its own lowest, so that the lanes have to confer only once.
+  template <std::size_t kPlanes>
+  Choice lowest(Choice choice, std::size_t first) {
+    const hn::RebindToSigned<Tag> numbers;
+    const Vector zero = hn::Zero(Tag{});
+    std::uint64_t* const lane_lows = row(table::kScratch + 1);
+    auto overall = hn::Set(numbers, 1 << kPlanes);
+    for (std::size_t w = 0; w < words(); w += lanes()) {
+      Vector left = load(choice.words + w);
+      Vector low = hn::IfThenElseZero(hn::Eq(left, zero), hn::Set(Tag{}, 1 << kPlanes));
+      for (std::size_t plane = kPlanes; plane-- > 0;) {
+        const Vector lower = hn::AndNot(load(row(first + plane) + w), left);
+        const auto none = hn::Eq(lower, zero);
+        left = hn::IfThenElse(none, left, lower);
+        low = hn::Or(low, hn::IfThenElseZero(none, hn::Set(Tag{}, 1 << plane)));
       }
-      const Vector narrow = hn::Set(Tag{}, occupied_lanes(any) != 0 ? ~std::uint64_t{0} : 0);
-      choice = choose([&](std::size_t w) HWY_ATTR {
-        return hn::AndNot(hn::And(narrow, load(ones + w)), load(from + w));
-      });
-      from = choice.words;
+      store(left, row(table::kScratch) + w);
+      store(low, lane_lows + w);
+      overall = hn::Min(overall, hn::BitCast(numbers, low));
     }
-    work_ += planes * (3 + words() / 8);
-    return choice;
+    const Vector lowest = hn::BitCast(Tag{}, hn::MinOfLanes(numbers, overall));
+    work_ += 20 + words();
+    return choose([&](std::size_t w) HWY_ATTR {
+      return hn::IfThenElseZero(hn::Eq(load(lane_lows + w), lowest),
+                                load(row(table::kScratch) + w));
+    });
+  }
+
+  Choice anyone() {
+    return choose([&](std::size_t w) HWY_ATTR { return load(live() + w); });
+  }
+
+  /// The open vertices that miss exactly two members.
+  Choice two_away() {
+    return choose([&](std::size_t w) HWY_ATTR {
+      Vector other = hn::Or(load(row(table::kMisses) + w), load(row(table::kClosed) + w));
+      for (std::size_t plane = 2; plane < planes_; ++plane) {
+        other = hn::Or(other, load(row(table::kMisses + plane) + w));
+      }
+      return hn::AndNot(other, hn::And(load(row(table::kMisses + 1) + w), load(live() + w)));
+    });
+  }
+
+  /// Reopens the vertices that have not been members since the last call.
+  void age() {
+    for (std::size_t w = 0; w < words(); w += lanes()) {
+      store(load(row(table::kRecent) + w), row(table::kClosed) + w);
+      store(load(row(table::kMembers) + w), row(table::kRecent) + w);
+    }
   }
 
   /// A random word of those that are not empty, then a random bit of it. That is close to uniform
@@ -141,13 +200,11 @@ class Position {
                               hn::Set(Tag{}, std::uint64_t{1} << (v % 64)));
   }
 
-  const std::uint64_t* neighbours(Vertex v) const {
-    return v == kNobody ? row(table::kOnes) : ground_.rows.bits + v * words();
-  }
+  const std::uint64_t* neighbours(Vertex v) const { return ground_.rows.bits + v * words(); }
 
   /// The members that v is not adjacent to.
   Choice strangers(Vertex v) {
-    const std::uint64_t* const adjacent = ground_.rows.bits + v * words();
+    const std::uint64_t* const adjacent = neighbours(v);
     return choose([&](std::size_t w) HWY_ATTR {
       return hn::AndNot(load(adjacent + w), load(row(table::kMembers) + w));
     });
@@ -155,15 +212,14 @@ class Position {
 
   /// One pass counts up the vertices that miss `in`, counts down those that miss `out`, and finds
   /// the next moves.
-  template <bool kReopen>
-  void move(Vertex in, Vertex out) {
-    const std::uint64_t* const in_row = neighbours(in);
-    const std::uint64_t* const out_row = neighbours(out);
+  template <bool kIn, bool kOut>
+  void move(Vertex in, Vertex out, bool reopen) {
+    const Vector everyone = hn::Set(Tag{}, ~std::uint64_t{0});
     addable_ = 0;
     swappable_ = 0;
     for (std::size_t w = 0; w < words(); w += lanes()) {
-      const Vector down = load(in_row + w);
-      Vector carry = hn::Xor(down, load(out_row + w));
+      const Vector down = kIn ? load(neighbours(in) + w) : everyone;
+      Vector carry = hn::Xor(down, kOut ? load(neighbours(out) + w) : everyone);
       const auto count = [&](std::size_t plane) HWY_ATTR {
         std::uint64_t* const at = row(table::kMisses + plane) + w;
         const Vector before = load(at);
@@ -177,11 +233,12 @@ class Position {
       for (std::size_t plane = 2; plane < planes_; ++plane) many = hn::Or(many, count(plane));
 
       Vector members = load(row(table::kMembers) + w);
-      if (in != kNobody) members = hn::Or(members, only(in, w));
-      if (out != kNobody) members = hn::Xor(members, only(out, w));
-      const Vector closed = kReopen ? members : hn::Or(members, load(row(table::kClosed) + w));
+      if constexpr (kIn) members = hn::Or(members, only(in, w));
+      if constexpr (kOut) members = hn::Xor(members, only(out, w));
+      const Vector closed = reopen ? members : hn::Or(members, load(row(table::kClosed) + w));
       store(members, row(table::kMembers) + w);
       store(closed, row(table::kClosed) + w);
+      store(hn::Or(members, load(row(table::kRecent) + w)), row(table::kRecent) + w);
 
       const Vector near = hn::AndNot(many, load(live() + w));
       const Vector addable = hn::AndNot(odd, near);
@@ -191,7 +248,7 @@ class Position {
       addable_ |= occupied_lanes(addable) << (w % 64);
       swappable_ |= occupied_lanes(swappable) << (w % 64);
     }
-    work_ += 20 + words();
+    work_ += 20 + words() * 2;
   }
 
   Ground ground_;

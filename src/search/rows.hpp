@@ -21,6 +21,9 @@ struct Rows {
   std::size_t blocks() const { return words / Graph::kBlockWords; }
 };
 
+/// The Work of reading one row and doing little with it.
+inline std::uint64_t row_work(Rows rows) { return 6 + 3 * rows.blocks(); }
+
 /// The width of a row with room for `vertices`.
 constexpr std::size_t words_for(std::size_t vertices) {
   constexpr std::size_t kBlockBits = Graph::kBlockWords * 64;

@@ -14,8 +14,10 @@ namespace {
 /// The walk's turn. Long enough to hide the cost of resuming it.
 constexpr Work kWalkTurn = 20'000;
 
-/// How much walking a unit of wasted shrinking must be followed by.
-constexpr Work kWastePenalty = 24;
+/// How much walking follows each unit of the core's work. Short searches gain more from walking
+/// than from narrower rows, and long ones get the narrow rows soon enough.
+constexpr Work kWalkPerShrink = 3;
+constexpr Work kWalkPerWaste = 16;
 
 }  // namespace
 
@@ -31,10 +33,8 @@ class Search::State {
     graph_ = &graph;
     allowed_ = allowed;
     best_ = complete(best_);
-    current_ = repair_clique(graph, allowed, current_);
-    if (current_.empty()) current_ = best_;
     core_.reset(graph, allowed, best_.size());
-    walk_owed_ = core_.is_settling() ? 0 : kWalkTurn;
+    begin_polish();
   }
 
   void offer(std::span<const Vertex> vertices) {
@@ -42,7 +42,8 @@ class Search::State {
     Clique clique = complete(vertices);
     if (clique.size() < best_.size()) return;
     leave_core();
-    current_ = best_ = std::move(clique);
+    best_ = std::move(clique);
+    begin_polish();
   }
 
   bool run(Work work, std::uint32_t target) {
@@ -65,27 +66,35 @@ class Search::State {
     return extend_clique(*graph_, allowed_, repair_clique(*graph_, allowed_, vertices));
   }
 
+  void begin_polish() {
+    walk_.begin_polish(best_.size());
+    walk_owed_ = kWalkTurn;
+  }
+
   void leave_core() {
     if (!walk_.is_inside()) return;
-    current_ = core_.to_global(walk_.clique());
+    if (!walk_.is_polishing()) current_ = core_.to_global(walk_.clique());
     walk_.leave(core_.globals());
   }
 
+  Work jump(const Clique& clique) { return walk_.jump(core_.live(), core_.to_local(clique)); }
+
   Work walk() {
     Work work = 0;
-    const bool entering = !walk_.is_inside();
-    if (entering) {
+    const bool polishing = walk_.is_polishing();
+    if (!walk_.is_inside()) {
       walk_.enter(core_.rows(), core_.globals());
-      work += walk_.jump(core_.live(), core_.to_local(current_));
+      work = 2 * core_.globals().size() + jump(polishing ? best_ : current_);
+    } else {
+      work = walk_.advance(core_.live(), core_.degrees(), kWalkTurn, best_.size());
     }
-    if (entering || ranked_count_ != core_.counts()) {
-      ranked_count_ = core_.counts();
-      walk_.rank(core_.live(), core_.degrees());
-      work += 4 * core_.size();
-    }
-    work += walk_.advance(core_.live(), kWalkTurn, best_.size());
     if (walk_.size() > best_.size()) {
       best_ = extend_clique(*graph_, allowed_, core_.to_global(walk_.clique()));
+      work += best_.size() * search::row_work(search::Rows::of(*graph_));
+    }
+    if (polishing && !walk_.is_polishing() && !current_.empty()) {
+      work += current_.size() * search::row_work(search::Rows::of(*graph_));
+      work += jump(repair_clique(*graph_, allowed_, current_));
     }
     walk_owed_ -= static_cast<std::int64_t>(work);
     return work;
@@ -93,21 +102,21 @@ class Search::State {
 
   Work shrink() {
     if (core_.is_packing()) leave_core();
-    const bool settling = core_.is_settling();
-    search::Core::Step step = core_.shrink(best_.size());
+    const search::Core::Step step = core_.shrink(best_.size());
+    walk_owed_ += step.work * (step.wasted ? kWalkPerWaste : kWalkPerShrink);
+    if (step.recounted) walk_.forget_ranks();
     if (step.found) offer(*step.found);
-    if (!settling) walk_owed_ += step.wasted ? step.work * kWastePenalty : step.work;
     return step.work;
   }
 
   const Graph* graph_ = nullptr;
   VertexSet allowed_;
   Clique best_;
-  /// Where the walk stands while it is outside the core.
+  /// Where the walk goes on from once it is back in the core and has done polishing. Until then
+  /// it may date from an earlier graph.
   Clique current_;
   search::Core core_;
   search::Walk walk_;
-  std::uint64_t ranked_count_ = 0;
   /// The core takes its next step once the walk has had this much.
   std::int64_t walk_owed_ = 0;
   Work work_ = 0;

@@ -11,50 +11,66 @@
 HWY_BEFORE_NAMESPACE();
 namespace comove::search::HWY_NAMESPACE {
 
-/// The rules of phased local search (Pullan, 2006): which move each phase makes.
+/// Makes the moves of one phase: add if possible, else swap along the plateau, else kick.
 template <std::size_t kWords>
 class Stepper {
  public:
-  Stepper(const Ground& ground, const Course& course, std::uint32_t size, std::uint32_t best)
-      : position_(ground, size, best),
+  Stepper(const Ground& ground, const Phase& phase, const Limits& limits, const Course& course)
+      : position_(ground, course.size, limits.best),
+        phase_(phase),
+        limits_(limits),
         course_(course),
-        best_(best),
         live_count_(count_common(ground.live, ground.live, ground.rows.words)) {}
 
-  const Position<kWords>& position() const { return position_; }
   const Course& course() const { return course_; }
 
-  void run(Work work) {
+  Work run() {
     position_.refresh();
-    while (position_.work() < work) {
+    for (; course_.selections < limits_.selections && position_.work() < limits_.work;
+         ++course_.selections) {
+      if (is_tabu() && course_.moves_until_ageing-- == 0) {
+        position_.age();
+        course_.moves_until_ageing = course_.random.below(phase_.tenure);
+      }
       if (!position_.addable().empty()) {
-        position_.add(select(position_.addable()));
-      } else if (position_.size() > best_) {
-        return;
-      } else if (!position_.swappable().empty()) {
+        position_.add(select(position_.addable()), !is_tabu());
+      } else if (position_.size() > limits_.best) {
+        break;
+      } else if (!position_.swappable().empty() && !course_.kick_due) {
         position_.swap_in(select(position_.swappable()));
       } else {
-        penalise();
-        perturb();
+        kick();
       }
-      ++course_.selections;
     }
+    course_.size = position_.size();
+    return position_.work();
   }
 
  private:
+  bool is_tabu() const { return phase_.tenure != 0; }
+
   Vertex select(Choice choice) {
-    if (course_.phase == Phase::kPenalty) {
-      choice = position_.lowest(choice, table::kPenalties, table::kPenaltyPlanes);
-    } else if (course_.phase == Phase::kDegree) {
-      choice = position_.lowest(choice, table::kRanks, table::kRankPlanes);
+    if (phase_.pick == Pick::kLowestPenalty) {
+      choice = position_.template lowest<table::kPenaltyPlanes>(choice, table::kPenalties);
+    } else if (phase_.pick == Pick::kHighestDegree) {
+      choice = position_.template lowest<table::kRankPlanes>(choice, table::kRanks);
     }
     return position_.pick(choice, course_.random());
+  }
+
+  void kick() {
+    course_.kick_due = false;
+    if (!is_tabu()) penalise();
+    if (phase_.kick == Kick::kRestart) position_.clear();
+    Choice choice = phase_.kick == Kick::kNudge ? position_.two_away() : Choice{};
+    if (choice.empty()) choice = position_.anyone();
+    position_.force_in(position_.pick(choice, course_.random()), !is_tabu());
   }
 
   /// Raises the members' penalties, and now and then lowers all. The delay between two lowerings
   /// adapts so that three quarters of the vertices carry a penalty.
   void penalise() {
-    const bool decay = ++course_.since_decay >= course_.penalty_delay;
+    const bool decay = ++course_.kicks_since_decay >= course_.penalty_delay;
     const Choice penalised = position_.choose([&](std::size_t w) HWY_ATTR {
       const auto plane = [&](std::size_t p) { return position_.row(table::kPenalties + p) + w; };
       Vector any = hn::Zero(Tag{});
@@ -74,7 +90,7 @@ class Stepper {
       return any;
     });
     if (!decay) return;
-    course_.since_decay = 0;
+    course_.kicks_since_decay = 0;
     if (4 * count_common(penalised.words, position_.live(), position_.words()) < 3 * live_count_) {
       ++course_.penalty_delay;
     } else if (course_.penalty_delay > 1) {
@@ -82,20 +98,10 @@ class Stepper {
     }
   }
 
-  void perturb() {
-    if (--course_.phase_left <= 0) {
-      course_.phase = static_cast<Phase>((static_cast<int>(course_.phase) + 1) % 3);
-      course_.phase_left = course_.phase == Phase::kDegree ? 100 : 50;
-    }
-    if (course_.phase == Phase::kPenalty) position_.clear();
-    const Choice live =
-        position_.choose([&](std::size_t w) HWY_ATTR { return load(position_.live() + w); });
-    position_.force_in(position_.pick(live, course_.random()));
-  }
-
   Position<kWords> position_;
+  Phase phase_;
+  Limits limits_;
   Course course_;
-  std::uint32_t best_;
   std::uint32_t live_count_;
 };
 
