@@ -1,3 +1,4 @@
+#include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -9,6 +10,7 @@
 int main(int argc, char** argv) try {
   // Standard output is for answers alone.
   spdlog::set_default_logger(spdlog::stderr_color_mt("comove"));
+  spdlog::cfg::load_env_levels();
 
   CLI::App app{"Finds the groups of instruments that move together, every second.", "comove"};
   app.set_version_flag("--version", COMOVE_VERSION);
