@@ -56,8 +56,9 @@ def main() -> None:
         results = answers.read_results(folder / "screens.jsonl", report["from"], report["to"])
         report["searchers_heard"] = answers.searchers_heard(results)
         report["replay"] = answers.compare_with_replay(comove, results)
-        report["reference_checked"] = answers.check_with_reference(comove, results, options.reference)
-        report["quality"] = answers.quality(comove, results, folder / "truth.jsonl", options.quality)
+        report["recomputed"] = answers.check_with_reference(comove, results, options.reference)
+        truth = folder / "truth.jsonl"
+        report["quality"] = answers.quality(comove, results, truth, options.quality)
         (folder / "report.json").write_text(json.dumps(report))
 
     print(json.dumps(report))

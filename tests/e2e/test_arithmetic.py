@@ -47,8 +47,10 @@ def run(request, tmp_path):
         if request.param == "file":
             output = comove("replay", path, "--threshold", threshold, "--json")
         else:
-            with LocalCluster(folder / "data", "--threshold", threshold, "--searchers", 1) as cluster:
-                assert json_lines(cluster.run("feed", path, "--json").stdout)[-1]["acked"] == len(rows)
+            flags = ["--threshold", threshold, "--searchers", 1]
+            with LocalCluster(folder / "data", *flags) as cluster:
+                totals = json_lines(cluster.run("feed", path, "--json").stdout)[-1]
+                assert totals["acked"] == len(rows)
                 output = cluster.run("replay", "--json")
         results = [m for m in json_lines(output.stdout) if m["type"] == "result"]
         returns = read_returns(io.StringIO(text), Rules())

@@ -4,7 +4,11 @@ import pytest
 
 from support import LocalCluster, comove, json_lines, wait_for
 
-KNOWN = [(1644438600, 0.5, 2_258, 20), (1644505200, 0.7, 1_826, 12), (1644611400, 0.5, 116_912, 220)]
+KNOWN = [
+    (1644438600, 0.5, 2_258, 20),
+    (1644505200, 0.7, 1_826, 12),
+    (1644611400, 0.5, 116_912, 220),
+]
 
 
 @pytest.fixture

@@ -107,7 +107,8 @@ class Window:
         for group in result["groups"]:
             self._check_group(group, left)
         if len(sizes) < self.rules.groups:
-            assert not self.has_clique(left, self.rules.min_size), f"{self.version}: a clique is left"
+            unlisted = self.has_clique(left, self.rules.min_size)
+            assert not unlisted, f"{self.version}: a clique is left"
 
     def _check_group(self, group, left):
         where = f"version {self.version}, group {group['id']}"
