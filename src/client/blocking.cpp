@@ -29,7 +29,7 @@ wire::Summary read_summary(SystemEnv& env, Archive& archive) {
 
 wire::Head change_settings(SystemEnv& env, const Cluster& cluster, const wire::Settings& settings) {
   Archive archive(env, cluster, "settings");
-  const wire::Head before = read_summary(env, archive).head();
+  wire::Head before = read_summary(env, archive).head();
   if (before.settings().SerializeAsString() == settings.SerializeAsString()) return before;
   if (settings.step_s() != before.settings().step_s()) {
     throw Error("the step is {} s for the life of this cluster: another step needs a new cluster",
