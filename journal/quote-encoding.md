@@ -56,3 +56,17 @@ The book first took 58 to 65 ns at 40,000 instruments. I guessed at a stalled st
 the copy of a tick, and writing it field by field changed nothing. It was two dependent cache misses:
 prefetching both brought it to 22 to 30 ns.
 
+## On running gateways
+
+Three gateways and `comove gen --history 0` on the same loaded machine, CPU from `/proc` over 5 s:
+
+| Feed | Bytes a quote on disk, all told | Leader | Follower |
+|---|---|---|---|
+| desk, 300,000 a second | 6.6 | 0.33 core | 0.19 core |
+| desk at `--rate 3000000` | 5.1 | 0.62 core | 0.25 core |
+
+So the aim of half a core is missed. At the desk rate about half the time is in the kernel, for each
+batch's sends and syncs, and `FeedOptions::linger` trades that against acknowledgement time. At 3 M a
+second the profile is flat: varints in Protocol Buffers take about 30%, zstd 14% and the two books 14%.
+The leader could skip unpacking its own records, which is about a seventh of its work. Beyond that it
+takes the fixed-width form, or packing on another thread.
