@@ -17,16 +17,16 @@ void add_choice(CLI::App& group, const std::string& flag, Target& target,
   group.add_option_function<std::string>(flag, choose, help)->check(CLI::IsMember(choices));
 }
 
+/// Leaves the cursor at the start of the line, so that an error message writes over it.
 void show_progress(const ReadOptions::Progress& progress) {
-  constexpr std::string_view kClearLine = "\r\x1b[K";
-  if (progress.done) {
-    fmt::print(stderr, "{}", kClearLine);
-  } else if (progress.bytes_total == 0) {
-    fmt::print(stderr, "{}reading: {} quotes", kClearLine, progress.quotes);
-  } else {
-    fmt::print(stderr, "{}reading: {}%, {} quotes", kClearLine,
-               100 * progress.bytes / progress.bytes_total, progress.quotes);
+  std::string text;
+  if (!progress.done) {
+    text = fmt::format("read {} quotes", fmt::group_digits(progress.quotes));
+    if (progress.bytes_total != 0) {
+      text += fmt::format(", {}%", 100 * progress.bytes / progress.bytes_total);
+    }
   }
+  fmt::print(stderr, "\x1b[K{}\r", text);
 }
 
 void add_column_flags(CLI::App& group, ReadOptions& options) {

@@ -84,7 +84,8 @@ bool CsvRows::read_row() {
     }
     any |= !text.empty();
     cells_.emplace_back(text.data(), text.size());
-    more = at_ < text_.size() && text_[at_++] == separator_;
+    more = at_ < text_.size() && text_[at_] == separator_;
+    at_ = std::min(at_ + 1, text_.size());
   }
   return any;
 }

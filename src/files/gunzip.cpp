@@ -1,7 +1,5 @@
 #include "files/gunzip.hpp"
 
-#include <isa-l/igzip_lib.h>
-
 #include "base/error.hpp"
 
 namespace comove {
@@ -14,8 +12,6 @@ Gunzip::Gunzip(std::string name, std::function<std::string_view()> source)
   isal_inflate_init(state_.get());
   state_->crc_flag = ISAL_GZIP;
 }
-
-Gunzip::~Gunzip() = default;
 
 std::string_view Gunzip::read() {
   state_->next_out = reinterpret_cast<std::uint8_t*>(buffer_.data());

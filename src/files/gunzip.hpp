@@ -1,12 +1,12 @@
 #pragma once
 
+#include <isa-l/igzip_lib.h>
+
 #include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
-
-struct inflate_state;
 
 namespace comove {
 
@@ -18,7 +18,6 @@ class Gunzip {
 
   /// `source` gives the compressed bytes, and nothing at their end. Messages say `name`.
   Gunzip(std::string name, std::function<std::string_view()> source);
-  ~Gunzip();
 
   /// The next bytes, valid until the next call. Empty at the end. Throws Error.
   std::string_view read();

@@ -18,8 +18,8 @@ constexpr auto kProfiles = std::to_array<Profile>({
     {"busy", 4'000, 300'000, 0.73, 100, /*busy=*/true},
     {"shock", 4'000, 300'000, 0.73, 100, /*busy=*/false, /*crashes=*/true},
     {"hard", 4'000, 300'000, 0, 28, /*busy=*/false, /*crashes=*/false, /*flat=*/true},
-    {"market", 12'000, 1'000'000, 0.68, 220},
-    {"stress", 40'000, 3'000'000, 0.61, 400},
+    {"market", 12'000, 1'000'000, 0.695, 220},
+    {"stress", 40'000, 3'000'000, 0.62, 400},
 });
 
 }  // namespace

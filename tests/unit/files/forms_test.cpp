@@ -18,8 +18,7 @@ TEST_F(Forms, OtherWaysToSaveAFileGiveTheSameQuotes) {
            "ts,symbol,bid,ask\r1739284200,NA,1234.5,1235\r",
            "sep=;\nts;symbol;bid;ask\n1739284200;NA;1.234,5;1.235\n",
            "Ask Price\tBid Price\tTicker\tTime\n1235\t1234,5\tNA\t11.02.2025 14:30:00\n",
-           "Quotes,,,\nDate:,2025-02-11,,\n,,,\nts,symbol,bid,ask\n\n1739284200,NA,1234.5,1235\n,,"
-           ",",
+           "Quotes,,,\nDate:,2025-02-11\n,,,\nts,symbol,bid,ask\n\n1739284200,NA,1234.5,1235\n,,,",
            "\"ts\",\"symbol\",\"bid\",\"ask\"\n\"1739284200\",\"NA\",\"1,234.50\",\"1,235.00\"\n",
            "ts , symbol , bid , ask ,\n 1739284200 , NA , +1.2345E3 , 1235 ,\n",
            ",ts,symbol,bid,ask,note\n0,1739284200,NA,1234.5,1235,\"a \"\"b\"\",\nc\"\n",

@@ -153,9 +153,7 @@ TEST(Generator, ACrashMakesTheGraphDenseInOneSecondAndComesAgain) {
   options.profile.rate = 0;
   const Closes closes = closes_of(options);
   std::vector<std::string> all;
-  for (const auto& [symbol, series] : closes) {
-    all.push_back(symbol);
-  }
+  std::ranges::copy(std::views::keys(closes), std::back_inserter(all));
   for (const Version calm : {kStart + 20s, kStart + 350s}) {
     EXPECT_LT(density(closes, all, calm), 0.2);
     EXPECT_GT(density(closes, all, calm + 1s), 0.5);
