@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "graph/stripes.hpp"
 
@@ -16,30 +17,38 @@ namespace comove::kernel {
 inline constexpr std::size_t kTileColumns = 64;
 inline constexpr std::size_t kTileSums = kBandRows * kTileColumns;
 
+/// step_band() prefetches this many sums ahead, so that many must exist after a band's last.
+inline constexpr std::size_t kLookAhead = 512;
+
 /// What one version adds to the sums and the test, for a tile's worth of instruments. With
 ///
 ///     margin = sum - a.mean * b.mean - a.market * b.market - a.bar * b.bar
 ///
-/// a pair is surely an edge if margin > a.doubt * b.doubt, surely none if it is below minus that,
-/// and otherwise close. A `bar` that is NaN makes every pair of that instrument surely none.
-struct Terms {
+/// a pair is an edge if its margin is positive, unless the margin's size is within the product of
+/// the two tiles' doubts. Such a pair is close, and rounding may have decided it.
+struct alignas(64) Terms {
   double entering[kTileColumns];
   double leaving[kTileColumns];
   double mean[kTileColumns];
   double market[kTileColumns];
   double bar[kTileColumns];
-  double doubt[kTileColumns];
+  double doubt;
 };
 
 /// Adds `sign` times the sum of `depth` outer products to a tile. The factors of product k are at
-/// rows + k * kTileColumns and columns + k * kTileColumns.
+/// rows + k * kBandRows and columns + k * kTileColumns.
 void add_products(double* tile, const double* rows, const double* columns, std::size_t depth,
                   double sign);
 
+struct Pair {
+  Vertex row;
+  Vertex column;
+};
+
 /// Moves the sums of the band that starts at `first_row` on by one version, and tests its pairs.
-/// Sets one bit a pair in `edges` and `close`, which hold the band's rows one after another. Bits
-/// on and above the diagonal mean nothing.
+/// Sets one bit a pair in `edges`, which holds the band's rows one after another, and appends the
+/// close pairs to `close`. Bits on and above the diagonal mean nothing.
 void step_band(double* sums, Vertex first_row, const Terms* terms, std::span<std::uint64_t> edges,
-               std::span<std::uint64_t> close);
+               std::vector<Pair>& close);
 
 }  // namespace comove::kernel

@@ -1,9 +1,9 @@
 #include "correlation/stripe.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
-#include <limits>
+#include <functional>
+#include <utility>
 
 #include "base/error.hpp"
 #include "correlation/exact.hpp"
@@ -18,9 +18,43 @@ using kernel::kTileSums;
 /// How many slices one pass of a rebuild adds. A tile's worth of them fits the nearest cache.
 constexpr std::size_t kPassDepth = 64;
 
+/// How many bands use a tile's worth of slices while it is in that cache.
+constexpr std::size_t kPassBands = 8;
+
 /// Each of a margin's three products is within 2^-44 * sqrt(a.squares * b.squares) of the truth
 /// (see Loading), and rounding them adds less. The square of this is 2^-40, which covers it all.
 constexpr double kDoubt = 0x1p-20;
+
+/// The bar of an instrument that may have no edges. Any other bar is above 2^-64, so the product
+/// of the two dwarfs every sum, and the square of this one is still finite.
+constexpr double kOutOfReach = 0x1p256;
+
+/// Some slices as doubles, in blocks of `width` instruments. A block holds slice after slice.
+class Factors {
+ public:
+  Factors(std::span<const Slice* const> slices, Vertex instruments, Vertex width)
+      : depth_(slices.size()), values_(hwy::AllocateAligned<double>(depth_ * instruments)) {
+    double* next = values_.get();
+    for (Vertex first = 0; first < instruments; first += width) {
+      for (const Slice* slice : slices) {
+        for (Vertex v = first; v < first + width; ++v) *next++ = (*slice)[v];
+      }
+    }
+  }
+
+  const double* from(Vertex first) const { return &values_[first * depth_]; }
+
+ private:
+  std::size_t depth_;
+  hwy::AlignedFreeUniquePtr<double[]> values_;
+};
+
+void write_rows(EdgeSetWriter& writer, Vertex first_row, std::span<const std::uint64_t> band) {
+  const std::size_t tiles = band.size() / kBandRows;
+  for (Vertex row = 0; row < kBandRows; ++row) {
+    writer.add_row(first_row + row, band.subspan(row * tiles, tiles));
+  }
+}
 
 /// How many steps `to` lies after `from`, if it shares enough slices to be worth sliding to.
 std::size_t steps_between(const Window& from, const Window& to) {
@@ -55,12 +89,7 @@ std::string Stripe::advance(WindowPtr window) {
 
 std::string Stripe::snapshot() const {
   EdgeSetWriter writer;
-  for (const Band& band : bands_) {
-    for (Vertex row = 0; row < kBandRows; ++row) {
-      writer.add_row(band.first_row + row,
-                     std::span(band.edges).subspan(row * band.tiles, band.tiles));
-    }
-  }
+  for (const Band& band : bands_) write_rows(writer, band.first_row, band.edges);
   return std::move(writer).finish();
 }
 
@@ -69,7 +98,7 @@ void Stripe::grow(Vertex instruments) {
   while (id_.first_row(bands_.size()) < instruments) {
     Band band{.first_row = id_.first_row(bands_.size())};
     band.tiles = band.first_row / kTileColumns + 1;
-    band.sums = hwy::AllocateAligned<double>(band.tiles * kTileSums);
+    band.sums = hwy::AllocateAligned<double>(band.tiles * kTileSums + kernel::kLookAhead);
     std::fill_n(band.sums.get(), band.tiles * kTileSums, 0);
     band.edges.resize(band.tiles * kBandRows);
     bands_.push_back(std::move(band));
@@ -85,20 +114,20 @@ void Stripe::add_slices(std::span<const SlicePtr> slices, double sign) {
   for (const SlicePtr& slice : slices) {
     if (!slice->returns.empty()) moving.push_back(slice.get());
   }
-  for (std::size_t first = 0; first < moving.size(); first += kPassDepth) {
-    const std::size_t depth = std::min(kPassDepth, moving.size() - first);
-    const auto factors = hwy::AllocateAligned<double>(tiles_ * depth * kTileColumns);
-    const auto at = [&](Vertex v) {
-      return &factors[v / kTileColumns * depth * kTileColumns + v % kTileColumns];
-    };
-    for (std::size_t k = 0; k < depth; ++k) {
-      const Slice& slice = *moving[first + k];
-      for (Vertex v = 0; v < tiles_ * kTileColumns; ++v) at(v)[k * kTileColumns] = slice[v];
-    }
-    for (Band& band : bands_) {
-      for (std::size_t tile = 0; tile < band.tiles; ++tile) {
-        kernel::add_products(&band.sums[tile * kTileSums], at(band.first_row),
-                             at(tile * kTileColumns), depth, sign);
+  for (std::span rest{moving}; !rest.empty();) {
+    const auto pass = rest.first(std::min(kPassDepth, rest.size()));
+    rest = rest.subspan(pass.size());
+    const Factors rows(pass, tiles_ * kTileColumns, kBandRows);
+    const Factors columns(pass, tiles_ * kTileColumns, kTileColumns);
+    for (std::size_t first = 0; first < bands_.size(); first += kPassBands) {
+      const auto bands =
+          std::span(bands_).subspan(first, std::min(kPassBands, bands_.size() - first));
+      for (std::size_t tile = 0; tile < bands.back().tiles; ++tile) {
+        for (Band& band : bands) {
+          if (tile >= band.tiles) continue;
+          kernel::add_products(&band.sums[tile * kTileSums], rows.from(band.first_row),
+                               columns.from(tile * kTileColumns), pass.size(), sign);
+        }
       }
     }
   }
@@ -107,54 +136,49 @@ void Stripe::add_slices(std::span<const SlicePtr> slices, double sign) {
 void Stripe::set_terms(const Slice& entering, const Slice& leaving) {
   const Window& window = *window_;
   const double root_threshold = std::sqrt(window.view().threshold_e4() / 1e4);
-  for (Vertex v = 0; v < tiles_ * kTileColumns; ++v) {
-    const bool moves = v < window.instruments() && window.moves(v) >= window.settings().min_moves();
-    const Loading x = moves ? loading(window, v) : Loading{};
-    kernel::Terms& terms = terms_[v / kTileColumns];
-    const std::size_t i = v % kTileColumns;
-    terms.entering[i] = entering[v];
-    terms.leaving[i] = leaving[v];
-    terms.mean[i] = x.mean;
-    terms.market[i] = x.market;
-    terms.bar[i] =
-        x.spread > 0 ? x.spread * root_threshold : std::numeric_limits<double>::quiet_NaN();
-    terms.doubt[i] = moves ? kDoubt * std::sqrt(window.moments(v).squares) : 0;
+  for (std::size_t tile = 0; tile < tiles_; ++tile) {
+    kernel::Terms& terms = terms_[tile];
+    std::int64_t most_squares = 0;
+    for (std::size_t i = 0; i < kTileColumns; ++i) {
+      const Vertex v = tile * kTileColumns + i;
+      const bool moves =
+          v < window.instruments() && window.moves(v) >= window.settings().min_moves();
+      const Loading x = moves ? loading(window, v) : Loading{};
+      terms.entering[i] = entering[v];
+      terms.leaving[i] = leaving[v];
+      terms.mean[i] = x.mean;
+      terms.market[i] = x.market;
+      terms.bar[i] = x.spread > 0 ? x.spread * root_threshold : kOutOfReach;
+      if (x.spread > 0) most_squares = std::max(most_squares, window.moments(v).squares);
+    }
+    terms.doubt = kDoubt * std::sqrt(most_squares);
   }
 }
 
 std::string Stripe::step() {
   EdgeSetWriter flips;
-  std::vector<std::uint64_t> edges;
-  std::vector<std::uint64_t> close;
+  std::vector<std::uint64_t> words;
+  std::vector<kernel::Pair> close;
   for (Band& band : bands_) {
-    edges.resize(band.edges.size());
-    close.resize(band.edges.size());
-    kernel::step_band(band.sums.get(), band.first_row, terms_.get(), edges, close);
-    settle(band, close, edges);
-    for (std::size_t w = 0; w < edges.size(); ++w) {
-      edges[w] ^= std::exchange(band.edges[w], edges[w]);
-    }
-    for (Vertex row = 0; row < kBandRows; ++row) {
-      flips.add_row(band.first_row + row, std::span(edges).subspan(row * band.tiles, band.tiles));
-    }
+    words = band.edges;
+    close.clear();
+    kernel::step_band(band.sums.get(), band.first_row, terms_.get(), band.edges, close);
+    for (const kernel::Pair pair : close) settle(band, pair);
+    std::ranges::transform(words, band.edges, words.begin(), std::bit_xor{});
+    write_rows(flips, band.first_row, words);
   }
   return std::move(flips).finish();
 }
 
-void Stripe::settle(const Band& band, std::span<const std::uint64_t> close,
-                    std::span<std::uint64_t> edges) const {
-  for (std::size_t w = 0; w < close.size(); ++w) {
-    for (std::uint64_t word = close[w]; word != 0; word &= word - 1) {
-      const std::size_t row = w / band.tiles;
-      const std::size_t tile = w % band.tiles;
-      const int bit = std::countr_zero(word);
-      const auto products =
-          static_cast<std::int64_t>(band.sums[tile * kTileSums + row * kTileColumns + bit]);
-      if (reaches_threshold(*window_, band.first_row + row, tile * kTileColumns + bit, products)) {
-        edges[w] |= std::uint64_t{1} << bit;
-      }
-    }
-  }
+void Stripe::settle(Band& band, kernel::Pair pair) const {
+  const std::size_t row = pair.row - band.first_row;
+  const std::size_t tile = pair.column / kTileColumns;
+  const std::size_t column = pair.column % kTileColumns;
+  const double products = band.sums[tile * kTileSums + row * kTileColumns + column];
+  const std::uint64_t bit = std::uint64_t{1} << column;
+  std::uint64_t& word = band.edges[row * band.tiles + tile];
+  word &= ~bit;
+  if (reaches_threshold(*window_, pair.row, pair.column, std::llround(products))) word |= bit;
 }
 
 }  // namespace comove

@@ -43,8 +43,7 @@ class Stripe {
   void add_slices(std::span<const SlicePtr> slices, double sign);
   void set_terms(const Slice& entering, const Slice& leaving);
   std::string step();
-  void settle(const Band& band, std::span<const std::uint64_t> close,
-              std::span<std::uint64_t> edges) const;
+  void settle(Band& band, kernel::Pair pair) const;
 
   StripeId id_;
   WindowPtr window_;
