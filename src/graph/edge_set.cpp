@@ -126,7 +126,7 @@ std::uint64_t check_edge_set(std::string_view bytes, Vertex vertices, StripeId s
 
 void apply_edge_set(std::string_view bytes, Graph& graph) {
   for (EdgeSetReader reader(bytes, graph.size()); reader.next();) {
-    for (const Vertex column : reader.columns()) graph.flip(reader.row(), column);
+    graph.flip(reader.row(), reader.columns());
   }
 }
 

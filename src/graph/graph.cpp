@@ -1,5 +1,7 @@
 #include "graph/graph.hpp"
 
+#include <hwy/cache_control.h>
+
 #include <algorithm>
 
 namespace comove {
@@ -18,6 +20,30 @@ void Graph::grow(Vertex vertices) {
   }
   size_ = vertices;
   degrees_.resize(vertices);
+}
+
+void Graph::flip(Vertex v, std::span<const Vertex> others) {
+  // Each mirrored bit is in a row of its own, and in a large graph each is a cache miss.
+  constexpr std::size_t kAhead = 24;
+  const std::size_t stride = row_words_;
+  std::uint64_t* const own = &bits_[v * stride];
+  std::uint64_t* const mirror = &bits_[v / 64];
+  for (const Vertex u : others.first(std::min(kAhead, others.size()))) {
+    hwy::Prefetch(&mirror[u * stride]);
+    hwy::Prefetch(&own[u / 64]);
+  }
+  int gained = 0;
+  for (std::size_t i = 0; i < others.size(); ++i) {
+    if (i + kAhead < others.size()) hwy::Prefetch(&mirror[others[i + kAhead] * stride]);
+    const Vertex u = others[i];
+    const int change = 1 - 2 * static_cast<int>((own[u / 64] >> (u % 64)) & 1);
+    own[u / 64] ^= std::uint64_t{1} << (u % 64);
+    mirror[u * stride] ^= std::uint64_t{1} << (v % 64);
+    degrees_[u] += change;
+    gained += change;
+  }
+  degrees_[v] += gained;
+  edges_ += gained;
 }
 
 bool Graph::is_clique(std::span<const Vertex> members) const {

@@ -48,6 +48,9 @@ class Graph {
     edges_ += change;
   }
 
+  /// Flips the pair of `v` with each of `others`, none of which is `v`. Faster than one by one.
+  void flip(Vertex v, std::span<const Vertex> others);
+
   /// Whether `members` are distinct vertices, all adjacent. Safe on untrusted numbers.
   bool is_clique(std::span<const Vertex> members) const;
 
