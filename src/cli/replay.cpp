@@ -33,16 +33,19 @@ void print(const wire::Result& result, bool as_json) {
 
 void run(Options options) {
   options.pipeline.budget = static_cast<Work>(options.effort * GroupFinder::kDefaultBudget);
+  // A few stray rows can raise a notice too, so it is repeated only if most versions have one.
   std::string notice;
+  std::int64_t majority = 0;
   Pipeline pipeline(options.pipeline, [&](const wire::Result& result) {
-    notice = result.notice();
+    if (!result.notice().empty()) notice = result.notice();
+    majority += result.notice().empty() ? -1 : 1;
     print(result, options.json);
   });
   options.past.read(to_version(options.from), to_version(options.to),
                     options.stored_returns ? LogReturns::kStored : LogReturns::kRecomputed,
                     [&](const WindowPtr& window) { pipeline.push(window); });
   pipeline.finish();
-  if (!notice.empty()) fmt::print(stderr, "comove: {}\n", notice);
+  if (majority > 0) fmt::print(stderr, "comove: {}\n", notice);
 }
 
 }  // namespace
