@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <chrono>
+#include <iterator>
 #include <map>
 #include <string>
 #include <vector>
@@ -103,6 +105,8 @@ class Farm {
     }
   }
 
+  const wire::Result& result() const { return result_; }
+
  private:
   void score_steadiness(const wire::Result& result, const Groups& previous, Score& score) const {
     score.add("new_ids", result.next_group_id() - result_.next_group_id());
@@ -137,11 +141,29 @@ class Farm {
   wire::Result result_;
 };
 
+/// A planted clique that is large enough to rank counts as found if a group has most of it.
+void score_planted(const generator::PlantedGroup& planted, const wire::Result& result,
+                   Score& score) {
+  const Version version = to_version(result.version());
+  if (version < planted.from || version > planted.to || result.groups().empty()) return;
+  if (std::ssize(planted.members) <= result.groups().rbegin()->members_size()) return;
+  const bool found = std::ranges::any_of(result.groups(), [&](const wire::Group& group) {
+    std::vector<std::string> shared;
+    std::ranges::set_intersection(group.members(), planted.members, std::back_inserter(shared));
+    return 5 * shared.size() >= 4 * planted.members.size();
+  });
+  score.add("planted_found", found ? 1 : 0);
+}
+
 void run(const Options& options) {
   generator::Profile profile = generator::find_profile(options.profile);
   profile.rate = 0;  // One quote an instrument and second gives the same returns.
   const Version start = to_version(1'800'000'000);
-  generator::Generator quotes({.profile = profile, .seed = options.seed, .start = start});
+  std::vector<generator::PlantedGroup> planted;
+  generator::Generator quotes({.profile = profile,
+                               .seed = options.seed,
+                               .start = start,
+                               .on_planted = [&](const auto& group) { planted.push_back(group); }});
   wire::Settings settings = wire::default_settings();
   settings.mutable_views(0)->set_threshold_e4(generator::kThreshold * 10'000);
   SourceStepper steps(quotes, settings);
@@ -158,6 +180,7 @@ void run(const Options& options) {
     apply_edge_set(stripe.advance(window), graph);
     if (done++ == 0) score = {};
     farm.run_version(*window, graph, score);
+    for (const auto& group : planted) score_planted(group, farm.result(), score);
   }
   score.print();
 }

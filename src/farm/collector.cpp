@@ -80,15 +80,16 @@ void Collector::hear(const std::string& name, Reporter& reporter, Report& report
 
 void Collector::check_due() {
   if (!is_open()) return;
-  bool waiting = false;
+  std::size_t waiting = 0;
   for (const auto& [name, reporter] : reporters_) {
     // One that has moved on to a later version will not report this one.
     if (!reporter.expected || reporter.heard || !reporter.early.empty()) continue;
     if (reporter.punctual) return;
-    waiting = true;
+    ++waiting;
   }
-  // With no searcher heard, even an unpunctual one is worth the wait.
-  if (!waiting || searchers_ > 0) timer_ = env_.after(0ns, on_due_);
+  // If most were late, the whole machine was busy, and they are worth another wait.
+  const bool few = searchers_ > 0 && 2 * waiting <= reporters_.size();
+  if (waiting == 0 || few) timer_ = env_.after(0ns, on_due_);
 }
 
 }  // namespace comove

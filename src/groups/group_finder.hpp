@@ -13,7 +13,9 @@ namespace comove {
 /// clock: the same seed, budget and windows give the same results everywhere.
 class GroupFinder {
  public:
-  /// Some 20 ms of one core. A version that needs less, as most small graphs do, takes less.
+  /// Some 20 ms of one core. A version gets one budget for every 4,000 instruments, and several
+  /// times that if it has no groups to start from. One that needs less, as most small graphs do,
+  /// takes less.
   static constexpr Work kDefaultBudget = 15'000'000;
 
   explicit GroupFinder(std::uint64_t seed, Work budget = kDefaultBudget)

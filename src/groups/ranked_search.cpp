@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "groups/sampling.hpp"
 #include "search/cliques.hpp"
 
 namespace comove {
@@ -15,28 +16,10 @@ constexpr Work kPatiencePerVertex = 20'000;
 /// A rank that gains on every turn gets this many plain turns more.
 constexpr double kPayoffBonus = 4;
 constexpr double kPayoffMemory = 0.8;
-constexpr std::size_t kRisingVertices = 3;
-/// A vertex nearly fits a group if it misses at most so many of a sample of the members.
-constexpr std::size_t kFocusSample = 32;
-constexpr std::size_t kFocusMisses = 4;
+constexpr std::size_t kRisingVertices = 8;
+constexpr std::size_t kDivesPerVertex = 3;
 
 Work plain_turn(const Graph& graph) { return std::max(kMinTurn, kTurnPerVertex * graph.size()); }
-
-/// The vertices that nearly fit `group`, laid out as a row.
-std::vector<std::uint64_t> surroundings(const Graph& graph, const Clique& group, Random& random) {
-  const std::vector<std::uint64_t> everyone(graph.row_words(), ~std::uint64_t{0});
-  std::vector missing_at_most(kFocusMisses + 1, everyone);
-  for (std::size_t i = 0; i < kFocusSample; ++i) {
-    const auto neighbours = graph.row(group[random.below(group.size())]);
-    for (std::size_t w = 0; w < neighbours.size(); ++w) {
-      std::uint64_t missing_fewer = 0;
-      for (auto& set : missing_at_most) {
-        missing_fewer = std::exchange(set[w], (set[w] & neighbours[w]) | missing_fewer);
-      }
-    }
-  }
-  return std::move(missing_at_most.back());
-}
 
 }  // namespace
 
@@ -62,7 +45,8 @@ void RankedSearch::begin(const Graph& graph, GroupRules rules, std::span<const C
   turn_ = {};
   first_turn_ = true;
   spent_ = spent_at_gain_ = 0;
-  try_rising_vertices();
+  dive_from(rising_vertices());
+  dive_from(hopefuls());
 }
 
 void RankedSearch::prefer(std::span<const Clique> previous) { ranking_->prefer(previous); }
@@ -130,7 +114,7 @@ void RankedSearch::start_turn() {
     turn_.search = &prepare_scout();
   } else {
     const Worker& worker = workers_[rank];
-    const bool focuses = rank < groups().size() && groups()[rank].size() >= kFocusSample &&
+    const bool focuses = rank < groups().size() && groups()[rank].size() >= kSurroundingsSample &&
                          worker.focused_on != groups()[rank];
     turn_.search = focuses ? &prepare_focus(rank) : &prepare_rank(rank);
     work *= 1 + kPayoffBonus * worker.payoff;
@@ -173,12 +157,11 @@ Search& RankedSearch::prepare_focus(std::size_t rank) {
 }
 
 Search& RankedSearch::prepare_scout() {
+  dive_from(hopefuls());
   if (scout_.allowed) return scout_.search;
-  // The lowest quarter, half or three quarters by degree of those that could be in a new group.
+  // The lowest quarter, half or three quarters by degree.
   const Graph& graph = ranking_->graph();
-  std::vector<Vertex> free = ranking_->left_for(groups().size()).members();
-  const std::size_t bar = ranking_->size_to_beat(ranking_->rules().groups - 1);
-  std::erase_if(free, [&](Vertex v) { return graph.degree(v) < bar; });
+  std::vector<Vertex> free = hopefuls();
   const auto end = free.begin() + free.size() * (1 + random_.below(3)) / 4;
   std::ranges::nth_element(free, end, {}, [&](Vertex v) { return std::pair{graph.degree(v), v}; });
   scout_.allowed.emplace(VertexSet::none(graph)).insert({free.begin(), end});
@@ -191,24 +174,49 @@ void RankedSearch::rebase(Search& search, const VertexSet& allowed) {
   spent_ += rows(4 * search.best().size()) + 4 * ranking_->graph().size();
 }
 
+/// The vertices outside every group that have enough neighbours to be in a new one.
+std::vector<Vertex> RankedSearch::hopefuls() const {
+  std::vector<Vertex> found = ranking_->left_for(groups().size()).members();
+  std::erase_if(found,
+                [&, least = bar()](Vertex v) { return ranking_->graph().degree(v) < least; });
+  return found;
+}
+
+std::size_t RankedSearch::bar() const {
+  return ranking_->size_to_beat(ranking_->rules().groups - 1);
+}
+
 /// A group that forms brings new edges, so its members are among those whose degree rose most.
-void RankedSearch::try_rising_vertices() {
+std::vector<Vertex> RankedSearch::rising_vertices() {
   const Graph& graph = ranking_->graph();
   last_degrees_.resize(graph.size());
-  const VertexSet free = ranking_->left_for(groups().size());
-  const std::size_t bar = ranking_->size_to_beat(ranking_->rules().groups - 1);
-  std::vector<std::pair<double, Vertex>> rising;
-  for (Vertex v = 0; v < graph.size(); ++v) {
-    const std::uint32_t degree = graph.degree(v);
-    const std::uint32_t last = std::exchange(last_degrees_[v], degree);
-    if (degree <= last || degree < bar || !free.contains(v)) continue;
+  std::vector<std::pair<double, Vertex>> rises;
+  for (const Vertex v : hopefuls()) {
     // The random factor sends different searchers to different vertices.
-    rising.emplace_back((1 + random_.unit()) * (degree - last) / degree, v);
+    const double share_new = 1 - (last_degrees_[v] + 1.0) / (graph.degree(v) + 1);
+    if (share_new > 0) rises.emplace_back((1 + random_.unit()) * share_new, v);
   }
-  const auto end = rising.begin() + std::min(rising.size(), kRisingVertices);
-  std::ranges::partial_sort(rising, end, std::greater{});
-  for (auto it = rising.begin(); it != end; ++it)
-    consider(extend_clique(graph, free, {it->second}));
+  for (Vertex v = 0; v < graph.size(); ++v) last_degrees_[v] = graph.degree(v);
+  const auto end = rises.begin() + std::min(rises.size(), kRisingVertices);
+  std::ranges::partial_sort(rises, end, std::greater{});
+  std::vector<Vertex> rising;
+  for (auto it = rises.begin(); it != end; ++it) rising.push_back(it->second);
+  return rising;
+}
+
+/// Dives from random ones of `starts` in search of new groups, for half a plain turn at most.
+void RankedSearch::dive_from(const std::vector<Vertex>& starts) {
+  const Graph& graph = ranking_->graph();
+  VertexSet allowed = VertexSet::none(graph);
+  allowed.insert(hopefuls());
+  const Work until = spent_ + plain_turn(graph) / 2;
+  for (std::size_t i = 0; i < kDivesPerVertex * starts.size() && spent_ < until; ++i) {
+    const Vertex start = starts[random_.below(starts.size())];
+    if (!allowed.contains(start)) continue;
+    const Clique clique = dive(graph, allowed, start, bar(), random_);
+    spent_ += rows(2 * clique.size());
+    if (clique.size() > bar() && consider(clique)) allowed.erase(clique);
+  }
 }
 
 /// Takes a clique if it, or what the earlier groups leave of it, improves some rank.

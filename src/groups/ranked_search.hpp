@@ -81,7 +81,11 @@ class RankedSearch {
   Search& prepare_focus(std::size_t rank);
   Search& prepare_scout();
   void rebase(Search& search, const VertexSet& allowed);
-  void try_rising_vertices();
+  std::vector<Vertex> hopefuls() const;
+  /// The size that a new group must exceed.
+  std::size_t bar() const;
+  std::vector<Vertex> rising_vertices();
+  void dive_from(const std::vector<Vertex>& starts);
   bool consider(Clique clique);
   void record_gain(const Clique& clique, std::size_t rank);
   Work rows(std::size_t count) const;
