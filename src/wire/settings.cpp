@@ -75,8 +75,7 @@ bool is_name(std::string_view name) {
 
 std::uint32_t parse_fraction(std::string_view what, std::string_view text) {
   double value = 0;
-  const char* end = text.data() + text.size();
-  const bool is_number = std::from_chars(text.data(), end, value).ptr == end;
+  const bool is_number = std::from_chars(text.begin(), text.end(), value).ptr == text.end();
   const double scaled = std::round(value * 1e4);
   if (!is_number || !(scaled >= 1 && scaled <= 9999) || scaled / 1e4 != value) {
     throw Error("{} is \"{}\", but must be above 0 and below 1, with at most four decimals", what,

@@ -22,7 +22,8 @@ auto seeds(std::uint64_t fixed_count) {
   if (range == nullptr) return testing::Range<std::uint64_t>(0, fixed_count);
   char* dash = nullptr;
   const std::uint64_t first = std::strtoull(range, &dash, 10);
-  return testing::Range<std::uint64_t>(first, (*dash == '-' ? std::strtoull(dash + 1, nullptr, 10) : first) + 1);
+  return testing::Range<std::uint64_t>(
+      first, (*dash == '-' ? std::strtoull(dash + 1, nullptr, 10) : first) + 1);
 }
 
 std::string describe(Scenario& scenario) {

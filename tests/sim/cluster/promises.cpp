@@ -219,9 +219,7 @@ class Checker {
     }
     if (groups.size() == 3) return;
     for (const auto& [a, b] : graph.edges) {
-      const auto completes = [&, &a = a, &b = b](const auto& c) {
-        return c != a && c != b && joins(c, {a, b});
-      };
+      const auto completes = [&](const auto& c) { return c != a && c != b && joins(c, {a, b}); };
       require(!left.contains(a) || !left.contains(b) || std::ranges::none_of(left, completes),
               "true: {} leaves out a clique", version);
     }

@@ -38,7 +38,7 @@ std::vector<std::string> Scenario::start_clients() {
                                           {"screen-neutral", "neutral", 2}}) {
     Stream& record = history.shown[host] = {view, {}};
     world.machine(host).conditions.clock_error = world.between(0s, 2min) - 1min;
-    world.machine(host).boot([&, links = links](Env& env) {
+    world.machine(host).boot([&, links](Env& env) {
       return std::make_shared<Screen>(world, env, cluster, record, links);
     });
   }

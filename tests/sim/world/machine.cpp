@@ -33,8 +33,8 @@ class SimLane final : public Lane {
     if (!jobs_.empty()) wait();
     work();
     // Other events may come between the two, as they can between threads.
-    machine_.schedule(1us, [alive = std::weak_ptr(alive_), done = std::move(done)] {
-      if (done && !alive.expired()) done();
+    machine_.schedule(1us, [alive = std::weak_ptr(alive_), finish = std::move(done)] {
+      if (finish && !alive.expired()) finish();
     });
   }
 
