@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <new>
 #include <utility>
 
 #include "base/error.hpp"
@@ -29,11 +30,18 @@ constexpr double kDoubt = 0x1p-20;
 /// of the two dwarfs every sum, and the square of this one is still finite.
 constexpr double kOutOfReach = 0x1p256;
 
+template <typename T>
+hwy::AlignedFreeUniquePtr<T[]> allocate(std::size_t items) {
+  auto memory = hwy::AllocateAligned<T>(items);
+  if (!memory) throw std::bad_alloc();
+  return memory;
+}
+
 /// Some slices as doubles, in blocks of `width` instruments. A block holds slice after slice.
 class Factors {
  public:
   Factors(std::span<const Slice* const> slices, Vertex instruments, Vertex width)
-      : depth_(slices.size()), values_(hwy::AllocateAligned<double>(depth_ * instruments)) {
+      : depth_(slices.size()), values_(allocate<double>(depth_ * instruments)) {
     double* next = values_.get();
     for (Vertex first = 0; first < instruments; first += width) {
       for (const Slice* slice : slices) {
@@ -98,14 +106,14 @@ void Stripe::grow(Vertex instruments) {
   while (id_.first_row(bands_.size()) < instruments) {
     Band band{.first_row = id_.first_row(bands_.size())};
     band.tiles = band.first_row / kTileColumns + 1;
-    band.sums = hwy::AllocateAligned<double>(band.tiles * kTileSums + kernel::kLookAhead);
+    band.sums = allocate<double>(band.tiles * kTileSums + kernel::kLookAhead);
     std::fill_n(band.sums.get(), band.tiles * kTileSums, 0);
     band.edges.resize(band.tiles * kBandRows);
     bands_.push_back(std::move(band));
   }
   if (const std::size_t tiles = instruments / kTileColumns + 1; tiles > tiles_) {
     tiles_ = tiles;
-    terms_ = hwy::AllocateAligned<kernel::Terms>(tiles);
+    terms_ = allocate<kernel::Terms>(tiles);
   }
 }
 

@@ -17,6 +17,9 @@
 namespace comove {
 namespace {
 
+/// A larger graph is computed in several stripes, which holds the sums to 256 MB.
+constexpr std::uint64_t kPairsAtOnce = 32 << 20;
+
 /// An instrument, with its returns side by side in memory.
 struct Series {
   std::string field;
@@ -46,7 +49,10 @@ std::vector<Vertex> find_instruments(const Window& window, std::span<const std::
 
 void export_graph(std::ostream& out, const WindowPtr& window) {
   Graph graph(window->instruments());
-  apply_edge_set(Stripe().advance(window), graph);
+  const std::uint32_t stripes = std::uint64_t{graph.size()} * graph.size() / 2 / kPairsAtOnce + 1;
+  for (std::uint32_t i = 0; i < stripes; ++i) {
+    apply_edge_set(Stripe({i, stripes}).advance(window), graph);
+  }
   const Symbols& symbols = window->symbols();
   out << fmt::format("c version {}\nc view {}\nc threshold {}\nc digest {:016x}\n",
                      count(window->version()), window->view().name(),

@@ -73,7 +73,7 @@ std::optional<wire::Step> recompute(LogStepper& stepper, const wire::Record& rec
 /// An item handler that stops `env` once `wants_more` returns false, and then calls it no more.
 template <typename Handler>
 auto until_false(SystemEnv& env, Handler wants_more) {
-  return [&env, wants_more, going = true](auto& item) mutable {
+  return [&env, wants_more = std::move(wants_more), going = true](auto& item) mutable {
     going = going && wants_more(item);
     if (!going) env.stop();
   };
