@@ -1,0 +1,84 @@
+#include "sim/gateway/rig.hpp"
+
+namespace comove {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Pair;
+
+/// A producer that writes the messages itself, beside an ordinary one that it must not harm.
+class ProtocolTest : public testing::Test {
+ protected:
+  ProtocolTest() { rig.world.run_for(100ms); }
+
+  void open() {
+    wire::Message message;
+    wire::OpenLine& request = *message.mutable_feed()->mutable_open();
+    request.set_line("raw");
+    request.set_run(7);
+    request.set_term(term);
+    dialer.send(message);
+    message.mutable_feed()->mutable_batch()->add_new_symbols("RAW");
+    dialer.send(message);
+  }
+
+  /// Sends the quotes numbered `first` to `last`, each with its number as its bid.
+  void send(int first, int last, const std::function<void(wire::Batch&)>& spoil = {}) {
+    std::vector<Quote> quotes;
+    for (int i = first; i <= last; ++i) quotes.push_back({rig.world.true_time(), {}, {i}, {i}});
+    wire::Message message;
+    wire::Batch& batch = *message.mutable_feed()->mutable_batch();
+    batch.set_first(first);
+    *batch.mutable_quotes() = to_columns(quotes);
+    if (spoil) spoil(batch);
+    dialer.send(message);
+    rig.world.run_for(100ms);
+  }
+
+  void receive(const wire::FeedMessage& message) {
+    if (message.has_leadership()) term = message.leadership().term();
+    if (message.has_receipt()) through = message.receipt().through();
+    if (message.notice().fatal()) fatal = message.notice().text();
+  }
+
+  Rig rig{1};
+  Producer& neighbour = rig.produce("a", {});
+  std::uint64_t term = 0;
+  std::uint64_t through = 0;
+  std::string fatal;
+  Dialer dialer{rig.world.machine("a"),
+                {{rig.leader(), 1}},
+                rig.cluster.hello("raw", wire::Hello::FEED),
+                {.on_message = [this](wire::Message& message) { receive(message.feed()); }}};
+};
+
+TEST_F(ProtocolTest, OverlappingBatchesAreStoredOnce) {
+  open();
+  send(1, 2);
+  send(2, 3);
+  send(1, 1);
+  send(1, 4);
+  EXPECT_EQ(through, 4U);
+  auto bids = rig.read_log().bids;
+  bids.erase(bids.upper_bound(100), bids.end());
+  EXPECT_THAT(bids, ElementsAre(Pair(1, 1), Pair(2, 1), Pair(3, 1), Pair(4, 1)));
+}
+
+TEST_F(ProtocolTest, AMalformedBatchEndsOnlyItsOwnSessionAndStoresNothing) {
+  const std::vector<std::pair<std::string, std::function<void(wire::Batch&)>>> cases{
+      {"next of this run is 1", [](wire::Batch& batch) { batch.set_first(2); }},
+      {"starts at quote 0", [](wire::Batch& batch) { batch.set_first(0); }},
+      {"symbol number 1", [](wire::Batch& batch) { batch.mutable_quotes()->set_symbol(1, 1); }},
+      {"not as many", [](wire::Batch& batch) { batch.mutable_quotes()->add_bid(1); }},
+      {"control characters", [](wire::Batch& batch) { batch.add_new_symbols("A\n"); }}};
+  for (const auto& [reason, spoil] : cases) {
+    open();
+    send(1, 2, spoil);
+    EXPECT_THAT(fatal, HasSubstr(reason));
+  }
+  rig.finish({&neighbour});
+}
+
+}  // namespace
+}  // namespace comove
