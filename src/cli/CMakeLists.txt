@@ -13,6 +13,7 @@ target_link_libraries(comove PRIVATE
   comove::files
   comove::generator
   comove::graph
+  comove::history
   comove::http
   comove::monitoring
   comove::node

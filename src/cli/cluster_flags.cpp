@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "cluster/credentials.hpp"
 #include "cluster/small_file.hpp"
+#include "history/names.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::cli {
@@ -52,6 +53,7 @@ void ClusterFlags::add_to(CLI::App& group) {
       ->type_name("X");
   group.add_option("--step", step_s, "Seconds between versions [1]");
   group.add_option("--window", window, "Steps in a window [300]");
+  group.add_option("--min-moves", min_moves, "Moves in a window that an edge needs [20]");
   group.add_option("--view", views, "Add a view, or alter \"default\"; repeatable")
       ->type_name("NAME[,threshold=X][,horizon=N][,market_neutral]");
   group.add_option("--line", lines, "A feed line to wait for from the start; repeatable")
@@ -67,12 +69,15 @@ void ClusterFlags::apply_to(Cluster& cluster) const {
   }
   if (step_s) settings.set_step_s(*step_s);
   if (window) settings.set_window(*window);
+  if (min_moves) settings.set_min_moves(*min_moves);
   for (const std::string& view : views) apply_view(view, settings);
   for (const std::string& line : lines) {
     if (std::ranges::count(settings.lines(), line) == 0) settings.add_lines(line);
   }
   if (names) cluster.names_csv = read_small_file(*names);
   wire::validate(settings);
+  // Otherwise only the publishers would find a mistake in it, after the cluster file was written.
+  history::parse_names(cluster.names_csv);
 }
 
 Cluster new_cluster() { return {.id = random_hex(8), .settings = wire::default_settings()}; }

@@ -15,6 +15,7 @@ struct ClusterFlags {
   std::optional<std::string> threshold;
   std::optional<std::uint32_t> step_s;
   std::optional<std::uint32_t> window;
+  std::optional<std::uint32_t> min_moves;
   std::vector<std::string> views;
   std::vector<std::string> lines;
   std::optional<std::string> names;

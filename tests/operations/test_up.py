@@ -95,3 +95,9 @@ def test_flags_that_differ_from_the_file_are_applied_or_refused(cluster):
 
     cluster.file.write_text(cluster.file.read_text() + "# A note that must not be lost.\n")
     assert "edit it" in refusal("--data", cluster.folder, "--searchers", 1)
+
+
+def test_a_bad_names_file_is_refused_before_anything_is_written(tmp_path):
+    (tmp_path / "sectors.csv").write_text("no,such,headings\n1,2,3\n")
+    assert "names file" in refusal("--data", tmp_path, "--names", tmp_path / "sectors.csv")
+    assert not (tmp_path / "cluster.toml").exists()
