@@ -4,8 +4,10 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "base/random.hpp"
 #include "search/cliques.hpp"
 #include "search/core.hpp"
+#include "search/dive.hpp"
 #include "search/walk.hpp"
 
 namespace comove {
@@ -19,13 +21,16 @@ constexpr Work kWalkTurn = 20'000;
 constexpr Work kWalkPerShrink = 3;
 constexpr Work kWalkPerWaste = 16;
 
+/// The same for dives, until there has been one for each vertex.
+constexpr Work kWalkPerDive = 2;
+
 }  // namespace
 
-/// Takes turns between a walk, which finds cliques, and the core, which takes away the vertices
-/// that the walk need not visit.
+/// Takes turns between a walk and dives, which find cliques, and the core, which takes away the
+/// vertices that they need not visit.
 class Search::State {
  public:
-  explicit State(std::uint64_t seed) : walk_(seed) {}
+  explicit State(std::uint64_t seed) : walk_(seed), dive_random_(~seed) {}
 
   void rebase(const Graph& graph, const VertexSet& allowed) {
     invariant(allowed.words().size() == graph.row_words(), "the mask is as wide as the graph");
@@ -34,6 +39,7 @@ class Search::State {
     allowed_ = allowed;
     best_ = complete(best_);
     core_.reset(graph, allowed, best_.size());
+    dives_left_ = core_.size();
     begin_polish();
   }
 
@@ -49,7 +55,7 @@ class Search::State {
   bool run(Work work, std::uint32_t target) {
     const std::size_t before = best_.size();
     for (Work spent = 0; spent < work && best_.size() < target && !proven();) {
-      const Work turn = walk_owed_ > 0 && !core_.is_packing() ? walk() : shrink();
+      const Work turn = take_turn();
       spent += turn;
       work_ += turn;
     }
@@ -69,12 +75,18 @@ class Search::State {
   void begin_polish() {
     walk_.begin_polish(best_.size());
     walk_owed_ = kWalkTurn;
+    dive_owed_ = 0;
   }
 
   void leave_core() {
     if (!walk_.is_inside()) return;
     if (!walk_.is_polishing()) current_ = core_.to_global(walk_.clique());
     walk_.leave(core_.globals());
+  }
+
+  Work take_turn() {
+    if (walk_owed_ <= 0 || core_.is_packing()) return shrink();
+    return dive_owed_ > 0 && dives_left_ > 0 ? dive() : walk();
   }
 
   Work jump(const Clique& clique) { return walk_.jump(core_.live(), core_.to_local(clique)); }
@@ -97,7 +109,16 @@ class Search::State {
       work += jump(repair_clique(*graph_, allowed_, current_));
     }
     walk_owed_ -= static_cast<std::int64_t>(work);
+    dive_owed_ += work / kWalkPerDive;
     return work;
+  }
+
+  Work dive() {
+    const search::Dive dive = search::dive(core_.rows(), core_.live(), best_.size(), dive_random_);
+    --dives_left_;
+    dive_owed_ -= static_cast<std::int64_t>(dive.work);
+    if (dive.found) offer(core_.to_global(*dive.found));
+    return dive.work;
   }
 
   Work shrink() {
@@ -117,8 +138,11 @@ class Search::State {
   Clique current_;
   search::Core core_;
   search::Walk walk_;
+  Random dive_random_;
   /// The core takes its next step once the walk has had this much.
   std::int64_t walk_owed_ = 0;
+  std::int64_t dive_owed_ = 0;
+  std::uint32_t dives_left_ = 0;
   Work work_ = 0;
 };
 

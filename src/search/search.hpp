@@ -32,11 +32,12 @@ class Search {
   void rebase(const Graph& graph, const VertexSet& allowed);
 
   /// Repairs and extends any list of vertices into a clique. If that is at least as large as
-  /// best(), it becomes best() and the search goes on from it.
+  /// best(), it becomes best() and the search turns to it next.
   void offer(std::span<const Vertex> vertices);
 
   /// Searches until `work` is spent, best() has `target` members or proven(). Returns whether
-  /// best() grew. Overshoots by one small step at most, so any slice from 20,000 up is fine.
+  /// best() grew. Overshoots by one step at most: about 20,000, and up to 100,000 or two passes
+  /// over a clique's rows now and then.
   bool run(Work work, std::uint32_t target = kNoTarget);
 
   /// A maximal clique of the allowed vertices, empty only if none is allowed. Between rebases the

@@ -98,6 +98,22 @@ TEST(Search, FindsACliqueBuriedAmongLowDegreeVertices) {
   EXPECT_EQ(search.best(), buried);
 }
 
+TEST(Search, FindsALargeGroupApartFromTheDensePartOnASmallBudget) {
+  Random random(6);
+  Graph graph = factor_graph(random, 1200);
+  graph.grow(6000);
+  flip_some(random, graph, 1'500'000);
+  Clique group;
+  for (Vertex v = 1200; group.size() < 260; v += 17) group.push_back(v);
+  plant(graph, group);
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    Search search(seed);
+    search.rebase(graph, VertexSet::all(graph));
+    search.run(2'000'000, group.size());
+    EXPECT_EQ(search.best(), group) << seed;
+  }
+}
+
 TEST(Search, KeepsItsBestCliqueWhenNothingLargerAppears) {
   Random random(4);
   Graph graph = random_graph(random, 200, 0.3);
