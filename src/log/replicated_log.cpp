@@ -190,14 +190,18 @@ class Log final : public ReplicatedLog {
   }
 
   bool wants_checkpoint() const {
-    const Index limit = applier_.applied() + config_.max_replay_entries;
-    return !told_reign_ && (applier_.is_blocked() || member_.known_committed() > limit);
+    const Index applied = applier_.applied();
+    return !told_reign_ &&
+           (applier_.is_blocked() ||
+            store_.checkpoints().required() > store_.checkpoints().latest()->index() ||
+            member_.known_committed() > applied + config_.max_replay_entries);
   }
 
   void ask_for_checkpoint() {
     if (wants_checkpoint() && !peers_.ranks().empty()) {
       wire::LogMessage message;
-      message.set_fetch_checkpoint(std::max(applier_.applied() + 1, store_.base().index));
+      message.set_fetch_checkpoint(
+          std::max(store_.checkpoints().latest()->index() + 1, store_.checkpoints().required()));
       peers_.send(peers_.ranks()[checkpoint_asks_++ % peers_.ranks().size()], std::move(message));
     }
   }

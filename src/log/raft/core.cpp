@@ -105,10 +105,21 @@ void Core::receive(std::size_t peer, wire::LogAppend& append) {
   }
   skip_committed(append);
   const Position previous = from_wire(append.previous());
-  if (append.from_base() && previous.index > store_.committed() &&
-      (previous.index > store_.last().index || store_.position(previous.index) != previous)) {
-    return install(peer, append);
-  }
+  const bool lacks_base = append.from_base() && (previous.index > store_.last().index ||
+                                                 store_.position(previous.index) != previous);
+  if (!lacks_base) return take(peer, append);
+  if (store_.can_start_after(previous)) return install(peer, append);
+
+  // The checkpoint comes first, or the leader's could become the only one. Meanwhile, show life.
+  store_.checkpoints().require(previous.index);
+  append.clear_entries();
+  append.clear_attempt();
+  to_wire(store_.position(store_.committed()), append.mutable_previous());
+  take(peer, append);
+}
+
+void Core::take(std::size_t peer, wire::LogAppend& append) {
+  const Position previous = from_wire(append.previous());
 
   // libraft frees the batch unless it takes entries from it.
   void* batch = append.entries().empty() ? nullptr : raft_malloc(1);

@@ -64,6 +64,7 @@ class Core {
 
  private:
   void skip_committed(wire::LogAppend& append) const;
+  void take(std::size_t peer, wire::LogAppend& append);
   void install(std::size_t peer, const wire::LogAppend& append);
   raft_update deliver(std::size_t peer, raft_message& message);
   raft_update step(raft_event& event);

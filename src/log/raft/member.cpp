@@ -15,8 +15,10 @@ constexpr int kTicksPerPoll = 9;
 constexpr std::size_t kMaxHeldMessages = 64;
 /// A write that takes this long makes a replica unfit to lead.
 constexpr Duration kMaxWriteLag = 1s;
-/// The least time between two hand-overs that nobody asked for.
-constexpr Duration kHandoverSpacing = 1s;
+/// The time between hand-overs that nobody asked for. It doubles while they keep coming, as they
+/// would if leading were itself what made a replica slow.
+constexpr Duration kMinHandoverSpacing = 1s;
+constexpr Duration kMaxHandoverSpacing = 64s;
 /// An unfit replica stands only if nobody else has won for this many election timeouts.
 constexpr int kUnfitPatience = 4;
 /// With this much in memory beyond the cache and a segment, a leader takes no more entries.
@@ -31,7 +33,7 @@ Member::Member(Env& env, const Config& config, Store& store, Reader& reader, Pee
       reader_(reader),
       peers_(peers),
       boot_(env.entropy()),
-      reports_(config.replicas.size()),
+      health_(env, config),
       gate_(config.replicas.size()),
       timer_(env, config),
       ballot_(config.replicas.size()),
@@ -92,9 +94,7 @@ void Member::tick(bool can_apply) {
     core_->stand();
     timer_.wait_for_election(core_->term());
   }
-  if (is_leader() && !is_fit() && env_.now() >= next_handover_) {
-    hand_over();
-  }
+  if (is_leader()) review_leadership();
   settle();
 }
 
@@ -110,36 +110,43 @@ Index Member::submit(wire::LogEntry entry) {
   return index;
 }
 
-void Member::hand_over() {
+void Member::review_leadership() {
+  for (const auto& [peer, shipper] : shippers_) {
+    if (shipper.is_at_base() && health_.recent(peer) != nullptr) store_.pause_retention();
+  }
+  const Duration since = env_.now() - last_handover_;
+  if (since < (is_fit() ? handover_spacing_ : kMinHandoverSpacing) || !start_handover(is_fit()))
+    return;
+  last_handover_ = env_.now();
+  handover_spacing_ =
+      since > 2 * kMaxHandoverSpacing
+          ? kMinHandoverSpacing
+          : std::clamp(2 * handover_spacing_, kMinHandoverSpacing, kMaxHandoverSpacing);
+}
+
+bool Member::start_handover(bool only_to_quicker) {
   std::optional<std::size_t> successor;
   // Only one that is nearly level: no entry is taken until it has caught up.
   Index best = std::min(store_.committed(), store_.stored().index);
   for (const auto& [peer, shipper] : shippers_) {
-    const wire::LogAnswer* answer = recent_answer(peer);
-    if (answer != nullptr && answer->fit() && shipper.acknowledged() >= best) {
+    const wire::LogAnswer* answer = health_.recent(peer);
+    if (answer != nullptr && answer->fit() && shipper.acknowledged() >= best &&
+        (!only_to_quicker || health_.is_far_quicker(peer))) {
       best = shipper.acknowledged();
       successor = peer;
     }
   }
-  if (!successor || handover_) {
-    return;
-  }
-  spdlog::info("log: handing over to {}", config_.replicas[*successor].name);
-  handover_ = Handover{*successor, env_.now() + config_.election_timeout};
-  next_handover_ = env_.now() + kHandoverSpacing;
+  if (!successor || handover_) return false;
+  spdlog::info("log: handing over to {}{}", config_.replicas[*successor].name,
+               only_to_quicker ? ", which reaches the others much sooner" : "");
+  handover_ =
+      Handover{*successor, env_.now() + config_.election_timeout + 4 * health_.round_trip()};
   settle();
+  return true;
 }
 
 std::string Member::disk_error() const {
-  std::size_t failing = 0;
-  for (const std::size_t peer : peers_.ranks()) {
-    const wire::LogAnswer* answer = recent_answer(peer);
-    if (store_.error().empty() && answer != nullptr && !answer->disk_error().empty() &&
-        ++failing > config_.replicas.size() / 2) {
-      return fmt::format("on {}: {}", config_.replicas[peer].name, answer->disk_error());
-    }
-  }
-  return store_.error();
+  return store_.error().empty() ? health_.majority_disk_error() : store_.error();
 }
 
 void Member::poll() {
@@ -147,6 +154,7 @@ void Member::poll() {
   message.mutable_poll()->set_boot(boot_);
   message.mutable_poll()->set_round(next_round_++);
   message.mutable_poll()->set_gated(gated_);
+  message.mutable_poll()->set_sent_ns(env_.now().time_since_epoch().count());
   for (const std::size_t peer : peers_.ranks()) {
     peers_.send(peer, message);
   }
@@ -166,6 +174,8 @@ void Member::answer(std::size_t peer, const wire::LogPoll& poll) {
   answer.set_gated(gated_);
   answer.set_leader(is_leader());
   answer.set_fit(is_fit());
+  answer.set_sent_ns(poll.sent_ns());
+  answer.set_round_trip_ns(health_.round_trip().count());
   answer.set_disk_error(store_.error());
   peers_.send(peer, std::move(message));
 }
@@ -174,7 +184,7 @@ void Member::hear(std::size_t peer, const wire::LogAnswer& answer) {
   if (answer.boot() != boot_) {
     return;
   }
-  reports_[peer] = {env_.now(), answer};
+  health_.hear(peer, answer);
   if (gated_) {
     return gate_.hear(peer, answer, next_round_) ? poll() : void();
   }
@@ -199,7 +209,8 @@ void Member::pass_gate() {
     core_.emplace(env_, config_, store_,
                   [this](std::size_t peer, wire::LogMessage out) { send(peer, std::move(out)); });
   }
-  if (store_.stored() >= *floor && store_.stored_vote() == store_.vote()) {
+  if (store_.stored() >= *floor && store_.can_start_after(store_.base()) &&
+      store_.stored_vote() == store_.vote()) {
     spdlog::info("log: rejoined at entry {} in term {}", store_.stored().index, core_->term());
     gated_ = false;
   }
@@ -309,11 +320,6 @@ void Member::lead() {
 
 bool Member::is_fit() const {
   return !gated_ && can_apply_ && store_.error().empty() && store_.write_lag() < kMaxWriteLag;
-}
-
-const wire::LogAnswer* Member::recent_answer(std::size_t peer) const {
-  const Report& report = reports_[peer];
-  return env_.now() - report.at < config_.election_timeout * 2 ? &report.answer : nullptr;
 }
 
 }  // namespace comove::log

@@ -7,12 +7,12 @@
 #include <optional>
 #include <string>
 #include <utility>
-#include <vector>
 
 #include "log/raft/ballot.hpp"
 #include "log/raft/core.hpp"
 #include "log/raft/election_timer.hpp"
 #include "log/raft/gate.hpp"
+#include "log/raft/peer_health.hpp"
 #include "log/raft/shipper.hpp"
 
 namespace comove::log {
@@ -49,7 +49,7 @@ class Member {
   /// Only during a reign.
   Index submit(wire::LogEntry entry);
 
-  void hand_over();
+  void hand_over() { start_handover(false); }
 
   bool is_gated() const { return gated_; }
   std::optional<std::size_t> leader() const { return timer_.live_leader(); }
@@ -61,10 +61,6 @@ class Member {
   std::string disk_error() const;
 
  private:
-  struct Report {
-    Instant at{};
-    wire::LogAnswer answer;
-  };
   struct Handover {
     std::size_t successor = 0;
     Instant deadline;
@@ -83,7 +79,9 @@ class Member {
   void lead();
   bool is_leader() const { return core_ && core_->is_leader(); }
   bool is_fit() const;
-  const wire::LogAnswer* recent_answer(std::size_t peer) const;
+  void review_leadership();
+  /// False if no follower can take over, or none that is far quicker where that is asked.
+  bool start_handover(bool only_to_quicker);
 
   Env& env_;
   const Config& config_;
@@ -93,7 +91,7 @@ class Member {
 
   std::uint64_t boot_;
   std::uint64_t next_round_ = 1;
-  std::vector<Report> reports_;
+  PeerHealth health_;
   Gate gate_;
   bool gated_ = true;
   /// Empty until the gate has a floor.
@@ -113,7 +111,8 @@ class Member {
   std::map<std::size_t, Shipper> shippers_;
   std::optional<Index> reign_;
   std::optional<Handover> handover_;
-  Instant next_handover_{};
+  Instant last_handover_{};
+  Duration handover_spacing_{};
 };
 
 }  // namespace comove::log

@@ -34,6 +34,9 @@ class Shipper {
   /// How far the follower's disk is known to match, or 0 while probing.
   Index acknowledged() const { return acknowledged_; }
 
+  /// The follower needs the oldest entries that are retained.
+  bool is_at_base() const { return sent_ == store_.base() && sent_ != store_.last(); }
+
  private:
   struct InFlight {
     Index last = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
 #include "log/entry.hpp"
@@ -20,6 +21,10 @@ class Checkpoints {
   /// The index of the checkpoint on disk.
   Index stored() const { return stored_; }
 
+  /// Notes that this replica cannot go on without a checkpoint at `index` or later.
+  void require(Index index) { required_ = std::max(required_, index); }
+  Index required() const { return required_; }
+
   /// Ignored unless it is newer than latest().
   void save(wire::LogCheckpoint checkpoint);
 
@@ -33,6 +38,7 @@ class Checkpoints {
   const Folder& folder_;
   std::shared_ptr<const wire::LogCheckpoint> latest_;
   Index stored_ = 0;
+  Index required_ = 0;
   bool busy_ = false;
   Handle retry_;
   std::unique_ptr<Lane> lane_;

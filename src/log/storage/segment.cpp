@@ -133,7 +133,7 @@ std::optional<SegmentName> SegmentName::parse(const std::string& text) {
   if (match[4].matched) {
     name.last = Position{.term = std::stoull(match[5]), .index = std::stoull(match[4])};
   }
-  return name;
+  return name.text() == text ? std::optional(name) : std::nullopt;
 }
 
 std::string SegmentName::text() const {

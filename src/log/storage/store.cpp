@@ -13,6 +13,7 @@ namespace {
 constexpr const char* kVoteFile = "vote";
 constexpr std::size_t kMaxBatchBytes = 8 << 20;
 constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kRetentionPause = 2s;
 /// Freeing a whole segment's entries at once would hold up the node's thread.
 constexpr int kMaxEvictions = 512;
 
@@ -59,6 +60,10 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
     vote_ = {.term = last().term};
   }
   stored_vote_ = vote_;
+  if (!can_start_after(base())) {
+    spdlog::error("log: the checkpoint is damaged or missing; this replica needs one from a peer");
+    checkpoints_.require(base().index);
+  }
   const wire::LogCheckpoint& checkpoint = *checkpoints_.latest();
   if (checkpoint.index() <= stored_ && position(checkpoint.index()).term == checkpoint.term()) {
     commit(checkpoint.index());
@@ -130,6 +135,12 @@ void Store::flush() {
       [this, batch](const std::string& error) { finish(*batch, error); });
 }
 
+void Store::pause_retention() {
+  if (env_.now() >= retention_resumes_ + kRetentionPause) {
+    retention_resumes_ = env_.now() + kRetentionPause;
+  }
+}
+
 void Store::tidy() {
   if (!archive_.is_sealing()) {
     if (const auto name = tail_.release(std::min(stored_, committed_))) {
@@ -139,7 +150,9 @@ void Store::tidy() {
     }
   }
   tail_bytes_ = tail_.bytes();
-  archive_.apply_retention(config_.retention, tail_bytes_, checkpoints_.stored());
+  if (env_.now() >= retention_resumes_) {
+    archive_.apply_retention(config_.retention, tail_bytes_, checkpoints_.stored());
+  }
   for (int i = 0; i < kMaxEvictions && cached_bytes_ > config_.cache_bytes &&
                   cache_base_.index < archive_.last().index;
        ++i) {

@@ -47,7 +47,12 @@ class Store {
   void put(Entry entry);
   void commit(Index index);
 
-  /// Discards the whole log, and continues after the committed position `base`.
+  /// Whether the disk can do without the entries up to `base`: a stored checkpoint covers them.
+  bool can_start_after(Position base) const {
+    return base == kOrigin || checkpoints_.stored() >= base.index;
+  }
+
+  /// Discards the whole log, and continues after `base`, for which can_start_after() must hold.
   void reset(Position base);
   bool is_resetting() const { return resetting_; }
 
@@ -57,6 +62,10 @@ class Store {
 
   /// Starts whatever writing, sealing and removal is due.
   void flush();
+
+  /// Keeps the oldest entries a little longer, for a follower that is starting from them. However
+  /// often this is called, retention runs half of the time.
+  void pause_retention();
 
   /// Re-reads the vote and checkpoint files, and rewrites them if they are damaged.
   void scrub_small_files();
@@ -73,6 +82,7 @@ class Store {
   Archive& archive() { return archive_; }
   const Archive& archive() const { return archive_; }
   Checkpoints& checkpoints() { return checkpoints_; }
+  const Checkpoints& checkpoints() const { return checkpoints_; }
 
  private:
   struct Batch;
@@ -111,6 +121,7 @@ class Store {
   bool awaiting_archive_ = false;
   Instant roll_at_;
   Instant retry_at_{};
+  Instant retention_resumes_{};
   std::string error_;
   std::unique_ptr<Lane> lane_;
 };

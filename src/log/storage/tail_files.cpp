@@ -17,10 +17,15 @@ Entries TailFiles::recover(Position after, const std::vector<SegmentName>& names
   for (const SegmentName& name : names) {
     auto file = folder_.disk().open(name.text());
     Scan scan = scan_segment(folder_, *file, name);
-    if (name.after != after || scan.offsets.empty()) {
-      spdlog::warn("log: discarding {}, which is damaged or does not continue the log",
-                   name.text());
+    if (name.after != after) {
+      spdlog::warn("log: discarding {}, which does not continue the log", name.text());
       remove_segment(folder_.disk(), name);
+      continue;
+    }
+    if (scan.offsets.empty()) {
+      // Its name may be the only record of where the log stands.
+      spdlog::warn("log: emptying {}, whose header is torn or damaged", name.text());
+      start(after);
       continue;
     }
     if (const std::uint64_t excess = file->size() - scan.offsets.back(); excess > 0) {

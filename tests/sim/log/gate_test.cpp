@@ -167,7 +167,7 @@ TEST_P(GateOfThree, NeverVotesTwiceInATerm) {
   ASSERT_TRUE(await([&] { return cluster.status(winner).leader == winner; }));
   ASSERT_EQ(cluster.status(winner).term, term);
   drop = [&](std::size_t from, std::size_t, const Message& m) {
-    return from != rival && (m.has_append() || m.has_vote_request());
+    return m.has_append() || (m.has_vote_request() && from != rival);
   };
   restart_from(forgetful, before);
   cluster.network().heal();

@@ -270,13 +270,15 @@ void LogCluster::audit(Index index) {
 
 bool LogCluster::holds(std::size_t rank, Index index) {
   const std::string& payload = truth_[index].payload;
-  return std::ranges::any_of(disk(rank).durable_image(), [&](const auto& file) {
-    const auto name = SegmentName::parse(file.first);
-    // An entry before a sealed position may have been dropped by retention, or await repair.
-    return name && (file.second.find(payload) != std::string::npos ||
-                    (name->last ? name->last->index >= index
-                                : name->after.index >= index && status(rank).first > index));
-  });
+  bool is_first = true;
+  for (const auto& [text, content] : disk(rank).durable_image()) {
+    const auto name = SegmentName::parse(text);
+    if (!name) continue;
+    const bool is_dropped = std::exchange(is_first, false) && name->after.index >= index;
+    const bool is_sealed = name->last && name->last->index >= index;
+    if (is_dropped || is_sealed || content.find(payload) != std::string::npos) return true;
+  }
+  return false;
 }
 
 }  // namespace comove::log

@@ -183,10 +183,10 @@ std::string describe(LogCluster& cluster) {
   std::string text;
   for (std::size_t rank = 0; rank < cluster.size(); ++rank) {
     const Status s = cluster.status(rank);
-    text += fmt::format(
-        "\nr{}: up {} gated {} leading {} term {} first {} applied {} damaged {} {} {}", rank,
-        cluster.machine(rank).is_up(), s.gated, s.leading, s.term, s.first, s.applied,
-        s.damaged_segments, s.disk_error, cluster.machine(rank).last_error());
+    text +=
+        fmt::format("\nr{}: up {} gated {} leading {} term {} first {} applied {} damaged {} {}",
+                    rank, cluster.machine(rank).is_up(), s.gated, s.leading, s.term, s.first,
+                    s.applied, s.damaged_segments, s.disk_error);
   }
   return text;
 }

@@ -69,6 +69,25 @@ TEST_F(Scenario, ALeaderWithAStalledDiskKeepsCommittingAndHandsOver) {
   EXPECT_NE(cluster->leader(), leader);
 }
 
+TEST_F(Scenario, ASlowOrDistantLeaderHandsOverButOneAmongEqualsStays) {
+  start(3);
+  const auto is_replaced = [&] { return cluster->leader().value_or(leader) != leader; };
+  cluster->machine(leader).conditions.slowness = 3ms;
+  ASSERT_TRUE(cluster->world().run_until(is_replaced, 1s));
+  cluster->machine(leader).conditions = {};
+  run_for(2s);
+
+  leader = cluster->settle();
+  cluster->network().conditions.extra_delay[LogCluster::host(leader)] = 50ms;
+  ASSERT_TRUE(cluster->world().run_until(is_replaced, 1s));
+  cluster->network().conditions = {};
+  run_for(2s);
+
+  leader = cluster->settle();
+  cluster->network().conditions = {.min_delay = 20ms, .max_delay = 25ms};
+  EXPECT_FALSE(cluster->world().run_until(is_replaced, 10s));
+}
+
 TEST_F(Scenario, FullDisksStopCommitsUntilThereIsRoom) {
   start(3);
   for (const std::size_t rank : {follower, (follower + 1) % 3}) {
@@ -161,6 +180,23 @@ TEST_F(Scenario, RetentionBoundsTheDiskAndAWipedReplicaStartsFromACheckpoint) {
   EXPECT_LT(longest_gap(*cluster, 3s), 50ms);
   EXPECT_TRUE(cluster->converges(1s));
   EXPECT_TRUE(cluster->reads_everything(follower));
+}
+
+TEST_F(Scenario, AWipedReplicaStaysGatedUntilItHasACheckpoint) {
+  Config config = LogCluster::small_config();
+  config.retention.max_bytes = 1;
+  start(3, config);
+  cluster->tamper = [](std::size_t, std::size_t, wire::LogMessage& message) {
+    if (message.has_checkpoint()) message.Clear();
+    return true;
+  };
+  cluster->replace_disk(follower, {});
+  cluster->machine(follower).reboot();
+  run_for(2s);
+  EXPECT_TRUE(cluster->status(follower).gated);
+  EXPECT_EQ(cluster->status(follower).first, 2U);
+  cluster->tamper = nullptr;
+  EXPECT_TRUE(cluster->converges(2s));
 }
 
 TEST_F(Scenario, RetentionByAgeEmptiesAnIdleLog) {

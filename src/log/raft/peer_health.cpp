@@ -1,0 +1,62 @@
+#include "log/raft/peer_health.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace comove::log {
+namespace {
+
+/// A peer's round trip is the shortest of this many.
+constexpr std::size_t kSamples = 3;
+/// A change of leader is not worth a smaller gain.
+constexpr Duration kMinGain = 25ms;
+constexpr int kMinRatio = 3;
+
+}  // namespace
+
+PeerHealth::PeerHealth(Env& env, const Config& config)
+    : env_(env), config_(config), peers_(config.replicas.size()) {}
+
+void PeerHealth::hear(std::size_t peer, const wire::LogAnswer& answer) {
+  Peer& from = peers_[peer];
+  from.heard_at = env_.now();
+  from.answer = answer;
+  const Instant sent = std::clamp(Instant(Duration(answer.sent_ns())), env_.now() - 1h, env_.now());
+  from.round_trips.push_back(env_.now() - sent);
+  if (from.round_trips.size() > kSamples) from.round_trips.pop_front();
+}
+
+const wire::LogAnswer* PeerHealth::recent(std::size_t peer) const {
+  const Peer& from = peers_[peer];
+  const bool is_recent =
+      from.heard_at && env_.now() - *from.heard_at < config_.election_timeout * 2;
+  return is_recent ? &from.answer : nullptr;
+}
+
+Duration PeerHealth::round_trip() const {
+  std::vector<Duration> times{Duration{}};
+  for (std::size_t peer = 0; peer < peers_.size(); ++peer) {
+    if (recent(peer) != nullptr) times.push_back(std::ranges::min(peers_[peer].round_trips));
+  }
+  std::ranges::sort(times);
+  return times.size() > peers_.size() / 2 ? times[peers_.size() / 2] : Duration{};
+}
+
+bool PeerHealth::is_far_quicker(std::size_t peer) const {
+  const Duration theirs(recent(peer) != nullptr ? recent(peer)->round_trip_ns() : 0);
+  return theirs > Duration{} && (round_trip() - kMinGain) / kMinRatio > theirs;
+}
+
+std::string PeerHealth::majority_disk_error() const {
+  std::size_t failing = 0;
+  for (std::size_t peer = 0; peer < peers_.size(); ++peer) {
+    const wire::LogAnswer* answer = recent(peer);
+    if (answer != nullptr && !answer->disk_error().empty() && ++failing > peers_.size() / 2) {
+      return fmt::format("on {}: {}", config_.replicas[peer].name, answer->disk_error());
+    }
+  }
+  return {};
+}
+
+}  // namespace comove::log

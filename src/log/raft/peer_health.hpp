@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "log/entry.hpp"
+
+namespace comove::log {
+
+/// What the latest answers to our polls say of each peer, and of our own speed.
+class PeerHealth {
+ public:
+  PeerHealth(Env& env, const Config& config);
+
+  void hear(std::size_t peer, const wire::LogAnswer& answer);
+
+  /// The peer's last answer, or null if it has fallen silent.
+  const wire::LogAnswer* recent(std::size_t peer) const;
+
+  /// How long this replica takes to hear back from a majority, leaving brief delays aside. A slow
+  /// network and a busy thread both show here. Zero if unknown.
+  Duration round_trip() const;
+
+  /// Whether `peer` reaches a majority so much sooner than we do that it should lead instead.
+  bool is_far_quicker(std::size_t peer) const;
+
+  /// If a majority cannot store entries, why one of them cannot. Otherwise empty.
+  std::string majority_disk_error() const;
+
+ private:
+  struct Peer {
+    std::optional<Instant> heard_at;
+    wire::LogAnswer answer;
+    std::deque<Duration> round_trips;
+  };
+
+  Env& env_;
+  const Config& config_;
+  std::vector<Peer> peers_;
+};
+
+}  // namespace comove::log

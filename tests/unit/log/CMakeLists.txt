@@ -1,0 +1,1 @@
+comove_test(log comove::log comove::sim)

@@ -1,0 +1,64 @@
+#include "log/raft/gate.hpp"
+
+#include <gmock/gmock.h>
+
+#include "log/raft/ballot.hpp"
+
+namespace comove::log {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+enum class Standing { kGated, kFollower, kLeader };
+
+wire::LogAnswer answer(std::uint64_t round, Standing standing, Term term, Index index) {
+  wire::LogAnswer result;
+  result.set_round(round);
+  result.set_term(term);
+  result.set_gated(standing == Standing::kGated);
+  result.set_leader(standing == Standing::kLeader);
+  to_wire({term, index}, result.mutable_stored());
+  return result;
+}
+
+TEST(Gate, TakesTheHighestOfEachPeersLowestSecondAnswer) {
+  Gate gate(3);
+  EXPECT_FALSE(gate.hear(1, answer(1, Standing::kGated, 4, 10), 2));
+  EXPECT_TRUE(gate.hear(2, answer(1, Standing::kGated, 4, 10), 3));
+  gate.hear(1, answer(2, Standing::kGated, 4, 11), 4);
+  gate.hear(2, answer(3, Standing::kGated, 4, 20), 4);
+  EXPECT_EQ(gate.floor(), std::nullopt);
+  gate.hear(1, answer(3, Standing::kGated, 4, 12), 4);
+  EXPECT_EQ(gate.floor(), (Position{4, 20}));
+  gate.hear(1, answer(4, Standing::kGated, 4, 50), 5);
+  gate.hear(2, answer(4, Standing::kGated, 1, 1), 5);
+  EXPECT_EQ(gate.floor(), (Position{4, 12}));
+  EXPECT_EQ(gate.term(), 4U);
+}
+
+TEST(Gate, ThreeOfFourPeersSufficeOnlyWithTheLeaderOfTheirHighestTerm) {
+  Gate gate(5);
+  gate.hear(1, answer(1, Standing::kFollower, 5, 30), 2);
+  gate.hear(2, answer(1, Standing::kFollower, 4, 10), 2);
+  gate.hear(3, answer(1, Standing::kLeader, 4, 10), 2);
+  EXPECT_EQ(gate.floor(), std::nullopt);
+  gate.hear(1, answer(2, Standing::kLeader, 6, 31), 3);
+  EXPECT_EQ(gate.floor(), (Position{6, 31}));
+}
+
+TEST(Ballot, CountsOnlyVotesThatWereHeldAtOnce) {
+  Ballot ballot(5);
+  ballot.add_vote(7, 1, 10);
+  EXPECT_THAT(ballot.hear(7, 1, 10), IsEmpty());
+  ballot.add_vote(7, 2, 11);
+  EXPECT_THAT(ballot.hear(7, 2, 11), IsEmpty());
+  ballot.forget(1);
+  EXPECT_THAT(ballot.hear(7, 1, 11), IsEmpty());
+  ballot.add_vote(7, 3, 12);
+  EXPECT_THAT(ballot.hear(7, 3, 12), IsEmpty());
+  EXPECT_THAT(ballot.hear(7, 2, 12), ElementsAre(2, 3));
+}
+
+}  // namespace
+}  // namespace comove::log
