@@ -80,7 +80,6 @@ Core::~Core() { raft_close(raft_.get(), nullptr); }
 
 bool Core::is_leader() const { return raft_state(raft_.get()) == RAFT_LEADER; }
 bool Core::is_candidate() const { return raft_state(raft_.get()) == RAFT_CANDIDATE; }
-bool Core::has_invited() const { return raft_transferee(raft_.get()) != 0; }
 
 Index Core::match(std::size_t peer) const {
   raft_index index = 0;
@@ -263,9 +262,6 @@ void Core::check_quorum() {
 }
 
 Index Core::submit(wire::LogEntry entry) {
-  if (has_invited()) {
-    return 0;
-  }
   raft_entry submitted = make_entry(term());
   raft_event event{.type = RAFT_SUBMIT};
   event.submit = {&submitted, 1};
@@ -273,12 +269,6 @@ Index Core::submit(wire::LogEntry entry) {
   entry.set_term(term());
   store_.put(share(std::move(entry)));
   return store_.last().index;
-}
-
-void Core::invite(std::size_t peer) {
-  raft_event event{.type = RAFT_TRANSFER};
-  event.transfer.server_id = id_of(peer);
-  send_all(step(event));
 }
 
 raft_update Core::deliver(std::size_t peer, raft_message& message) {
@@ -321,9 +311,6 @@ void Core::send_all(const raft_update& update, std::uint64_t attempt) {
                                                     : std::max<Term>(vote.term, term()));
       to.mutable_vote()->set_granted(vote.vote_granted);
       to.mutable_vote()->set_pre_vote(vote.pre_vote);
-    } else if (from.type == RAFT_TIMEOUT_NOW) {
-      to.mutable_invitation()->set_term(term());
-      to_wire(store_.last(), to.mutable_invitation()->mutable_last());
     } else {
       continue;
     }

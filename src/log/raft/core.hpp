@@ -50,17 +50,12 @@ class Core {
   /// Starts a pre-vote, unless entries are waiting for the disk. Not for a leader.
   void stand();
 
-  /// Steps down if a majority has been silent for the election timeout. Only for a leader, like the
-  /// rest.
+  /// Steps down if a majority has been silent for the election timeout. Only for a leader, as is
+  /// submit().
   void check_quorum();
 
-  /// Gives `entry` its index and term, and returns the index. Does nothing and returns 0 while an
-  /// invitation is out.
+  /// Gives `entry` its index and term, and returns the index.
   Index submit(wire::LogEntry entry);
-
-  /// Tells `peer`, which must have the whole log, to stand now. Lapses after the election timeout.
-  void invite(std::size_t peer);
-  bool has_invited() const;
 
  private:
   void skip_committed(wire::LogAppend& append) const;

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "base/error.hpp"
-
 namespace comove::log {
 namespace {
 
@@ -102,12 +100,13 @@ void Member::pump() {
   for (auto& [peer, shipper] : shippers_) {
     shipper.pump();
   }
-}
-
-Index Member::submit(wire::LogEntry entry) {
-  const Index index = core_->submit(std::move(entry));
-  invariant(index != 0, "a reigning leader takes entries");
-  return index;
+  if (handover_ && shippers_.at(handover_->successor).has_sent_all() &&
+      !std::exchange(handover_->invited, true)) {
+    wire::LogMessage message;
+    message.mutable_invitation()->set_term(led_term_);
+    to_wire(store_.last(), message.mutable_invitation()->mutable_last());
+    peers_.send(handover_->successor, std::move(message));
+  }
 }
 
 void Member::review_leadership() {
@@ -139,8 +138,7 @@ bool Member::start_handover(bool only_to_quicker) {
   if (!successor || handover_) return false;
   spdlog::info("log: handing over to {}{}", config_.replicas[*successor].name,
                only_to_quicker ? ", which reaches the others much sooner" : "");
-  handover_ =
-      Handover{*successor, env_.now() + config_.election_timeout + 4 * health_.round_trip()};
+  handover_ = Handover{*successor, env_.now() + config_.election_timeout + health_.round_trip()};
   settle();
   return true;
 }
@@ -229,7 +227,7 @@ void Member::take_part(std::size_t peer, wire::LogMessage& message) {
   } else if (message.has_vote()) {
     count(peer, message.vote());
   } else if (message.has_invitation() && !gated_) {
-    core_->receive(peer, message.invitation());
+    invitation_.emplace(peer, message.invitation());
   } else if (message.has_resignation()) {
     timer_.lost(peer);
   }
@@ -273,6 +271,10 @@ void Member::settle() {
   if (gated_) {
     pass_gate();
   }
+  if (invitation_ && store_.stored() == store_.last()) {
+    core_->receive(invitation_->first, invitation_->second);
+    invitation_.reset();
+  }
   if (is_leader()) {
     return lead();
   }
@@ -301,20 +303,14 @@ void Member::lead() {
   }
   timer_.heard(config_.rank, led_term_);
   known_committed_ = std::max(known_committed_.value_or(0), store_.committed());
-  if (handover_ && !core_->has_invited()) {
-    if (env_.now() >= handover_->deadline) {
-      handover_.reset();
-    } else if (shippers_.at(handover_->successor).acknowledged() == store_.last().index) {
-      core_->invite(handover_->successor);
-    }
-  }
+  if (handover_ && env_.now() >= handover_->deadline) handover_.reset();
   const std::uint64_t max_cached = config_.cache_bytes + config_.segment_bytes + kMaxUnsealedBytes;
   if (handover_ || store_.cached_bytes() > max_cached) {
     reign_.reset();
   } else if (!reign_) {
     wire::LogEntry barrier;
     barrier.set_barrier(true);
-    reign_ = submit(std::move(barrier));
+    reign_ = core_->submit(std::move(barrier));
   }
 }
 

@@ -47,7 +47,7 @@ class Member {
   const std::optional<Index>& reign() const { return reign_; }
 
   /// Only during a reign.
-  Index submit(wire::LogEntry entry);
+  Index submit(wire::LogEntry entry) { return core_->submit(std::move(entry)); }
 
   void hand_over() { start_handover(false); }
 
@@ -64,6 +64,7 @@ class Member {
   struct Handover {
     std::size_t successor = 0;
     Instant deadline;
+    bool invited = false;
   };
 
   void poll();
@@ -101,6 +102,8 @@ class Member {
 
   ElectionTimer timer_;
   Ballot ballot_;
+  /// Waits here, with its sender, until the entries that came before it are on disk.
+  std::optional<std::pair<std::size_t, wire::LogInvitation>> invitation_;
   std::uint64_t ticks_ = 0;
   Instant last_tick_;
   bool can_apply_ = false;

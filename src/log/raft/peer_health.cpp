@@ -7,11 +7,13 @@
 namespace comove::log {
 namespace {
 
-/// A peer's round trip is the shortest of this many.
+/// Round trips remembered for each peer.
 constexpr std::size_t kSamples = 3;
 /// A change of leader is not worth a smaller gain.
 constexpr Duration kMinGain = 25ms;
 constexpr int kMinRatio = 3;
+/// Generous, because answers reach a slow leader late.
+constexpr int kSilentTimeouts = 6;
 
 }  // namespace
 
@@ -30,14 +32,20 @@ void PeerHealth::hear(std::size_t peer, const wire::LogAnswer& answer) {
 const wire::LogAnswer* PeerHealth::recent(std::size_t peer) const {
   const Peer& from = peers_[peer];
   const bool is_recent =
-      from.heard_at && env_.now() - *from.heard_at < config_.election_timeout * 2;
+      from.heard_at && env_.now() - *from.heard_at < config_.election_timeout * kSilentTimeouts;
   return is_recent ? &from.answer : nullptr;
 }
 
-Duration PeerHealth::round_trip() const {
+Duration PeerHealth::majority_round_trip(Case which) const {
   std::vector<Duration> times{Duration{}};
   for (std::size_t peer = 0; peer < peers_.size(); ++peer) {
-    if (recent(peer) != nullptr) times.push_back(std::ranges::min(peers_[peer].round_trips));
+    if (recent(peer) == nullptr) continue;
+    // Polls go out more often than this, so a longer wait means that an answer is being held up.
+    const Peer& from = peers_[peer];
+    const Duration overdue =
+        env_.now() - *from.heard_at + from.round_trips.back() - config_.election_timeout * 3 / 2;
+    const auto [best, worst] = std::ranges::minmax(from.round_trips);
+    times.push_back(std::max(which == Case::kBest ? best : worst, overdue));
   }
   std::ranges::sort(times);
   return times.size() > peers_.size() / 2 ? times[peers_.size() / 2] : Duration{};
@@ -45,7 +53,7 @@ Duration PeerHealth::round_trip() const {
 
 bool PeerHealth::is_far_quicker(std::size_t peer) const {
   const Duration theirs(recent(peer) != nullptr ? recent(peer)->round_trip_ns() : 0);
-  return theirs > Duration{} && (round_trip() - kMinGain) / kMinRatio > theirs;
+  return theirs > Duration{} && (majority_round_trip(Case::kBest) - kMinGain) / kMinRatio > theirs;
 }
 
 std::string PeerHealth::majority_disk_error() const {

@@ -20,22 +20,26 @@ class PeerHealth {
   /// The peer's last answer, or null if it has fallen silent.
   const wire::LogAnswer* recent(std::size_t peer) const;
 
-  /// How long this replica takes to hear back from a majority, leaving brief delays aside. A slow
-  /// network and a busy thread both show here. Zero if unknown.
-  Duration round_trip() const;
+  /// How long this replica has lately taken, at worst, to hear back from a majority. A slow network
+  /// and a busy thread both show here. Zero if unknown.
+  Duration round_trip() const { return majority_round_trip(Case::kWorst); }
 
-  /// Whether `peer` reaches a majority so much sooner than we do that it should lead instead.
+  /// Whether `peer` at its worst reaches a majority so much sooner than we do at our best that it
+  /// should lead instead.
   bool is_far_quicker(std::size_t peer) const;
 
   /// If a majority cannot store entries, why one of them cannot. Otherwise empty.
   std::string majority_disk_error() const;
 
  private:
+  enum class Case { kBest, kWorst };
   struct Peer {
     std::optional<Instant> heard_at;
     wire::LogAnswer answer;
     std::deque<Duration> round_trips;
   };
+
+  Duration majority_round_trip(Case which) const;
 
   Env& env_;
   const Config& config_;

@@ -34,6 +34,8 @@ class Shipper {
   /// How far the follower's disk is known to match, or 0 while probing.
   Index acknowledged() const { return acknowledged_; }
 
+  bool has_sent_all() const { return !probing_ && sent_ == store_.last(); }
+
   /// The follower needs the oldest entries that are retained.
   bool is_at_base() const { return sent_ == store_.base() && sent_ != store_.last(); }
 
