@@ -11,6 +11,7 @@ void add_feed(CLI::App& app);
 void add_gen(CLI::App& app);
 void add_node(CLI::App& app);
 void add_plan(CLI::App& app);
+void add_retire(CLI::App& app);
 void add_screens(CLI::App& app);
 void add_settings(CLI::App& app);
 void add_solve(CLI::App& app);

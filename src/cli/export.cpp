@@ -54,25 +54,12 @@ class QuotePrinter {
   std::string text_;
 };
 
-/// The version before the oldest retained step: 0 unless retention has dropped some.
-Version last_dropped_version(SystemEnv& env, Archive& archive, Version newest) {
-  Version dropped = newest;
-  await_query(env, [&](const Archive::Done& done) {
-    const auto take_first = [&, done](const wire::Step& step) {
-      dropped = std::min(dropped, to_version(step.previous()));
-      done(std::nullopt);
-    };
-    return archive.steps({}, newest, take_first, done, false);
-  });
-  return dropped;
-}
-
 void export_quotes(const std::string& cluster_file) {
   const Cluster cluster = load_cluster(cluster_file);
   SystemEnv env(cluster.credentials);
   Archive archive(env, cluster, "export");
   const wire::Summary summary = read_summary(env, archive);
-  const Version dropped = last_dropped_version(env, archive, to_version(summary.head().version()));
+  const Version dropped = last_dropped_version(env, archive, summary);
   if (dropped != Version{}) {
     spdlog::warn("retention has dropped the quotes up to version {}", count(dropped));
   }

@@ -20,6 +20,7 @@ int main(int argc, char** argv) try {
   comove::cli::add_gen(app);
   comove::cli::add_node(app);
   comove::cli::add_plan(app);
+  comove::cli::add_retire(app);
   comove::cli::add_screens(app);
   comove::cli::add_settings(app);
   comove::cli::add_solve(app);

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "wire/settings.hpp"
-
 namespace comove {
 namespace {
 
@@ -187,12 +185,6 @@ void Archive::finish(Request& request, const std::optional<Error>& error) {
   const auto keep_alive = request.shared_from_this();
   request.timer.reset();
   if (!std::exchange(request.over, true) && request.done) request.done(error);
-}
-
-Version window_start(Version version, const wire::Settings& settings) {
-  std::uint32_t horizon = 1;
-  for (const wire::View& view : settings.views()) horizon = std::max(horizon, view.horizon());
-  return version - (settings.window() + horizon - 2) * wire::step_of(settings);
 }
 
 }  // namespace comove

@@ -70,7 +70,4 @@ class Archive {
   std::string last_failure_ = "no gateway has answered";
 };
 
-/// The oldest version whose step bears on the window of `version`, in any view.
-Version window_start(Version version, const wire::Settings& settings);
-
 }  // namespace comove

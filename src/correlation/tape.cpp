@@ -53,12 +53,6 @@ std::shared_ptr<const wire::Step> without_returns(const wire::Step& step) {
 
 }  // namespace
 
-std::uint32_t reach(const wire::Settings& settings) {
-  std::uint32_t horizon = 1;
-  for (const wire::View& view : settings.views()) horizon = std::max(horizon, view.horizon());
-  return settings.window() + horizon - 1;
-}
-
 void Tape::push(const wire::Step& step) {
   check(step);
   name_instruments(step);

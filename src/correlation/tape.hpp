@@ -10,15 +10,11 @@
 
 namespace comove {
 
-/// How many versions, ending with its own, decide a version's windows under `settings`: the
-/// window plus the longest horizon, less one.
-std::uint32_t reach(const wire::Settings& settings);
-
 /// Turns the chain of steps into a Window for every view.
 ///
-/// It remembers reach() versions and no more, so when new settings reach further back, what lies
-/// beyond the old reach counts as 0. Hence a tape that was fed only the steps within a version's
-/// reach gives the same windows for it as one that was fed them all.
+/// It remembers wire::reach() versions and no more, so when new settings reach further back, what
+/// lies beyond the old reach counts as 0. Hence a tape that was fed only the steps within a
+/// version's reach gives the same windows for it as one that was fed them all.
 class Tape {
  public:
   /// Takes a later step. If it does not follow the last one, the earlier returns are forgotten.

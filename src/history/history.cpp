@@ -143,7 +143,10 @@ void History::read_window(QueryRef query, const wire::Group& group, std::size_t 
   const wire::Result& result = query->results.front();
   const Version version = to_version(result.version());
   const auto job = std::make_shared<WindowJob>();
-  const auto push = [=, this](wire::Step& step) {
+  const auto push = [=, this, first = true](wire::Step& step) mutable {
+    if (std::exchange(first, false) && to_version(step.previous()) >= start) {
+      throw Error("retention has dropped part of the window of version {}", count(version));
+    }
     lane_->post(
         [job, step = std::move(step)] {
           try {

@@ -1,5 +1,7 @@
 #include "replay/windows.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <optional>
 
@@ -8,6 +10,7 @@
 #include "correlation/tape.hpp"
 #include "market/stepper.hpp"
 #include "system/system_env.hpp"
+#include "wire/settings.hpp"
 
 namespace comove {
 namespace {
@@ -27,6 +30,9 @@ class Selector {
     }
     *step.mutable_settings() = selection_.applied_to(step.settings());
     tape_.push(step);
+    if (!unseen_) unseen_ = to_version(step.previous());
+    cut_ = *unseen_ != Version{} && window_start(version, step.settings()) <= *unseen_;
+    if (cut_) return true;
     if (version < selection_.from) {
       before_ = version;
       return true;
@@ -42,6 +48,7 @@ class Selector {
 
   void require_found() const {
     if (found_) return;
+    if (cut_) throw Error("retention has dropped part of the window of every version asked for");
     if (in_range_) throw Error("there is no view named \"{}\" at that time", selection_.view);
     std::string hint;
     if (before_) hint += fmt::format("; the nearest earlier one is {}", count(*before_));
@@ -53,6 +60,10 @@ class Selector {
   const Selection& selection_;
   const EachWindow& each_;
   Tape tape_;
+  /// The last version that was sealed before the first step, or 0.
+  std::optional<Version> unseen_;
+  /// Whether the latest window reaches back to that version.
+  bool cut_ = false;
   bool in_range_ = false;
   bool found_ = false;
   std::optional<Version> before_;
@@ -86,6 +97,14 @@ class LogReader {
       : env_(cluster.credentials),
         archive_(env_, cluster, "replay"),
         summary_(read_summary(env_, archive_)) {}
+
+  bool has_dropped_quotes() {
+    const Version dropped = last_dropped_version(env_, archive_, summary_);
+    if (dropped == Version{}) return false;
+    spdlog::warn("retention has dropped the quotes up to version {}, so this replay starts from {}",
+                 count(dropped), "the returns in the log's seals");
+    return true;
+  }
 
   void read_recomputed(Selector& selector) {
     LogStepper stepper;
@@ -137,7 +156,7 @@ void read_windows(const Cluster& cluster, LogReturns returns, const Selection& s
                   const EachWindow& each) {
   Selector selector(selection, each);
   LogReader log(cluster);
-  if (returns == LogReturns::kRecomputed) {
+  if (returns == LogReturns::kRecomputed && !log.has_dropped_quotes()) {
     log.read_recomputed(selector);
   } else {
     log.read_stored(selection, selector);

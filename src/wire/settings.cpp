@@ -91,4 +91,14 @@ const View* find_view(const Settings& settings, std::string_view name) {
   return nullptr;
 }
 
+std::uint32_t reach(const Settings& settings) {
+  std::uint32_t horizon = 1;
+  for (const View& view : settings.views()) horizon = std::max(horizon, view.horizon());
+  return settings.window() + horizon - 1;
+}
+
+Version window_start(Version version, const Settings& settings) {
+  return version - (reach(settings) - 1) * step_of(settings);
+}
+
 }  // namespace comove::wire

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/time.hpp"
 #include "comove/settings.pb.h"
 
 namespace comove::wire {
@@ -32,5 +33,12 @@ const View* find_view(const Settings& settings, std::string_view name);
 inline std::chrono::seconds step_of(const Settings& settings) {
   return std::chrono::seconds{settings.step_s()};
 }
+
+/// How many versions, ending with its own, decide a version's windows: the window plus the longest
+/// horizon, less one.
+std::uint32_t reach(const Settings& settings);
+
+/// The oldest of those versions.
+Version window_start(Version version, const Settings& settings);
 
 }  // namespace comove::wire

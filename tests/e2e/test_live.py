@@ -6,7 +6,7 @@ import time
 import pytest
 
 from reference import View, Window, read_returns
-from support import LocalCluster, json_lines, wait_for
+from support import LocalCluster, comove, json_lines, wait_for
 
 VIEWS = {"default": View(0.4), "neutral": View(0.3, horizon=2, market_neutral=True)}
 FLAGS = ["--threshold", 0.4, "--searchers", 2]
@@ -107,3 +107,32 @@ def test_a_restarted_producer_and_a_restarted_cluster_lose_nothing(tmp_path):
         cluster.run("feed", tmp_path / "quotes.csv")
         assert before
         assert [row.rpartition(",")[0] for row in stored_quotes(cluster)] == before + sent
+
+
+def test_a_dead_line_is_named_until_it_is_retired(tmp_path):
+    with LocalCluster(tmp_path, *FLAGS, "--line", "gone") as cluster:
+        generate(cluster, "--history", 0)
+        assert wait_for(cluster.latest)["missing_lines"] == ["gone"]
+        cluster.run("retire", "gone")
+        wait_for(lambda: (result := cluster.latest()) and not result["missing_lines"])
+
+
+def test_retention_never_makes_a_replay_of_part_of_a_window(tmp_path):
+    with LocalCluster(tmp_path / "data", *FLAGS) as cluster:
+        cluster.stop()
+        text = cluster.file.read_text()
+        cluster.file.write_text(text.replace("retention_bytes = 0", "retention_bytes = 70_000_000"))
+        cluster.start()
+        market = ["--profile", "small", "--rate", 20_000, "--history", 0, "--seconds", 1200]
+        market += ["--start", 1_700_000_000]
+        comove("gen", *market, "--out", tmp_path / "quotes.csv.zst")
+        cluster.run("feed", tmp_path / "quotes.csv.zst")
+        replay = ["replay", "--json", "--effort", 0.01]
+        whole = results_of(comove(*replay, tmp_path / "quotes.csv.zst", "--threshold", 0.4))
+        rest = wait_for(lambda: "retention" in (done := cluster.run(*replay)).stderr and done)
+        digests = [(result["version"], result["digest"]) for result in results_of(rest)]
+        assert 0 < len(digests) < len(whole)
+        assert digests == [(r["version"], r["digest"]) for r in whole[-len(digests):]]
+
+        refused = cluster.run("export", "graph", "--version", digests[0][0] - 1, check=False)
+        assert refused.returncode == 1 and "retention" in refused.stderr

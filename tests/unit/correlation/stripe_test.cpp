@@ -7,6 +7,7 @@
 #include "correlation/tape.hpp"
 #include "unit/correlation/brute_force.hpp"
 #include "unit/correlation/steps.hpp"
+#include "wire/settings.hpp"
 
 namespace comove::test {
 namespace {

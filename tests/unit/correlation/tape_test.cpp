@@ -7,6 +7,7 @@
 #include "correlation/statistics.hpp"
 #include "correlation/stripe.hpp"
 #include "unit/correlation/steps.hpp"
+#include "wire/settings.hpp"
 
 namespace comove::test {
 namespace {
