@@ -74,8 +74,8 @@ def _reduce(chunk, rules):
     return _last_quotes(pd.DataFrame(table)).astype({"symbol": str})
 
 
-def read_returns(source, rules=Rules()):
-    """Reads ts (epoch ns), symbol, bid, ask and, from an export, version."""
+def read_closing_quotes(source, rules):
+    """The quotes that can set a price, from ts (epoch ns), symbol, bid, ask and perhaps version."""
     chunks = pd.read_csv(
         source,
         dtype={"ts": np.int64, "symbol": "category", "bid": "category", "ask": "category"},
@@ -83,7 +83,15 @@ def read_returns(source, rules=Rules()):
         na_values={"version": [""]},
         chunksize=2_000_000,
     )
-    quotes = _last_quotes(pd.concat(_reduce(chunk, rules) for chunk in chunks))
+    return pd.concat(_reduce(chunk, rules) for chunk in chunks)
+
+
+def read_returns(source, rules=Rules()):
+    return returns_from(read_closing_quotes(source, rules), rules)
+
+
+def returns_from(closing_quotes, rules):
+    quotes = _last_quotes(closing_quotes)
     quotes["column"], symbols = pd.factorize(quotes.symbol, sort=True)
     joined = quotes.groupby("column").version.min().to_numpy()
     result = Returns(rules, list(symbols), joined, {}, {})

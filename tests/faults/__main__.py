@@ -1,0 +1,61 @@
+"""Records a cluster under load while you break it, then checks the record."""
+
+import argparse
+import json
+import signal
+import sys
+import threading
+
+from faults import report
+from faults.record import Record, read_timeline
+from faults.recorder import Recorder
+from faults.target import Target
+
+
+def record(options):
+    stop = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: stop.set())
+    target = Target(options.cluster)
+    with Recorder(target, options.folder, options.profile, options.seed, options.screens) as running:
+        print("recording: start the faults", flush=True)
+        stop.wait(options.seconds)
+        print("collecting: the whole cluster must be up", flush=True)
+        target.json_lines("status", "--wait", 300, "--expect", "ready")
+        running.finish()
+    print("recorded")
+
+
+def check(options):
+    faults = read_timeline(options.timeline) if options.timeline else []
+    verdict = report.judge(
+        Record(options.folder), sorted(faults, key=lambda fault: fault.start),
+        samples=options.samples, tolerance_s=options.clock_tolerance_ms / 1000,
+    )
+    print(json.dumps(verdict) if options.json else report.to_text(verdict))
+    sys.exit(not verdict["passed"])
+
+
+def main():
+    parser = argparse.ArgumentParser("audit", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    command = commands.add_parser("record", help="load a new cluster and record it")
+    command.set_defaults(run=record)
+    command.add_argument("folder")
+    command.add_argument("--cluster", required=True)
+    command.add_argument("--seconds", type=float, default=60, help="SIGTERM ends it sooner")
+    command.add_argument("--profile", default="busy")
+    command.add_argument("--seed", type=int, default=1)
+    command.add_argument("--screens", type=int, default=200)
+    command = commands.add_parser("check", help="judge a record; needs no cluster")
+    command.set_defaults(run=check)
+    command.add_argument("folder")
+    command.add_argument("--timeline", help="a line of JSON for each fault")
+    command.add_argument("--samples", type=int, default=10, help="further graphs to recompute")
+    command.add_argument("--clock-tolerance-ms", type=float, default=50)
+    command.add_argument("--json", action="store_true")
+    options = parser.parse_args()
+    options.run(options)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,253 @@
+"""One check for each promise. Each yields a sentence for every breach that a record shows."""
+
+import itertools
+import random
+from collections import Counter, defaultdict
+
+import numpy as np
+
+from faults import evidence
+from faults.line import SECOND
+from reference import Window
+from reference.returns import CLAMP, returns_from
+
+LATE_S = 2
+REFUSED_AHEAD_S = 1
+# How long after its deadline a `stale` message may take to be written and read.
+STALE_NOTICE_S = 0.25
+
+
+class Checker:
+    """`tolerance_s` bounds the difference between the recorder's clock and the cluster's."""
+
+    def __init__(self, record, faults=(), samples=10, tolerance_s=0.05):
+        self._record, self._faults, self._samples = record, faults, samples
+        self._tolerance_s, self._step = tolerance_s, record.rules.step
+        self._returns = returns_from(record.closing_quotes, record.rules)
+        self._column = {symbol: i for i, symbol in enumerate(self._returns.symbols)}
+        self._live = defaultdict(set)
+        for event in record.results("message", "latest"):
+            self._live[event["view"], event["message"]["version"]].add(event["message"]["answer"])
+
+    def breaches(self):
+        """The breaches of each promise, by its name."""
+        checks = {
+            "durable": (self._load_is_stored, self._probes_are_stored),
+            "replayable": (self._replay_agrees,),
+            "true": (self._groups_are_cliques, self._samples_are_exact),
+            "ordered": (self._screens_are_ordered, self._crowd_is_ordered),
+            "timely or marked": (self._ages_are_honest,),
+            "never stale in disguise": (self._latest_is_current, self._screens_are_told),
+            "one answer": (self._screens_agree, self._history_agrees),
+        }
+        return {name: [b for check in some for b in check()] for name, some in checks.items()}
+
+    def _load_is_stored(self):
+        [stored], totals = self._record.events["load stored"], self._record.run["load"]
+        if stored["difference"]:
+            yield f"load: {stored['difference']}"
+        if totals is None:
+            yield "load: the generator gave up"
+        elif not 0 < totals["acked"] <= stored["count"] <= totals["sent"]:
+            yield f"load: {stored['count']} quotes are stored, of {totals}"
+
+    def _probes_are_stored(self):
+        events = self._record.events
+        acked, refused, acked_at = Counter(), set(), {}
+        for receipt in events["receipt"]:
+            symbol, through = receipt["symbol"], receipt["through"]
+            if through < receipt["owed"]:
+                yield f"{receipt['at']:.3f}: {symbol} went back from {receipt['owed']} to {through}"
+            acked_at |= {(symbol, n + 1): receipt["at"] for n in range(acked[symbol], through)}
+            acked[symbol] = max(acked[symbol], through)
+            refused |= {(symbol, n) for a, b in receipt["refusals"] for n in range(a, b + 1)}
+        if not acked_at:
+            yield "no probe quote was acknowledged"
+
+        def content(quote):
+            return quote["symbol"], quote["ts"], quote["bid"], quote["ask"]
+
+        stored = Counter(map(content, events["stored"]))
+        for quote in events["sent"]:
+            key, copies = (quote["symbol"], quote["number"]), stored.pop(content(quote), 0)
+            allowed = [0] if key in refused else [1] if key in acked_at else [0, 1]
+            if copies not in allowed:
+                yield f"{quote['at']:.3f}: quote {key} is stored {copies} times, not {allowed}"
+            stamp = quote["ts"] / SECOND
+            if copies and stamp > acked_at.get(key, stamp) + REFUSED_AHEAD_S + self._tolerance_s:
+                yield f"{quote['at']:.3f}: quote {key} is from the future, and was stored"
+            if key in refused and stamp < quote["at"] + REFUSED_AHEAD_S - self._tolerance_s:
+                yield f"{quote['at']:.3f}: quote {key} was refused for no reason"
+        yield from (f"{quote} is stored, and was never sent" for quote in stored)
+
+    def _live_results(self):
+        for (view, version), names in sorted(self._live.items()):
+            for name in sorted(names):
+                yield view, version, self._record.answers[name]
+
+    def _replay_agrees(self):
+        replayed = {(e["view"], e["version"]): e["digest"] for e in self._record.events["replayed"]}
+        for view, version, result in self._live_results():
+            if result["digest"] != (digest := replayed.get((view, version))):
+                yield f"{version} {view}: the digest was {result['digest']}, and replays as {digest}"
+
+    def _groups_are_cliques(self):
+        """Every result, in floating point, and only among each group's members."""
+        for name, version, result in self._live_results():
+            view = self._record.views[name]
+            if (result["view"], result["threshold"]) != (name, view.threshold):
+                yield f"{version} {name}: the result is for another view"
+            units = self._unit_series(version, view)
+            for group in result["groups"]:
+                members = [self._column.get(symbol) for symbol in group["members"]]
+                series = None if None in members else units[:, members]
+                if series is None or not (series.T @ series).min() >= view.threshold - 1e-9:
+                    yield f"{version} {name}: group {group['id']} is not a clique"
+
+    def _unit_series(self, version, view):
+        """Columns whose dot products are the view's correlations."""
+        size = self._record.rules.window
+        reach = range(size + view.horizon - 1)
+        steps = np.array([self._returns.at(version - k * self._step) for k in reach])
+        series = np.clip(sum(steps[k:k + size] for k in range(view.horizon)), -CLAMP, CLAMP)
+        series = series - series.mean(0)
+        market = series.sum(1)
+        if view.market_neutral and market.any():
+            series -= np.outer(market, market @ series / (market @ market))
+        return series / np.maximum(np.linalg.norm(series, axis=0), 1e-30)
+
+    def _samples_are_exact(self):
+        """The whole graph, for the first result after each fault's start and for random others."""
+        results = list(self._live_results())
+        chosen = set(random.Random(1).sample(range(len(results)), min(self._samples, len(results))))
+        for fault, view in itertools.product(self._faults, self._record.views):
+            later = (i for i, (name, v, _) in enumerate(results) if name == view and v > fault.start)
+            chosen.update(itertools.islice(later, 1))
+        jobs = [(self._record.views[results[i][0]], results[i][2]) for i in sorted(chosen)]
+        shares = [jobs[k::evidence.WORKERS] for k in range(min(len(jobs), evidence.WORKERS))]
+        with evidence.workers() as pool:
+            for breaches in pool.map(_check_exactly, itertools.repeat(self._returns), shares):
+                yield from breaches
+
+    def _screens_are_ordered(self):
+        for name, events in self._record.screens().items():
+            covered = None
+            for event in events:
+                if span := _span(event.get("message")):
+                    if span[1] < span[0] or covered and span[0] != covered + self._step:
+                        yield f"{event['at']:.3f}: {name} got {span} after {covered}"
+                    covered = span[1]
+            if (covered or 0) < self._record.versions()[-1]:
+                yield f"{name} heard of nothing after {covered}"
+
+    def _crowd_is_ordered(self):
+        """A screen's two links may each miss what the other brought."""
+        newest, covered = Counter(), defaultdict(set)
+        for line in self._record.crowd:
+            if span := _span(line.get("message", line)):
+                link = line["screen"], line["link"]
+                if span[0] <= newest[link]:
+                    yield f"crowd screen and link {link} got {span} after {newest[link]}"
+                newest[link] = span[1]
+                covered[line["screen"]].update(range(span[0], span[1] + 1, self._step))
+        for screen in range(self._record.run["crowd"]):
+            if unheard := sorted(set(self._record.versions()) - covered[screen]):
+                yield f"crowd screen {screen} heard nothing of {unheard}"
+
+    def _may_be_held(self, event):
+        """A bare client cannot blame the publisher for time spent on the way. Ours must notice."""
+        return event.get("held") or event["publisher"] and any(
+            fault.holds_messages and fault.start <= event["at"] <= fault.end + 2 * LATE_S
+            for fault in self._faults
+        )
+
+    def _ages_are_honest(self):
+        crowd = [
+            {"at": line["arrival_ns"] / SECOND, "publisher": line["publisher"], "message": line}
+            for line in self._record.crowd if line["type"] == "result"
+        ]
+        for event in self._record.results("message", "latest") + crowd:
+            message = event["message"]
+            version, late = message["version"], message["late"]
+            who = f"{event['at']:.3f}: {version} from {event['publisher'] or event['screen']}"
+            if late != (message["age_ms"] > LATE_S * 1000):
+                yield f"{who} has late = {late} and age_ms = {message['age_ms']}"
+            if event["at"] < version - self._tolerance_s:
+                yield f"{who} came before its window closed"
+            age_s = event.get("asked", event["at"]) - version
+            if age_s > LATE_S + self._tolerance_s and not late and not self._may_be_held(event):
+                yield f"{who} was {age_s:.3f} s old and not marked late"
+
+    def _latest_is_current(self):
+        first_had = {}
+        for event in sorted(self._record.results("message", "latest"), key=lambda e: e["at"]):
+            version = event["message"]["version"]
+            since = first_had.setdefault((event["publisher"], event["view"], version), event["at"])
+            if event.get("asked", since) - since > self._step + 1 + self._tolerance_s:
+                yield f"{event['at']:.3f}: {event['publisher']} still served {version} as current"
+        for event in self._record.events["latest"]:
+            if (event["status"], event["message"]["type"]) not in ((200, "result"), (503, "stale")):
+                yield f"{event['at']:.3f}: /v1/latest gave {event['status']} {event['message']}"
+
+    def _screens_are_told(self):
+        """No heartbeat may follow a long gap that was not announced, nor anything from `watch`."""
+        limit_s = self._step + 1 + STALE_NOTICE_S
+        for name, events in self._record.screens().items():
+            current_at = None
+            for event in events:
+                kind = event.get("message", {}).get("type")
+                overdue = current_at and event["at"] - current_at > limit_s
+                proves = kind == "heartbeat" or event["publisher"] is None
+                if overdue and proves and not self._may_be_held(event):
+                    yield f"{event['at']:.3f}: {name} had no result or warning for {limit_s} s"
+                if kind == "stale":
+                    current_at = None
+                elif kind == "result" or event["kind"] == "connected":
+                    current_at = event["at"]
+
+    def _screens_agree(self):
+        for (view, version), names in self._live.items():
+            if len(names) > 1:
+                yield f"{version} {view}: screens got {len(names)} different answers"
+        for event in self._record.events["message"]:
+            message = event["message"]
+            if message["type"] == "skipped" and message["reason"] == "no quotes":
+                for version in range(message["from"], message["to"] + 1, self._step):
+                    if (event["view"], version) in self._live:
+                        yield f"{version}: {event['screen']} was told that it has no quotes"
+        hashes = defaultdict(set)
+        for line in self._record.crowd:
+            if line["type"] == "result":
+                hashes[line["version"]].add(line["groups_hash"])
+                names = self._live.get((line.get("message", {}).get("view"), line["version"]), ())
+                if any(self._record.answers[n]["groups"] != line["message"]["groups"] for n in names):
+                    yield f"{line['version']}: the crowd got other groups than the rest"
+        yield from (f"{v}: the crowd disagrees" for v, seen in hashes.items() if len(seen) > 1)
+
+    def _history_agrees(self):
+        kept = {
+            (event["publisher"], event["view"], event["message"]["version"]): event["message"]
+            for event in self._record.results("history")
+        }
+        for publisher in {event["publisher"] for event in self._record.events["history page"]}:
+            for (view, version), names in self._live.items():
+                if kept.get((publisher, view, version), {}).get("answer") not in names:
+                    yield f"{version} {view}: the history on {publisher} lacks it, or differs"
+
+
+def _span(message):
+    """The first and last version that a message covers, if any."""
+    kind = message and message["type"]
+    if kind == "skipped":
+        return message["from"], message["to"]
+    return (message["version"], message["version"]) if kind == "result" else None
+
+
+def _check_exactly(returns, jobs):
+    breaches = []
+    for view, result in jobs:
+        try:
+            Window(returns, result["version"], view).check(result)
+        except (AssertionError, KeyError) as error:
+            breaches.append(f"{result['version']} {result['view']}: {error}")
+    return breaches

@@ -1,0 +1,87 @@
+"""Readers of the screen API. They note what arrives and when, and correct nothing."""
+
+import asyncio
+import http.client
+import itertools
+import json
+import time
+
+import websockets
+
+from faults.target import label
+
+SILENCE_S = 3
+POLL_INTERVAL_S = 0.1
+
+
+class Screen:
+    """A bare WebSocket that visits `publishers` in turn, resuming with `after` on each."""
+
+    def __init__(self, target, name, view, publishers, note, stay_s=None):
+        self.deaf = False  # Any thread may set it, to stop the screen from reading.
+        self._target, self._view, self._publishers, self._stay_s = target, view, publishers, stay_s
+        self._note = lambda kind, **fields: note(kind, screen=name, view=view, **fields)
+        self._after = None
+
+    async def run(self):
+        for address in itertools.cycle(self._publishers):
+            try:
+                await self._visit(address)
+            except (OSError, EOFError, websockets.WebSocketException):
+                await asyncio.sleep(0.1)
+
+    async def _visit(self, address):
+        query = f"view={self._view}" + (f"&after={self._after}" if self._after else "")
+        socket = await websockets.connect(
+            f"{'wss' if self._target.tls else 'ws'}://{label(address)}/v1/stream?{query}",
+            ssl=self._target.tls, extra_headers=self._target.headers, open_timeout=SILENCE_S,
+            ping_interval=None, max_size=None,
+        )
+        self._note("connected", publisher=label(address))
+        leave_at = time.monotonic() + (self._stay_s or float("inf"))
+        was_deaf = False
+        try:
+            while time.monotonic() < leave_at:
+                if self.deaf:
+                    was_deaf = True
+                    socket.transport.pause_reading()
+                    while self.deaf:
+                        await asyncio.sleep(0.05)
+                    socket.transport.resume_reading()
+                async with asyncio.timeout(SILENCE_S):
+                    message = json.loads(await socket.recv())
+                self._note("message", publisher=label(address), message=message, held=was_deaf)
+                self._after = message.get("version") or message.get("to") or self._after
+        finally:
+            socket.transport.abort()
+
+
+async def watch(target, view, note):
+    """`comove watch`, which must check ages and go stale by itself."""
+    process = await asyncio.create_subprocess_exec(
+        *target.command("watch", "--view", view, "--json"),
+        stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.DEVNULL, limit=1 << 24,
+    )
+    try:
+        async for text in process.stdout:
+            note("message", screen=f"watch/{view}", view=view, publisher=None,
+                 message=json.loads(text), held=False)
+        raise RuntimeError("comove watch ended by itself")
+    finally:
+        process.kill()
+        await process.wait()
+
+
+def poll(target, address, views, note, stop):
+    """Asks one publisher for /v1/latest until the event `stop` is set. It needs a thread."""
+    connection = target.http(address, SILENCE_S * 3)
+    while not stop.wait(POLL_INTERVAL_S):
+        for view in views:
+            asked = time.time()
+            try:
+                status, body = target.get(connection, f"/v1/latest?view={view}")
+            except (OSError, http.client.HTTPException):
+                connection.close()
+                continue
+            note("latest", publisher=label(address), view=view, asked=asked, status=status,
+                 message=json.loads(body))

@@ -1,0 +1,61 @@
+"""The cluster under test, as a client that holds its cluster file sees it."""
+
+import http.client
+import json
+import ssl
+import subprocess
+import tomllib
+from pathlib import Path
+
+from support import BINARY
+
+
+class Target:
+    def __init__(self, file):
+        self.file = Path(file)
+        self._document = tomllib.loads(self.file.read_text())
+        self.id = self._document["id"]
+        self.gateways = self.addresses("port", "gateway")
+        self.publishers = self.addresses("http_port", "publisher")
+        self._credentials = self._document.get("credentials")
+        self.tls = None
+        if self._credentials:
+            self.tls = ssl.create_default_context(cadata=self.credential("authority"))
+        self.headers = {"Authorization": f"Bearer {self.credential('view_token')}"}
+
+    def addresses(self, port_key, role=None):
+        return [
+            (host, table[port_key] + offset)
+            for table in self._document["nodes"]
+            if port_key in table and role in (None, table["role"])
+            for host in table["hosts"]
+            for offset in range(table.get("per_host", 1))
+        ]
+
+    def credential(self, key):
+        if not self._credentials:
+            return ""
+        return (self.file.parent / self._credentials[key]).read_text().strip()
+
+    def command(self, *arguments):
+        return [str(word) for word in (BINARY, *arguments, "--cluster", self.file)]
+
+    def json_lines(self, *arguments, check=True):
+        done = subprocess.run(
+            self.command(*arguments, "--json"), stdout=subprocess.PIPE, check=check, timeout=1800
+        )
+        return [json.loads(line) for line in done.stdout.splitlines()]
+
+    def http(self, address, timeout_s):
+        if self.tls:
+            return http.client.HTTPSConnection(*address, timeout=timeout_s, context=self.tls)
+        return http.client.HTTPConnection(*address, timeout=timeout_s)
+
+    def get(self, connection, path):
+        connection.request("GET", path, headers=self.headers)
+        response = connection.getresponse()
+        return response.status, response.read()
+
+
+def label(address):
+    return "{}:{}".format(*address)
