@@ -67,7 +67,7 @@ def measure(args: argparse.Namespace) -> None:
 
 def median_seconds(path: Path) -> float:
     times: list[float] = [math.inf if t is None else t for t in json.loads(path.read_text())]
-    return statistics.median(times)
+    return float(statistics.median(times))
 
 
 def figure(value: float) -> str:

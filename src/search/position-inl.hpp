@@ -25,9 +25,10 @@ struct Choice {
   bool empty() const { return summary == 0; }
 };
 
-/// The current clique and the moves that lead from it, in a walk's table. Rows are `kWords` wide,
-/// or any width if that is 0.
-template <std::size_t kWords>
+/// The current clique and the moves that lead from it, in a walk's table. Rows are `kWords` wide
+/// and the counts of misses have `kMissPlanes` planes; 0 means as many as it takes. Fixed numbers
+/// let the loops unroll, which saves a quarter of a move's time.
+template <std::size_t kWords, std::size_t kMissPlanes>
 class Position {
  public:
   /// The clique in the table has `size` members, and is not expected to outgrow `usual_size`.
@@ -35,6 +36,8 @@ class Position {
       : ground_(ground), size_(size), planes_(std::bit_width(std::max(size, usual_size) | 3U)) {}
 
   std::uint32_t size() const { return size_; }
+  /// Whether one more member would overflow the counts.
+  bool is_full() const { return kMissPlanes != 0 && size_ + 1 == 1U << kMissPlanes; }
   Work work() const { return work_; }
   std::size_t words() const { return kWords != 0 ? kWords : ground_.rows.words; }
   std::uint64_t* row(std::size_t index) const { return ground_.table + index * words(); }
@@ -49,7 +52,7 @@ class Position {
   /// Empties the clique. The moves are out of date until a vertex is added.
   void clear() {
     std::fill_n(row(table::kMembers), words(), 0);
-    std::fill_n(row(table::kMisses), planes_ * words(), 0);
+    std::fill_n(row(table::kMisses), planes() * words(), 0);
     size_ = 0;
   }
 
@@ -61,13 +64,13 @@ class Position {
     for (std::size_t i = 0; i < clique.size(); i += 2) {
       const std::uint64_t* const first = neighbours(clique[i]);
       const std::uint64_t* const second = i + 1 < size_ ? neighbours(clique[i + 1]) : nullptr;
-      const std::size_t planes = std::bit_width(i + 2);
+      const std::size_t used = std::bit_width(i + 2);
       for (std::size_t w = 0; w < words(); w += lanes()) {
         const Vector a = hn::Not(load(first + w));
         const Vector b = second ? hn::Not(load(second + w)) : hn::Zero(Tag{});
         const Vector both = hn::And(a, b);
         Vector carry = hn::Xor(a, b);
-        for (std::size_t plane = 0; plane < planes; ++plane) {
+        for (std::size_t plane = 0; plane < used; ++plane) {
           std::uint64_t* const at = row(table::kMisses + plane) + w;
           const Vector before = load(at);
           store(hn::Xor(before, carry), at);
@@ -158,7 +161,7 @@ class Position {
   Choice two_away() {
     return choose([&](std::size_t w) HWY_ATTR {
       Vector other = hn::Or(load(row(table::kMisses) + w), load(row(table::kClosed) + w));
-      for (std::size_t plane = 2; plane < planes_; ++plane) {
+      for (std::size_t plane = 2; plane < planes(); ++plane) {
         other = hn::Or(other, load(row(table::kMisses + plane) + w));
       }
       return hn::AndNot(other, hn::And(load(row(table::kMisses + 1) + w), load(live() + w)));
@@ -189,6 +192,8 @@ class Position {
   }
 
  private:
+  std::size_t planes() const { return kMissPlanes != 0 ? kMissPlanes : planes_; }
+
   static std::uint32_t random_bit(std::uint64_t word, std::uint64_t random) {
     return nth_bit(word, ((random & 0xffff) * hwy::PopCount(word)) >> 16);
   }
@@ -230,7 +235,7 @@ class Position {
       };
       const Vector odd = count(0);
       Vector many = count(1);
-      for (std::size_t plane = 2; plane < planes_; ++plane) many = hn::Or(many, count(plane));
+      for (std::size_t plane = 2; plane < planes(); ++plane) many = hn::Or(many, count(plane));
 
       Vector members = load(row(table::kMembers) + w);
       if constexpr (kIn) members = hn::Or(members, only(in, w));

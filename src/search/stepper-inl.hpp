@@ -12,7 +12,7 @@ HWY_BEFORE_NAMESPACE();
 namespace comove::search::HWY_NAMESPACE {
 
 /// Makes the moves of one phase: add if possible, else swap along the plateau, else kick.
-template <std::size_t kWords>
+template <std::size_t kWords, std::size_t kMissPlanes>
 class Stepper {
  public:
   Stepper(const Ground& ground, const Phase& phase, const Limits& limits, const Course& course)
@@ -32,7 +32,7 @@ class Stepper {
         position_.age();
         course_.moves_until_ageing = course_.random.below(phase_.tenure);
       }
-      if (!position_.addable().empty()) {
+      if (!position_.addable().empty() && !position_.is_full()) {
         position_.add(select(position_.addable()), !is_tabu());
       } else if (position_.size() > limits_.best) {
         break;
@@ -98,7 +98,7 @@ class Stepper {
     }
   }
 
-  Position<kWords> position_;
+  Position<kWords, kMissPlanes> position_;
   Phase phase_;
   Limits limits_;
   Course course_;

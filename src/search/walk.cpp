@@ -14,29 +14,36 @@ HWY_BEFORE_NAMESPACE();
 namespace comove::search::HWY_NAMESPACE {
 
 HWY_FLATTEN Work jump(const Ground& ground, std::span<const Vertex> clique) {
-  Position<0> position(ground, 0, clique.size());
+  Position<0, 0> position(ground, 0, clique.size());
   position.assign(clique);
   return position.work();
 }
 
-template <std::size_t kWords>
-HWY_NOINLINE HWY_FLATTEN Work advance_at_width(const Ground& ground, const Phase& phase,
-                                               const Limits& limits, Course& course) {
+template <std::size_t kWords, std::size_t kMissPlanes>
+HWY_NOINLINE HWY_FLATTEN Work advance_with(const Ground& ground, const Phase& phase,
+                                           const Limits& limits, Course& course) {
   // The stepper works on copies, which the compiler can keep in registers.
-  Stepper<kWords> stepper(ground, phase, limits, course);
+  Stepper<kWords, kMissPlanes> stepper(ground, phase, limits, course);
   const Work work = stepper.run();
   course = stepper.course();
   return work;
 }
 
 Work advance(const Ground& ground, const Phase& phase, const Limits& limits, Course& course) {
+  // A clique that fills these planes is a record, and so ends the stretch.
+  constexpr std::size_t kFew = 7;
+  if (std::max(limits.best, course.size) + 1 >= 1U << kFew) {
+    return advance_with<0, 0>(ground, phase, limits, course);
+  }
   switch (ground.rows.words) {
     case 8:
-      return advance_at_width<8>(ground, phase, limits, course);
+      return advance_with<8, kFew>(ground, phase, limits, course);
     case 16:
-      return advance_at_width<16>(ground, phase, limits, course);
+      return advance_with<16, kFew>(ground, phase, limits, course);
+    case 24:
+      return advance_with<24, kFew>(ground, phase, limits, course);
     default:
-      return advance_at_width<0>(ground, phase, limits, course);
+      return advance_with<0, kFew>(ground, phase, limits, course);
   }
 }
 

@@ -35,8 +35,8 @@ class Walk {
   /// Makes `clique` the current one.
   Work jump(const VertexSet& live, std::span<const Vertex> clique);
 
-  /// Walks until `work` is spent, the phase ends, or it stands on a clique larger than `best` that
-  /// it cannot extend. `live` is not empty, and may have lost vertices since the last call.
+  /// Walks until `work` is spent, the phase ends, or it stands on a clique larger than `best`.
+  /// `live` is not empty, and may have lost vertices since the last call.
   Work advance(const VertexSet& live, std::span<const std::uint32_t> degrees, Work work,
                std::uint32_t best);
 

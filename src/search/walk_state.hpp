@@ -83,7 +83,7 @@ struct Course {
 struct Limits {
   std::uint64_t selections;
   std::uint64_t work;
-  /// On a larger clique than this, once nothing can be added.
+  /// On a larger clique than this, once nothing can be added or the counts are full.
   std::uint32_t best;
 };
 
