@@ -6,7 +6,9 @@
 #include <chrono>
 #include <future>
 #include <memory>
+#include <optional>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "base/random.hpp"
@@ -29,6 +31,7 @@ struct Options {
   double limit_s = 10;
   std::uint32_t target = Search::kNoTarget;
   unsigned threads = 1;
+  std::optional<std::uint32_t> start_at;
   bool json = false;
 };
 
@@ -56,8 +59,7 @@ Answer search_alone(const Graph& graph, const Options& options, std::uint64_t se
 }
 
 /// The earliest of the largest cliques that independent searches find.
-Answer solve(const Graph& graph, const Options& options) {
-  const Clock::time_point start = Clock::now();
+Answer solve(const Graph& graph, const Options& options, Clock::time_point start) {
   std::atomic<bool> finished = false;
   std::vector<std::future<Answer>> others;
   for (unsigned thread = 1; thread < options.threads; ++thread) {
@@ -76,10 +78,19 @@ Answer solve(const Graph& graph, const Options& options) {
   return best;
 }
 
+/// A process that is ready late, or wakes late, has that time counted against it.
+Clock::time_point await_start(const Options& options) {
+  if (!options.start_at) return Clock::now();
+  const std::chrono::sys_seconds moment{std::chrono::seconds(*options.start_at)};
+  const Clock::time_point start = Clock::now() + (moment - std::chrono::system_clock::now());
+  std::this_thread::sleep_until(start);
+  return start;
+}
+
 void run(const Options& options) {
   LineReader lines(options.path);
   const Graph graph = read_dimacs(lines.name(), [&] { return lines.next(); });
-  Answer answer = solve(graph, options);
+  Answer answer = solve(graph, options, await_start(options));
   for (Vertex& member : answer.clique) ++member;
 
   if (options.json) {
@@ -111,6 +122,8 @@ void add_solve(CLI::App& app) {
   command->add_option("--threads", options->threads, "Independent searches to run at once")
       ->check(CLI::Range(1, 1024))
       ->capture_default_str();
+  command->add_option("--start-at", options->start_at,
+                      "Wait for this Unix second and count from it, to race other machines");
   command->add_flag("--json", options->json, "Print one JSON object");
   command->callback([options] { run(*options); });
 }
