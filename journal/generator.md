@@ -44,7 +44,7 @@ they should correlate at about 2/3, so `--truth` claims a clique from 150 s afte
 after the end. The weakest pair that numpy found in any such span was 0.508.
 
 Our first size for desk, 60 to 91 members, was a wrong guess: on a live cluster the tenth group had
-48 to 65, so a small planted group could miss the list. At 85 to 130 members, replay ranked every
+48 to 66, so a small planted group could miss the list. At 85 to 130 members, replay ranked every
 planted group seventh or better in all 855 group-versions of each of two seeds.
 
 ## A market that is hard to search
@@ -56,7 +56,7 @@ would stand out.
 
 So `hard` removes the luck. Each instrument's own moves repeat every 300 s and are made exactly
 uncorrelated with the market's. The typical pair sits on the threshold, and the density is 0.500.
-The best natural cliques that search finds have 23 or 24 members. A buried group's members get
+The best natural cliques that search finds have 23 to 25 members. A buried group's members get
 nearly orthogonal moves, which puts each of their pairs just over the threshold and leaves their
 degrees ordinary: from 1 below the mean to 25 above, where the standard deviation is 55. A tenth of a
 percent of fresh noise keeps 20,000 edges a second flipping.
@@ -67,8 +67,9 @@ percent of fresh noise keeps 20,000 edges a second flipping.
 | 28, 0.015 | 18, 31, 149, 161, over 480, over 480 |
 
 We kept 28, and widened the margin because the weakest pair had come down to 0.402. These times are
-for phased local search alone, before the search had tabu phases. The market is built for a window
-of 300 and a threshold of 0.4, and is ordinary at other settings.
+for phased local search alone. With tabu phases and dives added, one of the same six graphs fell in
+20 s and five held out for the 100 s allowed. The market is built for a window of 300 and a
+threshold of 0.4, and we have not measured it at other settings.
 
 ## Starting again on a used log
 

@@ -162,9 +162,9 @@ TEST(Generator, ACrashMakesTheGraphDenseInOneSecondAndComesAgain) {
 
 TEST(Traffic, BurstsReachTheirRatesAndOneStraddlesAClose) {
   Traffic traffic{find_profile("busy")};
-  std::vector<std::uint32_t> due;
+  std::vector<std::uint32_t> due(14'000);
   for (int millisecond = 0; millisecond < 14'000; ++millisecond) {
-    due.push_back(traffic.quotes_in(millisecond));
+    due[millisecond] = traffic.quotes_in(millisecond);
   }
   EXPECT_GT(due[0], 400);
   EXPECT_LT(due[0], 500);
