@@ -19,7 +19,9 @@ const std::string kLobsterStart = R"((_\d{4}-\d\d-\d\d_\d+_\d+_))";
 std::string symbol_in_name(std::string_view file) {
   static const std::regex kExtensions{R"((\.(csv|tsv|psv|txt|dat|gz|bz2|xz|zst|lz4))+$)",
                                       std::regex::icase};
-  static const std::regex kSuffix{"[-_. ](bookTicker|" + kDate + ").*|^" + kDate + "[-_. ]"};
+  // Eight digits may be part of a symbol, so only a date with dashes can follow it directly.
+  static const std::regex kSuffix{R"((?!^)[-_. ]?\d{4}-\d\d-\d\d.*|[-_. ](bookTicker|)" + kDate +
+                                  ").*|^" + kDate + "[-_. ]"};
   const std::string name = tail_of(file.substr(file.rfind('/') + 1));
   return std::regex_replace(std::regex_replace(name, kExtensions, ""), kSuffix, "");
 }

@@ -1,3 +1,4 @@
+#include "files/file_name.hpp"
 #include "unit/files/fixture.hpp"
 
 namespace comove {
@@ -141,6 +142,15 @@ TEST_F(Vendors, AFolderOfOneFileASymbol) {
   write("all/.DS_Store", "\1\2");
   EXPECT_THAT(read(folder / "all"), ElementsAre("1739284140 M&M 5 5", "1739284200 BRK-B 2 2"));
   EXPECT_EQ(report.skipped[Skip::kFile].count, 1);
+}
+
+TEST_F(Vendors, AFileIsNamedForItsSymbol) {
+  for (const std::string_view name :
+       {"a/BAJAJ-AUTO.csv.gz", "BAJAJ-AUTO_2021-06-11_.csv", "BAJAJ-AUTO2021-06-11_.csv",
+        "BAJAJ-AUTO.20210611.CSV", "2021-06-11_BAJAJ-AUTO.csv"}) {
+    EXPECT_EQ(symbol_in_name(name), "BAJAJ-AUTO") << name;
+  }
+  EXPECT_EQ(symbol_in_name("XS20210611.csv"), "XS20210611");
 }
 
 TEST_F(Vendors, RealIndianTicks) {
