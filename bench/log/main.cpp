@@ -157,6 +157,7 @@ class Bench {
     const std::size_t leader = await_leader();
     auto stopping = std::async([old = std::move(running_[leader])]() mutable { old.reset(); });
     measure("replace a stopped leader", [&] { return find_leader().has_value(); });
+    stopping.get();
   }
 
  private:

@@ -6,10 +6,12 @@
 
 #include "log/storage/store.hpp"
 
+// NOLINTBEGIN(readability-identifier-naming)
 struct raft;
 struct raft_event;
 struct raft_message;
 struct raft_update;
+// NOLINTEND(readability-identifier-naming)
 
 namespace comove::log {
 

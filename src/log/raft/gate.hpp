@@ -18,9 +18,10 @@ namespace comove::log {
 /// - Answers from a majority of ungated replicas, and from the leader of their highest term. That
 ///   leader holds every committed entry, and answers only once its disk has all that we once
 ///   acknowledged to it.
-/// - Two answers from every peer, the second asked for after all the first had come. The first ones
-///   show that nobody still counts on us for an entry that only we hold, and the second ones show
-///   every entry that was committed meanwhile.
+/// - Two answers from one boot of every peer, the second asked for after all the first had come.
+/// The
+///   first ones show that nobody still counts on us for an entry that only we held. The second ones
+///   cover all that the peers held at one moment, when one of them had every committed entry.
 class Gate {
  public:
   explicit Gate(std::size_t replicas);
@@ -28,8 +29,12 @@ class Gate {
   /// `next_round` is that of the next poll. Returns true if that poll should go out at once.
   bool hear(std::size_t peer, const wire::LogAnswer& answer, std::uint64_t next_round);
 
-  /// Empty until there is evidence enough. It may fall later, but never rises.
-  std::optional<Position> floor() const;
+  /// The peer may have restarted, and lost its disk.
+  void forget(std::size_t peer);
+
+  /// Empty until there is evidence enough. Later evidence can lower it, so that a peer that loses
+  /// its disk does not leave us waiting for an entry that nobody has.
+  const std::optional<Position>& floor() const { return floor_; }
 
   /// The highest term heard of.
   Term term() const { return term_; }
@@ -39,17 +44,16 @@ class Gate {
     bool heard = false;
     /// From its first answer as an ungated replica.
     std::optional<Term> ungated_term;
-    /// The lowest among its second answers: a peer that loses its disk must not leave us waiting
-    /// for an entry that nobody has.
-    std::optional<Position> lowest;
+    std::optional<Position> second;
   };
 
   bool is_current(Term leader_term) const;
+  void lower_floor(Position floor);
 
   std::vector<Peer> peers_;
   Term term_ = 0;
   std::optional<std::uint64_t> second_round_;
-  std::optional<Position> leader_floor_;
+  std::optional<Position> floor_;
 };
 
 }  // namespace comove::log

@@ -57,6 +57,11 @@ void Member::dialled(std::size_t peer) {
   poll();
 }
 
+void Member::accepted(std::size_t peer) {
+  gate_.forget(peer);
+  ballot_.forget(peer);
+}
+
 void Member::flushed() {
   if (store_.vote() == store_.stored_vote() && !held_.empty()) {
     for (auto& [peer, message] : std::exchange(held_, {})) {
@@ -168,7 +173,7 @@ void Member::answer(std::size_t peer, const wire::LogPoll& poll) {
   answer.set_boot(poll.boot());
   answer.set_round(poll.round());
   answer.set_term(store_.stored_vote().term);
-  to_wire(store_.stored(), answer.mutable_stored());
+  to_wire(store_.is_resetting() ? store_.base() : store_.stored(), answer.mutable_stored());
   answer.set_gated(gated_);
   answer.set_leader(is_leader());
   answer.set_fit(is_fit());

@@ -31,7 +31,7 @@ class Member {
 
   /// As Peers::Handlers.
   void dialled(std::size_t peer);
-  void accepted(std::size_t peer) { ballot_.forget(peer); }
+  void accepted(std::size_t peer);
   void lost(std::size_t peer) { timer_.lost(peer); }
 
   /// The Store has finished a batch.

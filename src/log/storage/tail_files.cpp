@@ -22,21 +22,21 @@ Entries TailFiles::recover(Position after, const std::vector<SegmentName>& names
       remove_segment(folder_.disk(), name);
       continue;
     }
-    if (scan.offsets.empty()) {
-      // Its name may be the only record of where the log stands.
-      spdlog::warn("log: emptying {}, whose header is torn or damaged", name.text());
-      start(after);
-      continue;
-    }
-    if (const std::uint64_t excess = file->size() - scan.offsets.back(); excess > 0) {
+    if (const std::uint64_t excess =
+            file->size() - (scan.offsets.empty() ? 0 : scan.offsets.back());
+        excess > 0) {
       spdlog::warn("log: discarding {} torn or damaged bytes at the end of {}", excess,
                    name.text());
     }
-    trim(open_.emplace_back(Open{after, std::move(file), std::move(scan.offsets), true}));
-    if (!scan.entries.empty()) {
-      after = position_of(*scan.entries.back());
-      entries.insert(entries.end(), scan.entries.begin(), scan.entries.end());
+    if (scan.entries.empty()) {
+      // Kept, as its name may be the only record of where the log stands. Written anew, as its
+      // header may be damaged or may have failed to sync.
+      start(after);
+      continue;
     }
+    trim(open_.emplace_back(Open{after, std::move(file), std::move(scan.offsets), true}));
+    after = position_of(*scan.entries.back());
+    entries.insert(entries.end(), scan.entries.begin(), scan.entries.end());
   }
   return entries;
 }

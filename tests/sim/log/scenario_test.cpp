@@ -217,6 +217,20 @@ TEST_F(Scenario, RetentionByAgeEmptiesAnIdleLog) {
   EXPECT_TRUE(cluster->commits(10, 3s));
 }
 
+TEST_F(Scenario, OneDiskRestoresAClusterWhoseOtherDisksAreBlank) {
+  start(5);
+  cluster->load_period.reset();
+  run_for(300ms);
+  for (std::size_t rank = 0; rank < 5; ++rank) {
+    cluster->replace_disk(
+        rank, rank == follower ? cluster->disk(rank).durable_image() : sim::DiskImage{});
+  }
+  for (std::size_t rank = 0; rank < 5; ++rank) cluster->machine(rank).reboot();
+  cluster->load_period = 5ms;
+  EXPECT_TRUE(cluster->commits(10, 5s));
+  EXPECT_TRUE(cluster->converges(5s));
+}
+
 TEST(Checkers, CatchADiskThatOnlyPretendsToSync) {
   LogCluster cluster(1, 3);
   for (std::size_t rank = 0; rank < 2; ++rank) cluster.disk(rank).faults.syncs_lie = true;

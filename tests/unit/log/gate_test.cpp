@@ -22,7 +22,7 @@ wire::LogAnswer answer(std::uint64_t round, Standing standing, Term term, Index 
   return result;
 }
 
-TEST(Gate, TakesTheHighestOfEachPeersLowestSecondAnswer) {
+TEST(Gate, TakesTheHighestSecondAnswerAndFallsIfItsHolderLosesItsDisk) {
   Gate gate(3);
   EXPECT_FALSE(gate.hear(1, answer(1, Standing::kGated, 4, 10), 2));
   EXPECT_TRUE(gate.hear(2, answer(1, Standing::kGated, 4, 10), 3));
@@ -31,10 +31,27 @@ TEST(Gate, TakesTheHighestOfEachPeersLowestSecondAnswer) {
   EXPECT_EQ(gate.floor(), std::nullopt);
   gate.hear(1, answer(3, Standing::kGated, 4, 12), 4);
   EXPECT_EQ(gate.floor(), (Position{4, 20}));
-  gate.hear(1, answer(4, Standing::kGated, 4, 50), 5);
-  gate.hear(2, answer(4, Standing::kGated, 1, 1), 5);
+  gate.forget(2);
+  for (std::uint64_t round = 4; round <= 5; ++round) {
+    EXPECT_EQ(gate.floor(), (Position{4, 20}));
+    gate.hear(1, answer(round, Standing::kGated, 4, 12), round + 1);
+    gate.hear(2, answer(round, Standing::kGated, 1, 1), round + 1);
+  }
   EXPECT_EQ(gate.floor(), (Position{4, 12}));
   EXPECT_EQ(gate.term(), 4U);
+}
+
+TEST(Gate, DoesNotMixAnswersFromBeforeAndAfterAnEntryMoved) {
+  Gate gate(5);
+  for (std::size_t peer = 1; peer <= 4; ++peer)
+    gate.hear(peer, answer(1, Standing::kGated, 4, peer == 4 ? 20 : 10), 2);
+  for (std::size_t peer = 1; peer <= 3; ++peer)
+    gate.hear(peer, answer(2, Standing::kGated, 4, 10), 3);
+  // Peer 1 has since copied entry 20 from peer 4, which has then lost it.
+  gate.forget(4);
+  gate.hear(4, answer(3, Standing::kGated, 1, 1), 4);
+  gate.hear(4, answer(4, Standing::kGated, 1, 1), 5);
+  EXPECT_EQ(gate.floor(), std::nullopt);
 }
 
 TEST(Gate, ThreeOfFourPeersSufficeOnlyWithTheLeaderOfTheirHighestTerm) {

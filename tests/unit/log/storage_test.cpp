@@ -172,6 +172,20 @@ TEST_F(Storage, EntriesWhoseSyncFailedDoNotSurviveARestart) {
   EXPECT_THAT(recover(), testing::IsEmpty());
 }
 
+TEST_F(Storage, AHeaderWhoseSyncFailedIsWrittenAgainAfterARestart) {
+  const auto file = disk.create(SegmentName{kOrigin}.text());
+  file->write(0, folder.header());
+  disk.faults.syncs_fail = true;
+  EXPECT_THROW(file->sync(), Error);
+  disk.faults = {};
+  disk.settle();
+  TailFiles tail(folder, 1 << 20);
+  tail.recover(kOrigin, list_segments(disk));
+  tail.append(kOrigin, make_entries(2, 8, 1));
+  disk.lose_power();
+  EXPECT_EQ(recover().size(), 7U);
+}
+
 TEST(Store, AWriteInProgressDoesNotVouchForEntriesThatReplacedItsOwn) {
   sim::World world(1);
   sim::Machine& machine = world.machine("a");

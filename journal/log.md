@@ -1,0 +1,113 @@
+# The replicated log
+
+Figures not marked as a prototype's are from a 32-core AMD EPYC (Zen 5) VM that other jobs kept at a
+load of 20 to 35, so real times are noisy. Simulated times repeat exactly. The gate has
+[its own entry](rejoin-gate.md).
+
+## The problem
+
+An acknowledged quote must survive the loss of any machine or disk. The same store has to be the
+archive, take 25 MB/s with commits in a few milliseconds, replace a leader well inside the 1 s by which
+a result may be late, and run in the seeded simulator.
+
+## Which log
+
+Throwaway prototypes, three nodes on loopback of a shared 32-core Xeon, 8 MB/s in 400 batches a second:
+
+| | commit p50 / p99 ms | stall on leader kill | leader CPU | memory | |
+|---|---|---|---|---|---|
+| libraft 0.22.1 | 1.2 / 3.8 | 266-373 ms | 17% | 132 MB | chosen |
+| libraft 0.15 | 2.1 / 85 | 331-437 ms | 11% | 144 MB | lost an acknowledged entry under partitions |
+| etcd 3.4.23 | 1.7 / 4.7 | 207-410 ms | 75% | 1,146 MB | needs a separate archive |
+| ZooKeeper 3.8 | 2.1 / 8 | 416-507 ms | 85% | 2,098 MB | heavier, no gain |
+| NATS JetStream 2.9.10 | 1.0 / 17 | 4.3-8.6 s | 68% | 331 MB | acknowledges without fsync |
+
+All of them lost acknowledged entries when a replica came back with an old disk while the only other
+holder was down. libraft won because its core is a step function with no I/O: we can put a gate in front
+of it, and run it in the simulator.
+
+## How much of libraft to use
+
+It decides terms, votes, what a follower keeps, and what is committed. `raft/core.cpp` is the only file
+that calls it. Two more jobs were taken from it after reading its source; neither was built both ways.
+
+**Shipping entries.** libraft bounds what is in flight by entries, and ours run from 100 bytes to
+megabytes. It wants each message filled before the next step, which rules out reading an old segment off
+the node's thread. And it never goes back below what a follower once acknowledged, so the prototype
+needed a second sender for wiped followers. One sender of our own (`Shipper`, about 110 lines) does all
+three. libraft then needs no committed entry: it starts from a snapshot at the commit index, where the
+prototype passed it the whole log (141 ms and a temporary 400 MB for ten million entries).
+
+**Deciding when to stand.** libraft draws a timeout from [T, 2T], and a follower refuses every candidate
+until its own timer has fired too. If the later one has the shorter log, the other must time out again:
+up to 4T, or 600 ms. We let a follower vote once the leader has been silent for 3T/4, and followers take
+turns T/4 apart in rank order. A closed link, or a leader that steps down, starts the turns at once.
+
+| Leader, T = 150 ms, 100 simulated seeds | commits stop for, median / worst |
+|---|---|
+| hands over | 9 / 19 ms |
+| is killed | 20 / 55 ms |
+| loses power | 165 / 202 ms |
+| is paused | 165 / 181 ms |
+| cannot be heard | 165 / 205 ms |
+| cannot hear | 170 / 186 ms |
+
+On real sockets a stopped leader was replaced in 20 to 86 ms over five runs. The price is that `core.cpp`
+writes to the election timer and the pre-vote flag in libraft's public struct, which ties us to 0.22.1.
+
+The prototype found four faults in libraft, and all stay guarded: an uninitialised index in replies to an
+older term, a refused pre-vote that hides the refuser's term, a vote read through the wrong union member,
+and the match index that never falls. Reading it showed two more that we avoid: a candidate skips the
+pre-vote when it retries, and a transfer tells the successor to stand on its first acknowledgement,
+whether or not it has caught up.
+
+## Storage
+
+The rule that removed most cases: **a segment is sealed only when all of it is committed, and everything
+unsealed stays in memory.** Readers then open only files that never change, and a truncation never touches
+a table. A failed write or sync needs no recovery path, since the next batch cuts the file back and writes
+the same entries again. It costs up to one segment (64 MiB) of memory and a scan of that much at start-up.
+
+- **Positions are in the file names.** Whatever is damaged inside a segment, we know which entries it
+  should hold, and a deleted one shows as a gap between its neighbours.
+- **The table is a footer,** and only a summary of it stays in memory. One replica with 1.67 million entries
+  in 9.2 GB restarted in 103 ms (warm page cache; a cold one was not measured).
+- **One repair for all damage:** rewrite the segment, taking each entry from whichever replica has it sound.
+  Patching in place would move less, but needs a sound table and a case for each part of the file.
+
+| `bench_log`, 25 MB/s, one shared disk | commit p50 / p99 ms | while refilling a wiped replica | refill |
+|---|---|---|---|
+| 3 replicas | 1.07 / 4.58 | 1.15 / 10.43 | 1.45 GB in 5.4 s |
+| 5 replicas | 1.35 / 5.14 | 1.52 / 7.16 | 1.46 GB in 5.8 s |
+| 3 replicas on tmpfs | 0.38 / 0.59 | 0.56 / 2.67 | 1.39 GB in 2.4 s |
+
+## What went wrong
+
+- **A wrong guess about catching up.** The first run had a p99 of 32 ms during a refill, and we blamed the
+  follower's large syncs. A window of 2 MiB for old entries in place of 16 gave 10.6 and 9.5 ms against 6.5
+  and 10.6: no gain, so it was taken out. The 32 ms did not come back, and was probably another job.
+- **The last checkpoint could be lost.** A follower behind retention first reset its log and then fetched a
+  checkpoint, and its gate could open in between. Random seeds wiped the replicas in turn, and ended with
+  three sound logs that nobody could apply. The first 1,880 runs had passed; it showed as one stray failure
+  shared by unrelated mutants. Now the checkpoint is stored before the reset, and a gate needs one to open.
+- **A follower chased retention for ever.** With a tiny retention limit, the leader had dropped more by the
+  time each reset was done (5 of 3,000 runs). Retention now pauses 2 s for a follower that is starting from
+  the oldest entry, at most half of the time.
+- **A damaged header could erase the log's position.** Where the open segment was the only one, removing it
+  removed the one record of where the log stood (2 of the same 3,000 runs, one of them traced). It is now emptied.
+- **A header whose sync had failed was trusted.** The kernel goes on showing bytes that it has given up writing.
+  We cut off entries in that state, but a restart found a new segment's header intact, appended synced entries to
+  it, and lost them all at the next power cut (1 of 10,000 runs). Start-up now rewrites an empty segment.
+- **A slow leader kept leading.** It answered every heartbeat, and the whole-cluster simulation saw results
+  1.0 to 1.7 s late. Each replica now measures its round trip to a majority, and the leader hands over to one
+  that is far quicker. That took three tries. A swamped leader read its answers so late that it took its peers
+  for silent, and waited behind the same queue for the successor's acknowledgement; so an overdue answer counts
+  as a slow one, and the successor holds the invitation until its disk is ready. Then a network that slowed for
+  everyone caused a hand-over, because our own figure was fresher than the peers'; so our best of three is
+  compared with their worst. If leading is itself what makes a replica slow, hand-overs space out from 1 s to 64 s.
+
+## Not done
+
+- The scrub reads through the page cache, and skips the open segment.
+- A refill is not rate-limited. On a thin network it shares the leader's link with live traffic.
+- Membership is fixed: a replica can be replaced under its name, but three cannot become five.
