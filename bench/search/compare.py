@@ -67,7 +67,7 @@ def measure(args: argparse.Namespace) -> None:
 
 def median_seconds(path: Path) -> float:
     times: list[float] = [math.inf if t is None else t for t in json.loads(path.read_text())]
-    return float(statistics.median(times))
+    return statistics.median(times)
 
 
 def figure(value: float) -> str:
@@ -82,7 +82,8 @@ def report(args: argparse.Namespace) -> None:
     ratios: dict[str, list[float]] = {first: [], best: []}
     print("| graph |", " | ".join([f"{s}, ms" for s in solvers] + list(ratios)), "|")
     print("|---|" + "--:|" * (len(solvers) + len(ratios)))
-    for path in sorted((args.results / args.ours).glob("*.json"), key=lambda p: p.name.lower()):
+    paths: list[Path] = list((args.results / args.ours).glob("*.json"))
+    for path in sorted(paths, key=lambda p: p.name.lower()):
         medians = [median_seconds(args.results / s / path.name) for s in solvers]
         cells = [figure(1000 * median) for median in medians]
         for label, peer in ((first, medians[1]), (best, min(medians[1:]))):

@@ -30,7 +30,7 @@ struct Version {
 /// Peels ten groups off each graph with long searches.
 std::vector<Version> load_versions(const std::vector<std::string>& paths, Work work) {
   std::vector<Search> searches;
-  for (std::size_t rank = 0; rank < kRanks; ++rank) searches.emplace_back(~rank);
+  while (searches.size() < kRanks) searches.emplace_back(~searches.size());
   std::vector<Version> versions;
   for (const std::string& path : paths) {
     Version& version = versions.emplace_back(Version{load_graph(path)});
