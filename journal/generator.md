@@ -71,6 +71,13 @@ for phased local search alone. With tabu phases and dives added, one of the same
 20 s and five held out for the 100 s allowed. The market is built for a window of 300 and a
 threshold of 0.4, and we have not measured it at other settings.
 
+At first one group was buried at a time, for 300 s, and took shape over its last few seconds. That
+gave one sample of an exponential time for five minutes of a whole farm, and no sharp moment to count
+from. Now 40 groups hold their orthogonal moves all the time, and what they share is two jumps. While
+half the members take a jump the other way, the group is two cliques of 14. So one forms every 15 s,
+in a known second, and eight are there at once. The times above are from before that change;
+[the farm's figures](../docs/performance/farm.md) are from after it.
+
 ## Starting again on a used log
 
 A restarted generator begins from its first prices. The jump from the last run's would be a return

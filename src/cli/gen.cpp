@@ -145,7 +145,8 @@ void add_gen(CLI::App& app) {
   auto flags = std::make_shared<GenFlags>();
   CLI::App& command = *app.add_subcommand("gen", "Make a synthetic market, live or in a file");
   command
-      .add_option("--profile", flags->profile, "small, desk, busy, shock, hard, market or stress")
+      .add_option("--profile", flags->profile,
+                  "small, desk, busy, shock, hard, even, market or stress")
       ->capture_default_str();
   command.add_option("--seed", flags->seed, "The same seed gives the same market")
       ->capture_default_str();

@@ -7,7 +7,6 @@
 namespace comove::generator {
 namespace {
 
-constexpr double kLowestLoading = 0.25;
 constexpr std::int64_t kPlantingGap = 100;
 /// In standard deviations. With half the window under it, members correlate at about 2/3.
 constexpr double kPlantedMove = 2;
@@ -22,7 +21,7 @@ FactorMarket::FactorMarket(const Profile& profile, std::span<const Listing> list
                            std::optional<std::int64_t> first_crash, Random random)
     : random_(random), planted_size_(profile.planted), first_crash_(first_crash) {
   for (const Listing& listing : listings) {
-    const double market = uniform(random_, kLowestLoading, profile.top_loading);
+    const double market = uniform(random_, profile.bottom_loading, profile.top_loading);
     const double sector = uniform(random_, 0.25, 0.35);
     const double industry = uniform(random_, 0.15, 0.25);
     const double own = std::sqrt(1 - market * market - sector * sector - industry * industry);

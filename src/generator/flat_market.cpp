@@ -14,27 +14,62 @@ constexpr double kFresh = 0.001;
 constexpr double kCommon = kThreshold;
 /// How far a buried pair is above the threshold: about five standard deviations of the fresh noise.
 constexpr double kMargin = 0.015;
-/// A group is a clique for this long, and the next one follows at once.
-constexpr std::int64_t kLife = 300;
+/// The share of a member's own variance that is in the two jumps.
+constexpr double kShared = (kThreshold + kMargin - kCommon) / (1 - kCommon - kFresh);
+/// A group forms this often and lasts this long, so that eight are there at a time.
+constexpr std::int64_t kGap = 15;
+constexpr std::int64_t kLife = 120;
+/// A bed's group comes back after this long.
+constexpr std::int64_t kPeriod = 2 * kWindow;
+
+double covariance(std::span<const double> a, std::span<const double> b) {
+  return std::inner_product(a.begin(), a.end(), b.begin(), 0.0) / kWindow;
+}
+
+void standardise(std::span<double> cycle) {
+  const double deviation = std::sqrt(covariance(cycle, cycle));
+  for (double& move : cycle) move /= deviation;
+}
+
+/// A cycle that moves only once.
+std::array<double, kWindow> spike(std::int64_t at) {
+  std::array<double, kWindow> cycle{};
+  cycle[at] = std::sqrt(kWindow);
+  return cycle;
+}
+
+/// The seconds of the first two jumps that all of a bed's members take the same way. The group
+/// forms with the later one, and ends when the earlier one leaves the window.
+std::array<std::int64_t, 2> shared_jumps(std::size_t bed) {
+  const auto delay = static_cast<std::int64_t>(bed) * kGap;
+  return {kLife + delay, kWindow + delay};
+}
 
 }  // namespace
 
-FlatMarket::FlatMarket(const Profile& profile, Random random)
-    : random_(random), planted_size_(profile.planted) {
-  market_ = draw_cycle({});
+FlatMarket::FlatMarket(const Profile& profile, Random random) : random_(random) {
+  // The market stands still at every jump, or a jump would change a member's degree.
+  std::vector<Cycle> jumps;
+  for (std::int64_t at = 0; at < kWindow; at += kGap) jumps.push_back(spike(at));
+  market_ = draw_cycle(jumps);
   for (std::uint32_t i = 0; i < profile.instruments; ++i) {
     own_.push_back(draw_cycle({}));
+  }
+
+  std::vector<std::uint32_t> everyone(profile.instruments);
+  std::iota(everyone.begin(), everyone.end(), 0);
+  const std::size_t size = profile.planted;
+  const auto chosen = sample(random_, everyone, size * (kPeriod / kGap));
+  for (std::size_t at = 0; at + size <= chosen.size(); at += size) {
+    make_bed({chosen.begin() + at, chosen.begin() + at + size});
   }
 }
 
 FlatMarket::Cycle FlatMarket::draw_cycle(std::span<const Cycle> others) {
   Cycle cycle;
   std::ranges::generate(cycle, [&] { return normal(random_); });
-  const auto covariance = [&](const Cycle& other) {
-    return std::inner_product(cycle.begin(), cycle.end(), other.begin(), 0.0) / kWindow;
-  };
   const auto remove = [&](const Cycle& other) {
-    const double share = covariance(other);
+    const double share = covariance(cycle, other);
     for (std::size_t at = 0; at < cycle.size(); ++at) {
       cycle[at] -= share * other[at];
     }
@@ -44,59 +79,61 @@ FlatMarket::Cycle FlatMarket::draw_cycle(std::span<const Cycle> others) {
   remove(constant);
   remove(market_);
   std::ranges::for_each(others, remove);
-  const double deviation = std::sqrt(covariance(cycle));
-  for (double& move : cycle) {
-    move /= deviation;
-  }
+  standardise(cycle);
   return cycle;
 }
 
+void FlatMarket::make_bed(std::vector<std::uint32_t> members) {
+  std::vector<Cycle> taken;
+  for (const std::int64_t second : shared_jumps(beds_.size())) {
+    taken.push_back(spike(second % kWindow));
+  }
+  for (const std::uint32_t member : members) {
+    taken.push_back(draw_cycle(taken));
+    std::ranges::transform(taken.back(), own_[member].begin(),
+                           [](double move) { return std::sqrt(1 - kShared) * move; });
+  }
+  beds_.push_back(std::move(members));
+}
+
 const Planting* FlatMarket::step(std::int64_t second, std::span<double> moves) {
-  const Planting* planted = second % kLife == 0 ? plant(second) : nullptr;
   const std::size_t phase = second % kWindow;
   for (std::size_t i = 0; i < moves.size(); ++i) {
     moves[i] = own_[i][phase];
   }
-  for (const Bed& bed : beds_) {
-    for (std::size_t i = 0; second < bed.group.ends && i < bed.cycles.size(); ++i) {
-      moves[bed.group.members[i]] = bed.cycles[i][phase];
-    }
-  }
+  jump(second, moves);
   for (double& move : moves) {
     move = std::sqrt(kCommon) * market_[phase] + std::sqrt(1 - kCommon - kFresh) * move +
            std::sqrt(kFresh) * normal(random_);
   }
-  return planted;
+  return plant(second);
+}
+
+void FlatMarket::jump(std::int64_t second, std::span<double> moves) const {
+  const double height = std::sqrt(kShared * kWindow / 2);
+  for (std::size_t bed = 0; bed < beds_.size(); ++bed) {
+    for (const std::int64_t first : shared_jumps(bed)) {
+      if ((second - first) % kWindow != 0) continue;
+      const bool together = second >= first && (second - first) % kPeriod == 0;
+      for (std::size_t i = 0; i < beds_[bed].size(); ++i) {
+        moves[beds_[bed][i]] += together || i % 2 == 0 ? height : -height;
+      }
+    }
+  }
 }
 
 const Planting* FlatMarket::plant(std::int64_t second) {
-  const std::size_t number = second / kLife % beds_.size();
-  std::vector<std::uint32_t> candidates;
-  for (std::uint32_t i = number; i < own_.size(); i += beds_.size()) {
-    candidates.push_back(i);
-  }
-  Bed& bed = beds_[number];
-  bed.group = {.kind = "buried",
-               .members = sample(random_, candidates, planted_size_),
-               .starts = second,
-               .ends = second + kWindow + kLife - 1,
-               .from = second + kWindow,
-               .to = second + kWindow + kLife - 1};
-
-  // One more cycle than members: the last is the little that they share.
-  bed.cycles.clear();
-  while (bed.cycles.size() <= bed.group.members.size()) {
-    bed.cycles.push_back(draw_cycle(bed.cycles));
-  }
-  const Cycle shared = bed.cycles.back();
-  bed.cycles.pop_back();
-  constexpr double kShared = (kThreshold + kMargin - kCommon) / (1 - kCommon - kFresh);
-  for (Cycle& cycle : bed.cycles) {
-    for (std::size_t at = 0; at < cycle.size(); ++at) {
-      cycle[at] = std::sqrt(1 - kShared) * cycle[at] + std::sqrt(kShared) * shared[at];
-    }
-  }
-  return &bed.group;
+  if (second < kLife || second % kGap != 0) return nullptr;
+  const std::size_t bed = (second - kLife) % kPeriod / kGap;
+  if (bed >= beds_.size()) return nullptr;
+  const std::int64_t formed = second + kWindow - kLife + 1;
+  planted_ = {.kind = "buried",
+              .members = beds_[bed],
+              .starts = second,
+              .ends = formed,
+              .from = formed,
+              .to = formed + kLife - 1};
+  return &planted_;
 }
 
 }  // namespace comove::generator

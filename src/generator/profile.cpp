@@ -18,6 +18,12 @@ constexpr auto kProfiles = std::to_array<Profile>({
     {"busy", 4'000, 300'000, 0.73, 100, /*busy=*/true},
     {"shock", 4'000, 300'000, 0.73, 100, /*busy=*/false, /*crashes=*/true},
     {"hard", 4'000, 300'000, 0, 28, /*busy=*/false, /*crashes=*/false, /*flat=*/true},
+    {.name = "even",
+     .instruments = 4'000,
+     .rate = 300'000,
+     .top_loading = 0.65,
+     .planted = 100,
+     .bottom_loading = 0.55},
     {"market", 12'000, 1'000'000, 0.695, 220},
     {"stress", 40'000, 3'000'000, 0.62, 400},
 });

@@ -16,7 +16,7 @@ struct Profile {
   std::uint32_t instruments = 0;
   /// Quotes a second. Every instrument quotes once a second even if this is lower.
   std::uint32_t rate = 0;
-  /// Market loadings are uniform from 0.25 up to this, which sets the graph's density.
+  /// Market loadings are uniform from `bottom_loading` up to this, which sets the graph's density.
   double top_loading = 0;
   /// The typical size of a planted group.
   std::uint32_t planted = 0;
@@ -25,6 +25,7 @@ struct Profile {
   bool crashes = false;
   /// A FlatMarket in place of a FactorMarket.
   bool flat = false;
+  double bottom_loading = 0.25;
 };
 
 std::span<const Profile> profiles();
