@@ -1,9 +1,8 @@
 #include "correlation/statistics.hpp"
 
 #include <algorithm>
-#include <vector>
-
-#include "correlation/exact.hpp"
+#include <iterator>
+#include <numeric>
 
 namespace comove {
 
@@ -14,37 +13,58 @@ std::optional<double> correlation(const Window& window, Vertex a, Vertex b) {
   return correlation(x, y, sum_of_products(window, a, b));
 }
 
-double mean_correlation(const Window& window, std::span<const Vertex> members) {
+void GroupStatistics::gather(std::span<const Clique> groups) {
+  const auto slices = window_->slices();
+  const bool plain = window_->view().horizon() == 1;
+  std::vector<Vertex> absent;
+  for (const Clique& group : groups) {
+    std::ranges::copy_if(group, std::back_inserter(absent),
+                         [&](Vertex v) { return places_[v] == kAbsent; });
+  }
+  // In rising order, neighbours find the lines that they share still in the cache.
+  std::ranges::sort(absent);
+  for (const Vertex v : absent) {
+    places_[v] = members_.size();
+    Member& member = members_.emplace_back(Member{loading(*window_, v)});
+    member.returns.resize(slices.size());
+    std::ranges::transform(slices, member.returns.begin(),
+                           [&](const SlicePtr& slice) { return (*slice)[v]; });
+    if (plain) {
+      member.step_sum = window_->moments(v).sum;
+    } else {
+      for (const SlicePtr& slice : window_->step_slices()) member.step_sum += (*slice)[v];
+    }
+  }
+}
+
+double GroupStatistics::mean_correlation(const Clique& members) {
   if (members.size() < 2) return 0;
+  gather({&members, 1});
   // The variance of the sum of the standardised members is the sum of all their correlations,
   // each member's own 1 included.
-  std::vector<double> weights;
+  std::vector<double> sums(window_->slices().size());
   double mean = 0;
   double market = 0;
   double varying = 0;
   for (const Vertex v : members) {
-    const Loading x = loading(window, v);
-    weights.push_back(x.spread == 0 ? 0 : 1 / x.spread);
-    mean += x.mean * weights.back();
-    market += x.market * weights.back();
-    varying += x.spread == 0 ? 0 : 1;
+    const Member& member = members_[places_[v]];
+    if (member.loading.spread == 0) continue;
+    const double weight = 1 / member.loading.spread;
+    mean += member.loading.mean * weight;
+    market += member.loading.market * weight;
+    ++varying;
+    for (std::size_t at = 0; at < sums.size(); ++at) sums[at] += member.returns[at] * weight;
   }
-  double squares = 0;
-  for (const SlicePtr& slice : window.slices()) {
-    double sum = 0;
-    for (std::size_t i = 0; i < members.size(); ++i) sum += (*slice)[members[i]] * weights[i];
-    squares += sum * sum;
-  }
+  const double squares = std::inner_product(sums.begin(), sums.end(), sums.begin(), 0.0);
   const auto pairs = static_cast<double>(members.size() * (members.size() - 1));
   return std::clamp((squares - mean * mean - market * market - varying) / pairs, -1.0, 1.0);
 }
 
-double return_bp(const Window& window, std::span<const Vertex> members) {
+double GroupStatistics::return_bp(const Clique& members) {
   if (members.empty()) return 0;
+  gather({&members, 1});
   std::int64_t sum = 0;
-  for (const SlicePtr& slice : window.step_slices()) {
-    for (const Vertex v : members) sum += (*slice)[v];
-  }
+  for (const Vertex v : members) sum += members_[places_[v]].step_sum;
   return static_cast<double>(sum) / (1000.0 * static_cast<double>(members.size()));
 }
 

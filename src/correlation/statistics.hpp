@@ -1,8 +1,11 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <span>
+#include <vector>
 
+#include "correlation/exact.hpp"
 #include "correlation/window.hpp"
 
 /// Figures for people to read. They are in floating point, and never decide an edge.
@@ -11,11 +14,42 @@ namespace comove {
 /// The pair's correlation in the window's view. Empty if either has no variance.
 std::optional<double> correlation(const Window& window, Vertex a, Vertex b);
 
-/// The mean of that over all pairs of `members`, in time proportional to members times window.
-/// A member without variance counts as uncorrelated. 0 if there is no pair.
-double mean_correlation(const Window& window, std::span<const Vertex> members);
+/// Figures for groups of one window's instruments.
+///
+/// A window is stored a version at a time, so reading one member misses the cache at every step.
+/// This copies each member's returns side by side the first time it is asked about, and a caller
+/// with time to spare can have that done early. The figures are the same either way.
+class GroupStatistics {
+ public:
+  /// The window is borrowed.
+  explicit GroupStatistics(const Window& window)
+      : window_(&window), places_(window.instruments(), kAbsent) {}
 
-/// The members' mean sum of one-step returns over the window, in basis points.
-double return_bp(const Window& window, std::span<const Vertex> members);
+  const Window& window() const { return *window_; }
+
+  /// Copies the returns of those members that it does not hold yet.
+  void gather(std::span<const Clique> groups);
+
+  /// The mean correlation over all pairs of `members`, in time proportional to members times
+  /// window. A member without variance counts as uncorrelated. 0 if there is no pair.
+  double mean_correlation(const Clique& members);
+
+  /// The members' mean sum of one-step returns over the window, in basis points.
+  double return_bp(const Clique& members);
+
+ private:
+  static constexpr std::uint32_t kAbsent = UINT32_MAX;
+
+  struct Member {
+    Loading loading;
+    std::vector<std::int32_t> returns;
+    std::int64_t step_sum = 0;
+  };
+
+  const Window* window_;
+  /// Where each instrument is in `members_`.
+  std::vector<std::uint32_t> places_;
+  std::vector<Member> members_;
+};
 
 }  // namespace comove

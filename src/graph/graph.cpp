@@ -48,12 +48,14 @@ void Graph::flip(Vertex v, std::span<const Vertex> others) {
 
 bool Graph::is_clique(std::span<const Vertex> members) const {
   std::vector<std::uint64_t> earlier(row_words_);
+  std::vector<std::uint32_t> words_in_use;
   for (const Vertex v : members) {
     if (v >= size_) return false;
     const auto neighbours = row(v);
     std::uint64_t strangers = 0;
-    for (std::size_t w = 0; w < row_words_; ++w) strangers |= earlier[w] & ~neighbours[w];
+    for (const std::uint32_t w : words_in_use) strangers |= earlier[w] & ~neighbours[w];
     if (strangers != 0) return false;
+    if (earlier[v / 64] == 0) words_in_use.push_back(v / 64);
     earlier[v / 64] |= std::uint64_t{1} << (v % 64);
   }
   return true;

@@ -20,7 +20,8 @@ const wire::Result& GroupFinder::find(const Window& window, const Graph& graph,
   const bool cold = search_.groups().empty();
   search_.begin(graph, GroupRules::of(window.settings()), search_.groups());
   search_.run(budget_ * scale * (cold ? kColdStartBudgets : 1));
-  wire::Result next = draft_result(window, graph, graph_hash, search_);
+  GroupStatistics statistics(window);
+  wire::Result next = draft_result(statistics, graph, graph_hash, search_);
   name_groups(next, result_);
   result_ = std::move(next);
   return result_;

@@ -16,6 +16,9 @@ constexpr Work kPatiencePerVertex = 20'000;
 /// A rank that gains on every turn gets this many plain turns more.
 constexpr double kPayoffBonus = 4;
 constexpr double kPayoffMemory = 0.8;
+/// Once it has done this much on a version, a tireless search gives one rank turns this long.
+constexpr Work kDiggingAfterPerVertex = 10'000;
+constexpr double kDiggingTurns = 200;
 constexpr std::size_t kRisingVertices = 8;
 constexpr std::size_t kDivesPerVertex = 3;
 
@@ -32,8 +35,7 @@ void RankedSearch::begin(const Graph& graph, GroupRules rules, std::span<const C
   }
   // `previous` may be our own groups, so the old ranking stays until the new one is made.
   Ranking ranking(graph, rules);
-  ranking.prefer(previous);
-  if (!carried.empty()) ranking.add(carried);
+  ranking.prefer(previous, carried);
   ranking_ = std::move(ranking);
 
   while (workers_.size() < rules.groups) workers_.push_back({Search(random_())});
@@ -107,6 +109,15 @@ std::size_t RankedSearch::ranks_in_play() const {
   return groups().size() + (ranking_->full() ? 0 : 1);
 }
 
+/// A buried group could turn up at any rank, but a higher one overlooks it if its own group is as
+/// large, and a lower one has lost some of its members to chance groups. The best place is the
+/// first rank whose group is hardly larger than the last.
+bool RankedSearch::digs_at(std::size_t rank) const {
+  if (!tireless_ || spent_ < kDiggingAfterPerVertex * ranking_->graph().size()) return false;
+  const auto ordinary = [&](std::size_t r) { return 8 * ranking_->size_to_beat(r) <= 9 * bar(); };
+  return ordinary(rank) && (rank == 0 || !ordinary(rank - 1));
+}
+
 void RankedSearch::start_turn() {
   const std::size_t rank = turn_.rank;
   auto work = static_cast<double>(plain_turn(ranking_->graph()));
@@ -117,7 +128,7 @@ void RankedSearch::start_turn() {
     const bool focuses = rank < groups().size() && groups()[rank].size() >= kSurroundingsSample &&
                          worker.focused_on != groups()[rank];
     turn_.search = focuses ? &prepare_focus(rank) : &prepare_rank(rank);
-    work *= 1 + kPayoffBonus * worker.payoff;
+    work *= !focuses && digs_at(rank) ? kDiggingTurns : 1 + kPayoffBonus * worker.payoff;
   }
   turn_.work_left = static_cast<Work>(work);
   spent_ += rows(rank + 1);

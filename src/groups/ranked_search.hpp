@@ -75,6 +75,7 @@ class RankedSearch {
   };
 
   std::size_t ranks_in_play() const;
+  bool digs_at(std::size_t rank) const;
   void start_turn();
   void end_turn();
   Search& prepare_rank(std::size_t rank);

@@ -32,7 +32,7 @@ bool related(const Clique& a, const Clique& b) {
 
 }  // namespace
 
-void Ranking::prefer(std::span<const Clique> previous) {
+void Ranking::prefer(std::span<const Clique> previous, std::span<const Clique> cliques) {
   const VertexSet all = VertexSet::all(*graph_);
   previous_.clear();
   previous_members_ = VertexSet::none(*graph_);
@@ -40,7 +40,7 @@ void Ranking::prefer(std::span<const Clique> previous) {
     previous_.push_back(repair_clique(*graph_, all, group));
     previous_members_.insert(part_in(all, group));
   }
-  rank_from(0);
+  add(cliques);
 }
 
 void Ranking::add(std::span<const Clique> cliques, std::size_t rank) {
@@ -121,7 +121,10 @@ std::vector<Clique> Ranking::leads_among(const VertexSet& left) const {
 /// Makes `lead` maximal, and as like the previous groups as it can be without getting smaller.
 Clique Ranking::settle(Clique lead, const VertexSet& left) const {
   lead = extend_clique(*graph_, left, std::move(lead));
+  VertexSet members = VertexSet::none(*graph_);
+  members.insert(lead);
   for (const Clique& group : previous_) {
+    if (count_in(members, group) == 0) continue;
     const Clique part = part_in(left, group);
     if (!related(part, lead)) continue;
     Clique crossed = cross(*graph_, part, lead);

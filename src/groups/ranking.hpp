@@ -19,8 +19,9 @@ class Ranking {
   /// The graph is borrowed, and must not change while the ranking is in use.
   Ranking(const Graph& graph, GroupRules rules) : graph_(&graph), rules_(rules) {}
 
-  /// Names the groups that ties go to, and ranks again. Takes any numbers, and repairs them.
-  void prefer(std::span<const Clique> previous);
+  /// Names the groups that ties go to, which may be any numbers and are repaired, and then
+  /// add()s `cliques`.
+  void prefer(std::span<const Clique> previous, std::span<const Clique> cliques = {});
 
   /// Adds cliques of this graph, which the caller has checked, and ranks again from `rank` on. An
   /// earlier group changes only if a later one outgrows it.

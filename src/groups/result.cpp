@@ -6,7 +6,6 @@
 
 #include "base/error.hpp"
 #include "correlation/digest.hpp"
-#include "correlation/statistics.hpp"
 
 namespace comove {
 namespace {
@@ -14,9 +13,10 @@ namespace {
 constexpr const char* kUnprovenNotice =
     "The search could not rule out further groups in time. A smaller min_size would let it.";
 
-void describe_group(const Window& window, Clique members, wire::Group& group) {
-  group.set_mean_correlation(mean_correlation(window, members));
-  group.set_return_bp(return_bp(window, members));
+void describe_group(GroupStatistics& statistics, Clique members, wire::Group& group) {
+  const Window& window = statistics.window();
+  group.set_mean_correlation(statistics.mean_correlation(members));
+  group.set_return_bp(statistics.return_bp(members));
   const auto& names = window.symbols().names;
   std::ranges::sort(members, {}, [&](Vertex v) -> const std::string& { return names[v]; });
   for (const Vertex v : members) {
@@ -27,9 +27,11 @@ void describe_group(const Window& window, Clique members, wire::Group& group) {
 
 }  // namespace
 
-wire::Result draft_result(const Window& window, const Graph& graph, std::uint64_t graph_hash,
+wire::Result draft_result(GroupStatistics& statistics, const Graph& graph, std::uint64_t graph_hash,
                           RankedSearch& search) {
   const bool complete = search.finish();
+  statistics.gather(search.groups());
+  const Window& window = statistics.window();
   const wire::Step& step = window.step();
   wire::Result result;
   result.set_view(window.view().name());
@@ -46,7 +48,7 @@ wire::Result draft_result(const Window& window, const Graph& graph, std::uint64_
   result.set_sealed_at_ns(step.sealed_at_ns());
   for (const Clique& group : search.groups()) {
     invariant(graph.is_clique(group), "a chosen group is a clique");
-    describe_group(window, group, *result.add_groups());
+    describe_group(statistics, group, *result.add_groups());
   }
   return result;
 }

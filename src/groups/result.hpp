@@ -3,14 +3,14 @@
 #include <cstdint>
 
 #include "comove/result.pb.h"
-#include "correlation/window.hpp"
+#include "correlation/statistics.hpp"
 #include "groups/ranked_search.hpp"
 
 namespace comove {
 
-/// Finishes `search`, which has begun on the window's `graph`, and describes its groups. The caller
-/// adds `searchers` and the times after the seal, and calls name_groups().
-wire::Result draft_result(const Window& window, const Graph& graph, std::uint64_t graph_hash,
+/// Finishes `search`, which has begun on the `graph` of the statistics' window, and describes its
+/// groups. The caller adds `searchers` and the times after the seal, and calls name_groups().
+wire::Result draft_result(GroupStatistics& statistics, const Graph& graph, std::uint64_t graph_hash,
                           RankedSearch& search);
 
 /// The last of the empty versions just before `step`, or 0 if there is none.

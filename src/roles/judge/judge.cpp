@@ -131,6 +131,8 @@ void Judge::open(View& view, const wire::GraphUpdate& update) {
   view.search.begin(view.copy.graph(), GroupRules::of(window.settings()),
                     groups_of(view.proposals.newest(), window.symbols()));
   view.search.run(kWarmUpWork);
+  // Most of these members will be in the result, and now is the time to spare.
+  view.statistics.emplace(window).gather(view.search.groups());
 }
 
 void Judge::decide(View& view) {
@@ -144,7 +146,8 @@ void Judge::decide(View& view) {
   view.search.offer(tally.cliques);
   if (tally.searchers == 0) view.search.run(kSoloWork);
   const Window& window = *view.sealed.window;
-  wire::Result draft = draft_result(window, view.copy.graph(), view.copy.hash(), view.search);
+  wire::Result draft =
+      draft_result(*view.statistics, view.copy.graph(), view.copy.hash(), view.search);
   draft.set_searchers(tally.searchers);
   draft.set_empty_until(view.sealed.empty_until);
   draft.set_graph_at_ns(count(view.graph_at));

@@ -3,10 +3,12 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "client/log_follower.hpp"
 #include "cluster/cluster.hpp"
+#include "correlation/statistics.hpp"
 #include "correlation/tape.hpp"
 #include "farm/callers.hpp"
 #include "farm/collector.hpp"
@@ -53,6 +55,7 @@ class Judge : public Role {
     Proposals proposals;
     /// The version in hand, while the collector is open.
     Sealed sealed;
+    std::optional<GroupStatistics> statistics;
     Instant opened_at;
     UnixNanos graph_at;
   };

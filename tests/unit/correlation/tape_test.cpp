@@ -137,7 +137,7 @@ TEST(Statistics, MatchKnownFigures) {
   const Window& window = *tape.windows().front();
   EXPECT_NEAR(correlation(window, 0, 1).value(), 0.5, 1e-12);
   EXPECT_EQ(correlation(window, 0, 2), std::nullopt);
-  EXPECT_EQ(return_bp(window, Clique{0, 1}), 7.5);
+  EXPECT_EQ(GroupStatistics(window).return_bp(Clique{0, 1}), 7.5);
 }
 
 TEST(Statistics, MeanCorrelationIsTheMeanOverPairs) {
@@ -152,7 +152,8 @@ TEST(Statistics, MeanCorrelationIsTheMeanOverPairs) {
     for (const Vertex a : members) {
       for (const Vertex b : members) sum += a < b ? correlation(window, a, b).value() : 0;
     }
-    EXPECT_NEAR(mean_correlation(window, members), sum / 10, 1e-12);
+    EXPECT_NEAR(GroupStatistics(window).mean_correlation({members.begin(), members.end()}),
+                sum / 10, 1e-12);
   }
 }
 
