@@ -1,0 +1,2 @@
+add_executable(groups_continuation continuation.cpp)
+target_link_libraries(groups_continuation PRIVATE groups_bench)

@@ -1,0 +1,2 @@
+add_executable(groups_sharing sharing.cpp)
+target_link_libraries(groups_sharing PRIVATE groups_bench)

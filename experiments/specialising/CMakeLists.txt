@@ -1,0 +1,2 @@
+add_executable(groups_specialising specialising.cpp)
+target_link_libraries(groups_specialising PRIVATE groups_bench)
