@@ -15,7 +15,9 @@ from pathlib import Path
 
 import answers
 import load
-from commands import Comove, Json
+import planted
+import ranks
+from commands import BINARY, Comove, Json
 
 
 def parse_options() -> argparse.Namespace:
@@ -23,7 +25,7 @@ def parse_options() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     add = parser.add_argument
-    add("--binary", type=Path, default=Path(__file__).parents[2] / "build" / "comove")
+    add("--binary", type=Path, default=BINARY)
     add("--cluster", type=Path, help="a running cluster with threshold 0.4 and an empty log")
     add("--port", type=int, default=7400, help="for a cluster on this machine")
     add("--searchers", type=int, help="for a cluster on this machine")
@@ -37,6 +39,7 @@ def parse_options() -> argparse.Namespace:
     add("--reference", type=int, default=3, help="results to recompute from the exported quotes")
     add("--quality", type=int, default=20, help="results to compare with a far longer search")
     add("--keep", type=Path, help="a folder in which to leave the records")
+    ranks.add_options(parser, count=0)
     return parser.parse_args()
 
 
@@ -57,8 +60,12 @@ def main() -> None:
         report["searchers_heard"] = answers.searchers_heard(results)
         report["replay"] = answers.compare_with_replay(comove, results)
         report["recomputed"] = answers.check_with_reference(comove, results, options.reference)
-        truth = folder / "truth.jsonl"
-        report["quality"] = answers.quality(comove, results, truth, options.quality)
+        plants = planted.read_truth(folder / "truth.jsonl")
+        report["quality"] = answers.quality(comove, results, plants, options.quality)
+        if options.ranks:
+            report["ranks"] = ranks.check(comove, results, plants, options)
+        if waits := planted.buried_waits(folder):
+            report["buried"] = planted.summarise(waits)
         (folder / "report.json").write_text(json.dumps(report))
 
     print(json.dumps(report))

@@ -10,6 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import planted
 from commands import Comove, Json
 
 Results = dict[int, Json]
@@ -18,8 +19,6 @@ TESTS = Path(__file__).parents[2] / "tests"
 EFFORT = 100
 # A long search runs over this many versions in a row, so that it too can carry groups over.
 RUN = 5
-# A planted group counts as shown when one group holds this share of its members.
-SHOWN_SHARE = 0.8
 
 
 def read_results(record: Path, first: int, last: int) -> Results:
@@ -68,21 +67,8 @@ def sizes(result: Json) -> list[int]:
     return [len(group["members"]) for group in result["groups"]] or [0]
 
 
-def shows(result: Json, planted: set[str]) -> bool:
-    needed = SHOWN_SHARE * len(planted)
-    return any(len(planted.intersection(group["members"])) >= needed for group in result["groups"])
-
-
-def quality(comove: Comove, results: Results, truth: Path, count: int) -> Json:
-    with truth.open() as lines:
-        plants = [json.loads(line) for line in lines]
-    due = [
-        shows(result, set(plant["members"]))
-        for plant in plants
-        for version, result in results.items()
-        if plant["from"] <= version <= plant["to"]
-    ]
-    report: Json = {"planted_due": len(due), "planted_shown": sum(due)}
+def quality(comove: Comove, results: Results, plants: list[Json], count: int) -> Json:
+    report = planted.count_shown(results, plants)
 
     def search_long(last: int) -> Results:
         span = ["--from", last - RUN + 1, "--to", last]

@@ -11,6 +11,8 @@ from typing import Any
 
 Json = dict[str, Any]
 
+BINARY = Path(__file__).parents[2] / "build" / "comove"
+
 
 @dataclass(frozen=True)
 class Comove:

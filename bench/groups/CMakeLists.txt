@@ -4,3 +4,6 @@ target_link_libraries(groups_bench PUBLIC CLI11::CLI11 comove::generator comove:
 
 add_executable(groups_quality quality.cpp)
 target_link_libraries(groups_quality PRIVATE groups_bench)
+
+add_executable(groups_check check.cpp)
+target_link_libraries(groups_check PRIVATE groups_bench)
