@@ -89,7 +89,7 @@ the same entries again. It costs up to one segment (64 MiB) of memory and a scan
 - **The last checkpoint could be lost.** A follower behind retention first reset its log and then fetched a
   checkpoint, and its gate could open in between. Random seeds wiped the replicas in turn, and ended with
   three sound logs that nobody could apply. The first 1,880 runs had passed; it showed as one stray failure
-  shared by unrelated mutants. Now the checkpoint is stored before the reset, and a gate needs one to open.
+  shared by unrelated mutants. Now the checkpoint is stored before the reset, and a replica has not rejoined without one.
 - **A follower chased retention for ever.** With a tiny retention limit, the leader had dropped more by the
   time each reset was done (5 of 3,000 runs). Retention now pauses 2 s for a follower that is starting from
   the oldest entry, at most half of the time.

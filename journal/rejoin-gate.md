@@ -10,7 +10,7 @@ more had two leaders in one term. So every start is treated as a start from an o
 ## Assumptions
 
 With 2f + 1 replicas, at most f disks have lost data at one time. A disk counts from the loss until its
-gate opens. A sync that succeeds is durable, damage is caught by the checksums, and one name runs in one
+replica reports that it has rejoined. A sync that succeeds is durable, damage is caught by the checksums, and one name runs in one
 place at a time. Nothing depends on clocks or on bounded delays.
 
 ## The rules
@@ -28,7 +28,8 @@ place at a time. Nothing depends on clocks or on bounded delays.
      high as each of theirs. The floor is that leader's position.
 5. The replica adopts the highest term heard. If it has no vote recorded in that term, it records one for itself.
 6. It follows the leader, but does not stand, and votes for nobody below the floor, until its disk reaches
-   the floor and holds a checkpoint for whatever its log does not go back to.
+   the floor. It reports that it has rejoined once it also holds a checkpoint for whatever its log
+   does not go back to.
 7. A candidate counts votes only once the voters have answered a poll sent after all of those votes came.
 
 ## Five replicas
@@ -96,7 +97,9 @@ This is testing and an argument, not a machine-checked proof.
 ## What went wrong
 
 - **The floor was not enough.** A replica could reach it with a log that began after a checkpoint that it
-  did not yet have. See [the log](log.md#what-went-wrong); the end of rule 6 is the fix.
+  did not yet have. See [the log](log.md#what-went-wrong); the end of rule 6 is part of the fix. At first we
+  also kept such a replica from standing, which deadlocked (1 run in 10,000): its log was the longest, and the
+  others could make no newer checkpoint without a leader.
 - **The prototype's floor is wrong for five.** It kept each peer's lowest position, so that a peer that loses
   its disk leaves nobody waiting for an entry that is gone. With two bad disks allowed, an entry can move while
   we are gated: one peer answers without it and then copies it, and its holder is then wiped. Each has been seen

@@ -98,7 +98,7 @@ class Log final : public ReplicatedLog {
   Status status() const override {
     const auto damaged =
         std::ranges::count(store_.archive().segments(), true, &SealedSegment::damaged);
-    return {.gated = member_.is_gated(),
+    return {.gated = !member_.has_rejoined(),
             .catching_up = catching_up_,
             .leading = told_reign_.has_value(),
             .leader = member_.leader(),

@@ -78,7 +78,7 @@ struct Config {
 };
 
 struct Status {
-  /// This replica has yet to prove that its disk is not an old one, so it cannot stand for leader.
+  /// This replica has yet to make sure that its disk lacks nothing that it once held.
   bool gated = true;
   /// No leader has been heard yet, or this replica is working through a backlog.
   bool catching_up = true;

@@ -212,8 +212,7 @@ void Member::pass_gate() {
     core_.emplace(env_, config_, store_,
                   [this](std::size_t peer, wire::LogMessage out) { send(peer, std::move(out)); });
   }
-  if (store_.stored() >= *floor && store_.can_start_after(store_.base()) &&
-      store_.stored_vote() == store_.vote()) {
+  if (store_.stored() >= *floor && store_.stored_vote() == store_.vote()) {
     spdlog::info("log: rejoined at entry {} in term {}", store_.stored().index, core_->term());
     gated_ = false;
   }
@@ -276,6 +275,7 @@ void Member::settle() {
   if (gated_) {
     pass_gate();
   }
+  has_rejoined_ = has_rejoined_ || (!gated_ && store_.can_start_after(store_.base()));
   if (invitation_ && store_.stored() == store_.last()) {
     core_->receive(invitation_->first, invitation_->second);
     invitation_.reset();

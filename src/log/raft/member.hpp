@@ -51,7 +51,10 @@ class Member {
 
   void hand_over() { start_handover(false); }
 
-  bool is_gated() const { return gated_; }
+  /// Whether the gate is open and the disk also has the checkpoint that its log needs. A replica
+  /// that
+  /// lacks only that can stand: its log may be the one from which a peer makes the checkpoint.
+  bool has_rejoined() const { return has_rejoined_; }
   std::optional<std::size_t> leader() const { return timer_.live_leader(); }
 
   /// The highest index that a leader has called committed. Empty until one is heard.
@@ -95,6 +98,7 @@ class Member {
   PeerHealth health_;
   Gate gate_;
   bool gated_ = true;
+  bool has_rejoined_ = false;
   /// Empty until the gate has a floor.
   std::optional<Core> core_;
   /// Messages that wait for the vote to reach the disk.

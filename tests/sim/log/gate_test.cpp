@@ -115,16 +115,17 @@ TEST_P(GateOfThree, AsksAgainAfterEveryPeerHasAnswered) {
   stall(leader, true);
   store_and_forget(forgetful);
   run_for(100ms);
-  // `other` has answered without the entry. Now the entry commits, and the leader loses it too.
+  // `other` has answered without the entry. Now the entry commits, and the leader steps down and
+  // answers before the entry is on its disk.
   drop = [&](std::size_t from, std::size_t, const Message& m) {
     return from == other && m.has_answer();
   };
   starved.erase(other);
   ASSERT_TRUE(cluster.commits(1, 300ms));
-  cluster.machine(leader).lose_power();
-  stall(leader, false);
-  cluster.machine(leader).reboot();
-  EXPECT_FALSE(opens(forgetful, 500ms));
+  drop = [&](std::size_t from, std::size_t to, const Message& m) {
+    return (from == other && m.has_answer()) || (to == leader && !m.has_poll());
+  };
+  EXPECT_FALSE(opens(forgetful, 800ms));
 }
 
 TEST_P(GateOfThree, AdoptsTheTermThatItHadForgotten) {

@@ -199,6 +199,28 @@ TEST_F(Scenario, AWipedReplicaStaysGatedUntilItHasACheckpoint) {
   EXPECT_TRUE(cluster->converges(2s));
 }
 
+TEST_F(Scenario, TheLongestLogCanLeadWithoutItsCheckpoint) {
+  Config config = LogCluster::small_config();
+  config.retention.max_bytes = 1;
+  start(3, config);
+  // The followers store entries but never learn that they are committed, so their checkpoints lag.
+  cluster->tamper = [](std::size_t, std::size_t, wire::LogMessage& message) {
+    if (message.has_append()) message.mutable_append()->clear_committed();
+    return true;
+  };
+  run_for(1s);
+  for (std::size_t rank = 0; rank < 3; ++rank) {
+    if (rank != leader) cluster->machine(rank).kill();
+  }
+  run_for(100ms);
+  sim::DiskImage image = cluster->disk(leader).durable_image();
+  image.erase("checkpoint");
+  cluster->replace_disk(leader, image);
+  cluster->tamper = nullptr;
+  for (std::size_t rank = 0; rank < 3; ++rank) cluster->machine(rank).reboot();
+  EXPECT_TRUE(cluster->commits(10, 5s));
+}
+
 TEST_F(Scenario, RetentionByAgeEmptiesAnIdleLog) {
   Config config = LogCluster::small_config();
   config.segment_age = 2s;
