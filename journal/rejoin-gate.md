@@ -76,8 +76,8 @@ fail, we removed one rule at a time:
 |---|---|---|
 | 2, closing the earlier link | `IgnoresAnAcknowledgementFromAnEarlierBoot` (5 of 8 seeds) | a committed entry on one disk |
 | 3, the leader's wait | `StaysShutWhileTheLeaderCountsOnALostEntry` | a committed entry on too few disks |
-| 4, the second answers | `AsksAgainAfterEveryPeerHasAnswered` | the same |
-| 4, that one of the three leads | `StaysShutWhileAnUnheardLeaderCountsOnALostEntry` | the same |
+| 4, the second answers | `AsksAgainAfterEveryPeerHasAnswered` | the gate opens without a committed entry |
+| 4, that one of the three leads | `StaysShutWhileAnUnheardLeaderCountsOnALostEntry` | a committed entry on too few disks |
 | 4, that the three are ungated | `DoesNotTakeTheWordOfAnotherGatedReplica` | two different histories |
 | 5, adopting the term | `AdoptsTheTermThatItHadForgotten` | two different histories |
 | 5, spending the vote | `NeverVotesTwiceInATerm` | two leaders in a term |
@@ -88,7 +88,8 @@ fail, we removed one rule at a time:
 Random faults are weak here. In 200 random runs of each mutant, those for the second answers, the leader's
 wait, the term, the ungated three and rule 7 failed no more often than the unchanged code. The first schedule
 for spending the vote passed without the rule too, because the rival learnt the new term from a reply and
-skipped it. Without the mutants it would have stayed in as a test of nothing.
+skipped it. Two more
+schedules went blunt after later changes, and were sharpened. Run the mutants again after changing the gate or elections.
 
 The random simulation mixes kills, power cuts in the middle of disk calls, wipes, old disks, flipped bits,
 one-way and two-way cuts, pauses, stalled and full disks, failed syncs and hand-overs.

@@ -230,6 +230,7 @@ TEST_P(GateOfFive, DoesNotTakeTheWordOfAnotherGatedReplica) {
   // its last follower know nothing of this.
   const std::size_t old_leader = leader;
   const std::size_t loyal = follower(3);
+  drop = [](std::size_t, std::size_t, const Message& m) { return m.has_invitation(); };
   const std::vector<std::size_t> rest{follower(0), follower(1), follower(2)};
   std::map<std::size_t, sim::DiskImage> before;
   for (const std::size_t rank : rest) before[rank] = cluster.disk(rank).durable_image();
