@@ -92,7 +92,9 @@ skipped it. Two more
 schedules went blunt after later changes, and were sharpened. Run the mutants again after changing the gate or elections.
 
 The random simulation mixes kills, power cuts in the middle of disk calls, wipes, old disks, flipped bits,
-one-way and two-way cuts, pauses, stalled and full disks, failed syncs and hand-overs.
+one-way and two-way cuts, pauses, stalled and full disks, failed syncs and hand-overs. The final code
+passed 5,000 seeds with three replicas and 5,000 with five. Each of the two campaigns of that size before it
+found one or two new faults, so rarer ones may remain.
 This is testing and an argument, not a machine-checked proof.
 
 ## What went wrong
