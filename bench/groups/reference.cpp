@@ -60,6 +60,8 @@ Clique search_among(const Graph& graph, const VertexSet& allowed, Work work) {
 void Reference::add_options(CLI::App& app) {
   app.add_option("--solver", solver,
                  "A command that reads a DIMACS graph and prints its largest clique's size last");
+  app.add_option("--solver-ranks", solver_ranks, "How many ranks the solver is asked about")
+      ->capture_default_str();
   app.add_option("--reference-work", work, "For each rank that no solver settles, in millions")
       ->capture_default_str();
 }
@@ -72,7 +74,7 @@ std::vector<RankCheck> check_ranks(const Graph& graph, const Groups& groups,
   for (const Clique& group : groups) {
     if (!graph.is_clique(group)) throw Error("group {} is not a clique", checks.size() + 1);
     std::optional<std::size_t> proven;
-    if (!reference.solver.empty()) {
+    if (!reference.solver.empty() && checks.size() < reference.solver_ranks) {
       proven = solve_exactly(reference.solver, core_of(graph, left, group.size()));
     }
     if (proven && *proven < group.size()) throw Error("the solver missed a known clique");

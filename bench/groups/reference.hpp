@@ -15,6 +15,8 @@ struct Reference {
   /// A shell command that reads a DIMACS graph, and whose last line is the size of the largest
   /// clique. It fails if it cannot prove one, for instance under `timeout`. Empty for none.
   std::string solver;
+  /// How many ranks, from the first, the solver is asked about.
+  std::size_t solver_ranks = 10;
   /// For each rank that the solver does not settle, in millions.
   double work = 150;
 

@@ -13,6 +13,12 @@ namespace {
 constexpr Work kMinTurn = 20'000;
 constexpr Work kTurnPerVertex = 50;
 constexpr Work kPatiencePerVertex = 20'000;
+/// A focused turn grows with the pairs among the vertices that it searches, up to some plain turns.
+constexpr Work kFocusPerPair = 3;
+constexpr Work kMaxFocusTurns = 3;
+/// The chance that one focused turn may follow another. Were it 1, searchers short of time would
+/// all do the same turns, and none would look further afield.
+constexpr double kFocusAgain = 0.6;
 /// A rank that gains on every turn gets this many plain turns more.
 constexpr double kPayoffBonus = 4;
 constexpr double kPayoffMemory = 0.8;
@@ -45,7 +51,9 @@ void RankedSearch::begin(const Graph& graph, GroupRules rules, std::span<const C
   }
   scout_.allowed.reset();
   turn_ = {};
-  first_turn_ = true;
+  may_focus_ = true;
+  // Searchers start from different ranks, so that a farm covers all even if no one searcher can.
+  next_rank_ = groups().empty() ? 0 : random_.below(ranks_in_play() + 1);
   spent_ = spent_at_gain_ = 0;
   dive_from(rising_vertices());
   dive_from(hopefuls());
@@ -119,34 +127,33 @@ bool RankedSearch::digs_at(std::size_t rank) const {
 }
 
 void RankedSearch::start_turn() {
-  const std::size_t rank = turn_.rank;
-  auto work = static_cast<double>(plain_turn(ranking_->graph()));
-  if (rank >= ranks_in_play()) {
-    turn_.search = &prepare_scout();
-  } else {
-    const Worker& worker = workers_[rank];
-    const bool focuses = rank < groups().size() && groups()[rank].size() >= kSurroundingsSample &&
-                         worker.focused_on != groups()[rank];
-    turn_.search = focuses ? &prepare_focus(rank) : &prepare_rank(rank);
-    work *= !focuses && digs_at(rank) ? kDiggingTurns : 1 + kPayoffBonus * worker.payoff;
+  if (std::exchange(may_focus_, true)) {
+    for (std::size_t rank = 0; rank < groups().size(); ++rank) {
+      const Clique& group = groups()[rank];
+      if (group.size() < kSurroundingsSample || workers_[rank].focused_on == group) continue;
+      turn_ = prepare_focus(rank);
+      return;
+    }
   }
-  turn_.work_left = static_cast<Work>(work);
+  if (next_rank_ > ranks_in_play()) next_rank_ = 0;
+  const std::size_t rank = next_rank_++;
   spent_ += rows(rank + 1);
+  turn_ = rank == ranks_in_play() ? prepare_scout() : prepare_rank(rank);
 }
 
 void RankedSearch::end_turn() {
-  if (turn_.search == &scout_.search) {
-    turn_ = {};
-    return;
+  const Turn turn = std::exchange(turn_, {});
+  if (turn.search == &scout_.search) return;
+  Worker& worker = workers_[turn.rank];
+  if (turn.search == &focus_) {
+    if (turn.rank < groups().size()) worker.focused_on = groups()[turn.rank];
+    may_focus_ = random_.unit() < kFocusAgain;
+  } else {
+    worker.payoff = kPayoffMemory * worker.payoff + (turn.gained ? 1 - kPayoffMemory : 0);
   }
-  double& payoff = workers_[turn_.rank].payoff;
-  payoff = kPayoffMemory * payoff + (turn_.gained ? 1 - kPayoffMemory : 0);
-  // Searchers go on from different ranks, so that a farm covers all even if no one searcher can.
-  const bool first = std::exchange(first_turn_, false);
-  turn_ = {.rank = turn_.rank + 1 + (first ? random_.below(ranks_in_play()) : 0)};
 }
 
-Search& RankedSearch::prepare_rank(std::size_t rank) {
+RankedSearch::Turn RankedSearch::prepare_rank(std::size_t rank) {
   Worker& worker = workers_[rank];
   if (VertexSet left = ranking_->left_for(rank); worker.allowed != left) {
     rebase(worker.search, worker.allowed.emplace(std::move(left)));
@@ -154,30 +161,36 @@ Search& RankedSearch::prepare_rank(std::size_t rank) {
   if (rank < groups().size() && worker.search.best().size() < groups()[rank].size()) {
     worker.search.offer(groups()[rank]);
   }
-  return worker.search;
+  const double turns = digs_at(rank) ? kDiggingTurns : 1 + kPayoffBonus * worker.payoff;
+  const auto plain = static_cast<double>(plain_turn(ranking_->graph()));
+  return {.rank = rank, .search = &worker.search, .work_left = static_cast<Work>(turns * plain)};
 }
 
-Search& RankedSearch::prepare_focus(std::size_t rank) {
-  const Clique& group = workers_[rank].focused_on = groups()[rank];
+RankedSearch::Turn RankedSearch::prepare_focus(std::size_t rank) {
+  const Clique& group = groups()[rank];
   VertexSet near = ranking_->left_for(rank);
   near.intersect(surroundings(ranking_->graph(), group, random_));
   near.insert(group);
   rebase(focus_, near);
   focus_.offer(group);
-  return focus_;
+  const Work size = near.count();
+  const Work work = std::min(rows(2 * size) + kFocusPerPair * size * size / 2,
+                             kMaxFocusTurns * plain_turn(ranking_->graph()));
+  return {.rank = rank, .search = &focus_, .work_left = work};
 }
 
-Search& RankedSearch::prepare_scout() {
+RankedSearch::Turn RankedSearch::prepare_scout() {
   dive_from(hopefuls());
-  if (scout_.allowed) return scout_.search;
-  // The lowest quarter, half or three quarters by degree.
   const Graph& graph = ranking_->graph();
+  const Turn turn{.search = &scout_.search, .work_left = plain_turn(graph)};
+  if (scout_.allowed) return turn;
+  // The lowest quarter, half or three quarters by degree.
   std::vector<Vertex> free = hopefuls();
   const auto end = free.begin() + free.size() * (1 + random_.below(3)) / 4;
   std::ranges::nth_element(free, end, {}, [&](Vertex v) { return std::pair{graph.degree(v), v}; });
   scout_.allowed.emplace(VertexSet::none(graph)).insert({free.begin(), end});
   rebase(scout_.search, *scout_.allowed);
-  return scout_.search;
+  return turn;
 }
 
 void RankedSearch::rebase(Search& search, const VertexSet& allowed) {

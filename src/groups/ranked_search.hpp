@@ -14,10 +14,11 @@ namespace comove {
 
 /// The search for all the groups of one view, carried from version to version.
 ///
-/// Each rank has a phased local search of its own, among what the earlier ranks leave. They take
-/// turns from the top down, and a rank that has been gaining gets longer turns. A rank whose group
-/// is new spends one turn among the few vertices that nearly fit it. After the last rank comes a
-/// scout, which searches only the vertices of low degree that the others seldom visit.
+/// First each group, from the top down, gets a short turn that is focused on the few vertices that
+/// nearly fit it, which mends most of what a new version broke. In between and after that, the
+/// ranks take full turns: each has a phased local search of its own, among all that the earlier
+/// ranks leave, and one that has been gaining gets longer turns. After the last rank comes a scout,
+/// which searches only the vertices of low degree that the others seldom visit.
 class RankedSearch {
  public:
   /// A `tireless` search stays promising until it is proven.
@@ -64,7 +65,6 @@ class RankedSearch {
 
   /// A turn can span several calls of run().
   struct Turn {
-    /// Past the last rank in play, it is the scout's.
     std::size_t rank = 0;
     /// Null until the turn starts. begin() clears it, so the object may move between versions.
     Search* search = nullptr;
@@ -78,9 +78,9 @@ class RankedSearch {
   bool digs_at(std::size_t rank) const;
   void start_turn();
   void end_turn();
-  Search& prepare_rank(std::size_t rank);
-  Search& prepare_focus(std::size_t rank);
-  Search& prepare_scout();
+  Turn prepare_rank(std::size_t rank);
+  Turn prepare_focus(std::size_t rank);
+  Turn prepare_scout();
   void rebase(Search& search, const VertexSet& allowed);
   std::vector<Vertex> hopefuls() const;
   /// The size that a new group must exceed.
@@ -98,7 +98,9 @@ class RankedSearch {
   Search focus_;
   Worker scout_;
   Turn turn_;
-  bool first_turn_ = true;
+  /// Whose full turn is next. Past the last rank in play, it is the scout's.
+  std::size_t next_rank_ = 0;
+  bool may_focus_ = true;
   std::vector<std::uint32_t> last_degrees_;
   /// On this version.
   Work spent_ = 0;
