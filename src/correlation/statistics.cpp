@@ -5,6 +5,14 @@
 #include <numeric>
 
 namespace comove {
+namespace {
+
+/// Returns are padded with zeros to whole blocks, whose loops the compiler vectorises.
+constexpr std::size_t kBlock = 4;
+
+std::size_t padded(std::size_t length) { return (length + kBlock - 1) / kBlock * kBlock; }
+
+}  // namespace
 
 std::optional<double> correlation(const Window& window, Vertex a, Vertex b) {
   const Loading x = loading(window, a);
@@ -26,7 +34,7 @@ void GroupStatistics::gather(std::span<const Clique> groups) {
   for (const Vertex v : absent) {
     places_[v] = members_.size();
     Member& member = members_.emplace_back(Member{loading(*window_, v)});
-    member.returns.resize(slices.size());
+    member.returns.resize(padded(slices.size()));
     std::ranges::transform(slices, member.returns.begin(),
                            [&](const SlicePtr& slice) { return (*slice)[v]; });
     if (plain) {
@@ -42,7 +50,7 @@ double GroupStatistics::mean_correlation(const Clique& members) {
   gather({&members, 1});
   // The variance of the sum of the standardised members is the sum of all their correlations,
   // each member's own 1 included.
-  std::vector<double> sums(window_->slices().size());
+  std::vector<double> sums(padded(window_->slices().size()));
   double mean = 0;
   double market = 0;
   double varying = 0;
@@ -53,7 +61,9 @@ double GroupStatistics::mean_correlation(const Clique& members) {
     mean += member.loading.mean * weight;
     market += member.loading.market * weight;
     ++varying;
-    for (std::size_t at = 0; at < sums.size(); ++at) sums[at] += member.returns[at] * weight;
+    for (std::size_t at = 0; at < sums.size(); at += kBlock) {
+      for (std::size_t i = 0; i < kBlock; ++i) sums[at + i] += member.returns[at + i] * weight;
+    }
   }
   const double squares = std::inner_product(sums.begin(), sums.end(), sums.begin(), 0.0);
   const auto pairs = static_cast<double>(members.size() * (members.size() - 1));

@@ -55,8 +55,9 @@ void RankedSearch::begin(const Graph& graph, GroupRules rules, std::span<const C
   // Searchers start from different ranks, so that a farm covers all even if no one searcher can.
   next_rank_ = groups().empty() ? 0 : random_.below(ranks_in_play() + 1);
   spent_ = spent_at_gain_ = 0;
-  dive_from(rising_vertices());
-  dive_from(hopefuls());
+  const std::vector<Vertex> free = hopefuls();
+  dive_from(rising_vertices(free), free);
+  dive_from(free, free);
 }
 
 void RankedSearch::prefer(std::span<const Clique> previous) { ranking_->prefer(previous); }
@@ -180,12 +181,12 @@ RankedSearch::Turn RankedSearch::prepare_focus(std::size_t rank) {
 }
 
 RankedSearch::Turn RankedSearch::prepare_scout() {
-  dive_from(hopefuls());
+  std::vector<Vertex> free = hopefuls();
+  dive_from(free, free);
   const Graph& graph = ranking_->graph();
   const Turn turn{.search = &scout_.search, .work_left = plain_turn(graph)};
   if (scout_.allowed) return turn;
   // The lowest quarter, half or three quarters by degree.
-  std::vector<Vertex> free = hopefuls();
   const auto end = free.begin() + free.size() * (1 + random_.below(3)) / 4;
   std::ranges::nth_element(free, end, {}, [&](Vertex v) { return std::pair{graph.degree(v), v}; });
   scout_.allowed.emplace(VertexSet::none(graph)).insert({free.begin(), end});
@@ -211,11 +212,11 @@ std::size_t RankedSearch::bar() const {
 }
 
 /// A group that forms brings new edges, so its members are among those whose degree rose most.
-std::vector<Vertex> RankedSearch::rising_vertices() {
+std::vector<Vertex> RankedSearch::rising_vertices(const std::vector<Vertex>& among) {
   const Graph& graph = ranking_->graph();
   last_degrees_.resize(graph.size());
   std::vector<std::pair<double, Vertex>> rises;
-  for (const Vertex v : hopefuls()) {
+  for (const Vertex v : among) {
     // The random factor sends different searchers to different vertices.
     const double share_new = 1 - (last_degrees_[v] + 1.0) / (graph.degree(v) + 1);
     if (share_new > 0) rises.emplace_back((1 + random_.unit()) * share_new, v);
@@ -229,10 +230,10 @@ std::vector<Vertex> RankedSearch::rising_vertices() {
 }
 
 /// Dives from random ones of `starts` in search of new groups, for half a plain turn at most.
-void RankedSearch::dive_from(const std::vector<Vertex>& starts) {
+void RankedSearch::dive_from(const std::vector<Vertex>& starts, const std::vector<Vertex>& among) {
   const Graph& graph = ranking_->graph();
   VertexSet allowed = VertexSet::none(graph);
-  allowed.insert(hopefuls());
+  allowed.insert(among);
   const Work until = spent_ + plain_turn(graph) / 2;
   for (std::size_t i = 0; i < kDivesPerVertex * starts.size() && spent_ < until; ++i) {
     const Vertex start = starts[random_.below(starts.size())];

@@ -85,8 +85,8 @@ class RankedSearch {
   std::vector<Vertex> hopefuls() const;
   /// The size that a new group must exceed.
   std::size_t bar() const;
-  std::vector<Vertex> rising_vertices();
-  void dive_from(const std::vector<Vertex>& starts);
+  std::vector<Vertex> rising_vertices(const std::vector<Vertex>& among);
+  void dive_from(const std::vector<Vertex>& starts, const std::vector<Vertex>& among);
   bool consider(Clique clique);
   void record_gain(const Clique& clique, std::size_t rank);
   Work rows(std::size_t count) const;
