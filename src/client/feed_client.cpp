@@ -17,6 +17,23 @@ constexpr std::size_t kBatchSymbols = 8192;
 /// Batches wait in the client, not in the link, while the link has more than this to send.
 constexpr std::size_t kMaxBacklogBytes = 2 << 20;
 
+/// What a receipt says beyond an earlier one that had `refused` among the numbers up to `through`.
+std::vector<wire::RefusedQuotes> new_refusals(const wire::Receipt& receipt, std::uint64_t through,
+                                              std::uint64_t refused) {
+  std::vector<wire::RefusedQuotes> ranges;
+  std::uint64_t unplaced = receipt.refused() - refused;
+  for (auto range = receipt.refusals().rbegin();
+       range != receipt.refusals().rend() && range->last() > through; ++range) {
+    wire::RefusedQuotes& news = *ranges.insert(ranges.begin(), *range);
+    if (news.first() <= through) {
+      news.set_first(through + 1);
+      news.set_stored(news.last() - through - unplaced);
+    }
+    unplaced -= news.last() - news.first() + 1 - news.stored();
+  }
+  return ranges;
+}
+
 }  // namespace
 
 FeedClient::FeedClient(Env& env, const Cluster& cluster, FeedOptions options, Handlers handlers)
@@ -186,15 +203,14 @@ void FeedClient::take_receipt(const wire::Receipt& receipt) {
                     "{} sent",
                     receipt.through(), acked_, sent_));
   }
+  const std::vector<wire::RefusedQuotes> refusals = new_refusals(receipt, acked_, refused_);
   acked_ = receipt.through();
   refused_ = receipt.refused();
   step_ = std::chrono::seconds{receipt.step_s()};
   grace_ = std::chrono::milliseconds{receipt.grace_ms()};
   if (!open_) resend();
   drop_acked();
-  for (const wire::RefusedQuotes& quotes : receipt.refusals()) {
-    if (quotes.last() <= refusals_told_through_) continue;
-    refusals_told_through_ = quotes.last();
+  for (const wire::RefusedQuotes& quotes : refusals) {
     if (handlers_.on_refused) handlers_.on_refused(quotes);
   }
   if (handlers_.on_acked) handlers_.on_acked(acked_);

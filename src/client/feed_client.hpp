@@ -38,7 +38,8 @@ class FeedClient {
     /// Every quote up to this number is durable, except those reported as refused before. Also
     /// called whenever the line opens.
     std::function<void(std::uint64_t through)> on_acked;
-    /// These numbers were not stored, for instance for being stamped in the future.
+    /// These numbers were not stored, for instance for being stamped in the future. After a long
+    /// break a range may also hold some that were, and says how many.
     std::function<void(const wire::RefusedQuotes& quotes)> on_refused;
     /// The last call. With no error, the line has ended cleanly and everything is acknowledged.
     /// With one, the run was fenced by a newer one or refused by the gateways.
@@ -116,7 +117,6 @@ class FeedClient {
   std::uint64_t sent_ = 0;
   std::uint64_t acked_ = 0;
   std::uint64_t refused_ = 0;
-  std::uint64_t refusals_told_through_ = 0;
   Duration step_{};
   Duration grace_{};
   std::string trouble_ = "no gateway has answered";

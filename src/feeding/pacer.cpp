@@ -19,7 +19,7 @@ FeedClient::Handlers handlers_for(Ledger& ledger) {
                 if (ledger.refused() == 0) {
                   spdlog::warn("quotes are being refused: {}", quotes.reason());
                 }
-                ledger.add_refused(quotes.last() - quotes.first() + 1);
+                ledger.add_refused(quotes.last() - quotes.first() + 1 - quotes.stored());
               }};
 }
 

@@ -131,8 +131,9 @@ class Line:
     def _take_receipt(self, link: Link, receipt: Receipt) -> None:
         for refused in receipt.refusals:
             if refused.last > self.outbox.receipt.through:
-                log.warning("quotes %d to %d were refused: %s", refused.first, refused.last,
-                            refused.reason)
+                log.warning("%s of quotes %d to %d were refused: %s",
+                            "some" if refused.stored else "all",
+                            refused.first, refused.last, refused.reason)
         with self.changed:
             self.outbox.take_receipt(receipt)
             self.opened = True

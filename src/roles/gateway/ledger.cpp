@@ -28,6 +28,17 @@ void keep_last(Field& field, int limit) {
   if (field.size() > limit) field.erase(field.begin(), field.end() - limit);
 }
 
+/// Makes room without forgetting: a quote outside every range must be one that was stored.
+void join_closest(google::protobuf::RepeatedPtrField<wire::RefusedQuotes>& ranges) {
+  const auto gap_after = [&](int i) { return ranges[i + 1].first() - ranges[i].last() - 1; };
+  int best = 0;
+  // Only the older half, so that the ranges which a producer has yet to hear of stay exact.
+  for (int i = 1; i < ranges.size() / 2; ++i) best = gap_after(i) < gap_after(best) ? i : best;
+  ranges[best].set_stored(ranges[best].stored() + gap_after(best) + ranges[best + 1].stored());
+  ranges[best].set_last(ranges[best + 1].last());
+  ranges.DeleteSubrange(best + 1, 1);
+}
+
 }  // namespace
 
 Ledger::Ledger(std::string_view checkpoint) {
@@ -83,8 +94,8 @@ void Ledger::apply(const wire::QuotesRecord& record, std::span<const Quote> quot
   for (const wire::RefusedQuotes& refusal : record.refusals()) {
     line.set_refused(line.refused() + refusal.last() - refusal.first() + 1);
     *line.add_refusals() = refusal;
+    if (line.refusals_size() > kRefusalsKept) join_closest(*line.mutable_refusals());
   }
-  keep_last(*line.mutable_refusals(), kRefusalsKept);
 }
 
 wire::Step Ledger::seal(Version version, std::span<const std::string> missing_lines,

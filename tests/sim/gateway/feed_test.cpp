@@ -152,6 +152,29 @@ TEST(Feed, AQuoteOrHeartbeatFarAheadIsRefusedAndTheLineGoesOn) {
   EXPECT_GE(watcher.steps.size(), 4U);
 }
 
+TEST(Feed, NoRefusalGoesUntoldHoweverManyOneReceiptCovers) {
+  Rig rig(1);
+  Producer& a = rig.produce("a", {});
+  rig.world.run_for(1s);
+  std::vector<std::uint64_t> ahead;
+  for (int round = 0; round < 3; ++round) {
+    for (int i = 0; i < 500; ++i) {
+      const bool is_ahead = rig.world.random().chance(0.4);
+      a.send(rig.world.true_time() + (is_ahead ? 1h : 0h));
+      if (is_ahead) ahead.push_back(a.sent.size());
+    }
+    rig.world.run_for(100ms);
+  }
+  std::uint64_t told = 0;
+  for (const wire::RefusedQuotes& range : a.refusals) {
+    const auto inside = std::ranges::count_if(
+        ahead, [&](auto number) { return range.first() <= number && number <= range.last(); });
+    EXPECT_EQ(inside, range.last() - range.first() + 1 - range.stored());
+    told += inside;
+  }
+  EXPECT_EQ(told, ahead.size());
+}
+
 TEST(Feed, ALaggingLineIsNamedAndLosesNothing) {
   Rig rig(1);
   Producer& a = rig.produce("a", {.line = "a"});
