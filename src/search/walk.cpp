@@ -55,7 +55,7 @@ namespace comove::search {
 
 namespace {
 
-/// No one phase is within a hundred times of the best on every kind of graph, so all take turns.
+/// No one phase does well on every kind of graph, so all take turns.
 constexpr std::array kCycle{
     Phase{Pick::kHighestDegree, Kick::kForce, 0, 1},
     Phase{Pick::kLowestPenalty, Kick::kRestart, 0, 3},
