@@ -8,6 +8,27 @@
 #include "search/sort.hpp"
 
 namespace comove {
+namespace {
+
+/// Reads the members' rows only until few vertices are left, and then tries those one by one. The
+/// rows of a large clique in a large graph would not fit in the cache.
+VertexSet common_neighbours(const Graph& graph, VertexSet fitting, std::span<const Vertex> clique) {
+  constexpr std::size_t kRowsAtOnce = 8;
+  fitting.erase(clique);
+  while (4 * fitting.count() > clique.size() && !clique.empty()) {
+    const std::size_t rows = std::min(kRowsAtOnce, clique.size());
+    for (const Vertex member : clique.first(rows)) fitting.intersect(graph.row(member));
+    clique = clique.subspan(rows);
+  }
+  if (clique.empty()) return fitting;
+  for (const Vertex v : fitting.members()) {
+    const auto adjacent = [&](Vertex member) { return graph.adjacent(v, member); };
+    if (!std::ranges::all_of(clique, adjacent)) fitting.erase(v);
+  }
+  return fitting;
+}
+
+}  // namespace
 
 Clique repair_clique(const Graph& graph, const VertexSet& allowed,
                      std::span<const Vertex> vertices) {
@@ -37,8 +58,7 @@ Clique repair_clique(const Graph& graph, const VertexSet& allowed,
 }
 
 Clique extend_clique(const Graph& graph, const VertexSet& allowed, Clique clique) {
-  VertexSet fitting = allowed;
-  for (const Vertex v : clique) fitting.intersect(graph.row(v));
+  VertexSet fitting = common_neighbours(graph, allowed, clique);
   const auto strangers = [&](Vertex v) { return graph.size() - graph.degree(v); };
   for (const Vertex v : search::sorted_by(fitting.members(), strangers)) {
     if (!fitting.contains(v)) continue;
