@@ -1,4 +1,4 @@
-// The publishers' HTTP interface, as described in docs/api.md.
+// What the publishers send, as described in docs/api.md.
 
 /**
  * @typedef {object} Cluster
@@ -6,8 +6,12 @@
  * @property {string[]} publishers
  * @property {string | null} ticket What to show to the other publishers, if they ask for one.
  * @property {number} step
- * @property {{name: string, threshold: number}[]} views
+ * @property {number} window
+ * @property {View[]} views
  */
+
+/** @typedef {{name: string, threshold: number, market_neutral: boolean, horizon: number}} View */
+/** @typedef {{symbol: string, name: string, sector: string}} Instrument */
 
 /**
  * @typedef {object} Group
@@ -22,8 +26,10 @@
 /**
  * @typedef {object} Result
  * @property {"result"} type
+ * @property {string} view
  * @property {number} version
- * @property {boolean} late
+ * @property {number} step
+ * @property {boolean} late Absent in history, as is the age.
  * @property {number} age_ms
  * @property {number} threshold
  * @property {boolean} warming_up
@@ -39,22 +45,25 @@
 /** @typedef {{type: "stale", last_version: number, reason: string}} Stale */
 /** @typedef {{type: "heartbeat", time_ms?: number}} Heartbeat */
 
-/**
- * @returns {Promise<Cluster | null>} Null if the user must sign in first.
- */
-export async function fetchCluster() {
-  const response = await fetch("/v1/cluster");
-  if (response.status === 401) return null;
-  if (!response.ok) throw new Error((await response.json()).reason);
-  return response.json();
-}
+/** @typedef {{version: number, groups: {id: number, size: number}[]}} SizesAt */
 
 /**
- * Trades the view token for a cookie.
- * @param {string} token
- * @returns {Promise<boolean>} Whether the token was right.
+ * @typedef {object} GroupEvent
+ * @property {"formed" | "grew" | "broke_up"} kind
+ * @property {number} version
+ * @property {number} id
+ * @property {number} listed_at
+ * @property {number} size_before
+ * @property {number} size
+ * @property {string[]} sample
  */
-export async function signIn(token) {
-  const headers = { Authorization: `Bearer ${token.trim()}` };
-  return (await fetch("/v1/session", { method: "POST", headers })).ok;
-}
+
+/**
+ * @typedef {object} GroupDetail
+ * @property {string[]} shown
+ * @property {number[]} times
+ * @property {number[][]} paths_bp
+ * @property {number[][]} correlations
+ */
+
+export {};

@@ -3,7 +3,9 @@
 // The computer's wall clock is never read. A publisher states the time after we ask for it, so
 // that time plus all that has passed since we asked bounds the cluster's time from above.
 
-/** @import { Cluster, Heartbeat, Result, Skipped, Stale } from "./api.js" */
+import { originsOf } from "./api.js";
+
+/** @import { Cluster, Heartbeat, Result, Skipped, Stale } from "./types.js" */
 
 /**
  * @typedef {object} Link
@@ -23,6 +25,7 @@ const LATE_MS = 2000;
 const STALE_MARGIN_MS = 1000;
 const MAX_SILENCE_MS = 3000;
 const MAX_DIAL_MS = 24_000;
+const MIN_REDIAL_MS = 1000;
 const PROBE_PERIOD_MS = 5000;
 const STALE_PATIENCE_MS = 5000;
 const CHECK_PERIOD_MS = 200;
@@ -38,8 +41,7 @@ export class Stream {
     this.cluster = cluster;
     this.view = view;
     this.show = show;
-    // The address that served the page is known to work, even through a tunnel.
-    this.origins = [location.origin, ...cluster.publishers.filter((p) => p !== cluster.publisher)];
+    this.origins = originsOf(cluster);
     this.covered = 0;
     this.lastResult = 0;
     this.staleReason = "";
@@ -168,6 +170,7 @@ export class Stream {
       return link;
     }
     hangUp(link);
+    if (now - link.dialed < MIN_REDIAL_MS) return link;
     let next = link.publisher;
     do {
       next = (next + 1) % this.origins.length;

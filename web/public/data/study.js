@@ -1,0 +1,91 @@
+import { turnover } from "../model/members.js";
+import { reasonOf } from "./api.js";
+import { Paced } from "./paced.js";
+
+/** @import { Api } from "./api.js" */
+/** @import { Group, GroupDetail, Result } from "./types.js" */
+
+/**
+ * @typedef {object} Options
+ * @property {number} limit How many members to chart.
+ * @property {number} steps How far back to look for who joined and left.
+ */
+
+/**
+ * @typedef {object} Findings All of one version.
+ * @property {Result} result
+ * @property {Group} group
+ * @property {GroupDetail} detail
+ * @property {number} compared The version that the members are compared with.
+ * @property {{joined: string[], left: string[]} | null} turnover Null if it was not listed then.
+ */
+
+/** Charts that move every second cannot be read. */
+const PAUSE_MS = 3000;
+
+/** What is known of the open group. */
+export class Study {
+  /** @type {Findings | null} */
+  findings = null;
+  problem = "";
+  #api;
+  #changed;
+  /** @type {{result: Result, group: Group, options: Options} | null} */
+  #wanted = null;
+  /** Findings that were asked for under another key are no longer wanted. */
+  #key = "";
+  #loading = new Paced(() => this.#load(), PAUSE_MS);
+
+  /**
+   * @param {Api} api
+   * @param {() => void} changed
+   */
+  constructor(api, changed) {
+    this.#api = api;
+    this.#changed = changed;
+  }
+
+  /**
+   * A live group that leaves the list keeps its last findings.
+   * @param {Result | undefined} result
+   * @param {number | undefined} id
+   * @param {boolean} history
+   * @param {Options} options
+   */
+  follow(result, id, history, options) {
+    const group = result?.groups.find((other) => other.id === id);
+    const key = [result?.view, id, history && result?.version, options.limit, options.steps].join();
+    const isNew = key !== this.#key;
+    this.#key = key;
+    if (isNew && !group) this.findings = this.#wanted = null;
+    if (!result || !group || (!isNew && result === this.#wanted?.result)) return;
+    this.#wanted = { result, group, options };
+    if (isNew) this.#loading.now();
+    else this.#loading.soon();
+  }
+
+  async #load() {
+    if (!this.#wanted) return;
+    const key = this.#key;
+    const { result, group, options } = this.#wanted;
+    const before = Math.max(group.since, result.version - options.steps * result.step);
+    try {
+      const [detail, earlier] = await Promise.all([
+        this.#api.group(result.view, result.version, group.id, options.limit),
+        this.#api.result(result.view, before, "earlier"),
+      ]);
+      if (key !== this.#key) return;
+      const was = earlier?.groups.find((other) => other.id === group.id);
+      const changes = was ? turnover(was.members, group.members) : null;
+      const compared = earlier?.version ?? before;
+      this.findings = { result, group, detail, compared, turnover: changes };
+      this.problem = "";
+    } catch (error) {
+      if (key !== this.#key) return;
+      if (this.findings?.group.id !== group.id) this.findings = null;
+      this.problem = reasonOf(error);
+      this.#loading.soon();
+    }
+    this.#changed();
+  }
+}

@@ -1,0 +1,85 @@
+// Names, sectors, and questions about who is in a group.
+
+/** @import { Group, Instrument } from "../data/types.js" */
+
+/** @typedef {Instrument & {group?: Group}} Match */
+
+/** As many as the style sheet has colours for. */
+const SECTOR_COLOURS = 12;
+
+export class Directory {
+  #instruments;
+  #colours;
+
+  /** @param {Instrument[]} instruments */
+  constructor(instruments) {
+    this.#instruments = new Map(instruments.map((instrument) => [instrument.symbol, instrument]));
+    const sectors = [...new Set(instruments.map(({ sector }) => sector))].filter(Boolean).sort();
+    this.#colours = new Map(sectors.map((sector, rank) => [sector, String(rank % SECTOR_COLOURS)]));
+    this.hasSectors = sectors.length > 0;
+  }
+
+  /**
+   * @param {string} symbol
+   * @returns {Instrument}
+   */
+  get(symbol) {
+    return this.#instruments.get(symbol) ?? { symbol, name: "", sector: "" };
+  }
+
+  /** @param {string} sector */
+  colour(sector) {
+    return this.#colours.get(sector) ?? "none";
+  }
+
+  /**
+   * @param {string[]} members
+   * @returns {Map<string, number>} How many are in each sector. Those without one are left out.
+   */
+  sectors(members) {
+    const counts = new Map();
+    for (const member of members) {
+      const sector = this.#instruments.get(member)?.sector;
+      if (sector) counts.set(sector, (counts.get(sector) ?? 0) + 1);
+    }
+    return counts;
+  }
+
+  /**
+   * The exact symbol, then symbols that start with the text, then names that contain it. Members
+   * of a group come first within each.
+   * @param {string} text
+   * @param {Group[]} groups
+   * @param {number} limit
+   * @returns {Match[]}
+   */
+  search(text, groups, limit) {
+    const wanted = text.trim().toUpperCase();
+    if (!wanted) return [];
+    const groupOf = new Map(groups.flatMap((group) => group.members.map((one) => [one, group])));
+    /** @type {Match[][]} */
+    const [exact, starting, named] = [[], [], []];
+    for (const symbol of new Set([...groupOf.keys(), ...this.#instruments.keys()])) {
+      const instrument = this.get(symbol);
+      const upper = symbol.toUpperCase();
+      let tier = upper === wanted ? exact : starting;
+      if (!upper.startsWith(wanted)) tier = named;
+      if (tier.length >= limit) continue;
+      if (tier === named && !instrument.name.toUpperCase().includes(wanted)) continue;
+      tier.push({ ...instrument, group: groupOf.get(symbol) });
+    }
+    return [...exact, ...starting, ...named].slice(0, limit);
+  }
+}
+
+/**
+ * @param {string[]} before
+ * @param {string[]} after
+ */
+export function turnover(before, after) {
+  const [was, is] = [new Set(before), new Set(after)];
+  return {
+    joined: after.filter((member) => !was.has(member)),
+    left: before.filter((member) => !is.has(member)),
+  };
+}

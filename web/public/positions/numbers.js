@@ -1,0 +1,52 @@
+// Numbers as spreadsheets and brokers write them.
+
+/** @typedef {"." | ","} Mark The decimal mark. */
+
+const CURRENCY = /\p{Sc}|\b(?:USD|EUR|GBP|JPY|CHF|CAD|AUD|HKD|CNY|INR|SEK|NOK|DKK)\b/gu;
+const GROUPED = /^[1-9]\d{0,2}[.,]\d{3}$/;
+
+/**
+ * @param {string} text
+ * @returns {{negative: boolean, digits: string}} Without sign, currency, spaces or apostrophes.
+ */
+function strip(text) {
+  const bare = text.replace(CURRENCY, "").replace(/[\s'’]/g, "").replace(/[−–]/g, "-");
+  const short = /^\((.*)\)$|^-(.*)$|^(.*)-$/.exec(bare);
+  return { negative: !!short, digits: short ? short.slice(1).join("") : bare.replace(/^\+/, "") };
+}
+
+/**
+ * Whether the two decimal marks give different numbers, as in 1,250.
+ * @param {string} text
+ */
+export const isAmbiguous = (text) => GROUPED.test(strip(text).digits);
+
+/**
+ * @param {string} text
+ * @returns {Mark | null} The only decimal mark under which it is a number, if there is just one.
+ */
+export function markOf(text) {
+  const byPoint = parseNumber(text, ".") !== null;
+  const byComma = parseNumber(text, ",") !== null;
+  if (byPoint === byComma) return null;
+  return byPoint ? "." : ",";
+}
+
+/**
+ * Brackets, or a minus before or after, make it negative. A lone dash is 0, as in accounts.
+ * @param {string} text
+ * @param {Mark} mark
+ * @returns {number | null} Null if it is not a number.
+ */
+export function parseNumber(text, mark) {
+  const { negative, digits } = strip(text);
+  if (negative && digits === "") return 0;
+  const plain = mark === "." ? digits : digits.replace(/[.,]/g, (c) => (c === "." ? "," : "."));
+  // Thousands come in threes, or in India in twos before the last three.
+  if (!/^(?:\d*|[1-9]\d{0,2}(?:,\d{3})+|[1-9]\d?(?:,\d{2})+,\d{3})(?:\.\d*)?(?:e[+-]?\d+)?$/i.test(plain)) {
+    return null;
+  }
+  const size = Number.parseFloat(plain.replaceAll(",", ""));
+  if (!Number.isFinite(size)) return null;
+  return negative ? -size : size;
+}

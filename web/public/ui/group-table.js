@@ -1,0 +1,127 @@
+import { duration, money, percent, signed, whole } from "../model/format.js";
+import { area } from "../model/plot.js";
+import { SIZE_STEPS } from "../model/sizes.js";
+import { keepPlaces, steadyOrder } from "../model/steady.js";
+import { byId, onItem, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
+
+/** @import { Group } from "../data/types.js" */
+/** @import { Scene } from "../model/status.js" */
+/** @import { Context } from "./context.js" */
+
+/** @typedef {{sectors: string[], symbols: string[]}} RowOrder */
+
+/** More than the widest screen has room for. */
+const SYMBOLS_IN_ROW = 40;
+
+/** The list of groups. Live rows keep their places, and history is in exact rank. */
+export class GroupTable {
+  /** @type {number[]} The ids, from the top. */
+  order = [];
+  /** @type {WeakMap<Element, RowOrder>} */
+  #orders = new WeakMap();
+  #rows = byId("group-rows");
+  #view = "";
+
+  /** @param {(id: number) => void} open */
+  constructor(open) {
+    onItem(this.#rows, "click", (key) => open(Number(key)));
+  }
+
+  /**
+   * @param {Scene} scene
+   * @param {number | undefined} openId
+   * @param {Context} context
+   */
+  show(scene, openId, context) {
+    const { result } = scene;
+    if (result?.view !== this.#view) {
+      // Ids mean nothing across views.
+      this.#view = result?.view ?? "";
+      this.#rows.replaceChildren();
+      this.order = [];
+    }
+    const groups = new Map(result?.groups.map((group) => [group.id, group]));
+    this.order = this.#arrange([...groups.values()], scene);
+    reconcile(this.#rows, this.order, String, (row, id) => {
+      const group = /** @type {Group} */ (groups.get(id));
+      setAttributes(row, { "aria-current": id === openId });
+      showFigures(row, group, scene, context);
+      this.#showMembers(row, group, scene, context);
+    });
+    byId("no-groups").hidden = !result || groups.size > 0;
+    if (result) setText(byId("size-span"), `Last ${duration(SIZE_STEPS * result.step)}`);
+  }
+
+  /** @param {number} id */
+  focus(id) {
+    const row = this.#rows.children[this.order.indexOf(id)];
+    if (row) part(row, "id").focus();
+  }
+
+  /**
+   * @param {Group[]} groups
+   * @param {Scene} scene
+   */
+  #arrange(groups, { history }) {
+    const ids = groups.map(({ id }) => id);
+    if (history) return ids;
+    // A row that is about to be clicked must not move.
+    if (this.#rows.matches(":hover")) return keepPlaces(this.order, ids);
+    return steadyOrder(this.order, new Map(groups.map(({ id, members }) => [id, members.length])));
+  }
+
+  /**
+   * @param {HTMLElement} row
+   * @param {Group} group
+   * @param {Scene} scene
+   * @param {Context} context
+   */
+  #showMembers(row, { members }, { history }, { directory, symbol }) {
+    const before = history ? undefined : this.#orders.get(row);
+    const counts = directory.sectors(members);
+    const sectors = steadyOrder(before?.sectors ?? [], counts);
+    const symbols = keepPlaces(before?.symbols ?? [], members).slice(0, SYMBOLS_IN_ROW);
+    this.#orders.set(row, { sectors, symbols });
+
+    const share = (/** @type {string} */ sector) => (counts.get(sector) ?? 0) / members.length;
+    const found = members.includes(symbol) ? symbol : "";
+    setTexts(row, {
+      "sector-name": sectors[0] ?? "",
+      "sector-share": sectors.length > 0 ? percent(share(sectors[0])) : "",
+      found,
+      sample: symbols.filter((other) => other !== found).join(" "),
+    });
+    setAttributes(part(row, "sector"), {
+      title: sectors.map((sector) => `${sector} ${percent(share(sector))}`).join("\n"),
+      "data-mixed": share(sectors[0]) < 1 / 3,
+    });
+    reconcile(part(row, "mix"), sectors, String, (segment, sector) => {
+      setAttributes(segment, { "data-colour": directory.colour(sector) });
+      segment.style.width = `${100 * share(sector)}%`;
+    });
+  }
+}
+
+/**
+ * @param {HTMLElement} row
+ * @param {Group} group
+ * @param {Scene} scene
+ * @param {Context} context
+ */
+function showFigures(row, group, { result, sizes }, { book }) {
+  const exposure = book?.exposure(group.members);
+  setTexts(row, {
+    id: `#${group.id}`,
+    size: whole(group.members.length),
+    age: duration((result?.version ?? group.since) - group.since),
+    correlation: group.mean_correlation.toFixed(2),
+    move: signed(group.return_bp),
+    net: exposure?.held ? signed(exposure.net, money) : "–",
+    gross: exposure?.held ? money(exposure.gross) : "–",
+    quiet: group.quiet.length > 0 ? `${group.quiet.length} quiet` : "",
+  });
+  setAttributes(part(row, "move"), { "data-sign": Math.sign(group.return_bp) });
+  const series = sizes.of(group.id);
+  setAttributes(part(row, "spark-area"), { d: area(series) });
+  setAttributes(part(row, "spark"), { title: `From 0 to ${whole(Math.max(...series))} members` });
+}

@@ -1,0 +1,87 @@
+import { steadySeriation } from "../model/seriation.js";
+import { byId, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
+
+/** @import { GroupDetail } from "../data/types.js" */
+/** @import { Directory } from "../model/members.js" */
+
+/** From weak to strong, rising evenly in lightness so that it reads without colour vision. */
+const RAMP = [
+  [22, 34, 66],
+  [35, 84, 125],
+  [48, 138, 150],
+  [126, 191, 150],
+  [246, 232, 160],
+];
+const MAX_LABELLED = 30;
+
+/** The correlation of every pair of the charted members. */
+export class HeatMap {
+  #root = byId("heat");
+  #canvas = /** @type {HTMLCanvasElement} */ (part(this.#root, "cells"));
+  /** @type {string[]} */
+  #symbols = [];
+  /** @type {number[][]} In the order of #symbols. */
+  #matrix = [];
+
+  constructor() {
+    const readout = part(this.#root, "readout");
+    this.#canvas.onpointerleave = () => setText(readout, "");
+    this.#canvas.onpointermove = ({ offsetX, offsetY }) => {
+      const [column, row] = [offsetX, offsetY].map((offset) =>
+        Math.floor((offset / this.#canvas.clientWidth) * this.#symbols.length),
+      );
+      const value = this.#matrix[row]?.[column];
+      const pair = `${this.#symbols[row]} · ${this.#symbols[column]}`;
+      setText(readout, value === undefined ? "" : `${pair} ${value.toFixed(2)}`);
+    };
+    const stops = RAMP.map((colour) => `rgb(${colour})`);
+    part(this.#root, "ramp").style.background = `linear-gradient(to right, ${stops})`;
+  }
+
+  /**
+   * @param {GroupDetail} detail
+   * @param {number} threshold No pair in a group is below it, so the scale starts there.
+   * @param {Directory} directory
+   */
+  show({ shown, correlations }, threshold, directory) {
+    const order = steadySeriation(this.#symbols, shown, correlations);
+    this.#symbols = order.map((row) => shown[row]);
+    this.#matrix = order.map((row) => order.map((column) => correlations[row][column]));
+    const strongest = Math.max(...this.#matrix.map((cells, row) => Math.max(...cells.slice(0, row))));
+    const top = Math.min(1, Math.ceil(Math.max(strongest, threshold + 0.05) * 10) / 10);
+    this.#paint(threshold, top);
+    setTexts(this.#root, { low: threshold.toFixed(2), high: top.toFixed(2) });
+    const labels = part(this.#root, "labels");
+    setAttributes(labels, { "data-crowded": shown.length > MAX_LABELLED });
+    reconcile(labels, this.#symbols, String, (label, symbol) => {
+      setText(label, symbol);
+      setAttributes(label, { "data-colour": directory.colour(directory.get(symbol).sector) });
+    });
+  }
+
+  /**
+   * One pixel a pair, which the style sheet enlarges. The diagonal stays clear.
+   * @param {number} low
+   * @param {number} high
+   */
+  #paint(low, high) {
+    const side = this.#symbols.length;
+    const image = new ImageData(side, side);
+    this.#matrix.forEach((cells, row) => {
+      cells.forEach((value, column) => {
+        if (row === column) return;
+        image.data.set(colourAt((value - low) / (high - low)), 4 * (row * side + column));
+      });
+    });
+    this.#canvas.width = this.#canvas.height = side;
+    this.#canvas.getContext("2d")?.putImageData(image, 0, 0);
+  }
+}
+
+/** @param {number} fraction */
+function colourAt(fraction) {
+  const place = Math.min(Math.max(fraction, 0), 1) * (RAMP.length - 1);
+  const stop = Math.min(Math.floor(place), RAMP.length - 2);
+  const blend = RAMP[stop].map((from, i) => from + (place - stop) * (RAMP[stop + 1][i] - from));
+  return [...blend, 255];
+}

@@ -1,0 +1,13 @@
+// Light or dark: the system's choice, until the user makes one. Nothing else is ever stored.
+
+const KEY = "comove-theme";
+
+export function restoreTheme() {
+  document.documentElement.style.colorScheme = localStorage.getItem(KEY) ?? "";
+}
+
+export function toggleTheme() {
+  const system = matchMedia("(prefers-color-scheme: dark)").matches ? "dark" : "light";
+  localStorage.setItem(KEY, (localStorage.getItem(KEY) ?? system) === "dark" ? "light" : "dark");
+  restoreTheme();
+}
