@@ -115,6 +115,10 @@ paths:
           in: query
           description: Take the newest result at or before the version.
           schema: { type: boolean, default: false }
+        - name: or_later
+          in: query
+          description: Take the oldest result at or after the version. Not with or_earlier.
+          schema: { type: boolean, default: false }
       responses:
         "200":
           description: The result.

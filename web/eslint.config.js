@@ -1,4 +1,21 @@
 import js from "@eslint/js";
 import globals from "globals";
 
-export default [js.configs.recommended, { languageOptions: { globals: globals.browser } }];
+const markup = ["innerHTML", "outerHTML", "insertAdjacentHTML"];
+const network = ["fetch", "WebSocket", "XMLHttpRequest", "EventSource"];
+
+export default [
+  js.configs.recommended,
+  { files: ["test/**"], languageOptions: { globals: globals.node } },
+  {
+    files: ["public/**"],
+    languageOptions: { globals: globals.browser },
+    rules: {
+      "max-lines-per-function": ["error", 70],
+      "no-restricted-properties": ["error", ...markup.map((property) => ({ property }))],
+      "no-restricted-globals": ["error", ...network],
+    },
+  },
+  // Only these two reach the network.
+  { files: ["public/data/{api,stream}.js"], rules: { "no-restricted-globals": "off" } },
+];

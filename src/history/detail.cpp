@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
+#include <unordered_set>
 #include <vector>
 
 #include "base/error.hpp"
@@ -18,19 +20,38 @@ using screen::rounded;
 
 constexpr double kUnitsPerBp = 1000;
 
+/// The members with the smallest keys, in order of name. That is a fair sample, and it changes only
+/// as far as the members do, so a chart of it holds still.
 std::vector<Vertex> shown_members(const Window& window, const wire::Group& group,
                                   std::size_t limit) {
-  const std::vector<std::string>& names = window.symbols().names;
-  const std::size_t members = group.members_size();
-  std::vector<Vertex> shown(std::min(limit, members));
-  for (std::size_t place = 0; place < shown.size(); ++place) {
-    const std::string& name = group.members(static_cast<int>(place * members / shown.size()));
-    shown[place] = std::ranges::find(names, name) - names.begin();
-    if (shown[place] >= window.instruments()) {
-      throw Error("the log has no returns for {}", name);
+  const Symbols& symbols = window.symbols();
+  const std::unordered_set<std::string_view> members{group.members().begin(),
+                                                     group.members().end()};
+  std::vector<Vertex> shown;
+  for (Vertex v = 0; v < window.instruments(); ++v) {
+    if (members.contains(symbols.names[v])) {
+      shown.push_back(v);
     }
   }
+  if (shown.size() < members.size()) {
+    throw Error("the log has no returns for some members of group {}", group.id());
+  }
+  std::ranges::sort(shown, {}, [&](Vertex v) { return symbols.keys[v]; });
+  shown.resize(std::min(limit, shown.size()));
+  std::ranges::sort(shown, {}, [&](Vertex v) -> std::string_view { return symbols.names[v]; });
   return shown;
+}
+
+/// The matrix is symmetric, so each pair is worked out once.
+std::string correlations_json(const Window& window, std::span<const Vertex> shown) {
+  std::vector<std::vector<std::string>> cells(shown.size(), std::vector<std::string>(shown.size()));
+  for (std::size_t row = 0; row < shown.size(); ++row) {
+    for (std::size_t column = 0; column <= row; ++column) {
+      const double value = correlation(window, shown[row], shown[column]).value_or(NAN);
+      cells[row][column] = cells[column][row] = rounded(value, 4);
+    }
+  }
+  return json_array(cells, [](const auto& row) { return json_array(row, std::identity{}); });
 }
 
 /// How many steps into the window each point of a path lies, from 0 to the last.
@@ -67,16 +88,12 @@ std::string detail_json(const Window& window, const wire::Group& group, std::siz
     return std::to_string(count(window.version() - ago));
   };
   const auto path = [&](Vertex member) { return path_json(window, member, points); };
-  const auto row = [&](Vertex a) {
-    return json_array(
-        shown, [&](Vertex b) { return rounded(correlation(window, a, b).value_or(NAN), 4); });
-  };
   return fmt::format(R"({{"view":{},"version":{},"id":{},"since":{},"members":{},"shown":{},)"
                      R"("times":{},"paths_bp":{},"correlations":{}}})",
                      json_string(window.view().name()), count(window.version()), group.id(),
                      group.since(), json_array(group.members(), json_string),
                      json_array(shown, name), json_array(points, time), json_array(shown, path),
-                     json_array(shown, row));
+                     correlations_json(window, shown));
 }
 
 }  // namespace comove::history

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 
 #include "screen/encode.hpp"
 #include "wire/settings.hpp"
@@ -17,21 +18,35 @@ class Trail {
   Trail(std::span<const OutlinePtr> past, const GroupOutline& group, const wire::Settings& settings)
       : past_(past), group_(group), settings_(settings) {}
 
-  /// 0 where it is not listed.
-  std::uint32_t size(std::size_t age) const {
+  /// Null where it is not listed.
+  const GroupOutline* listing(std::size_t age) const {
     const auto& groups = at(age).groups;
     auto found = std::ranges::find(groups, group_.id, &GroupOutline::id);
     if (found == groups.end()) {
       found = std::ranges::find_if(
           groups, [this](const GroupOutline& other) { return is_same_group(group_, other); });
     }
-    return found == groups.end() ? 0 : found->size;
+    return found == groups.end() ? nullptr : &*found;
   }
+
+  std::uint32_t size(std::size_t age) const {
+    const GroupOutline* group = listing(age);
+    return group != nullptr ? group->size : 0;
+  }
+
+  /// The age at which it was largest, in the spell that ended at `from_age` and the one before.
+  std::size_t peak(std::size_t from_age) const {
+    const auto ages =
+        std::views::iota(from_age, std::min(from_age + 2 * kHoldResults, past_.size()));
+    return std::ranges::max(ages, {}, [this](std::size_t age) { return size(age); });
+  }
+
+  const Outline& at(std::size_t age) const { return *past_[past_.size() - 1 - age]; }
 
   /// If the group has just completed a spell at level `now`, and its last one was at level
   /// `before`, the age at which that one ended.
   std::optional<std::size_t> turned(Level before, Level now) const {
-    if (level(kHoldResults) == now || !holds(0, now)) {
+    if (level(0) != now || level(kHoldResults) == now || !holds(0, now)) {
       return {};
     }
     for (std::size_t age = kHoldResults; age + kHoldResults <= past_.size(); ++age) {
@@ -58,9 +73,7 @@ class Trail {
 
  private:
   /// Growth compares the last spell with the older half of this many results.
-  static constexpr std::size_t kGrowthSpan = 6 * kHoldResults;
-
-  const Outline& at(std::size_t age) const { return *past_[past_.size() - 1 - age]; }
+  static constexpr std::size_t kGrowthSpan = 4 * kHoldResults;
 
   Level level(std::size_t age) const {
     const std::uint32_t members = size(age);
@@ -71,7 +84,7 @@ class Trail {
     const std::uint32_t cut = groups.size() >= std::max(2U, settings_.groups())
                                   ? groups.back().size
                                   : settings_.min_size();
-    return members >= cut + std::max(2U, cut / 10) ? Level::kFirm : Level::kMarginal;
+    return members >= cut + std::max(3U, cut / 3) ? Level::kFirm : Level::kMarginal;
   }
 
   bool holds(std::size_t from_age, Level wanted) const {
@@ -88,15 +101,21 @@ class Trail {
     if (from_age + kGrowthSpan > past_.size()) {
       return {};
     }
-    std::uint32_t smallest = size(from_age);
-    for (std::size_t age = 1; age < kHoldResults; ++age) {
-      smallest = std::min(smallest, size(from_age + age));
-    }
+    const auto has_outgrown = [](std::uint32_t now, std::uint32_t before) {
+      return before != 0 && now >= before + std::max(3U, before / 4);
+    };
+    // Nearly every group fails on the first comparison, so the spell is looked at last.
+    const std::uint32_t newest = size(from_age);
     std::uint32_t largest = 0;
     for (std::size_t age = kGrowthSpan / 2; age < kGrowthSpan; ++age) {
       const std::uint32_t members = size(from_age + age);
+      if (!has_outgrown(newest, members)) {
+        return {};
+      }
       largest = std::max(largest, members);
-      if (members == 0 || smallest < largest + std::max(3U, largest / 4)) {
+    }
+    for (std::size_t age = 1; age < kHoldResults; ++age) {
+      if (!has_outgrown(size(from_age + age), largest)) {
         return {};
       }
     }
@@ -107,6 +126,24 @@ class Trail {
   const GroupOutline& group_;
   const wire::Settings& settings_;
 };
+
+/// A dissolving group leaves the list in pieces. The event is the whole group's, and comes when
+/// the last piece has gone.
+std::optional<Event> break_up(std::span<const OutlinePtr> past, const GroupOutline& piece,
+                              const wire::Settings& settings) {
+  const Trail trail{past, piece, settings};
+  const std::optional<std::size_t> last_firm = trail.turned(Level::kFirm, Level::kAbsent);
+  if (!last_firm) {
+    return {};
+  }
+  const std::size_t peak = trail.peak(*last_firm);
+  const GroupOutline& whole = *trail.listing(peak);
+  if (!Trail{past, whole, settings}.turned(Level::kFirm, Level::kAbsent)) {
+    return {};
+  }
+  return Event{
+      Event::Kind::kBrokeUp, past.back()->version, trail.at(peak).version, whole, whole.size, 0};
+}
 
 /// Appends the events of the last result in `past`.
 void add_events(std::span<const OutlinePtr> past, const wire::Settings& settings,
@@ -120,12 +157,14 @@ void add_events(std::span<const OutlinePtr> past, const wire::Settings& settings
       events.push_back({Event::Kind::kGrew, now.version, now.version, group, *before, group.size});
     }
   }
-  const Outline& then = *past[past.size() - 1 - kHoldResults];
-  for (const GroupOutline& group : then.groups) {
-    const Trail trail{past, group, settings};
-    if (const auto age = trail.turned(Level::kFirm, Level::kAbsent)) {
-      events.push_back(
-          {Event::Kind::kBrokeUp, now.version, then.version, group, trail.size(*age), 0});
+  for (const GroupOutline& group : past[past.size() - 1 - kHoldResults]->groups) {
+    const std::optional<Event> event = break_up(past, group, settings);
+    const auto is_repeat = [&](const Event& other) {
+      return other.kind == event->kind && other.version == event->version &&
+             is_same_group(other.group, event->group);
+    };
+    if (event && std::ranges::none_of(events, is_repeat)) {
+      events.push_back(*event);
     }
   }
 }

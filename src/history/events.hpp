@@ -11,7 +11,7 @@
 namespace comove::history {
 
 /// A change must last this many results in a row to be an event.
-inline constexpr std::size_t kHoldResults = 10;
+inline constexpr std::size_t kHoldResults = 15;
 
 /// The events of a version depend on the results of this many steps before it and on no others,
 /// so every publisher finds the same ones, whenever it started and whatever range is asked for.
@@ -33,7 +33,7 @@ struct Event {
 /// The events from version `from` on. `outlines` are in order, and reach kEventLookbackSteps
 /// further back.
 ///
-/// A group is *firm* when it is clearly larger than the smallest that gets listed. It has formed
+/// A group is *firm* when it is a third larger than the smallest that gets listed. It has formed
 /// when it has been firm for kHoldResults and its last such spell was one of absence, and it has
 /// broken up in the opposite case. Groups that trade places at the bottom of the list are never
 /// firm, and so raise nothing.

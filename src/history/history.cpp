@@ -29,6 +29,14 @@ Answer no_result(std::string_view view, Version version) {
 struct WindowJob {
   Tape tape;
   std::optional<Error> failure;
+
+  void push(const wire::Step& step) {
+    try {
+      tape.push(step);
+    } catch (const Error& error) {
+      failure = error;
+    }
+  }
 };
 
 }  // namespace
@@ -49,18 +57,13 @@ void History::note(const wire::Result& result) {
   }
 }
 
-void History::result(const std::string& view, Version version, bool or_earlier, Format format,
+void History::result(const std::string& view, Version version, Fallback fallback, Format format,
                      Reply reply) {
   const auto begun = begin(std::move(reply), false);
   if (!begun) {
     return;
   }
   const auto query = *begun;
-  const auto keep = [=](wire::Result& result) {
-    if (or_earlier || result.version() == count(version)) {
-      query->results.push_back(std::move(result));
-    }
-  };
   const auto answer = [=, this] {
     if (query->results.empty()) {
       return finish(query, no_result(view, version));
@@ -70,7 +73,17 @@ void History::result(const std::string& view, Version version, bool or_earlier, 
                                     : screen::history_json(query->results.front());
     });
   };
-  query->reading = archive_.newest_result(view, version, keep, then(query, answer));
+  const auto take = [=](wire::Result& result) {
+    if (fallback != Fallback::kNone || result.version() == count(version)) {
+      query->results.push_back(std::move(result));
+    }
+    query->reading.reset();
+    answer();
+  };
+  const Version end = to_version(screen::kMaxVersion);
+  query->reading = fallback == Fallback::kLater
+                       ? archive_.results(view, version, end, take, then(query, answer))
+                       : archive_.newest_result(view, version, take, then(query, answer));
 }
 
 void History::results(const Range& range, Format format, Reply reply) {
@@ -129,46 +142,51 @@ void History::group(const std::string& view, Version version, std::uint64_t id, 
       return finish(query, {Answer::Status::kNotFound,
                             fmt::format("version {} has no group {}", count(version), id)});
     }
-    // How far the window reaches depends on the settings of that time, which its step holds.
-    const auto start = std::make_shared<Version>(version);
-    query->reading = archive_.steps(
-        version, version,
-        [=](wire::Step& step) { *start = window_start(version, step.settings()); },
-        then(query, [=, this] { read_window(query, *found, limit, *start); }), false);
+    read_window(query, version, [=, this, group = *found] {
+      compute(query, [=, window = query->tape->window(view)] {
+        if (!window) {
+          throw Error("the window of version {} has no view {}", count(version), view);
+        }
+        return detail_json(*window, group, limit);
+      });
+    });
   });
 }
 
-void History::read_window(QueryRef query, const wire::Group& group, std::size_t limit,
-                          Version start) {
-  const wire::Result& result = query->results.front();
-  const Version version = to_version(result.version());
-  const auto job = std::make_shared<WindowJob>();
+void History::read_window(QueryRef query, Version version, std::function<void()> next) {
+  query->tape = tapes_.newest(version, version);
+  if (query->tape) {
+    return next();
+  }
+  // How far the window reaches depends on the settings of that time, which its step holds.
+  const auto start = std::make_shared<Version>(version);
+  query->reading = archive_.steps(
+      version, version, [=](wire::Step& step) { *start = window_start(version, step.settings()); },
+      then(query, [=, this] { read_steps(query, *start, version, next); }), false);
+}
+
+void History::read_steps(QueryRef query, Version start, Version version,
+                         std::function<void()> next) {
+  const std::shared_ptr<const Tape> base = tapes_.newest(start, version - 1s);
+  const Version from = base ? version_of(*base) + 1s : start;
+  const auto job = std::make_shared<WindowJob>(WindowJob{base ? *base : Tape{}});
   const auto push = [=, this, first = true](wire::Step& step) mutable {
-    if (std::exchange(first, false) && to_version(step.previous()) >= start) {
+    if (std::exchange(first, false) && to_version(step.previous()) >= from) {
       throw Error("retention has dropped part of the window of version {}", count(version));
     }
-    lane_->post(
-        [job, step = std::move(step)] {
-          try {
-            job->tape.push(step);
-          } catch (const Error& error) {
-            job->failure = error;
-          }
-        },
-        [] {});
+    lane_->post([job, step = std::move(step)] { job->push(step); }, [] {});
   };
-  const auto describe = [=, view = result.view()] {
-    if (job->failure) {
-      throw Error(*job->failure);
+  const auto keep = [=, this] {
+    if (job->failure || version_of(job->tape) != version) {
+      const Error gone("the log no longer holds the window of version {}", count(version));
+      return finish(query, {Answer::Status::kNotFound, job->failure.value_or(gone).what()});
     }
-    const WindowPtr window = job->tape.window(view);
-    if (!window || window->version() != version) {
-      throw Error("the log no longer holds the window of version {}", count(version));
-    }
-    return detail_json(*window, group, limit);
+    query->tape = std::make_shared<const Tape>(std::move(job->tape));
+    tapes_.keep(query->tape);
+    next();
   };
-  query->reading =
-      archive_.steps(start, version, push, then(query, [=, this] { compute(query, describe); }));
+  query->reading = archive_.steps(from, version, push,
+                                  then(query, [=, this] { lane_->post([] {}, keep); }), !base);
 }
 
 void History::read_results(QueryRef query, const Range& range, std::function<void()> next) {

@@ -12,11 +12,15 @@
 #include "client/archive.hpp"
 #include "history/names.hpp"
 #include "history/outline.hpp"
+#include "history/tapes.hpp"
 #include "runtime/env.hpp"
 
 namespace comove::history {
 
 enum class Format { kJson, kCsv };
+
+/// Where to look when the version that was asked for has no result.
+enum class Fallback { kNone, kEarlier, kLater };
 
 struct Answer {
   enum class Status { kOk, kNotFound, kUnavailable };
@@ -56,8 +60,7 @@ class History {
   /// Takes each live result. Sizes and events of the recent past then need no gateway.
   void note(const wire::Result& result);
 
-  /// With `or_earlier`, the newest result at or before `version`.
-  void result(const std::string& view, Version version, bool or_earlier, Format format,
+  void result(const std::string& view, Version version, Fallback fallback, Format format,
               Reply reply);
   void results(const Range& range, Format format, Reply reply);
   void sizes(const Range& range, Reply reply);
@@ -72,6 +75,7 @@ class History {
     Handle reading;
     std::vector<wire::Result> results;
     std::vector<OutlinePtr> outlines;
+    std::shared_ptr<const Tape> tape;
   };
   using QueryRef = std::list<Query>::iterator;
 
@@ -85,11 +89,15 @@ class History {
 
   void read_results(QueryRef query, const Range& range, std::function<void()> next);
   void read_outlines(QueryRef query, const Range& range, std::function<void()> next);
-  void read_window(QueryRef query, const wire::Group& group, std::size_t limit, Version start);
+  /// Puts the window of `version` on the query's tape, reading only the steps that no kept tape
+  /// has.
+  void read_window(QueryRef query, Version version, std::function<void()> next);
+  void read_steps(QueryRef query, Version start, Version version, std::function<void()> next);
 
   Names names_;
   /// Each view's newest results, with none left out between the first and the last.
   std::map<std::string, std::deque<OutlinePtr>> recent_;
+  Tapes tapes_;
   Archive archive_;
   std::list<Query> queries_;
   std::unique_ptr<Lane> lane_;

@@ -47,6 +47,18 @@ std::optional<Version> version_parameter(const Target& target, std::string_view 
   return number ? std::optional{to_version(*number)} : std::nullopt;
 }
 
+history::Fallback fallback_of(const Target& target) {
+  const bool earlier = target.choice("or_earlier", "false", "true");
+  const bool later = target.choice("or_later", "false", "true");
+  if (earlier && later) {
+    throw Error("give or_earlier or or_later, not both");
+  }
+  if (earlier) {
+    return history::Fallback::kEarlier;
+  }
+  return later ? history::Fallback::kLater : history::Fallback::kNone;
+}
+
 /// A CSV document is offered as the file `name`.csv.
 history::Reply reply_to(const Api::Caller& caller, Format format = Format::kJson,
                         const std::string& name = {}) {
@@ -175,7 +187,7 @@ void Api::route_history(const Target& target, const std::string& view, const Cal
   const Version version = to_version(parse_number("the version", parts[2], 0, kMaxVersion));
   if (!is_group) {
     const auto name = fmt::format("comove-{}-{}", view, count(version));
-    return history_.result(view, version, target.choice("or_earlier", "false", "true"), format,
+    return history_.result(view, version, fallback_of(target), format,
                            reply_to(caller, format, name));
   }
   const auto id = parse_number("the group", parts[4], 0, std::numeric_limits<std::int64_t>::max());

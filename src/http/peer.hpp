@@ -17,10 +17,9 @@ class Peer : public std::enable_shared_from_this<Peer> {
   /// Every Peer that exists. They can outlive the server, inside the loop's unfinished handlers.
   using Registry = std::unordered_set<Peer*>;
 
-  Peer(screen::Transport::Socket socket, boost::asio::ssl::context* tls,
-       std::shared_ptr<Registry> registry)
-      : timer_(socket.get_executor()),
-        stream_(std::move(socket), tls),
+  Peer(screen::Transport transport, std::shared_ptr<Registry> registry)
+      : timer_(transport.get_executor()),
+        stream_(std::move(transport)),
         registry_(std::move(registry)) {
     registry_->insert(this);
   }

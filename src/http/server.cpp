@@ -7,6 +7,7 @@
 #include <boost/beast/http/write.hpp>
 
 #include "http/api.hpp"
+#include "http/handshakes.hpp"
 #include "http/peer.hpp"
 #include "http/stream.hpp"
 #include "screen/open_files.hpp"
@@ -24,22 +25,12 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   auto then(auto step) { return peer_->then(shared_from_this(), step); }
 
  public:
-  Exchange(std::shared_ptr<Peer> peer, Api& api, Publisher& publisher)
-      : peer_(std::move(peer)), api_(api), publisher_(publisher) {}
+  Exchange(std::shared_ptr<Peer> peer, Api& api, Publisher& publisher, Duration patience)
+      : peer_(std::move(peer)), api_(api), publisher_(publisher), patience_(patience) {}
 
-  void start() {
-    Transport::Tls* tls = peer_->transport().tls();
-    if (tls == nullptr) {
-      return read();
-    }
-    peer_->set_deadline(Server::kPatience);
-    tls->async_handshake(Transport::Tls::server, then([this] { read(); }));
-  }
-
- private:
   void read() {
     parser_.emplace().header_limit(Server::kMaxHeaderBytes);
-    peer_->set_deadline(Server::kPatience);
+    peer_->set_deadline(patience_);
     beast::http::async_read(peer_->transport(), buffer_, *parser_,
                             [this, self = shared_from_this()](error_code error, std::size_t) {
                               if (peer_->is_open()) {
@@ -48,6 +39,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
                             });
   }
 
+ private:
   void reject(error_code error) {
     const error_code ended = beast::http::error::end_of_stream;
     if (error == ended || error.category() != ended.category()) {
@@ -79,7 +71,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     if (parser_->get().method() == Verb::head) {
       response_.body().clear();
     }
-    peer_->set_deadline(Server::kPatience);
+    peer_->set_deadline(patience_);
     beast::http::async_write(peer_->transport(), response_, then([this, keep_alive] {
                                std::exchange(response_,
                                              {});  // An idle connection keeps no large body.
@@ -90,6 +82,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   std::shared_ptr<Peer> peer_;
   Api& api_;
   Publisher& publisher_;
+  Duration patience_;
   beast::flat_buffer buffer_{2 * Server::kMaxHeaderBytes};
   std::optional<beast::http::request_parser<beast::http::empty_body>> parser_;
   Response response_;
@@ -100,23 +93,33 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 struct Server::Parts {
   Api api;
   std::shared_ptr<Peer::Registry> peers = std::make_shared<Peer::Registry>();
+  std::optional<Handshakes> handshakes;
   Handle listener;
 };
 
-Server::Server(SystemEnv& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publisher)
+Server::Server(SystemEnv& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publisher,
+               Limits limits)
     : parts_(new Parts{{env, cluster, spec, publisher}}) {
   invariant(!cluster.credentials.secured() || env.server_tls() != nullptr,
             "a secured publisher has the cluster's key");
-  const std::size_t most = screen::reserve_sockets(kMaxConnections);
-  const auto admit = [this, &env, &publisher, most](Transport::Socket socket) {
-    if (parts_->peers->size() >= most) {
+  const auto serve = [this, &publisher, limits](Transport transport) {
+    auto peer = std::make_shared<Peer>(std::move(transport), parts_->peers);
+    std::make_shared<Exchange>(std::move(peer), parts_->api, publisher, limits.patience)->read();
+  };
+  if (env.server_tls() != nullptr) {
+    parts_->handshakes.emplace(limits.patience, serve);
+  }
+  const std::size_t most = screen::reserve_sockets(limits.connections);
+  const auto admit = [this, &env, serve, most](Transport::Socket socket) {
+    std::optional<Handshakes>& handshakes = parts_->handshakes;
+    if (parts_->peers->size() + (handshakes ? handshakes->pending() : 0) >= most) {
       return env.metrics().add("refused_connections", 1);
     }
     error_code ignored;  // If it has closed already, the first read will say so.
     // NOLINTNEXTLINE(bugprone-unused-return-value)
     socket.set_option(boost::asio::ip::tcp::no_delay{true}, ignored);
-    auto peer = std::make_shared<Peer>(std::move(socket), env.server_tls(), parts_->peers);
-    std::make_shared<Exchange>(std::move(peer), parts_->api, publisher)->start();
+    Transport transport{std::move(socket), env.server_tls()};
+    handshakes ? handshakes->add(std::move(transport)) : serve(std::move(transport));
   };
   parts_->listener = listen_tcp(env.io(), {spec.address.host, spec.http_port}, admit);
 }

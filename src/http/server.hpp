@@ -9,19 +9,23 @@
 
 namespace comove::http {
 
+struct Limits {
+  /// Further connections are closed at once. The limit on open files may lower this.
+  std::size_t connections = 20'000;
+  /// A connection is closed if a handshake, a request or an answer takes longer.
+  Duration patience = 30s;
+};
+
 /// Serves a publisher's screens on its HTTP port, on the node's own loop, with TLS if the cluster
-/// has credentials. All four arguments outlive it.
+/// has credentials. What it is given by reference outlives it.
 class Server {
  public:
-  /// Further connections are closed at once. The limit on open files may lower this.
-  static constexpr std::size_t kMaxConnections = 20'000;
   /// A longer request head is answered with 431. A request may have no body.
   static constexpr std::size_t kMaxHeaderBytes = 16 << 10;
-  /// A connection is closed if a handshake, a request or an answer takes longer.
-  static constexpr Duration kPatience = 30s;
 
   /// Throws Error if the port cannot be had or the cluster's names are malformed.
-  Server(SystemEnv& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publisher);
+  Server(SystemEnv& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publisher,
+         Limits limits = {});
   ~Server();
 
  private:

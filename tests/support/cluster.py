@@ -66,7 +66,8 @@ class LocalCluster:
         self._reservation.close()
 
     def start(self):
-        self._launch("up", "--data", self.folder, "--port", self.port, *self._flags)
+        flags = ["--data", self.folder, "--port", self.port, *self._flags]
+        self.supervisor = self._launch("up", *flags)
         self.run("status", "--wait", 60)
 
     def stop(self):

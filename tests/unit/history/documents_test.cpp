@@ -75,10 +75,26 @@ TEST(Detail, IsBoundedForALargeGroupAndALongWindow) {
   const WindowPtr window = zigzag(550, 1000, group);
   const auto detail = boost::json::parse(detail_json(*window, group, 10));
   EXPECT_EQ(detail.at("members").as_array().size(), 550);
-  EXPECT_EQ(detail.at("shown").at(9), "S495");
   EXPECT_EQ(detail.at("correlations").as_array().size(), 10);
   EXPECT_LE(detail.at("times").as_array().size(), kMaxPathSteps + 1);
   EXPECT_EQ(detail.at("paths_bp").at(0).as_array().back(), 1000);
+}
+
+TEST(Detail, TheSampleStaysWhenOtherMembersLeave) {
+  wire::Group group;
+  const WindowPtr window = zigzag(550, 20, group);
+  const auto shown = [&] {
+    return boost::json::parse(detail_json(*window, group, 10)).at("shown");
+  };
+  const boost::json::array before = shown().as_array();
+  wire::Group everyone = std::exchange(group, {});
+  for (int index = 0; index < everyone.members_size(); ++index) {
+    const boost::json::value member = everyone.members(index).c_str();
+    if (index % 2 == 0 || std::ranges::count(before, member) > 0) {
+      group.add_members(everyone.members(index));
+    }
+  }
+  EXPECT_EQ(shown(), before);
 }
 
 }  // namespace

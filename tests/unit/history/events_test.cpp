@@ -15,6 +15,7 @@ struct Listed {
   std::uint64_t id;
   std::string family;
   int size;
+  int first = 0;
 };
 
 /// The events of versions `from` to 400, on a list of three groups.
@@ -31,7 +32,7 @@ std::string events_of(const std::function<std::vector<Listed>(int version)>& scr
       wire::Group& group = *result.add_groups();
       group.set_id(listed.id);
       for (int member = 0; member < listed.size; ++member) {
-        group.add_members(fmt::format("{}{}", listed.family, member));
+        group.add_members(fmt::format("{}{}", listed.family, listed.first + member));
       }
     }
     outlines.push_back(outline_of(result));
@@ -50,12 +51,12 @@ std::vector<Listed> a_life(int version) {
 }
 
 TEST(Events, AGroupFormsGrowsAndBreaksUpOnceEach) {
-  EXPECT_EQ(events_of(a_life), "109: #4 0>20; 209: #4 20>40; 309: #4 40>0; ");
+  EXPECT_EQ(events_of(a_life), "114: #4 0>20; 214: #4 20>40; 314: #4 40>0; ");
 }
 
 TEST(Events, DoNotDependOnWhereTheRangeBegins) {
-  for (int from = 110; from <= 209; from += 9) {
-    EXPECT_EQ(events_of(a_life, from), "209: #4 20>40; 309: #4 40>0; ") << from;
+  for (int from = 115; from <= 214; from += 9) {
+    EXPECT_EQ(events_of(a_life, from), "214: #4 20>40; 314: #4 40>0; ") << from;
   }
 }
 
@@ -64,7 +65,7 @@ TEST(Events, AFlickeringStartIsOneEvent) {
     if (version < 100 || (version < 130 && version % 4 == 1)) return {};
     return {{static_cast<std::uint64_t>(std::min(version, 130)), "N", 20}};
   };
-  EXPECT_EQ(events_of(script), "139: #130 0>20; ");
+  EXPECT_EQ(events_of(script), "144: #130 0>20; ");
 }
 
 TEST(Events, NoiseInSizesIdsAndTheLastPlaceRaisesNone) {
@@ -93,11 +94,32 @@ TEST(Events, AGroupThatIsAbsorbedHasNotBrokenUp) {
     if (version < 100) return {{1, "A", 12}};
     return {{2, "A", 80}};
   };
-  EXPECT_EQ(events_of(script), "109: #2 12>80; ");
+  EXPECT_EQ(events_of(script), "114: #2 12>80; ");
+}
+
+TEST(Events, AGroupThatLeavesInPiecesBreaksUpOnceWhenTheLastHasGone) {
+  for (const int last : {110, 118}) {
+    const auto script = [last](int version) -> std::vector<Listed> {
+      if (version < 100) return {{1, "A", 60}};
+      if (version < 110) return {{1, "A", 30}, {2, "A", 20, 30}};
+      if (version < last) return {{2, "A", 20, 30}};
+      return {};
+    };
+    EXPECT_EQ(events_of(script), fmt::format("{}: #1 60>0; ", last + 14));
+  }
+}
+
+TEST(Events, AGroupThatArrivesInPiecesFormsOnce) {
+  const auto script = [](int version) -> std::vector<Listed> {
+    if (version < 100) return {};
+    if (version < 112) return {{1, "A", 30}, {2, "A", 20, 30}};
+    return {{1, "A", 60}};
+  };
+  EXPECT_EQ(events_of(script), "114: #1 0>60; ");
 }
 
 TEST(Events, NoneComeOfAWindowFillingUp) {
-  EXPECT_EQ(events_of(a_life, 1, 105), "209: #4 20>40; 309: #4 40>0; ");
+  EXPECT_EQ(events_of(a_life, 1, 105), "214: #4 20>40; 314: #4 40>0; ");
 }
 
 }  // namespace

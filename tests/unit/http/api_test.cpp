@@ -47,6 +47,7 @@ TEST_F(ApiTest, BadRequestsAreToldWhatIsWrong) {
       {"/v1/results?from=1&to=500", 400, "at most 120 steps"},
       {"/v1/events?from=9&to=5", 400, "is after"},
       {"/v1/results/1000?format=xls", 400, "json or csv"},
+      {"/v1/results/1?or_earlier=true&or_later=true", 400, "not both"},
       {"/v1/results/999", 404, "no result"},
       {"/v1/results/1000/groups/2", 404, "no group 2"},
       {"/v1/results/1000/groups/1?limit=201", 400, "1 to 200"},
@@ -74,6 +75,9 @@ TEST_F(ApiTest, LooksUpResultsByVersionAndRange) {
   for (const int version : {1000, 1001, 1005}) site.publish(to_version(version));
   EXPECT_EQ(json("/v1/results/1001").at("history"), true);
   EXPECT_EQ(json("/v1/results/1004?or_earlier=true").at("version"), 1001);
+  EXPECT_EQ(json("/v1/results/1002?or_later=true").at("version"), 1005);
+  EXPECT_EQ(json("/v1/results/7?or_later=true").at("version"), 1000);
+  EXPECT_EQ(site.get("/v1/results/1006?or_later=true").result(), Status::not_found);
   EXPECT_EQ(json("/v1/results?from=1001").at("results").as_array().size(), 2);
   const Response csv = site.get("/v1/results/1005?format=csv");
   EXPECT_THAT(std::string{csv[Field::content_disposition]}, HasSubstr("comove-default-1005.csv"));
@@ -112,6 +116,13 @@ TEST_F(ApiTest, DescribesAGroupFromTheLoggedSteps) {
   const auto detail = json("/v1/results/1009/groups/1");
   EXPECT_EQ(detail.at("paths_bp").at(2).at(300), 30);
   EXPECT_EQ(detail.at("correlations").at(0).at(2), 1);
+
+  site.publish(to_version(1010));
+  site.log.steps_sent = 0;
+  const auto next = json("/v1/results/1010/groups/1");
+  EXPECT_EQ(json("/v1/results/1009/groups/1"), detail);
+  EXPECT_EQ(site.log.steps_sent, 2) << "the new step, for its settings and for its returns";
+  EXPECT_EQ(json("/v1/results/1010/groups/1", 1), next) << "from a publisher that kept no window";
 }
 
 }  // namespace

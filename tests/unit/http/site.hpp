@@ -20,8 +20,9 @@ namespace comove::http {
 /// A stand-in log and two real publishers on loopback. They run while the test waits.
 class Site {
  public:
-  explicit Site(bool secured)
-      : cluster(make_cluster(secured)),
+  explicit Site(bool secured, Limits bounds = {})
+      : limits(bounds),
+        cluster(make_cluster(secured)),
         env(cluster.credentials),
         log(env, cluster, cluster.nodes[0]) {
     start(0);
@@ -61,9 +62,14 @@ class Site {
     return outcome.get();
   }
 
+  screen::Transport::Socket dial(std::size_t number = 0) {
+    screen::Transport::Socket socket{client_io_};
+    socket.connect({boost::asio::ip::address_v4::loopback(), port(number)});
+    return socket;
+  }
+
   screen::Transport connect(std::size_t number = 0) {
-    screen::Transport transport{screen::Transport::Socket{client_io_}, env.client_tls()};
-    transport.socket().connect({boost::asio::ip::address_v4::loopback(), port(number)});
+    screen::Transport transport{dial(number), env.client_tls()};
     if (transport.tls() != nullptr) transport.tls()->handshake(screen::Transport::Tls::client);
     return transport;
   }
@@ -89,6 +95,7 @@ class Site {
                 number);
   }
 
+  Limits limits;
   Cluster cluster;
   SystemEnv env;
   FakeLog log;
@@ -97,7 +104,7 @@ class Site {
   struct Node {
     Node(Site& site, const NodeSpec& spec)
         : publisher(site.env, site.cluster, spec),
-          server(site.env, site.cluster, spec, publisher) {}
+          server(site.env, site.cluster, spec, publisher, site.limits) {}
     Publisher publisher;
     Server server;
   };

@@ -51,6 +51,9 @@ class FakeLog final : public Role {
 
   std::vector<wire::Step> steps;
   int queries = 0;
+  int steps_sent = 0;
+  /// Queries are counted and not answered.
+  bool mute = false;
 
  private:
   void follow(Link& caller, const wire::Follow& request) {
@@ -65,6 +68,7 @@ class FakeLog final : public Role {
 
   void answer(Link& caller, const wire::Query& query) {
     ++queries;
+    if (mute) return;
     wire::Message message;
     wire::Page& page = *message.mutable_archive()->mutable_page();
     page.set_id(query.id());
@@ -72,6 +76,7 @@ class FakeLog final : public Role {
       if (query.kind() == wire::Query::STEPS && query.from() <= step.version() &&
           step.version() <= query.to()) {
         *page.add_steps() = step;
+        ++steps_sent;
       }
     }
     for (const wire::Message& stored : results_) {

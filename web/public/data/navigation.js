@@ -69,8 +69,9 @@ export class Navigation {
 
   /** @param {number} steps Negative for back. Empty stretches, such as nights, are jumped. */
   step(steps) {
-    const from = this.#past?.version ?? this.#live.scene.result?.version;
-    if (from === undefined || (steps > 0 && !this.#past)) return;
+    const { result, stale } = this.#live.scene;
+    const from = this.#past?.version ?? result?.version ?? stale?.last_version;
+    if (!from || (steps > 0 && !this.#past)) return;
     const at = Math.max(0, from + steps * this.#cluster.step);
     if (this.#past) this.#seek(at, steps > 0 ? "later" : "earlier");
     else this.go({ at });

@@ -103,6 +103,7 @@ export class Stream {
       this.skipTo(message.to, message.reason);
     } else if (message.type === "stale") {
       link.stale = message.reason;
+      this.lastResult ||= message.last_version;
     } else if (message.time_ms && link.probing) {
       link.probing = false;
       this.offsets = [message.time_ms - link.probed, ...this.offsets].slice(0, OFFSETS_KEPT);

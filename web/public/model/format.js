@@ -6,6 +6,7 @@ const ZONE = new Intl.DateTimeFormat("en-US", { timeZoneName: "short" });
 const WHOLE = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
 const COMPACT = new Intl.NumberFormat("en-US", {
   notation: "compact",
+  minimumSignificantDigits: 3,
   maximumSignificantDigits: 3,
 });
 
@@ -59,7 +60,7 @@ export const counted = (value, noun) => `${whole(value)} ${noun}${value === 1 ? 
 export const percent = (share) => `${Math.round(100 * share)}%`;
 
 /** @param {number} value */
-export const money = (value) => COMPACT.format(Math.round(value));
+export const money = (value) => (Math.abs(value) < 1000 ? WHOLE : COMPACT).format(value);
 
 /**
  * @param {number} value

@@ -10,7 +10,7 @@ const SIDE = 1000;
  */
 export function ticks(low, high) {
   const [from, to] = [Math.min(low, 0), Math.max(high, 0)];
-  const rough = Math.max(to - from, 1) / 6;
+  const rough = Math.max(to - from, 1) / 8;
   const power = 10 ** Math.floor(Math.log10(rough));
   const gap = power * ([1, 2, 5].find((factor) => factor * power >= rough) ?? 10);
   const first = Math.floor(from / gap);

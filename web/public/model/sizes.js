@@ -13,7 +13,9 @@ export class Sizes {
   advance({ version, step, groups }) {
     this.#newest = version;
     this.#step = step;
-    this.fill([{ version, groups: groups.map(({ id, members }) => ({ id, size: members.length })) }]);
+    this.fill([
+      { version, groups: groups.map(({ id, members }) => ({ id, size: members.length })) },
+    ]);
   }
 
   /** @param {SizesAt[]} earlier */

@@ -124,7 +124,9 @@ function valueOf({ cells, line }, { headings, symbol, amount, price, side }, mar
     if (!text) throw new FileError(`“${headings.cells[column]}” is empty.`, line);
     const value = parseNumber(text, mark);
     if (value !== null) return value;
-    const why = markOf(text) ? `does not use “${mark}” for decimals, as others do` : "is not a number";
+    const why = markOf(text)
+      ? `does not use “${mark}” for decimals, as others do`
+      : "is not a number";
     throw new FileError(`“${text}” ${why}.`, line);
   };
   const unit = price < 0 ? 1 : number(price);
@@ -134,5 +136,8 @@ function valueOf({ cells, line }, { headings, symbol, amount, price, side }, mar
   if (!direction) return value;
   if (SIDES.short.test(direction)) return -Math.abs(value);
   if (SIDES.long.test(direction) && value >= 0) return value;
-  throw new FileError(`the side “${direction}” does not fit ${cells[amount]}; use Long or Short.`, line);
+  throw new FileError(
+    `the side “${direction}” does not fit ${cells[amount]}; use Long or Short.`,
+    line,
+  );
 }

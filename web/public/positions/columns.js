@@ -18,13 +18,36 @@ import { FileError, SEPARATORS, rowsOf } from "./table.js";
 const MAX_TITLE_ROWS = 50;
 
 // In each list the earlier heading wins.
-const SYMBOL = ["symbol", "ticker", "tickersymbol", "sym", "instrument", "code", "security", "stock"];
-const VALUE = ["netexposure", "exposure", "marketvalue", "mktvalue", "mktval", "mv", "netvalue"]
-  .concat(["currentvalue", "positionvalue", "value", "notional"]);
+const SYMBOL = [
+  "symbol",
+  "ticker",
+  "tickersymbol",
+  "sym",
+  "instrument",
+  "code",
+  "security",
+  "stock",
+];
+const VALUE = [
+  "netexposure",
+  "exposure",
+  "marketvalue",
+  "mktvalue",
+  "mktval",
+  "mv",
+  "netvalue",
+].concat(["currentvalue", "positionvalue", "value", "notional"]);
 const SHARES = ["quantity", "qty", "shares", "units"];
 const EITHER = ["position", "netposition", "pos", "net", "holding", "amount", "size"];
-const PRICE = ["lastprice", "marketprice", "currentprice", "markprice", "price", "last", "mark"]
-  .concat(["closeprice", "close", "px"]);
+const PRICE = [
+  "lastprice",
+  "marketprice",
+  "currentprice",
+  "markprice",
+  "price",
+  "last",
+  "mark",
+].concat(["closeprice", "close", "px"]);
 const SIDE = ["side", "longshort", "ls", "direction"];
 
 /**

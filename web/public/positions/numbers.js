@@ -10,7 +10,10 @@ const GROUPED = /^[1-9]\d{0,2}[.,]\d{3}$/;
  * @returns {{negative: boolean, digits: string}} Without sign, currency, spaces or apostrophes.
  */
 function strip(text) {
-  const bare = text.replace(CURRENCY, "").replace(/[\s'’]/g, "").replace(/[−–]/g, "-");
+  const bare = text
+    .replace(CURRENCY, "")
+    .replace(/[\s'’]/g, "")
+    .replace(/[−–]/g, "-");
   const short = /^\((.*)\)$|^-(.*)$|^(.*)-$/.exec(bare);
   return { negative: !!short, digits: short ? short.slice(1).join("") : bare.replace(/^\+/, "") };
 }
@@ -43,7 +46,11 @@ export function parseNumber(text, mark) {
   if (negative && digits === "") return 0;
   const plain = mark === "." ? digits : digits.replace(/[.,]/g, (c) => (c === "." ? "," : "."));
   // Thousands come in threes, or in India in twos before the last three.
-  if (!/^(?:\d*|[1-9]\d{0,2}(?:,\d{3})+|[1-9]\d?(?:,\d{2})+,\d{3})(?:\.\d*)?(?:e[+-]?\d+)?$/i.test(plain)) {
+  if (
+    !/^(?:\d*|[1-9]\d{0,2}(?:,\d{3})+|[1-9]\d?(?:,\d{2})+,\d{3})(?:\.\d*)?(?:e[+-]?\d+)?$/i.test(
+      plain,
+    )
+  ) {
     return null;
   }
   const size = Number.parseFloat(plain.replaceAll(",", ""));

@@ -89,12 +89,11 @@ export class GroupPanel {
 }
 
 /** @param {Findings} findings */
-function summary({ group, result }) {
+function summary({ group }) {
   return [
     counted(group.members.length, "member"),
-    `correlation ${group.mean_correlation.toFixed(2)}`,
+    `corr. ${group.mean_correlation.toFixed(2)}`,
     `${signed(group.return_bp)} bp`,
-    `since ${moment(group.since, result.version)}`,
   ].join("  ·  ");
 }
 

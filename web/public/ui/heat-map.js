@@ -47,7 +47,9 @@ export class HeatMap {
     const order = steadySeriation(this.#symbols, shown, correlations);
     this.#symbols = order.map((row) => shown[row]);
     this.#matrix = order.map((row) => order.map((column) => correlations[row][column]));
-    const strongest = Math.max(...this.#matrix.map((cells, row) => Math.max(...cells.slice(0, row))));
+    const strongest = Math.max(
+      ...this.#matrix.map((cells, row) => Math.max(...cells.slice(0, row))),
+    );
     const top = Math.min(1, Math.ceil(Math.max(strongest, threshold + 0.05) * 10) / 10);
     this.#paint(threshold, top);
     setTexts(this.#root, { low: threshold.toFixed(2), high: top.toFixed(2) });

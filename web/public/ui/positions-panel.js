@@ -51,7 +51,11 @@ export class PositionsPanel {
       bars,
       ({ id }) => id,
       (row, bar) => {
-        setTexts(row, { id: `#${bar.id}`, held: whole(bar.held), share: percent(bar.gross / gross) });
+        setTexts(row, {
+          id: `#${bar.id}`,
+          held: whole(bar.held),
+          share: percent(bar.gross / gross),
+        });
         setAttributes(row, { title: `Long ${whole(bar.long)}, short ${whole(bar.short)}` });
         part(row, "long").style.width = `${(50 * bar.long) / widest}%`;
         part(row, "short").style.width = `${(50 * bar.short) / widest}%`;

@@ -1,0 +1,2 @@
+add_executable(events_score score.cpp)
+target_link_libraries(events_score PRIVATE comove::history)

@@ -1,0 +1,99 @@
+import json
+import os
+import shutil
+
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.action_chains import ActionChains
+from selenium.webdriver.common.by import By
+
+from support.cluster import wait_for
+
+FLAGS = [
+    "--headless",
+    "--window-size=1500,1000",
+    "--disable-gpu",
+    "--disable-quic",
+    "--disable-dev-shm-usage",
+    "--no-first-run",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-sync",
+    "--no-proxy-server",
+]
+
+RECORD_FRAMES = """
+window.frames_seen = [];
+new MutationObserver(() => frames_seen.push({
+  state: document.body.dataset.state,
+  version: Number(document.body.dataset.version),
+  notices: [...document.querySelectorAll("#notices li")].map((item) => item.dataset.key),
+})).observe(document.body, {attributes: true});
+"""
+
+
+def program(name):
+    path = shutil.which(name)
+    assert path, f"{name} is not on PATH; scripts/test installs it"
+    return path
+
+
+class Page:
+    """A tab of headless Chromium."""
+
+    def __init__(self, downloads):
+        options = webdriver.ChromeOptions()
+        options.binary_location = program("chromium")
+        for flag in FLAGS + ["--no-sandbox"] * (os.geteuid() == 0):
+            options.add_argument(flag)
+        options.accept_insecure_certs = True  # A test cluster has an authority of its own.
+        options.set_capability("goog:loggingPrefs", {"browser": "ALL", "performance": "ALL"})
+        options.add_experimental_option("prefs", {"download.default_directory": str(downloads)})
+        self.driver = webdriver.Chrome(service=Service(program("chromedriver")), options=options)
+        self.run = self.driver.execute_script
+
+    def open(self, cluster, query="", state="live"):
+        self.driver.get(f"http://127.0.0.1:{cluster.port}/{query}")
+        wait_for(lambda: self.state() == state and self.version())
+
+    def state(self):
+        return self.run("return document.body.dataset.state")
+
+    def version(self):
+        return self.run("return Number(document.body.dataset.version)")
+
+    def await_versions(self, count):
+        wanted = self.version() + count
+        wait_for(lambda: self.version() >= wanted)
+
+    def texts(self, selector):
+        script = "return [...document.querySelectorAll(arguments[0])].map((e) => e.textContent)"
+        return self.run(script, selector)
+
+    def text(self, selector):
+        return " ".join(self.texts(selector))
+
+    def await_text(self, selector, part):
+        wait_for(lambda: part in self.text(selector))
+
+    def element(self, selector):
+        return self.driver.find_element(By.CSS_SELECTOR, selector)
+
+    def press(self, *keys):
+        ActionChains(self.driver).send_keys(*keys).perform()
+
+    def record_frames(self):
+        """Returns a function that gives every state and version shown from now on."""
+        self.run(RECORD_FRAMES)
+        return lambda: self.run("return frames_seen")
+
+    def traffic(self):
+        """The network events since the last call, as (method, parameters)."""
+        log = self.driver.get_log("performance")
+        events = [json.loads(entry["message"])["message"] for entry in log]
+        return [(e["method"], e["params"]) for e in events if e["method"].startswith("Network.")]
+
+    def faults(self):
+        """Uncaught exceptions and breaches of the page's policy since the last call."""
+        log = self.driver.get_log("browser")
+        return [e for e in log if e["level"] == "SEVERE" and e["source"] != "network"]

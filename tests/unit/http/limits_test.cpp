@@ -1,0 +1,98 @@
+#include <utility>
+
+#include <gtest/gtest.h>
+
+#include <list>
+
+#include "history/history.hpp"
+#include "unit/http/site.hpp"
+
+namespace comove::http {
+namespace {
+
+using screen::Transport;
+
+/// Whether the server has hung up. What it sent first is discarded.
+bool has_ended(Transport::Socket& socket) {
+  std::array<char, 4096> bytes{};
+  boost::system::error_code error;
+  socket.non_blocking(true);
+  while (!error) socket.read_some(boost::asio::buffer(bytes), error);
+  return error != boost::asio::error::would_block;
+}
+
+Transport ask(Site& site, std::string_view target, std::string_view rest = "\r\n") {
+  return site.meanwhile([&] {
+    Transport transport = site.connect();
+    const auto text = fmt::format("GET {} HTTP/1.1\r\nHost: 127.0.0.1\r\n{}", target, rest);
+    transport.tls() != nullptr ? boost::asio::write(*transport.tls(), boost::asio::buffer(text))
+                               : boost::asio::write(transport.socket(), boost::asio::buffer(text));
+    return transport;
+  });
+}
+
+/// With and without TLS.
+class LimitsTest : public testing::TestWithParam<bool> {};
+
+TEST_P(LimitsTest, AConnectionBeyondTheCapIsClosedUntilAnotherLeaves) {
+  Site site{GetParam(), {.connections = 3}};
+  std::list<Transport::Socket> sockets;
+  for (int opened = 0; opened < 4; ++opened) sockets.push_back(site.dial());
+  site.run_until([&] { return has_ended(sockets.back()); });
+  EXPECT_EQ(std::ranges::count_if(sockets, has_ended), 1);
+
+  sockets.front().shutdown(Transport::Socket::shutdown_send);
+  site.run_until([&] { return has_ended(sockets.front()); });
+  EXPECT_EQ(site.get("/").result(), Status::ok);
+}
+
+TEST_P(LimitsTest, SilentHalfSpokenAndIdleConnectionsAreClosedButAStreamIsNot) {
+  Site site{GetParam(), {.patience = 1s}};
+  const std::string token = "Authorization: Bearer " + site.cluster.credentials.view_token + "\r\n";
+  Transport stream = ask(site, "/v1/stream", token + kUpgrade + "\r\n");
+  Transport::Socket silent = site.dial();
+  Transport half_spoken = ask(site, "/", "");
+  Transport idle = ask(site, "/");
+  site.run_until([&] {
+    return has_ended(silent) && has_ended(half_spoken.socket()) && has_ended(idle.socket());
+  });
+  EXPECT_FALSE(has_ended(stream.socket()));
+}
+
+TEST_P(LimitsTest, StoppingClosesConnectionsThatHaveNotSpoken) {
+  Site site{GetParam()};
+  Transport::Socket silent = site.dial();
+  EXPECT_EQ(site.get("/").result(), Status::ok);
+  site.stop(0);
+  site.run_until([&] { return has_ended(silent); });
+}
+
+INSTANTIATE_TEST_SUITE_P(, LimitsTest, testing::Bool());
+
+TEST(Limits, HistoryQueriesBeyondTheCapsAreRefusedAndLiveOnesAreNot) {
+  Site site{false};
+  site.publish(to_version(1000));
+  site.log.mute = true;
+  std::list<Transport> waiting;
+  const auto fill_up_to = [&](std::size_t most, std::string_view target) {
+    while (waiting.size() < most) waiting.push_back(ask(site, target));
+    EXPECT_EQ(site.get("/v1/cluster").result(), Status::ok);
+    const Response refused = site.get(target);
+    EXPECT_EQ(refused.result(), Status::service_unavailable);
+    EXPECT_EQ(refused[Field::retry_after], "1");
+    EXPECT_NE(refused.body().find("too many"), std::string::npos) << refused.body();
+  };
+  fill_up_to(history::History::kMaxHeavyQueries, "/v1/results");
+  EXPECT_EQ(site.get("/v1/sizes").result(), Status::ok);
+  fill_up_to(history::History::kMaxQueries, "/v1/results/1000");
+
+  site.log.mute = false;
+  site.run_until([&] {
+    return std::ranges::all_of(waiting,
+                               [](Transport& one) { return one.socket().available() > 0; });
+  });
+  EXPECT_EQ(site.get("/v1/results").result(), Status::ok);
+}
+
+}  // namespace
+}  // namespace comove::http
