@@ -105,7 +105,7 @@ TEST_F(ApiTest, DescribesAGroupFromTheLoggedSteps) {
   for (int version = 1000; version <= 1010; ++version) {
     wire::Step& step = site.log.steps.emplace_back();
     step.set_version(version);
-    step.set_previous(version - 1);
+    step.set_previous(version > 1000 ? version - 1 : 0);
     *step.mutable_settings() = site.cluster.settings;
     for (int index = 0; index < 3; ++index) {
       step.add_returns(1000 * (index + 1));
