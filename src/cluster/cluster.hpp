@@ -58,7 +58,8 @@ struct Tuning {
   std::uint32_t stripes = 1;
   /// The most children that a relay is assigned.
   std::uint32_t fan_out = 16;
-  /// How long a searcher works on a version before it reports.
+  /// How long after a round starts a searcher reports. This and the next are for 4,000 instruments,
+  /// and are stretched for more (farm/schedule.hpp).
   Duration search_budget = 15ms;
   /// How long after that a judge waits for reports.
   Duration report_wait = 20ms;

@@ -1,10 +1,59 @@
 #include "correlation/digest.hpp"
 
+#include <bit>
+
 #include "base/random.hpp"
 #include "graph/edge_set.hpp"
 
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "correlation/digest.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace comove::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+/// The exclusive or of mix(key + keys[column]) over the columns set in `size` whole words.
+std::uint64_t hash_words(std::uint64_t key, const std::uint64_t* keys, const std::uint64_t* words,
+                         std::size_t size) {
+  const hn::CappedTag<std::uint64_t, 8> tag;
+  auto hashes = hn::Zero(tag);
+  for (std::size_t column = 0; column < 64 * size; column += hn::Lanes(tag)) {
+    const std::uint8_t bits[8] = {static_cast<std::uint8_t>(words[column / 64] >> column % 64)};
+    auto x = hn::Add(hn::Set(tag, key), hn::LoadU(tag, keys + column));
+    x = hn::Mul(hn::Xor(x, hn::ShiftRight<30>(x)), hn::Set(tag, kMixFactors[0]));
+    x = hn::Mul(hn::Xor(x, hn::ShiftRight<27>(x)), hn::Set(tag, kMixFactors[1]));
+    x = hn::Xor(x, hn::ShiftRight<31>(x));
+    hashes = hn::Xor(hashes, hn::IfThenElseZero(hn::LoadMaskBits(tag, bits), x));
+  }
+  std::uint64_t lanes[8] = {};
+  hn::StoreU(hashes, tag, lanes);
+  std::uint64_t hash = 0;
+  for (const std::uint64_t lane : lanes) hash ^= lane;
+  return hash;
+}
+
+}  // namespace comove::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
 namespace comove {
 namespace {
+
+HWY_EXPORT(hash_words);
+
+std::uint64_t hash_bitmap(std::uint64_t key, const std::uint64_t* keys,
+                          std::span<const std::uint64_t> bitmap) {
+  // The last word may reach past the keys.
+  const std::size_t last = bitmap.size() - 1;
+  std::uint64_t hash = HWY_DYNAMIC_DISPATCH(hash_words)(key, keys, bitmap.data(), last);
+  for (std::uint64_t word = bitmap[last]; word != 0; word &= word - 1) {
+    hash ^= mix(key + keys[64 * last + std::countr_zero(word)]);
+  }
+  return hash;
+}
 
 /// The constant keeps leading zeros from vanishing, since mix(0) is 0.
 constexpr std::uint64_t fold(std::uint64_t hash, std::uint64_t next) {
@@ -31,6 +80,10 @@ std::uint64_t hash_edge_set(std::string_view bytes, const Symbols& symbols) {
   std::uint64_t hash = 0;
   for (EdgeSetReader reader(bytes, symbols.keys.size()); reader.next();) {
     const std::uint64_t key = symbols.keys[reader.row()];
+    if (!reader.bitmap().empty()) {
+      hash ^= hash_bitmap(key, symbols.keys.data(), reader.bitmap());
+      continue;
+    }
     for (const Vertex column : reader.columns()) hash ^= mix(key + symbols.keys[column]);
   }
   return hash;
@@ -47,3 +100,4 @@ std::uint64_t digest(const Window& window, std::uint64_t graph_hash) {
 }
 
 }  // namespace comove
+#endif

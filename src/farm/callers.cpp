@@ -32,6 +32,11 @@ bool Callers::keeps_up(const std::string& name) const {
   return links_.at(name)->backlog_bytes() <= kMaxBacklogBytes;
 }
 
+bool Callers::flushed(const std::string& name) const {
+  const auto found = links_.find(name);
+  return found == links_.end() || found->second->backlog_bytes() == 0;
+}
+
 void Callers::broadcast(const wire::Frame& frame) {
   for (const auto& [name, link] : links_) {
     if (keeps_up(name)) link->send(frame);

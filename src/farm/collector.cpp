@@ -15,9 +15,10 @@ constexpr std::uint32_t kMaxSearchers = 1'000'000;
 
 }  // namespace
 
-void Collector::open(const GraphCopy& copy, const std::vector<std::string>& reporters) {
+void Collector::open(const GraphCopy& copy, const std::vector<std::string>& reporters,
+                     Instant deadline) {
   version_ = copy.version();
-  deadline_ = env_.now() + patience_;
+  deadline_ = deadline;
   pool_.emplace(copy.graph(), copy.rules());
   searchers_ = 0;
   for (auto& [name, reporter] : reporters_) {
@@ -30,7 +31,7 @@ void Collector::open(const GraphCopy& copy, const std::vector<std::string>& repo
     }
   }
   for (const std::string& name : reporters) reporters_[name].expected = true;
-  timer_ = env_.after(patience_, [this] {
+  timer_ = env_.after(std::max(deadline - env_.now(), 0ns), [this] {
     env_.metrics().add("report_deadlines", 1);
     // On a busy core reports may have arrived unread, and this lets them in first.
     timer_ = env_.after(0ns, on_due_);

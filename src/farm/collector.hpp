@@ -30,11 +30,10 @@ struct Tally {
 class Collector {
  public:
   /// `on_due` is called at most once a round, and should close() it.
-  Collector(Env& env, Duration patience, std::function<void()> on_due)
-      : env_(env), patience_(patience), on_due_(std::move(on_due)) {}
+  Collector(Env& env, std::function<void()> on_due) : env_(env), on_due_(std::move(on_due)) {}
 
   /// Starts the round for `copy`, which must not change until close().
-  void open(const GraphCopy& copy, const std::vector<std::string>& reporters);
+  void open(const GraphCopy& copy, const std::vector<std::string>& reporters, Instant deadline);
   bool is_open() const { return pool_.has_value(); }
   Tally close();
 
@@ -65,7 +64,6 @@ class Collector {
   void check_due();
 
   Env& env_;
-  Duration patience_;
   std::function<void()> on_due_;
   std::map<std::string, Reporter> reporters_;
   Version version_;

@@ -1,6 +1,8 @@
 #include "farm/graph_copy.hpp"
 
+#include <map>
 #include <string_view>
+#include <vector>
 
 #include "base/error.hpp"
 #include "correlation/digest.hpp"
@@ -30,18 +32,21 @@ void GraphCopy::apply_parts(const wire::GraphUpdate& update, const Symbols* symb
     throw Error("version {} has {} instruments in the log but {} in its graph", update.version(),
                 symbols->names.size(), graph_.size());
   }
-  const auto flip = [&](std::string_view pairs) {
-    apply_edge_set(pairs, graph_);
-    if (symbols != nullptr) hash_ ^= hash_edge_set(pairs, *symbols);
-  };
+  std::map<std::uint32_t, std::string> replaced;
+  std::vector<std::string_view> sets;
   for (const wire::GraphUpdate::Part& part : update.parts()) {
-    if (part.stripe() >= stripes_) {
-      throw Error("an update has stripe {}, but the cluster file has {}", part.stripe(), stripes_);
+    const std::uint32_t stripe = part.stripe();
+    if (stripe >= stripes_) {
+      throw Error("an update has stripe {}, but the cluster file has {}", stripe, stripes_);
     }
-    if (part.replaces() && update.base() != 0)
-      flip(encode_edges(graph_, {part.stripe(), stripes_}));
-    flip(part.flips());
+    if (part.replaces() && update.base() != 0 && !replaced.contains(stripe)) {
+      sets.emplace_back(replaced[stripe] = encode_edges(graph_, {stripe, stripes_}));
+    }
+    sets.emplace_back(part.flips());
   }
+  apply_edge_sets(sets, graph_);
+  if (symbols == nullptr) return;
+  for (const std::string_view pairs : sets) hash_ ^= hash_edge_set(pairs, *symbols);
 }
 
 wire::GraphUpdate GraphCopy::snapshot(const std::string& view) const {

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/quote.hpp"
+#include "farm/schedule.hpp"
 #include "groups/pool.hpp"
 #include "wire/settings.hpp"
 
@@ -73,8 +74,9 @@ wire::Frame report_frame(wire::Cliques cliques, std::uint32_t searchers) {
   return wire::encode(message);
 }
 
-wire::Frame published_frame(wire::Cliques cliques) {
+wire::Frame published_frame(wire::Cliques cliques, Instant now) {
   wire::Message message;
+  message.mutable_farm()->set_sent_ns(count(now));
   *message.mutable_farm()->mutable_published() = std::move(cliques);
   return wire::encode(message);
 }
@@ -85,10 +87,15 @@ wire::Frame snapshot_request_frame(const std::string& view) {
   return wire::encode(message);
 }
 
-wire::Frame update_frame(const wire::GraphUpdate& update) {
+wire::Frame update_frame(wire::GraphUpdate& update, Instant started_at, Instant now) {
+  update.set_started_ns(count(started_at));
   wire::Message message;
-  *message.mutable_farm()->mutable_graph_update() = update;
-  return wire::encode(message);
+  message.mutable_farm()->set_sent_ns(count(now));
+  // Lent to the message, since it may be a hundred megabytes.
+  message.mutable_farm()->mutable_graph_update()->Swap(&update);
+  wire::Frame frame = wire::encode(message);
+  message.mutable_farm()->mutable_graph_update()->Swap(&update);
+  return frame;
 }
 
 void check_update(const wire::StripeUpdate& update) { check_shared_fields(update); }

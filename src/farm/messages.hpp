@@ -25,9 +25,10 @@ wire::Cliques pack_cliques(const std::string& view, Version version,
 std::vector<Clique> unpack_cliques(const wire::Cliques& message);
 
 wire::Frame report_frame(wire::Cliques cliques, std::uint32_t searchers);
-wire::Frame published_frame(wire::Cliques cliques);
+wire::Frame published_frame(wire::Cliques cliques, Instant now);
 wire::Frame snapshot_request_frame(const std::string& view);
-wire::Frame update_frame(const wire::GraphUpdate& update);
+/// `update` is as it was afterwards, but for its start.
+wire::Frame update_frame(wire::GraphUpdate& update, Instant started_at, Instant now);
 
 /// Throws Error unless the fields that the two kinds of update share are in range.
 void check_update(const wire::StripeUpdate& update);

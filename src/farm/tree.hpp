@@ -24,8 +24,8 @@ class Tree {
   /// siblings and never lie below the node. Empty for a root, or if there is no relay.
   std::vector<Address> parents(const NodeSpec& node) const;
 
-  /// How long a relay or judge waits for reports once it has a version's graph. Each level waits
-  /// less than the one above, so that one late searcher does not make its whole branch late.
+  /// How long a relay or judge waits for reports from the start of a round, before stretch(). Each
+  /// level waits less than the one above, so that a late searcher does not make its branch late.
   Duration patience(const NodeSpec& node) const;
 
  private:

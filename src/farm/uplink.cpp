@@ -16,10 +16,11 @@ Uplink::Uplink(Env& env, const Cluster& cluster, const NodeSpec& self, Handlers 
   if (parents.empty()) throw Error("{} needs a relay, but the cluster file has none", self.name);
   foster_addresses_.assign(parents.begin() + 1, parents.end());
   Dialer::Handlers from_home{
+      .on_open = [this] { home_clock_ = {}; },
       .on_message =
           [this](wire::Message& message) {
             if (message.farm().has_graph_update()) foster_.reset();
-            receive(*home_, message);
+            receive(*home_, home_clock_, *message.mutable_farm());
           },
       .on_close = [this](std::string_view) { dial_foster_parents(); },
   };
@@ -38,22 +39,31 @@ std::string Uplink::describe() const {
 void Uplink::dial_foster_parents() {
   if (foster_ || foster_addresses_.empty()) return;
   Dialer::Handlers handlers{
-      .on_open = [this] { env_.metrics().add("foster_parents", 1); },
-      .on_message = [this](wire::Message& message) { receive(*foster_, message); },
+      .on_open =
+          [this] {
+            foster_clock_ = {};
+            env_.metrics().add("foster_parents", 1);
+          },
+      .on_message =
+          [this](wire::Message& message) {
+            receive(*foster_, foster_clock_, *message.mutable_farm());
+          },
   };
   foster_ = std::make_unique<Dialer>(env_, foster_addresses_, hello_, handlers);
 }
 
-void Uplink::receive(Dialer& from, wire::Message& message) {
-  if (message.farm().has_published()) {
-    return handlers_.on_published(*message.mutable_farm()->mutable_published());
-  }
-  if (!message.farm().has_graph_update()) throw Error("expected a graph or its published groups");
-  const wire::GraphUpdate& update = message.farm().graph_update();
+void Uplink::receive(Dialer& from, ParentClock& clock, wire::FarmMessage& message) {
+  const Instant now = env_.now();
+  clock.observe(message.sent_ns(), now);
+  if (message.has_published()) return handlers_.on_published(*message.mutable_published());
+  if (!message.has_graph_update()) throw Error("expected a graph or its published groups");
+  wire::GraphUpdate& update = *message.mutable_graph_update();
   check_update(update);
   const std::int64_t held = count(handlers_.version_held(update.view()));
   if (update.version() <= held) return;
-  if (update.base() == 0 || update.base() == held) return handlers_.on_update(update);
+  if (update.base() == 0 || update.base() == held) {
+    return handlers_.on_update(update, clock.translate(update.started_ns(), now));
+  }
   from.send(snapshot_request_frame(update.view()));
   env_.metrics().add("snapshots_requested", 1);
 }

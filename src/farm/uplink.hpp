@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/cluster.hpp"
+#include "farm/schedule.hpp"
 #include "runtime/dialer.hpp"
 #include "runtime/env.hpp"
 
@@ -18,8 +19,8 @@ class Uplink {
   struct Handlers {
     /// The version of the view's graph that the node holds, or 0.
     std::function<Version(const std::string& view)> version_held;
-    /// A newer version, as a snapshot or based on the one held.
-    std::function<void(const wire::GraphUpdate&)> on_update;
+    /// A newer version, as a snapshot or based on the one held, and when its round started.
+    std::function<void(wire::GraphUpdate&, Instant started_at)> on_update;
     std::function<void(wire::Cliques&)> on_published;
   };
 
@@ -36,12 +37,14 @@ class Uplink {
  private:
   Dialer* parent() const { return foster_ && foster_->is_open() ? foster_.get() : home_.get(); }
   void dial_foster_parents();
-  void receive(Dialer& from, wire::Message& message);
+  void receive(Dialer& from, ParentClock& clock, wire::FarmMessage& message);
 
   Env& env_;
   wire::Hello hello_;
   Handlers handlers_;
   std::vector<Address> foster_addresses_;
+  ParentClock home_clock_;
+  ParentClock foster_clock_;
   std::unique_ptr<Dialer> home_;
   std::unique_ptr<Dialer> foster_;
 };

@@ -13,6 +13,10 @@ static_assert(std::endian::native == std::endian::little, "bitmaps are copied fr
 
 constexpr std::size_t kMaxNumberBytes = 3;
 
+/// Edge sets with more than a byte for this many of the matrix's bits are applied by rewriting it.
+constexpr std::uint64_t kBitsPerDenseByte = 150;
+constexpr std::size_t kFlipBatch = 2048;
+
 constexpr std::size_t bitmap_bytes(Vertex row) { return (row + 7) / 8; }
 
 char* write_number(char* out, std::uint32_t number) {
@@ -24,6 +28,27 @@ char* write_number(char* out, std::uint32_t number) {
 void append_number(std::string& bytes, std::uint32_t number) {
   char digits[5];
   bytes.append(digits, write_number(digits, number));
+}
+
+void flip_in_batches(std::span<const std::string_view> sets, Graph& graph) {
+  std::vector<Edge> batch(kFlipBatch + graph.size());
+  std::size_t size = 0;
+  for (const std::string_view bytes : sets) {
+    for (EdgeSetReader reader(bytes, graph.size()); reader.next();) {
+      const Vertex row = reader.row();
+      for (const Vertex column : reader.columns()) batch[size++] = {row, column};
+      if (size >= kFlipBatch) graph.flip({batch.data(), std::exchange(size, 0)});
+    }
+  }
+  graph.flip({batch.data(), size});
+}
+
+void flip_lesser_neighbours(EdgeSetReader& reader, std::uint64_t* row) {
+  if (const auto bitmap = reader.bitmap(); !bitmap.empty()) {
+    std::transform(bitmap.begin(), bitmap.end(), row, row, std::bit_xor{});
+    return;
+  }
+  for (const Vertex column : reader.columns()) row[column / 64] ^= std::uint64_t{1} << column % 64;
 }
 
 }  // namespace
@@ -70,7 +95,7 @@ bool EdgeSetReader::next() {
   next_row_ = row + 1;
   count_ = read_number();
   if (count_ > row) throw Error("an edge set has {} pairs in row {}", count_, row);
-  columns_.resize(bitmap_bytes(row) * 8);
+  bitmap_.clear();
   if (count_ == 0) {
     read_bitmap();
   } else {
@@ -93,11 +118,12 @@ std::uint32_t EdgeSetReader::read_number() {
 }
 
 void EdgeSetReader::read_gaps() {
+  columns_.resize(std::max(columns_.size(), count_));
+  const Vertex limit = row();
   Vertex next_column = 0;
-  for (std::size_t i = 0; i < count_; ++i) {
-    const Vertex column = next_column + read_number();
-    if (column >= row()) throw Error("an edge set has column {} in row {}", column, row());
-    columns_[i] = column;
+  for (Vertex& column : std::span(columns_).first(count_)) {
+    column = next_column + read_number();
+    if (column >= limit) throw Error("an edge set has column {} in row {}", column, limit);
     next_column = column + 1;
   }
 }
@@ -105,29 +131,47 @@ void EdgeSetReader::read_gaps() {
 void EdgeSetReader::read_bitmap() {
   const std::size_t size = bitmap_bytes(row());
   if (rest_.size() < size) throw Error("an edge set is cut short in row {}", row());
-  for (std::size_t at = 0; at < size; at += 8) {
-    std::uint64_t word = 0;
-    std::memcpy(&word, rest_.data() + at, std::min<std::size_t>(8, size - at));
-    for (; word != 0; word &= word - 1) columns_[count_++] = at * 8 + std::countr_zero(word);
-  }
+  bitmap_.resize(row() / 64 + 1);
+  std::memcpy(bitmap_.data(), rest_.data(), size);
   rest_.remove_prefix(size);
-  if (count_ > 0 && columns().back() >= row()) {
-    throw Error("an edge set has column {} in row {}", columns().back(), row());
+  if (bitmap_.back() >> row() % 64 != 0) {
+    throw Error("an edge set has a column beyond the diagonal in row {}", row());
   }
+}
+
+std::span<const Vertex> EdgeSetReader::columns() {
+  if (count_ == 0) {
+    columns_.resize(std::max<std::size_t>(columns_.size(), row()));
+    for (std::size_t w = 0; w < bitmap_.size(); ++w) {
+      for (std::uint64_t word = bitmap_[w]; word != 0; word &= word - 1) {
+        columns_[count_++] = w * 64 + std::countr_zero(word);
+      }
+    }
+  }
+  return {columns_.data(), count_};
 }
 
 std::uint64_t check_edge_set(std::string_view bytes, Vertex vertices, StripeId stripe) {
   std::uint64_t pairs = 0;
   for (EdgeSetReader reader(bytes, vertices, stripe); reader.next();) {
-    pairs += reader.columns().size();
+    const auto bitmap = reader.bitmap();
+    pairs += bitmap.empty() ? reader.columns().size() : bit_matrix::count_bits(bitmap);
   }
   return pairs;
 }
 
-void apply_edge_set(std::string_view bytes, Graph& graph) {
-  for (EdgeSetReader reader(bytes, graph.size()); reader.next();) {
-    graph.flip(reader.row(), reader.columns());
-  }
+void apply_edge_sets(std::span<const std::string_view> sets, Graph& graph) {
+  std::uint64_t total_bytes = 0;
+  for (const std::string_view bytes : sets) total_bytes += bytes.size();
+  const std::uint64_t width = 64 * graph.row_words();
+  if (total_bytes * kBitsPerDenseByte <= width * width) return flip_in_batches(sets, graph);
+  graph.rewrite([&](std::uint64_t* rows) {
+    for (const std::string_view bytes : sets) {
+      for (EdgeSetReader reader(bytes, graph.size()); reader.next();) {
+        flip_lesser_neighbours(reader, rows + reader.row() * graph.row_words());
+      }
+    }
+  });
 }
 
 std::string encode_edges(const Graph& graph, StripeId stripe) {

@@ -45,8 +45,11 @@ class EdgeSetReader {
 
   Vertex row() const { return next_row_ - 1; }
 
-  /// Ascending, and valid until the next call of next().
-  std::span<const Vertex> columns() const { return {columns_.data(), count_}; }
+  /// The row's pairs, as add_row() takes them, if it came as a bitmap, and else empty.
+  std::span<const std::uint64_t> bitmap() const { return bitmap_; }
+
+  /// Ascending, and valid until the next call of next(). Slow for a bitmap.
+  std::span<const Vertex> columns();
 
  private:
   std::uint32_t read_number();
@@ -59,14 +62,19 @@ class EdgeSetReader {
   Vertex next_row_ = 0;
   std::size_t count_ = 0;
   std::vector<Vertex> columns_;
+  std::vector<std::uint64_t> bitmap_;
 };
 
 /// The number of pairs. Throws Error as EdgeSetReader does.
 std::uint64_t check_edge_set(std::string_view bytes, Vertex vertices, StripeId stripe = {});
 
-/// Flips every pair in `graph`, which must have grown to hold them. If it throws, some are flipped
-/// already, so check untrusted bytes first or drop the graph.
-void apply_edge_set(std::string_view bytes, Graph& graph);
+/// Flips every pair in `graph`, which must have grown to hold them. If it throws, the graph is
+/// spoilt, so check untrusted bytes first or drop the graph. Many sets at once are cheaper than
+/// each alone.
+void apply_edge_sets(std::span<const std::string_view> sets, Graph& graph);
+inline void apply_edge_set(std::string_view bytes, Graph& graph) {
+  apply_edge_sets({&bytes, 1}, graph);
+}
 
 /// The edges of `graph` in the rows of `stripe`: a snapshot.
 std::string encode_edges(const Graph& graph, StripeId stripe = {});

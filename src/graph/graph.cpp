@@ -11,9 +11,7 @@ void Graph::grow(Vertex vertices) {
   const std::size_t words = (vertices + kBlockWords * 64 - 1) / (kBlockWords * 64) * kBlockWords;
   if (words > row_words_) {
     // Room for every row of this width, so that symbols joining one by one rarely move the matrix.
-    const std::size_t total = words * words * 64;
-    auto wider = hwy::AllocateAligned<std::uint64_t>(total);
-    std::fill_n(wider.get(), total, 0);
+    bit_matrix::Words wider = bit_matrix::allocate(words);
     for (Vertex v = 0; v < size_; ++v) std::ranges::copy(row(v), wider.get() + v * words);
     bits_ = std::move(wider);
     row_words_ = words;
@@ -22,28 +20,34 @@ void Graph::grow(Vertex vertices) {
   degrees_.resize(vertices);
 }
 
-void Graph::flip(Vertex v, std::span<const Vertex> others) {
-  // Each mirrored bit is in a row of its own, and in a large graph each is a cache miss.
-  constexpr std::size_t kAhead = 24;
-  const std::size_t stride = row_words_;
-  std::uint64_t* const own = &bits_[v * stride];
-  std::uint64_t* const mirror = &bits_[v / 64];
-  for (const Vertex u : others.first(std::min(kAhead, others.size()))) {
-    hwy::Prefetch(&mirror[u * stride]);
-    hwy::Prefetch(&own[u / 64]);
-  }
-  int gained = 0;
-  for (std::size_t i = 0; i < others.size(); ++i) {
-    if (i + kAhead < others.size()) hwy::Prefetch(&mirror[others[i + kAhead] * stride]);
-    const Vertex u = others[i];
-    const int change = 1 - 2 * static_cast<int>((own[u / 64] >> (u % 64)) & 1);
-    own[u / 64] ^= std::uint64_t{1} << (u % 64);
-    mirror[u * stride] ^= std::uint64_t{1} << (v % 64);
-    degrees_[u] += change;
+void Graph::flip(std::span<const Edge> edges) {
+  // In a large graph both bits of an edge are cache misses, so many are fetched at once.
+  constexpr std::size_t kAhead = 32;
+  const auto word = [bits = bits_.get(), stride = row_words_](Vertex row, Vertex column) {
+    return bits + row * stride + column / 64;
+  };
+  std::int64_t gained = 0;
+  for (std::size_t i = 0; i < edges.size(); ++i) {
+    const Edge next = edges[std::min(i + kAhead, edges.size() - 1)];
+    hwy::Prefetch(word(next.a, next.b));
+    hwy::Prefetch(word(next.b, next.a));
+    const auto [a, b] = edges[i];
+    *word(b, a) ^= std::uint64_t{1} << (a % 64);
+    const std::uint64_t after = *word(a, b) ^= std::uint64_t{1} << (b % 64);
+    const int change = 2 * static_cast<int>((after >> (b % 64)) & 1) - 1;
+    degrees_[a] += change;
+    degrees_[b] += change;
     gained += change;
   }
-  degrees_[v] += gained;
   edges_ += gained;
+}
+
+void Graph::rewrite(const std::function<void(std::uint64_t*)>& edit) {
+  edit(bits_.get());
+  bit_matrix::mirror(bits_.get(), row_words_);
+  std::uint64_t ends = 0;
+  for (Vertex v = 0; v < size_; ++v) ends += degrees_[v] = bit_matrix::count_bits(row(v));
+  edges_ = ends / 2;
 }
 
 bool Graph::is_clique(std::span<const Vertex> members) const {

@@ -1,11 +1,12 @@
 #pragma once
 
-#include <hwy/aligned_allocator.h>
-
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
+
+#include "graph/bit_matrix.hpp"
 
 namespace comove {
 
@@ -15,11 +16,16 @@ using Vertex = std::uint32_t;
 /// Sorted.
 using Clique = std::vector<Vertex>;
 
+struct Edge {
+  Vertex a;
+  Vertex b;
+};
+
 /// An undirected graph without loops, as a symmetric bit matrix.
 class Graph {
  public:
   /// Rows are aligned to, and padded with zeros to a multiple of, the widest vector.
-  static constexpr std::size_t kBlockWords = 8;
+  static constexpr std::size_t kBlockWords = bit_matrix::kTileWords;
 
   explicit Graph(Vertex vertices = 0) { grow(vertices); }
 
@@ -48,8 +54,12 @@ class Graph {
     edges_ += change;
   }
 
-  /// Flips the pair of `v` with each of `others`, none of which is `v`. Faster than one by one.
-  void flip(Vertex v, std::span<const Vertex> others);
+  /// Faster than one by one, given some thousands.
+  void flip(std::span<const Edge> edges);
+
+  /// For changes so many that a pass over the whole matrix is cheaper than flip(). `edit` is given
+  /// row 0, with the others following, and may change only each row's lesser neighbours.
+  void rewrite(const std::function<void(std::uint64_t* rows)>& edit);
 
   /// Whether `members` are distinct vertices, all adjacent. Safe on untrusted numbers.
   bool is_clique(std::span<const Vertex> members) const;
@@ -58,7 +68,7 @@ class Graph {
   Vertex size_ = 0;
   std::size_t row_words_ = 0;
   std::uint64_t edges_ = 0;
-  hwy::AlignedFreeUniquePtr<std::uint64_t[]> bits_;
+  bit_matrix::Words bits_;
   std::vector<std::uint32_t> degrees_;
 };
 

@@ -74,6 +74,12 @@ void PrometheusMetrics::time(std::string_view stage, Duration taken) {
       .Observe(taken / 1.0s);
 }
 
+Duration PrometheusMetrics::cpu_time() const {
+  timespec used{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return used.tv_sec * 1s + used.tv_nsec * 1ns;
+}
+
 std::string PrometheusMetrics::scrape(const wire::NodeStatus& status) {
   set("ready", status.ready() ? 1 : 0);
   set("leader", status.leader() ? 1 : 0);

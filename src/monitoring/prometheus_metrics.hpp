@@ -21,6 +21,7 @@ class PrometheusMetrics final : public Metrics {
   void add(std::string_view name, double amount) override;
   void set(std::string_view name, double value) override;
   void time(std::string_view stage, Duration taken) override;
+  Duration cpu_time() const override;
 
   /// In Prometheus's text format, with the node's status and its process's usage as of now.
   std::string scrape(const wire::NodeStatus& status);

@@ -17,6 +17,9 @@ class Metrics {
   virtual void set(std::string_view /*name*/, double /*value*/) {}
   /// Adds a sample to the histogram comove_stage_seconds{stage=STAGE}.
   virtual void time(std::string_view /*stage*/, Duration /*taken*/) {}
+
+  /// The processor time that this thread has used. For figures only, never for decisions.
+  virtual Duration cpu_time() const { return {}; }
 };
 
 }  // namespace comove

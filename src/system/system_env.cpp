@@ -98,7 +98,7 @@ Handle SystemEnv::after(Duration delay, std::function<void()> callback) {
 }
 
 std::unique_ptr<Link> SystemEnv::connect(const Address& address) {
-  return dial_tcp(io(), client_tls(), address);
+  return dial_tcp(io(), client_tls(), metrics(), address);
 }
 
 Handle SystemEnv::listen(const Address& address,
@@ -108,7 +108,7 @@ Handle SystemEnv::listen(const Address& address,
   }
   return listen_tcp(io(), address,
                     [this, on_accept = std::move(on_accept)](asio::ip::tcp::socket socket) {
-                      on_accept(adopt_tcp(std::move(socket), server_tls()));
+                      on_accept(adopt_tcp(std::move(socket), server_tls(), metrics()));
                     });
 }
 

@@ -28,8 +28,12 @@ constexpr unsigned kCallerTimeoutMs = 20'000;
 /// The socket and its unfinished operations, which outlive the Link for as long as they need.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(tcp::socket socket, asio::ssl::context* tls, std::size_t max_frame_bytes)
-      : reader(max_frame_bytes), socket_(std::move(socket)), linger_(socket_.get_executor()) {
+  Connection(tcp::socket socket, asio::ssl::context* tls, Metrics& metrics,
+             std::size_t max_frame_bytes)
+      : reader(max_frame_bytes),
+        metrics_(metrics),
+        socket_(std::move(socket)),
+        linger_(socket_.get_executor()) {
     if (tls != nullptr) tls_.emplace(socket_, *tls);
   }
 
@@ -57,6 +61,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void send(wire::Frame frame) {
     if (state_ != State::kOpen) return;
+    metrics_.add("sent_messages", 1);
+    metrics_.add("sent_bytes", frame->size());
     backlog_bytes += frame->size();
     outbox_.push_back(std::move(frame));
     if (backlog_bytes > Link::kMaxBacklogBytes) {
@@ -135,6 +141,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
                              unless_failed([this](std::size_t bytes) {
                                reading_ = false;
                                received_bytes += bytes;
+                               metrics_.add("received_bytes", bytes);
                                // Closing with input unread would reset away our own last words.
                                if (state_ == State::kOpen) reader.filled(bytes);
                                deliver();
@@ -147,6 +154,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
       while (state_ == State::kOpen && !paused_) {
         auto message = reader.next();
         if (!message) break;
+        metrics_.add("received_messages", 1);
         if (message->has_refusal()) {
           return fail(std::string(kRefusedPrefix) + message->refusal().reason());
         }
@@ -208,6 +216,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (last && last->on_close) last->on_close(reason);
   }
 
+  Metrics& metrics_;
   tcp::socket socket_;
   std::optional<asio::ssl::stream<tcp::socket&>> tls_;
   asio::steady_timer linger_;
@@ -248,15 +257,17 @@ class TcpLink final : public Link {
 
 }  // namespace
 
-std::unique_ptr<Link> dial_tcp(asio::io_context& io, asio::ssl::context* tls,
+std::unique_ptr<Link> dial_tcp(asio::io_context& io, asio::ssl::context* tls, Metrics& metrics,
                                const Address& address) {
-  auto connection = std::make_shared<Connection>(tcp::socket(io), tls, wire::kMaxFrameBytes);
+  auto connection =
+      std::make_shared<Connection>(tcp::socket(io), tls, metrics, wire::kMaxFrameBytes);
   connection->dial(address);
   return std::make_unique<TcpLink>(std::move(connection));
 }
 
-std::unique_ptr<Link> adopt_tcp(tcp::socket socket, asio::ssl::context* tls) {
-  auto connection = std::make_shared<Connection>(std::move(socket), tls, wire::kMaxHelloBytes);
+std::unique_ptr<Link> adopt_tcp(tcp::socket socket, asio::ssl::context* tls, Metrics& metrics) {
+  auto connection =
+      std::make_shared<Connection>(std::move(socket), tls, metrics, wire::kMaxHelloBytes);
   connection->answer();
   return std::make_unique<TcpLink>(std::move(connection));
 }

@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "farm/messages.hpp"
+#include "farm/schedule.hpp"
 #include "farm/tree.hpp"
 #include "groups/result.hpp"
 
@@ -15,15 +16,19 @@ namespace comove {
 namespace {
 
 /// What a judge searches by itself while the searchers work, and then if none was heard.
-constexpr Work kWarmUpWork = 2'000'000;
-constexpr Work kSoloWork = 10'000'000;
+constexpr Duration kWarmUp = 2ms;
+constexpr Duration kSoloSearch = 10ms;
+
+Work work_for(Duration tuned, const GraphCopy& copy) {
+  return stretch(tuned, copy.graph().size()) / 1ns;
+}
 
 }  // namespace
 
 Judge::View::View(Judge& judge, const std::string& name)
     : copy(judge.cluster_.tuning.stripes),
       search(judge.env_.entropy()),
-      collector(judge.env_, judge.patience_,
+      collector(judge.env_,
                 [this, &judge, name] {
                   judge.decide(*this);
                   judge.advance(name);
@@ -86,8 +91,8 @@ void Judge::take_result(const wire::Result& result) {
   const WindowPtr window = tape_.window(result.view());
   if (!cluster_.tuning.share_groups || !window) return;
   const Groups groups = groups_of(result, window->symbols());
-  relays_.broadcast(
-      published_frame(pack_cliques(result.view(), to_version(result.version()), groups)));
+  relays_.broadcast(published_frame(
+      pack_cliques(result.view(), to_version(result.version()), groups), env_.now()));
 }
 
 void Judge::take_report(const std::string& relay, const wire::FarmMessage& message) {
@@ -127,10 +132,11 @@ void Judge::open(View& view, const wire::GraphUpdate& update) {
   env_.metrics().time("judge_apply", env_.now() - view.opened_at);
   if (version <= view.version()) return;
 
-  view.collector.open(view.copy, relays_.names());
+  const Instant deadline = view.opened_at + stretch(patience_, update.instruments());
+  view.collector.open(view.copy, relays_.names(), deadline);
   view.search.begin(view.copy.graph(), GroupRules::of(window.settings()),
                     groups_of(view.proposals.newest(), window.symbols()));
-  view.search.run(kWarmUpWork);
+  view.search.run(work_for(kWarmUp, view.copy));
   // Most of these members will be in the result, and now is the time to spare.
   view.statistics.emplace(window).gather(view.search.groups());
 }
@@ -144,7 +150,7 @@ void Judge::decide(View& view) {
   if (view.copy.version() <= view.version()) return;  // Another judge was first.
 
   view.search.offer(tally.cliques);
-  if (tally.searchers == 0) view.search.run(kSoloWork);
+  if (tally.searchers == 0) view.search.run(work_for(kSoloSearch, view.copy));
   const Window& window = *view.sealed.window;
   wire::Result draft =
       draft_result(*view.statistics, view.copy.graph(), view.copy.hash(), view.search);

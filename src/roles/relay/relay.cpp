@@ -1,10 +1,13 @@
 #include "roles/relay/relay.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "base/error.hpp"
 #include "farm/messages.hpp"
+#include "farm/schedule.hpp"
 #include "farm/tree.hpp"
 
 namespace comove {
@@ -12,6 +15,8 @@ namespace {
 
 /// Snapshots leave one at a time, so that many children joining at once delay no update.
 constexpr Duration kSnapshotSpacing = 10ms;
+/// How often a relay looks whether an update has left.
+constexpr Duration kSentCheck = 250us;
 /// A relay found cut off twice in a row, this far apart, sends its children elsewhere.
 constexpr Duration kWatchPeriod = 500ms;
 
@@ -19,8 +24,7 @@ constexpr Duration kWatchPeriod = 500ms;
 
 Relay::View::View(Relay& relay, const std::string& name)
     : copy(relay.cluster_.tuning.stripes),
-      collector(relay.env_, relay.patience_, [this, &relay, name] { relay.pass_up(name, *this); }) {
-}
+      collector(relay.env_, [this, &relay, name] { relay.pass_up(name, *this); }) {}
 
 Relay::Relay(Env& env, const Cluster& cluster, const NodeSpec& self)
     : env_(env),
@@ -43,7 +47,8 @@ Relay::Relay(Env& env, const Cluster& cluster, const NodeSpec& self)
   } else {
     Uplink::Handlers handlers{
         .version_held = [this](const std::string& view) { return views_.version_of(view); },
-        .on_update = [this](const wire::GraphUpdate& update) { pass_down(update); },
+        .on_update = [this](wire::GraphUpdate& update,
+                            Instant started_at) { pass_down(std::move(update), started_at); },
         .on_published = [this](wire::Cliques& published) { pass_down(published); },
     };
     uplink_.emplace(env, cluster, self, handlers);
@@ -57,13 +62,7 @@ Relay::Relay(Env& env, const Cluster& cluster, const NodeSpec& self)
 void Relay::dial_as_root(const NodeSpec& self) {
   feed_.emplace(env_, cluster_, self, [this](const std::string& view) {
     const std::vector<Version> complete = feed_->complete(view);
-    if (complete.empty()) return;
-    try {
-      pass_down(feed_->take(view, complete.back()));
-    } catch (const Error&) {
-      feed_->restart(view);
-      throw;
-    }
+    if (!complete.empty()) pass_down(feed_->take(view, complete.back()), env_.now());
   });
   const wire::Hello hello = cluster_.hello(self.name, wire::Hello::REPORT);
   const Dialer::Handlers handlers{.on_message = [this](wire::Message& message) {
@@ -95,26 +94,50 @@ bool Relay::is_connected() const {
   return feed_->is_connected() && std::ranges::any_of(judges_, &Dialer::is_open);
 }
 
-void Relay::pass_down(const wire::GraphUpdate& update) {
+void Relay::pass_down(wire::GraphUpdate update, Instant started_at) {
   View& view = views_.find_or_add(update.view(), *this, update.view());
+  if (view.unapplied) apply(view);
   if (view.collector.is_open()) pass_up(update.view(), view);
-  view.arrived_at = env_.now();
+  view.started_at = started_at;
 
-  // The children start on it while this node brings its own copy up to date.
-  const wire::Frame frame = update_frame(update);
-  std::vector<std::string> served;
+  const wire::Frame frame = update_frame(update, started_at, env_.now());
+  std::set<std::string> served;
   for (const std::string& child : children_.names()) {
     if (!children_.keeps_up(child) || (update.base() != 0 && !view.current.contains(child)))
       continue;
     children_.send(child, frame);
-    served.push_back(child);
+    served.insert(child);
   }
   env_.metrics().add("children_passed_over", children_.size() - served.size());
   env_.metrics().add("graph_bytes_sent", frame->size() * served.size());
-  view.current = {served.begin(), served.end()};
+  view.current = std::move(served);
   view.snapshot.reset();
-  view.copy.apply(update);
-  view.collector.open(view.copy, served);
+  const Duration sending = stretch(cluster_.tuning.search_budget, update.instruments()) / 2;
+  view.unapplied = std::move(update);
+  apply_once_sent(view, env_.now() + sending);
+}
+
+/// A link writes a long frame piece by piece on this thread, so applying first would hold it up.
+void Relay::apply_once_sent(View& view, Instant limit) {
+  const auto flushed = [this](const std::string& child) { return children_.flushed(child); };
+  if (env_.now() >= limit || std::ranges::all_of(view.current, flushed)) return apply(view);
+  view.apply_timer = env_.after(kSentCheck, [=, this, &view] { apply_once_sent(view, limit); });
+}
+
+void Relay::apply(View& view) {
+  const wire::GraphUpdate update = std::move(*view.unapplied);
+  view.unapplied.reset();
+  view.apply_timer.reset();
+  env_.metrics().time("relay_forward", env_.now() - view.started_at);
+  try {
+    view.copy.apply(update);
+  } catch (const Error& error) {
+    spdlog::error("view {}: {}; starting again from a snapshot", update.view(), error.what());
+    if (feed_) feed_->restart(update.view());
+    return;
+  }
+  const Instant deadline = view.started_at + stretch(patience_, update.instruments());
+  view.collector.open(view.copy, {view.current.begin(), view.current.end()}, deadline);
   plan_snapshot();
 }
 
@@ -124,7 +147,7 @@ void Relay::pass_down(wire::Cliques& published) {
   // Every judge sends the same groups. Those of a version not yet passed down would come too soon.
   if (view == nullptr || version <= view->published || version > view->version()) return;
   view->published = version;
-  children_.broadcast(published_frame(std::move(published)));
+  children_.broadcast(published_frame(std::move(published), env_.now()));
 }
 
 void Relay::pass_up(const std::string& name, View& view) {
@@ -135,7 +158,7 @@ void Relay::pass_up(const std::string& name, View& view) {
   for (const auto& judge : judges_) {
     if (judge->backlog_bytes() <= Callers::kMaxBacklogBytes) judge->send(frame);
   }
-  env_.metrics().time("relay", env_.now() - view.arrived_at);
+  env_.metrics().time("relay", env_.now() - view.started_at);
 }
 
 void Relay::hear(const std::string& child, wire::FarmMessage& message) {
@@ -161,8 +184,11 @@ void Relay::send_snapshot() {
       if (view.current.contains(child)) continue;
       plan_snapshot();
       // Encoding one takes a while, so it waits until the reports have gone up.
-      if (view.collector.is_open() || !children_.keeps_up(child)) continue;
-      if (!view.snapshot) view.snapshot = update_frame(view.copy.snapshot(name));
+      if (view.unapplied || view.collector.is_open() || !children_.keeps_up(child)) continue;
+      if (!view.snapshot) {
+        wire::GraphUpdate whole = view.copy.snapshot(name);
+        view.snapshot = update_frame(whole, view.started_at, env_.now());
+      }
       children_.send(child, view.snapshot);
       view.current.insert(child);
       env_.metrics().add("snapshots_sent", 1);

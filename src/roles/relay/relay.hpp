@@ -21,7 +21,8 @@ namespace comove {
 ///
 /// A root takes the graph from the correlators and reports to every judge; any other relay has a
 /// parent for both. No child is waited for: one that cannot take an update is passed over, and gets
-/// a snapshot once it has caught up.
+/// a snapshot once it has caught up. The relay's own copy of the graph, from which it checks
+/// cliques and makes snapshots, is brought up to date only after the update has left.
 class Relay : public Role {
  public:
   Relay(Env& env, const Cluster& cluster, const NodeSpec& self);
@@ -32,21 +33,28 @@ class Relay : public Role {
  private:
   struct View {
     View(Relay& relay, const std::string& name);
-    Version version() const { return copy.version(); }
+    Version version() const {
+      return unapplied ? to_version(unapplied->version()) : copy.version();
+    }
 
     GraphCopy copy;
+    /// The newest update, while it is still being sent on.
+    std::optional<wire::GraphUpdate> unapplied;
+    Handle apply_timer;
     Collector collector;
     /// The children that have been sent this version, and so can take the next as a change.
     std::set<std::string> current;
     /// Of this version, once a child has needed it.
     wire::Frame snapshot;
     Version published;
-    Instant arrived_at;
+    Instant started_at;
   };
 
   void dial_as_root(const NodeSpec& self);
   bool is_connected() const;
-  void pass_down(const wire::GraphUpdate& update);
+  void pass_down(wire::GraphUpdate update, Instant started_at);
+  void apply_once_sent(View& view, Instant limit);
+  void apply(View& view);
   void pass_down(wire::Cliques& published);
   void pass_up(const std::string& name, View& view);
   void hear(const std::string& child, wire::FarmMessage& message);

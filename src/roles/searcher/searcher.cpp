@@ -5,13 +5,19 @@
 
 #include "base/error.hpp"
 #include "farm/messages.hpp"
+#include "farm/schedule.hpp"
 
 namespace comove {
 namespace {
 
-/// Short before the report, so that it leaves on time; longer after it, so that rests are few.
-constexpr Work kHurriedSlice = 400'000;
-constexpr Work kLeisurelySlice = 2'000'000;
+constexpr Work kSlice = 2'000'000;
+/// Before the report, the clock is read this many times in a slice.
+constexpr Work kChecksPerSlice = 10;
+/// The next version is a second away at least, so for most of that the link can wait longer.
+constexpr Duration kLull = 800ms;
+constexpr Work kSliceInLull = 12'000'000;
+/// Rests are saved up to this much, since waking costs more than going on.
+constexpr Duration kShortestRest = 60ms;
 
 }  // namespace
 
@@ -38,13 +44,20 @@ void Searcher::describe(wire::NodeStatus& status) const {
   status.set_detail(uplink_.describe());
 }
 
-void Searcher::take_update(const wire::GraphUpdate& update) {
+void Searcher::count_cpu(std::string_view counter, const auto& action) {
+  Metrics& metrics = env_.metrics();
+  const Duration before = metrics.cpu_time();
+  action();
+  metrics.add(counter, (metrics.cpu_time() - before) / 1.0s);
+}
+
+void Searcher::take_update(const wire::GraphUpdate& update, Instant started_at) {
   View& view = views_.find_or_add(update.view(), tuning_, seeds_());
-  view.arrived_at = env_.now();
+  view.started_at = started_at;
   view.stage = Stage::kResting;  // As it stays if the update is malformed.
-  view.copy.apply(update);
+  count_cpu("apply_seconds", [&] { view.copy.apply(update); });
   view.stage = Stage::kArrived;
-  env_.metrics().time("searcher_apply", env_.now() - view.arrived_at);
+  env_.metrics().time("searcher_apply", env_.now() - started_at);
   wake(0ns);
 }
 
@@ -53,7 +66,7 @@ void Searcher::take_published(const wire::Cliques& message) {
   if (view == nullptr) return;
   view->published = unpack_cliques(message);
   if (view->stage == Stage::kHurrying || view->stage == Stage::kReported) {
-    view->search.prefer(*view->published);
+    count_cpu("search_seconds", [&] { view->search.prefer(*view->published); });
   }
 }
 
@@ -68,40 +81,52 @@ void Searcher::run_slice() {
   };
   auto& [name, view] = *std::ranges::min_element(views_, {}, urgency);
   if (view.stage == Stage::kResting) return;
-  const bool hurried = view.stage != Stage::kReported;
-  const Instant start = env_.now();
+  if (view.stage == Stage::kReported && env_.now() < rest_until_) {
+    return wake(rest_until_ - env_.now());
+  }
   view.last_slice = ++slices_;
-  advance(name, view);
-
-  const Duration taken = env_.now() - start;
-  env_.metrics().add("search_seconds", std::chrono::duration<double>(taken).count());
-  if (hurried) return wake(0ns);
-  const double rest = 1 / std::max(tuning_.search_duty, 0.001) - 1;
-  wake(std::chrono::duration_cast<Duration>(taken * rest));
+  view.stage == Stage::kReported ? search_on(view) : hurry(name, view);
+  wake(0ns);
 }
 
-void Searcher::advance(const std::string& name, View& view) {
+void Searcher::hurry(const std::string& name, View& view) {
   RankedSearch& search = view.search;
-  if (view.stage == Stage::kArrived) {
-    search.begin(view.copy.graph(), view.copy.rules(),
-                 view.published ? *view.published : search.groups());
-    view.published.reset();
-    view.stage = Stage::kHurrying;
-  }
-  if (view.stage == Stage::kReported) {
-    search.run(kLeisurelySlice);
-    if (!search.promising()) view.stage = Stage::kResting;
-    return;
-  }
-  search.run(kHurriedSlice);
-  if (search.promising() && env_.now() - view.arrived_at < tuning_.search_budget) return;
+  const Instant due = view.started_at + stretch(tuning_.search_budget, view.copy.graph().size());
+  const auto goes_on = [&] { return env_.now() < due && search.promising(); };
+  bool finished = false;
+  count_cpu("search_seconds", [&] {
+    if (std::exchange(view.stage, Stage::kHurrying) == Stage::kArrived) {
+      search.begin(view.copy.graph(), view.copy.rules(),
+                   view.published ? *view.published : search.groups());
+      view.published.reset();
+    }
+    for (Work i = 0; i < kChecksPerSlice && goes_on(); ++i) search.run(kSlice / kChecksPerSlice);
+    finished = !goes_on();
+  });
+  if (finished) report(name, view);
+}
+
+void Searcher::report(const std::string& name, View& view) {
   const std::size_t max_bytes = kMaxReportBytes / views_.size();
-  const wire::Frame report =
-      report_frame(pack_cliques(name, view.version(), search.groups(), max_bytes), 1);
-  uplink_.send(report);
-  env_.metrics().add("report_bytes", report->size());
-  env_.metrics().time("search", env_.now() - view.arrived_at);
+  const wire::Frame frame =
+      report_frame(pack_cliques(name, view.version(), view.search.groups(), max_bytes), 1);
+  uplink_.send(frame);
+  env_.metrics().add("report_bytes", frame->size());
+  env_.metrics().time("search", env_.now() - view.started_at);
   view.stage = tuning_.search_duty > 0 ? Stage::kReported : Stage::kResting;
+  const Duration round = tuning_.search_budget + tuning_.report_wait;
+  rest_until_ = view.started_at + stretch(round, view.copy.graph().size());
+}
+
+void Searcher::search_on(View& view) {
+  const Instant start = env_.now();
+  count_cpu("search_seconds", [&] {
+    view.search.run(start < view.started_at + kLull ? kSliceInLull : kSlice);
+    if (!view.search.promising()) view.stage = Stage::kResting;
+  });
+  const double rest = 1 / std::max(tuning_.search_duty, 0.001) - 1;
+  rest_owed_ += std::chrono::duration_cast<Duration>((env_.now() - start) * rest);
+  if (rest_owed_ >= kShortestRest) rest_until_ = env_.now() + std::exchange(rest_owed_, 0ns);
 }
 
 }  // namespace comove

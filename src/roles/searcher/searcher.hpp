@@ -15,9 +15,10 @@ namespace comove {
 
 /// Searches every view's graph with a seed of its own, and reports to its relay once a version.
 ///
-/// It works flat out from a version's arrival until tuning.search_budget has passed, reports, and
-/// then goes on within tuning.search_duty for as long as that pays. What it finds then carries over
-/// to the next version. The work is done in slices, between which it reads its link.
+/// It works flat out until tuning.search_budget after the round's start, reports, and sleeps until
+/// the round is over, so that whoever shares its core can report too. Then it goes on within
+/// tuning.search_duty for as long as that pays, and what it finds carries over to the next version.
+/// The work is done in slices, between which it reads its link.
 class Searcher : public Role {
  public:
   /// The bound on the cliques that it reports for one version, over all views.
@@ -39,23 +40,29 @@ class Searcher : public Role {
     GraphCopy copy;
     RankedSearch search;
     Stage stage = Stage::kResting;
-    Instant arrived_at;
+    Instant started_at;
     /// The groups published since the search last began a version.
     std::optional<Groups> published;
     std::uint64_t last_slice = 0;
   };
 
-  void take_update(const wire::GraphUpdate& update);
+  void take_update(const wire::GraphUpdate& update, Instant started_at);
   void take_published(const wire::Cliques& message);
   void wake(Duration delay);
   void run_slice();
-  void advance(const std::string& name, View& view);
+  void hurry(const std::string& name, View& view);
+  void report(const std::string& name, View& view);
+  void search_on(View& view);
+  void count_cpu(std::string_view counter, const auto& action);
 
   Env& env_;
   const Tuning& tuning_;
   Random seeds_;
   ViewTable<View> views_;
   std::uint64_t slices_ = 0;
+  /// There is no search after a report until then.
+  Instant rest_until_;
+  Duration rest_owed_{};
   Uplink uplink_;
   Handle timer_;
 };

@@ -36,7 +36,7 @@ class CollectorTest : public ::testing::Test {
     update.add_parts()->set_flips(encode_edges(graph));
     copy.apply(update);
     tally.reset();
-    collector.open(copy, {"a", "b"});
+    collector.open(copy, {"a", "b"}, machine.now() + kPatience);
   }
 
   void report(const std::string& name, std::int64_t version, const Groups& cliques = {}) {
@@ -53,7 +53,7 @@ class CollectorTest : public ::testing::Test {
   sim::Machine& machine = world.machine("relay");
   GraphCopy copy{1};
   std::optional<Tally> tally;
-  Collector collector{machine, kPatience, [this] { tally = collector.close(); }};
+  Collector collector{machine, [this] { tally = collector.close(); }};
 };
 
 TEST_F(CollectorTest, ClosesOnceAllAreHeardAndCountsEachOnce) {

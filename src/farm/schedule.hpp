@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+
+#include "base/time.hpp"
+
+/// When reports are due. A version's round starts when a root relay has its graph, and every
+/// deadline below counts from then, however long the update took to arrive or to be read.
+namespace comove {
+
+/// What a time of the tuning becomes for a graph of this size: the same up to 4,000 instruments,
+/// and as much again for each 9,000 more.
+Duration stretch(Duration tuned, std::uint32_t instruments);
+
+/// An Instant as a message carries it.
+constexpr std::int64_t count(Instant instant) { return instant.time_since_epoch().count(); }
+
+/// Translates a parent's monotonic clock into ours, from the send times on its messages.
+///
+/// The quickest of the last few messages gives the offset, so a translated time is late by about
+/// one unhindered trip. It takes no message of its own, and no wall clock.
+class ParentClock {
+ public:
+  /// Throws Error if `sent_ns` cannot be a clock's reading.
+  void observe(std::int64_t sent_ns, Instant now);
+
+  /// Never later than `now`. Call observe() first. Throws as it does.
+  Instant translate(std::int64_t parent_ns, Instant now) const;
+
+ private:
+  static constexpr std::size_t kSamples = 16;
+
+  std::deque<Duration> offsets_;
+};
+
+}  // namespace comove

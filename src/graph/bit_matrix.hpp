@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <cstdlib>
+#include <memory>
+#include <span>
+
+/// The storage behind a Graph, and the passes that go over all of it.
+namespace comove::bit_matrix {
+
+/// A matrix's rows and columns come in whole tiles.
+inline constexpr std::size_t kTileWords = 8;
+inline constexpr std::size_t kTileBits = 64 * kTileWords;
+
+struct Free {
+  void operator()(std::uint64_t* words) const { std::free(words); }  // NOLINT(*-no-malloc)
+};
+using Words = std::unique_ptr<std::uint64_t[], Free>;
+
+/// A square of zeros with `row_words` words in a row. A large one is put on huge pages, since flips
+/// and searches hop between rows and would otherwise miss the TLB at every hop.
+Words allocate(std::size_t row_words);
+
+/// Makes the square symmetric by copying what is below its diagonal over what is above.
+void mirror(std::uint64_t* bits, std::size_t row_words);
+
+std::uint32_t count_bits(std::span<const std::uint64_t> words);
+
+}  // namespace comove::bit_matrix
