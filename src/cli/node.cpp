@@ -26,10 +26,12 @@ struct Options {
   std::string data;
 };
 
-/// A searcher takes every cycle it is given, so it gets only those that no other role wants.
-void yield_to_other_roles() {
+/// A searcher never takes a core from another role when it wakes. One that never rests gets only
+/// the cycles that nothing else wants; any other would then go unheard on a busy machine.
+void yield_to_other_roles(const Tuning& tuning) {
+  const int policy = tuning.search_duty >= 1 ? SCHED_IDLE : SCHED_BATCH;
   const sched_param none{};
-  if (::sched_setscheduler(0, SCHED_IDLE, &none) != 0) spdlog::warn("cannot lower the priority");
+  if (::sched_setscheduler(0, policy, &none) != 0) spdlog::warn("cannot lower the priority");
 }
 
 void run(const Options& options) {
@@ -51,7 +53,7 @@ void run(const Options& options) {
   if (auto* publisher = dynamic_cast<Publisher*>(role.get())) {
     screens.emplace(env, cluster, spec, *publisher);
   }
-  if (spec.role == RoleKind::kSearcher) yield_to_other_roles();
+  if (spec.role == RoleKind::kSearcher) yield_to_other_roles(cluster.tuning);
 
   Handle deadline;
   const Handle interrupt = env.on_interrupt([&] {

@@ -42,7 +42,8 @@ def test_each_node_is_a_process_with_its_own_folder(cluster):
     assert [node["role"] for node in nodes if node["leader"]] == ["gateway"]
     for node in nodes:
         assert node["data"] == str(cluster.folder / node["name"])
-        assert (os.sched_getscheduler(node["pid"]) == os.SCHED_IDLE) == (node["role"] == "searcher")
+        yields = os.sched_getscheduler(node["pid"]) == os.SCHED_BATCH
+        assert yields == (node["role"] == "searcher")
 
 
 def test_a_killed_node_comes_back_each_time(cluster):

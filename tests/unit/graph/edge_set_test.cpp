@@ -1,6 +1,7 @@
 #include "graph/edge_set.hpp"
 
 #include <gtest/gtest.h>
+#include <hwy/targets.h>
 
 #include "base/error.hpp"
 #include "base/random.hpp"
@@ -51,6 +52,18 @@ TEST(EdgeSet, StripesFlipExactlyTheirPairsAtEveryDensity) {
       expect_equal(graph, expected);
     }
   }
+}
+
+TEST(EdgeSet, RewritesTheMatrixAlikeOnEveryInstructionSet) {
+  Random random(4);
+  const Graph expected = random_graph(random, 1100, 0.4);
+  for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    Graph graph(expected.size());
+    apply_edge_set(encode_edges(expected), graph);
+    expect_equal(graph, expected);
+  }
+  hwy::SetSupportedTargetsForTest(0);
 }
 
 TEST(EdgeSet, TakesTwoBytesAFlipOrABitAPair) {

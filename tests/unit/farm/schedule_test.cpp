@@ -1,0 +1,42 @@
+#include "farm/schedule.hpp"
+
+#include <gtest/gtest.h>
+
+#include "base/error.hpp"
+
+namespace comove {
+namespace {
+
+constexpr Instant kOurs{5s};
+constexpr Instant kTheirs{9000s};
+
+TEST(ParentClock, IsNotMisledByAMessageThatWasReadLate) {
+  ParentClock clock;
+  clock.observe(count(kTheirs), kOurs + 1ms);
+  clock.observe(count(kTheirs + 1s), kOurs + 1030ms);
+  EXPECT_EQ(clock.translate(count(kTheirs + 998ms), kOurs + 1030ms), kOurs + 999ms);
+}
+
+TEST(ParentClock, FollowsAClockThatDrifts) {
+  ParentClock clock;
+  for (int i = 0; i <= 1000; ++i) clock.observe(count(kTheirs + i * 999'900us), kOurs + i * 1s);
+  const Instant now = kOurs + 1000s;
+  EXPECT_LT(now - clock.translate(count(kTheirs + 999'900ms), now), 2ms);
+}
+
+TEST(ParentClock, GivesNoFutureTimeAndRefusesAbsurdOnes) {
+  ParentClock clock;
+  clock.observe(count(kTheirs), kOurs);
+  EXPECT_EQ(clock.translate(count(kTheirs + 1h), kOurs), kOurs);
+  EXPECT_THROW(clock.observe(INT64_MIN, kOurs), Error);
+  EXPECT_THROW(clock.translate(INT64_MAX, kOurs), Error);
+}
+
+TEST(Stretch, GrowsOnlyBeyondFourThousandInstruments) {
+  EXPECT_EQ(stretch(15ms, 200), 15ms);
+  EXPECT_EQ(stretch(15ms, 4000), 15ms);
+  EXPECT_EQ(stretch(15ms, 40'000), 75ms);
+}
+
+}  // namespace
+}  // namespace comove
