@@ -16,12 +16,12 @@ def record(options):
     stop = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
     target = Target(options.cluster)
-    with Recorder(target, options.folder, options.profile, options.seed, options.screens) as running:
+    with Recorder(target, options.folder, options.profile, options.seed, options.screens) as run:
         print("recording: start the faults", flush=True)
         stop.wait(options.seconds)
         print("collecting: the whole cluster must be up", flush=True)
         target.json_lines("status", "--wait", 300, "--expect", "ready")
-        running.finish()
+        run.finish()
     print("recorded")
 
 

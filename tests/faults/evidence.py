@@ -88,7 +88,7 @@ def read_export(exported, generated, rules, note):
                  ask=int(Decimal(ask) * SECOND), version=int(version or 0))
         if difference is None and load != (expected := generated.read(len(load))):
             pairs = enumerate(zip(load.split(b"\n"), expected.split(b"\n")), stored + 1)
-            difference = next(f"quote {n} is {a}, and {b} was sent" for n, (a, b) in pairs if a != b)
+            difference = next(f"quote {n} is {a}, not {b}" for n, (a, b) in pairs if a != b)
         stored += load.count(b"\n")
     note("load stored", count=stored, difference=difference)
     return pd.concat(tables)

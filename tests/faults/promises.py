@@ -89,7 +89,7 @@ class Checker:
         replayed = {(e["view"], e["version"]): e["digest"] for e in self._record.events["replayed"]}
         for view, version, result in self._live_results():
             if result["digest"] != (digest := replayed.get((view, version))):
-                yield f"{version} {view}: the digest was {result['digest']}, and replays as {digest}"
+                yield f"{version} {view}: digest {result['digest']} replays as {digest}"
 
     def _groups_are_cliques(self):
         """Every result, in floating point, and only among each group's members."""
@@ -121,7 +121,7 @@ class Checker:
         results = list(self._live_results())
         chosen = set(random.Random(1).sample(range(len(results)), min(self._samples, len(results))))
         for fault, view in itertools.product(self._faults, self._record.views):
-            later = (i for i, (name, v, _) in enumerate(results) if name == view and v > fault.start)
+            later = (i for i, (of, v, _) in enumerate(results) if of == view and v > fault.start)
             chosen.update(itertools.islice(later, 1))
         jobs = [(self._record.views[results[i][0]], results[i][2]) for i in sorted(chosen)]
         shares = [jobs[k::evidence.WORKERS] for k in range(min(len(jobs), evidence.WORKERS))]
@@ -220,7 +220,8 @@ class Checker:
             if line["type"] == "result":
                 hashes[line["version"]].add(line["groups_hash"])
                 names = self._live.get((line.get("message", {}).get("view"), line["version"]), ())
-                if any(self._record.answers[n]["groups"] != line["message"]["groups"] for n in names):
+                others = [self._record.answers[name]["groups"] for name in names]
+                if any(groups != line["message"]["groups"] for groups in others):
                     yield f"{line['version']}: the crowd got other groups than the rest"
         yield from (f"{v}: the crowd disagrees" for v, seen in hashes.items() if len(seen) > 1)
 

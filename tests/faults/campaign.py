@@ -1,0 +1,77 @@
+"""Runs one campaign in namespaces of its own, and leaves its record and report in a folder."""
+
+import dataclasses
+import json
+import os
+import subprocess
+import sys
+import time
+import traceback
+from pathlib import Path
+
+from faults import acts, report
+from faults.campaigns import CAMPAIGNS
+from faults.record import Fault, Record
+from faults.recorder import Recorder
+from faults.rig import Rig, stop
+from support import wait_for
+
+CORES = len(os.sched_getaffinity(0))
+CORES_FOR_FULL_LOAD = 6
+LOAD = {} if CORES >= CORES_FOR_FULL_LOAD else {"profile": "small", "crowd": 20}
+TIME_LIMIT_S = 900
+
+
+def launch(name, folder, only=""):
+    """Returns the report. `only` limits it to the scenarios whose names contain that text."""
+    namespaces = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
+    with (folder / "campaign.log").open("w") as log:
+        done = subprocess.run(
+            [*namespaces, sys.executable, "-m", "faults.campaign", name, folder.resolve(), only],
+            env=os.environ | {"PYTHONPATH": Path(__file__).parents[1], "OPENBLAS_NUM_THREADS": "1"},
+            stdout=log, stderr=log, timeout=TIME_LIMIT_S,
+        )
+    assert done.returncode == 0, (folder / "campaign.log").read_text()[-4000:]
+    return json.loads((folder / "report.json").read_text())
+
+
+def _play(scenario, rig, recorder):
+    """Returns what went wrong outside the record, such as a crash, or None."""
+    try:
+        scenario.act(rig, recorder)
+        assert not rig.crashed(), f"{rig.crashed()} ended by themselves"
+        rig.wait("ready")
+        assert not rig.crashed(), f"{rig.crashed()} ended by themselves"
+    except (AssertionError, OSError):
+        trouble = traceback.format_exc()
+        rig.restore()
+        return trouble
+    finally:
+        wait_for(lambda: acts.is_current(rig.target))
+    return None
+
+
+def _run(campaign, folder, only):
+    rig = Rig(folder, campaign.machines, campaign.supervised)
+    faults, troubles = [], {}
+    with Recorder(rig.target, folder, **LOAD) as recorder, open(folder / "timeline", "w") as file:
+        for scenario in (each for each in campaign.scenarios if only in each.name):
+            acts.wait_until(0.5)
+            start = time.time()
+            print(f"{start:.3f} {scenario.name}", flush=True)
+            troubles[scenario.name] = _play(scenario, rig, recorder)
+            time.sleep(1)
+            faults.append(
+                Fault(scenario.name, start, time.time(), scenario.single, scenario.holds_messages)
+            )
+            print(json.dumps(dataclasses.asdict(faults[-1])), file=file, flush=True)
+            time.sleep(0.5)
+        recorder.finish()
+    stop(list(rig.units.values()))
+    os.nice(19)
+    verdict = report.judge(Record(folder), faults, samples=4, tolerance_s=0.02)
+    (folder / "report.json").write_text(json.dumps(verdict | {"troubles": troubles}))
+
+
+if __name__ == "__main__":
+    _run(CAMPAIGNS[sys.argv[1]], Path(sys.argv[2]), sys.argv[3])

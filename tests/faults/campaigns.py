@@ -1,0 +1,168 @@
+"""Every scenario, grouped into campaigns that each share one cluster and one record."""
+
+from dataclasses import dataclass, field
+from typing import Callable
+
+from faults import acts
+from faults.acts import (
+    AT_RESULT_S, cut, fill_disks, follower, kill, leader, machine_of, pause, return_damaged, shim,
+    slow_tenfold, some, with_line,
+)
+from faults.garbage import send_garbage
+
+
+@dataclass(frozen=True)
+class Scenario:
+    name: str
+    act: Callable
+    single: bool = True
+    holds_messages: bool = False
+    shows: dict = field(default_factory=dict)  # Fields of its row in the report, and their tests.
+
+
+@dataclass(frozen=True)
+class Campaign:
+    scenarios: list
+    machines: int = 5  # Eight get five gateways.
+    supervised: bool = False
+
+
+def outage(name, act, **options):
+    """More is lost than the cluster can spare, so screens must be told."""
+    return Scenario(name, act, single=False, shows={"refusing": bool}, **options)
+
+
+def full_cut(name, *arguments):
+    return Scenario(name, cut(*arguments), holds_messages=True)
+
+
+def misses(line):
+    return {"missing_lines": lambda lines: line in lines}
+
+
+def publishers_machine(rig):
+    return rig.nodes("publisher")[-1:]
+
+
+ROLES = [
+    Scenario("leader killed at a close", kill(leader)),
+    Scenario("leader killed between seal and result", kill(leader, AT_RESULT_S)),
+    Scenario("leader paused at a close", pause(leader)),
+    Scenario("leader paused between seal and result", pause(leader, AT_RESULT_S)),
+    Scenario("follower killed", kill(follower)),
+    Scenario("follower paused", pause(follower)),
+    *(
+        Scenario(f"{role} {verb}", act(some(role, 1), 0.012))
+        for role in ("correlator", "relay", "judge")
+        for verb, act in (("killed", kill), ("paused", pause))
+    ),
+    Scenario("publisher killed, and 200 screens reconnect", kill(some("publisher", 1))),
+    Scenario("publisher paused for 5 s", pause(some("publisher", 1), AT_RESULT_S, 5)),
+    Scenario("correlator ten times slower", slow_tenfold(some("correlator", 1))),
+    Scenario("half the searchers paused", pause(some("searcher", 2))),
+    Scenario("half the searchers killed", kill(some("searcher", 2))),
+    Scenario("all searchers killed", kill(some("searcher")),
+             shows={"fewest_searchers": lambda count: count == 0}),
+]
+
+MACHINES = [
+    Scenario("leader's machine killed", kill(machine_of(leader))),
+    Scenario("leader's machine paused", pause(machine_of(leader), AT_RESULT_S)),
+    Scenario("leader's machine ten times slower", slow_tenfold(machine_of(leader))),
+    full_cut("leader's machine cut off", leader, acts.EVERYTHING),
+    full_cut("leader's machine hears nothing", leader, acts.INWARD),
+    full_cut("leader's machine is not heard", leader, acts.OUTWARD, AT_RESULT_S),
+    full_cut("leader's machine loses 1% of packets", leader, acts.ONE_PERCENT),
+    Scenario("leader's machine reaches only clients", cut(leader, acts.ALL_BUT_CLIENTS)),
+    Scenario("leader cut from one follower", acts.cut_leader_from_one_follower),
+    full_cut("follower's machine cut off", follower, acts.EVERYTHING),
+    full_cut("follower's machine hears nothing", follower, acts.INWARD),
+    full_cut("first relay's machine is not heard", some("relay"), acts.OUTWARD),
+    full_cut("searchers' machine cut off", some("searcher"), acts.EVERYTHING),
+    Scenario("publisher reaches only its screens",
+             cut(publishers_machine, acts.ALL_BUT_CLIENTS, hold_s=5),
+             shows={"refusing": lambda publishers: len(publishers) == 1}),
+    outage("all gateways killed", kill(some("gateway"))),
+    outage("whole cluster killed", kill(some(), AT_RESULT_S)),
+]
+
+DAMAGES = {
+    "an empty disk": acts.wipe,
+    "an old copy of its disk": acts.put_back,
+    "a torn tail": acts.tear_tail,
+    "a flipped bit in a new entry": acts.flip_recent_bit,
+}
+
+DISKS = [
+    *(
+        Scenario(f"{name}'s {trouble}", act)
+        for name, pick in (("leader", leader), ("follower", follower))
+        for trouble, act in (
+            ("syncs stall", shim(pick, "syncs_stall")),
+            ("syncs fail", shim(pick, "syncs_fail")),
+            ("disk is full", fill_disks(pick)),
+        )
+    ),
+    Scenario("a bit flips in an old segment", acts.flip_old_bit(while_down=False)),
+    Scenario("follower returns with a flipped bit in an old segment", acts.flip_old_bit(True)),
+    *(
+        Scenario(f"leader returns with {name}", return_damaged(leader, damage))
+        for name, damage in DAMAGES.items()
+    ),
+    outage("every gateway's disk is full", fill_disks(some("gateway"))),
+]
+
+RECOVERY = [
+    *(
+        outage(f"follower returns with {name}, the other holder down",
+               acts.return_damaged_while_the_other_holder_is_down(damage), holds_messages=True)
+        for name, damage in DAMAGES.items()
+    ),
+    outage("one of three restarts while another is down", acts.restart_while_another_is_down),
+    *(
+        Scenario(f"{name} clock jumps {seconds:+} s", shim(pick, "clock_offset_s", seconds))
+        for name, pick in (
+            ("leader's", leader), ("follower's", follower), ("publisher's", publishers_machine)
+        )
+        for seconds in (30, -30)
+    ),
+]
+
+INPUTS = [
+    Scenario("a screen stops reading", acts.stop_reading),
+    Scenario("a line dies and restarts", with_line("dying", acts.die), shows=misses("dying")),
+    Scenario("a line lags 1.5 s", with_line("slow", acts.stamp_off_by(-1.5)), shows=misses("slow")),
+    Scenario("a line reconnects and resends", with_line("echo", acts.resend)),
+    Scenario("a line restarts beside its old run", with_line("twin", acts.be_replaced)),
+    Scenario("a line stamps an hour ahead", with_line("early", acts.stamp_off_by(3600)),
+             shows=misses("early")),
+    Scenario("garbage on every port", send_garbage),
+    Scenario("the screen reads again", acts.read_again),
+    outage("the feed is silent for a minute", acts.fall_silent(60)),
+]
+
+FIVE = [
+    Scenario("five: leader killed at a close", kill(leader)),
+    Scenario("five: leader and a follower killed", kill(acts.leader_and_follower)),
+    Scenario("five: one restarts while another is down", acts.restart_while_another_is_down),
+    full_cut("five: leader's machine cut off", leader, acts.EVERYTHING),
+    Scenario("five: leader returns with an empty disk", return_damaged(leader, acts.wipe)),
+    outage("five: three gateways killed", kill(some("gateway", 3))),
+]
+
+PROCEDURES = [
+    Scenario("rolling restart", acts.restart_each_machine),
+    Scenario("leader's machine replaced", acts.replace_leaders_machine),
+    Scenario("backup", acts.back_up_a_follower),
+    Scenario("restore", acts.restore_from_backup, single=False),
+]
+
+CAMPAIGNS = {
+    "inputs": Campaign(INPUTS),
+    "roles": Campaign(ROLES),
+    "machines": Campaign(MACHINES),
+    "disks": Campaign(DISKS),
+    "recovery": Campaign(RECOVERY),
+    "five": Campaign(FIVE, machines=8),
+    "procedures": Campaign(PROCEDURES, machines=3, supervised=True),
+}

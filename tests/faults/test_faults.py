@@ -1,0 +1,47 @@
+"""Real processes, under load, through every fault. Campaigns run side by side if cores allow."""
+
+import os
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from faults import campaign, report
+from faults.campaigns import CAMPAIGNS
+
+SCENARIOS = [
+    pytest.param(name, scenario, id=f"{name}: {scenario.name}")
+    for name, each in CAMPAIGNS.items() for scenario in each.scenarios
+]
+
+
+@pytest.fixture(scope="module")
+def reports(request, tmp_path_factory):
+    """A future for the report of each campaign that a selected test needs."""
+    if os.geteuid() != 0 or subprocess.run(["unshare", "--net", "--mount", "true"]).returncode:
+        pytest.skip("making network namespaces takes root")
+    selected = [item for item in request.session.items if item.module is request.module]
+    names = dict.fromkeys(item.callspec.params["name"] for item in selected)
+    with ThreadPoolExecutor(max(1, campaign.CORES // campaign.CORES_FOR_FULL_LOAD)) as pool:
+        yield {
+            name: pool.submit(campaign.launch, name, tmp_path_factory.mktemp(name))
+            for name in names
+        }
+        pool.shutdown(cancel_futures=True)
+
+
+@pytest.mark.parametrize("name", CAMPAIGNS)
+def test_every_promise_is_kept(reports, name):
+    verdict = reports[name].result()
+    print(report.to_text(verdict))
+    assert not any(verdict["breaches"].values())
+    assert all(row["within_limits"] for row in verdict["faults"] if row["name"] == "no fault")
+
+
+@pytest.mark.parametrize(("name", "scenario"), SCENARIOS)
+def test_the_fault_is_survived(reports, name, scenario):
+    verdict = reports[name].result()
+    [row] = [row for row in verdict["faults"] if row["name"] == scenario.name]
+    assert not verdict["troubles"][scenario.name], verdict["troubles"][scenario.name]
+    assert row["versions"] > 0 and row["within_limits"], row
+    assert all(test(row[key]) for key, test in scenario.shows.items()), row
