@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import random
 import shutil
 import signal
 import time
@@ -138,12 +139,32 @@ def cut_leader_from_one_follower(rig, _):
         time.sleep(HOLD_S)
 
 
-def shim(pick, control, value=1):
-    def act(rig, _):
+def shim(pick, control, value=1, meanwhile=lambda *_: time.sleep(HOLD_S)):
+    def act(rig, recorder):
         machine = _machine(rig, pick)
         wait_until(AT_CLOSE_S)
         with machine.shimmed(control, value):
-            time.sleep(HOLD_S)
+            meanwhile(rig, recorder)
+
+    return act
+
+
+def storm(seed, seconds):
+    """Kills, pauses and cuts at random, several at once, with the gateways hit the most."""
+    def act(rig, _):
+        dice, until = random.Random(seed), time.monotonic() + seconds
+        gateways = _units(rig, rig.nodes("gateway"))
+        while time.monotonic() < until:
+            hit = [dice.choice(gateways), *dice.sample(list(rig.units.values()), 2)]
+            killed, *paused = dice.sample(hit, len(hit))
+            rules = dice.choice([EVERYTHING, INWARD, OUTWARD, ALL_BUT_CLIENTS])
+            with dice.choice(gateways).machine.dropping(**rules):
+                time.sleep(dice.uniform(0, 0.3))
+                stop([killed])
+                with _paused([unit.process for unit in paused if unit.process]):
+                    time.sleep(dice.uniform(0, 0.6))
+                killed.start()
+            time.sleep(dice.uniform(0, 0.8))
 
     return act
 

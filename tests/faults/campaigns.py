@@ -128,6 +128,26 @@ RECOVERY = [
     ),
 ]
 
+MIXED = [
+    outage("both correlators killed", kill(some("correlator"))),
+    outage("both judges paused", pause(some("judge"), 0.012)),
+    outage("both judges killed", kill(some("judge"), AT_RESULT_S)),
+    Scenario("both relays killed", kill(some("relay")), single=False),
+    Scenario("both publishers killed", kill(some("publisher")), single=False),
+    *(
+        Scenario(f"leader killed while a follower's clock is off by {seconds:+} s",
+                 shim(follower, "clock_offset_s", seconds, kill(leader)), single=False)
+        for seconds in (30, -30)
+    ),
+    outage("publisher cut off while its clock is off by -30 s",
+           shim(publishers_machine, "clock_offset_s", -30,
+                cut(publishers_machine, acts.ALL_BUT_CLIENTS))),
+    Scenario("leader killed while a follower's syncs stall",
+             shim(follower, "syncs_stall", meanwhile=kill(leader)), single=False),
+    Scenario("random kills, pauses and cuts", acts.storm(seed=1, seconds=20),
+             single=False, holds_messages=True),
+]
+
 INPUTS = [
     Scenario("a screen stops reading", acts.stop_reading),
     Scenario("a line dies and restarts", with_line("dying", acts.die), shows=misses("dying")),
@@ -138,7 +158,6 @@ INPUTS = [
              shows=misses("early")),
     Scenario("garbage on every port", send_garbage),
     Scenario("the screen reads again", acts.read_again),
-    outage("the feed is silent for a minute", acts.fall_silent(60)),
 ]
 
 FIVE = [
@@ -148,6 +167,7 @@ FIVE = [
     full_cut("five: leader's machine cut off", leader, acts.EVERYTHING),
     Scenario("five: leader returns with an empty disk", return_damaged(leader, acts.wipe)),
     outage("five: three gateways killed", kill(some("gateway", 3))),
+    outage("five: the feed is silent for a minute", acts.fall_silent(60)),
 ]
 
 PROCEDURES = [
@@ -157,12 +177,14 @@ PROCEDURES = [
     Scenario("restore", acts.restore_from_backup, single=False),
 ]
 
+# The longest first.
 CAMPAIGNS = {
-    "inputs": Campaign(INPUTS),
+    "five": Campaign(FIVE, machines=8),
     "roles": Campaign(ROLES),
     "machines": Campaign(MACHINES),
     "disks": Campaign(DISKS),
     "recovery": Campaign(RECOVERY),
-    "five": Campaign(FIVE, machines=8),
+    "mixed": Campaign(MIXED),
+    "inputs": Campaign(INPUTS),
     "procedures": Campaign(PROCEDURES, machines=3, supervised=True),
 }

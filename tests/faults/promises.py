@@ -13,6 +13,8 @@ from reference.returns import CLAMP, returns_from
 
 LATE_S = 2
 REFUSED_AHEAD_S = 1
+# From a client's socket or pipe to its note in the record.
+READING_S = 0.1
 # How long after its deadline a `stale` message may take to be written and read.
 STALE_NOTICE_S = 0.25
 
@@ -161,12 +163,17 @@ class Checker:
             for fault in self._faults
         )
 
+    def _crowd_results(self):
+        """Its screens share threads, so after an outage their handshakes delay their reads."""
+        outages = [fault for fault in self._faults if not fault.single]
+        for line in self._record.crowd:
+            if line["type"] == "result":
+                at = line["arrival_ns"] / SECOND
+                held = any(fault.start <= at <= fault.end for fault in outages)
+                yield {"at": at, "publisher": line["publisher"], "message": line, "held": held}
+
     def _ages_are_honest(self):
-        crowd = [
-            {"at": line["arrival_ns"] / SECOND, "publisher": line["publisher"], "message": line}
-            for line in self._record.crowd if line["type"] == "result"
-        ]
-        for event in self._record.results("message", "latest") + crowd:
+        for event in [*self._record.results("message", "latest"), *self._crowd_results()]:
             message = event["message"]
             version, late = message["version"], message["late"]
             who = f"{event['at']:.3f}: {version} from {event['publisher'] or event['screen']}"
@@ -174,9 +181,9 @@ class Checker:
                 yield f"{who} has late = {late} and age_ms = {message['age_ms']}"
             if event["at"] < version - self._tolerance_s:
                 yield f"{who} came before its window closed"
-            age_s = event.get("asked", event["at"]) - version
+            age_s = event.get("asked", event["at"] - READING_S) - version
             if age_s > LATE_S + self._tolerance_s and not late and not self._may_be_held(event):
-                yield f"{who} was {age_s:.3f} s old and not marked late"
+                yield f"{who} was over {age_s:.3f} s old and not marked late"
 
     def _latest_is_current(self):
         first_had = {}

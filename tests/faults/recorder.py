@@ -96,7 +96,7 @@ class Recorder:
         self._cleanup.callback(self._stop_polling.set)
         self._crowd = self._launch(
             "screens", "--screens", self._crowd_size, "--links", 2, "--seconds", 86_400,
-            "--local-clock", "--record", self._folder / "crowd.jsonl", "--json",
+            "--threads", 4, "--local-clock", "--record", self._folder / "crowd.jsonl", "--json",
         )
 
     def _run(self, coroutine):

@@ -111,11 +111,11 @@ def leave_a_crowd_screen_without_a_version(record):
 
 
 def deliver_late_unmarked(record):
-    delivery(record)["at"] += 2.1
+    delivery(record)["at"] += 2.2
 
 
 def deliver_late_unmarked_to_the_crowd(record):
-    crowd_lines(record)[0]["arrival_ns"] += 2_100_000_000
+    crowd_lines(record)[0]["arrival_ns"] += 2_200_000_000
 
 
 def deliver_before_the_close(record):
