@@ -350,16 +350,16 @@ def fall_silent(seconds):
 
 
 def stop_reading(_, recorder):
-    screen = recorder.open_screen("deaf", recorder.views[0], recorder.target.publishers[:1])
+    publishers = recorder.target.publishers[:1]
+    screen = recorder.open_screen("deaf", recorder.views[0], publishers, buffer_bytes=4096)
     time.sleep(1)
     screen.deaf = True
-    recorder.deaf_screen = screen
     time.sleep(HOLD_S)
 
 
 def read_again(_, recorder):
-    recorder.deaf_screen.deaf = False
-    time.sleep(1)
+    recorder.screens["deaf"].deaf = False
+    time.sleep(HOLD_S)
 
 
 def is_current(target):

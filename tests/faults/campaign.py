@@ -41,13 +41,12 @@ def _play(scenario, rig, recorder):
         scenario.act(rig, recorder)
         assert not rig.crashed(), f"{rig.crashed()} ended by themselves"
         rig.wait("ready")
-        assert not rig.crashed(), f"{rig.crashed()} ended by themselves"
+        wait_for(lambda: recorder.load.poll() is not None or acts.is_current(rig.target))
+        assert recorder.load.poll() is None, "the generator gave up"
     except (AssertionError, OSError):
         trouble = traceback.format_exc()
         rig.restore()
         return trouble
-    finally:
-        wait_for(lambda: acts.is_current(rig.target))
     return None
 
 

@@ -157,7 +157,8 @@ INPUTS = [
     Scenario("a line stamps an hour ahead", with_line("early", acts.stamp_off_by(3600)),
              shows=misses("early")),
     Scenario("garbage on every port", send_garbage),
-    Scenario("the screen reads again", acts.read_again),
+    Scenario("the screen reads again", acts.read_again,
+             shows={"skip_reasons": lambda reasons: reasons == ["slow reader"]}),
 ]
 
 FIVE = [

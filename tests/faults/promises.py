@@ -40,7 +40,7 @@ class Checker:
             "ordered": (self._screens_are_ordered, self._crowd_is_ordered),
             "timely or marked": (self._ages_are_honest,),
             "never stale in disguise": (self._latest_is_current, self._screens_are_told),
-            "one answer": (self._screens_agree, self._history_agrees),
+            "one answer": (self._screens_agree, self._history_agrees, self._look_ups_agree),
         }
         return {name: [b for check in some for b in check()] for name, some in checks.items()}
 
@@ -241,6 +241,14 @@ class Checker:
             for (view, version), names in self._live.items():
                 if kept.get((publisher, view, version), {}).get("answer") not in names:
                     yield f"{version} {view}: the history on {publisher} lacks it, or differs"
+
+    def _look_ups_agree(self):
+        """A publisher may be unable to say, but may not deny a result or give another."""
+        for event in self._record.events["look-up"]:
+            names = self._live.get((event["view"], event["version"]), ())
+            if event["status"] < 500 and event["message"].get("answer") not in names:
+                yield (f"{event['at']:.3f}: {event['publisher']} answered {event['message']} "
+                       f"for {event['version']} {event['view']}")
 
 
 def _span(message):

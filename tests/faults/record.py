@@ -23,6 +23,7 @@ class Journal:
         self._file = (Path(folder) / "events.jsonl").open("w")
         self._lock = threading.Lock()
         self._answers = set()
+        self.newest = {}  # By view, the highest version of any result so far.
 
     def note(self, kind, **fields):
         event = {"kind": kind, "at": time.time(), **fields}
@@ -36,6 +37,7 @@ class Journal:
         name = hashlib.sha1(json.dumps(answer, sort_keys=True).encode()).hexdigest()[:16]
         if name not in self._answers:
             self._answers.add(name)
+            self.newest[result["view"]] = max(result["version"], self.newest.get(result["view"], 0))
             self._file.write(json.dumps({"kind": "answer", "name": name, "result": answer}) + "\n")
         kept = ("type", "version", *DELIVERY_FIELDS)
         return {key: result[key] for key in kept if key in result} | {"answer": name}

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 import signal
 import subprocess
@@ -28,7 +29,8 @@ class Recorder:
         self._market, self._crowd_size = ["--profile", profile, "--seed", seed], crowd
         self._cleanup = contextlib.ExitStack()
         self._stop_polling = threading.Event()
-        self._clients, self._pollers = [], []
+        self._clients = []
+        self.screens = {}  # By name.
         self.lines = {}  # Each running Line's future.
 
     def __enter__(self):
@@ -37,8 +39,8 @@ class Recorder:
         assert not self._settings["after_version"], "recording needs a cluster with an empty log"
         self.views = [view["name"] for view in self._settings["views"]]
         with self._cleanup:
-            journal = self._cleanup.enter_context(contextlib.closing(Journal(self._folder)))
-            self.note = journal.note
+            self._journal = self._cleanup.enter_context(contextlib.closing(Journal(self._folder)))
+            self.note = self._journal.note
             self._start_loop()
             self._start_load()
             self._start_readers()
@@ -85,26 +87,38 @@ class Recorder:
         publishers = self.target.publishers
         for view in self.views:
             self._run(screens.watch(self.target, view, self.note))
-            self.open_screen(f"roaming/{view}", view, publishers, ROAMING_STAY_S)
+            self.open_screen(f"roaming/{view}", view, publishers, stay_s=ROAMING_STAY_S)
             for address in publishers:
                 self.open_screen(f"{label(address)}/{view}", view, [address])
-        for address in publishers:
-            arguments = self.target, address, self.views, self.note, self._stop_polling
-            self._pollers.append(threading.Thread(target=screens.poll, args=arguments))
-            self._pollers[-1].start()
-            self._cleanup.callback(self._pollers[-1].join)
+        for address, questions in itertools.product(publishers, [self._latest, self._look_ups]):
+            arguments = self.target, address, questions, self.note, self._stop_polling
+            poller = threading.Thread(target=screens.poll, args=arguments)
+            poller.start()
+            self._cleanup.callback(poller.join)
         self._cleanup.callback(self._stop_polling.set)
         self._crowd = self._launch(
             "screens", "--screens", self._crowd_size, "--links", 2, "--seconds", 86_400,
             "--threads", 4, "--local-clock", "--record", self._folder / "crowd.jsonl", "--json",
         )
 
+    def _latest(self):
+        return [(f"/v1/latest?view={view}", "latest", {"view": view}) for view in self.views]
+
+    def _look_ups(self):
+        """The newest result that any screen has had, which no publisher may deny."""
+        return [
+            (f"/v1/results/{version}?view={view}", "look-up", {"view": view, "version": version})
+            for view, version in list(self._journal.newest.items())
+        ]
+
     def _run(self, coroutine):
         self._clients.append(asyncio.run_coroutine_threadsafe(coroutine, self._loop))
         return self._clients[-1]
 
-    def open_screen(self, name, view, publishers, stay_s=None):
-        screen = screens.Screen(self.target, name, view, publishers, self.note, stay_s)
+    def open_screen(self, name, view, publishers, **options):
+        screen = self.screens[name] = screens.Screen(
+            self.target, name, view, publishers, self.note, **options
+        )
         self._run(screen.run())
         return screen
 

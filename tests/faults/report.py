@@ -84,6 +84,10 @@ def _row(record, name, single, versions, delays, acknowledgements):
             event["publisher"] for event in record.events["latest"]
             if event["status"] == 503 and math.ceil(event["at"]) in versions
         }),
+        "skip_reasons": sorted({
+            event["message"]["reason"] for event in record.events["message"]
+            if event["message"]["type"] == "skipped" and math.ceil(event["at"]) in versions
+        }),
         "missing_lines": sorted({line for result in results for line in result["missing_lines"]}),
         "fewest_searchers": min((result["searchers"] for result in results), default=0),
         "within_limits": not single or (skipped == 0 and worst_ms <= LIMIT_MS),

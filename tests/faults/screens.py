@@ -5,6 +5,7 @@ import http.client
 import itertools
 import json
 import time
+from socket import SO_RCVBUF, SOL_SOCKET
 
 import websockets
 
@@ -17,11 +18,11 @@ POLL_INTERVAL_S = 0.1
 class Screen:
     """A bare WebSocket that visits `publishers` in turn, resuming with `after` on each."""
 
-    def __init__(self, target, name, view, publishers, note, stay_s=None):
+    def __init__(self, target, name, view, publishers, note, stay_s=None, buffer_bytes=None):
         self.deaf = False  # Any thread may set it, to stop the screen from reading.
         self._target, self._view, self._publishers, self._stay_s = target, view, publishers, stay_s
         self._note = lambda kind, **fields: note(kind, screen=name, view=view, **fields)
-        self._after = None
+        self._buffer_bytes, self._after = buffer_bytes, None
 
     async def run(self):
         for address in itertools.cycle(self._publishers):
@@ -37,6 +38,9 @@ class Screen:
             ssl=self._target.tls, extra_headers=self._target.headers, open_timeout=SILENCE_S,
             ping_interval=None, max_size=None,
         )
+        if self._buffer_bytes:
+            raw = socket.transport.get_extra_info("socket")
+            raw.setsockopt(SOL_SOCKET, SO_RCVBUF, self._buffer_bytes)
         self._note("connected", publisher=label(address))
         leave_at = time.monotonic() + (self._stay_s or float("inf"))
         was_deaf = False
@@ -72,16 +76,19 @@ async def watch(target, view, note):
         await process.wait()
 
 
-def poll(target, address, views, note, stop):
-    """Asks one publisher for /v1/latest until the event `stop` is set. It needs a thread."""
+def poll(target, address, questions, note, stop):
+    """Asks one publisher each of `questions()` until the event `stop` is set. It needs a thread.
+
+    A question is a path, the kind of event to note, and further fields for that.
+    """
     connection = target.http(address, SILENCE_S * 3)
     while not stop.wait(POLL_INTERVAL_S):
-        for view in views:
+        for path, kind, fields in questions():
             asked = time.time()
             try:
-                status, body = target.get(connection, f"/v1/latest?view={view}")
+                status, body = target.get(connection, path)
             except (OSError, http.client.HTTPException):
                 connection.close()
                 continue
-            note("latest", publisher=label(address), view=view, asked=asked, status=status,
-                 message=json.loads(body))
+            note(kind, publisher=label(address), asked=asked, status=status,
+                 message=json.loads(body), **fields)

@@ -151,6 +151,10 @@ def forget_a_result(record):
     record.events["history"].remove(kept)
 
 
+def deny_a_result(record):
+    record.events["look-up"][0] |= {"status": 404, "message": {"type": "error"}}
+
+
 FALSIFICATIONS = {
     "durable": [
         lose_a_probe_quote, store_a_probe_quote_twice, invent_a_probe_quote,
@@ -168,6 +172,7 @@ FALSIFICATIONS = {
     "never stale in disguise": [go_on_serving_an_old_result, send_heartbeats_in_place_of_a_warning],
     "one answer": [
         give_one_screen_other_groups, give_one_crowd_screen_other_groups, forget_a_result,
+        deny_a_result,
     ],
 }
 

@@ -1,0 +1,57 @@
+# Checking the promises from outside
+
+Figures are from a 32-core AMD EPYC (Zen 5) VM that other jobs kept at a load of 25 to 65.
+
+## The problem
+
+The simulator runs our code against our model of a network and a disk, and judges it with checkers
+that use our own types. It cannot see a mistake that they share, nor one in TLS, Asio or the
+commands. So a second checker was written from the docs, by a model that had written none of the
+system, and sees only what a client sees. `docs/guarantees.md` lists what it requires.
+
+## Choices
+
+| Question | Chosen | Why not the other |
+|---|---|---|
+| How to know what the load sent | Run the seeded generator again and compare it with the export, row for row | Noting 420,000 quotes a second in Python would slow what it measures. Small lines of our own note everything, and speak the wire protocol by hand so that they can misbehave. |
+| How to read the export | As a stream, in blocks, over a pool of processes | It is 20 MB for each second. The reference read 5.7 M rows in 7.5 s on one core, nearly as long as they took to send. |
+| Which graphs to recompute | Every group's own pairs for every result; whole graphs for a sample | A whole graph of 4,000 takes 0.4 s, or 1.2 s in a market-neutral view. Sampling alone saw 1 of the 6 false groups planted below. |
+| Disks | A tmpfs for each machine | On one real disk, copying a gateway's folder would stall every "machine" at once. The price is that no real sync is tested here. |
+| Cleaning up | Each campaign is the first process of its own PID, mount and network namespaces | A `finally` does not run after SIGKILL; the kernel's clean-up does. |
+| Clocks and syncs | A 50-line preloaded library that counts its hits | A fault that silently did nothing would pass. For the same reason a scenario can require a symptom, such as a 503 or a `slow reader` notice. |
+
+A lost quote can heal before the export: a producer that still has it sends it again. So the small
+lines also note what had been acknowledged each time they open, and a lower answer is a breach. That
+alone caught the early acknowledgement below.
+
+## Breaking the source
+
+Six faults were put into a scratch copy, and each was run through one scenario under full load.
+
+| Broken | Scenario | The checker said |
+|---|---|---|
+| The rejoin gate opens at once | An old disk returns while the other holder is down | Durable: 4,509,903 quotes stored of 5,368,159 acknowledged, and a line went back from 335 to 235. Also replayable, true and one answer: one version had two results. |
+| A receipt is sent before the commit (small line only) | The leader reaches only clients | Durable: the line went back from 182 to 174. |
+| No skip notices | The whole cluster is killed | Ordered: all 200 screens, and all 6 bare ones, had a gap. |
+| Every fifth version has a stranger in its first group | A follower is killed | True: all 6 such results. |
+| Every result claims to be 40 ms old | All gateways are killed | Timely or marked: 28 messages, over 3 s old in the worst cases. |
+| A publisher always counts itself current | It reaches only its screens | Never stale in disguise: 89 breaches. |
+
+Apart from the first, each broke its own promise and no other. The first also exposed a flaw in the
+harness: the generator noticed the loss and stopped, the campaign waited for it in vain, and no
+report was written. A scenario that does not recover is now noted, and the record is still judged.
+
+## What we got wrong
+
+- **An alarm that was the measuring tool's.** After the whole cluster was killed, 295 results were
+  read by `comove screens` 2.06 to 2.09 s after their close and were not marked late. Their `age_ms`
+  ran from 480 up, and the bare screens had the same publishers' next version within 220 ms.
+  All 400 links shared one thread, which read nothing for 1.6 s while they reconnected. The record
+  holds messages as the publisher sent them, so this is the client's own buffer, which no publisher
+  can mark. The tool now gets four threads, and its reading times are not held against publishers
+  during an outage. Every client is also allowed 0.1 s to read a message that was written just under
+  2 s. The bare screens and `watch` are still judged throughout, and caught the false ages above.
+- **A screen that stopped reading for over a minute was never skipped.** Its receive buffer took it
+  all, so the scenario tested nothing. With a 4 KiB buffer it gets `slow reader`, which is now required.
+- **Searchers run in the idle class**, so on a loaded machine results show 0 or 1 of them whatever
+  the fault. The scenarios that remove searchers prove something only on a quiet one.
