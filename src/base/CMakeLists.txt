@@ -1,1 +1,1 @@
-comove_library(base PUBLIC fmt::fmt spdlog::spdlog)
+comove_library(base PUBLIC fmt::fmt spdlog::spdlog PRIVATE Boost::headers)

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "base/quoted.hpp"
 #include "market/quote_codec.hpp"
 #include "wire/settings.hpp"
 
@@ -43,8 +44,8 @@ FeedClient::FeedClient(Env& env, const Cluster& cluster, FeedOptions options, Ha
       run_(env.entropy() | 1),
       live_(!options_.history) {
   if (!wire::is_name(options_.line)) {
-    throw Error("the line {:?} must be 1 to 64 letters, digits, dots, dashes or underscores",
-                options_.line);
+    throw Error("the line {} must be 1 to 64 letters, digits, dots, dashes or underscores",
+                in_quotes(options_.line));
   }
   const wire::Hello hello = cluster.hello(options_.line, wire::Hello::FEED);
   for (const Address& address : cluster.addresses(RoleKind::kGateway)) {

@@ -10,6 +10,7 @@
 #include <cstring>
 
 #include "base/error.hpp"
+#include "base/quoted.hpp"
 
 namespace comove {
 namespace {
@@ -181,7 +182,7 @@ bool is_utf8(std::string_view text) {
 
 std::string shown(std::string_view cell) {
   constexpr std::size_t kMaxBytes = 60;
-  return fmt::format("{:?}{}", cell.substr(0, kMaxBytes), cell.size() > kMaxBytes ? "..." : "");
+  return in_quotes(cell.substr(0, kMaxBytes)) + (cell.size() > kMaxBytes ? "..." : "");
 }
 
 }  // namespace comove

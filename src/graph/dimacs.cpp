@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "base/quote.hpp"
+#include "base/quoted.hpp"
 
 namespace comove {
 namespace {
@@ -57,8 +58,8 @@ class Reader {
     std::uint64_t value = 0;
     const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
     if (error != std::errc{} || end != text.end() || value < lowest || value > highest) {
-      fail(fmt::format("expected {} from {} to {}, found {:?}", what, lowest, highest,
-                       text.substr(0, 30)));
+      fail(fmt::format("expected {} from {} to {}, found {}", what, lowest, highest,
+                       in_quotes(text.substr(0, 30))));
     }
     return value;
   }

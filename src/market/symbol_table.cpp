@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "base/quoted.hpp"
 
 namespace comove {
 
@@ -15,7 +16,7 @@ void validate_symbol(std::string_view name) {
   const auto is_control = [](unsigned char c) { return c < 0x20 || c == 0x7f; };
   if (std::ranges::any_of(name, is_control) ||
       !google::protobuf::internal::IsStructurallyValidUTF8(name.data(), name.size())) {
-    throw Error("the symbol {:?} must be UTF-8 text with no control characters", name);
+    throw Error("the symbol {} must be UTF-8 text with no control characters", in_quotes(name));
   }
 }
 
@@ -23,7 +24,8 @@ SymbolId SymbolTable::intern(std::string_view name) {
   if (const auto known = find(name)) return *known;
   validate_symbol(name);
   if (size() == kMaxInstruments) {
-    throw Error("the symbol {:?} does not fit: the limit is {} symbols", name, kMaxInstruments);
+    throw Error("the symbol {} does not fit: the limit is {} symbols", in_quotes(name),
+                kMaxInstruments);
   }
   const auto symbol = static_cast<SymbolId>(size());
   ids_.emplace(name, symbol);

@@ -36,6 +36,8 @@ TEST_F(Forms, MistakesAreNamedWithTheirLine) {
   const std::string start = kHeader + "1739284200,A,1.5,2\n\n";
   for (const auto& [row, cause] : std::vector<std::pair<std::string, std::string>>{
            {"1739284201,A,1x,2", "\"1x\" is not a price"},
+           {"1739284201,A,1" + std::string(59, '\xe7') + ",2", R"(\xe7\xe7" is not a price)"},
+           {"1739284201,A,1\u20ac\x1b,2", "\"1\u20ac\\x1b\" is not a price"},
            {"1739284201,A,1,5,2", "5 cells under 4 headings"},
            {"1739284201,A,\"1,5\",2", "decimal comma"},
            {"1739284201,A,1", "cut short"},
