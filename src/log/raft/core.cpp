@@ -18,6 +18,9 @@ constexpr const char* kAddress = "replica";
 /// From this version on, a vote says whether it is a pre-vote.
 constexpr unsigned char kVoteVersion = 2;
 
+/// libraft counts the entries since its last snapshot in 32 bits, so it is told of one this often.
+constexpr Index kEntriesPerSnapshot = 16;
+
 raft_id id_of(std::size_t rank) { return rank + 1; }
 
 /// The caller passes it to libraft, which frees it.
@@ -80,6 +83,8 @@ Core::~Core() { raft_close(raft_.get(), nullptr); }
 
 bool Core::is_leader() const { return raft_state(raft_.get()) == RAFT_LEADER; }
 bool Core::is_candidate() const { return raft_state(raft_.get()) == RAFT_CANDIDATE; }
+
+Index Core::forgotten() const { return raft_->trail.snapshot.index; }
 
 Index Core::match(std::size_t peer) const {
   raft_index index = 0;
@@ -238,6 +243,13 @@ void Core::flushed() {
     raft_event event{.type = RAFT_PERSISTED_ENTRIES};
     event.persisted_entries.index = store_.stored().index;
     send_all(step(event));
+  }
+  // Only what libraft itself holds committed: its index can be behind the Store's.
+  const Index settled = std::min(raft_commit_index(raft_.get()), raft_->last_stored);
+  if (settled >= forgotten() + kEntriesPerSnapshot) {
+    raft_event event{.type = RAFT_SNAPSHOT};
+    event.snapshot = {make_snapshot({.index = settled}, config_.replicas.size()), 0};
+    step(event);
   }
 }
 

@@ -36,6 +36,9 @@ class Core {
   bool is_candidate() const;
   Term term() const { return store_.vote().term; }
 
+  /// The last entry that libraft has been told to forget.
+  Index forgotten() const;
+
   /// The most that `peer` has ever acknowledged to this leader.
   Index match(std::size_t peer) const;
 
