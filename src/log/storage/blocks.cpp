@@ -16,32 +16,33 @@ constexpr std::size_t kChecksumBytes = 8;
 constexpr std::size_t kPrefixBytes = kChecksumBytes + 4;
 
 /// Covers the length as well as the body.
-std::uint64_t checksum(const unsigned char* block, std::size_t body_bytes) {
-  return XXH3_64bits(block + kChecksumBytes, kPrefixBytes - kChecksumBytes + body_bytes);
+std::uint64_t checksum(const unsigned char* block, std::size_t body_bytes, std::string_view kind) {
+  return XXH3_64bits_withSeed(block + kChecksumBytes, kPrefixBytes - kChecksumBytes + body_bytes,
+                              kind.empty() ? 0 : XXH3_64bits(kind.data(), kind.size()));
 }
 
 }  // namespace
 
-void put_block(std::string& out, const Stored& message) {
+void put_block(std::string& out, const Stored& message, std::string_view kind) {
   const std::size_t start = out.size();
   out.append(kPrefixBytes, '\0');
   message.AppendToString(&out);
   const std::size_t body_bytes = out.size() - start - kPrefixBytes;
   auto* block = reinterpret_cast<unsigned char*>(out.data() + start);
   boost::endian::store_little_u32(block + kChecksumBytes, static_cast<std::uint32_t>(body_bytes));
-  boost::endian::store_little_u64(block, checksum(block, body_bytes));
+  boost::endian::store_little_u64(block, checksum(block, body_bytes, kind));
 }
 
 std::size_t block_bytes(const Stored& message) { return kPrefixBytes + message.ByteSizeLong(); }
 
-bool take_block(std::string_view& bytes, Stored& message) {
+bool take_block(std::string_view& bytes, Stored& message, std::string_view kind) {
   if (bytes.size() < kPrefixBytes) {
     return false;
   }
   const auto* block = reinterpret_cast<const unsigned char*>(bytes.data());
   const std::size_t body_bytes = boost::endian::load_little_u32(block + kChecksumBytes);
   if (body_bytes > bytes.size() - kPrefixBytes ||
-      boost::endian::load_little_u64(block) != checksum(block, body_bytes) ||
+      boost::endian::load_little_u64(block) != checksum(block, body_bytes, kind) ||
       !message.ParseFromArray(block + kPrefixBytes, static_cast<int>(body_bytes))) {
     return false;
   }
@@ -75,7 +76,7 @@ bool Folder::take_header(std::string_view& bytes, std::string_view name) const {
 
 void Folder::save(const std::string& name, const Stored& message) const {
   std::string bytes = header_;
-  put_block(bytes, message);
+  put_block(bytes, message, name);
   const std::string draft = name + ".new";
   const auto file = disk_.create(draft);
   file->write(0, bytes);
@@ -93,7 +94,7 @@ bool Folder::load(const std::string& name, Stored& message) const {
     return false;
   }
   std::string_view bytes = content;
-  return take_header(bytes, name) && take_block(bytes, message);
+  return take_header(bytes, name) && take_block(bytes, message, name);
 }
 
 void attempt(Lane& lane, std::function<void()> work,

@@ -17,14 +17,15 @@ inline constexpr std::uint32_t kFormat = 1;
 
 using Stored = google::protobuf::MessageLite;
 
-/// Appends `message` as a block: a checksum, a length and the encoded message.
-void put_block(std::string& out, const Stored& message);
+/// Appends `message` as a block: a checksum, a length and the encoded message. The checksum also
+/// covers `kind`, since one type of message often parses as another.
+void put_block(std::string& out, const Stored& message, std::string_view kind = {});
 
 /// How much put_block() appends.
 std::size_t block_bytes(const Stored& message);
 
 /// Decodes the block at the front of `bytes` and steps past it. False if it is torn or damaged.
-bool take_block(std::string_view& bytes, Stored& message);
+bool take_block(std::string_view& bytes, Stored& message, std::string_view kind = {});
 
 /// The data folder, and the cluster whose files it must hold. Calls block, as Disk's do.
 class Folder {

@@ -92,6 +92,15 @@ TEST_F(Storage, RefusesFilesOfAnotherClusterOrFormat) {
   EXPECT_THAT([&] { folder.load("vote", vote); }, ThrowsMessage<Error>(HasSubstr("has format 2")));
 }
 
+TEST_F(Storage, OneFileCopiedOverAnotherCountsAsDamage) {
+  wire::StoredVote vote;
+  vote.set_term(7);
+  folder.save("vote", vote);
+  disk.rename("vote", "checkpoint");
+  wire::LogCheckpoint checkpoint;
+  EXPECT_FALSE(folder.load("checkpoint", checkpoint));
+}
+
 TEST_F(Storage, ReadsRangesAndMarksWithinAByteBound) {
   const SegmentName name = write_sealed(make_entries(2, 30, 1));
   EXPECT_EQ(payloads(read_segment(folder, name, {5, 9, 1 << 20}).entries),
