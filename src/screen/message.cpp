@@ -50,6 +50,7 @@ Message decode_notice(const json::object& fields) {
     message.type = Message::Type::kSkipped;
     message.from = version_in(fields, "from");
     message.to = version_in(fields, "to");
+    if (message.from > message.to) throw Error("a skip ends before it begins");
     message.reason = fields.at("reason").as_string();
   } else if (type == "stale") {
     message.type = Message::Type::kStale;

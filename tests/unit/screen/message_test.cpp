@@ -73,6 +73,7 @@ TEST(Decode, GivesBackWhatWasEncoded) {
 TEST(Decode, RejectsMalformedTextAndPassesOverNewTypes) {
   for (const char* text :
        {"", "[]", "{}", R"({"type":"result"})", R"({"type":"skipped","from":1})",
+        R"({"type":"skipped","from":2,"to":1,"reason":""})",
         R"({"type":"stale","last_version":-1,"reason":""})",
         R"({"type":"result","version":9e99,"late":true,"age_ms":1,"view":"a"})"}) {
     EXPECT_THROW(decode(text), Error) << text;
