@@ -5,8 +5,8 @@
 
 namespace comove::feeding {
 
-/// The settings in force and the newest sealed version. It waits for a cluster that is starting,
-/// and throws Error if no gateway answers within `patience`.
+/// The settings in force and the newest sealed version, for which the feed token is enough. It
+/// waits for a cluster that is starting, and throws Error if no gateway answers within `patience`.
 wire::Head read_log_head(const Cluster& cluster, Duration patience = 30s);
 
 }  // namespace comove::feeding

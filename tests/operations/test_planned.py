@@ -3,13 +3,15 @@
 import http.client
 import json
 import re
+import shutil
 import socket
 import ssl
+import time
 from pathlib import Path
 
 import pytest
 
-from support import wait_for
+from support import comove, wait_for
 from support.planned import PlannedCluster
 
 ROOT = Path(__file__).parents[2]
@@ -43,6 +45,16 @@ def test_health_is_open_and_metrics_need_the_view_token(cluster):
         assert get(cluster, node, "/metrics")[0] == 401
         assert get(cluster, node, "/metrics", "feed.token")[0] == 401
         assert f'node="{node["name"]}"' in get(cluster, node, "/metrics", "view.token")[1]
+
+
+def test_a_producer_needs_only_the_feed_token(cluster, tmp_path):
+    (tmp_path / "credentials").mkdir()
+    for name in ("cluster.toml", "credentials/authority.pem", "credentials/feed.token"):
+        shutil.copy(cluster.folder / name, tmp_path / name)
+    quotes = tmp_path / "quotes.csv"
+    quotes.write_text(f"ts,symbol,bid,ask\n{time.time_ns()},GUEST,1,1\n")
+    flags = ["--cluster", tmp_path / "cluster.toml", "--json"]
+    assert json.loads(comove("feed", quotes, "--line", "guest", *flags).stdout)["acked"] == 1
 
 
 def test_garbage_and_idle_callers_do_not_block_a_health_check(cluster):

@@ -50,6 +50,9 @@ void FeedService::announce(Producer& producer) const {
   wire::Message message;
   message.mutable_feed()->mutable_leadership()->set_term(term_);
   message.mutable_feed()->mutable_leadership()->set_leads(leader_ != nullptr);
+  if (leader_ != nullptr && committed_.is_started()) {
+    *message.mutable_feed()->mutable_leadership()->mutable_head() = committed_.head();
+  }
   producer.link->send(message);
 }
 
