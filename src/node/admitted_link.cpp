@@ -12,7 +12,8 @@ constexpr std::size_t kMaxProbeBacklogBytes = 1 << 20;
 
 class AdmittedLink final : public Link {
  public:
-  AdmittedLink(Env& env, std::unique_ptr<Link> link) : env_(env), link_(std::move(link)) {
+  AdmittedLink(Env& env, std::unique_ptr<Link> link, Handle seat)
+      : env_(env), link_(std::move(link)), seat_(std::move(seat)) {
     watch(0ms);
   }
 
@@ -60,14 +61,15 @@ class AdmittedLink final : public Link {
 
   Env& env_;
   std::unique_ptr<Link> link_;
+  Handle seat_;
   Instant last_sent_ = env_.now() - kKeepalivePeriod;
   Handle timer_;
 };
 
 }  // namespace
 
-std::unique_ptr<Link> make_admitted_link(Env& env, std::unique_ptr<Link> link) {
-  return std::make_unique<AdmittedLink>(env, std::move(link));
+std::unique_ptr<Link> make_admitted_link(Env& env, std::unique_ptr<Link> link, Handle seat) {
+  return std::make_unique<AdmittedLink>(env, std::move(link), std::move(seat));
 }
 
 }  // namespace comove

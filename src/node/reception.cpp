@@ -71,7 +71,8 @@ void Reception::admit(std::uint64_t ticket, const wire::Message& first) {
   try {
     check(first);
     const wire::Hello& hello = first.hello();
-    link = make_admitted_link(env_, std::move(link));
+    Handle seat = take_seat(hello);
+    link = make_admitted_link(env_, std::move(link), std::move(seat));
     if (hello.purpose() == wire::Hello::STATUS) {
       wire::Message answer;
       *answer.mutable_status() = status();
@@ -107,6 +108,16 @@ void Reception::check(const wire::Message& first) const {
   if (!wire::is_name(hello.name())) {
     throw Error("a caller's name is 1 to 64 letters, digits, dots, dashes or underscores");
   }
+}
+
+Handle Reception::take_seat(const wire::Hello& hello) const {
+  const Credentials& credentials = cluster_.credentials;
+  if (!credentials.secured() || matches(hello.token(), credentials.node_token)) return nullptr;
+  const Handle& seats = matches(hello.token(), credentials.feed_token) ? feed_seats_ : view_seats_;
+  if (seats.use_count() > kMaxClients) {
+    throw Error("{} already has {} callers with this token", identity_.name(), kMaxClients);
+  }
+  return seats;
 }
 
 void Reception::keep_visitor(std::uint64_t ticket, std::unique_ptr<Link>&& link) {

@@ -19,6 +19,9 @@ class Reception {
   static constexpr std::size_t kMaxStrangers = 1024;
   /// Status and clock callers. One more is refused.
   static constexpr std::size_t kMaxVisitors = 4096;
+  /// Callers with the feed token, and as many with the view token. One more is refused, so neither
+  /// can take the places that the other or the nodes need.
+  static constexpr long kMaxClients = 1024;
   static constexpr Duration kHelloTimeout = 5s;
 
   /// `identity` holds the pid and data folder to report. The references outlive this.
@@ -36,6 +39,7 @@ class Reception {
   void greet(std::unique_ptr<Link> link);
   void admit(std::uint64_t ticket, const wire::Message& first);
   void check(const wire::Message& first) const;
+  Handle take_seat(const wire::Hello& hello) const;
   void keep_visitor(std::uint64_t ticket, std::unique_ptr<Link>&& link);
 
   Env& env_;
@@ -45,6 +49,9 @@ class Reception {
   std::uint64_t next_ticket_ = 0;
   std::map<std::uint64_t, Stranger> strangers_;
   std::map<std::uint64_t, std::unique_ptr<Link>> visitors_;
+  /// Each client's link shares one of these, which thereby counts them.
+  Handle feed_seats_ = std::make_shared<char>();
+  Handle view_seats_ = std::make_shared<char>();
   Handle listener_;
 };
 

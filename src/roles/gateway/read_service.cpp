@@ -35,10 +35,12 @@ void ReadService::receive(Reader& reader, wire::ArchiveMessage& message) {
 }
 
 void ReadService::query(Reader& reader, const wire::Query& query) {
-  if (reader.link->backlog_bytes() > kMaxQueries * kMaxBacklogBytes) {
-    throw Error("the reader asks for more than it reads");
-  }
-  const auto reply = [&reader, id = query.id()](wire::Page& page) {
+  if (is_hoarding(reader)) throw Error("the reader asks for more than it reads");
+  const auto reply = [this, &reader, id = query.id()](wire::Page& page) {
+    if (is_hoarding(reader)) {
+      page.Clear();
+      page.set_error("the gateway holds too many answers that have not been read");
+    }
     page.set_id(id);
     wire::Message message;
     *message.mutable_archive()->mutable_page() = std::move(page);
@@ -54,6 +56,14 @@ void ReadService::query(Reader& reader, const wire::Query& query) {
   if (Handle reading = answer_query(query, log_, committed_, reply)) {
     reader.queries[query.id()] = std::move(reading);
   }
+}
+
+bool ReadService::is_hoarding(const Reader& reader) const {
+  const std::size_t own = reader.link->backlog_bytes();
+  if (own == 0) return false;
+  std::size_t total = 0;
+  for (const Reader& each : readers_) total += each.link->backlog_bytes();
+  return own > kMaxQueries * kMaxBacklogBytes || total > kMaxTotalBacklogBytes;
 }
 
 void ReadService::publish(wire::Record& record) {

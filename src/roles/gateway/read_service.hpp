@@ -26,6 +26,9 @@ class ReadService {
   /// A follower with more than this unread is sent nothing until it has drained. It then gets a
   /// Head, and fetches what it wants of the steps that it missed.
   static constexpr std::size_t kMaxBacklogBytes = 4 << 20;
+  /// With more than this unread by all readers together, only those that have read everything get
+  /// an answer.
+  static constexpr std::size_t kMaxTotalBacklogBytes = 256 << 20;
   static constexpr std::size_t kRecentResults = 64;
 
   /// Takes a proposed result or settings, and may throw Error.
@@ -56,6 +59,7 @@ class ReadService {
 
   void receive(Reader& reader, wire::ArchiveMessage& message);
   void query(Reader& reader, const wire::Query& query);
+  bool is_hoarding(const Reader& reader) const;
   void greet(Reader& reader);
   wire::Frame remember(wire::Result result);
   wire::Frame head() const;

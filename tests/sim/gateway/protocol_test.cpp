@@ -80,5 +80,34 @@ TEST_F(ProtocolTest, AMalformedBatchEndsOnlyItsOwnSessionAndStoresNothing) {
   rig.finish({&neighbour});
 }
 
+TEST_F(ProtocolTest, ReadersThatDoNotReadShareOneBoundOnMemory) {
+  for (int i = 0; i < 16'000; ++i) neighbour.send(rig.world.true_time(), fmt::format("{:64}", i));
+  rig.world.run_for(100ms);
+  // Each asks for about 25 MiB, which is within its own bound. Ten of them fill the shared one.
+  std::vector<std::unique_ptr<Link>> readers;
+  for (int i = 0; i < 11; ++i) {
+    Link& link = *readers.emplace_back(rig.world.machine("a").connect({rig.leader(), 1}));
+    link.set_paused(true);
+    wire::Message message;
+    *message.mutable_hello() = rig.cluster.hello("hoarder", wire::Hello::READ);
+    link.send(message);
+    wire::Query& query = *message.mutable_archive()->mutable_query();
+    query.set_kind(wire::Query::RECORDS);
+    query.set_from(2);
+    query.set_to(1000);
+    for (int id = 0; id < 25; ++id) {
+      query.set_id(id);
+      link.send(message);
+      rig.world.run_for(1ms);
+    }
+  }
+  std::string outcome;
+  readers.back()->set_handlers({{}, [&](std::string_view reason) { outcome = reason; }});
+  readers.back()->set_paused(false);
+  rig.world.run_for(100ms);
+  EXPECT_THAT(outcome, HasSubstr("asks for more than it reads"));
+  rig.finish({&neighbour});
+}
+
 }  // namespace
 }  // namespace comove

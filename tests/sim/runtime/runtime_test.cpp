@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <list>
+
 #include "base/error.hpp"
 #include "node/reception.hpp"
 #include "runtime/cluster_clock.hpp"
@@ -75,6 +77,26 @@ TEST_F(RuntimeTest, EachPurposeTakesOnlyItsOwnTokens) {
       EXPECT_THAT(try_hello(hello), HasSubstr(allowed ? "open" : "token")) << purpose << token;
     }
   }
+}
+
+TEST_F(RuntimeTest, OneTokenCannotTakeThePlacesOfTheOthers) {
+  wire::Hello hello = cluster.hello("client", wire::Hello::CLOCK);
+  hello.set_token("view");
+  std::list<Dialer> crowd;
+  for (std::size_t i = 0; i < Reception::kMaxVisitors; ++i) {
+    crowd.emplace_back(client, std::vector<Address>{{"a", 1}}, hello, Dialer::Handlers{});
+    world.run_for(20us);
+  }
+  world.run_for(50ms);
+  EXPECT_THAT(try_hello(hello), HasSubstr("callers with this token"));
+  for (const char* token : {"node", "feed"}) {
+    hello.set_token(token);
+    EXPECT_EQ(try_hello(hello), "open");
+  }
+  crowd.clear();
+  world.run_for(10ms);
+  hello.set_token("view");
+  EXPECT_EQ(try_hello(hello), "open");
 }
 
 TEST_F(RuntimeTest, AnotherClusterOrProtocolIsRefusedByName) {
