@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <filesystem>
 #include <memory>
 #include <optional>
@@ -13,6 +14,7 @@
 #include "node/reception.hpp"
 #include "roles/factory/make_role.hpp"
 #include "roles/publisher/publisher.hpp"
+#include "screen/open_files.hpp"
 #include "system/system_env.hpp"
 
 namespace comove::cli {
@@ -34,11 +36,21 @@ void yield_to_other_roles(const Tuning& tuning) {
   if (::sched_setscheduler(0, policy, &none) != 0) spdlog::warn("cannot lower the priority");
 }
 
+/// Neither a crowd of callers nor the end of whatever reads our log may stop the node.
+void prepare_process() {
+  constexpr std::size_t kSockets = Reception::kMaxStrangers + 2 * Reception::kMaxClients;
+  if (screen::reserve_sockets(kSockets) < kSockets) {
+    spdlog::warn("callers can use up the open files; raise the hard limit (ulimit -Hn) to 65536");
+  }
+  std::signal(SIGPIPE, SIG_IGN);
+}
+
 void run(const Options& options) {
   const Cluster cluster = load_cluster(options.cluster);
   require_node_credentials(cluster);
   const NodeSpec& spec = cluster.node(options.name);
   spdlog::set_default_logger(spdlog::default_logger()->clone(spec.name));
+  prepare_process();
 
   PrometheusMetrics metrics(spec);
   SystemEnv env(cluster.credentials, options.data, &metrics);

@@ -47,6 +47,8 @@ Supervisor::Supervisor(std::vector<Program> programs) {
   // A blocked signal is delivered even if it is ignored, which would defeat nohup.
   if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) ::sigaddset(&signals_, SIGHUP);
   std::signal(SIGCHLD, SIG_DFL);
+  // The cluster outlives whatever reads its log.
+  std::signal(SIGPIPE, SIG_IGN);
   ::sigprocmask(SIG_BLOCK, &signals_, nullptr);
 }
 

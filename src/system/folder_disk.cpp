@@ -89,13 +89,16 @@ void sync_folder(const fs::path& path) {
   checked("sync", path, [&] { return ::fsync(folder.fd()); });
 }
 
+/// Syncs every folder above it too: whoever made them, such as mkdir, may not have. One that we may
+/// not change is the system's, and long since durable.
 void create_durably(const fs::path& folder) {
-  if (fs::exists(folder)) return;
-  create_durably(folder.parent_path());
   std::error_code error;
-  fs::create_directory(folder, error);
+  fs::create_directories(folder, error);
   if (error) throw Error("cannot create {}: {}", folder.string(), error.message());
-  sync_folder(folder.parent_path());
+  for (fs::path above = fs::canonical(folder); above.has_relative_path();) {
+    above = above.parent_path();
+    if (::access(above.c_str(), R_OK | W_OK) == 0) sync_folder(above);
+  }
 }
 
 class FolderDisk final : public Disk {

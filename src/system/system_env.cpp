@@ -1,5 +1,7 @@
 #include "system/system_env.hpp"
 
+#include <unistd.h>
+
 #include <utility>
 
 #include <boost/asio/post.hpp>
@@ -8,7 +10,6 @@
 #include <boost/asio/steady_timer.hpp>
 #include <csignal>
 #include <optional>
-#include <random>
 
 #include "base/error.hpp"
 #include "system/folder_disk.hpp"
@@ -84,8 +85,10 @@ Instant SystemEnv::now() const { return std::chrono::steady_clock::now(); }
 UnixNanos SystemEnv::wall_clock() const { return std::chrono::system_clock::now(); }
 
 std::uint64_t SystemEnv::entropy() {
-  std::random_device device("/dev/urandom");
-  return std::uniform_int_distribution<std::uint64_t>{}(device);
+  // It opens no file, so it works even when callers hold every descriptor.
+  std::uint64_t value = 0;
+  invariant(::getentropy(&value, sizeof value) == 0, "the kernel gives random bytes");
+  return value;
 }
 
 Handle SystemEnv::after(Duration delay, std::function<void()> callback) {

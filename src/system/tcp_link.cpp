@@ -73,6 +73,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void set_paused(bool paused) {
     if (std::exchange(paused_, paused) && !paused) soon([this] { deliver(); });
+    if (paused && write_error_) soon([this] { fail(describe(write_error_)); });
   }
 
   /// Stops delivering, and closes once the peer has had what is queued.
@@ -191,7 +192,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void wrote(error_code error, std::size_t bytes) {
-    // The reader reports the end, after any refusal that the peer sent before it.
+    // The reader reports the end, after any refusal that the peer sent before it. A paused link has
+    // no reader.
+    write_error_ = error;
     if (error) return paused_ ? fail(describe(error)) : void();
     writing_ = false;
     backlog_bytes -= bytes;
@@ -222,6 +225,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   asio::steady_timer linger_;
   std::deque<wire::Frame> outbox_;
   std::size_t front_written_ = 0;
+  error_code write_error_;
   State state_ = State::kOpen;
   bool connected_ = false;
   bool reading_ = false;

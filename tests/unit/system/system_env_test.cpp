@@ -1,6 +1,7 @@
 #include "system/system_env.hpp"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <boost/asio/ip/tcp.hpp>
@@ -110,6 +111,33 @@ TEST_F(SystemEnvTest, APausedLinkBacksUpAndLosesNothing) {
   EXPECT_GT(client->backlog_bytes(), 0);
   server->set_paused(false);
   run_until([&] { return heard.size() == 64 && client->backlog_bytes() == 0; });
+}
+
+TEST_F(SystemEnvTest, ALinkThatIsPausedAfterAFailedWriteStillEnds) {
+  // The write fails while a message is being handled, and the pause comes with the next one.
+  on_message = [&](wire::Message&) {
+    heard.emplace_back();
+    if (heard.size() == 1) server->send(text("too late"));
+    if (heard.size() == 3) server->set_paused(true);
+  };
+  tcp::socket socket(env.io());
+  socket.connect(endpoint);
+  for (int i = 0; i < 3; ++i) {
+    boost::asio::write(socket, boost::asio::buffer(*wire::encode(text(std::string(3000, 'x')))));
+  }
+  socket.set_option(tcp::socket::linger(true, 0));
+  socket.close();
+  run_until([&] { return !server_end.empty(); });
+  EXPECT_EQ(heard.size(), 3U);
+}
+
+TEST_F(SystemEnvTest, EntropyNeedsNoFile) {
+  rlimit usual{};
+  ::getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit none{0, usual.rlim_max};
+  ::setrlimit(RLIMIT_NOFILE, &none);
+  EXPECT_NE(env.entropy(), env.entropy());
+  ::setrlimit(RLIMIT_NOFILE, &usual);
 }
 
 TEST_F(SystemEnvTest, ALinkMayBeDestroyedByItsOwnHandler) {

@@ -1,0 +1,47 @@
+"""What a node's process must survive."""
+
+import contextlib
+import os
+import resource
+import signal
+import socket
+import subprocess
+
+from support import BINARY, LocalCluster, wait_for
+
+
+def test_a_node_outlives_its_log_reader_and_a_crowd_beyond_the_soft_limit(tmp_path):
+    with LocalCluster(tmp_path, "--searchers", 1) as cluster, contextlib.ExitStack() as stack:
+        gateway = cluster.nodes("gateway")[0]
+        cluster.stop()
+        hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        for node in cluster.nodes("gateway"):
+            process = subprocess.Popen(
+                [BINARY, "node", "--cluster", cluster.file, "--name", node["name"]]
+                + ["--data", tmp_path / node["name"]],
+                stderr=subprocess.PIPE,
+                preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (64, hard)),
+            )
+            stack.callback(process.wait)
+            stack.callback(process.terminate)
+            process.stderr.close()
+
+        def all_ready():
+            return all(node["state"] == "ready" for node in cluster.nodes("gateway"))
+
+        wait_for(all_ready)
+        for _ in range(100):
+            stack.enter_context(socket.create_connection(("127.0.0.1", gateway["port"])))
+        assert all_ready()
+
+
+def test_up_outlives_its_log_reader(tmp_path):
+    cluster = LocalCluster(tmp_path)
+    command = [BINARY, "up", "--data", tmp_path, "--port", str(cluster.port), "--searchers", "1"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE) as up, contextlib.ExitStack() as stack:
+        stack.callback(up.terminate)
+        up.stderr.close()
+        cluster.run("status", "--wait", 60, "--expect", "up")
+        pid = cluster.nodes("judge")[0]["pid"]
+        os.kill(pid, signal.SIGKILL)
+        wait_for(lambda: cluster.nodes("judge")[0]["pid"] not in (None, pid))
