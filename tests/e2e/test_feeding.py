@@ -35,13 +35,16 @@ def result_from(cluster, version):
     return wait_for(lambda: (last := cluster.latest()) and last["version"] >= version and last)
 
 
-def test_the_parts_of_a_market_add_up_to_its_file(cluster):
-    flags = ("--start", int(time.time()), "--seconds", 2, "--history", 30)
-    parts = [cluster.spawn("gen", *SMALL, *flags, "--part", f"{part}/3") for part in (1, 2, 3)]
-    acked = sum(json_lines(part.communicate(timeout=60)[0])[0]["acked"] for part in parts)
-    expected = written_quotes(*flags)
-    assert acked == len(expected)
-    assert as_numbers(stored_quotes(cluster)) == as_numbers(expected)
+def test_the_parts_of_a_market_add_up_to_its_file(tmp_path):
+    # Undeclared, a part that starts a moment late finds its history sealed already.
+    lines = [word for part in (1, 2, 3) for word in ("--line", f"part-{part}")]
+    with LocalCluster(tmp_path, "--searchers", 1, *lines) as cluster:
+        flags = ("--start", int(time.time()), "--seconds", 2, "--history", 30)
+        parts = [cluster.spawn("gen", *SMALL, *flags, "--part", f"{i}/3") for i in (1, 2, 3)]
+        acked = sum(json_lines(part.communicate(timeout=60)[0])[0]["acked"] for part in parts)
+        expected = written_quotes(*flags)
+        assert acked == len(expected)
+        assert as_numbers(stored_quotes(cluster)) == as_numbers(expected)
 
 
 def test_a_file_is_shifted_to_now_and_paced(cluster, tmp_path):
