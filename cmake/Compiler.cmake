@@ -12,12 +12,19 @@ add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initialize
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # GCC 12 reports these falsely inside libstdc++ (bugs 105329, 105562).
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
+else()
+  # Clang 19 reports libstdc++ 12's own use of get_temporary_buffer.
+  add_compile_options(-Wno-deprecated-declarations)
 endif()
 
 set(COMOVE_SANITIZERS "" CACHE STRING "Sanitizers to build with, as -fsanitize takes them")
 if(COMOVE_SANITIZERS)
   add_compile_options(-fsanitize=${COMOVE_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${COMOVE_SANITIZERS})
+endif()
+if(COMOVE_SANITIZERS STREQUAL "thread")
+  # Asio has fences, which this sanitizer ignores. That can cause a false report, but hide none.
+  add_compile_options(-Wno-tsan)
 endif()
 
 find_program(CCACHE ccache)

@@ -1,0 +1,2 @@
+comove_library(fuzz_support PUBLIC comove::sim comove::client comove::node comove::publisher
+  PRIVATE comove::roles)

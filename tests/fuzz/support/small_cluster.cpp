@@ -1,0 +1,109 @@
+#include "fuzz/support/small_cluster.hpp"
+
+#include "base/error.hpp"
+#include "client/feed_client.hpp"
+#include "node/reception.hpp"
+#include "roles/factory/make_role.hpp"
+#include "wire/settings.hpp"
+
+namespace comove::fuzz {
+namespace {
+
+Cluster make_cluster() {
+  Cluster cluster{
+      .id = "fuzz",
+      .settings = wire::default_settings(),
+      .credentials = {
+          .authority = "unused", .node_token = "node", .feed_token = "feed", .view_token = "view"}};
+  cluster.settings.set_window(4);
+  cluster.settings.set_min_moves(1);
+  wire::View& neutral = *cluster.settings.add_views() = cluster.settings.views(0);
+  neutral.set_name("neutral");
+  neutral.set_market_neutral(true);
+  neutral.set_horizon(2);
+  // Fewer of the log's ticks make each run quicker.
+  cluster.tuning.election_timeout = 1s;
+  for (const RoleKind role : kRoles) {
+    const std::string name = node_name(role, 0);
+    cluster.nodes.push_back({.name = name, .role = role, .address = {name, 1}, .http_port = 2});
+  }
+  return cluster;
+}
+
+struct Feed {
+  Feed(Env& env, const Cluster& cluster)
+      : client(env, cluster, {.line = "honest"}, {}), ticker(env.every(500ms, [this, &env] {
+          const Price price{Price::kOne + static_cast<std::int64_t>(env.entropy() % 1'000'000)};
+          for (const char* name : {"A", "B", "C", "D"}) {
+            const Quote quote{env.wall_clock(), client.symbol(name), price, price};
+            client.send({&quote, 1});
+          }
+        })) {}
+
+  FeedClient client;
+  Handle ticker;
+};
+
+}  // namespace
+
+struct SmallCluster::Node {
+  Node(Env& env, const Cluster& cluster, const NodeSpec& spec)
+      : role(make_role(env, cluster, spec)), reception(env, cluster, spec, *role) {}
+
+  std::unique_ptr<Role> role;
+  Reception reception;
+};
+
+SmallCluster::SmallCluster() : cluster(make_cluster()) {
+  for (const NodeSpec& spec : cluster.nodes) {
+    sim::Machine& machine = world.machine(spec.name);
+    machine.conditions.slice = spec.role == RoleKind::kSearcher ? 20ms : 100us;
+    machine.boot([this, &spec](Env& env) {
+      auto node = std::make_shared<Node>(env, cluster, spec);
+      nodes_[spec.role] = node;
+      return node;
+    });
+  }
+  const auto is_ready = [this] {
+    return nodes_.at(RoleKind::kGateway).lock()->reception.status().ready();
+  };
+  invariant(world.run_until(is_ready, 10s), "the gateway starts");
+}
+
+SmallCluster::~SmallCluster() {
+  world.machine("feed").kill();
+  for (const NodeSpec& spec : cluster.nodes) world.machine(spec.name).kill();
+}
+
+Publisher& SmallCluster::publisher() const {
+  return dynamic_cast<Publisher&>(*nodes_.at(RoleKind::kPublisher).lock()->role);
+}
+
+void SmallCluster::start_feed() {
+  world.machine("feed").boot([this](Env& env) { return std::make_shared<Feed>(env, cluster); });
+}
+
+void SmallCluster::restart() {
+  for (const NodeSpec& spec : cluster.nodes) {
+    world.machine(spec.name).kill();
+    world.machine(spec.name).reboot();
+  }
+}
+
+void SmallCluster::check_alive() {
+  for (const NodeSpec& spec : cluster.nodes) {
+    const sim::Machine& machine = world.machine(spec.name);
+    invariant(machine.is_up(), machine.last_error());
+  }
+}
+
+void SmallCluster::check_progress() {
+  const UnixNanos start = world.true_time();
+  const auto has_news = [&] {
+    check_alive();
+    return publisher().newest("default") > start && publisher().is_current("default");
+  };
+  invariant(world.run_until(has_news, 15s), "results keep coming");
+}
+
+}  // namespace comove::fuzz
