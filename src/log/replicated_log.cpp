@@ -90,6 +90,14 @@ class Log final : public ReplicatedLog {
     return reader_.first_key(stream);
   }
 
+  Handle confirm_current(std::function<void(bool)> callback) override {
+    const auto wait = std::make_shared<Confirmation>(
+        Confirmation{told_reign_, member_.next_round(), store_.committed(), std::move(callback)});
+    confirmations_.emplace_back(wait);
+    wake();
+    return wait;
+  }
+
   void hand_over() override {
     member_.hand_over();
     wake();
@@ -116,6 +124,13 @@ class Log final : public ReplicatedLog {
     Index index = 0;
     std::size_t bytes = 0;
     Instant since;
+  };
+
+  struct Confirmation {
+    std::optional<Index> reign;
+    std::uint64_t round = 0;
+    Index committed = 0;
+    std::function<void(bool)> callback;
   };
 
   Peers::Handlers peer_handlers() {
@@ -179,6 +194,21 @@ class Log final : public ReplicatedLog {
     if (!told_reign_ && member_.reign() && readable() >= *member_.reign()) {
       told_reign_ = member_.reign();
       listener_.on_leadership(true);
+    }
+    settle_confirmations();
+  }
+
+  void settle_confirmations() {
+    for (const auto& weak : std::exchange(confirmations_, {})) {
+      const std::shared_ptr<Confirmation> wait = weak.lock();
+      if (!wait) continue;
+      if (!told_reign_ || told_reign_ != wait->reign) {
+        wait->callback(false);
+      } else if (member_.still_led_at(wait->round) && readable() >= wait->committed) {
+        wait->callback(true);
+      } else {
+        confirmations_.push_back(weak);
+      }
     }
   }
 
@@ -246,6 +276,8 @@ class Log final : public ReplicatedLog {
   std::optional<Index> told_reign_;
   std::deque<Pending> pending_;
   std::size_t pending_bytes_ = 0;
+  /// Each is owned by its caller's handle.
+  std::vector<std::weak_ptr<Confirmation>> confirmations_;
   bool catching_up_ = true;
   std::size_t checkpoint_asks_ = 0;
   Handle turn_;

@@ -152,6 +152,12 @@ class ReplicatedLog {
   /// The lowest key of `stream` that is retained, if any is.
   virtual std::optional<std::int64_t> first_key(std::string_view stream) const = 0;
 
+  /// Calls back with true once this replica has applied everything that any leader had committed by
+  /// the time of the call, or with false if it does not lead until then. A leader that was paused
+  /// may have been replaced, so this waits for the next poll of its peers. Dropping the handle
+  /// cancels the callback.
+  [[nodiscard]] virtual Handle confirm_current(std::function<void(bool)> callback) = 0;
+
   /// If leading, passes leadership to the replica that is furthest ahead.
   virtual void hand_over() = 0;
 

@@ -148,6 +148,16 @@ bool Member::start_handover(bool only_to_quicker) {
   return true;
 }
 
+bool Member::still_led_at(std::uint64_t round) const {
+  // A gated peer may have forgotten a vote for our successor.
+  const auto witnesses = std::ranges::count_if(peers_.ranks(), [&](std::size_t peer) {
+    const wire::LogAnswer* answer = health_.recent(peer);
+    return answer != nullptr && answer->round() >= round && !answer->gated() &&
+           answer->term() <= led_term_;
+  });
+  return is_leader() && std::cmp_greater_equal(witnesses, config_.replicas.size() / 2);
+}
+
 std::string Member::disk_error() const {
   return store_.error().empty() ? health_.majority_disk_error() : store_.error();
 }

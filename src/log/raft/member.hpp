@@ -49,6 +49,12 @@ class Member {
   /// Only during a reign.
   Index submit(wire::LogEntry entry) { return core_->submit(std::move(entry)); }
 
+  /// The round of the next poll.
+  std::uint64_t next_round() const { return next_round_; }
+
+  /// Whether a majority knew of no later leader than this replica when it answered that poll.
+  bool still_led_at(std::uint64_t round) const;
+
   void hand_over() { start_handover(false); }
 
   /// Whether the gate is open and the disk also has the checkpoint that its log needs. A replica

@@ -127,16 +127,18 @@ std::string reason_to_decline(const wire::Query& query, const log::Status& statu
   return {};
 }
 
-}  // namespace
+Handle decline(const std::string& reason, const Reply& reply) {
+  wire::Page page;
+  page.set_error(reason);
+  return reply_now(page, reply);
+}
 
-Handle answer_query(const wire::Query& query, log::ReplicatedLog& log, const Ledger& committed,
-                    const Reply& reply) {
-  if (query.from() < 0 || query.to() < 0) throw Error("a query's range must not be negative");
-  if (query.view().size() > 64) throw Error("a view's name has at most 64 characters");
+Handle answer_now(const wire::Query& query, log::ReplicatedLog& log, const Ledger& committed,
+                  const Reply& reply) {
   const log::Status status = log.status();
-  wire::Page declined;
-  declined.set_error(reason_to_decline(query, status, committed));
-  if (!declined.error().empty()) return reply_now(declined, reply);
+  if (const std::string reason = reason_to_decline(query, status, committed); !reason.empty()) {
+    return decline(reason, reply);
+  }
   switch (query.kind()) {
     case wire::Query::STEPS:
       return steps(query, log, committed, reply);
@@ -150,6 +152,26 @@ Handle answer_query(const wire::Query& query, log::ReplicatedLog& log, const Led
     default:
       return summary(status, committed, reply);
   }
+}
+
+}  // namespace
+
+Handle answer_query(const wire::Query& query, log::ReplicatedLog& log, const Ledger& committed,
+                    const Reply& reply) {
+  if (query.from() < 0 || query.to() < 0) throw Error("a query's range must not be negative");
+  if (query.view().size() > 64) throw Error("a view's name has at most 64 characters");
+  const log::Status status = log.status();
+  if (!status.leading || query.to() <= known_until(query, status, committed)) {
+    return answer_now(query, log, committed, reply);
+  }
+  const auto slot = std::make_shared<Handle>();
+  *slot =
+      log.confirm_current([&log, &committed, query, reply, weak = std::weak_ptr{slot}](bool ok) {
+        const auto held = weak.lock();  // The reply may drop the caller's handle.
+        *held = ok ? answer_now(query, log, committed, reply)
+                   : decline("the gateway no longer leads", reply);
+      });
+  return slot;
 }
 
 }  // namespace comove

@@ -13,7 +13,8 @@ namespace comove {
 /// cancels `reply`. Throws Error for a malformed query.
 ///
 /// What a replica has applied never changes, so any replica answers for a range that it holds
-/// whole. Only the leader can tell where the log ends, so the others decline the rest.
+/// whole. Only the leader can tell where the log ends, so the others decline the rest, and the
+/// leader first confirms that it still leads.
 [[nodiscard]] Handle answer_query(const wire::Query& query, log::ReplicatedLog& log,
                                   const Ledger& committed,
                                   const std::function<void(wire::Page&)>& reply);

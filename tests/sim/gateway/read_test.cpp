@@ -72,6 +72,31 @@ TEST(Archive, AGatewayWithNoQuorumAnswersForThePastButNotForThePresent) {
   EXPECT_THAT(watcher.steps, IsEmpty());
 }
 
+TEST(Archive, IsNotMisledByALeaderThatWasDeposedWhilePaused) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    Rig rig(seed);
+    rig.produce("a", {});
+    const Watcher& watcher = rig.watch("watcher");
+    rig.run_to_next_close(500ms);
+    const std::string deposed = rig.leader();
+    rig.world.machine(deposed).pause(1s);
+    for (const auto& [name, node] : rig.gateways) {
+      if (name == deposed) continue;
+      rig.world.network().cut(name, deposed);
+      rig.world.network().cut("reader", name);
+    }
+    rig.world.after(1500ms, [&] { rig.world.network().heal(); });
+    rig.world.run_for(950ms);
+
+    const Version newest = to_version(watcher.results.back().version());
+    ASSERT_GT(newest, rig.world.true_time() - 1s);
+    const auto found = rig.query<wire::Result>([&](Archive& archive, auto each, auto done) {
+      return archive.results("default", newest, newest, each, done);
+    });
+    EXPECT_EQ(found.value().size(), 1U) << "seed " << seed;
+  }
+}
+
 TEST(Settings, AChangeRidesInTheStepsFromOneVersionOn) {
   Rig rig(4);
   rig.produce("a", {});
