@@ -65,9 +65,9 @@ def _run(campaign, folder, only):
             )
             print(json.dumps(dataclasses.asdict(faults[-1])), file=file, flush=True)
             time.sleep(0.5)
+        os.nice(19)  # Other campaigns are still being timed.
         recorder.finish()
     stop(list(rig.units.values()))
-    os.nice(19)
     verdict = report.judge(Record(folder), faults, samples=4, tolerance_s=0.02)
     (folder / "report.json").write_text(json.dumps(verdict | {"troubles": troubles}))
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import json
+import re
 import signal
 import subprocess
 import threading
@@ -17,7 +18,6 @@ from faults.target import label
 from support import wait_for
 
 ROAMING_STAY_S = 2.3
-CROWD_WARM_UP_S = 3
 DRAIN_S = 3
 
 
@@ -45,7 +45,8 @@ class Recorder:
             self._start_load()
             self._start_readers()
             self.probe = self.open_line("probe")
-            time.sleep(CROWD_WARM_UP_S)
+            wait_for(self._has_crowd_joined)
+            time.sleep(1)
             self._cleanup = self._cleanup.pop_all()
         self._from = time.time()
         return self
@@ -100,6 +101,11 @@ class Recorder:
             "screens", "--screens", self._crowd_size, "--links", 2, "--seconds", 86_400,
             "--threads", 4, "--local-clock", "--record", self._folder / "crowd.jsonl", "--json",
         )
+
+    def _has_crowd_joined(self):
+        file = self._folder / "crowd.jsonl"
+        links = re.findall(r'"screen":\d+,"link":\d', file.read_text() if file.exists() else "")
+        return len(set(links)) == self._crowd_size * min(2, len(self.target.publishers))
 
     def _latest(self):
         return [(f"/v1/latest?view={view}", "latest", {"view": view}) for view in self.views]
