@@ -36,6 +36,7 @@ test checks 200 seeded mixes of 3 to 1,000 unequal machines for survival of any 
 - **Searchers** get their own machines if that leaves them a quarter of the cluster. Otherwise they
   share, in the idle scheduling class. The price showed when the demo was pinned to two cores that
   compilers were also using: 14 of 16 results had heard no searcher, though each came, and on time.
+  They have since moved to the batch class (see farm.md).
 - **Relays.** The first rule spread relays evenly over the list of searchers. With 500 searchers on 43
   machines, 12 on some and 11 on others, rounding gave one machine two relays and another none.
   Relays are now counted machine by machine.

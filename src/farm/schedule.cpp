@@ -7,9 +7,6 @@
 namespace comove {
 namespace {
 
-constexpr std::int64_t kTunedInstruments = 4000;
-constexpr std::int64_t kInstrumentsPerRepeat = 9000;
-
 /// Keeps the sums of readings from overflowing.
 Instant to_instant(std::int64_t reading_ns) {
   constexpr std::int64_t kLimit = std::int64_t{1} << 61;
@@ -18,11 +15,6 @@ Instant to_instant(std::int64_t reading_ns) {
 }
 
 }  // namespace
-
-Duration stretch(Duration tuned, std::uint32_t instruments) {
-  const std::int64_t more = std::max<std::int64_t>(0, instruments - kTunedInstruments);
-  return tuned + tuned * more / kInstrumentsPerRepeat;
-}
 
 void ParentClock::observe(std::int64_t sent_ns, Instant now) {
   offsets_.push_back(now - to_instant(sent_ns));

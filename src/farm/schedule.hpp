@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 
@@ -9,9 +10,11 @@
 /// deadline below counts from then, however long the update took to arrive or to be read.
 namespace comove {
 
-/// What a time of the tuning becomes for a graph of this size: the same up to 4,000 instruments,
-/// and as much again for each 9,000 more.
-Duration stretch(Duration tuned, std::uint32_t instruments);
+/// What a time or an amount becomes for a graph of this size: the same up to 4,000 instruments, and
+/// as much again for each 9,000 more.
+constexpr auto stretch(auto tuned, std::int64_t instruments) {
+  return tuned + tuned * std::max<std::int64_t>(0, instruments - 4000) / 9000;
+}
 
 /// An Instant as a message carries it.
 constexpr std::int64_t count(Instant instant) { return instant.time_since_epoch().count(); }

@@ -30,6 +30,36 @@ void append_number(std::string& bytes, std::uint32_t number) {
   bytes.append(digits, write_number(digits, number));
 }
 
+std::uint32_t take_number(std::string_view& bytes) {
+  std::uint32_t number = 0;
+  for (std::size_t i = 0; i < std::min(kMaxNumberBytes, bytes.size()); ++i) {
+    const auto byte = static_cast<std::uint8_t>(bytes[i]);
+    number |= (byte & 0x7fU) << (7 * i);
+    if (byte < 0x80) {
+      bytes.remove_prefix(i + 1);
+      return number;
+    }
+  }
+  throw Error("an edge set has a number that is cut short or too long");
+}
+
+/// Gaps take one byte or two in no pattern, so those two cases share a branch.
+inline std::uint32_t take_gap(std::string_view& bytes) {
+  if (bytes.size() >= 2) {
+    const std::uint32_t low = static_cast<std::uint8_t>(bytes[0]);
+    const std::uint32_t high = static_cast<std::uint8_t>(bytes[1]);
+    if ((low & high) < 0x80) {
+      const std::uint32_t more = low >> 7;
+      bytes.remove_prefix(1 + more);
+      return (low & 0x7f) | (high * more) << 7;
+    }
+  }
+  std::string_view rest = bytes;  // A copy, so that `bytes` can stay in registers.
+  const std::uint32_t number = take_number(rest);
+  bytes = rest;
+  return number;
+}
+
 void flip_in_batches(std::span<const std::string_view> sets, Graph& graph) {
   std::vector<Edge> batch(kFlipBatch + graph.size());
   std::size_t size = 0;
@@ -86,14 +116,14 @@ void EdgeSetWriter::add_row(Vertex row, std::span<const std::uint64_t> words) {
 
 bool EdgeSetReader::next() {
   if (rest_.empty()) return false;
-  const Vertex row = next_row_ + read_number();
+  const Vertex row = next_row_ + take_number(rest_);
   if (row >= vertices_) throw Error("an edge set has row {} of only {}", row, vertices_);
   if (!stripe_.has_row(row)) {
     throw Error("an edge set has row {}, which is not in stripe {} of {}", row, stripe_.index,
                 stripe_.count);
   }
   next_row_ = row + 1;
-  count_ = read_number();
+  count_ = take_number(rest_);
   if (count_ > row) throw Error("an edge set has {} pairs in row {}", count_, row);
   bitmap_.clear();
   if (count_ == 0) {
@@ -104,28 +134,18 @@ bool EdgeSetReader::next() {
   return true;
 }
 
-std::uint32_t EdgeSetReader::read_number() {
-  std::uint32_t number = 0;
-  for (std::size_t i = 0; i < std::min(kMaxNumberBytes, rest_.size()); ++i) {
-    const auto byte = static_cast<std::uint8_t>(rest_[i]);
-    number |= (byte & 0x7fU) << (7 * i);
-    if (byte < 0x80) {
-      rest_.remove_prefix(i + 1);
-      return number;
-    }
-  }
-  throw Error("an edge set has a number that is cut short or too long");
-}
-
 void EdgeSetReader::read_gaps() {
   columns_.resize(std::max(columns_.size(), count_));
-  const Vertex limit = row();
-  Vertex next_column = 0;
+  std::string_view rest = rest_;
+  std::uint64_t next_column = 0;
   for (Vertex& column : std::span(columns_).first(count_)) {
-    column = next_column + read_number();
-    if (column >= limit) throw Error("an edge set has column {} in row {}", column, limit);
-    next_column = column + 1;
+    next_column += take_gap(rest);
+    column = next_column++;
   }
+  if (next_column > row()) {
+    throw Error("an edge set has column {} in row {}", next_column - 1, row());
+  }
+  rest_ = rest;
 }
 
 void EdgeSetReader::read_bitmap() {

@@ -52,7 +52,6 @@ class EdgeSetReader {
   std::span<const Vertex> columns();
 
  private:
-  std::uint32_t read_number();
   void read_gaps();
   void read_bitmap();
 

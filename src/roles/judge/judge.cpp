@@ -16,12 +16,8 @@ namespace comove {
 namespace {
 
 /// What a judge searches by itself while the searchers work, and then if none was heard.
-constexpr Duration kWarmUp = 2ms;
-constexpr Duration kSoloSearch = 10ms;
-
-Work work_for(Duration tuned, const GraphCopy& copy) {
-  return stretch(tuned, copy.graph().size()) / 1ns;
-}
+constexpr Work kWarmUpWork = 2'000'000;
+constexpr Work kSoloWork = 10'000'000;
 
 }  // namespace
 
@@ -136,7 +132,7 @@ void Judge::open(View& view, const wire::GraphUpdate& update) {
   view.collector.open(view.copy, relays_.names(), deadline);
   view.search.begin(view.copy.graph(), GroupRules::of(window.settings()),
                     groups_of(view.proposals.newest(), window.symbols()));
-  view.search.run(work_for(kWarmUp, view.copy));
+  view.search.run(stretch(kWarmUpWork, update.instruments()));
   // Most of these members will be in the result, and now is the time to spare.
   view.statistics.emplace(window).gather(view.search.groups());
 }
@@ -150,7 +146,7 @@ void Judge::decide(View& view) {
   if (view.copy.version() <= view.version()) return;  // Another judge was first.
 
   view.search.offer(tally.cliques);
-  if (tally.searchers == 0) view.search.run(work_for(kSoloSearch, view.copy));
+  if (tally.searchers == 0) view.search.run(stretch(kSoloWork, view.copy.graph().size()));
   const Window& window = *view.sealed.window;
   wire::Result draft =
       draft_result(*view.statistics, view.copy.graph(), view.copy.hash(), view.search);

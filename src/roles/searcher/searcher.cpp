@@ -107,7 +107,7 @@ void Searcher::hurry(const std::string& name, View& view) {
 }
 
 void Searcher::report(const std::string& name, View& view) {
-  const std::size_t max_bytes = kMaxReportBytes / views_.size();
+  const std::size_t max_bytes = stretch(kMaxReportBytes, view.copy.graph().size()) / views_.size();
   const wire::Frame frame =
       report_frame(pack_cliques(name, view.version(), view.search.groups(), max_bytes), 1);
   uplink_.send(frame);

@@ -21,7 +21,7 @@ namespace comove {
 /// The work is done in slices, between which it reads its link.
 class Searcher : public Role {
  public:
-  /// The bound on the cliques that it reports for one version, over all views.
+  /// The bound on the cliques that it reports for one version, over all views, before stretch().
   static constexpr std::size_t kMaxReportBytes = 7000;
 
   Searcher(Env& env, const Cluster& cluster, const NodeSpec& self);

@@ -1,0 +1,2 @@
+add_executable(farm_apply apply.cpp)
+target_link_libraries(farm_apply PRIVATE CLI11::CLI11 comove::farm comove::generator comove::market)

@@ -1,0 +1,2 @@
+add_executable(groups_regions regions.cpp)
+target_link_libraries(groups_regions PRIVATE groups_bench)
