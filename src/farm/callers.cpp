@@ -21,7 +21,7 @@ void Callers::admit(std::unique_ptr<Link>&& link, const std::string& name) {
           },
       .on_close = [this, name](std::string_view) { dismiss(name); },
   });
-  links_.emplace(name, std::move(link));
+  links_.emplace(name, Caller{std::move(link), env_.now()});
 }
 
 void Callers::dismiss_all() {
@@ -29,17 +29,25 @@ void Callers::dismiss_all() {
 }
 
 bool Callers::keeps_up(const std::string& name) const {
-  return links_.at(name)->backlog_bytes() <= kMaxBacklogBytes;
+  const Caller& caller = links_.at(name);
+  return caller.link->backlog_bytes() <= kMaxBacklogBytes ||
+         env_.now() < caller.clear_at + kBacklogGrace;
 }
 
 bool Callers::flushed(const std::string& name) const {
   const auto found = links_.find(name);
-  return found == links_.end() || found->second->backlog_bytes() == 0;
+  return found == links_.end() || found->second.link->backlog_bytes() == 0;
+}
+
+void Callers::send(const std::string& name, wire::Frame frame) {
+  Caller& caller = links_.at(name);
+  if (caller.link->backlog_bytes() <= kMaxBacklogBytes) caller.clear_at = env_.now();
+  caller.link->send(std::move(frame));
 }
 
 void Callers::broadcast(const wire::Frame& frame) {
-  for (const auto& [name, link] : links_) {
-    if (keeps_up(name)) link->send(frame);
+  for (const auto& entry : links_) {
+    if (keeps_up(entry.first)) send(entry.first, frame);
   }
 }
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/link.hpp"
+#include "runtime/env.hpp"
 
 namespace comove {
 
@@ -16,8 +16,10 @@ class Callers {
  public:
   /// More are refused, and try elsewhere.
   static constexpr std::size_t kMaxCallers = 256;
-  /// A caller with more than this still waiting to be sent to it is passed over.
+  /// A caller with more than this still waiting to be sent to it is passed over, unless it had
+  /// less within the grace: one version of a large graph is more, and each view sends its own.
   static constexpr std::size_t kMaxBacklogBytes = 1 << 20;
+  static constexpr Duration kBacklogGrace = 500ms;
 
   struct Handlers {
     /// May throw Error, which closes the caller's link.
@@ -25,7 +27,7 @@ class Callers {
     std::function<void(const std::string& name)> on_leave;
   };
 
-  explicit Callers(Handlers handlers) : handlers_(std::move(handlers)) {}
+  Callers(Env& env, Handlers handlers) : env_(env), handlers_(std::move(handlers)) {}
 
   /// As Role::accept. An earlier caller of the same name leaves.
   void admit(std::unique_ptr<Link>&& link, const std::string& name);
@@ -35,7 +37,7 @@ class Callers {
   bool keeps_up(const std::string& name) const;
   /// Whether the network has taken all that was sent to the caller, if it is still here.
   bool flushed(const std::string& name) const;
-  void send(const std::string& name, wire::Frame frame) { links_.at(name)->send(std::move(frame)); }
+  void send(const std::string& name, wire::Frame frame);
   /// To all that keep up.
   void broadcast(const wire::Frame& frame);
 
@@ -43,10 +45,17 @@ class Callers {
   std::size_t size() const { return links_.size(); }
 
  private:
+  struct Caller {
+    std::unique_ptr<Link> link;
+    /// The last time that it was sent something while its backlog was within the bound.
+    Instant clear_at;
+  };
+
   void dismiss(const std::string& name);
 
+  Env& env_;
   Handlers handlers_;
-  std::map<std::string, std::unique_ptr<Link>> links_;
+  std::map<std::string, Caller> links_;
 };
 
 }  // namespace comove

@@ -35,13 +35,14 @@ Judge::Judge(Env& env, const Cluster& cluster, const NodeSpec& self)
     : env_(env),
       cluster_(cluster),
       patience_(Tree(cluster).patience(self)),
-      relays_({
-          .on_message = std::bind_front(&Judge::take_report, this),
-          .on_leave =
-              [this](const std::string& relay) {
-                for (auto& entry : views_) entry.second.collector.forget(relay);
-              },
-      }),
+      relays_(env,
+              {
+                  .on_message = std::bind_front(&Judge::take_report, this),
+                  .on_leave =
+                      [this](const std::string& relay) {
+                        for (auto& entry : views_) entry.second.collector.forget(relay);
+                      },
+              }),
       feed_(env, cluster, self, std::bind_front(&Judge::advance, this)),
       log_(env, cluster, self.name,
            {

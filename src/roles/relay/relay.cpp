@@ -30,16 +30,16 @@ Relay::Relay(Env& env, const Cluster& cluster, const NodeSpec& self)
     : env_(env),
       cluster_(cluster),
       patience_(Tree(cluster).patience(self)),
-      children_({
-          .on_message = std::bind_front(&Relay::hear, this),
-          .on_leave =
-              [this](const std::string& child) {
-                for (auto& [name, view] : views_) {
-                  view.current.erase(child);
-                  view.collector.forget(child);
-                }
-              },
-      }) {
+      children_(env, {
+                         .on_message = std::bind_front(&Relay::hear, this),
+                         .on_leave =
+                             [this](const std::string& child) {
+                               for (auto& [name, view] : views_) {
+                                 view.current.erase(child);
+                                 view.collector.forget(child);
+                               }
+                             },
+                     }) {
   for (const NodeSpec* relay : cluster.with_role(RoleKind::kRelay))
     relay_names_.insert(relay->name);
   if (Tree(cluster).is_root(self)) {
