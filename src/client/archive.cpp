@@ -1,6 +1,7 @@
 #include "client/archive.hpp"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 namespace comove {
@@ -32,6 +33,9 @@ struct Archive::Request : std::enable_shared_from_this<Request> {
   std::size_t attempts = 0;
   Duration waited{};  ///< Counted by our timers, so that our own pause does not use it up.
   Handle timer;
+  /// The gateways whose logs start too late for this page, and the best of their answers.
+  std::set<std::size_t> late;
+  wire::Page best;
 
   void give(auto& items, const auto& each) {
     for (auto& item : items) {
@@ -43,13 +47,15 @@ struct Archive::Request : std::enable_shared_from_this<Request> {
 Archive::Archive(Env& env, const Cluster& cluster, std::string_view name, Duration patience)
     : env_(env), patience_(patience), preferred_(env.entropy()) {
   for (const Address& address : cluster.addresses(RoleKind::kGateway)) {
-    Dialer::Handlers handlers{
-        .on_message =
-            [this](wire::Message& message) { receive(*message.mutable_archive()->mutable_page()); },
-        .on_close =
-            [this, address](std::string_view reason) {
-              last_failure_ = fmt::format("{}: {}", to_string(address), reason);
-            }};
+    Dialer::Handlers handlers{.on_message =
+                                  [this, i = gateways_.size()](wire::Message& message) {
+                                    receive(i, *message.mutable_archive()->mutable_page());
+                                  },
+                              .on_close =
+                                  [this, address](std::string_view reason) {
+                                    last_failure_ =
+                                        fmt::format("{}: {}", to_string(address), reason);
+                                  }};
     gateways_.push_back(std::make_unique<Dialer>(
         env, std::vector{address}, cluster.hello(name, wire::Hello::READ), std::move(handlers)));
   }
@@ -96,7 +102,6 @@ Handle Archive::start_results(wire::Query query, Each<wire::Result> each, Done d
 Handle Archive::records(const wire::Summary& summary, Each<wire::Record> each, Done done) {
   wire::Query query;
   query.set_kind(wire::Query::RECORDS);
-  query.set_from(summary.first_position());
   query.set_to(summary.last_position());
   const auto unpack = [each = std::move(each)](wire::Page& page, Request& request) {
     wire::Record record;
@@ -129,12 +134,13 @@ void Archive::ask_for_page(Request& request) {
   requests_[request.query.id()] = request.weak_from_this();
   request.attempts = 0;
   request.waited = {};
+  request.late.clear();
   ask(request);
 }
 
 void Archive::ask(Request& request) {
   Dialer& gateway = *gateways_[request.gateway];
-  if (!gateway.is_open()) return move_on(request);
+  if (!gateway.is_open() || request.late.contains(request.gateway)) return move_on(request);
   wire::Message message;
   *message.mutable_archive()->mutable_query() = request.query;
   gateway.send(message);
@@ -151,12 +157,17 @@ void Archive::move_on(Request& request) {
   const Duration pause = ++request.attempts % gateways_.size() == 0 ? kRoundPause : 0s;
   request.waited += pause;
   request.timer = env_.after(pause, [this, &request] {
+    // Those that have not answered by now are not waited for.
+    if (!request.late.empty() && request.waited >= kAnswerWait &&
+        request.attempts >= gateways_.size()) {
+      return take(request, std::move(request.best));
+    }
     if (request.waited < patience_) return ask(request);
     finish(request, Error("cannot read the log from any gateway ({})", last_failure_));
   });
 }
 
-void Archive::receive(wire::Page& page) {
+void Archive::receive(std::size_t gateway, wire::Page& page) {
   const auto found = requests_.find(page.id());
   const std::shared_ptr<Request> request =
       found == requests_.end() ? nullptr : found->second.lock();
@@ -165,20 +176,31 @@ void Archive::receive(wire::Page& page) {
     last_failure_ = page.error();
     return move_on(*request);
   }
-  requests_.erase(found);
-  const bool is_last = page.next() <= request->query.from();
+  if (page.starts_late_at() == 0) return take(*request, std::move(page));
+  if (request->late.empty() || page.starts_late_at() < request->best.starts_late_at()) {
+    request->best = std::move(page);
+  }
+  request->late.insert(gateway);
+  if (request->late.size() < gateways_.size()) return move_on(*request);
+  take(*request, std::move(request->best));
+}
+
+void Archive::take(Request& request, wire::Page page) {
+  const auto keep_alive = request.shared_from_this();
+  requests_.erase(page.id());
+  const bool is_last = page.next() <= request.query.from();
   if (!is_last) {
     // The gateway reads the next page while this one is worked through.
-    request->query.set_from(page.next());
-    request->query.set_all_symbols(false);
-    ask_for_page(*request);
+    request.query.set_from(page.next());
+    if (!page.steps().empty()) request.query.set_all_symbols(false);
+    ask_for_page(request);
   }
   try {
-    request->unpack(page, *request);
+    request.unpack(page, request);
   } catch (const Error& error) {
-    return finish(*request, error);
+    return finish(request, error);
   }
-  if (is_last) finish(*request, std::nullopt);
+  if (is_last) finish(request, std::nullopt);
 }
 
 void Archive::finish(Request& request, const std::optional<Error>& error) {

@@ -22,8 +22,8 @@ namespace comove {
 /// A query calls its item handler for each item in order, and then `done` once. If a gateway fails
 /// it goes on at another, and it fails itself when none has answered for `patience`. Dropping its
 /// handle cancels it, also from inside a handler. A handler that throws Error ends the query with
-/// that error. Ranges are inclusive, and leave out what retention has dropped. Drop the
-/// handles before the archive.
+/// that error. Ranges are inclusive, and leave out only what no gateway within reach has kept. Drop
+/// the handles before the archive.
 class Archive {
  public:
   using Done = std::function<void(const std::optional<Error>& error)>;
@@ -47,7 +47,7 @@ class Archive {
   [[nodiscard]] Handle newest_result(std::string_view view, Version version,
                                      Each<wire::Result> each, Done done);
 
-  /// Every record within the extent of `summary`, in log order. LogStepper turns them into steps.
+  /// Every record up to the end of `summary`, in log order. LogStepper turns them into steps.
   [[nodiscard]] Handle records(const wire::Summary& summary, Each<wire::Record> each, Done done);
 
  private:
@@ -58,7 +58,8 @@ class Archive {
   void ask_for_page(Request& request);
   void ask(Request& request);
   void move_on(Request& request);
-  void receive(wire::Page& page);
+  void receive(std::size_t gateway, wire::Page& page);
+  void take(Request& request, wire::Page page);
   static void finish(Request& request, const std::optional<Error>& error);
 
   Env& env_;

@@ -14,6 +14,8 @@ namespace {
 constexpr std::size_t kMaxWaitingSteps = 256;
 constexpr Duration kResendPeriod = 200ms;
 constexpr Duration kRefetchPause = 100ms;
+/// A backlog that no gateway had whole is asked for again after this.
+constexpr Duration kHolePause = 2s;
 
 }  // namespace
 
@@ -94,16 +96,13 @@ void LogFollower::advance() {
     const bool restarts = delivered_ == Version{} || delivered_ < start;
     fetch(restarts ? start : delivered_ + 1s, restarts);
   } else if (needed_from_ < filled_from_) {
-    // The newest settings have a shorter window than the newest step has.
+    // The newest settings have a shorter window than the newest step has, or the backlog was cut.
     fetch(needed_from_, true);
   }
 }
 
 void LogFollower::fetch(Version from, bool restarts) {
-  if (restarts) {
-    delivered_ = {};
-    filled_from_ = from;
-  }
+  if (restarts) delivered_ = {};
   const auto each = [this](const wire::Step& step) {
     if (delivered_ != Version{} && to_version(step.previous()) != delivered_) {
       delivered_ = {};
@@ -111,9 +110,15 @@ void LogFollower::fetch(Version from, bool restarts) {
     }
     deliver(step);
   };
-  const auto done = [this, to = newest_](const std::optional<Error>& error) {
+  const auto done = [this, from, to = newest_](const std::optional<Error>& error) {
     if (error) spdlog::warn("fetching steps: {}", error->what());
     fetch_.reset();
+    if (from < filled_from_ && needed_from_ < filled_from_) {
+      spdlog::warn("no gateway has the steps before {}: waiting for a whole window",
+                   count(filled_from_));
+      advance_.reset();
+      return schedule_advance(kHolePause);
+    }
     schedule_advance(delivered_ < to ? kRefetchPause : 0s);
   };
   fetch_ = archive_.steps(from, newest_, each, done, restarts);
@@ -123,11 +128,12 @@ void LogFollower::deliver(const wire::Step& step) {
   if (delivered_ == Version{}) {
     symbols_.clear();
     needed_from_ = Version::min();
-    if (step.previous() == 0) filled_from_ = Version::min();
+    filled_from_ = step.previous() == 0 ? Version::min() : to_version(step.previous()) + 1s;
     if (handlers_.on_restart) handlers_.on_restart();
   }
   delivered_ = to_version(step.version());
-  if (needed_from_ < filled_from_) needed_from_ = window_start(delivered_, step.settings());
+  // A window that grows does not take in again what an earlier one had let go.
+  needed_from_ = std::max(needed_from_, window_start(delivered_, step.settings()));
   symbols_.insert(symbols_.end(), step.new_symbols().begin(), step.new_symbols().end());
   handlers_.on_step(step, delivered_ < newest_ || needed_from_ < filled_from_);
 }

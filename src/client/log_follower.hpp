@@ -29,7 +29,8 @@ class LogFollower {
     std::function<void()> on_restart;
     /// Each step names the one before as `previous`. `more` says that a newer one is committed, so
     /// this one need only be absorbed. Whenever it is false, the steps since the restart fill the
-    /// window of every view (or reach back to the start of the log).
+    /// window of every view (or reach back to the start of the log). So if no gateway has the
+    /// whole window, it stays true until one has, or the window has moved past the hole.
     std::function<void(const wire::Step& step, bool more)> on_step;
     /// In rising order for each view, and independent of the steps: a result may come before its
     /// step. After a long loss of all gateways some are left out, as `follows` shows.
@@ -80,7 +81,7 @@ class LogFollower {
   Version newest_;
   Version delivered_;    ///< The last step's version, or 0 before a restart.
   Version filled_from_;  ///< Every step from this version on has been delivered.
-  Version needed_from_;  ///< Where the window of the last step starts, until one has been full.
+  Version needed_from_;  ///< The oldest version that the last step's windows depend on.
   std::map<Version, wire::Step> waiting_;
   std::vector<std::string> symbols_;
   std::map<std::string, Version, std::less<>> decided_;

@@ -70,6 +70,8 @@ struct Tuning {
   Duration election_timeout = 150ms;
   /// The log drops its oldest segments beyond this many bytes. 0 keeps everything.
   std::uint64_t retention_bytes = 0;
+  /// It also drops those that are older than this. 0 keeps everything.
+  std::uint32_t retention_days = 0;
 };
 
 /// What a cluster that listens beyond loopback authenticates with. A client holds only the

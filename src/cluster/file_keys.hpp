@@ -38,6 +38,7 @@ void for_each_tuning(auto& tuning, auto&& visit) {
   visit("share_groups", tuning.share_groups, 0, 1);
   visit("election_timeout_ms", tuning.election_timeout, 20, 60'000);
   visit("retention_bytes", tuning.retention_bytes, 0, INT64_MAX);
+  visit("retention_days", tuning.retention_days, 0, 36'500);
 }
 
 struct Credential {

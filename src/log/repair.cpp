@@ -11,6 +11,7 @@ namespace {
 constexpr int kScrubReadsPerSecond = 10;
 constexpr Duration kScrubRest = 5s;
 constexpr Duration kRepairPeriod = 100ms;
+constexpr Duration kStartAskPeriod = 1s;
 constexpr std::size_t kCopyBytes = 4 << 20;
 constexpr std::size_t kFetchBytes = 512 << 10;
 constexpr std::size_t kMaxMisses = 20;
@@ -46,6 +47,8 @@ void Scrubber::rest(Duration delay) {
 struct Repairer::Draft {
   SegmentName name;
   Index next;
+  /// It goes before the oldest segment, and replaces none.
+  bool extends;
   /// These belong to the lane.
   TableBuilder table;
   std::unique_ptr<File> file;
@@ -72,13 +75,46 @@ struct Repairer::Draft {
   }
 };
 
-Repairer::Repairer(Env& env, Store& store, Reader& reader, Peers& peers)
+Repairer::Repairer(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers)
     : env_(env),
+      config_(config),
       store_(store),
       reader_(reader),
       peers_(peers),
       serving_(peers.ranks().size() + 1),
-      timer_(env.every(kRepairPeriod, [this] { check(); })) {}
+      timer_(env.every(kRepairPeriod, [this] { check(); })) {
+  if (lacks_history()) {
+    spdlog::warn("log: the entries up to {} are missing here; fetching any that a peer has",
+                 store_.base().index);
+  }
+}
+
+void Repairer::send_start(std::size_t peer, Index index) {
+  if (const SealedSegment* segment = store_.archive().find(index)) {
+    wire::LogMessage message;
+    to_wire(segment->name.after, message.mutable_start());
+    peers_.send(peer, std::move(message));
+  }
+}
+
+void Repairer::extend(Position start) {
+  if (draft_ || !lacks_history() || start < kOrigin || start.index >= store_.base().index) return;
+  draft_ = std::make_shared<Draft>(
+      Draft{{start, store_.base()}, start.index + 1, true, TableBuilder(store_.folder())});
+  read_own();
+}
+
+bool Repairer::lacks_history() const {
+  return config_.retention.keeps_all() && store_.base() != kOrigin && !store_.is_resetting();
+}
+
+void Repairer::ask_for_start() {
+  if (!lacks_history() || env_.now() < next_start_ask_) return;
+  next_start_ask_ = env_.now() + kStartAskPeriod;
+  wire::LogMessage message;
+  message.set_fetch_start(store_.base().index);
+  for (const std::size_t peer : peers_.ranks()) peers_.send(peer, message);
+}
 
 void Repairer::receive(std::size_t peer, const wire::LogFetch& fetch) {
   if (serving_[peer] || peers_.backlog_bytes(peer) > kFetchBytes) {
@@ -125,6 +161,7 @@ void Repairer::check() {
   if (draft_) {
     return;
   }
+  ask_for_start();
   const auto& segments = store_.archive().segments();
   const auto damaged = std::ranges::find_if(
       segments, [this](const SealedSegment& s) { return s.damaged && s.last() > last_tried_; });
@@ -134,7 +171,7 @@ void Repairer::check() {
   }
   last_tried_ = damaged->last();
   draft_ = std::make_shared<Draft>(
-      Draft{damaged->name, damaged->first(), TableBuilder(store_.folder())});
+      Draft{damaged->name, damaged->first(), false, TableBuilder(store_.folder())});
   read_own();
 }
 
@@ -150,8 +187,9 @@ void Repairer::read_own() {
 }
 
 void Repairer::write(Entries entries) {
-  if (store_.archive().find(draft_->next) == nullptr) {
-    draft_.reset();  // Retention has taken it.
+  if (draft_->extends ? draft_->name.last != store_.base()
+                      : store_.archive().find(draft_->next) == nullptr) {
+    draft_.reset();  // Retention or a reset has taken its place.
     return;
   }
   draft_->next += entries.size();
@@ -168,7 +206,9 @@ void Repairer::write(Entries entries) {
     }
     spdlog::info("log: repaired {}", draft->name.text());
     env_.metrics().add("log_repairs", 1);
-    store_.archive().repaired(*draft->sealed);
+    if (!draft->extends) return store_.archive().repaired(*draft->sealed);
+    store_.archive().prepend(*draft->sealed);
+    next_start_ask_ = {};
   });
 }
 

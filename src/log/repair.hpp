@@ -28,22 +28,31 @@ class Scrubber {
 
 /// Rewrites damaged segments, one at a time. It takes each entry from this replica if that copy is
 /// sound and otherwise from a peer, so a segment is whole again if each entry survives somewhere.
+/// Where nothing is meant to be dropped, it also fetches what peers have before the oldest segment.
 class Repairer {
  public:
-  Repairer(Env& env, Store& store, Reader& reader, Peers& peers);
+  Repairer(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers);
 
   /// Serves a peer's repair.
   void receive(std::size_t peer, const wire::LogFetch& fetch);
   void receive(wire::LogFetched& fetched);
 
+  /// Tells a peer where our segment that holds `index` starts.
+  void send_start(std::size_t peer, Index index);
+  /// A peer has the entries from `start` to our oldest.
+  void extend(Position start);
+
  private:
   struct Draft;
 
   void check();
+  bool lacks_history() const;
+  void ask_for_start();
   void read_own();
   void write(Entries entries);
 
   Env& env_;
+  const Config& config_;
   Store& store_;
   Reader& reader_;
   Peers& peers_;
@@ -54,6 +63,7 @@ class Repairer {
   std::size_t misses_ = 0;
   std::size_t next_peer_ = 0;
   Index last_tried_ = 0;
+  Instant next_start_ask_{};
   Handle read_;
   std::vector<Handle> serving_;
   Handle timer_;

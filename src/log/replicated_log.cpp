@@ -31,7 +31,7 @@ class Log final : public ReplicatedLog {
         member_(env, config_, store_, reader_, peers_),
         applier_(store_, reader_, listener, [this] { wake(); }),
         scrubber_(env, config_, store_),
-        repairer_(env, store_, reader_, peers_),
+        repairer_(env, config_, store_, reader_, peers_),
         ticker_(env.every(config_.election_timeout / Member::kTicksPerTimeout, [this] { tick(); })),
         checkpoint_asker_(env.every(kCheckpointAskPeriod, [this] { ask_for_checkpoint(); })) {
     wake();
@@ -62,7 +62,7 @@ class Log final : public ReplicatedLog {
 
   std::size_t pending_bytes() const override { return pending_bytes_; }
 
-  void save_checkpoint(Index index, std::string state) override {
+  void save_checkpoint(Index index, std::string state, std::optional<Mark> keep_from) override {
     invariant(index <= applier_.applied(), "a checkpoint is of applied entries");
     invariant(state.size() <= kMaxCheckpointBytes, "a checkpoint is within its bound");
     wire::LogCheckpoint checkpoint;
@@ -71,6 +71,9 @@ class Log final : public ReplicatedLog {
       checkpoint.set_term(store_.position(index).term);
     }
     checkpoint.set_state(std::move(state));
+    const wire::LogCheckpoint& last = *store_.checkpoints().latest();
+    checkpoint.set_keep_stream(keep_from ? keep_from->stream : last.keep_stream());
+    checkpoint.set_keep_key(keep_from ? keep_from->key : last.keep_key());
     store_.checkpoints().save(std::move(checkpoint));
   }
 
@@ -92,7 +95,7 @@ class Log final : public ReplicatedLog {
 
   Handle confirm_current(std::function<void(bool)> callback) override {
     const auto wait = std::make_shared<Confirmation>(
-        Confirmation{told_reign_, member_.next_round(), store_.committed(), std::move(callback)});
+        Confirmation{told_reign_, member_.poll_soon(), store_.committed(), std::move(callback)});
     confirmations_.emplace_back(wait);
     wake();
     return wait;
@@ -112,6 +115,7 @@ class Log final : public ReplicatedLog {
             .leader = member_.leader(),
             .term = store_.vote().term,
             .first = store_.base().index + 1,
+            .whole = store_.base() == kOrigin,
             .applied = applier_.applied(),
             .committed = std::max(store_.committed(), member_.known_committed().value_or(0)),
             .disk_bytes = store_.disk_bytes(),
@@ -146,6 +150,10 @@ class Log final : public ReplicatedLog {
       repairer_.receive(peer, message.fetch());
     } else if (message.has_fetched()) {
       repairer_.receive(*message.mutable_fetched());
+    } else if (message.has_fetch_start()) {
+      repairer_.send_start(peer, message.fetch_start());
+    } else if (message.has_start()) {
+      repairer_.extend(from_wire(message.start()));
     } else if (message.has_fetch_checkpoint()) {
       send_checkpoint(peer, message.fetch_checkpoint());
     } else if (message.has_checkpoint()) {

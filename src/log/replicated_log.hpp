@@ -48,10 +48,12 @@ struct Replica {
 };
 
 /// Whole segments are dropped, oldest first, while either bound is passed, but never one that
-/// reaches past the latest checkpoint. Zero means no bound.
+/// reaches past the latest checkpoint or holds what that keeps. Zero means no bound.
 struct Retention {
   std::uint64_t max_bytes = 0;
   Duration max_age{};
+
+  bool keeps_all() const { return max_bytes == 0 && max_age == Duration{}; }
 };
 
 struct Config {
@@ -86,7 +88,8 @@ struct Status {
   bool leading = false;
   std::optional<std::size_t> leader;  ///< Its rank.
   std::uint64_t term = 0;
-  Index first = 0;  ///< Nothing before this is retained.
+  Index first = 0;    ///< Nothing before this is retained.
+  bool whole = true;  ///< Nothing came before `first`.
   Index applied = 0;
   Index committed = 0;
   std::uint64_t disk_bytes = 0;
@@ -136,8 +139,10 @@ class ReplicatedLog {
   virtual std::size_t pending_bytes() const = 0;
 
   /// Stores, in the background, the listener's state after applying `index`. Every replica saves
-  /// its own. A restart replays from the latest, so save one every few seconds.
-  virtual void save_checkpoint(Index index, std::string checkpoint) = 0;
+  /// its own. A restart replays from the latest, so save one every few seconds. Retention keeps
+  /// the entries of `keep_from`'s stream from its key on; without one, the last such mark stays.
+  virtual void save_checkpoint(Index index, std::string checkpoint,
+                               std::optional<Mark> keep_from = {}) = 0;
 
   /// The retained, applied entries in [first, last], stopping once past `max_bytes`. Dropping the
   /// handle cancels the callback.
@@ -154,8 +159,8 @@ class ReplicatedLog {
 
   /// Calls back with true once this replica has applied everything that any leader had committed by
   /// the time of the call, or with false if it does not lead until then. A leader that was paused
-  /// may have been replaced, so this waits for the next poll of its peers. Dropping the handle
-  /// cancels the callback.
+  /// may have been replaced, so this takes a round trip to a majority, but no write. Dropping the
+  /// handle cancels the callback.
   [[nodiscard]] virtual Handle confirm_current(std::function<void(bool)> callback) = 0;
 
   /// If leading, passes leadership to the replica that is furthest ahead.

@@ -102,6 +102,7 @@ void Member::tick(bool can_apply) {
 }
 
 void Member::pump() {
+  if (wanted_round_ == next_round_) poll(false);
   for (auto& [peer, shipper] : shippers_) {
     shipper.pump();
   }
@@ -162,12 +163,12 @@ std::string Member::disk_error() const {
   return store_.error().empty() ? health_.majority_disk_error() : store_.error();
 }
 
-void Member::poll() {
+void Member::poll(bool timed) {
   wire::LogMessage message;
   message.mutable_poll()->set_boot(boot_);
   message.mutable_poll()->set_round(next_round_++);
   message.mutable_poll()->set_gated(gated_);
-  message.mutable_poll()->set_sent_ns(env_.now().time_since_epoch().count());
+  if (timed) message.mutable_poll()->set_sent_ns(env_.now().time_since_epoch().count());
   for (const std::size_t peer : peers_.ranks()) {
     peers_.send(peer, message);
   }

@@ -49,8 +49,8 @@ class Member {
   /// Only during a reign.
   Index submit(wire::LogEntry entry) { return core_->submit(std::move(entry)); }
 
-  /// The round of the next poll.
-  std::uint64_t next_round() const { return next_round_; }
+  /// Returns the round of the next poll, which the next pump() sends.
+  std::uint64_t poll_soon() { return wanted_round_ = next_round_; }
 
   /// Whether a majority knew of no later leader than this replica when it answered that poll.
   bool still_led_at(std::uint64_t round) const;
@@ -58,8 +58,7 @@ class Member {
   void hand_over() { start_handover(false); }
 
   /// Whether the gate is open and the disk also has the checkpoint that its log needs. A replica
-  /// that
-  /// lacks only that can stand: its log may be the one from which a peer makes the checkpoint.
+  /// that lacks only that can stand: its log may be the one from which a peer makes the checkpoint.
   bool has_rejoined() const { return has_rejoined_; }
   std::optional<std::size_t> leader() const { return timer_.live_leader(); }
 
@@ -76,7 +75,8 @@ class Member {
     bool invited = false;
   };
 
-  void poll();
+  /// Only a timed poll measures round trips, whose few samples must be spread out.
+  void poll(bool timed = true);
   void answer(std::size_t peer, const wire::LogPoll& poll);
   void hear(std::size_t peer, const wire::LogAnswer& answer);
   void pass_gate();
@@ -101,6 +101,7 @@ class Member {
 
   std::uint64_t boot_;
   std::uint64_t next_round_ = 1;
+  std::uint64_t wanted_round_ = 0;
   PeerHealth health_;
   Gate gate_;
   bool gated_ = true;

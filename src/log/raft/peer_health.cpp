@@ -22,8 +22,9 @@ PeerHealth::PeerHealth(Env& env, const Config& config)
 
 void PeerHealth::hear(std::size_t peer, const wire::LogAnswer& answer) {
   Peer& from = peers_[peer];
-  from.heard_at = env_.now();
   from.answer = answer;
+  if (answer.sent_ns() == 0) return;
+  from.heard_at = env_.now();
   const Instant sent = std::clamp(Instant(Duration(answer.sent_ns())), env_.now() - 1h, env_.now());
   from.round_trips.push_back(env_.now() - sent);
   if (from.round_trips.size() > kSamples) from.round_trips.pop_front();

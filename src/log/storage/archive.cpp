@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "base/error.hpp"
@@ -95,7 +96,8 @@ void Archive::try_seal() {
   });
 }
 
-void Archive::apply_retention(const Retention& retention, std::uint64_t other_bytes, Index limit) {
+void Archive::apply_retention(const Retention& retention, std::uint64_t other_bytes, Index limit,
+                              const wire::LogCheckpoint& checkpoint) {
   if (removing_ || segments_.empty() || segments_.front().last() > limit) {
     return;
   }
@@ -104,7 +106,7 @@ void Archive::apply_retention(const Retention& retention, std::uint64_t other_by
   const bool too_old = retention.max_age > Duration{} && dated != segments_.end() &&
                        to_time(dated->summary->sealed_ns()) + retention.max_age < env_.wall_clock();
   const bool too_big = retention.max_bytes > 0 && bytes_ + other_bytes > retention.max_bytes;
-  if (!too_old && !too_big) {
+  if ((!too_old && !too_big) || keeps_oldest(checkpoint)) {
     return;
   }
   const SegmentName name = segments_.front().name;
@@ -113,6 +115,19 @@ void Archive::apply_retention(const Retention& retention, std::uint64_t other_by
   segments_.pop_front();
   removing_ = true;
   try_remove(name);
+}
+
+bool Archive::keeps_oldest(const wire::LogCheckpoint& checkpoint) const {
+  using Keys = std::numeric_limits<std::int64_t>;
+  const std::string& stream = checkpoint.keep_stream();
+  const Selection kept{
+      .stream = stream, .first_key = checkpoint.keep_key(), .last_key = Keys::max()};
+  if (stream.empty() || !segments_.front().may_hold(kept)) return false;
+  // If its own keys are unknown, they are still below those of any later segment.
+  const Selection older{.stream = stream, .first_key = Keys::min(), .last_key = kept.first_key};
+  return segments_.front().summary || std::ranges::none_of(segments_, [&](const SealedSegment& s) {
+           return s.summary && s.may_hold(older);
+         });
 }
 
 void Archive::try_remove(const SegmentName& name) {
@@ -141,6 +156,13 @@ void Archive::repaired(SealedSegment segment) {
     bytes_ = bytes_ - old->bytes + segment.bytes;
     *old = std::move(segment);
   }
+}
+
+void Archive::prepend(SealedSegment segment) {
+  if (segment.name.last != base_) return;
+  base_ = segment.name.after;
+  bytes_ += segment.bytes;
+  segments_.push_front(std::move(segment));
 }
 
 void Archive::add(SealedSegment segment) {

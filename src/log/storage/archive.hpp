@@ -35,8 +35,10 @@ class Archive {
   void seal(const SegmentName& name, Entries entries);
   bool is_sealing() const { return sealing_ != nullptr; }
 
-  /// Starts to remove the oldest segment, if `retention` says so and it ends at or before `limit`.
-  void apply_retention(const Retention& retention, std::uint64_t other_bytes, Index limit);
+  /// Starts to remove the oldest segment, if `retention` says so, it ends at or before `limit`
+  /// and it holds nothing that `checkpoint` keeps.
+  void apply_retention(const Retention& retention, std::uint64_t other_bytes, Index limit,
+                       const wire::LogCheckpoint& checkpoint);
 
   /// Forgets every segment, and calls `done` once no earlier work can touch their files.
   void forget(Position base, std::function<void()> done);
@@ -45,6 +47,9 @@ class Archive {
   /// its removal.
   Lane& upkeep_lane() { return *upkeep_lane_; }
   void repaired(SealedSegment segment);
+
+  /// Takes in a stored segment, if it ends at base().
+  void prepend(SealedSegment segment);
 
  private:
   struct Sealing {
@@ -55,6 +60,7 @@ class Archive {
   };
 
   void add(SealedSegment segment);
+  bool keeps_oldest(const wire::LogCheckpoint& checkpoint) const;
   void try_seal();
   void try_remove(const SegmentName& name);
   SealedSegment* find(const SegmentName& name);

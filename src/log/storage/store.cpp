@@ -151,7 +151,8 @@ void Store::tidy() {
   }
   tail_bytes_ = tail_.bytes();
   if (env_.now() >= retention_resumes_) {
-    archive_.apply_retention(config_.retention, tail_bytes_, checkpoints_.stored());
+    archive_.apply_retention(config_.retention, tail_bytes_, checkpoints_.stored(),
+                             *checkpoints_.latest());
   }
   for (int i = 0; i < kMaxEvictions && cached_bytes_ > config_.cache_bytes &&
                   cache_base_.index < archive_.last().index;

@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kTickPeriod = 20ms;
 constexpr Duration kReportPeriod = 2s;
+/// Retention keeps this many steps before the newest window, for readers that are a little behind.
+constexpr int kSpareSteps = 10;
 
 log::Config log_config(const Cluster& cluster, const NodeSpec& spec) {
   log::Config config;
@@ -25,6 +27,7 @@ log::Config log_config(const Cluster& cluster, const NodeSpec& spec) {
   config.hello = cluster.hello(spec.name, wire::Hello::REPLICA);
   config.election_timeout = cluster.tuning.election_timeout;
   config.retention.max_bytes = cluster.tuning.retention_bytes;
+  config.retention.max_age = std::chrono::days{cluster.tuning.retention_days};
   return config;
 }
 
@@ -97,6 +100,7 @@ void Gateway::leave(const std::function<void()>& done) {
 void Gateway::on_restore(log::Index index, std::string_view checkpoint) {
   committed_ = Ledger(checkpoint);
   applied_ = checkpointed_ = index;
+  keep_from_.reset();
   readers_.restart();
 }
 
@@ -105,6 +109,11 @@ void Gateway::on_apply(log::Index index, std::string_view payload) {
   invariant(record.ParseFromArray(payload.data(), payload.size()), "a committed record parses");
   committed_.apply(record);
   applied_ = index;
+  if (record.has_seal()) {
+    const wire::Settings& settings = record.seal().settings();
+    const Version start = wire::window_start(to_version(record.seal().version()), settings);
+    keep_from_ = {kStepStream, count(start - kSpareSteps * wire::step_of(settings))};
+  }
   readers_.publish(record);
   if (leader_ && !after_commits_) after_commits_ = env_.after(0s, [this] { after_commits(); });
 }
@@ -160,7 +169,7 @@ void Gateway::report() {
   const log::Status log = log_->status();
   if (!log.disk_error.empty()) feeds_.notify_all("a gateway cannot store: " + log.disk_error);
   if (applied_ == checkpointed_) return;
-  log_->save_checkpoint(checkpointed_ = applied_, committed_.checkpoint());
+  log_->save_checkpoint(checkpointed_ = applied_, committed_.checkpoint(), keep_from_);
   env_.metrics().set("instruments", committed_.book().instruments().size());
   env_.metrics().set("missing_lines",
                      std::ranges::count_if(committed_.lines(), [](const auto& line) {

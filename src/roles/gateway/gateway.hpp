@@ -47,6 +47,8 @@ class Gateway : public Role, private log::Listener {
   Ledger committed_;
   log::Index applied_ = 0;
   log::Index checkpointed_ = 0;
+  /// The oldest step that retention must keep. Empty until a seal has been applied.
+  std::optional<log::Mark> keep_from_;
   std::unique_ptr<log::ReplicatedLog> log_;
   FeedService feeds_;
   ReadService readers_;

@@ -97,7 +97,7 @@ Handle records(const wire::Query& query, log::ReplicatedLog& log, const Reply& r
   return log.read(query.from(), query.to(), kPageBytes, paged(add, reply));
 }
 
-/// The last `to` for which a replica that does not lead knows the whole answer.
+/// The last `to` for which a replica knows the whole answer without asking the others.
 std::int64_t known_until(const wire::Query& query, const log::Status& status,
                          const Ledger& ledger) {
   switch (query.kind()) {
@@ -115,16 +115,26 @@ std::int64_t known_until(const wire::Query& query, const log::Status& status,
   }
 }
 
-std::string reason_to_decline(const wire::Query& query, const log::Status& status,
-                              const Ledger& ledger) {
-  if (status.gated || !ledger.is_started()) return "the gateway is catching up";
-  if (query.to() > known_until(query, status, ledger) && !status.leading) {
-    return status.leader ? "the gateway does not lead" : "the gateways have no quorum";
+/// Where this replica's log starts, if that may be too late for the query. Otherwise 0.
+std::int64_t late_start(const wire::Query& query, const log::ReplicatedLog& log,
+                        const Ledger& ledger) {
+  const log::Status status = log.status();
+  const std::int64_t known = known_until(query, status, ledger);
+  if (status.whole || known <= 0) return 0;
+  const std::string stream =
+      query.kind() == wire::Query::STEPS ? kStepStream : result_stream(query.view());
+  const auto lacks = [&](std::int64_t key) {
+    return key < log.first_key(stream).value_or(known + 1);
+  };
+  bool is_late = false;
+  if (query.kind() == wire::Query::RECORDS) {
+    is_late = std::cmp_less(query.from(), status.first);
+  } else if (query.kind() == wire::Query::NEWEST_RESULT) {
+    is_late = query.to() < known && lacks(query.to());
+  } else {
+    is_late = lacks(query.from());
   }
-  if (query.kind() == wire::Query::RECORDS && std::cmp_less(query.from(), status.first)) {
-    return "retention has dropped the records that were being read";
-  }
-  return {};
+  return is_late ? static_cast<std::int64_t>(status.first) : 0;
 }
 
 Handle decline(const std::string& reason, const Reply& reply) {
@@ -133,25 +143,55 @@ Handle decline(const std::string& reason, const Reply& reply) {
   return reply_now(page, reply);
 }
 
-Handle answer_now(const wire::Query& query, log::ReplicatedLog& log, const Ledger& committed,
-                  const Reply& reply) {
-  const log::Status status = log.status();
-  if (const std::string reason = reason_to_decline(query, status, committed); !reason.empty()) {
-    return decline(reason, reply);
-  }
+/// Answers from what this replica has applied.
+Handle read(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,
+            const Reply& send) {
+  // The start of the log can move either way during the read.
+  const Reply reply = [=, &log, &ledger,
+                       before = late_start(query, log, ledger)](wire::Page& page) {
+    page.set_starts_late_at(std::max(before, late_start(query, log, ledger)));
+    if (query.kind() == wire::Query::RECORDS && query.from() != 0 && page.starts_late_at() != 0) {
+      decline("retention has dropped the records that were being read", send);
+    } else {
+      send(page);
+    }
+  };
   switch (query.kind()) {
     case wire::Query::STEPS:
-      return steps(query, log, committed, reply);
+      return steps(query, log, ledger, reply);
     case wire::Query::RESULTS:
       return log.read_marked(result_stream(query.view()), query.from(), query.to(), kPageBytes,
                              paged(add_result, reply));
     case wire::Query::NEWEST_RESULT:
-      return newest_result(query, log, committed, reply);
+      return newest_result(query, log, ledger, reply);
     case wire::Query::RECORDS:
       return records(query, log, reply);
     default:
-      return summary(status, committed, reply);
+      return summary(log.status(), ledger, reply);
   }
+}
+
+/// Answers the part of a range up to `known`, and leaves the rest to another page.
+Handle read_until(std::int64_t known, wire::Query query, log::ReplicatedLog& log,
+                  const Ledger& ledger, const Reply& reply) {
+  query.set_to(known);
+  return read(query, log, ledger, [known, reply](wire::Page& page) {
+    if (page.next() == 0) page.set_next(known + 1);
+    reply(page);
+  });
+}
+
+/// A leader may have been replaced without knowing, so it first makes sure.
+Handle read_confirmed(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,
+                      const Reply& reply) {
+  const auto stages = std::make_shared<std::pair<Handle, Handle>>();
+  stages->first =
+      log.confirm_current([=, &log, &ledger, weak = std::weak_ptr(stages)](bool confirmed) {
+        const auto alive = weak.lock();
+        alive->second = confirmed ? read(query, log, ledger, reply)
+                                  : decline("the gateway no longer leads", reply);
+      });
+  return stages;
 }
 
 }  // namespace
@@ -161,17 +201,15 @@ Handle answer_query(const wire::Query& query, log::ReplicatedLog& log, const Led
   if (query.from() < 0 || query.to() < 0) throw Error("a query's range must not be negative");
   if (query.view().size() > 64) throw Error("a view's name has at most 64 characters");
   const log::Status status = log.status();
-  if (!status.leading || query.to() <= known_until(query, status, committed)) {
-    return answer_now(query, log, committed, reply);
+  if (status.gated || !committed.is_started()) return decline("the gateway is catching up", reply);
+  const std::int64_t known = known_until(query, status, committed);
+  if (query.to() <= known) return read(query, log, committed, reply);
+  if (status.leading) return read_confirmed(query, log, committed, reply);
+  if (query.kind() != wire::Query::NEWEST_RESULT && known > 0 && query.from() <= known) {
+    return read_until(known, query, log, committed, reply);
   }
-  const auto slot = std::make_shared<Handle>();
-  *slot =
-      log.confirm_current([&log, &committed, query, reply, weak = std::weak_ptr{slot}](bool ok) {
-        const auto held = weak.lock();  // The reply may drop the caller's handle.
-        *held = ok ? answer_now(query, log, committed, reply)
-                   : decline("the gateway no longer leads", reply);
-      });
-  return slot;
+  return decline(status.leader ? "the gateway does not lead" : "the gateways have no quorum",
+                 reply);
 }
 
 }  // namespace comove

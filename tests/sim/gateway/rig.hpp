@@ -76,7 +76,8 @@ struct Watcher {
     EXPECT_GE(world.true_time(), to_version(step.version()));
     steps.push_back(step);
     worst_delay = std::max(worst_delay, world.true_time() - to_version(step.version()));
-    if (!more) propose();
+    is_current = !more;
+    if (is_current) propose();
   }
 
   void propose() {
@@ -89,6 +90,7 @@ struct Watcher {
   }
 
   int restarts = 0;
+  bool is_current = false;
   Duration worst_delay{};
   std::vector<wire::Step> steps;
   std::vector<wire::Result> results;
@@ -98,11 +100,12 @@ struct Watcher {
 /// Three gateways with a leader, and clients on machines of their own.
 class Rig {
  public:
-  explicit Rig(std::uint64_t seed) : world(seed) {
+  explicit Rig(std::uint64_t seed, const std::function<void(Cluster&)>& adjust = {}) : world(seed) {
     spdlog::set_level(spdlog::level::err);
     cluster.id = "test";
     cluster.settings = wire::default_settings();
     cluster.settings.set_window(30);
+    if (adjust) adjust(cluster);
     for (const char* name : {"g1", "g2", "g3"}) {
       cluster.nodes.push_back({.name = name, .address = {name, 1}});
     }
@@ -114,7 +117,7 @@ class Rig {
       });
     }
     EXPECT_TRUE(world.run_until([&] { return !leader().empty(); }, 10s));
-    archive_ = &start<Archive>("reader", world.machine("reader"), cluster, "reader");
+    read_from("reader");
   }
   ~Rig() {
     for (const std::string& host : hosts_) world.machine(host).kill();
@@ -132,6 +135,11 @@ class Rig {
   }
   Watcher& watch(const std::string& host) {
     return start<Watcher>(host, world, world.machine(host), cluster);
+  }
+
+  /// Later queries come from a new client on `host`.
+  void read_from(const std::string& host) {
+    archive_ = &start<Archive>(host, world.machine(host), cluster, host);
   }
 
   /// Runs until the true time is `offset` after a whole second, at least a second from now.

@@ -167,6 +167,23 @@ TEST_F(Scenario, ASegmentDeletedWhileTheNodeIsDownIsFetchedAgain) {
   EXPECT_TRUE(cluster->reads_everything(follower));
 }
 
+TEST_F(Scenario, WithoutRetentionTheOldestSegmentsAreFetchedAgainToo) {
+  start(3);
+  const Index first = cluster->status(follower).first;
+  cluster->machine(follower).kill();
+  for (const std::string& name : cluster->sealed_segments(follower)) {
+    cluster->disk(follower).remove(name);
+  }
+  cluster->machine(follower).reboot();
+  EXPECT_GT(cluster->status(follower).first, first);
+  run_for(5s);
+  cluster->machine(follower).lose_power();
+  cluster->machine(follower).reboot();
+  EXPECT_EQ(cluster->status(follower).first, first);
+  EXPECT_TRUE(cluster->converges(2s));
+  EXPECT_TRUE(cluster->reads_everything(follower));
+}
+
 TEST_F(Scenario, RetentionBoundsTheDiskAndAWipedReplicaStartsFromACheckpoint) {
   Config config = LogCluster::small_config();
   config.retention.max_bytes = 40'000;

@@ -97,6 +97,7 @@ TEST_F(ClusterFile, ReadsBackAThousandSearchersFromAFewLines) {
   view.set_horizon(5);
   cluster.tuning.search_budget = 2500us;
   cluster.tuning.retention_bytes = 1ULL << 50;
+  cluster.tuning.retention_days = 30;
   cluster.names_csv = "symbol,name,sector\nNA,\"Nano, Inc\",Tech\n";
   std::vector<Machine> machines;
   for (int i = 1; i <= 64; ++i) machines.push_back({fmt::format("127.0.0.{}", i), 8});
