@@ -4,11 +4,13 @@
 
 #include <algorithm>
 #include <ctime>
+#include <deque>
 #include <optional>
 
 #include "design.hpp"
 #include "graph/edge_set.hpp"
 #include "groups/sampling.hpp"
+#include "search/cliques.hpp"
 #include "search/rows.hpp"
 
 namespace comove::bench {
@@ -28,6 +30,35 @@ std::string cut_out(const Graph& graph, const VertexSet& region) {
   return std::move(writer).finish();
 }
 
+/// One searcher for one version. The numbers change with every region, so only its best clique
+/// carries over.
+class Searcher {
+ public:
+  Searcher(std::vector<Vertex> members, std::string_view edges, std::uint64_t seed)
+      : members_(std::move(members)), graph_(std::max<Vertex>(members_.size(), 1)), search_(seed) {
+    apply_edge_set(edges, graph_);
+    search_.rebase(graph_, VertexSet::first(members_.size(), graph_.row_words()));
+  }
+
+  void start_from(Clique group) {
+    for (Vertex& v : group) v = std::ranges::lower_bound(members_, v) - members_.begin();
+    search_.offer(group);
+  }
+
+  void run(Work work) { search_.run(work); }
+
+  Clique best() const {
+    Clique best = search_.best();
+    for (Vertex& v : best) v = members_[v];
+    return best;
+  }
+
+ private:
+  std::vector<Vertex> members_;
+  Graph graph_;
+  Search search_;
+};
+
 /// Three searchers in four get one rank: its group, what nearly fits that, and then the neighbours
 /// of its members. The fourth gets the neighbourhoods of the vertices whose degree rose most.
 template <std::size_t kRegionSize>
@@ -44,6 +75,10 @@ class Regions final : public Design {
   void report(const Round& round, CliquePool& pool) override {
     // The first groups, to cut regions around, have to come from a search of the whole graph.
     if (round.previous.empty()) return Standard(staffing_).report(round, pool);
+    for (const Searcher& searcher : searchers_) {
+      pool.add(repair_clique(round.graph, VertexSet::all(round.graph), searcher.best()));
+    }
+    searchers_.clear();
     Ranking ranking(round.graph, round.rules);
     ranking.prefer(round.previous);
     std::vector<Vertex> rising = rising_vertices(ranking);
@@ -56,9 +91,15 @@ class Regions final : public Design {
       cut_clocks_ += static_cast<double>(std::clock() - start);
       bytes_ += edges.size();
       ++regions_;
-      pool.add(
-          search(region.members(), edges, rank ? ranking.groups()[*rank] : Clique{}, round.work));
+      Searcher& searcher = searchers_.emplace_back(region.members(), edges, random_());
+      if (rank) searcher.start_from(ranking.groups()[*rank]);
+      searcher.run(round.work);
+      pool.add(searcher.best());
     }
+  }
+
+  void go_on(const Groups& /*published*/, Work work) override {
+    for (Searcher& searcher : searchers_) searcher.run(work);
   }
 
  private:
@@ -106,22 +147,7 @@ class Regions final : public Design {
     return found;
   }
 
-  /// What the searcher does. Its numbers change with every region, so it carries nothing over.
-  Clique search(const std::vector<Vertex>& members, std::string_view edges, Clique start,
-                Work work) {
-    if (members.empty()) return {};
-    Graph graph(members.size());
-    apply_edge_set(edges, graph);
-    for (Vertex& v : start) v = std::ranges::lower_bound(members, v) - members.begin();
-    Search search(random_());
-    search.rebase(graph, VertexSet::all(graph));
-    search.offer(start);
-    search.run(work);
-    Clique best = search.best();
-    for (Vertex& v : best) v = members[v];
-    return best;
-  }
-
+  std::deque<Searcher> searchers_;
   Staffing staffing_;
   Random random_;
   std::size_t next_rank_ = 0;
@@ -136,6 +162,8 @@ class Regions final : public Design {
 
 int main(int argc, char** argv) {
   using namespace comove::bench;
-  return compare_designs(
-      argc, argv, {{"region-2048", make<Regions<2048>>}, {"region-4096", make<Regions<4096>>}});
+  return compare_designs(argc, argv,
+                         {{"region-512", make<Regions<512>>},
+                          {"region-2048", make<Regions<2048>>},
+                          {"region-4096", make<Regions<4096>>}});
 }
