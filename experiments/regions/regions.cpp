@@ -68,6 +68,7 @@ class Regions final : public Design {
   Regions(const Regions&) = delete;
   Regions& operator=(const Regions&) = delete;
   ~Regions() override {  // NOLINT(bugprone-exception-escape)
+    if (regions_ == 0) return;
     fmt::print(stderr, "a region of {}: {:.1f} ms to choose and cut, {:.0f} bytes\n", kRegionSize,
                1e3 * cut_clocks_ / CLOCKS_PER_SEC / regions_, bytes_ / regions_);
   }

@@ -1,3 +1,4 @@
+#include <malloc.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -45,6 +46,13 @@ void prepare_process() {
   std::signal(SIGPIPE, SIG_IGN);
 }
 
+/// A window that is filling, or a crash, brings updates many times the usual size from every
+/// stripe at once, and the allocator would keep that memory for good.
+Handle give_back_freed_memory(Env& env, RoleKind role) {
+  if (role != RoleKind::kJudge && role != RoleKind::kRelay) return {};
+  return env.every(1min, [] { ::malloc_trim(0); });
+}
+
 void run(const Options& options) {
   const Cluster cluster = load_cluster(options.cluster);
   require_node_credentials(cluster);
@@ -66,6 +74,7 @@ void run(const Options& options) {
     screens.emplace(env, cluster, spec, *publisher);
   }
   if (spec.role == RoleKind::kSearcher) yield_to_other_roles(cluster.tuning);
+  const Handle trimming = give_back_freed_memory(env, spec.role);
 
   Handle deadline;
   const Handle interrupt = env.on_interrupt([&] {
