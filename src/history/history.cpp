@@ -153,7 +153,7 @@ void History::group(const std::string& view, Version version, std::uint64_t id, 
   });
 }
 
-void History::read_window(QueryRef query, Version version, std::function<void()> next) {
+void History::read_window(QueryRef query, Version version, const std::function<void()>& next) {
   query->tape = tapes_.newest(version, version);
   if (query->tape) {
     return next();
@@ -166,7 +166,7 @@ void History::read_window(QueryRef query, Version version, std::function<void()>
 }
 
 void History::read_steps(QueryRef query, Version start, Version version,
-                         std::function<void()> next) {
+                         const std::function<void()>& next) {
   const std::shared_ptr<const Tape> base = tapes_.newest(start, version - 1s);
   const Version from = base ? version_of(*base) + 1s : start;
   const auto job = std::make_shared<WindowJob>(WindowJob{base ? *base : Tape{}});
@@ -196,7 +196,7 @@ void History::read_results(QueryRef query, const Range& range, std::function<voi
       then(query, std::move(next)));
 }
 
-void History::read_outlines(QueryRef query, const Range& range, std::function<void()> next) {
+void History::read_outlines(QueryRef query, const Range& range, const std::function<void()>& next) {
   std::deque<OutlinePtr>& recent = recent_[range.view];
   std::vector<OutlinePtr> known;
   Version unknown_to = range.to;

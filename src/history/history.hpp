@@ -88,11 +88,12 @@ class History {
   void finish(QueryRef query, Answer answer);
 
   void read_results(QueryRef query, const Range& range, std::function<void()> next);
-  void read_outlines(QueryRef query, const Range& range, std::function<void()> next);
+  void read_outlines(QueryRef query, const Range& range, const std::function<void()>& next);
   /// Puts the window of `version` on the query's tape, reading only the steps that no kept tape
   /// has.
-  void read_window(QueryRef query, Version version, std::function<void()> next);
-  void read_steps(QueryRef query, Version start, Version version, std::function<void()> next);
+  void read_window(QueryRef query, Version version, const std::function<void()>& next);
+  void read_steps(QueryRef query, Version start, Version version,
+                  const std::function<void()>& next);
 
   Names names_;
   /// Each view's newest results, with none left out between the first and the last.

@@ -1,5 +1,6 @@
 #include "http/handshakes.hpp"
 
+#include <poll.h>
 #include <unistd.h>
 
 #include <boost/asio/post.hpp>
@@ -29,6 +30,11 @@ void move_to(Transport::Socket& socket, const Transport::executor_type& executor
   socket = std::move(moved);
 }
 
+bool has_hung_up(Transport::Socket& socket) {
+  pollfd watched{.fd = socket.native_handle(), .events = POLLRDHUP};
+  return ::poll(&watched, 1, 0) > 0;
+}
+
 }  // namespace
 
 /// One handshake. Between start and finish, only its strand touches it.
@@ -42,6 +48,9 @@ class Handshakes::Attempt : public std::enable_shared_from_this<Attempt> {
 
   void start() {
     asio::post(deadline_.get_executor(), [this, self = shared_from_this()] {
+      if (has_hung_up(transport_.socket())) {
+        return finish(asio::error::eof);
+      }
       move_to(transport_.socket(), deadline_.get_executor());
       deadline_.async_wait([this, self](error_code) {
         if (!finished_) {
@@ -91,7 +100,22 @@ Handshakes::~Handshakes() {
 
 void Handshakes::add(Transport transport) {
   ++desk_->pending;
-  std::make_shared<Attempt>(std::move(transport), *this)->start();
+  auto attempt = std::make_shared<Attempt>(std::move(transport), *this);
+  const std::scoped_lock lock{mutex_};
+  waiting_.push_back(std::move(attempt));
+  if (!std::exchange(starting_, true)) {
+    asio::post(threads_, [this] { start_next(); });
+  }
+}
+
+void Handshakes::start_next() {
+  const std::scoped_lock lock{mutex_};
+  starting_ = !waiting_.empty();
+  if (starting_) {
+    waiting_.front()->start();
+    waiting_.pop_front();
+    asio::post(threads_, [this] { start_next(); });
+  }
 }
 
 }  // namespace comove::http

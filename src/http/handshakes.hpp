@@ -4,8 +4,10 @@
 
 #include <boost/asio/thread_pool.hpp>
 #include <cstddef>
+#include <deque>
 #include <functional>
 #include <memory>
+#include <mutex>
 
 #include "base/time.hpp"
 #include "screen/transport.hpp"
@@ -14,6 +16,9 @@ namespace comove::http {
 
 /// Completes TLS handshakes on threads of its own, so that a crowd connecting at once does not
 /// hold up the loop that feeds the screens. It is used and destroyed on that loop.
+///
+/// Callers are started one after another, and a handshake under way goes before the next start.
+/// Otherwise a crowd would all be half done when its patience ran out, and would all call again.
 class Handshakes {
  public:
   using Ready = std::function<void(screen::Transport)>;
@@ -38,9 +43,16 @@ class Handshakes {
   };
   class Attempt;
 
+  /// Runs on the threads for as long as anyone is waiting.
+  void start_next();
+
   Duration patience_;
   std::shared_ptr<Desk> desk_;
   boost::asio::thread_pool threads_;
+
+  std::mutex mutex_;
+  std::deque<std::shared_ptr<Attempt>> waiting_;
+  bool starting_ = false;
 };
 
 }  // namespace comove::http

@@ -76,6 +76,7 @@ test("every fault has its notice, and stale hides the rest", () => {
   const scene = { result: { ...result, warming_up: true }, skipped: { from: 5820, to: 5940 } };
   assert.equal(labels({}), "connecting");
   assert.equal(labels({ result: calm }), "live");
+  assert.equal(labels({ result: calm, unsearched: true }), "live,No searchers");
   assert.equal(labels(scene), "late,Late,Missing feed,No searchers,Warming up,Skipped");
   assert.match(noticesOf(scene).at(-1).text, /^3 versions/);
   assert.equal(labels({ ...scene, stale: { reason: "no quorum" } }), "stale,Stale");

@@ -6,7 +6,8 @@ import { Stream } from "./stream.js";
 /** @import { Cluster, Result, Skipped, Stale } from "./types.js" */
 /** @import { Scene } from "../model/status.js" */
 
-const SKIP_NOTICE_MS = 30_000;
+/** A notice outlasts its cause by this long, so that it can be read and does not blink. */
+const NOTICE_MS = 30_000;
 const BACKFILL_PAUSE_MS = 5000;
 
 /** One view as it is now. */
@@ -19,6 +20,7 @@ export class Live {
   #backfill = new Paced(() => this.#loadSizes(), BACKFILL_PAUSE_MS);
   #sizesHaveGap = true;
   #skippedAt = 0;
+  #unsearchedAt = -Infinity;
 
   /**
    * @param {Api} api
@@ -40,16 +42,19 @@ export class Live {
   /** @param {Result | Skipped | Stale} message */
   #take(message) {
     const { scene } = this;
+    const now = performance.now();
     if (message.type === "result") {
       scene.joined = !scene.result;
       scene.result = message;
       scene.stale = undefined;
       scene.sizes.advance(message);
-      if (performance.now() - this.#skippedAt > SKIP_NOTICE_MS) scene.skipped = undefined;
+      if (message.searchers === 0) this.#unsearchedAt = now;
+      scene.unsearched = now - this.#unsearchedAt <= NOTICE_MS;
+      if (now - this.#skippedAt > NOTICE_MS) scene.skipped = undefined;
       if (this.#sizesHaveGap) this.#backfill.soon();
     } else if (message.type === "skipped") {
       scene.skipped = message;
-      this.#skippedAt = performance.now();
+      this.#skippedAt = now;
       this.#sizesHaveGap = true;
     } else {
       scene.stale = message;

@@ -12,6 +12,7 @@ import { clock, counted, day, moment, zone } from "./format.js";
  * @property {boolean} [joined] The result is the stream's first, and so was decided before it.
  * @property {Stale} [stale]
  * @property {Skipped} [skipped]
+ * @property {boolean} [unsearched] No searcher reported for this result or a recent one.
  * @property {boolean} [history]
  * @property {number} [asked] In history, the version that was asked for.
  * @property {string} [problem] In history, why there is no result.
@@ -51,11 +52,12 @@ export function noticesOf(scene) {
   }
   if (!result) return problem ? [{ label: "History", text: problem }] : [];
   const missing = result.missing_lines;
+  const unsearched = scene.unsearched || result.searchers === 0;
   return Object.entries({
     History: scene.history && historyText(result, scene.asked ?? result.version),
     Late: !scene.history && result.late && lateText(result, scene.joined),
     "Missing feed": missing.length > 0 && `Sealed without ${missing.join(", ")}.`,
-    "No searchers": result.searchers === 0 && "New groups may be missed.",
+    "No searchers": unsearched && "New groups may have been missed.",
     "Warming up": result.warming_up && "Much of the window has no price moves.",
     Skipped: skipped && skippedText(skipped, result),
     Note: result.notice,

@@ -1,7 +1,7 @@
 // Orders that change only when they must, so that the eye keeps its place.
 
 /** One item passes another only when it is this much larger, and by more than 1. */
-const PASSING_RATIO = 1.15;
+const PASSING_RATIO = 1.1;
 
 /**
  * The keys of `current`, where those in `previous` keep their places and newcomers fill vacancies.
