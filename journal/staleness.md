@@ -64,8 +64,8 @@ of the queue. In a profile of the first six seconds, 80% of the time was in libc
 
 An attempt that times out now doubles the next one's time, up to 24 s. The same crowd then got
 89,765 of 90,000 results, measured after a warm-up of 15 s where the first run had 5 s, so the two
-are not strictly alike. The last screens still took over 15 s to get in. Handshakes run on the loop
-that feeds screens; moving them off it, and session resumption, have not been tried.
+are not strictly alike. The last screens still took over 15 s to get in. Handshakes then ran on the loop
+that feeds screens; [screen.md](screen.md) tells how they left it.
 
 ## Cost of the last hop
 

@@ -46,15 +46,18 @@ class Section {
  public:
   Section(Run& run, std::size_t number)
       : run_(run), env_(run.cluster.credentials), tally_(run.span) {
+    // Real screens have a processor each. A thread that began all its TLS handshakes at once would
+    // outlast its own patience, whatever the publishers did.
+    const Duration gap = Duration{run.options.warm_up} / (2 * run.options.screens);
     for (std::size_t index = number; index < run.options.screens; index += run.options.threads) {
-      add_screen(index);
+      starts_.push_back(env_.after(index * gap, [this, index] { add_screen(index); }));
     }
   }
 
   Tally play() {
     const Handle poll = env_.every(kPollPeriod, [this] {
       flush_record();
-      if (finished_ == clients_.size() || run_.time(env_) > run_.span.last + kOverdue ||
+      if (finished_ == starts_.size() || run_.time(env_) > run_.span.last + kOverdue ||
           run_.abandoned) {
         env_.stop();
       }
@@ -133,6 +136,7 @@ class Section {
   Run& run_;
   SystemEnv env_;
   Tally tally_;
+  std::vector<Handle> starts_;
   std::list<screen::Client> clients_;
   std::size_t finished_ = 0;
   std::string unwritten_;

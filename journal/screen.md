@@ -1,0 +1,77 @@
+# The trader screen
+
+Timings are from a 32-core AMD EPYC VM whose load was 40 to 130 from other jobs.
+
+## The problem
+
+A result arrives every second and nearly everything in it differs from the last. In 216 versions of
+the demo an id entered or left the list 174 times, the lower ranks are within a few members of each
+other, and the largest group swapped 92 members in and 38 out in a minute. Drawn faithfully, that
+cannot be read. Most decisions here are about what may move.
+
+| What moved | Choice | Its cost |
+|---|---|---|
+| Rows swapping ranks | A row passes another only when 10% larger, and never under the pointer | The order is not exact, so history uses exact rank |
+| The symbols in a row | Those shown keep their places, and newcomers fill vacancies | Not alphabetical |
+| The charted members | The smallest hashes of the names. The API had taken every n-th of the sorted list, where one newcomer shifts the choice | A searched symbol may not be charted |
+| The heat map's order | Average-linkage clustering, kept until a fresh order is 10% shorter | Up to 10% worse than it could be |
+| Notices | A strip of fixed height, and brief ones stay for 30 s | Several at once are cut short |
+
+The first margin for rows was 15%, and a screenshot with 107 above 120 looked like a bug.
+
+There is no framework, because one keyed `reconcile` of 30 lines was all that the page needed from
+one. Any change redraws every panel, and each writes only what differs. With a group of 2,000 that
+is 18 ms a result, so nothing finer was built. Only the member list draws just the rows in sight.
+
+Who joined and left is the difference between two stored results, and not a tally kept by the page.
+So it is the same on every screen, in history, and a second after loading.
+
+## Positions: refuse rather than guess
+
+`1.250` is a thousandfold different in two common conventions, and a share count taken for money is
+wrong by the price. Both would give plausible bars. So the decimal mark is decided for the whole
+file, a column headed Shares is refused without a price, a bad row refuses the file, and the panel
+states how it read what it accepted. One guess remains: amounts that all have three digits after the
+mark are thousands. Positions are not even put in session storage, and the charted sample does not
+favour them, since asking for those members would tell the publisher what they are.
+
+## Group detail: the worst gap in the API
+
+Every screen asks for it every 3 s, and each request read 300 steps from a gateway and rebuilt the
+window. A publisher now keeps its last four tapes, which share their returns, and reads only the
+steps since. Each pair's correlation is also worked out once, not twice. Medians, on 1,450
+instruments:
+
+| | Before | After |
+|---|---|---|
+| Each new version | 32.9 ms | 5.1 ms |
+| The same version | 27.0 ms | 2.9 ms |
+| The same, 200 members | 85.2 ms | 26.6 ms |
+| Stepping back, which a tape cannot do | 33.7 ms | 30.7 ms |
+
+Following the steps on every publisher would make the first request fast too, but would put that
+work on publishers that nobody asks. The slowest request left is the first for an hour of sizes or
+events after a restart, at 1.1 to 1.5 s, most of it reading the log.
+
+## TLS handshakes
+
+50 screens were connected to one publisher, and 9,000 more dialled it at once from nine processes.
+
+| Handshakes run | The 50 screens' results | Of the 9,000, in within about 21 s |
+|---|---|---|
+| On the loop | 50 of 800 | 0 |
+| On two threads | 800 of 800, p99 211 ms | 0 |
+| On two threads, started one after another, skipping callers who have hung up | 800 of 800, p99 179 and 201 ms | 4,170 and 5,553 |
+
+The wrong guess was that threads alone would do. A queue of ready sockets is served breadth first, so
+every handshake got its costly first step and none its cheap last one before the client gave up.
+
+The threads still spent 21 s of processor time in that run. A profile put 75% of it in
+`EC_POINT_mul`: this machine's OpenSSL configuration prefers P-384 (1,580 operations a second) to
+X25519 (29,624). Naming the groups in our code should remove most of that, but would override the
+host's policy, so it was not done or measured. Session resumption was not tried.
+
+With 11 publishers and 10,000 screens in ten processes, the 50 got 800 of 800 and none late, against
+635 of which 241 were late. The crowd did about equally badly both ways (4,951 and 4,355 in). And
+`bench_fan_out`, where publishers and screens share one process, got far *worse*: 228 and 1,841 of
+90,000 results, against all of them before, at a lower load.
