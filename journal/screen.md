@@ -72,6 +72,14 @@ X25519 (29,624). Naming the groups in our code should remove most of that, but w
 host's policy, so it was not done or measured. Session resumption was not tried.
 
 With 11 publishers and 10,000 screens in ten processes, the 50 got 800 of 800 and none late, against
-635 of which 241 were late. The crowd did about equally badly both ways (4,951 and 4,355 in). And
-`bench_fan_out`, where publishers and screens share one process, got far *worse*: 228 and 1,841 of
-90,000 results, against all of them before, at a lower load.
+635 of which 241 were late. The crowd did about equally badly both ways (4,951 and 4,355 in).
+
+The load tool seemed to be the limit there, with a thousand P-384 handshakes begun at once on one
+starved thread, so it now spreads them over half its warm-up. With 10 s for that, 9,875 of 10,000 got
+in. Seven of the ten processes then had every result, at a p99 of 580 to 728 ms, and three were
+still behind.
+
+`bench_fan_out --tls --publishers 11 --screens 9000` puts both sides in one process, and cannot tell
+the two designs apart on a busy machine. Of 90,000 results, handshakes on the loop gave all at a load
+of 48 and 582 at 103. Handshakes on threads gave 228, 1,841 and 323 at loads of 65 to 88. The second
+has not been run on a quiet machine, so a loss there is not ruled out.
