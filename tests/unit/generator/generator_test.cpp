@@ -148,6 +148,19 @@ TEST(Generator, PlantedGroupsAreCliquesWhenTheTruthSaysAndThenDissolve) {
   }
 }
 
+TEST(Generator, ABuriedGroupFormsAndEndsInOneSecond) {
+  Options options = options_for("hard", 300, 200s);
+  options.profile.rate = 0;
+  std::vector<PlantedGroup> groups;
+  options.on_planted = [&](const PlantedGroup& group) { groups.push_back(group); };
+  const Closes closes = closes_of(options);
+  const PlantedGroup& group = groups.at(1);
+  EXPECT_LT(density(closes, group.members, group.from - 1s), 0.9);
+  EXPECT_EQ(density(closes, group.members, group.from), 1);
+  EXPECT_EQ(density(closes, group.members, group.to), 1);
+  EXPECT_LT(density(closes, group.members, group.to + 1s), 0.9);
+}
+
 TEST(Generator, ACrashMakesTheGraphDenseInOneSecondAndComesAgain) {
   Options options = options_for("shock", 200, 360s);
   options.profile.rate = 0;
