@@ -65,8 +65,6 @@ struct Tuning {
   Duration report_wait = 20ms;
   /// The share of a core that a searcher may use between versions.
   double search_duty = 0.25;
-  /// Whether searchers are told the published groups, so that they search what those leave.
-  bool share_groups = true;
   Duration election_timeout = 150ms;
   /// The log drops its oldest segments beyond this many bytes. 0 keeps everything.
   std::uint64_t retention_bytes = 0;

@@ -35,7 +35,6 @@ void for_each_tuning(auto& tuning, auto&& visit) {
   visit("search_budget_ms", tuning.search_budget, 0, 60'000);
   visit("report_wait_ms", tuning.report_wait, 0, 60'000);
   visit("search_duty", tuning.search_duty, 0, 1);
-  visit("share_groups", tuning.share_groups, 0, 1);
   visit("election_timeout_ms", tuning.election_timeout, 20, 60'000);
   visit("retention_bytes", tuning.retention_bytes, 0, INT64_MAX);
   visit("retention_days", tuning.retention_days, 0, 36'500);

@@ -15,7 +15,7 @@ constexpr Work kTurnPerVertex = 50;
 constexpr Work kPatiencePerVertex = 20'000;
 /// A focused turn grows with the pairs among the vertices that it searches, up to some plain turns.
 constexpr Work kFocusPerPair = 3;
-constexpr Work kMaxFocusTurns = 3;
+constexpr Work kMaxFocusTurns = 8;
 /// The chance that one focused turn may follow another. Were it 1, searchers short of time would
 /// all do the same turns, and none would look further afield.
 constexpr double kFocusAgain = 0.6;
@@ -171,6 +171,9 @@ RankedSearch::Turn RankedSearch::prepare_focus(std::size_t rank) {
   const Clique& group = groups()[rank];
   VertexSet near = ranking_->left_for(rank);
   near.intersect(surroundings(ranking_->graph(), group, random_));
+  near.erase(group);
+  spent_ += rows(near.count());
+  drop_distant(ranking_->graph(), group, near);
   near.insert(group);
   rebase(focus_, near);
   focus_.offer(group);

@@ -9,6 +9,8 @@ namespace {
 
 /// A vertex nearly fits a group if it misses at most this many of the sample.
 constexpr std::size_t kMaxMisses = 4;
+/// And at most this many of the whole group.
+constexpr std::size_t kMaxConflicts = 16;
 
 /// The first member from a random place on, which is random enough. The set is not empty.
 Vertex some_member(const VertexSet& set, Random& random) {
@@ -34,6 +36,14 @@ std::vector<std::uint64_t> surroundings(const Graph& graph, const Clique& group,
     }
   }
   return std::move(missing_at_most.back());
+}
+
+void drop_distant(const Graph& graph, const Clique& group, VertexSet& near) {
+  VertexSet members = VertexSet::none(graph);
+  members.insert(group);
+  for (const Vertex v : near.members()) {
+    if (members.count_in(graph.row(v)) + kMaxConflicts < group.size()) near.erase(v);
+  }
 }
 
 Clique dive(const Graph& graph, const VertexSet& allowed, Vertex start, std::size_t bar,

@@ -86,7 +86,7 @@ void Judge::take_step(const wire::Step& step, bool more) {
 void Judge::take_result(const wire::Result& result) {
   views_.find_or_add(result.view(), *this, result.view()).proposals.note_committed(result);
   const WindowPtr window = tape_.window(result.view());
-  if (!cluster_.tuning.share_groups || !window) return;
+  if (!window) return;
   const Groups groups = groups_of(result, window->symbols());
   relays_.broadcast(published_frame(
       pack_cliques(result.view(), to_version(result.version()), groups), env_.now()));
