@@ -1,6 +1,7 @@
 # Checking the promises from outside
 
-Figures are from a 32-core AMD EPYC (Zen 5) VM that other jobs kept at a load of 25 to 65.
+Figures are from a 32-core AMD EPYC (Zen 5) VM that other jobs kept at a load of 25 to 65,
+unless stated.
 
 ## The problem
 
@@ -41,6 +42,21 @@ Apart from the first, each broke its own promise and no other. The first also ex
 harness: the generator noticed the loss and stopped, the campaign waited for it in vain, and no
 report was written. A scenario that does not recover is now noted, and the record is still judged.
 
+## What it found
+
+**History denied a result that screens had shown.** A leader slowed tenfold was replaced, and learnt
+of it 0.9 s later. Meanwhile it answered queries past the end of its own log, so a publisher gave
+404 for the version that it was serving as the latest. Reading history only after a run cannot see
+this; it showed once the recorder looked up each new result while the faults lasted. A leader now
+answers such a query only after a majority has replied to a later poll with no higher term. That
+adds up to 90 ms and no write. A simulated test of it fails without the change.
+
+**Under overload the lead goes round in circles.** At a load of 60 to 125, runs had 23 to 52
+hand-overs to a gateway that "reaches the others much sooner"; at 25 to 55, six runs had three
+between them. Leading is itself what makes a starved gateway slow, and each gateway backs off on its
+own count. After some outages the feed had not caught up within a minute. How much of that is due to
+the hand-overs, and how much to the load, is not known: the run without them has not been made.
+
 ## What we got wrong
 
 - **An alarm that was the measuring tool's.** After the whole cluster was killed, 295 results were
@@ -53,5 +69,5 @@ report was written. A scenario that does not recover is now noted, and the recor
   2 s. The bare screens and `watch` are still judged throughout, and caught the false ages above.
 - **A screen that stopped reading for over a minute was never skipped.** Its receive buffer took it
   all, so the scenario tested nothing. With a 4 KiB buffer it gets `slow reader`, which is now required.
-- **Searchers run in the idle class**, so on a loaded machine results show 0 or 1 of them whatever
+- **Searchers starve on a loaded machine.** In the idle class, results showed 0 or 1 of them whatever
   the fault. The scenarios that remove searchers prove something only on a quiet one.

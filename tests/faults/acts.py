@@ -203,7 +203,8 @@ def put_back(folder, old_copy):
 def tear_tail(folder, _):
     """Loses about a second of synced entries, and leaves rubbish in their place."""
     newest = _segments(folder)[-1]
-    os.truncate(newest, max(newest.stat().st_size - 3_000_001, 0))
+    size = newest.stat().st_size
+    os.truncate(newest, size - min(3_000_001, size // 4))
     with newest.open("ab") as file:
         file.write(os.urandom(777))
 
@@ -216,7 +217,8 @@ def _flip_bit(path, offset):
 
 def flip_recent_bit(folder, _):
     newest = _segments(folder)[-1]
-    _flip_bit(newest, max(newest.stat().st_size - 1_000_000, 0))
+    size = newest.stat().st_size
+    _flip_bit(newest, size - 1 - min(1_000_000, size // 4))
 
 
 def _copy_of(rig, node):
@@ -271,7 +273,7 @@ def flip_old_bit(while_down):
     def act(rig, _):
         [node] = follower(rig)
         folder, units = rig.data(node), _units(rig, [node])
-        wait_for(lambda: len(_segments(folder)) > 1 or _is_small(folder))
+        wait_for(lambda: len(_segments(folder)) > 1)
         oldest = _segments(folder)[0]
         offset = oldest.stat().st_size // 10
         sound = _bytes_at(oldest, offset)
@@ -282,11 +284,6 @@ def flip_old_bit(while_down):
         wait_for(lambda: _bytes_at(_segments(folder)[0], offset) == sound, 120)
 
     return act
-
-
-def _is_small(folder):
-    """A scaled-down load would take hours to fill a segment."""
-    return sum(path.stat().st_size for path in _segments(folder)) < 20 << 20
 
 
 def _bytes_at(path, offset):

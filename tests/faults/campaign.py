@@ -18,7 +18,8 @@ from support import wait_for
 
 CORES = len(os.sched_getaffinity(0))
 CORES_FOR_FULL_LOAD = 6
-LOAD = {} if CORES >= CORES_FOR_FULL_LOAD else {"profile": "small", "crowd": 20}
+FULL_LOAD = CORES >= CORES_FOR_FULL_LOAD
+LOAD = {} if FULL_LOAD else {"profile": "small", "crowd": 20}
 TIME_LIMIT_S = 900
 
 
@@ -54,7 +55,9 @@ def _run(campaign, folder, only):
     rig = Rig(folder, campaign.machines, campaign.supervised)
     faults, troubles = [], {}
     with Recorder(rig.target, folder, **LOAD) as recorder, open(folder / "timeline", "w") as file:
-        for scenario in (each for each in campaign.scenarios if only in each.name):
+        for scenario in campaign.scenarios:
+            if only not in scenario.name or scenario.needs_full_load and not FULL_LOAD:
+                continue
             acts.wait_until(0.5)
             start = time.time()
             print(f"{start:.3f} {scenario.name}", flush=True)

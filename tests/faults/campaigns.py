@@ -17,6 +17,7 @@ class Scenario:
     act: Callable
     single: bool = True
     holds_messages: bool = False
+    needs_full_load: bool = False  # A small load would take minutes to seal a segment.
     shows: dict = field(default_factory=dict)  # Fields of its row in the report, and their tests.
 
 
@@ -103,8 +104,9 @@ DISKS = [
             ("disk is full", fill_disks(pick)),
         )
     ),
-    Scenario("a bit flips in an old segment", acts.flip_old_bit(while_down=False)),
-    Scenario("follower returns with a flipped bit in an old segment", acts.flip_old_bit(True)),
+    Scenario("a bit flips in an old segment", acts.flip_old_bit(False), needs_full_load=True),
+    Scenario("follower returns with a flipped bit in an old segment", acts.flip_old_bit(True),
+             needs_full_load=True),
     *(
         Scenario(f"leader returns with {name}", return_damaged(leader, damage))
         for name, damage in DAMAGES.items()

@@ -40,6 +40,8 @@ def test_every_promise_is_kept(reports, name):
 
 @pytest.mark.parametrize(("name", "scenario"), SCENARIOS)
 def test_the_fault_is_survived(reports, name, scenario):
+    if scenario.needs_full_load and not campaign.FULL_LOAD:
+        pytest.skip(f"it needs the full load, and so {campaign.CORES_FOR_FULL_LOAD} cores")
     verdict = reports[name].result()
     [row] = [row for row in verdict["faults"] if row["name"] == scenario.name]
     assert not verdict["troubles"][scenario.name], verdict["troubles"][scenario.name]
