@@ -116,6 +116,7 @@ killed.
 - Budgets follow the number of instruments, and not the views or the size of an update. During a
   crash at the upper tiers searchers can miss the deadline, and the judge then searches alone.
 - Each level of the tree must get a core in turn. With three levels of relays on one machine at a
-  load of 73 on 32 cores, the median version heard 11 of 16 searchers.
+  load of 73 on 32 cores, the median version heard 11 of 16 searchers. At a load of 29, with two
+  searchers to a core, the first four versions heard 0, 4, 8 and 12, and the next 18 heard all 16.
 - Every searcher holds the whole graph: 200 MB a view at 40,000 instruments.
 - A relay encodes a snapshot on its own thread, between rounds.
