@@ -67,9 +67,10 @@ def test_refused_quotes_fail_the_feed(cluster, tmp_path):
 
 def test_a_restarted_generator_makes_no_group_of_its_price_jump(cluster):
     # A crash has moved every price by the end of this run, and has left the window since.
+    end = int(time.time())
     cluster.run("gen", "--profile", "shock", "--instruments", 200, "--rate", 0,
-                "--start", int(time.time()) - 330, "--seconds", 330)
-    before = result_from(cluster, time.time() - 2)
+                "--start", end - 330, "--seconds", 330)
+    before = result_from(cluster, end - 1)
 
     again = cluster.spawn("gen", "--profile", "shock", "--instruments", 200, "--json")
     after = result_from(cluster, before["version"] + 16)
