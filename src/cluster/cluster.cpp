@@ -78,6 +78,12 @@ std::size_t Cluster::rank(const NodeSpec& node) const {
   return std::ranges::find(peers, node.name, &NodeSpec::name) - peers.begin();
 }
 
+std::uint32_t Cluster::max_instruments(int views) const {
+  constexpr double kMaxStripePairs = 200e6;  // 1.6 GB of sums, and eight times what `plan` assigns.
+  const double fits = std::sqrt(2 * kMaxStripePairs * tuning.stripes / views);
+  return std::min(kMaxInstruments, static_cast<std::uint32_t>(fits));
+}
+
 wire::Hello Cluster::hello(std::string_view name, wire::Hello::Purpose purpose) const {
   wire::Hello greeting;
   greeting.set_protocol(wire::kProtocol);

@@ -108,6 +108,10 @@ struct Cluster {
   /// The node's place among those with its role.
   std::size_t rank(const NodeSpec& node) const;
 
+  /// The most instruments whose sums the correlators can hold with this many views. A symbol is
+  /// never dropped, so one wrong file could otherwise exhaust their memory at every restart.
+  std::uint32_t max_instruments(int views) const;
+
   /// The greeting of caller `name`, with the strongest token held.
   wire::Hello hello(std::string_view name, wire::Hello::Purpose purpose) const;
 };
