@@ -17,6 +17,8 @@ constexpr std::size_t kBatchQuotes = 8192;
 constexpr std::size_t kBatchSymbols = 8192;
 /// Batches wait in the client, not in the link, while the link has more than this to send.
 constexpr std::size_t kMaxBacklogBytes = 2 << 20;
+/// With no leader at two checks in a row, there may be one that only the other gateways can reach.
+constexpr Duration kRouteCheckPeriod = 300ms;
 
 /// What a receipt says beyond an earlier one that had `refused` among the numbers up to `through`.
 std::vector<wire::RefusedQuotes> new_refusals(const wire::Receipt& receipt, std::uint64_t through,
@@ -58,6 +60,7 @@ FeedClient::FeedClient(Env& env, const Cluster& cluster, FeedOptions options, Ha
         std::make_unique<Dialer>(env, std::vector{address}, hello, std::move(link)));
   }
   denied_.resize(gateways_.size());
+  route_check_ = env.every(kRouteCheckPeriod, [this] { check_route(); });
 }
 
 void FeedClient::send(std::span<const Quote> quotes) {
@@ -156,6 +159,7 @@ void FeedClient::receive(std::size_t gateway, const wire::FeedMessage& message) 
   if (finished_) return;
   if (message.has_leadership()) {
     const wire::Leadership& leadership = message.leadership();
+    if (leadership.forwarded() && leader_ && leadership.term() == term_) return;
     if (leadership.leads() && leadership.term() >= term_)
       return open_at(gateway, leadership.term());
     if (leader_ == gateway || !leader_) close_line("no gateway leads");
@@ -175,6 +179,14 @@ void FeedClient::lose(std::size_t gateway, std::string_view reason) {
   if (leader_ == gateway || !leader_) close_line(text);
   denied_[gateway] = reason.starts_with(kRefusedPrefix);
   if (2 * std::ranges::count(denied_, true) > std::ssize(denied_) && !resumes_) finish(text);
+}
+
+void FeedClient::check_route() {
+  leaderless_checks_ = leader_ || finished_ ? 0 : leaderless_checks_ + 1;
+  if (leaderless_checks_ < 2) return;
+  wire::Message message;
+  message.mutable_feed()->mutable_forward();
+  gateways_[leaderless_checks_ % gateways_.size()]->send(message);
 }
 
 void FeedClient::close_line(std::string reason) {

@@ -83,6 +83,7 @@ class FeedClient {
 
   void receive(std::size_t gateway, const wire::FeedMessage& message);
   void lose(std::size_t gateway, std::string_view reason);
+  void check_route();
   void open_at(std::size_t gateway, std::uint64_t term);
   void take_receipt(const wire::Receipt& receipt);
   void flush(bool marks);
@@ -120,6 +121,8 @@ class FeedClient {
   Duration step_{};
   Duration grace_{};
   std::string trouble_ = "no gateway has answered";
+  int leaderless_checks_ = 0;  ///< In a row.
+  Handle route_check_;
   Handle linger_;
   Handle pump_;
   Handle heartbeat_;

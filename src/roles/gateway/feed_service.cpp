@@ -7,7 +7,7 @@
 namespace comove {
 namespace {
 
-/// A producer that leaves more than this unread is not read from either.
+/// A producer that leaves more than this unread, or waiting to be forwarded, is not read from.
 constexpr std::size_t kMaxBacklogBytes = 1 << 20;
 
 wire::Message notice(const std::string& text, bool fatal) {
@@ -28,7 +28,7 @@ void FeedService::accept(std::unique_ptr<Link>&& link) {
   producer->link->set_handlers({
       .on_message =
           [this, producer](wire::Message& message) {
-            receive(*producer, message.feed());
+            receive(*producer, message);
             regulate(*producer);
           },
       .on_close = [this, producer](std::string_view) { producers_.erase(producer); },
@@ -41,6 +41,7 @@ void FeedService::set_leader(Leader* leader, std::uint64_t term) {
   term_ = term;
   for (Producer& producer : producers_) {
     producer.session.reset();
+    producer.upstream.reset();
     regulate(producer);
     announce(producer);
   }
@@ -56,10 +57,13 @@ void FeedService::announce(Producer& producer) const {
   producer.link->send(message);
 }
 
-void FeedService::receive(Producer& producer, const wire::FeedMessage& message) {
+void FeedService::receive(Producer& producer, const wire::Message& outer) {
+  const wire::FeedMessage& message = outer.feed();
+  if (message.has_forward()) return forward(producer);
   if (!message.has_open() && !message.has_batch()) {
-    throw Error("a producer may send only OpenLine and Batch");
+    throw Error("a producer may send only OpenLine, Batch and Forward");
   }
+  if (producer.upstream) return producer.upstream->send(outer);
   // Anything meant for an earlier leadership is dropped. The producer has been told, and resends.
   try {
     if (message.has_batch()) {
@@ -77,6 +81,22 @@ void FeedService::receive(Producer& producer, const wire::FeedMessage& message) 
   }
 }
 
+void FeedService::forward(Producer& producer) {
+  const auto stop = [this, &producer](std::string_view /*reason*/) {
+    producer.upstream.reset();
+    announce(producer);
+  };
+  const auto pass_on = [&producer, stop](wire::Message& message) {
+    if (message.feed().has_leadership()) {
+      if (!message.feed().leadership().leads()) return stop({});
+      message.mutable_feed()->mutable_leadership()->set_forwarded(true);
+    }
+    producer.link->send(message);
+  };
+  if (producer.upstream) stop({});
+  producer.upstream = dial_leader_({.on_message = pass_on, .on_close = stop});
+}
+
 void FeedService::take(Producer& producer, const wire::Batch& batch) {
   if (const int size = batch.quotes().symbol_size(); size > 0 && !producer.timed) {
     producer.timed = {batch.first() + size - 1, env_.now()};
@@ -91,8 +111,10 @@ void FeedService::regulate() {
 }
 
 void FeedService::regulate(Producer& producer) {
-  const bool paused = producer.link->backlog_bytes() > kMaxBacklogBytes ||
-                      (producer.session && !leader_->may_send(*producer.session));
+  const bool paused =
+      producer.link->backlog_bytes() > kMaxBacklogBytes ||
+      (producer.upstream && producer.upstream->backlog_bytes() > kMaxBacklogBytes) ||
+      (producer.session && !leader_->may_send(*producer.session));
   if (paused == producer.paused) return;
   producer.paused = paused;
   producer.link->set_paused(paused);

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <list>
 #include <memory>
 #include <optional>
@@ -9,18 +10,23 @@
 
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/ledger.hpp"
+#include "runtime/dialer.hpp"
 #include "runtime/env.hpp"
 
 namespace comove {
 
 /// A gateway's conversations with producers. Batches go to the Leader, and receipts come only from
-/// the committed ledger.
+/// the committed ledger. For a producer that cannot reach the leader, it passes messages both ways.
 class FeedService {
  public:
   /// Further producers are refused.
   static constexpr std::size_t kMaxProducers = 256;
 
-  FeedService(Env& env, const Ledger& committed) : env_(env), committed_(committed) {}
+  /// Dials the leader as a producer would. Returns null unless another gateway is known to lead.
+  using DialLeader = std::function<std::unique_ptr<Dialer>(Dialer::Handlers)>;
+
+  FeedService(Env& env, const Ledger& committed, DialLeader dial_leader)
+      : env_(env), committed_(committed), dial_leader_(std::move(dial_leader)) {}
 
   void accept(std::unique_ptr<Link>&& link);
 
@@ -45,10 +51,12 @@ class FeedService {
     std::optional<Leader::Session> session;
     std::optional<wire::Receipt> receipt;  ///< The last one sent in this session.
     std::optional<Arrival> timed;          ///< One batch at a time is timed to its receipt.
+    std::unique_ptr<Dialer> upstream;      ///< To the leader, while forwarding.
     bool paused = false;
   };
 
-  void receive(Producer& producer, const wire::FeedMessage& message);
+  void receive(Producer& producer, const wire::Message& outer);
+  void forward(Producer& producer);
   void take(Producer& producer, const wire::Batch& batch);
   void regulate(Producer& producer);
   void acknowledge(Producer& producer);
@@ -56,6 +64,7 @@ class FeedService {
 
   Env& env_;
   const Ledger& committed_;
+  DialLeader dial_leader_;
   Leader* leader_ = nullptr;
   std::uint64_t term_ = 0;
   std::list<Producer> producers_;

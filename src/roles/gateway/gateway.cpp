@@ -47,7 +47,10 @@ Gateway::Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec)
       clock_(env, cluster.addresses(RoleKind::kGateway),
              cluster.hello(spec.name, wire::Hello::READ)),
       log_(log::ReplicatedLog::open(env, log_config(cluster, spec), *this)),
-      feeds_(env, committed_),
+      feeds_(env, committed_,
+             [this, name = spec.name](auto handlers) {
+               return dial_leader(name, std::move(handlers));
+             }),
       readers_(*log_, committed_, [this](wire::ArchiveMessage& proposal) { propose(proposal); }),
       ticker_(env.every(kTickPeriod, [this] { tick(); })),
       reporter_(env.every(kReportPeriod, [this] { report(); })) {}
@@ -157,6 +160,14 @@ void Gateway::propose(wire::ArchiveMessage& proposal) {
   if (leader_) leader_->propose(result);
   wire::Result& kept = proposals_[result.view()];
   if (result.follows() >= kept.follows()) kept = std::move(result);
+}
+
+std::unique_ptr<Dialer> Gateway::dial_leader(const std::string& name, Dialer::Handlers handlers) {
+  const std::optional<std::size_t> rank = log_->status().leader;
+  const NodeSpec* leader = rank ? cluster_.with_role(RoleKind::kGateway)[*rank] : nullptr;
+  if (leader_ || leader == nullptr || leader->name == name) return nullptr;
+  return std::make_unique<Dialer>(env_, std::vector{leader->address},
+                                  cluster_.hello(name, wire::Hello::FEED), std::move(handlers));
 }
 
 void Gateway::tick() {

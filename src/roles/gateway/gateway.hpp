@@ -37,6 +37,7 @@ class Gateway : public Role, private log::Listener {
   void on_leadership(bool leading) override;
 
   void propose(wire::ArchiveMessage& proposal);
+  std::unique_ptr<Dialer> dial_leader(const std::string& name, Dialer::Handlers handlers);
   void after_commits();
   void tick();
   void report();

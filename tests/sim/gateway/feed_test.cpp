@@ -64,6 +64,28 @@ INSTANTIATE_TEST_SUITE_P(Feed, LeaderLoss,
                          testing::Values(Loss::kKill, Loss::kPowerLoss, Loss::kPause, Loss::kCutOff,
                                          Loss::kMute, Loss::kStalledDisk, Loss::kLeave));
 
+TEST(Feed, AProducerThatIsCutFromTheLeaderGoesThroughAFollower) {
+  for (const auto& [there, back] : {std::pair{true, true}, {true, false}, {false, true}}) {
+    Rig rig(1);
+    Producer& producer = rig.produce("a", {});
+    const std::string leader = rig.leader();
+    const auto keeps_up = [&](Duration after) {
+      rig.world.run_for(after);
+      return producer.client.sent() - producer.client.acked() < 30;
+    };
+    EXPECT_TRUE(keeps_up(2s));
+    if (there) rig.world.network().cut("a", leader);
+    if (back) rig.world.network().cut(leader, "a");
+    // Real TCP falls silent when its acknowledgements are lost. The simulated one sends none.
+    if (!back) rig.world.network().reset_connections("a");
+    EXPECT_TRUE(keeps_up(4s));
+    EXPECT_EQ(rig.leader(), leader);
+    rig.world.network().heal();
+    EXPECT_TRUE(keeps_up(2s));
+    rig.finish({&producer});
+  }
+}
+
 TEST(Feed, EachQuoteIsStoredOnceThroughRandomFaults) {
   for (std::uint64_t seed = 0; seed < 30; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
