@@ -9,8 +9,8 @@
 namespace comove {
 namespace {
 
-/// A tick is two dependent loads away, so it is fetched this many quotes early.
-constexpr std::size_t kLookAhead = 8;
+/// A tick is two dependent loads away, so each is started this many quotes before the next.
+constexpr std::size_t kLookAhead = 24;
 
 }  // namespace
 
@@ -38,19 +38,18 @@ PriceBook::PriceBook(wire::Settings settings) : settings_(std::move(settings)) {
 
 PriceBook::PriceBook(const wire::BookState& state)
     : settings_(state.settings()), sealed_(to_version(state.sealed().version())) {
-  const auto tick_at = [](const wire::PriceColumns& columns, int i) {
-    return Tick{SymbolId{columns.symbol(i)}, columns.time_ns(i), columns.price(i)};
-  };
   for (const std::string& name : state.symbols()) symbols_.intern(name);
   slots_.resize(symbols_.size());
   for (int i = 0; i < state.sealed().symbol_size(); ++i) {
-    const Tick tick = tick_at(state.sealed(), i);
+    const wire::PriceColumns& columns = state.sealed();
+    const Tick tick{SymbolId{columns.symbol(i)}, columns.time_ns(i), columns.price(i)};
     prices_[join(tick.symbol)] = tick;
   }
   for (const wire::PriceColumns& columns : state.open()) {
     const Version version = to_version(columns.version());
     std::vector<Tick>& window = open_[version];
-    for (int i = 0; i < columns.symbol_size(); ++i) put(version, window, tick_at(columns, i));
+    for (int i = 0; i < columns.symbol_size(); ++i)
+      put(version, window, SymbolId{columns.symbol(i)}, columns.time_ns(i), columns.price(i));
   }
 }
 
@@ -80,7 +79,6 @@ void PriceBook::add(std::span<const Quote> quotes) {
   slots_.resize(symbols_.size());
   for (const Quote& quote : quotes) {
     invariant(index(quote.symbol) < slots_.size(), "a quote's symbol is in the book's table");
-    __builtin_prefetch(&slots_[index(quote.symbol)]);
   }
   const std::uint32_t max_spread_e4 = settings_.max_spread_e4();
   // Neighbouring quotes nearly always share a second, and so a window.
@@ -96,26 +94,30 @@ void PriceBook::add(std::span<const Quote> quotes) {
       window = &open_[version];
       if (window->size() > 2 * slots_.size()) compact(version, *window);
     }
-    if (i + kLookAhead < quotes.size()) {
+    if (i + 2 * kLookAhead < quotes.size()) {
+      __builtin_prefetch(&slots_[index(quotes[i + 2 * kLookAhead].symbol)]);
       const std::uint32_t position = slots_[index(quotes[i + kLookAhead].symbol)].position;
       if (position < window->size()) __builtin_prefetch(&(*window)[position]);
     }
-    put(version, *window,
-        is_usable(quote, max_spread_e4)
-            ? Tick{quote.symbol, count(quote.time), quote.bid.nanos + quote.ask.nanos}
-            : Tick{quote.symbol});
+    const bool usable = is_usable(quote, max_spread_e4);
+    put(version, *window, quote.symbol, usable ? count(quote.time) : kNever,
+        usable ? quote.bid.nanos + quote.ask.nanos : 0);
   }
 }
 
-inline void PriceBook::put(Version version, std::vector<Tick>& window, const Tick& tick) {
-  Slot& slot = slots_[index(tick.symbol)];
-  if (slot.version != version) {
+// It takes fields, because copying a Tick that has only just been built stalls the processor.
+[[gnu::always_inline]] inline void PriceBook::put(Version version, std::vector<Tick>& window,
+                                                  SymbolId symbol, std::int64_t time_ns,
+                                                  std::int64_t price) {
+  Slot& slot = slots_[index(symbol)];
+  if (slot.version != version) [[unlikely]] {
     slot.version = version;
     slot.position = window.size();
-    window.push_back(tick);
+    window.push_back({symbol, time_ns, price});
     ++open_prices_;
-  } else if (tick.time_ns >= window[slot.position].time_ns) {
-    window[slot.position] = tick;
+  } else if (Tick& held = window[slot.position]; time_ns >= held.time_ns) {
+    held.time_ns = time_ns;
+    held.price = price;
   }
 }
 
@@ -124,7 +126,7 @@ void PriceBook::compact(Version version, std::vector<Tick>& window) {
   const std::vector<Tick> ticks = std::exchange(window, {});
   open_prices_ -= ticks.size();
   for (const Tick& tick : ticks) slots_[index(tick.symbol)].version = {};
-  for (const Tick& tick : ticks) put(version, window, tick);
+  for (const Tick& tick : ticks) put(version, window, tick.symbol, tick.time_ns, tick.price);
 }
 
 std::uint32_t PriceBook::join(SymbolId symbol) {

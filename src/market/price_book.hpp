@@ -80,7 +80,8 @@ class PriceBook {
     std::uint32_t instrument = kNoInstrument;
   };
 
-  void put(Version version, std::vector<Tick>& window, const Tick& tick);
+  void put(Version version, std::vector<Tick>& window, SymbolId symbol, std::int64_t time_ns,
+           std::int64_t price);
   void compact(Version version, std::vector<Tick>& window);
   std::uint32_t join(SymbolId symbol);
 

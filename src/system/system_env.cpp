@@ -92,6 +92,17 @@ std::uint64_t SystemEnv::entropy() {
 }
 
 Handle SystemEnv::after(Duration delay, std::function<void()> callback) {
+  if (delay <= 0s) {
+    // Arming a timer costs two system calls. The first post waits for a poll of the sockets, and
+    // the second for the handlers that this made ready.
+    auto owned = std::make_shared<std::function<void()>>(std::move(callback));
+    asio::post(io(), [this, weak = std::weak_ptr(owned)] {
+      asio::post(io(), [weak] {
+        if (const auto alive = weak.lock()) std::exchange(*alive, nullptr)();
+      });
+    });
+    return owned;
+  }
   auto timer = std::make_shared<asio::steady_timer>(io(), delay);
   // A timer that has already fired cannot be cancelled, so the handler looks for itself.
   timer->async_wait([alive = std::weak_ptr(timer), callback = std::move(callback)](auto) {

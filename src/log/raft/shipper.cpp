@@ -36,7 +36,7 @@ void Shipper::pump() {
       read_archive({sent_.index + 1, store_.cache_base(), kMessageBytes});
     }
   }
-  if (told_committed_ < std::min(store_.committed(), sent_.index)) {
+  if (!awaited_.empty() && awaited_.front() <= store_.committed()) {
     send({});
   }
 }
@@ -70,6 +70,7 @@ void Shipper::probe(Index index) {
   sent_ = store_.position(std::max(index, store_.base().index));
   acknowledged_ = 0;
   in_flight_.clear();
+  awaited_.clear();
   in_flight_bytes_ = 0;
   read_.reset();
   heartbeat();
@@ -98,13 +99,14 @@ void Shipper::send(const Entries& entries) {
   for (const Entry& entry : entries) {
     *append.add_entries() = *entry;
     bytes += weight(*entry);
+    if (entry->barrier() || !entry->stream().empty()) awaited_.push_back(entry->index());
   }
   if (!entries.empty()) {
     sent_ = position_of(*entries.back());
     in_flight_.push_back({sent_.index, bytes});
     in_flight_bytes_ += bytes;
   }
-  told_committed_ = std::min(store_.committed(), sent_.index);
+  while (!awaited_.empty() && awaited_.front() <= store_.committed()) awaited_.pop_front();
   peers_.send(peer_, std::move(message));
 }
 

@@ -25,7 +25,8 @@ class Shipper {
 
   void heartbeat();
 
-  /// Sends new entries, and news of commits.
+  /// Sends new entries, and news that a mark or barrier is committed. News of other commits goes
+  /// with the next entries or heartbeat.
   void pump();
 
   /// Takes a reply of this term.
@@ -58,7 +59,8 @@ class Shipper {
   bool probing_ = true;
   Position sent_;
   Index acknowledged_ = 0;
-  Index told_committed_ = 0;
+  /// The marks and barriers that were sent, and that the follower does not know to be committed.
+  std::deque<Index> awaited_;
   std::deque<InFlight> in_flight_;
   std::size_t in_flight_bytes_ = 0;
   Handle read_;

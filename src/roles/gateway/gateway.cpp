@@ -110,7 +110,11 @@ void Gateway::on_restore(log::Index index, std::string_view checkpoint) {
 void Gateway::on_apply(log::Index index, std::string_view payload) {
   wire::Record record;
   invariant(record.ParseFromArray(payload.data(), payload.size()), "a committed record parses");
-  committed_.apply(record);
+  if (const auto quotes = leader_ ? leader_->release_quotes(index) : std::nullopt) {
+    committed_.apply(record.quotes(), *quotes);
+  } else {
+    committed_.apply(record);
+  }
   applied_ = index;
   if (record.has_seal()) {
     const wire::Settings& settings = record.seal().settings();

@@ -14,6 +14,10 @@ namespace {
 
 /// History can make thousands of versions due at once; the log's own timers must run in between.
 constexpr int kMaxSealsPerTurn = 16;
+/// Further batches that wait for their commit are unpacked again when it comes.
+constexpr std::size_t kMaxKeptBatches = 32;
+/// A large table of symbols is not in the cache, so each is fetched this many quotes early.
+constexpr std::size_t kLookAhead = 32;
 constexpr Duration kClockRetry = 10ms;
 
 [[noreturn]] void throw_fenced(const std::string& line) {
@@ -123,9 +127,16 @@ std::optional<std::string> Leader::take(Session& session, const wire::Batch& bat
   }
   logged.set_packed(pack_quotes(quotes_));
   ledger_.apply(logged, quotes_);
-  append(record);
+  if (const log::Index index = append(record); index != 0 && unapplied_.size() < kMaxKeptBatches) {
+    unapplied_.emplace(index, std::exchange(quotes_, {}));
+  }
   poll();
   return notice;
+}
+
+std::optional<std::vector<Quote>> Leader::release_quotes(log::Index index) {
+  auto kept = unapplied_.extract(index);
+  return kept ? std::optional(std::move(kept.mapped())) : std::nullopt;
 }
 
 /// Drops the quotes that are refused, and gives the rest the log's symbol numbers.
@@ -137,7 +148,10 @@ void Leader::sift(Session& session, std::uint64_t first, wire::QuotesRecord& rec
   std::size_t kept = 0;
   std::size_t unusable = 0;
   for (std::size_t i = 0; i < quotes_.size(); ++i) {
-    Quote quote = quotes_[i];
+    if (i + kLookAhead < quotes_.size()) {
+      __builtin_prefetch(&session.logged_as[index(quotes_[i + kLookAhead].symbol)]);
+    }
+    const Quote& quote = quotes_[i];
     if (quote.time > clock + kMaxLead) [[unlikely]] {
       refuse(record, first + i, [&] { return too_far_ahead(quote.time, clock); });
       continue;
@@ -154,10 +168,10 @@ void Leader::sift(Session& session, std::uint64_t first, wire::QuotesRecord& rec
       }
       logged_as = ledger_.intern(name);
     }
-    quote.symbol = *logged_as;
     reached = std::max(reached, quote.time);
     unusable += is_usable(quote, max_spread_e4) ? 0 : 1;
-    quotes_[kept++] = quote;
+    if (kept != i) quotes_[kept] = quote;
+    quotes_[kept++].symbol = *logged_as;
   }
   env_.metrics().add("quotes", kept);
   env_.metrics().add("unusable_quotes", unusable);
@@ -239,9 +253,9 @@ void Leader::apply_and_append(wire::Record& record, std::optional<log::Mark> mar
 }
 
 // If the log does not take the record, this leadership is ending, and its ledger with it.
-void Leader::append(wire::Record& record, std::optional<log::Mark> mark) {
+log::Index Leader::append(wire::Record& record, std::optional<log::Mark> mark) {
   record.set_format(kRecordFormat);
-  log_.append(record.SerializeAsString(), std::move(mark));
+  return log_.append(record.SerializeAsString(), std::move(mark));
 }
 
 }  // namespace comove

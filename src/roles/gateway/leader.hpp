@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -48,6 +49,9 @@ class Leader {
   /// if the run is fenced or the batch is malformed. The clock must be known.
   std::optional<std::string> take(Session& session, const wire::Batch& batch);
 
+  /// The quotes of the record that it appended at `index`, if it has kept them unpacked.
+  std::optional<std::vector<Quote>> release_quotes(log::Index index);
+
   /// Whether to read another batch from this line. A line that a seal waits for is never held back
   /// for the sake of the book, so lines cannot deadlock.
   bool may_send(const Session& session) const;
@@ -64,7 +68,7 @@ class Leader {
  private:
   void sift(Session& session, std::uint64_t first, wire::QuotesRecord& record);
   void apply_and_append(wire::Record& record, std::optional<log::Mark> mark = {});
-  void append(wire::Record& record, std::optional<log::Mark> mark = {});
+  log::Index append(wire::Record& record, std::optional<log::Mark> mark = {});
   std::optional<Duration> seal_due_versions();
   void seal(const Sealer::Seal& seal, UnixNanos clock);
   bool is_congested() const { return log_.pending_bytes() > kMaxPendingBytes; }
@@ -77,6 +81,7 @@ class Leader {
   Sealer sealer_;
   bool was_congested_ = false;
   std::vector<Quote> quotes_;
+  std::map<log::Index, std::vector<Quote>> unapplied_;
   Handle timer_;
 };
 

@@ -72,8 +72,8 @@ void Ledger::apply(const wire::Record& record) {
     case wire::Record::kRun:
       return start_run(record.run());
     case wire::Record::kQuotes:
-      for (const std::string& symbol : record.quotes().new_symbols()) intern(symbol);
-      unpack_quotes(record.quotes().packed(), book_->symbols().size(), unpacked_);
+      unpack_quotes(record.quotes().packed(),
+                    book_->symbols().size() + record.quotes().new_symbols_size(), unpacked_);
       return apply(record.quotes(), unpacked_);
     case wire::Record::kSeal:
       return replay_seal(record.seal());
@@ -86,6 +86,7 @@ void Ledger::apply(const wire::Record& record) {
 }
 
 void Ledger::apply(const wire::QuotesRecord& record, std::span<const Quote> quotes) {
+  for (const std::string& symbol : record.new_symbols()) intern(symbol);
   book_->add(quotes);
   wire::LineState& line = lines_.at(record.line());
   line.set_through(record.through());
