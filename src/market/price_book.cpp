@@ -97,7 +97,11 @@ void PriceBook::add(std::span<const Quote> quotes) {
     if (i + 2 * kLookAhead < quotes.size()) {
       __builtin_prefetch(&slots_[index(quotes[i + 2 * kLookAhead].symbol)]);
       const std::uint32_t position = slots_[index(quotes[i + kLookAhead].symbol)].position;
-      if (position < window->size()) __builtin_prefetch(&(*window)[position]);
+      if (position < window->size()) {
+        // It may lie across two cache lines.
+        __builtin_prefetch(&(*window)[position].time_ns);
+        __builtin_prefetch(&(*window)[position].price);
+      }
     }
     const bool usable = is_usable(quote, max_spread_e4);
     put(version, *window, quote.symbol, usable ? count(quote.time) : kNever,

@@ -14,8 +14,6 @@ namespace {
 
 /// History can make thousands of versions due at once; the log's own timers must run in between.
 constexpr int kMaxSealsPerTurn = 16;
-/// Further batches that wait for their commit are unpacked again when it comes.
-constexpr std::size_t kMaxKeptBatches = 32;
 /// A large table of symbols is not in the cache, so each is fetched this many quotes early.
 constexpr std::size_t kLookAhead = 32;
 constexpr Duration kClockRetry = 10ms;
@@ -61,7 +59,7 @@ void define_symbols(Leader::Session& session, const wire::Batch& batch) {
 Leader::Leader(Env& env, log::ReplicatedLog& log, const ClusterClock& clock, Ledger committed,
                const wire::Settings& settings, std::function<void()> on_room)
     : env_(env),
-      log_(log),
+      appender_(env, log),
       clock_(clock),
       ledger_(std::move(committed)),
       on_room_(std::move(on_room)),
@@ -125,18 +123,10 @@ std::optional<std::string> Leader::take(Session& session, const wire::Batch& bat
   if (logged.through() < next && logged.reached_ns() <= line->reached_ns() && !logged.ends()) {
     return notice;
   }
-  logged.set_packed(pack_quotes(quotes_));
   ledger_.apply(logged, quotes_);
-  if (const log::Index index = append(record); index != 0 && unapplied_.size() < kMaxKeptBatches) {
-    unapplied_.emplace(index, std::exchange(quotes_, {}));
-  }
+  appender_.append(std::move(record), {}, std::exchange(quotes_, {}));
   poll();
   return notice;
-}
-
-std::optional<std::vector<Quote>> Leader::release_quotes(log::Index index) {
-  auto kept = unapplied_.extract(index);
-  return kept ? std::optional(std::move(kept.mapped())) : std::nullopt;
 }
 
 /// Drops the quotes that are refused, and gives the rest the log's symbol numbers.
@@ -242,20 +232,14 @@ void Leader::seal(const Sealer::Seal& seal, UnixNanos clock) {
   }
   wire::Record record;
   *record.mutable_seal() = ledger_.seal(seal.version, seal.missing_lines, clock);
-  append(record, log::Mark{kStepStream, count(seal.version)});
+  appender_.append(std::move(record), log::Mark{kStepStream, count(seal.version)});
   if (ledger_.is_live()) env_.metrics().time("seal", clock - seal.version);
 }
 
 void Leader::apply_and_append(wire::Record& record, std::optional<log::Mark> mark) {
   record.set_format(kRecordFormat);
   ledger_.apply(record);
-  append(record, std::move(mark));
-}
-
-// If the log does not take the record, this leadership is ending, and its ledger with it.
-log::Index Leader::append(wire::Record& record, std::optional<log::Mark> mark) {
-  record.set_format(kRecordFormat);
-  return log_.append(record.SerializeAsString(), std::move(mark));
+  appender_.append(std::move(record), std::move(mark));
 }
 
 }  // namespace comove

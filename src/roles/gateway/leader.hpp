@@ -3,12 +3,12 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "log/replicated_log.hpp"
+#include "roles/gateway/appender.hpp"
 #include "roles/gateway/ledger.hpp"
 #include "roles/gateway/sealer.hpp"
 #include "runtime/cluster_clock.hpp"
@@ -50,7 +50,9 @@ class Leader {
   std::optional<std::string> take(Session& session, const wire::Batch& batch);
 
   /// The quotes of the record that it appended at `index`, if it has kept them unpacked.
-  std::optional<std::vector<Quote>> release_quotes(log::Index index);
+  std::optional<std::vector<Quote>> release_quotes(log::Index index) {
+    return appender_.release_quotes(index);
+  }
 
   /// Whether to read another batch from this line. A line that a seal waits for is never held back
   /// for the sake of the book, so lines cannot deadlock.
@@ -68,20 +70,18 @@ class Leader {
  private:
   void sift(Session& session, std::uint64_t first, wire::QuotesRecord& record);
   void apply_and_append(wire::Record& record, std::optional<log::Mark> mark = {});
-  log::Index append(wire::Record& record, std::optional<log::Mark> mark = {});
   std::optional<Duration> seal_due_versions();
   void seal(const Sealer::Seal& seal, UnixNanos clock);
-  bool is_congested() const { return log_.pending_bytes() > kMaxPendingBytes; }
+  bool is_congested() const { return appender_.pending_bytes() > kMaxPendingBytes; }
 
   Env& env_;
-  log::ReplicatedLog& log_;
+  Appender appender_;
   const ClusterClock& clock_;
   Ledger ledger_;
   std::function<void()> on_room_;
   Sealer sealer_;
   bool was_congested_ = false;
   std::vector<Quote> quotes_;
-  std::map<log::Index, std::vector<Quote>> unapplied_;
   Handle timer_;
 };
 

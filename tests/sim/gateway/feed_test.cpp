@@ -64,6 +64,20 @@ INSTANTIATE_TEST_SUITE_P(Feed, LeaderLoss,
                          testing::Values(Loss::kKill, Loss::kPowerLoss, Loss::kPause, Loss::kCutOff,
                                          Loss::kMute, Loss::kStalledDisk, Loss::kLeave));
 
+TEST(Feed, LargeBatchesKeepTheirOrderThroughAChangeOfLeader) {
+  Rig rig(1);
+  Producer& producer = rig.produce("a", {});
+  for (const auto& [name, node] : rig.gateways) rig.world.machine(name).conditions.lane_delay = 8ms;
+  for (int round = 0; round < 40; ++round) {
+    rig.world.run_for(97ms);
+    for (std::size_t i = 0; i < Appender::kMinLaneQuotes; ++i) producer.send(rig.world.true_time());
+    if (round != 20) continue;
+    rig.world.run_for(3ms);
+    rig.world.machine(rig.leader()).pause(500ms);
+  }
+  EXPECT_GE(rig.finish({&producer}).steps.size(), 3U);
+}
+
 TEST(Feed, AProducerThatIsCutFromTheLeaderGoesThroughAFollower) {
   for (const auto& [there, back] : {std::pair{true, true}, {true, false}, {false, true}}) {
     Rig rig(1);

@@ -1,0 +1,60 @@
+#include "roles/gateway/appender.hpp"
+
+#include <utility>
+
+#include "market/quote_codec.hpp"
+#include "roles/gateway/ledger.hpp"
+
+namespace comove {
+
+struct Appender::Job {
+  /// These belong to the lane until `ready`.
+  wire::Record record;
+  std::vector<Quote> quotes;
+  std::string payload;
+
+  std::optional<log::Mark> mark;
+  std::size_t bytes = 0;
+  bool ready = false;
+
+  void encode() {
+    record.set_format(kRecordFormat);
+    if (!quotes.empty()) record.mutable_quotes()->set_packed(pack_quotes(quotes));
+    payload = record.SerializeAsString();
+  }
+};
+
+void Appender::append(wire::Record record, std::optional<log::Mark> mark,
+                      std::vector<Quote> quotes) {
+  const std::size_t bytes = record.ByteSizeLong() + quotes.size() * sizeof(Quote);
+  const auto job = waiting_.emplace_back(std::make_shared<Job>(Job{.record = std::move(record),
+                                                                   .quotes = std::move(quotes),
+                                                                   .mark = std::move(mark),
+                                                                   .bytes = bytes}));
+  waiting_bytes_ += bytes;
+  const auto finish = [this, job] {
+    job->ready = true;
+    drain();
+  };
+  if (job->quotes.size() >= kMinLaneQuotes) return lane_->post([job] { job->encode(); }, finish);
+  job->encode();
+  finish();
+}
+
+void Appender::drain() {
+  for (; !waiting_.empty() && waiting_.front()->ready; waiting_.pop_front()) {
+    Job& job = *waiting_.front();
+    waiting_bytes_ -= job.bytes;
+    const log::Index index = log_.append(std::move(job.payload), std::move(job.mark));
+    if (index != 0 && !job.quotes.empty() && unapplied_.size() < kMaxKeptBatches) {
+      unapplied_.emplace(index, std::move(job.quotes));
+    }
+  }
+}
+
+std::optional<std::vector<Quote>> Appender::release_quotes(log::Index index) {
+  auto kept = unapplied_.extract(index);
+  return kept ? std::optional(std::move(kept.mapped())) : std::nullopt;
+}
+
+}  // namespace comove

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/quote.hpp"
+#include "comove/record.pb.h"
+#include "log/replicated_log.hpp"
+#include "runtime/env.hpp"
+
+namespace comove {
+
+/// Encodes one leadership's records and appends them, in order. A large batch of quotes is packed
+/// on a lane, and the records after it wait for that.
+class Appender {
+ public:
+  /// A smaller batch costs less to pack than to pass to another thread.
+  static constexpr std::size_t kMinLaneQuotes = 2048;
+  /// Further batches that wait for their commit are unpacked again when it comes.
+  static constexpr std::size_t kMaxKeptBatches = 32;
+
+  Appender(Env& env, log::ReplicatedLog& log) : log_(log), lane_(env.make_lane("pack")) {}
+
+  /// `quotes` go into a record of quotes. If the log does not take the record, this leadership is
+  /// ending, and it takes no later one either.
+  void append(wire::Record record, std::optional<log::Mark> mark, std::vector<Quote> quotes = {});
+
+  /// Bytes given to append() and not yet applied. The caller bounds this.
+  std::size_t pending_bytes() const { return waiting_bytes_ + log_.pending_bytes(); }
+
+  /// The quotes of the record at `index`, if they were kept unpacked.
+  std::optional<std::vector<Quote>> release_quotes(log::Index index);
+
+ private:
+  struct Job;
+
+  void drain();
+
+  log::ReplicatedLog& log_;
+  std::deque<std::shared_ptr<Job>> waiting_;
+  std::size_t waiting_bytes_ = 0;
+  std::map<log::Index, std::vector<Quote>> unapplied_;
+  std::unique_ptr<Lane> lane_;
+};
+
+}  // namespace comove
