@@ -1,6 +1,6 @@
 # Choosing the groups
 
-Figures come from `build/groups_quality` (bench/groups), on a 32-core AMD EPYC (Zen 5) VM that other
+Up to "A second look", figures come from the first `build/groups_quality` (bench/groups), on a 32-core AMD EPYC (Zen 5) VM that other
 jobs kept at a load of 20 to 35. Sizes repeat exactly for a commit and seed; times are noisy. Work is
 the search's own unit, in millions; 7 took 8 to 17 ms. A run is 60 versions on `desk` and `hard`, and
 as stated on the larger markets. The reference is this same search, started cold and run 100 times as
@@ -61,7 +61,7 @@ The judge first gave every rank a last turn after merging the reports. With 4 se
 total from 1,075.2 to 1,076.0 and cost about 6 ms on the critical path, so it went. It did help a
 starved farm (one searcher, work 3: 1,059 to 1,070).
 
-## Where it stands (seed 4, not used for tuning)
+## The first complete version (seed 4, not used for tuning)
 
 | `desk` | Largest matches | Total against reference | Total | Jaccard, rank 1 | Jaccard, others |
 |---|---|---|---|---|---|
@@ -79,9 +79,53 @@ A total can exceed the reference's, since a different choice at one rank can lea
 - On `desk`, more searchers buy nothing: the judge alone is as good.
 - Preferring previous members is what steadies the groups. Telling searchers the published groups
   changes little.
-- **We have not shown that continuing beats restarting.** The judge repairs the previous groups and
-  searches a little in both cases, which hides most of the difference. The two were also level at work
-  1 (1,055.7 and 1,055.8) and on `market` (1,726.4 and 1,726.5).
-- On `hard` the farm does help: 220.0, 222.6 and 224.7 with 1, 8 and 32 searchers (223.2 with 8
-  restarted). None found the buried cliques in 60 versions, which is under a second of search for each
-  searcher.
+- Continuing and restarting looked level, because the judge remembered the previous groups in both.
+  [continuation.md](continuation.md) separates them.
+- On `hard` the farm did help: 220.0, 222.6 and 224.7 with 1, 8 and 32 searchers. None found the buried
+  cliques in 60 versions, which is under a second of search for each searcher.
+
+## A second look, rank by rank
+
+Totals misled us. On `desk`, 16 million units of work gave a smaller total than 4 (1,025.8 against
+1,031.5), since a larger group at one rank can leave less for the next. So the check now asks the rule's
+own question of each rank: is there a larger clique among what the published groups above it leave? An
+exact solver answers where it can. [The performance page](../docs/performance/farm.md) has the current
+figures. This check found three faults that totals had hidden.
+
+**Lower ranks were stuck on the wrong group.** Each version gave a rank a focused turn first, and with
+little time it never got a full one. Now all groups get a short focused turn, sized by their
+surroundings, and full turns are mixed in from a random rank. One searcher on `desk` went from 81% to 96%
+of ranks matched at work 8 (seed 1; the second figure is against a somewhat shorter reference).
+
+**A large first group was not searched at all.** We had tuned on a market whose largest clique was 470.
+On one with 840, packing the surroundings used up the turn: one searcher matched the first group in 1 of
+10 versions, and restarting did as well as continuing. The surroundings now lose every vertex that misses
+more than 16 members, and the turn may be eight plain turns long instead of three. Mean first group, one
+searcher at work 12:
+
+| Most conflicts, longest turn | Seed 103 | Ten together | Seed 102 |
+|---|---|---|---|
+| any, 10 | 845.56 | 2,674 | 320.90 |
+| 8, 8 | 845.50 | 2,692 | 320.48 |
+| 12, 4 | 844.58 | 2,689 | 320.72 |
+| 16, 8 (chosen) | 845.54 | 2,681 | 320.84 |
+
+It is still the weak spot: on `market` the first group falls short in a few versions in a hundred, and
+more time for one searcher does not cure that. We think those optima lie outside the surroundings.
+
+**Buried groups need minutes of one core,** which nobody had given them: the default searcher rests
+after a fraction of a second. With `search_duty = 1` they are found. A rank that holds one buried group
+overlooks another of the same size, and a low rank has lost some of its members to chance groups. So a
+tireless searcher gives turns 200 times as long to the first rank that is hardly larger than the last.
+That took 67 searcher-seconds a group against 96 without it, but over only 12 and 10 finds, which proves
+little. We kept it for the reasoning.
+
+## The judge's choice
+
+We guessed that merging cliques was the cost. A profile of `market` put 7.6 of 11.6 ms in the two
+statistics, which read each member from 300 separate slices, and 1 ms in the merge. The judge now copies
+its likely members' returns while it waits for reports. Checking a clique reads only the words that hold
+members, and extending one stops reading rows once few vertices fit. Measured back to back at a load of
+about 80, the choice went from 7.3 to 2.7 ms on `desk`, 23.8 to 6.4 on `market`, and 35.9 to 11.2 on
+`stress`. What is left on `stress` is about equal parts merging, the final check that each group is a
+clique, and the statistics.

@@ -25,6 +25,8 @@ def main() -> None:
             points = [(run["searcher_ms"], run[figure_name]) for run in group]
             axes.plot(*zip(*points), marker="o", markersize=3, label=design)
         axes.set(xscale="log", xlabel="CPU ms a searcher and version")
+        axes.xaxis.set_major_formatter("{x:g}")
+        axes.xaxis.set_minor_formatter(lambda x, _: f"{x:g}" if f"{x:e}"[0] in "25" else "")
         axes.set_title(title, fontsize=10)
         axes.grid(alpha=0.3)
     axes.legend(fontsize=8)
