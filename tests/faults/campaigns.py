@@ -17,7 +17,7 @@ class Scenario:
     act: Callable
     single: bool = True
     holds_messages: bool = False
-    needs_full_load: bool = False  # A small load would take minutes to seal a segment.
+    needs_full_load: bool = False  # A small one takes minutes to fill a segment or a socket.
     shows: dict = field(default_factory=dict)  # Fields of its row in the report, and their tests.
 
 
@@ -151,7 +151,7 @@ MIXED = [
 ]
 
 INPUTS = [
-    Scenario("a screen stops reading", acts.stop_reading),
+    Scenario("a screen stops reading", acts.stop_reading, needs_full_load=True),
     Scenario("a line dies and restarts", with_line("dying", acts.die), shows=misses("dying")),
     Scenario("a line lags 1.5 s", with_line("slow", acts.stamp_off_by(-1.5)), shows=misses("slow")),
     Scenario("a line reconnects and resends", with_line("echo", acts.resend)),
@@ -159,7 +159,7 @@ INPUTS = [
     Scenario("a line stamps an hour ahead", with_line("early", acts.stamp_off_by(3600)),
              shows=misses("early")),
     Scenario("garbage on every port", send_garbage),
-    Scenario("the screen reads again", acts.read_again,
+    Scenario("the screen reads again", acts.read_again, needs_full_load=True,
              shows={"skip_reasons": lambda reasons: reasons == ["slow reader"]}),
 ]
 
