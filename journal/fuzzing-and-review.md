@@ -83,8 +83,9 @@ for three replicas and for five.
 
 ## Left open
 
-- The feed token can define 65,536 symbols, and none is ever dropped. Correlators that were planned for
-  4,000 would run out of memory, and again at each restart. A limit in the settings would prevent that.
+- The feed token could define 65,536 symbols, and none is ever dropped, so correlators planned for 4,000
+  would have run out of memory at every restart. Since closed: the leader refuses symbols beyond what the
+  stripes can hold.
 - A 4 MiB frame of empty messages parses into two million objects before it is refused, on the gateway's
   one thread. A producer that repeats this can cause elections. This was not measured.
 - Before the first live seal, a producer that starts run after run can grow the open windows past their bound.

@@ -140,8 +140,7 @@ void Gateway::on_leadership(bool leading) {
     leader_.reset();
     return;
   }
-  leader_.emplace(env_, *log_, clock_, committed_, cluster_.settings,
-                  [this] { feeds_.regulate(); });
+  leader_.emplace(env_, *log_, clock_, committed_, cluster_, [this] { feeds_.regulate(); });
   feeds_.set_leader(&*leader_, term);
   for (const auto& [view, result] : proposals_) leader_->propose(result);
   leader_->poll();

@@ -32,6 +32,11 @@ std::string too_far_ahead(UnixNanos time, UnixNanos clock) {
       to_millis(time - clock) / 1000);
 }
 
+std::string no_room(std::size_t symbols) {
+  return fmt::format("the cluster has no room for more than its {} symbols{}", symbols,
+                     symbols < kMaxInstruments ? ": plan it with more --instruments" : "");
+}
+
 /// Extends the last range if `number` adjoins it. `reason` is called only for a new range.
 void refuse(wire::QuotesRecord& record, std::uint64_t number, const auto& reason) {
   auto& ranges = *record.mutable_refusals();
@@ -57,14 +62,15 @@ void define_symbols(Leader::Session& session, const wire::Batch& batch) {
 }  // namespace
 
 Leader::Leader(Env& env, log::ReplicatedLog& log, const ClusterClock& clock, Ledger committed,
-               const wire::Settings& settings, std::function<void()> on_room)
+               const Cluster& cluster, std::function<void()> on_room)
     : env_(env),
       appender_(env, log),
       clock_(clock),
+      cluster_(cluster),
       ledger_(std::move(committed)),
       on_room_(std::move(on_room)),
       sealer_(env.now()) {
-  if (!ledger_.is_started()) propose(settings);
+  if (!ledger_.is_started()) propose(cluster.settings);
 }
 
 Leader::Session Leader::open(const wire::OpenLine& request) {
@@ -150,8 +156,8 @@ void Leader::sift(Session& session, std::uint64_t first, wire::QuotesRecord& rec
     if (!logged_as) [[unlikely]] {
       const std::string& name = session.symbols[index(quote.symbol)];
       if (!table.find(name)) {
-        if (table.size() == kMaxInstruments) {
-          refuse(record, first + i, [] { return "the cluster has no room for another symbol"; });
+        if (table.size() >= cluster_.max_instruments(ledger_.settings().views_size())) {
+          refuse(record, first + i, [&] { return no_room(table.size()); });
           continue;
         }
         record.add_new_symbols(name);

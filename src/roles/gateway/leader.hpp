@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/cluster.hpp"
 #include "log/replicated_log.hpp"
 #include "roles/gateway/appender.hpp"
 #include "roles/gateway/ledger.hpp"
@@ -38,9 +39,10 @@ class Leader {
     std::vector<std::optional<SymbolId>> logged_as;
   };
 
-  /// Starts an empty log with `settings`. Calls `on_room` when may_send() may have become true.
+  /// Starts an empty log with the cluster's settings. Calls `on_room` when may_send() may have
+  /// become true.
   Leader(Env& env, log::ReplicatedLog& log, const ClusterClock& clock, Ledger committed,
-         const wire::Settings& settings, std::function<void()> on_room);
+         const Cluster& cluster, std::function<void()> on_room);
 
   /// Throws Error if the run is fenced or the request is invalid.
   Session open(const wire::OpenLine& request);
@@ -77,6 +79,7 @@ class Leader {
   Env& env_;
   Appender appender_;
   const ClusterClock& clock_;
+  const Cluster& cluster_;
   Ledger ledger_;
   std::function<void()> on_room_;
   Sealer sealer_;
