@@ -3,6 +3,7 @@ add_executable(comove ${sources})
 target_compile_definitions(comove PRIVATE COMOVE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(comove PRIVATE
   absl::strings
+  absl::time
   Boost::json
   CLI11::CLI11
   comove::base

@@ -69,6 +69,10 @@ void ClusterFlags::apply_to(Cluster& cluster) const {
   }
   if (step_s) settings.set_step_s(*step_s);
   if (window) settings.set_window(*window);
+  if (window && !min_moves && settings.min_moves() > *window) {
+    throw Error("an edge needs {} moves, which --window {} cannot hold; lower --min-moves too",
+                settings.min_moves(), *window);
+  }
   if (min_moves) settings.set_min_moves(*min_moves);
   for (const std::string& view : views) apply_view(view, settings);
   for (const std::string& line : lines) {

@@ -4,6 +4,7 @@
 #include "base/error.hpp"
 #include "cli/commands.hpp"
 #include "cli/past_flags.hpp"
+#include "cli/version_flag.hpp"
 #include "replay/export.hpp"
 
 namespace comove::cli {
@@ -19,7 +20,8 @@ struct Options {
 CLI::App& add_kind(CLI::App& parent, const std::string& name, const std::string& help,
                    const std::shared_ptr<Options>& options, const EachWindow& write) {
   CLI::App& command = *parent.add_subcommand(name, help);
-  command.add_option("--version", options->version, "The Unix second at which the window closed")
+  command.add_option("--version", options->version, "The second at which the window closed")
+      ->transform(second_or_time())
       ->required();
   options->past.add_to(command);
   command.callback([options, write] {

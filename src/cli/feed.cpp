@@ -6,6 +6,7 @@
 #include "cli/commands.hpp"
 #include "cli/read_flags.hpp"
 #include "cli/send.hpp"
+#include "cli/version_flag.hpp"
 #include "cluster/cluster_file.hpp"
 #include "feeding/log_head.hpp"
 #include "wire/settings.hpp"
@@ -63,7 +64,8 @@ void add_feed(CLI::App& app) {
   flags->send.add_to(command)->required();
   command
       .add_option("--live-from", flags->live_from,
-                  "Shift all times so that this Unix second is now, and pace what follows it")
+                  "Shift all times so that this second is now, and pace what follows it")
+      ->transform(second_or_time())
       ->check(CLI::Range(std::int64_t{0}, kYear2100));
   add_read_flags(command, flags->read);
   command.callback([flags] { feed(*flags); });

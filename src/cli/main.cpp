@@ -15,16 +15,21 @@ int main(int argc, char** argv) try {
   CLI::App app{"Finds the groups of instruments that move together, every second.", "comove"};
   app.set_version_flag("--version", COMOVE_VERSION);
   app.require_subcommand(1);
+  // Someone who has named no command is shown which there are.
+  app.failure_message([](const CLI::App* root, const CLI::Error& error) {
+    return root->get_subcommands().empty() ? CLI::FailureMessage::help(root, error)
+                                           : "comove: " + CLI::FailureMessage::simple(root, error);
+  });
   comove::cli::add_export(app);
   comove::cli::add_feed(app);
   comove::cli::add_gen(app);
   comove::cli::add_node(app);
   comove::cli::add_plan(app);
+  comove::cli::add_replay(app);
   comove::cli::add_retire(app);
   comove::cli::add_screens(app);
   comove::cli::add_settings(app);
   comove::cli::add_solve(app);
-  comove::cli::add_replay(app);
   comove::cli::add_status(app);
   comove::cli::add_up(app);
   comove::cli::add_watch(app);

@@ -17,7 +17,9 @@ void PastFlags::add_to(CLI::App& command) {
   CLI::Option* cluster =
       command.add_option("--cluster", cluster_, "Read this running cluster's log instead")
           ->excludes(file);
-  command.add_option("--view", selection_.view, "The view [the first]")->type_name("NAME");
+  command.add_option("--view", selection_.view, "One of that log's views [the first]")
+      ->type_name("NAME")
+      ->needs(cluster);
 
   const auto setting = [&](const std::string& flag, auto& value, const std::string& help) {
     return command.add_option(flag, value, help)->group(kSettingsGroup);
@@ -61,7 +63,6 @@ void PastFlags::read(Version from, Version to, LogReturns returns, const EachWin
 
 wire::Settings PastFlags::file_settings() const {
   wire::Settings settings = wire::default_settings();
-  if (!selection_.view.empty()) settings.mutable_views(0)->set_name(selection_.view);
   if (step_s_) settings.set_step_s(*step_s_);
   if (max_gap_) settings.set_max_gap(*max_gap_);
   if (max_spread_) settings.set_max_spread_e4(wire::parse_fraction("--max-spread", *max_spread_));

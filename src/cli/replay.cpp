@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "cli/commands.hpp"
 #include "cli/past_flags.hpp"
+#include "cli/version_flag.hpp"
 #include "replay/pipeline.hpp"
 #include "screen/encode.hpp"
 #include "screen/text.hpp"
@@ -55,8 +56,8 @@ void add_replay(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("replay", "Find the groups in a file or a cluster's log, at full speed");
   options->past.add_to(command);
-  command.add_option("--from", options->from, "The first version, in Unix seconds");
-  command.add_option("--to", options->to, "The last version");
+  command.add_option("--from", options->from, "The first version")->transform(second_or_time());
+  command.add_option("--to", options->to, "The last version")->transform(second_or_time());
   command.add_flag("--json", options->json, "One JSON object a version");
   command
       .add_flag("--stored-returns", options->stored_returns,

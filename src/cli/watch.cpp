@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "cli/commands.hpp"
+#include "cli/version_flag.hpp"
 #include "cluster/cluster_file.hpp"
 #include "screen/client.hpp"
 #include "screen/text.hpp"
@@ -57,6 +58,7 @@ void add_watch(CLI::App& app) {
   command->add_option("--cluster", flags->cluster, "The cluster file")->required();
   command->add_option("--view", flags->view, "The view to show (default: the first)");
   command->add_option("--after", flags->after, "Resume after this version")
+      ->transform(second_or_time())
       ->check(CLI::NonNegativeNumber);
   command->add_option("--count", flags->count, "Stop after this many results")
       ->check(CLI::PositiveNumber);

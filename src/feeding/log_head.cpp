@@ -1,5 +1,7 @@
 #include "feeding/log_head.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <list>
 #include <optional>
 
@@ -28,6 +30,10 @@ wire::Head read_log_head(const Cluster& cluster, Duration patience) {
     gateways.emplace_back(env, std::vector{address}, cluster.hello("feed", wire::Hello::FEED),
                           Dialer::Handlers{.on_message = take, .on_close = note});
   }
+  const Handle notice = env.after(2s, [&] {
+    spdlog::warn("no gateway takes quotes yet ({}); waiting up to {:.0f} s", trouble,
+                 to_millis(patience) / 1000);
+  });
   const Handle timeout = env.after(patience, [&] { env.stop(); });
   env.run();
   if (!head) throw Error("no gateway takes quotes ({})", trouble);

@@ -1,0 +1,61 @@
+"""What a newcomer types by mistake gets an answer that says what to type instead."""
+
+import subprocess
+
+import pytest
+
+from support import BINARY, LocalCluster, comove, json_lines
+
+
+@pytest.fixture
+def quotes(tmp_path):
+    path = tmp_path / "quotes.csv"
+    rows = [f"{1_644_611_395 + i},A,{100 + i},{101 + i}\n" for i in range(10)]
+    path.write_text("ts,symbol,bid,ask\n" + "".join(rows))
+    return path
+
+
+def refusal(*arguments):
+    done = comove(*arguments, check=False)
+    assert done.returncode != 0 and not done.stdout
+    return done.stderr
+
+
+@pytest.mark.parametrize("arguments", [[], ["wach"]])
+def test_no_known_command_lists_the_commands(arguments):
+    assert "watch" in refusal(*arguments)
+
+
+def test_a_folder_in_place_of_the_cluster_file(tmp_path):
+    assert str(tmp_path / "cluster.toml") in refusal("watch", "--cluster", tmp_path)
+
+
+def test_a_window_too_short_for_the_default_moves(tmp_path):
+    assert "--min-moves" in refusal("up", "--data", tmp_path, "--window", 10)
+
+
+def test_a_file_has_no_views_to_choose_from(quotes):
+    assert "--view requires --cluster" in refusal("replay", quotes, "--view", "neutral")
+
+
+@pytest.mark.parametrize(
+    "time", [1_644_611_400, "2022-02-11 20:30:00Z", "2022-02-11T20:30Z", "2022-02-11T15:30-05:00"]
+)
+def test_a_version_can_be_written_as_a_time(quotes, time):
+    results = json_lines(comove("replay", quotes, "--json", "--from", time, "--to", time).stdout)
+    assert [result["version"] for result in results] == [1_644_611_400]
+
+
+def test_a_time_needs_its_zone(quotes):
+    assert "with its zone" in refusal("replay", quotes, "--from", "2022-02-11T15:30")
+
+
+def test_feed_says_why_it_waits_and_carries_on_once_the_cluster_is_back(tmp_path, quotes):
+    with LocalCluster(tmp_path / "data", "--searchers", 0) as cluster:
+        cluster.stop()
+        command = [BINARY, "feed", quotes, "--json", "--cluster", cluster.file]
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+        with subprocess.Popen(command, **pipes) as feed:
+            assert "Connection refused" in next(line for line in feed.stderr if "waiting" in line)
+            cluster.start()
+            assert json_lines(feed.stdout.read())[-1]["acked"] == 10
