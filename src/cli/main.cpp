@@ -17,8 +17,9 @@ int main(int argc, char** argv) try {
   app.require_subcommand(1);
   // Someone who has named no command is shown which there are.
   app.failure_message([](const CLI::App* root, const CLI::Error& error) {
-    return root->get_subcommands().empty() ? CLI::FailureMessage::help(root, error)
-                                           : "comove: " + CLI::FailureMessage::simple(root, error);
+    return root->get_subcommands().empty()
+               ? "comove: name one of the subcommands below\n\n" + root->help()
+               : "comove: " + CLI::FailureMessage::simple(root, error);
   });
   comove::cli::add_export(app);
   comove::cli::add_feed(app);

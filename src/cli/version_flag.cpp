@@ -20,7 +20,7 @@ CLI::Validator second_or_time() {
         "\"{}\" must be a Unix second, or a time with its zone such as 2022-02-11T15:30-05:00",
         text);
   };
-  return {convert, "or 2022-02-11T20:30Z"};
+  return {convert, "UNIX_SECOND|2022-02-11T20:30Z"};
 }
 
 }  // namespace comove::cli
