@@ -5,7 +5,11 @@ include(cmake/Compiler.cmake)
 include(cmake/Dependencies.cmake)
 include(cmake/Targets.cmake)
 
-comove_add_subdirectories(src)
+# A layer may use only those before it.
+foreach(layer IN ITEMS foundation engine input clients server)
+  comove_add_subdirectories(src/${layer})
+endforeach()
+add_subdirectory(src/cli)
 include(cmake/Install.cmake)
 include(cmake/Package.cmake)
 

@@ -15,7 +15,7 @@ pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 
-# scripts/fetch-libraft unpacks the one version that src/log is written against.
+# scripts/fetch-libraft unpacks the one version that src/server/log is written against.
 set(raft_root ${PROJECT_SOURCE_DIR}/.deps/libraft/usr)
 add_library(raft STATIC IMPORTED)
 set_target_properties(raft PROPERTIES

@@ -19,7 +19,8 @@ function(comove_install_library name)
   target_compile_features(${target} INTERFACE cxx_std_20)
   install(TARGETS ${target} EXPORT comove COMPONENT development
     INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR} ${CMAKE_INSTALL_INCLUDEDIR}/comove)
-  install(DIRECTORY src/${name} DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/comove
+  get_target_property(folder comove_${name} SOURCE_DIR)
+  install(DIRECTORY ${folder} DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/comove
     COMPONENT development FILES_MATCHING PATTERN *.hpp)
   get_target_property(links ${target} LINK_LIBRARIES)
   foreach(link IN LISTS links)

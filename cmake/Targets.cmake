@@ -7,13 +7,16 @@ function(comove_add_subdirectories parent)
   endforeach()
 endfunction()
 
-# Makes the sources below the current folder the library comove::NAME.
+# Makes the sources below the current folder the library comove::NAME. Its headers are included
+# from the root of its layer, such as src/engine, which only those that link it can see.
 function(comove_library name)
   cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "PUBLIC;PRIVATE")
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   add_library(comove_${name} STATIC ${sources})
   add_library(comove::${name} ALIAS comove_${name})
-  target_include_directories(comove_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+  file(RELATIVE_PATH folder ${PROJECT_SOURCE_DIR} ${CMAKE_CURRENT_SOURCE_DIR})
+  string(REGEX MATCH "^src/[a-z]+|^[a-z]+" root ${folder})
+  target_include_directories(comove_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/${root}>)
   target_link_libraries(comove_${name} PUBLIC ${arg_PUBLIC} PRIVATE ${arg_PRIVATE})
 endfunction()
 

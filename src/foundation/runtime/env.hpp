@@ -28,8 +28,8 @@ class Lane {
   virtual void post(std::function<void()> work, std::function<void()> done) = 0;
 };
 
-/// All that a role knows of the world. src/system provides the real one and tests/sim a simulated
-/// one, so a role uses no other clock, socket, file, thread or randomness.
+/// All that a role knows of the world. src/foundation/system provides the real one and tests/sim a
+/// simulated one, so a role uses no other clock, socket, file, thread or randomness.
 ///
 /// Every callback runs on the node's one thread, and never from inside the call that set it up.
 class Env {
