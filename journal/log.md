@@ -106,6 +106,58 @@ the same entries again. It costs up to one segment (64 MiB) of memory and a scan
   everyone caused a hand-over, because our own figure was fresher than the peers'; so our best of three is
   compared with their worst. If leading is itself what makes a replica slow, hand-overs space out from 1 s to 64 s.
 
+## Answers that were wrong without any entry being lost
+
+Each has a simulator test that failed first.
+
+- **A deposed leader answered for the present.** A read past the applied end now waits until a majority
+  has answered a later poll with no higher term. Waiting for the regular poll cost up to 100 ms, so a read
+  sends its own. Those polls are not timed: the three round trips that decide a hand-over would otherwise
+  all fall inside one hiccup.
+- **Retention could take the newest window,** and a restarted node took what was left for a whole one. The
+  mark to keep rides in the checkpoint, so it holds from the first moment of a restart and reaches a
+  refilled replica with no message of its own. A follower now works out what its window depends on from the
+  steps themselves. Demanding all of the newest settings' window would have been simpler, but after a change
+  to a longer window it would wait for steps that count as 0 anyway.
+- **A gateway with a short log said "not found".** Declining would make every lookup before the retained
+  history fail. It marks its page instead, and the client takes the page from the longest log.
+- **A missing oldest segment passed for retention.** Treating it as damage would block reads for ever once
+  retention had been used and then turned off. So it is fetched if a peer has it, and only then joins the log.
+- **A producer cut from the leader alone stalled.** Asking the leader to hand over would let a feed token
+  cause elections, and two such producers could pull it to and fro. A follower forwards the connection.
+
+## The leader's loop
+
+At 3 million quotes a second, with five gateways and TLS on four-core VMs, the leader's loop was saturated,
+and acknowledgements took 815 ms at p99. We suspected stalls: checkpoints, sealing, the scrub. `perf` showed
+none of them among the large costs, though a sampling profile would miss a rare one. Of the loop's samples,
+the price book had 18%, the kernel 19%, protobuf 12%, TLS 8%, zstd 7%, and one load from the table of symbols 8%.
+
+| Gateways and `gen` alone, loopback, TLS, load 25 to 47 | leader's loop | a follower's loop | acknowledged, p50 / p99 ms |
+|---|---|---|---|
+| `stress`, 5 gateways on tmpfs, 6 s: before (two runs) | 1,324 and 1,359 | 537 and 550 | 1,289 / 2,216 and 1,893 / 3,692 |
+| with 1 to 4 below | 999 | 429 | 224 / 479 |
+| with 5 too | 710 | 411 | 8 / 262 |
+| the same, 15 s | 692 | 380 | 5.8 / 175 |
+| the same, 10 s | 534 | 307 | 47 / 450 |
+| `busy`, 3 gateways on one disk, 5 s: before | 435 | 234 | 3.9 / 8.2 |
+| with 1 to 4 | 345 | 196 | 3.6 / 7.2 |
+
+Loops are in CPU milliseconds for each second of the market, start-up included. Single runs on a shared
+machine; 1 to 4 were not measured apart.
+
+1. The leader keeps its batches unpacked until they commit, where it unpacked them again.
+2. Followers hear at once only of a committed seal, result or barrier. Other commits ride with the next
+   entries or heartbeat, which saves a message and its reply for each batch and follower.
+3. `after(0)` posts twice, where it armed a timer.
+4. Table entries are prefetched a fixed distance ahead. Prefetching a whole batch's first left the misses in place.
+5. Batches of 2,048 quotes or more are packed on a lane.
+
+The tail at `stress` remains, and its cause is not known: the loop had time to spare in those runs, and
+`gen` shared the machine. At `desk` the cost is per entry, and is mostly the kernel's: waking threads, and the
+sync. A longer linger in the producer would cut it, at the price of latency that `desk` has less of to spare.
+The leader still adds every quote to two price books, the tentative one and the committed one.
+
 ## Not done
 
 - The scrub reads through the page cache, and skips the open segment.
