@@ -153,8 +153,9 @@ machine; 1 to 4 were not measured apart.
 4. Table entries are prefetched a fixed distance ahead. Prefetching a whole batch's first left the misses in place.
 5. Batches of 2,048 quotes or more are packed on a lane.
 
-The tail at `stress` remains, and its cause is not known: the loop had time to spare in those runs, and
-`gen` shared the machine. At `desk` the cost is per entry, and is mostly the kernel's: waking threads, and the
+A tail remains at `stress`. In a 12 s run at a load of 12, `gen` reported 4.6 / 149 ms, while the leader took
+under 10 ms from arrival to receipt for 99.3% of the batches that it timed, and under 50 ms for all. So the
+time goes before a batch is read, probably in `gen`, which we did not profile. At `desk` the cost is per entry, and is mostly the kernel's: waking threads, and the
 sync. A longer linger in the producer would cut it, at the price of latency that `desk` has less of to spare.
 The leader still adds every quote to two price books, the tentative one and the committed one.
 
