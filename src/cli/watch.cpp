@@ -3,6 +3,7 @@
 #include <cstdio>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "base/error.hpp"
 #include "cli/commands.hpp"
@@ -39,11 +40,15 @@ void watch(const WatchFlags& flags) {
       env.stop();
     }
   };
-  const auto closed = [](const Address& publisher, std::string_view reason, bool refused) {
+  std::set<std::string> warned;
+  const auto closed = [&](const Address& publisher, std::string_view reason, bool refused) {
     if (refused) {
       throw Error("{} refused: {}", to_string(publisher), reason);
     }
-    spdlog::debug("left {}: {}", to_string(publisher), reason);
+    // Until there is a result, the cause is more likely a mistake than a failover.
+    const bool is_news = results == 0 && warned.insert(to_string(publisher)).second;
+    spdlog::log(is_news ? spdlog::level::warn : spdlog::level::debug, "left {}: {}",
+                to_string(publisher), reason);
   };
   const screen::Client client{env, cluster, options, {.on_message = show, .on_close = closed}};
   const Handle interrupt = env.on_interrupt([&] { env.stop(); });

@@ -28,6 +28,9 @@ def test_no_known_command_lists_the_commands(arguments):
 
 def test_a_folder_in_place_of_the_cluster_file(tmp_path):
     assert str(tmp_path / "cluster.toml") in refusal("watch", "--cluster", tmp_path)
+    (tmp_path / "hosts").write_text("127.0.0.1\n")
+    plan = ["plan", "--hosts", tmp_path / "hosts", "--out", tmp_path]
+    assert str(tmp_path / "cluster.toml") in refusal(*plan)
 
 
 def test_a_window_too_short_for_the_default_moves(tmp_path):
@@ -59,3 +62,13 @@ def test_feed_says_why_it_waits_and_carries_on_once_the_cluster_is_back(tmp_path
             assert "Connection refused" in next(line for line in feed.stderr if "waiting" in line)
             cluster.start()
             assert json_lines(feed.stdout.read())[-1]["acked"] == 10
+
+
+def test_watch_says_why_it_has_no_publisher(tmp_path):
+    with LocalCluster(tmp_path / "data", "--searchers", 0) as cluster:
+        cluster.stop()
+        command = ["timeout", "20", BINARY, "watch", "--cluster", cluster.file]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as watch:
+            first_line = watch.stderr.readline()
+            watch.terminate()
+    assert "Connection refused" in first_line

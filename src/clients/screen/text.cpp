@@ -86,10 +86,9 @@ std::string to_text(const Message& message) {
       return fmt::format("SKIPPED {} to {}: {}\n", clock_time(message.from), clock_time(message.to),
                          printable(message.reason));
     case Message::Type::kStale:
-      return fmt::format("STALE: {}; {}\n", printable(message.reason),
-                         message.to == Version{}
-                             ? "there is no result yet"
-                             : "the last result was for " + clock_time(message.to));
+      return fmt::format(
+          "STALE: {}{}\n", printable(message.reason),
+          message.to == Version{} ? "" : "; the last result was for " + clock_time(message.to));
     case Message::Type::kHeartbeat:
       break;
   }

@@ -10,6 +10,9 @@ namespace comove {
 inline constexpr int kClusterFormat = 1;
 inline constexpr std::size_t kMaxNodes = 20'000;
 
+/// Throws Error, with the likely file, if a folder was given in place of a cluster file.
+void refuse_folder(const std::filesystem::path& path);
+
 /// Reads a cluster file and the files that it names, which are relative to its folder. Throws
 /// Error with the file, line and cause.
 ///

@@ -193,11 +193,15 @@ toml::table parse(const fs::path& path) {
 
 }  // namespace
 
-Cluster load_cluster(const fs::path& path) {
+void refuse_folder(const fs::path& path) {
   if (std::error_code ignored; fs::is_directory(path, ignored)) {
     throw Error("{} is a folder; name the cluster file, such as {}", path.string(),
                 (path / "cluster.toml").string());
   }
+}
+
+Cluster load_cluster(const fs::path& path) {
+  refuse_folder(path);
   const toml::table document = parse(path);
   const fs::path folder = path.parent_path();
   TomlSection root(document);

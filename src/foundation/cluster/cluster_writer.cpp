@@ -145,6 +145,7 @@ void save_new_cluster(const Cluster& cluster, const std::filesystem::path& path)
     throw Error("{} exists, and a cluster may depend on it; remove it or write to another folder",
                 file.string());
   };
+  refuse_folder(path);
   refuse_to_replace(path);
   for (const file_keys::Credential& credential : file_keys::kCredentials) {
     if (cluster.credentials.secured()) refuse_to_replace(path.parent_path() / credential.file);
