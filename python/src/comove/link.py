@@ -33,7 +33,8 @@ class Link:
             size = int.from_bytes(await self._reader.readexactly(HEADER_BYTES), "little")
             if size > MAX_FRAME_BYTES:
                 raise ConnectionError("this is not a comove node's port")
-            return Message.FromString(await self._reader.readexactly(size))
+            message: Message = Message.FromString(await self._reader.readexactly(size))
+            return message
 
     def close(self) -> None:
         self._writer.transport.abort()

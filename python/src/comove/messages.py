@@ -56,7 +56,8 @@ Message = Result | Skipped | Stale
 
 def parse_result(document: dict[str, Any]) -> Result:
     groups = [Group(**_known(Group, group)) for group in document["groups"]]
-    return Result(**_known(Result, document) | {"groups": groups})
+    values: dict[str, Any] = _known(Result, document) | {"groups": groups}
+    return Result(**values)
 
 
 def _known(kind: type, document: dict[str, Any]) -> dict[str, Any]:

@@ -101,7 +101,7 @@ class Outbox:
             self._cut()
         if index < len(self._pending):
             cursor.through = self._pending[index].last
-            batch = Batch.FromString(self._pending[index].batch)
+            batch: Batch = Batch.FromString(self._pending[index].batch)
         elif (cursor.heartbeat_ns, cursor.ended) != (self.heartbeat_ns, self.ending):
             batch = Batch(first=self.sent + 1)
         else:
