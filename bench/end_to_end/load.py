@@ -72,7 +72,7 @@ def measure(comove: Comove, options: argparse.Namespace, folder: Path) -> Json:
             feeds.append(stack.enter_context(running(comove.command(*gen, *part, *truth))))
         comove.run("watch", "--count", 1)
 
-        nodes = comove.json("status")
+        nodes = comove.json("status", "--wait", 60)
         screens = ["screens", "--screens", options.screens, "--links", options.links]
         screens += ["--seconds", options.seconds, "--warm-up", options.warm_up]
         playing = stack.enter_context(ThreadPoolExecutor()).submit(
