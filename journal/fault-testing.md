@@ -71,3 +71,29 @@ the hand-overs, and how much to the load, is not known: the run without them has
   all, so the scenario tested nothing. With a 4 KiB buffer it gets `slow reader`, which is now required.
 - **Searchers starve on a loaded machine.** In the idle class, results showed 0 or 1 of them whatever
   the fault. The scenarios that remove searchers prove something only on a quiet one.
+
+## A second reading of the changes to the tests
+
+Done by a model that wrote neither the system nor the tests, from the history of `tests/faults` and
+`tests/sim`. No seed, count of seeds or 1 s limit was eased.
+
+- **The false alarm was false, but its cure was too wide.** No publisher can mark time spent in a
+  client's buffer. Yet nothing then checked the crowd's ages in an outage, nor a poll's while a fault
+  held messages. With all 280 late results of the `mixed` crowd rewritten as 40 ms old, the checker
+  saw no breach. Now `age_ms` must also reach each moment that provably came before the writing: the
+  request or dial, the decision, and the last poll at which that publisher lacked the version. This
+  has no excuses and no reading time, and gives 360 breaches on that record. On the true records of
+  `mixed` and `machines` (small load) it gives none, even with 1 ms for the clocks. The earliest
+  arrival is no such moment: it comes after the writing, by as long as the load likes.
+- **Left weaker:** an unmarked result that is read 2.0 to 2.1 s after its close, or by the crowd
+  during an outage, passes if those moments are all under 2 s. The simulator allows no such slack.
+- **Scaling disk damage to a quarter of the segment spared its header**, which a short segment used
+  to lose. Two scenarios now damage the header on purpose, and the system passes both.
+- **Sound:** waiting for the crowd to join, and moving the silent minute now that `slow reader` is
+  required. Four scenarios are skipped under six cores, so only a larger machine tests them. Three
+  gate schedules were changed and keep their assertions; their mutants were not run again here.
+  The log's audit now takes a disk's oldest segment, not the node's status, as proof of retention.
+  That is a little more lenient, but also works for a node that is down.
+- **Neither checker judges** that a group is the largest, the preference for earlier members, `id`
+  and `since`, the exact `searchers` and `missing_lines`, when a window is sealed, or most skip
+  reasons. Narrower tests cover most of these. None asserts that a gateway pushes back.

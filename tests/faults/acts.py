@@ -209,6 +209,15 @@ def tear_tail(folder, _):
         file.write(os.urandom(777))
 
 
+def ruin_header(folder, _):
+    """Leaves only rubbish of the newest segment."""
+    _segments(folder)[-1].write_bytes(os.urandom(777))
+
+
+def flip_header_bit(folder, _):
+    _flip_bit(_segments(folder)[-1], 0)
+
+
 def _flip_bit(path, offset):
     with path.open("r+b") as file:
         [byte] = os.pread(file.fileno(), 1, offset)

@@ -93,6 +93,10 @@ DAMAGES = {
     "a torn tail": acts.tear_tail,
     "a flipped bit in a new entry": acts.flip_recent_bit,
 }
+HEADER_DAMAGES = {
+    "rubbish for its newest segment": acts.ruin_header,
+    "a flipped bit in its newest header": acts.flip_header_bit,
+}
 
 DISKS = [
     *(
@@ -109,7 +113,7 @@ DISKS = [
              needs_full_load=True),
     *(
         Scenario(f"leader returns with {name}", return_damaged(leader, damage))
-        for name, damage in DAMAGES.items()
+        for name, damage in (DAMAGES | HEADER_DAMAGES).items()
     ),
     outage("every gateway's disk is full", fill_disks(some("gateway"))),
 ]

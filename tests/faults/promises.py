@@ -38,7 +38,7 @@ class Checker:
             "replayable": (self._replay_agrees,),
             "true": (self._groups_are_cliques, self._samples_are_exact),
             "ordered": (self._screens_are_ordered, self._crowd_is_ordered),
-            "timely or marked": (self._ages_are_honest,),
+            "timely or marked": (self._ages_are_honest, self._ages_cover_the_wait),
             "never stale in disguise": (self._latest_is_current, self._screens_are_told),
             "one answer": (self._screens_agree, self._history_agrees, self._look_ups_agree),
         }
@@ -166,11 +166,13 @@ class Checker:
     def _crowd_results(self):
         """Its screens share threads, so after an outage their handshakes delay their reads."""
         outages = [fault for fault in self._faults if not fault.single]
+        view = next(iter(self._record.views))
         for line in self._record.crowd:
             if line["type"] == "result":
                 at = line["arrival_ns"] / SECOND
                 held = any(fault.start <= at <= fault.end for fault in outages)
-                yield {"at": at, "publisher": line["publisher"], "message": line, "held": held}
+                yield {"at": at, "publisher": line["publisher"], "view": view, "message": line,
+                       "held": held}
 
     def _ages_are_honest(self):
         for event in [*self._record.results("message", "latest"), *self._crowd_results()]:
@@ -184,6 +186,42 @@ class Checker:
             age_s = event.get("asked", event["at"] - READING_S) - version
             if age_s > LATE_S + self._tolerance_s and not late and not self._may_be_held(event):
                 yield f"{who} was over {age_s:.3f} s old and not marked late"
+
+    def _ages_cover_the_wait(self):
+        """A stated age must reach every moment that provably came before the message's writing.
+
+        Slow reading cannot move these moments, so no client is excused and none is given time.
+        """
+        decided_ms = {}
+        for view, version, result in self._live_results():
+            stated = result["stages_ms"]["decided"]
+            decided_ms[view, version] = min(stated, decided_ms.get((view, version), stated))
+        lacked_at = self._last_seen_lacking()
+        for event in [*self._record.results("message", "latest"), *self._crowd_results()]:
+            version, age_ms = event["message"]["version"], event["message"]["age_ms"]
+            key = event["view"], version
+            moments = {
+                "it was asked for": event.get("asked") or event.get("dialed", version),
+                "it was decided": version + decided_ms.get(key, 0) / 1000,
+                "its publisher still lacked it": lacked_at.get((event["publisher"], *key), version),
+            }
+            for what, moment in moments.items():
+                if moment - version > age_ms / 1000 + self._tolerance_s:
+                    yield (f"{event['at']:.3f}: {version} from {event['publisher']} has age_ms = "
+                           f"{age_ms}, but {what} at {1000 * (moment - version):.0f}")
+
+    def _last_seen_lacking(self):
+        """By publisher, view and version, the last poll that got an older version.
+
+        Only a process that ran before the close counts: an earlier one may have sent the result.
+        """
+        lacked_at = {}
+        for poll in self._record.events["latest"]:
+            newest = poll["message"].get("version") or poll["message"].get("last_version") or 0
+            after = max(newest, int(poll["since"] + self._tolerance_s)) // self._step * self._step
+            for version in range(after + self._step, int(poll["asked"]) + 1, self._step):
+                lacked_at[poll["publisher"], poll["view"], version] = poll["asked"]
+        return lacked_at
 
     def _latest_is_current(self):
         first_had = {}

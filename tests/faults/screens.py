@@ -33,6 +33,7 @@ class Screen:
 
     async def _visit(self, address):
         query = f"view={self._view}" + (f"&after={self._after}" if self._after else "")
+        dialed = time.time()
         socket = await websockets.connect(
             f"{'wss' if self._target.tls else 'ws'}://{label(address)}/v1/stream?{query}",
             ssl=self._target.tls, extra_headers=self._target.headers, open_timeout=SILENCE_S,
@@ -54,7 +55,8 @@ class Screen:
                     socket.transport.resume_reading()
                 async with asyncio.timeout(SILENCE_S):
                     message = json.loads(await socket.recv())
-                self._note("message", publisher=label(address), message=message, held=was_deaf)
+                self._note("message", publisher=label(address), message=message, held=was_deaf,
+                           dialed=dialed)
                 self._after = message.get("version") or message.get("to") or self._after
         finally:
             socket.transport.abort()
@@ -79,16 +81,18 @@ async def watch(target, view, note):
 def poll(target, address, questions, note, stop):
     """Asks one publisher each of `questions()` until the event `stop` is set. It needs a thread.
 
-    A question is a path, the kind of event to note, and further fields for that.
+    A question is a path, the kind of event to note, and further fields for that. Each note says
+    `since` when its connection, and so the same process, has been answering.
     """
-    connection = target.http(address, SILENCE_S * 3)
+    connection, since = target.http(address, SILENCE_S * 3), None
     while not stop.wait(POLL_INTERVAL_S):
         for path, kind, fields in questions():
-            asked = time.time()
+            asked, is_new = time.time(), connection.sock is None
             try:
                 status, body = target.get(connection, path)
             except (OSError, http.client.HTTPException):
                 connection.close()
                 continue
-            note(kind, publisher=label(address), asked=asked, status=status,
+            since = time.time() if is_new else since
+            note(kind, publisher=label(address), asked=asked, since=since, status=status,
                  message=json.loads(body), **fields)

@@ -155,6 +155,39 @@ def deny_a_result(record):
     record.events["look-up"][0] |= {"status": 404, "message": {"type": "error"}}
 
 
+def answer_a_late_poll_as_if_on_time(record):
+    poll = record.results("latest")[0]
+    poll["asked"] = poll["message"]["version"] + 2.06
+    poll["message"] |= {"late": False, "age_ms": 2000}
+
+
+def greet_a_late_screen_as_if_on_time(record):
+    delivery(record)["dialed"] = middle(record) + 2.06
+    delivery(record)["message"] |= {"late": False, "age_ms": 2000}
+
+
+def mark_all_but_the_crowd_late(record):
+    for event in record.results("message", "latest"):
+        event["message"] |= {"late": True, "age_ms": 600_000}
+
+
+def tell_the_crowd_an_age_from_before_the_decision(record):
+    answer(record)["stages_ms"]["decided"] = 2060
+    mark_all_but_the_crowd_late(record)
+    crowd_lines(record)[0] |= {"late": False, "age_ms": 2000}
+
+
+def hide_from_the_crowd_that_the_publisher_was_behind(record, since_s=-1):
+    line = crowd_lines(record)[0]
+    mark_all_but_the_crowd_late(record)
+    asked = middle(record) + line["age_ms"] / 1000 + 0.06
+    record.events["latest"].append(record.events["latest"][0] | {
+        "publisher": line["publisher"], "view": "default", "since": middle(record) + since_s,
+        "asked": asked, "at": asked, "status": 503,
+        "message": {"type": "stale", "last_version": middle(record) - 1},
+    })
+
+
 FALSIFICATIONS = {
     "durable": [
         lose_a_probe_quote, store_a_probe_quote_twice, invent_a_probe_quote,
@@ -188,6 +221,27 @@ def test_a_true_record_passes(record):
 def test_a_broken_promise_is_caught(record, promise, falsify):
     falsify(record)
     assert Checker(record, samples=0).breaches()[promise]
+
+
+def breaches_of_timeliness_in_an_outage(record):
+    outage = Fault("any", 0, record.run["to"] + 60, single=False, holds_messages=True)
+    return Checker(record, [outage], samples=0).breaches()["timely or marked"]
+
+
+@pytest.mark.parametrize("falsify", [
+    answer_a_late_poll_as_if_on_time, greet_a_late_screen_as_if_on_time,
+    tell_the_crowd_an_age_from_before_the_decision,
+    hide_from_the_crowd_that_the_publisher_was_behind,
+])
+def test_no_outage_excuses_a_false_age(record, falsify):
+    falsify(record)
+    assert breaches_of_timeliness_in_an_outage(record)
+
+
+def test_neither_slow_reading_nor_a_restart_makes_an_age_false(record):
+    deliver_late_unmarked_to_the_crowd(record)
+    hide_from_the_crowd_that_the_publisher_was_behind(record, since_s=0.01)
+    assert not breaches_of_timeliness_in_an_outage(record)
 
 
 @pytest.mark.parametrize("falsify", [leave_a_member_out, miscount_the_edges])
