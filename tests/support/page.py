@@ -4,6 +4,7 @@ import shutil
 
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common import utils
 from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.by import By
 
@@ -38,6 +39,17 @@ def program(name):
     return path
 
 
+class LoopbackService(Service):
+    """Dials the driver by number, since a bare Debian root has no /etc/hosts to name localhost."""
+
+    @property
+    def service_url(self):
+        return f"http://127.0.0.1:{self.port}"
+
+    def is_connectable(self):
+        return utils.is_connectable(self.port, "127.0.0.1")
+
+
 class Page:
     """A tab of headless Chromium."""
 
@@ -49,7 +61,8 @@ class Page:
         options.accept_insecure_certs = True  # A test cluster has an authority of its own.
         options.set_capability("goog:loggingPrefs", {"browser": "ALL", "performance": "ALL"})
         options.add_experimental_option("prefs", {"download.default_directory": str(downloads)})
-        self.driver = webdriver.Chrome(service=Service(program("chromedriver")), options=options)
+        service = LoopbackService(program("chromedriver"))
+        self.driver = webdriver.Chrome(service=service, options=options)
         self.run = self.driver.execute_script
 
     def open(self, cluster, query="", state="live"):
