@@ -11,6 +11,8 @@ from decimal import Decimal
 from itertools import islice
 from pathlib import Path
 
+import numpy as np
+import pandas as pd
 import pytest
 
 import comove
@@ -63,6 +65,31 @@ def test_each_quote_is_stored_once_while_leaders_die_and_pause(secured):
     assert [(row["symbol"], Decimal(row["ask"])) for row in rows] == [
         (f"S{number % 1000}", number + Decimal("1.25")) for number in range(3 * per_round)
     ]
+
+
+def test_columns_are_stored_in_order_and_a_bad_one_queues_nothing(tmp_path):
+    numbers = np.arange(25_000)
+    frame = pd.DataFrame({"ts": 1_700_000_000 * 10**9 + numbers, "bid": numbers + 0.25})
+    frame["symbol"] = [f"S{number % 700}" for number in numbers]
+    with LocalCluster(tmp_path, "--searchers", 0) as cluster:
+        with comove.Feed(cluster.file, history=True, max_unacked=5_000) as feed:
+            feed.send("first", 1, time_ns=int(frame.ts[0]))
+            feed.send_many(frame.symbol, frame.bid, numbers + 1, times_ns=frame.ts)
+            for symbols, bids, times in [
+                (["A", ""], [1, 2], None), (["A", "B"], [1, float("nan")], None),
+                (["A", "B"], [1], None), (["A", "B"], [1, 2], [1, -1]), ("AB", [1, 2], None),
+                (["A"], [1], [1.5]), (["A"], [1], []),
+            ]:
+                with pytest.raises((ValueError, TypeError)):
+                    feed.send_many(symbols, bids, times_ns=times)
+            feed.send_many([], [])
+            feed.send_many(["last"], ["2.5"])
+        assert feed.totals() == comove.Totals(25_002, 25_002, 0)
+        rows = list(csv.DictReader(cluster.run("export", "quotes").stdout.splitlines()))
+    assert (rows[0]["symbol"], rows[-1]["symbol"], rows[-1]["ask"]) == ("first", "last", "2.5")
+    assert [
+        (int(row["ts"]), row["symbol"], float(row["bid"]), float(row["ask"])) for row in rows[1:-1]
+    ] == list(zip(frame.ts, frame.symbol, frame.bid, numbers + 1))
 
 
 def test_a_subscriber_resumes_in_order_and_notices_lateness_and_silence(secured):

@@ -5,13 +5,23 @@ import operator
 import os
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from types import TracebackType
+from typing import TypeVar
 
 from comove.cluster import Cluster, as_cluster
 from comove.error import Error
 from comove.line import Line
-from comove.outbox import Price, Totals, to_nanos
+from comove.outbox import BATCH_QUOTES, Price, Totals, check_time, to_nanos
+
+_Value = TypeVar("_Value")
+
+
+def _listed(column: Iterable[_Value]) -> list[_Value]:
+    """An array's tolist() gives plain numbers, which are much faster than its own."""
+    if isinstance(column, str):
+        raise TypeError(f"a column has a value for each quote, and {column!r} is one value")
+    return list(column.tolist() if hasattr(column, "tolist") else column)
 
 
 class Feed:
@@ -61,12 +71,45 @@ class Feed:
         bid_nanos = to_nanos(bid)
         ask_nanos = bid_nanos if ask is None else to_nanos(ask)
         with self._line.changed:
-            if not self._has_room():
-                self._wait(self._has_room)
-                self._line.held_back = True
-            self._require_open()
+            self._await_room()
             stamp = time.time_ns() if time_ns is None else operator.index(time_ns)
             if self._outbox.add(symbol, stamp, bid_nanos, ask_nanos):
+                self._wake()
+
+    def send_many(
+        self,
+        symbols: Iterable[str],
+        bids: Iterable[Price],
+        asks: Iterable[Price] | None = None,
+        *,
+        times_ns: Iterable[int] | None = None,
+    ) -> None:
+        """As send() for each row of these columns: lists, NumPy arrays or pandas series.
+
+        It is several times faster. One bad value raises before any row is queued.
+        """
+        names = _listed(symbols)
+        bid_nanos = list(map(to_nanos, _listed(bids)))
+        ask_nanos = bid_nanos if asks is None else list(map(to_nanos, _listed(asks)))
+        stamps = None if times_ns is None else list(map(operator.index, _listed(times_ns)))
+        lengths = [len(each) for each in (names, bid_nanos, ask_nanos, stamps) if each is not None]
+        if len(set(lengths)) > 1:
+            raise ValueError(f"the columns must be equally long, but have {lengths} values")
+        if stamps:
+            check_time(min(stamps))
+            check_time(max(stamps))
+        distinct = dict.fromkeys(names)
+        with self._line.changed:
+            self._require_open()
+            self._outbox.define(distinct)
+        # A batch at a time, so that the lock is never held for long.
+        for first in range(0, len(names), BATCH_QUOTES):
+            rows = slice(first, first + BATCH_QUOTES)
+            batch = names[rows]
+            with self._line.changed:
+                self._await_room()
+                times = stamps[rows] if stamps else [time.time_ns()] * len(batch)
+                self._outbox.add_columns(batch, times, bid_nanos[rows], ask_nanos[rows])
                 self._wake()
 
     def heartbeat(self, time_ns: int) -> None:
@@ -137,6 +180,12 @@ class Feed:
 
     def _has_room(self) -> bool:
         return self._outbox.sent - self._outbox.receipt.through < self._max_unacked
+
+    def _await_room(self) -> None:
+        if not self._has_room():
+            self._wait(self._has_room)
+            self._line.held_back = True
+        self._require_open()
 
     def _require_open(self) -> None:
         if self._failure or self._outbox.ending:

@@ -1,10 +1,11 @@
 """The quotes of one run, from the caller's hands to their acknowledgement. No I/O."""
 
 import bisect
+import operator
 import re
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from decimal import Decimal
-from itertools import pairwise
 from typing import NamedTuple
 
 from comove.feed_pb2 import Batch, QuoteColumns, Receipt
@@ -55,6 +56,20 @@ def to_nanos(price: Price) -> int:
     return nanos
 
 
+def check_time(time_ns: int) -> None:
+    if not 0 <= time_ns < LIMIT:
+        raise ValueError(f"time_ns is {time_ns}, but must be nanoseconds since 1970")
+
+
+def _check_symbol(symbol: str, number: int) -> None:
+    if not isinstance(symbol, str):
+        raise TypeError(f"a symbol is text, not {symbol!r}")
+    if not 0 < len(symbol.encode()) <= MAX_SYMBOL_BYTES or re.search("[\0-\x1f\x7f]", symbol):
+        raise ValueError(f"{symbol!r} must be 1 to 64 bytes, with no control characters")
+    if number == MAX_SYMBOLS:
+        raise ValueError(f"{symbol!r} does not fit: a line has at most {MAX_SYMBOLS} symbols")
+
+
 class Outbox:
     """Numbers quotes from 1, and keeps them in batches until a receipt covers them."""
 
@@ -65,7 +80,8 @@ class Outbox:
         self.heartbeat_ns = 0
         self._numbers: dict[str, int] = {}
         self._symbols: list[str] = []
-        self._filling: list[tuple[int, int, int, int]] = []
+        # Four numbers for each quote of the next batch: its symbol, time, bid and ask.
+        self._filling: list[int] = []
         self._pending: list[_Pending] = []
 
     def totals(self) -> Totals:
@@ -73,16 +89,33 @@ class Outbox:
 
     def add(self, symbol: str, time_ns: int, bid: int, ask: int) -> bool:
         """Returns whether the quote began a batch. Takes nothing if it raises."""
-        if not 0 <= time_ns < LIMIT:
-            raise ValueError(f"time_ns is {time_ns}, but must be nanoseconds since 1970")
-        number = self._numbers.get(symbol)
-        if number is None:
-            number = self._define(symbol)
-        if len(self._filling) == BATCH_QUOTES:
-            self._cut()
-        self._filling.append((number, time_ns, bid, ask - bid))
+        check_time(time_ns)
+        if symbol not in self._numbers:
+            self.define([symbol])
+        self._make_room(1)
+        self._filling += self._numbers[symbol], time_ns, bid, ask
         self.sent += 1
-        return len(self._filling) == 1
+        return len(self._filling) == 4
+
+    def add_columns(
+        self, symbols: Sequence[str], times_ns: list[int], bids: list[int], asks: list[int]
+    ) -> None:
+        """Takes up to BATCH_QUOTES quotes whose symbols are defined and whose times are checked."""
+        numbers = [0] * (4 * len(symbols))
+        numbers[0::4] = map(self._numbers.__getitem__, symbols)
+        numbers[1::4], numbers[2::4], numbers[3::4] = times_ns, bids, asks
+        self._make_room(len(symbols))
+        self._filling += numbers
+        self.sent += len(symbols)
+
+    def define(self, symbols: Iterable[str]) -> None:
+        """Numbers those of these distinct symbols that are new, or none if it raises."""
+        new = [symbol for symbol in symbols if symbol not in self._numbers]
+        for number, symbol in enumerate(new, len(self._symbols)):
+            _check_symbol(symbol, number)
+        for symbol in new:
+            self._numbers[symbol] = len(self._symbols)
+            self._symbols.append(symbol)
 
     def take_receipt(self, receipt: Receipt) -> None:
         self.receipt = receipt
@@ -114,22 +147,18 @@ class Outbox:
     def _count_through(self, number: int) -> int:
         return bisect.bisect_right(self._pending, number, key=lambda pending: pending.last)
 
-    def _define(self, symbol: str) -> int:
-        if not isinstance(symbol, str):
-            raise TypeError(f"a symbol is text, not {symbol!r}")
-        if not 0 < len(symbol.encode()) <= MAX_SYMBOL_BYTES or re.search("[\0-\x1f\x7f]", symbol):
-            raise ValueError(f"{symbol!r} must be 1 to 64 bytes, with no control characters")
-        if len(self._symbols) == MAX_SYMBOLS:
-            raise ValueError(f"{symbol!r} does not fit: a line has at most {MAX_SYMBOLS} symbols")
-        self._numbers[symbol] = len(self._symbols)
-        self._symbols.append(symbol)
-        return self._numbers[symbol]
+    def _make_room(self, quotes: int) -> None:
+        if len(self._filling) + 4 * quotes > 4 * BATCH_QUOTES:
+            self._cut()
 
     def _cut(self) -> None:
-        symbols, times, bids, spreads = zip(*self._filling)
-        deltas = [later - earlier for earlier, later in pairwise((0, *times))]
+        symbols, times, bids, asks = (self._filling[column::4] for column in range(4))
         quotes = QuoteColumns(
-            symbol=symbols, time_delta=deltas, bid=bids, spread=spreads, price_unit=1
+            symbol=symbols,
+            time_delta=list(map(operator.sub, times, [0, *times])),
+            bid=bids,
+            spread=list(map(operator.sub, asks, bids)),
+            price_unit=1,
         )
         batch = Batch(first=self.sent - len(symbols) + 1, quotes=quotes)
         self._pending.append(_Pending(self.sent, batch.SerializeToString()))
