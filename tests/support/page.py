@@ -21,6 +21,7 @@ FLAGS = [
     "--disable-component-update",
     "--disable-sync",
     "--no-proxy-server",
+    "--remote-debugging-pipe",  # Otherwise the driver looks up localhost.
 ]
 
 RECORD_FRAMES = """
