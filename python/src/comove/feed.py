@@ -92,7 +92,7 @@ class Feed:
         bid_nanos = list(map(to_nanos, _listed(bids)))
         ask_nanos = bid_nanos if asks is None else list(map(to_nanos, _listed(asks)))
         stamps = None if times_ns is None else list(map(operator.index, _listed(times_ns)))
-        lengths = [len(each) for each in (names, bid_nanos, ask_nanos, stamps) if each is not None]
+        lengths = [len(names)] + [len(c) for c in (bid_nanos, ask_nanos, stamps) if c is not None]
         if len(set(lengths)) > 1:
             raise ValueError(f"the columns must be equally long, but have {lengths} values")
         if stamps:
