@@ -55,7 +55,7 @@ stripe of 40,000 instruments from 1.8 to 1.1 ms.
   code, and the budget from close to screen is 100 ms.
 - **Applying a shock by transposing blocks of bits.** Seven million flips take 18 ms one by one, which is
   not late. At 40,000 instruments the same shock would take about 4.5 s for each holder of the whole
-  graph; this is where to start if that must be on time.
+  graph. It was built later, for that reason: see [upper-tiers.md](upper-tiers.md).
 
 ## Result
 

@@ -223,6 +223,37 @@ TEST(Feed, SymbolsBeyondWhatTheCorrelatorsCanHoldAreRefused) {
   EXPECT_THAT(a.refusals.at(0).reason(), HasSubstr("more than its 20000 symbols: plan it"));
 }
 
+TEST(Feed, GatewaysThatCannotKeepUpStopReadingAndDropNothing) {
+  Rig rig(1);
+  Producer& a = rig.produce("a", {});
+  rig.world.run_for(1s);
+  const auto stall_disks = [&](bool stalled) {
+    for (const NodeSpec& spec : rig.cluster.nodes) {
+      rig.world.machine(spec.name).conditions.lanes_stalled = stalled;
+    }
+  };
+  std::size_t taken = 0;
+  rig.world.network().inspector = [&](auto&, auto&, const wire::Message& message) {
+    taken += message.feed().batch().quotes().symbol_size();
+    return true;
+  };
+  stall_disks(true);
+  constexpr std::size_t kFlood = 2'500'000;
+  const UnixNanos now = rig.world.true_time();
+  for (std::size_t i = 0; i < kFlood; ++i) a.send(now - rig.world.between(0s, 1h));
+  rig.world.run_for(400ms);
+  const std::size_t taken_at_first = taken;
+  rig.world.run_for(400ms);
+  EXPECT_GT(taken, 0U);
+  EXPECT_LT(taken, kFlood);
+  EXPECT_EQ(taken, taken_at_first);
+
+  stall_disks(false);
+  rig.world.run_for(3s);
+  rig.finish({&a});
+  EXPECT_EQ(a.client.acked(), a.sent.size());
+}
+
 TEST(Feed, ALaggingLineIsNamedAndLosesNothing) {
   Rig rig(1);
   Producer& a = rig.produce("a", {.line = "a"});

@@ -191,7 +191,8 @@ void Leader::propose(wire::Result result) {
       to_version(result.version()) > ledger_.book().sealed()) {
     return;
   }
-  result.set_decided_at_ns(count(clock_.earliest().value_or(env_.wall_clock())));
+  // Never our own clock: a stamp from the future would keep publishers from going stale.
+  result.set_decided_at_ns(count(clock_.earliest().value_or(to_version(result.version()))));
   log::Mark mark{result_stream(result.view()), result.version()};
   wire::Record record;
   *record.mutable_result() = std::move(result);
