@@ -46,7 +46,8 @@ class Line:
     def _tick(self):
         now = time.time_ns()
         stamp = now - self.lag_ns
-        if not self.ends:
+        ends = self.ends  # Read once: another thread may set it while a batch is being written.
+        if not ends:
             bid = 10_000 + random.randrange(20)
             self._quotes.append((stamp, bid))
             self._note("sent", symbol=self._symbol, number=len(self._quotes), ts=stamp,
@@ -58,9 +59,9 @@ class Line:
             self._leader.transport.abort()
             self._next = None
             return
-        self._send_rest(stamp)
+        self._send_rest(stamp, ends)
 
-    def _send_rest(self, heartbeat_ns):
+    def _send_rest(self, heartbeat_ns, ends):
         rest = self._quotes[self._next - 1:]
         stamps = [stamp for stamp, _ in rest]
         columns = {
@@ -70,11 +71,11 @@ class Line:
             4: wire.packed_signed(1 for _ in rest),
             5: CENT,
         }
-        batch = {1: self._next, 3: columns, 4: heartbeat_ns, 5: int(self.ends)}
+        batch = {1: self._next, 3: columns, 4: heartbeat_ns, 5: int(ends)}
         if not self._named:
             batch[2], self._named = self._symbol.encode(), True
         self._leader.write(wire.frame({wire.FEED: {wire.BATCH: batch}}))
-        self._next = None if self.ends else len(self._quotes) + 1
+        self._next = None if ends else len(self._quotes) + 1
 
     async def _keep_link(self, address):
         while True:
