@@ -17,6 +17,10 @@ All on 64 four-core virtual machines, with TLS and the default plan. Times are a
 | market and stress, first | p99 392 and 852 ms, with results decided at 91 and 162 | One machine played all the screens, and took 30 MB or more a second through one tunnel. | Ten machines of screens: 115 and 292 ms with no change to the publishers. |
 | stress, second | Seals up to 690 ms late | The leader's loop used 1,019 ms a second, sending 85 MB/s to four followers. | Packing moved to a lane, and the second unpacking went ([log.md](log.md)). With that and three lines instead of one, seals had a p99 of 14 ms. |
 
+The same binary then ran on 999 one-core machines with no change: p99 152 ms, 938 of 978 searchers heard,
+and the busiest node of each role sending at most a tenth more than on 64. A live run of `hard` with all 978 was lost,
+because we stopped that cluster on a timer before the benchmark had read its log.
+
 ## Wrong guesses
 
 We expected to shard the log for 3 M quotes a second. One log does it, at 5 bytes a quote, with the
