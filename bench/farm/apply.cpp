@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
-#include <ctime>
 
 #include "correlation/stripe.hpp"
 #include "correlation/tape.hpp"
+#include "cpu_time.hpp"
 #include "farm/assembly.hpp"
 #include "farm/graph_copy.hpp"
 #include "generator/generator.hpp"
@@ -23,12 +23,6 @@ struct Options {
   int versions = 24;
   bool shock = false;
 };
-
-double cpu_ms(const auto& action) {
-  const std::clock_t start = std::clock();
-  action();
-  return 1e3 * static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
-}
 
 /// The correlators, and one node of each kind that they feed.
 class Path {

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 #include <boost/json/serialize.hpp>
-#include <ctime>
 #include <ranges>
 
 #include "base/error.hpp"
+#include "cpu_time.hpp"
 #include "design.hpp"
 #include "groups/naming.hpp"
 #include "groups/result.hpp"
@@ -34,12 +34,6 @@ struct Options {
 };
 
 Work millions(double work) { return static_cast<Work>(work * 1e6); }
-
-double cpu_ms(const auto& action) {
-  const std::clock_t start = std::clock();
-  action();
-  return 1e3 * static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
-}
 
 class Farm {
  public:

@@ -5,21 +5,12 @@
 
 #include "base/error.hpp"
 #include "base/random.hpp"
+#include "unit/graph/random_graph.hpp"
 
 namespace comove {
 namespace {
 
 using namespace std::string_view_literals;
-
-Graph random_graph(Random& random, Vertex vertices, double density) {
-  Graph graph(vertices);
-  for (Vertex a = 0; a < vertices; ++a) {
-    for (Vertex b = 0; b < a; ++b) {
-      if (random.chance(density)) graph.flip(a, b);
-    }
-  }
-  return graph;
-}
 
 void expect_equal(const Graph& a, const Graph& b) {
   ASSERT_EQ(a.edges(), b.edges());

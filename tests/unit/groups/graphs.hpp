@@ -6,19 +6,10 @@
 
 #include "base/random.hpp"
 #include "graph/graph.hpp"
+#include "unit/graph/random_graph.hpp"
 
 /// Small graphs, and brute force on them that shares nothing with the search.
 namespace comove::testing {
-
-inline Graph random_graph(Random& random, Vertex size, double density) {
-  Graph graph(size);
-  for (Vertex a = 0; a < size; ++a) {
-    for (Vertex b = 0; b < a; ++b) {
-      if (random.chance(density)) graph.flip(a, b);
-    }
-  }
-  return graph;
-}
 
 inline void flip_some(Random& random, Graph& graph, int flips) {
   for (int i = 0; i < flips; ++i) {

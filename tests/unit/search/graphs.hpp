@@ -9,18 +9,9 @@
 #include "base/random.hpp"
 #include "graph/graph.hpp"
 #include "search/vertex_set.hpp"
+#include "unit/graph/random_graph.hpp"
 
 namespace comove {
-
-inline Graph random_graph(Random& random, Vertex size, double density) {
-  Graph graph(size);
-  for (Vertex a = 0; a < size; ++a) {
-    for (Vertex b = 0; b < a; ++b) {
-      if (random.chance(density)) graph.flip(a, b);
-    }
-  }
-  return graph;
-}
 
 /// Like a market: vertices join if the product of their loadings, plus noise, is high.
 inline Graph factor_graph(Random& random, Vertex size) {
