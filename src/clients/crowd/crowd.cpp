@@ -2,13 +2,13 @@
 
 #include <algorithm>
 #include <atomic>
-#include <fstream>
 #include <future>
 #include <list>
-#include <mutex>
 #include <optional>
+#include <utility>
 
 #include "base/error.hpp"
+#include "crowd/record_file.hpp"
 #include "runtime/cluster_clock.hpp"
 #include "screen/client.hpp"
 #include "screen/open_files.hpp"
@@ -33,8 +33,7 @@ struct Run {
   /// Cluster time minus the monotonic clock.
   std::atomic<Duration> offset;
   std::atomic<bool> abandoned = false;
-  std::mutex record_mutex;
-  std::ofstream record;
+  std::optional<RecordFile> record;
 
   UnixNanos time(const Env& env) const {
     return UnixNanos{env.now().time_since_epoch() + offset.load()};
@@ -105,7 +104,7 @@ class Section {
     if (is_result) {
       tally_.add_groups(message.to, hash);
     }
-    if (run_.options.record.empty()) {
+    if (!run_.record) {
       return;
     }
     auto out = std::back_inserter(unwritten_);
@@ -123,14 +122,9 @@ class Section {
   }
 
   void flush_record() {
-    if (unwritten_.empty()) {
-      return;
+    if (!unwritten_.empty()) {
+      run_.record->append(std::exchange(unwritten_, {}));
     }
-    const std::lock_guard lock{run_.record_mutex};
-    if (!(run_.record << unwritten_ << std::flush)) {
-      throw Error("cannot write to {}", run_.options.record.string());
-    }
-    unwritten_.clear();
   }
 
   Run& run_;
@@ -208,10 +202,7 @@ Outcome run(const Cluster& cluster, const Options& options) {
   }
   Run run{cluster, options, chosen_publishers(cluster, options.publisher)};
   if (!options.record.empty()) {
-    run.record.open(options.record);
-    if (!run.record) {
-      throw Error("cannot create {}", options.record.string());
-    }
+    run.record.emplace(options.record);
   }
 
   SystemEnv env{cluster.credentials};
@@ -248,6 +239,9 @@ Outcome run(const Cluster& cluster, const Options& options) {
   });
   for (auto& section : sections) {
     outcome.tally.merge(section.get());
+  }
+  if (run.record) {
+    run.record->finish();
   }
   return outcome;
 }
