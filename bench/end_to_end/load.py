@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import json
+import math
 import os
 import signal
 import time
@@ -53,11 +54,29 @@ def summarise_usage(samples: list[dict[str, Counter[str]]], seconds: float) -> J
             "nodes": last[role]["nodes"],
             "cores": round((last[role]["ticks"] - first[role]["ticks"]) / ticks, 2),
             "memory_mb": [sample[role]["memory"] >> 20 for sample in samples if role in sample],
-            "open_files": [first[role]["files"], last[role]["files"]],
+            "open_files": [sample[role]["files"] for sample in samples if role in sample],
             "disk_bytes": last[role]["disk"],
         }
         for role in last
         if role in first
+    }
+
+
+def latency_over_time(record: Path, first: int, last: int) -> Json:
+    """The p50, p99 and worst of the arrivals in each of SAMPLES equal parts of the run."""
+    arrivals: dict[tuple[int, int], float] = {}
+    with record.open() as lines:
+        for line in map(json.loads, lines):
+            if first <= (version := line.get("version", 0)) <= last:
+                millis = (line["arrival_ns"] - version * 10**9) / 1e6
+                arrivals.setdefault((version, line["screen"]), round(millis, 1))
+    parts: list[list[float]] = [[] for _ in range(SAMPLES)]
+    for (version, _), millis in arrivals.items():
+        parts[(version - first) * SAMPLES // (last - first + 1)].append(millis)
+    ordered = [sorted(part) for part in parts if part]
+    return {
+        name: [part[math.ceil(share * len(part)) - 1] for part in ordered]
+        for name, share in (("p50", 0.5), ("p99", 0.99), ("worst", 1))
     }
 
 
@@ -93,4 +112,5 @@ def measure(comove: Comove, options: argparse.Namespace, folder: Path) -> Json:
     report["ack_ms"] = {
         name: max(total[f"ack_{name}_ms"] for total in totals) for name in ("p50", "p99", "max")
     }
-    return report | {"usage": usage}
+    over_time = latency_over_time(folder / "screens.jsonl", report["from"], report["to"])
+    return report | {"latency_over_time_ms": over_time, "usage": usage}
