@@ -5,10 +5,14 @@ include(cmake/Compiler.cmake)
 include(cmake/Dependencies.cmake)
 include(cmake/Targets.cmake)
 
-# A layer may use only those before it.
-foreach(layer IN ITEMS foundation engine input clients server)
-  comove_add_subdirectories(src/${layer})
-endforeach()
+# A library may link only those before it.
+comove_layer(foundation base wire runtime cluster system)
+comove_layer(engine market graph correlation search groups)
+comove_layer(input files generator)
+comove_layer(clients client feeding screen crowd replay)
+comove_layer(server log farm
+  roles/gateway roles/correlator roles/relay roles/searcher roles/judge roles/publisher
+  roles/factory history http node monitoring supervisor)
 add_subdirectory(src/cli)
 include(cmake/Install.cmake)
 include(cmake/Package.cmake)

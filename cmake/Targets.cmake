@@ -7,6 +7,20 @@ function(comove_add_subdirectories parent)
   endforeach()
 endfunction()
 
+# Adds these folders of src/LAYER in order, and refuses a library that links a later one.
+function(comove_layer layer)
+  foreach(folder IN LISTS ARGN)
+    add_subdirectory(src/${layer}/${folder})
+    get_directory_property(library DIRECTORY src/${layer}/${folder} BUILDSYSTEM_TARGETS)
+    get_target_property(links ${library} LINK_LIBRARIES)
+    foreach(link IN LISTS links)
+      if(link MATCHES "^comove::" AND NOT TARGET ${link})
+        message(FATAL_ERROR "src/${layer}/${folder} links ${link}, which does not come before it")
+      endif()
+    endforeach()
+  endforeach()
+endfunction()
+
 # Makes the sources below the current folder the library comove::NAME. Its headers are included
 # from the root of its layer, such as src/engine, which only those that link it can see.
 function(comove_library name)

@@ -1,1 +1,0 @@
-comove_add_subdirectories(.)
