@@ -21,6 +21,7 @@ target_link_libraries(comove PRIVATE
   comove::node
   comove::roles
   comove::replay
+  comove::screen
   comove::search
   comove::supervisor
 )

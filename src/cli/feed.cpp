@@ -9,6 +9,7 @@
 #include "cli/version_flag.hpp"
 #include "cluster/cluster_file.hpp"
 #include "feeding/log_head.hpp"
+#include "screen/encode.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::cli {
@@ -56,7 +57,6 @@ void feed(const FeedFlags& flags) {
 }  // namespace
 
 void add_feed(CLI::App& app) {
-  constexpr std::int64_t kYear2100 = 4'102'444'800;
   auto flags = std::make_shared<FeedFlags>();
   CLI::App& command = *app.add_subcommand("feed", "Send a file of quotes to a cluster");
   command.add_option("file", flags->file, "A file, an archive, a folder, or - for standard input")
@@ -66,7 +66,7 @@ void add_feed(CLI::App& app) {
       .add_option("--live-from", flags->live_from,
                   "Shift all times so that this second is now, and pace what follows it")
       ->transform(second_or_time())
-      ->check(CLI::Range(std::int64_t{0}, kYear2100));
+      ->check(CLI::Range(std::int64_t{0}, screen::kMaxVersion));
   add_read_flags(command, flags->read);
   command.callback([flags] { feed(*flags); });
 }
