@@ -6,6 +6,7 @@ import time
 import pytest
 
 from support import LocalCluster, comove, json_lines, wait_for
+from support.planned import PlannedCluster
 
 SMALL = ("--profile", "small", "--json")
 
@@ -63,6 +64,14 @@ def test_refused_quotes_fail_the_feed(cluster, tmp_path):
     done = cluster.run("feed", tmp_path / "future.csv", "--json", check=False)
     (totals,) = json_lines(done.stdout)
     assert (done.returncode, totals["acked"], totals["refused"]) == (1, 0, 1)
+
+
+def test_a_feed_can_start_while_it_is_cut_from_the_leader_alone(tmp_path):
+    flags = ("--start", 1_700_000_000, "--seconds", 1, "--history", 10)
+    comove("gen", *SMALL, *flags, "--out", tmp_path / "quotes.csv")
+    with PlannedCluster(tmp_path / "cluster") as cluster, cluster.cut_from_leader() as file:
+        comove("feed", tmp_path / "quotes.csv", "--cluster", file, timeout=30)
+        assert as_numbers(stored_quotes(cluster)) == as_numbers(written_quotes(*flags))
 
 
 def test_a_restarted_generator_makes_no_group_of_its_price_jump(cluster):

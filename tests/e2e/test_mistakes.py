@@ -5,6 +5,7 @@ import subprocess
 import pytest
 
 from support import BINARY, LocalCluster, comove, json_lines
+from support.planned import PlannedCluster
 
 
 @pytest.fixture
@@ -62,6 +63,33 @@ def test_feed_says_why_it_waits_and_carries_on_once_the_cluster_is_back(tmp_path
             assert "Connection refused" in next(line for line in feed.stderr if "waiting" in line)
             cluster.start()
             assert json_lines(feed.stdout.read())[-1]["acked"] == 10
+
+
+def test_a_live_feed_says_when_it_loses_the_cluster_and_when_it_has_it_again(tmp_path):
+    with LocalCluster(tmp_path, "--searchers", 0) as cluster:
+        command = ["timeout", "60", BINARY, "gen", "--profile", "small", "--cluster", cluster.file]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as gen:
+            assert any("live, after" in line for line in gen.stderr)
+            cluster.stop()
+            assert "Connection refused" in next(line for line in gen.stderr if "waiting" in line)
+            cluster.start()
+            assert any("moving again" in line for line in gen.stderr)
+            gen.terminate()
+
+
+def test_a_wrong_feed_token_is_not_waited_out(tmp_path, quotes):
+    with PlannedCluster(tmp_path / "data") as cluster:
+        for token in ("feed.token", "node.token"):
+            (cluster.folder / "credentials" / token).write_text("0" * 64)
+        done = cluster.run("feed", quotes, check=False, timeout=30)
+    assert done.returncode == 1 and "feed token" in done.stderr
+
+
+def test_export_says_why_it_cannot_read_the_log(tmp_path):
+    with LocalCluster(tmp_path, "--searchers", 0) as cluster:
+        cluster.stop()
+        done = cluster.run("export", "quotes", check=False, timeout=30)
+    assert done.returncode == 1 and "Connection refused" in done.stderr
 
 
 def test_watch_says_why_it_has_no_publisher(tmp_path):

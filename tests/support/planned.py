@@ -1,4 +1,6 @@
+import contextlib
 import signal
+import socket
 
 from support.cluster import LocalCluster, comove
 
@@ -7,6 +9,7 @@ class PlannedCluster(LocalCluster):
     """A secured cluster from `comove plan`, with an `up` for each of three loopback aliases."""
 
     HOSTS = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
+    VOID = "127.0.0.5"
 
     def start(self):
         if not self.file.exists():
@@ -31,3 +34,12 @@ class PlannedCluster(LocalCluster):
 
     def credential(self, name):
         return (self.folder / "credentials" / name).read_text().strip()
+
+    @contextlib.contextmanager
+    def cut_from_leader(self):
+        """A cluster file in which the leader's address leads to a socket that never answers."""
+        leader = next(node for node in self.nodes("gateway") if node["leader"])
+        file = self.folder / "cut.toml"
+        file.write_text(self.file.read_text().replace(leader["host"], self.VOID))
+        with socket.create_server((self.VOID, leader["port"])):
+            yield file

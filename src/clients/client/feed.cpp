@@ -20,6 +20,7 @@ class Feed::Worker {
  public:
   Worker(Cluster cluster, FeedOptions options, FeedClient::Handlers handlers, Duration patience)
       : cluster_(std::move(cluster)),
+        line_(options.line),
         max_unacked_(std::max<std::size_t>(options.max_unacked, 1)),
         patience_(patience),
         handlers_(std::move(handlers)),
@@ -28,7 +29,7 @@ class Feed::Worker {
                 {[this](std::uint64_t through) { on_acked(through); },
                  [this](const wire::RefusedQuotes& quotes) { on_refused(quotes); },
                  [this](const std::optional<std::string>& error) { on_end(error); }}),
-        watch_(env_.every(250ms, [this] { publish(); })),
+        watch_(env_.every(kWatchPeriod, [this] { watch(); })),
         thread_([this] { run(); }) {}
 
   ~Worker() {
@@ -77,6 +78,8 @@ class Feed::Worker {
   }
 
  private:
+  static constexpr Duration kWatchPeriod = 250ms;
+
   struct Inbox {
     std::vector<std::string> symbols;
     std::vector<Quote> quotes;
@@ -134,6 +137,16 @@ class Feed::Worker {
     draining_.actions.clear();
   }
 
+  /// Tells the user of a wait even if no call is blocked yet, as send() is not until it is full.
+  void watch() {
+    publish();
+    const bool is_idle = client_.is_open() && client_.acked() == client_.sent();
+    stalled_ = is_idle ? 0s : stalled_ + kWatchPeriod;
+    if (stalled_ >= kQuietWait && !std::exchange(has_warned_, true)) {
+      spdlog::warn("line {} is waiting for the cluster ({})", line_, client_.trouble());
+    }
+  }
+
   void publish() {
     const std::lock_guard lock(mutex_);
     state_.through = client_.acked();
@@ -144,6 +157,8 @@ class Feed::Worker {
   }
 
   void on_acked(std::uint64_t through) {
+    stalled_ = 0s;
+    if (std::exchange(has_warned_, false)) spdlog::warn("line {} is moving again", line_);
     if (handlers_.on_acked) handlers_.on_acked(through);
     publish();
   }
@@ -157,6 +172,7 @@ class Feed::Worker {
   }
 
   void on_end(const std::optional<std::string>& error) {
+    watch_.reset();
     if (handlers_.on_end) handlers_.on_end(error);
     const std::lock_guard lock(mutex_);
     state_.ended = true;
@@ -165,6 +181,7 @@ class Feed::Worker {
   }
 
   const Cluster cluster_;
+  const std::string line_;
   const std::size_t max_unacked_;
   const Duration patience_;
   const FeedClient::Handlers handlers_;
@@ -179,6 +196,8 @@ class Feed::Worker {
   // The feed's thread's.
   Inbox draining_;
   Instant next_warning_;
+  Duration stalled_{};
+  bool has_warned_ = false;
   SystemEnv env_;
   FeedClient client_;
   Handle watch_;

@@ -20,7 +20,7 @@ namespace comove {
 ///     feed.finish();
 ///
 /// Calls throw Error once the run is fenced or refused, or when they have waited for `patience`
-/// with no acknowledgement.
+/// with no acknowledgement. After 2 s without one, a warning says why.
 class Feed {
  public:
   struct Totals {

@@ -17,8 +17,6 @@ constexpr std::size_t kBatchQuotes = 8192;
 constexpr std::size_t kBatchSymbols = 8192;
 /// Batches wait in the client, not in the link, while the link has more than this to send.
 constexpr std::size_t kMaxBacklogBytes = 2 << 20;
-/// With no leader at two checks in a row, there may be one that only the other gateways can reach.
-constexpr Duration kRouteCheckPeriod = 300ms;
 
 /// What a receipt says beyond an earlier one that had `refused` among the numbers up to `through`.
 std::vector<wire::RefusedQuotes> new_refusals(const wire::Receipt& receipt, std::uint64_t through,
@@ -44,23 +42,15 @@ FeedClient::FeedClient(Env& env, const Cluster& cluster, FeedOptions options, Ha
       options_(std::move(options)),
       handlers_(std::move(handlers)),
       run_(env.entropy() | 1),
+      link_(env, cluster, options_.line,
+            {[this](const wire::Leadership& leadership) { open_in(leadership.term()); },
+             [this](const wire::FeedMessage& message) { receive(message); },
+             [this](const std::string& reason, bool denied) { lose(reason, denied); }}),
       live_(!options_.history) {
   if (!wire::is_name(options_.line)) {
     throw Error("the line {} must be 1 to 64 letters, digits, dots, dashes or underscores",
                 in_quotes(options_.line));
   }
-  const wire::Hello hello = cluster.hello(options_.line, wire::Hello::FEED);
-  for (const Address& address : cluster.addresses(RoleKind::kGateway)) {
-    const std::size_t i = gateways_.size();
-    Dialer::Handlers link{
-        .on_open = [this, i] { denied_[i] = false; },
-        .on_message = [this, i](wire::Message& message) { receive(i, message.feed()); },
-        .on_close = [this, i](std::string_view reason) { lose(i, reason); }};
-    gateways_.push_back(
-        std::make_unique<Dialer>(env, std::vector{address}, hello, std::move(link)));
-  }
-  denied_.resize(gateways_.size());
-  route_check_ = env.every(kRouteCheckPeriod, [this] { check_route(); });
 }
 
 void FeedClient::send(std::span<const Quote> quotes) {
@@ -120,7 +110,7 @@ void FeedClient::pump() {
   pump_.reset();
   if (!open_) return;
   send_symbols();
-  Dialer& leader = *gateways_[*leader_];
+  Dialer& leader = link_.leader();
   while (next_pending_ < pending_.size() && leader.backlog_bytes() < kMaxBacklogBytes) {
     leader.send(pending_[next_pending_++].frame);
   }
@@ -134,7 +124,7 @@ void FeedClient::send_symbols() {
         symbols_sent_, std::min(kBatchSymbols, symbols_.size() - symbols_sent_));
     wire::Message message;
     message.mutable_feed()->mutable_batch()->mutable_new_symbols()->Add(names.begin(), names.end());
-    gateways_[*leader_]->send(message);
+    link_.leader().send(message);
     symbols_sent_ += names.size();
   }
 }
@@ -155,49 +145,32 @@ void FeedClient::arm_heartbeat() {
   });
 }
 
-void FeedClient::receive(std::size_t gateway, const wire::FeedMessage& message) {
+void FeedClient::receive(const wire::FeedMessage& message) {
   if (finished_) return;
-  if (message.has_leadership()) {
-    const wire::Leadership& leadership = message.leadership();
-    if (leadership.forwarded() && leader_ && leadership.term() == term_) return;
-    if (leadership.leads() && leadership.term() >= term_)
-      return open_at(gateway, leadership.term());
-    if (leader_ == gateway || !leader_) close_line("no gateway leads");
-  } else if (message.has_receipt()) {
-    if (leader_ == gateway && message.receipt().term() == term_) take_receipt(message.receipt());
+  if (message.has_receipt()) {
+    if (message.receipt().term() == term_) take_receipt(message.receipt());
   } else if (message.has_notice()) {
-    if (message.notice().fatal() && leader_ == gateway) return finish(message.notice().text());
+    if (message.notice().fatal()) return finish(message.notice().text());
     if (std::exchange(trouble_, message.notice().text()) != message.notice().text()) {
       spdlog::warn("line {}: {}", options_.line, trouble_);
     }
   }
 }
 
-void FeedClient::lose(std::size_t gateway, std::string_view reason) {
+void FeedClient::lose(const std::string& reason, bool denied) {
   if (finished_) return;
-  const std::string text = fmt::format("{}: {}", to_string(gateways_[gateway]->address()), reason);
-  if (leader_ == gateway || !leader_) close_line(text);
-  denied_[gateway] = reason.starts_with(kRefusedPrefix);
-  if (2 * std::ranges::count(denied_, true) > std::ssize(denied_) && !resumes_) finish(text);
-}
-
-void FeedClient::check_route() {
-  leaderless_checks_ = leader_ || finished_ ? 0 : leaderless_checks_ + 1;
-  if (leaderless_checks_ < 2) return;
-  wire::Message message;
-  message.mutable_feed()->mutable_forward();
-  gateways_[leaderless_checks_ % gateways_.size()]->send(message);
+  close_line(reason);
+  if (denied && !resumes_) finish(reason);
 }
 
 void FeedClient::close_line(std::string reason) {
-  leader_.reset();
   open_ = false;
   trouble_ = std::move(reason);
 }
 
-void FeedClient::open_at(std::size_t gateway, std::uint64_t term) {
+void FeedClient::open_in(std::uint64_t term) {
+  if (finished_) return;
   close_line("the leader has not answered");
-  leader_ = gateway;
   term_ = term;
   wire::Message message;
   wire::OpenLine& open = *message.mutable_feed()->mutable_open();
@@ -206,7 +179,7 @@ void FeedClient::open_at(std::size_t gateway, std::uint64_t term) {
   open.set_history(options_.history);
   open.set_term(term);
   open.set_resumes(resumes_);
-  gateways_[gateway]->send(message);
+  link_.leader().send(message);
 }
 
 void FeedClient::take_receipt(const wire::Receipt& receipt) {

@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
-#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -12,9 +11,9 @@
 #include <vector>
 
 #include "base/quote.hpp"
+#include "client/leader_link.hpp"
 #include "cluster/cluster.hpp"
 #include "market/symbol_table.hpp"
-#include "runtime/dialer.hpp"
 #include "runtime/env.hpp"
 
 namespace comove {
@@ -81,10 +80,9 @@ class FeedClient {
     wire::Frame frame;
   };
 
-  void receive(std::size_t gateway, const wire::FeedMessage& message);
-  void lose(std::size_t gateway, std::string_view reason);
-  void check_route();
-  void open_at(std::size_t gateway, std::uint64_t term);
+  void receive(const wire::FeedMessage& message);
+  void lose(const std::string& reason, bool denied);
+  void open_in(std::uint64_t term);
   void take_receipt(const wire::Receipt& receipt);
   void flush(bool marks);
   void send_symbols();
@@ -100,9 +98,7 @@ class FeedClient {
   Handlers handlers_;
   std::uint64_t run_;
   SymbolTable symbols_;
-  std::vector<std::unique_ptr<Dialer>> gateways_;
-  std::vector<bool> denied_;  ///< By gateway: its last link was refused.
-  std::optional<std::size_t> leader_;
+  LeaderLink link_;
   std::uint64_t term_ = 0;
   bool open_ = false;
   bool resumes_ = false;
@@ -121,8 +117,6 @@ class FeedClient {
   Duration step_{};
   Duration grace_{};
   std::string trouble_ = "no gateway has answered";
-  int leaderless_checks_ = 0;  ///< In a row.
-  Handle route_check_;
   Handle linger_;
   Handle pump_;
   Handle heartbeat_;
