@@ -67,6 +67,24 @@ def test_each_quote_is_stored_once_while_leaders_die_and_pause(secured):
     ]
 
 
+def test_a_feed_that_is_cut_from_the_leader_alone_goes_through_a_follower(secured):
+    with secured.cut_from_leader() as file, comove.Feed(file, patience_s=20) as feed:
+        feed.send_many(["A"] * 30_000, range(1, 30_001))
+    rows = csv.DictReader(secured.run("export", "quotes").stdout.splitlines())
+    assert [Decimal(row["bid"]) for row in rows] == list(range(1, 30_001))
+
+
+def test_a_feed_says_why_it_waits_and_carries_on_once_the_cluster_is_back(tmp_path, caplog):
+    with LocalCluster(tmp_path, "--searchers", 0) as cluster:
+        cluster.stop()
+        with comove.Feed(cluster.file, "nyse") as feed:
+            feed.send("A", 1)
+            wait_for(lambda: "nyse is waiting for the cluster (127.0.0.1:" in caplog.text, 20)
+            cluster.start()
+    assert feed.totals().acked == 1
+    assert caplog.messages[-1] == "line nyse is moving again"
+
+
 def test_columns_are_stored_in_order_and_a_bad_one_queues_nothing(tmp_path):
     numbers = np.arange(25_000)
     frame = pd.DataFrame({"ts": 1_700_000_000 * 10**9 + numbers, "bid": numbers + 0.25})
@@ -113,6 +131,24 @@ def test_a_subscriber_resumes_in_order_and_notices_lateness_and_silence(secured)
         elif isinstance(message, comove.Skipped):
             covered += range(message.first, message.last + 1)
     assert covered == list(range(covered[0], covered[-1] + 1))
+
+
+def test_a_subscriber_does_not_notice_a_paused_publisher(tmp_path):
+    with LocalCluster(tmp_path, "--searchers", 1) as cluster, comove.Feed(cluster.file) as feed:
+        feed.send("A", 1)
+        messages = comove.subscribe(cluster.file)
+        results(messages, 3, [])
+        seen = []
+        for publisher in cluster.nodes("publisher"):
+            os.kill(publisher["pid"], signal.SIGSTOP)
+            try:
+                results(messages, 4, seen)
+            finally:
+                os.kill(publisher["pid"], signal.SIGCONT)
+            results(messages, 3, seen)
+        messages.close()
+    assert all(isinstance(message, comove.Result) and not message.late for message in seen), seen
+    assert [result.version - seen[0].version for result in seen] == list(range(14))
 
 
 def test_a_newer_run_fences_the_old_and_a_future_quote_is_refused(secured, caplog):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import secrets
 import ssl
@@ -12,7 +13,7 @@ from google.protobuf.message import DecodeError
 
 from comove.cluster import Address, Cluster
 from comove.error import Error
-from comove.feed_pb2 import FeedMessage, Leadership, OpenLine, Receipt
+from comove.feed_pb2 import FeedMessage, Forward, Leadership, OpenLine, Receipt
 from comove.link import Link
 from comove.message_pb2 import Hello, Message
 from comove.outbox import Cursor, Outbox
@@ -21,12 +22,16 @@ PROTOCOL = 1
 LINGER_S = 0.002
 """How long a quote waits for others to share its batch."""
 RETRY_PAUSE_S = 0.1
+CHECK_PERIOD_S = 0.3
+QUIET_WAIT_S = 2.0
+"""How long the line waits for the cluster before it says why. An election is shorter."""
 
 log = logging.getLogger("comove")
 
 
 class Line:
-    """One run of a line. It listens to every gateway, so it hears of a new leader at once.
+    """One run of a line. It listens to every gateway, so it hears of a new leader at once, and
+    it goes through a follower when it is cut from the leader alone.
 
     run() has an event loop to itself. Other threads may use the public attributes while they hold
     `changed`, which is notified at each receipt.
@@ -46,13 +51,16 @@ class Line:
         self._cluster = cluster
         self._tls = cluster.tls()
         self._request = OpenLine(line=name, run=secrets.randbits(64) | 1, history=history)
+        self._links: dict[Address, Link] = {}
         self._leader: Link | None = None
         self._pump: asyncio.Task[None] | None = None
         self._refusers: set[Address] = set()
+        self._stalled_s = 0.0
 
     async def run(self) -> None:
         """Raises Error once the run cannot go on, and never returns."""
-        await asyncio.gather(self._beat(), *map(self._attend, self._cluster.gateways))
+        gateways = map(self._attend, self._cluster.gateways)
+        await asyncio.gather(self._beat(), self._seek_route(), self._watch(), *gateways)
 
     async def _beat(self) -> None:
         """Says that each window is complete as soon as its grace has run out."""
@@ -66,6 +74,27 @@ class Line:
                     self.outbox.heartbeat_ns = time.time_ns()
                 self.held_back = False
             self.work.set()
+
+    async def _seek_route(self) -> None:
+        """With no leader at two checks in a row, there may be one that only followers can reach."""
+        was_leaderless = False
+        for gateway in itertools.cycle(self._cluster.gateways):
+            await asyncio.sleep(CHECK_PERIOD_S)
+            if was_leaderless and self._leader is None and gateway in self._links:
+                with contextlib.suppress(OSError):
+                    await self._links[gateway].send(Message(feed=FeedMessage(forward=Forward())))
+            was_leaderless = self._leader is None
+
+    async def _watch(self) -> None:
+        """Warns of a wait even if no call is blocked, as send() is not until it is full."""
+        while True:
+            await asyncio.sleep(CHECK_PERIOD_S)
+            if self._pump is not None and self.outbox.receipt.through == self.outbox.sent:
+                continue
+            before, self._stalled_s = self._stalled_s, self._stalled_s + CHECK_PERIOD_S
+            if before < QUIET_WAIT_S <= self._stalled_s:
+                log.warning("line %s is waiting for the cluster (%s)",
+                            self._request.line, self.trouble)
 
     async def _attend(self, gateway: Address) -> None:
         while True:
@@ -94,9 +123,11 @@ class Line:
             await link.send(Message(hello=hello))
             while not (message := await link.receive()).HasField("refusal"):
                 self._refusers.discard(gateway)
+                self._links[gateway] = link
                 await self._take(link, message.feed)
             raise PermissionError(message.refusal.reason)
         finally:
+            self._links.pop(gateway, None)
             if link is self._leader:
                 self._follow(None)
 
@@ -114,6 +145,8 @@ class Line:
             log.warning("line %s: %s", self._request.line, self.trouble)
 
     async def _take_leadership(self, link: Link, leadership: Leadership) -> None:
+        if leadership.forwarded and self._leader and leadership.term == self._request.term:
+            return
         if leadership.leads and leadership.term >= self._request.term:
             self._follow(link)
             self._request.term = leadership.term
@@ -129,6 +162,9 @@ class Line:
         self.trouble = "the leader has not confirmed it" if leader else "no gateway leads"
 
     def _take_receipt(self, link: Link, receipt: Receipt) -> None:
+        if self._stalled_s >= QUIET_WAIT_S:
+            log.warning("line %s is moving again", self._request.line)
+        self._stalled_s = 0
         for refused in receipt.refusals:
             if refused.last > self.outbox.receipt.through:
                 log.warning("%s of quotes %d to %d were refused: %s",

@@ -1,4 +1,4 @@
-"""Receives one view's results from whichever publisher is current."""
+"""Receives one view's results from whichever of two publishers is first."""
 
 import asyncio
 import json
@@ -7,6 +7,7 @@ import os
 import random
 import ssl
 import time
+from collections import deque
 from collections.abc import AsyncGenerator, Generator
 from urllib.parse import urlencode
 
@@ -18,6 +19,8 @@ from comove.error import Error
 from comove.messages import Message, Result, Skipped, parse_result
 from comove.tracker import MAX_SILENCE_S, Tracker
 
+LINKS = 2
+"""A paused publisher looks like a quiet second, so only a second link can hide the pause."""
 CHECK_PERIOD_S = 0.1
 RETRY_PAUSE_S = 0.2
 PROBE_PERIOD_S = 5.0
@@ -38,9 +41,9 @@ def subscribe(
 ) -> Generator[Message, None, None]:
     """Yields results and skips that cover each version once and in order, and Stale when they stop.
 
-    It changes publisher by itself and never gives up, but raises Error if it is refused. `view`
-    defaults to the cluster's first; `after` resumes after that version. Inside a running event
-    loop, such as a notebook's, use `subscribe_async`.
+    It listens to two publishers, replaces one that fails and never gives up, but raises Error if
+    all refuse it. `view` defaults to the cluster's first; `after` resumes after that version.
+    Inside a running event loop, such as a notebook's, use `subscribe_async`.
     """
     messages = subscribe_async(cluster, view, after)
 
@@ -56,21 +59,23 @@ async def subscribe_async(
     cluster: Cluster | str | os.PathLike[str], view: str = "", after: int | None = None
 ) -> AsyncGenerator[Message, None]:
     """As `subscribe`, for `async for`."""
-    reader = _Reader(as_cluster(cluster), view, after)
-    task = asyncio.create_task(reader.run())
+    cluster = as_cluster(cluster)
+    reader = _Reader(cluster, view, after)
+    links = [asyncio.create_task(reader.run()) for _ in cluster.publishers[:LINKS]]
     try:
-        while not task.done():
+        while not (ended := [link for link in links if link.done()]):
             for message in await reader.receive():
                 yield message
-        task.result()
+        ended[0].result()
     finally:
-        task.cancel()
-        await asyncio.wait([task])
+        for link in links:
+            link.cancel()
+        await asyncio.gather(*links, return_exceptions=True)
 
 
 class _Reader:
-    """run() queues what publishers send, and receive() judges it only when the caller asks for it,
-    so that the caller's own delay counts towards a result's age."""
+    """Each run() queues what one publisher sends, and receive() judges it only when the caller asks
+    for it, so that the caller's own delay counts towards a result's age."""
 
     def __init__(self, cluster: Cluster, view: str, after: int | None) -> None:
         if not cluster.publishers:
@@ -79,6 +84,9 @@ class _Reader:
         self._view = view
         self._tls = cluster.tls()
         self._tracker = Tracker(cluster.step_s, time.monotonic(), after)
+        self._spares = deque(random.sample(cluster.publishers, len(cluster.publishers)))
+        self._serving: set[Address] = set()
+        self._refusers: set[Address] = set()
         # While this is full the socket backs up, and the publisher skips versions and says so.
         self._arrivals: asyncio.Queue[tuple[Result | Skipped, float]] = asyncio.Queue(maxsize=1)
 
@@ -93,22 +101,26 @@ class _Reader:
         return self._tracker.take_result(message, dialed, time.monotonic())
 
     async def run(self) -> None:
-        publishers = random.sample(self._cluster.publishers, len(self._cluster.publishers))
+        """Keeps one link, to a publisher that no other link has."""
         while True:
-            refusals = [await self._visit(publisher) for publisher in publishers]
-            if all(refusals):
-                raise Error(self._tracker.trouble)
+            publisher = self._spares.popleft()
+            trouble = await self._visit(publisher)
+            log.info("leaving publisher %s: %s", publisher, trouble)
+            if self._refusers.issuperset(self._cluster.publishers):
+                raise Error(trouble)
+            if not self._serving:
+                self._tracker.trouble = trouble
+            self._spares.append(publisher)
             await asyncio.sleep(RETRY_PAUSE_S)
 
-    async def _visit(self, publisher: Address) -> bool:
-        """Follows a publisher for as long as it serves. Returns whether it refused us."""
+    async def _visit(self, publisher: Address) -> str:
+        """Follows a publisher for as long as it serves, and returns why it no longer does."""
         query = {"view": self._view}
         if self._tracker.covered is not None:
             query["after"] = str(self._tracker.covered)
         url = f"{'wss' if self._tls else 'ws'}://{publisher}/v1/stream?{urlencode(query)}"
         headers = {"Authorization": f"Bearer {self._cluster.view_token}"} if self._tls else {}
         dialed = time.monotonic()
-        refused = False
         try:
             async with connect(
                 url,
@@ -121,16 +133,22 @@ class _Reader:
                 max_size=MAX_MESSAGE_BYTES,
                 max_queue=1,
             ) as socket:
-                trouble = await self._follow(socket, dialed)
+                self._refusers.discard(publisher)
+                self._serving.add(publisher)
+                return await self._follow(socket, dialed)
         except InvalidStatusCode as error:
             refused = 400 <= error.status_code < 500
-            trouble = f"{publisher}: {REMEDIES.get(error.status_code, error)}"
+            trouble = REMEDIES.get(error.status_code, str(error))
         except (OSError, WebSocketException, ValueError, LookupError, TypeError) as error:
             refused = isinstance(error, ssl.SSLCertVerificationError)
-            trouble = f"{publisher}: {str(error) or 'no answer'}"
-        log.info("leaving publisher %s: %s", publisher, trouble)
-        self._tracker.trouble = trouble
-        return refused
+            trouble = str(error) or "no answer"
+        finally:
+            self._serving.discard(publisher)
+        if refused:
+            self._refusers.add(publisher)
+        else:
+            self._refusers.discard(publisher)
+        return f"{publisher}: {trouble}"
 
     async def _follow(self, socket: WebSocketClientProtocol, dialed: float) -> str:
         """Returns the publisher's reason, once it is stale and another is worth trying."""

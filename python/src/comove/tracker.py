@@ -12,7 +12,7 @@ MAX_SILENCE_S = 3.0
 
 
 class Tracker:
-    """Turns what successive connections bring into one stream that covers each version once.
+    """Turns what any number of connections bring into one stream that covers each version once.
 
     Times are seconds on a monotonic clock. No wall clock is read: a publisher states the time
     after we asked for it, so that time plus all that has passed since we asked is an upper bound
