@@ -1,8 +1,8 @@
 #include <algorithm>
 #include <iostream>
 #include <memory>
-#include <thread>
 
+#include "base/cores.hpp"
 #include "base/error.hpp"
 #include "cli/commands.hpp"
 #include "cli/past_flags.hpp"
@@ -22,8 +22,7 @@ struct Options {
   bool stored_returns = false;
   double effort = 1;
   // Beyond a few stripes, the search is the slowest stage.
-  Pipeline::Options pipeline{.stripes =
-                                 std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U)};
+  Pipeline::Options pipeline{.stripes = std::clamp(count_cores() / 2, 1U, 8U)};
 };
 
 void print(const wire::Result& result, bool as_json) {

@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <memory>
-#include <thread>
 
+#include "base/cores.hpp"
 #include "base/error.hpp"
 #include "cli/commands.hpp"
 #include "cluster/cluster_file.hpp"
@@ -27,7 +27,7 @@ void screens(const ScreensFlags& flags) {
   options.warm_up = std::chrono::seconds{flags.warm_up};
   if (options.threads == 0) {
     options.threads = std::clamp<std::size_t>(options.screens * options.links / kLinksPerThread, 1,
-                                              std::max(1U, std::thread::hardware_concurrency()));
+                                              count_cores());
   }
   const auto [tally, clock_error] = crowd::run(load_cluster(flags.cluster), options);
   fmt::print("{}", flags.json ? tally.to_json(options.screens, clock_error) + "\n"

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/cores.hpp"
 #include "base/error.hpp"
 #include "cli/cluster_flags.hpp"
 #include "cli/commands.hpp"

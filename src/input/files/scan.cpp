@@ -3,8 +3,8 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
-#include <thread>
 
+#include "base/cores.hpp"
 #include "base/error.hpp"
 #include "files/csv.hpp"
 
@@ -29,7 +29,7 @@ void note_lookalikes(std::span<const std::string> symbols, ReadReport& report) {
 Scan::Scan(const std::filesystem::path& path, ReadOptions options)
     : name_(path.string()), options_(std::move(options)), blocks_(path, options_, report_) {
   if (options_.threads == 0) {
-    options_.threads = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
+    options_.threads = std::clamp(count_cores(), 1U, 8U);
   }
 }
 

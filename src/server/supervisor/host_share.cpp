@@ -1,7 +1,6 @@
 #include "supervisor/host_share.hpp"
 
 #include <fcntl.h>
-#include <sched.h>
 #include <sys/file.h>
 
 #include <algorithm>
@@ -21,12 +20,6 @@ namespace fs = std::filesystem;
 constexpr Duration kPortPatience = 1s;
 
 }  // namespace
-
-unsigned count_cores() {
-  cpu_set_t cores;
-  if (::sched_getaffinity(0, sizeof cores, &cores) != 0) return 1;
-  return CPU_COUNT(&cores);
-}
 
 std::vector<std::string> own_command(std::vector<std::string> arguments) {
   arguments.insert(arguments.begin(), fs::read_symlink("/proc/self/exe"));

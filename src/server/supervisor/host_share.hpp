@@ -9,9 +9,6 @@
 
 namespace comove {
 
-/// The cores that this process may run on.
-unsigned count_cores();
-
 /// A command that runs this executable.
 std::vector<std::string> own_command(std::vector<std::string> arguments);
 
