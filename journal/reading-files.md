@@ -67,6 +67,20 @@ quoting and byte-order marks all gave the same quotes at the first try. What it 
 A column of remarks in a wide table is still an error, on purpose. Skipping text columns would turn
 a long file with foreign headings (`Time,Papier,Geld,Brief`) into two instruments, Geld and Brief.
 
+A second round, 315 variants of five samples, gave no crash and no misread number. But it only
+respells what a sample has. Reading the parser and asking "what else is a bare number?" found two
+silent misreads, both from telling epoch units apart by size:
+
+| In the file | Was read as | Now |
+|---|---|---|
+| `202502111430`, a minute bar's time | Milliseconds: 1 June 1976 | A date and time, as 8 and 14 digits were. Epoch milliseconds in January to August 1976 need `--time-unit ms`. |
+| `52200000` (ms from midnight) or `143000000` (hhmmssSSS) beside a date | Seconds: 1971 and 1974, each millisecond a step | An error, unless it falls within two days of that date |
+
+The report did print those years, but the run succeeded. We did not guess between the two forms of
+the second row: `43000000` is 11:56:40 in one and 04:30:00 in the other. Refusing every time before
+1977 was simpler, and would have refused true daily bars of those years. The date is parsed only for
+numbers that small, so other files pay one comparison.
+
 ## Speed
 
 The first version read 4.3 M quotes/s on one parsing thread. A profile put 15% in the check for

@@ -12,9 +12,6 @@
 namespace comove {
 namespace {
 
-/// Recorders write the epoch, in their own zone, where they have no time.
-constexpr UnixNanos kEarliestRealTime = std::chrono::sys_days{std::chrono::year{1971} / 1 / 1};
-
 void check_symbol(std::string_view symbol) {
   if (!is_utf8(symbol)) {
     throw Error("the symbol {} is not UTF-8; save the file as UTF-8", shown(symbol));

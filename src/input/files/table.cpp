@@ -71,17 +71,4 @@ std::vector<TableRow> parse_table(std::string_view name, std::string_view text,
   throw Error("{}: found no header row; it needs the headings {}", name, fmt::join(required, ", "));
 }
 
-std::vector<TableRow> read_table(const std::filesystem::path& path,
-                                 const std::vector<TableColumn>& columns) {
-  LineReader lines{path};
-  std::string text;
-  while (const auto line = lines.next()) {
-    (text += *line) += '\n';
-    if (text.size() > kMaxTableBytes) {
-      throw Error("{}: is larger than {} bytes", lines.name(), kMaxTableBytes);
-    }
-  }
-  return parse_table(lines.name(), text, columns);
-}
-
 }  // namespace comove

@@ -1,14 +1,13 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
 #include <string>
 #include <string_view>
 #include <vector>
 
 namespace comove {
 
-/// A column that read_table looks for.
+/// A column that parse_table looks for.
 struct TableColumn {
   /// Its possible headings, best first, in lower-case letters and digits alone: "gicssector" finds
   /// "GICS Sector".
@@ -22,15 +21,8 @@ struct TableRow {
   std::vector<std::string> cells;
 };
 
-/// A larger table is an Error.
-inline constexpr std::size_t kMaxTableBytes = 64 << 20;
-
-/// Reads a small CSV file, compressed or not, with any common separator, passing over title rows
-/// and empty ones. Throws Error with the file, line and cause.
-std::vector<TableRow> read_table(const std::filesystem::path& path,
-                                 const std::vector<TableColumn>& columns);
-
-/// The same for text that is already in memory. Messages call it `name`.
+/// Reads small CSV text with any common separator, passing over title rows and empty ones. Throws
+/// Error with `name`, the line and the cause.
 std::vector<TableRow> parse_table(std::string_view name, std::string_view text,
                                   const std::vector<TableColumn>& columns);
 

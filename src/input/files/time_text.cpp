@@ -141,9 +141,11 @@ std::optional<sys_days> take_year_last_date(Cursor& text, DateOrder order) {
   return day_first ? day_first : month_first;
 }
 
+bool has_compact_size(std::size_t digits) { return digits == 8 || digits == 12 || digits == 14; }
+
 std::optional<sys_days> take_date(Cursor& text, DateOrder order) {
   const std::size_t digits = text.digits_ahead();
-  if (digits == 8 || digits == 14) {
+  if (has_compact_size(digits)) {
     const int year = text.take_number(4);
     const int month = text.take_number(2);
     return make_day(year, month, text.take_number(2));
@@ -158,15 +160,15 @@ std::optional<sys_days> take_date(Cursor& text, DateOrder order) {
   return make_day(year, month, text.take_field(2));
 }
 
-/// 9:30, 09:30:00.123, 093000 or 9:30:00 AM.
-std::optional<Duration> take_clock(Cursor& text) {
-  const bool packed = text.digits_ahead() >= 6;
+/// 9:30, 09:30:00.123, 093000 or 9:30:00 AM, and 0930 if it is joined to its date.
+std::optional<Duration> take_clock(Cursor& text, bool is_joined = false) {
+  const bool packed = text.digits_ahead() >= (is_joined ? 4 : 6);
   int hour = packed ? text.take_number(2) : text.take_field(2);
   int minute = -1;
   int second = 0;
   if (packed) {
     minute = text.take_number(2);
-    second = text.take_number(2);
+    second = text.digits_ahead() >= 2 ? text.take_number(2) : 0;
   } else if (text.skip_one_of(":") != 0) {
     minute = text.take_field(2);
     second = text.skip_one_of(":") != 0 ? text.take_field(2) : 0;
@@ -223,9 +225,9 @@ std::int64_t unit_by_size(std::uint64_t count) {
   return unit;
 }
 
-/// YYYYMMDD or YYYYMMDDhhmmss, which as epoch times would be in 1970 or after 2500.
+/// YYYYMMDD, YYYYMMDDhhmm or YYYYMMDDhhmmss: as epoch times, in 1970, in 1976 or after 2500.
 bool is_compact_date(std::string_view text, std::size_t digits) {
-  return (digits == 8 || digits == 14) && (text.starts_with("19") || text.starts_with("20"));
+  return has_compact_size(digits) && (text.starts_with("19") || text.starts_with("20"));
 }
 
 UnixNanos midnight(sys_days day) {
@@ -305,8 +307,28 @@ std::optional<UnixNanos> TimeParser::parse_number(std::string_view text, std::st
   if (style_.unit_ns != 0 && since < 24h && (style_.day || !date.empty())) {
     return from_local(day_of(text, date), since);
   }
+  refuse_numeric_clock(UnixNanos{since}, text, date);
   saw_absolute_ |= since > 24h;
   return UnixNanos{since};
+}
+
+/// A time of day such as 34200000 or 93000000 is also an epoch second of the 1970s, but not one on
+/// the row's day.
+void TimeParser::refuse_numeric_clock(UnixNanos time, std::string_view text,
+                                      std::string_view date) const {
+  constexpr UnixNanos kLargestClock{235'959'999s};
+  const bool is_suspect = style_.unit_ns == 0
+                              ? time >= kEarliestRealTime && (style_.day || !date.empty())
+                              : !date.empty();
+  if (!is_suspect || time > kLargestClock) {
+    return;
+  }
+  if (std::chrono::abs(time - midnight(day_of(text, date))) > 48h) {
+    throw Error(
+        "the time {} does not fall on its date; give --time-unit for a count from midnight or from "
+        "1970, or write it as 09:30:00.5",
+        shown(text));
+  }
 }
 
 UnixNanos TimeParser::parse_written(std::string_view text, std::string_view date) {
@@ -321,7 +343,7 @@ UnixNanos TimeParser::parse_written(std::string_view text, std::string_view date
   } else {
     day = take_date(cursor, style_.date_order);
     cursor.skip_all("TtDd ,-_:");
-    clock = cursor.rest().empty() ? Duration{} : take_clock(cursor);
+    clock = cursor.rest().empty() ? Duration{} : take_clock(cursor, digits > 8);
   }
   if (day && clock && cursor.rest().empty()) {
     return from_local(*day, *clock);

@@ -13,6 +13,10 @@
 
 namespace comove {
 
+/// Recorders write the epoch, in their own zone, where they have no time.
+inline constexpr UnixNanos kEarliestRealTime =
+    std::chrono::sys_days{std::chrono::year{1971} / 1 / 1};
+
 /// What a file's times leave unsaid.
 struct TimeStyle {
   /// For written times with no offset. Without it they are UTC.
@@ -48,6 +52,7 @@ class TimeParser {
 
  private:
   std::optional<UnixNanos> parse_number(std::string_view text, std::string_view date);
+  void refuse_numeric_clock(UnixNanos time, std::string_view text, std::string_view date) const;
   UnixNanos parse_written(std::string_view text, std::string_view date);
   UnixNanos parse_formatted(std::string_view text, std::string_view date);
   std::chrono::sys_days day_of(std::string_view text, std::string_view date) const;

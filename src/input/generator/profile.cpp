@@ -30,8 +30,6 @@ constexpr auto kProfiles = std::to_array<Profile>({
 
 }  // namespace
 
-std::span<const Profile> profiles() { return kProfiles; }
-
 Profile find_profile(std::string_view name) {
   const auto* found = std::ranges::find(kProfiles, name, &Profile::name);
   if (found == kProfiles.end()) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 #include <string_view>
 
 namespace comove::generator {
@@ -27,8 +26,6 @@ struct Profile {
   bool flat = false;
   double bottom_loading = 0.25;
 };
-
-std::span<const Profile> profiles();
 
 /// Throws Error, listing the names, if there is none by this one.
 Profile find_profile(std::string_view name);

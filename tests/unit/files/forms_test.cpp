@@ -126,11 +126,31 @@ TEST_F(Forms, AGivenUnitKeepsTimesNearTheEpoch) {
               ElementsAre("0 A 1 2", "1.5 A 1 2"));
 }
 
+TEST_F(Forms, ACompactTimeNeedsNoSeconds) {
+  EXPECT_THAT(read_text(kHeader + "202502111430,A,1,2\n"), ElementsAre("1739284200 A 1 2"));
+  options.time_unit_ns = 1'000'000;
+  EXPECT_THAT(read_text(kHeader + "202502111430,A,1,2\n"), ElementsAre("202502111.43 A 1 2"));
+}
+
+TEST_F(Forms, ANumericTimeOfDayIsNotTakenForThe1970s) {
+  const std::string header = "date,time,symbol,price\n";
+  const std::string from_midnight = header + "20250211,52200000,A,1\n";
+  const std::string packed = header + "20250211,143000000,A,1\n";
+  EXPECT_THAT(error_in(from_midnight), HasSubstr("does not fall on its date"));
+  EXPECT_THAT(error_in(packed), HasSubstr("does not fall on its date"));
+  EXPECT_THAT(error_of(write("A_2025-02-11.csv", "time,price\n52200000,1\n")),
+              HasSubstr("does not fall on its date"));
+  EXPECT_THAT(read_text(header + "1974-07-14,143000000,A,1\n"), ElementsAre("143000000 A 1 1"));
+  options.time_unit_ns = 1'000'000;
+  EXPECT_THAT(read_text(from_midnight), ElementsAre("1739284200 A 1 1"));
+  EXPECT_THAT(error_in(packed), HasSubstr("does not fall on its date"));
+}
+
 TEST_F(Forms, ATableIsReadByItsHeadings) {
   const std::vector<TableColumn> columns = {
       {{"symbol", "ticker"}}, {{"name"}, false}, {{"gicssector"}, false}};
-  const auto rows = read_table(
-      write("names.csv", "Names\n\nGICS Sector;Ticker\nEnergy;\"A;B\"\n;\n Tech ;NA\n"), columns);
+  const auto rows =
+      parse_table("names", "Names\n\nGICS Sector;Ticker\nEnergy;\"A;B\"\n;\n Tech ;NA\n", columns);
   ASSERT_EQ(rows.size(), 2);
   EXPECT_THAT(rows[0].cells, ElementsAre("A;B", "", "Energy"));
   EXPECT_EQ(rows[1].line, 6);
