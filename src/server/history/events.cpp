@@ -196,6 +196,8 @@ std::vector<Event> find_events(std::span<const OutlinePtr> outlines, Version fro
     if (now.warming_up) {
       // Groups come and go as a window fills, which says nothing about the market.
       first = last + 1;
+    } else if (now.version >= from && now.events) {
+      events.insert(events.end(), now.events->begin(), now.events->end());
     } else if (now.version >= from && last - first >= kHoldResults) {
       add_events(outlines.subspan(first, last + 1 - first), settings, events);
     }
@@ -209,7 +211,8 @@ std::string events_json(std::span<const Event> events) {
         R"({{"kind":"{}","version":{},"id":{},"listed_at":{},"size_before":{},"size":{},)"
         R"("sample":{}}})",
         to_string(event.kind), count(event.version), event.group.id, count(event.listed_at),
-        event.size_before, event.size, screen::json_array(event.group.sample, screen::json_string));
+        event.size_before, event.size,
+        screen::json_array(event.group.members->sample, screen::json_string));
   });
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdint>
 #include <span>
 #include <string>
 #include <vector>
@@ -17,21 +16,8 @@ inline constexpr std::size_t kHoldResults = 15;
 /// so every publisher finds the same ones, whenever it started and whatever range is asked for.
 inline constexpr int kEventLookbackSteps = 120;
 
-struct Event {
-  enum class Kind { kFormed, kGrew, kBrokeUp };
-
-  Kind kind = Kind::kFormed;
-  /// When the change had lasted long enough.
-  Version version;
-  /// A version whose result lists `group`.
-  Version listed_at;
-  GroupOutline group;
-  std::uint32_t size_before = 0;
-  std::uint32_t size = 0;
-};
-
 /// The events from version `from` on. `outlines` are in order, and reach kEventLookbackSteps
-/// further back.
+/// further back. Those that hold their events already are not worked out again.
 ///
 /// A group is *firm* when it is a third larger than the smallest that gets listed. It has formed
 /// when it has been firm for kHoldResults and its last such spell was one of absence, and it has

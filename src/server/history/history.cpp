@@ -46,15 +46,19 @@ History::History(Env& env, const Cluster& cluster, std::string_view name)
       archive_(env, cluster, name),
       lane_(env.make_lane("history")) {}
 
-void History::note(const wire::Result& result) {
-  std::deque<OutlinePtr>& recent = recent_[result.view()];
-  if (!recent.empty() && count(recent.back()->version) != result.follows()) {
-    recent.clear();
+void History::note(const wire::Result& result, const wire::Settings& settings) {
+  Recent& recent = recent_of(result.view());
+  recent.use(settings);
+  recent.add(result);
+  for (auto& [view, each] : recent_) {
+    if (wire::find_view(settings, view) == nullptr) {
+      each.clear();
+    }
   }
-  recent.push_back(outline_of(result));
-  if (recent.size() > kKeptOutlines) {
-    recent.pop_front();
-  }
+}
+
+Recent& History::recent_of(const std::string& view) {
+  return recent_.try_emplace(view, kKeptOutlines).first->second;
 }
 
 void History::result(const std::string& view, Version version, Fallback fallback, Format format,
@@ -116,6 +120,7 @@ void History::events(const Range& range, const wire::Settings& settings, Reply r
   if (!begun) {
     return;
   }
+  recent_of(range.view).use(settings);
   const Version start =
       std::max(Version{}, range.from - kEventLookbackSteps * wire::step_of(settings));
   read_outlines(*begun, {range.view, start, range.to}, [=, this, query = *begun] {
@@ -197,7 +202,7 @@ void History::read_results(QueryRef query, const Range& range, std::function<voi
 }
 
 void History::read_outlines(QueryRef query, const Range& range, const std::function<void()>& next) {
-  std::deque<OutlinePtr>& recent = recent_[range.view];
+  const std::deque<OutlinePtr>& recent = recent_of(range.view).outlines();
   std::vector<OutlinePtr> known;
   Version unknown_to = range.to;
   if (!recent.empty() && range.to <= recent.back()->version) {
@@ -210,13 +215,8 @@ void History::read_outlines(QueryRef query, const Range& range, const std::funct
     query->outlines = std::move(known);
     return next();
   }
-  const auto join = [=, &recent] {
-    for (auto older = query->outlines.rbegin(); older != query->outlines.rend(); ++older) {
-      if (!recent.empty() && recent.size() < kKeptOutlines &&
-          recent.front()->follows == (*older)->version) {
-        recent.push_front(*older);
-      }
-    }
+  const auto join = [=, this] {
+    recent_of(range.view).extend_back(query->outlines);
     query->outlines.insert(query->outlines.end(), known.begin(), known.end());
     next();
   };

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <deque>
 #include <functional>
 #include <list>
 #include <map>
@@ -12,6 +11,7 @@
 #include "client/archive.hpp"
 #include "history/names.hpp"
 #include "history/outline.hpp"
+#include "history/recent.hpp"
 #include "history/tapes.hpp"
 #include "runtime/env.hpp"
 
@@ -58,7 +58,7 @@ class History {
   const Names& names() const { return names_; }
 
   /// Takes each live result. Sizes and events of the recent past then need no gateway.
-  void note(const wire::Result& result);
+  void note(const wire::Result& result, const wire::Settings& settings);
 
   void result(const std::string& view, Version version, Fallback fallback, Format format,
               Reply reply);
@@ -87,6 +87,7 @@ class History {
   void compute(QueryRef query, std::function<std::string()> make);
   void finish(QueryRef query, Answer answer);
 
+  Recent& recent_of(const std::string& view);
   void read_results(QueryRef query, const Range& range, std::function<void()> next);
   void read_outlines(QueryRef query, const Range& range, const std::function<void()>& next);
   /// Puts the window of `version` on the query's tape, reading only the steps that no kept tape
@@ -96,8 +97,7 @@ class History {
                   const std::function<void()>& next);
 
   Names names_;
-  /// Each view's newest results, with none left out between the first and the last.
-  std::map<std::string, std::deque<OutlinePtr>> recent_;
+  std::map<std::string, Recent> recent_;
   Tapes tapes_;
   Archive archive_;
   std::list<Query> queries_;

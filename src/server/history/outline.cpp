@@ -20,13 +20,14 @@ GroupOutline group_outline(const wire::Group& group) {
   std::vector<std::uint32_t> sketch(std::min(hashes.size(), GroupOutline::kSketchHashes));
   std::ranges::partial_sort_copy(hashes, sketch);
   const auto members = group.members().begin();
-  return {
-      .id = group.id(),
-      .size = static_cast<std::uint32_t>(hashes.size()),
-      .mean_correlation = group.mean_correlation(),
-      .return_bp = group.return_bp(),
-      .sketch = std::move(sketch),
-      .sample = {members, members + std::min(group.members_size(), GroupOutline::kSampleMembers)}};
+  std::vector sample(members,
+                     members + std::min(group.members_size(), GroupOutline::kSampleMembers));
+  return {.id = group.id(),
+          .size = static_cast<std::uint32_t>(hashes.size()),
+          .mean_correlation = group.mean_correlation(),
+          .return_bp = group.return_bp(),
+          .members = std::make_shared<const GroupOutline::Members>(
+              GroupOutline::Members{std::move(sketch), std::move(sample)})};
 }
 
 }  // namespace
@@ -42,15 +43,17 @@ bool is_same_group(const GroupOutline& a, const GroupOutline& b) {
     return true;
   }
   const auto& [small, large] = a.size <= b.size ? std::tie(a, b) : std::tie(b, a);
+  const std::vector<std::uint32_t>& small_sketch = small.members->sketch;
+  const std::vector<std::uint32_t>& large_sketch = large.members->sketch;
   // Up to the end of its sketch we know all of the larger group's hashes, so the smaller group's
   // hashes in that range are a sample whose membership we can check.
-  const bool complete = large.sketch.size() == large.size;
+  const bool complete = large_sketch.size() == large.size;
   const std::span<const std::uint32_t> sample{
-      small.sketch.begin(),
-      complete ? small.sketch.end() : std::ranges::upper_bound(small.sketch, large.sketch.back())};
+      small_sketch.begin(),
+      complete ? small_sketch.end() : std::ranges::upper_bound(small_sketch, large_sketch.back())};
   std::array<std::uint32_t, GroupOutline::kSketchHashes> both;
   const auto shared =
-      std::ranges::set_intersection(sample, large.sketch, both.begin()).out - both.begin();
+      std::ranges::set_intersection(sample, large_sketch, both.begin()).out - both.begin();
   return 2 * shared > std::ssize(sample);
 }
 

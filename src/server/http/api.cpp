@@ -95,7 +95,8 @@ Api::Api(Env& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publ
       access_(cluster),
       history_(env, cluster, spec.name),
       names_json_(history::names_json(history_.names())) {
-  publisher.observe([this](const wire::Result& result) { history_.note(result); });
+  publisher.observe(
+      [this](const wire::Result& result) { history_.note(result, publisher_.settings()); });
 }
 
 void Api::handle(const Request& request, Caller caller) {

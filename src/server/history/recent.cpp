@@ -1,0 +1,68 @@
+#include "history/recent.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "history/events.hpp"
+#include "wire/settings.hpp"
+
+namespace comove::history {
+namespace {
+
+OutlinePtr changed(const OutlinePtr& outline, const auto& change) {
+  auto copy = std::make_shared<Outline>(*outline);
+  change(*copy);
+  return copy;
+}
+
+void drop_members(Outline& outline) {
+  outline.has_members = false;
+  for (GroupOutline& group : outline.groups) {
+    group.members.reset();
+  }
+}
+
+}  // namespace
+
+void Recent::use(const wire::Settings& settings) {
+  if (settings.groups() != settings_.groups() || settings.min_size() != settings_.min_size()) {
+    clear();
+  }
+  settings_ = settings;
+}
+
+void Recent::add(const wire::Result& result) {
+  if (!outlines_.empty() && count(outlines_.back()->version) != result.follows()) {
+    clear();
+  }
+  outlines_.push_back(outline_of(result));
+  if (outlines_.size() > capacity_) {
+    outlines_.pop_front();
+  }
+
+  const Version version = outlines_.back()->version;
+  const Version start = version - kEventLookbackSteps * wire::step_of(settings_);
+  if (outlines_.front()->follows >= std::max(start, Version{1s})) {
+    return;
+  }
+  const auto past = std::ranges::lower_bound(outlines_, start, {}, &Outline::version);
+  outlines_.back() = changed(outlines_.back(), [&](Outline& outline) {
+    outline.events = find_events(std::vector(past, outlines_.end()), version, settings_);
+  });
+  // One that has its events is followed only by others that have.
+  for (auto old = std::reverse_iterator(past);
+       old != outlines_.rend() && (*old)->events && (*old)->has_members; ++old) {
+    *old = changed(*old, drop_members);
+  }
+}
+
+void Recent::extend_back(std::span<const OutlinePtr> older) {
+  for (const OutlinePtr& outline : std::views::reverse(older)) {
+    if (!outlines_.empty() && outlines_.size() < capacity_ &&
+        outlines_.front()->follows == outline->version) {
+      outlines_.push_front(outline);
+    }
+  }
+}
+
+}  // namespace comove::history

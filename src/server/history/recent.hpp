@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <span>
+
+#include "comove/settings.pb.h"
+#include "history/outline.hpp"
+
+namespace comove::history {
+
+/// The outlines of one view's newest results, with none left out between the first and the last.
+///
+/// Members are nine tenths of an outline, and only events need them. So each result's events are
+/// found as it arrives, and its members are dropped once no later result can look back to it.
+class Recent {
+ public:
+  /// Beyond `capacity` the oldest is dropped.
+  explicit Recent(std::size_t capacity) : capacity_(capacity) {}
+
+  /// Forgets everything if these settings give other events than the last ones did.
+  void use(const wire::Settings& settings);
+
+  /// Forgets the others unless it follows the last of them. Needs an earlier use().
+  void add(const wire::Result& result);
+
+  /// Puts as many of `older` in front as fit, if they lead up to the first.
+  void extend_back(std::span<const OutlinePtr> older);
+
+  void clear() { outlines_.clear(); }
+
+  const std::deque<OutlinePtr>& outlines() const { return outlines_; }
+
+ private:
+  std::size_t capacity_;
+  wire::Settings settings_;
+  std::deque<OutlinePtr> outlines_;
+};
+
+}  // namespace comove::history
