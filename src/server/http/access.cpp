@@ -88,7 +88,7 @@ bool Access::is_own_origin(std::string_view origin, std::string_view authority) 
 std::vector<std::string_view> Access::secrets(const Request& request) const {
   std::vector<std::string_view> found;
   const auto collect = [&](Field field, char separator, std::string_view prefix) {
-    for (const std::string_view part : split(request[field], separator)) {
+    for (const std::string_view part : split(request, field, separator)) {
       if (iequals(part.substr(0, prefix.size()), prefix)) {
         found.push_back(part.substr(prefix.size()));
       }

@@ -42,6 +42,13 @@ Response preflight() {
   return response;
 }
 
+Response wrong_method(std::string_view path, std::string_view allowed) {
+  Response response =
+      error_response(Status::method_not_allowed, fmt::format("{} takes only {}", path, allowed));
+  response.set(Field::allow, allowed);
+  return response;
+}
+
 std::optional<Version> version_parameter(const Target& target, std::string_view name) {
   const auto number = target.number(name, 0, kMaxVersion);
   return number ? std::optional{to_version(*number)} : std::nullopt;
@@ -128,7 +135,7 @@ void Api::route(const Request& request, const Caller& caller) {
     return caller.respond(session(request));
   }
   if (request.method() != Verb::get && request.method() != Verb::head) {
-    throw Refusal(Status::method_not_allowed, "{} takes only GET", path);
+    return caller.respond(wrong_method(path, "GET, HEAD"));
   }
   if (!path.starts_with("/v1/")) {
     return caller.respond(asset(path));
@@ -215,7 +222,7 @@ history::Range Api::range_of(const Target& target, const std::string& view, int 
 
 Response Api::session(const Request& request) const {
   if (request.method() != Verb::post && request.method() != Verb::delete_) {
-    throw Refusal(Status::method_not_allowed, "/v1/session takes POST and DELETE");
+    return wrong_method("/v1/session", "POST, DELETE");
   }
   const UnixNanos now = env_.wall_clock();
   Response response;

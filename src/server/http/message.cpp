@@ -23,6 +23,9 @@ Response error_response(Status status, std::string_view reason) {
       fmt::format(R"({{"type":"error","reason":{}}})", screen::json_string(reason)), status);
   if (status == Status::unauthorized) {
     response.set(Field::www_authenticate, "Bearer");
+  } else if (status == Status::upgrade_required) {
+    response.set(Field::upgrade, "websocket");
+    response.set(Field::connection, "upgrade");
   } else if (status == Status::service_unavailable) {
     response.set(Field::retry_after, "1");
   }
@@ -34,9 +37,17 @@ std::vector<std::string_view> split(std::string_view text, char separator) {
   while (!text.empty()) {
     const std::string_view part = text.substr(0, text.find(separator));
     text.remove_prefix(std::min(part.size() + 1, text.size()));
-    if (const std::size_t first = part.find_first_not_of(' '); first != std::string_view::npos) {
-      parts.push_back(part.substr(first, part.find_last_not_of(' ') + 1 - first));
+    if (const std::size_t first = part.find_first_not_of(" \t"); first != std::string_view::npos) {
+      parts.push_back(part.substr(first, part.find_last_not_of(" \t") + 1 - first));
     }
+  }
+  return parts;
+}
+
+std::vector<std::string_view> split(const Request& request, Field field, char separator) {
+  std::vector<std::string_view> parts;
+  for (auto [line, end] = request.equal_range(field); line != end; ++line) {
+    std::ranges::copy(split(line->value(), separator), std::back_inserter(parts));
   }
   return parts;
 }

@@ -41,6 +41,8 @@ Response error_response(Status status, std::string_view reason);
 
 /// The parts of `text` between separators, without the spaces around them and without empty ones.
 std::vector<std::string_view> split(std::string_view text, char separator);
+/// The same for a list in a header, which may be spread over several lines.
+std::vector<std::string_view> split(const Request& request, Field field, char separator);
 
 /// A whole number from `low` to `high`. Throws Error, naming `what`, if the text is anything else.
 std::int64_t parse_number(std::string_view what, std::string_view text, std::int64_t low,

@@ -66,8 +66,11 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
   void write(Response response, bool keep_alive) {
     response_ = std::move(response);
+    response_.version(parser_->get().version());
     response_.keep_alive(keep_alive);
-    response_.prepare_payload();
+    if (response_.result() != Status::no_content) {
+      response_.prepare_payload();
+    }
     if (parser_->get().method() == Verb::head) {
       response_.body().clear();
     }

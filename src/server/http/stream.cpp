@@ -18,6 +18,8 @@ namespace websocket = boost::beast::websocket;
 constexpr std::size_t kMaxProbeBytes = 128;
 /// A screen that takes no bytes for this long, or has vanished, is dropped by the kernel.
 constexpr std::chrono::milliseconds kMaxStall = 2min;
+/// How long a screen has to hang up after the closing frames.
+constexpr std::chrono::seconds kMaxFarewell = 2s;
 
 void set_tcp_option(screen::Transport::Socket& socket, int option, int value) {
   ::setsockopt(socket.native_handle(), IPPROTO_TCP, option, &value, sizeof value);
@@ -42,7 +44,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
     socket.read_message_max(kMaxProbeBytes);
     socket.set_option(websocket::stream_base::timeout{
         .handshake_timeout = 10s, .idle_timeout = websocket::stream_base::none()});
-    const auto offered = split(request[Field::sec_websocket_protocol], ',');
+    const auto offered = split(request, Field::sec_websocket_protocol, ',');
     const bool agreed = std::ranges::count(offered, Access::kProtocol) > 0;
     socket.set_option(websocket::stream_base::decorator([agreed](websocket::response_type& answer) {
       answer.set(Field::server, "comove");
@@ -52,6 +54,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
     }));
     peer_->clear_deadline();
     socket.async_accept(request, then([this] {
+                          open_ = true;
                           read();
                           resume();
                         }));
@@ -68,7 +71,12 @@ class Stream : public std::enable_shared_from_this<Stream> {
   }
 
   void pump() {
-    if (busy_) {
+    // After a closing frame Beast waits for the peer's end with no timeout, and so would a write.
+    if (open_ && !peer_->websocket().is_open()) {
+      open_ = false;
+      peer_->set_deadline(kMaxFarewell);
+    }
+    if (busy_ || !open_) {
       return;
     }
     outgoing_ = subscription_->next();
@@ -95,8 +103,10 @@ class Stream : public std::enable_shared_from_this<Stream> {
   std::shared_ptr<Peer> peer_;
   std::shared_ptr<Publisher::Subscription> subscription_;
   std::optional<publisher::Outgoing> outgoing_;
-  boost::beast::flat_static_buffer<kMaxProbeBytes> incoming_;
-  bool busy_ = true;
+  /// Beast wants room for a byte even to read an empty last fragment.
+  boost::beast::flat_static_buffer<kMaxProbeBytes + 1> incoming_;
+  bool open_ = false;
+  bool busy_ = false;
 };
 
 }  // namespace

@@ -80,6 +80,19 @@ TEST(Access, ABrowserSignsInOnceAndCanReachEveryPublisher) {
   EXPECT_EQ(opened[Field::sec_websocket_protocol], "comove");
 }
 
+TEST(Access, SubprotocolsMayComeInSeveralHeaders) {
+  Site site{true};
+  const std::string ticket = "ticket." + Access{site.cluster}.ticket(site.now() + 1h);
+  for (const auto& offers : {std::array<std::string, 2>{"comove", ticket},
+                             std::array<std::string, 2>{ticket, "chat,\tcomove"}}) {
+    const Response opened =
+        site.get("/v1/stream", kUpgrade + header("Sec-WebSocket-Protocol", offers[0]) +
+                                   header("Sec-WebSocket-Protocol", offers[1]));
+    EXPECT_EQ(opened.result(), Status::switching_protocols);
+    EXPECT_EQ(opened[Field::sec_websocket_protocol], "comove");
+  }
+}
+
 TEST(Access, ATicketExpiresAndCannotBeExtended) {
   const Cluster cluster{.credentials = {.authority = "set", .view_token = "secret"}};
   const Access access{cluster};

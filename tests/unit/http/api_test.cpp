@@ -63,6 +63,18 @@ TEST_F(ApiTest, BadRequestsAreToldWhatIsWrong) {
   EXPECT_EQ(site.get("/v1/stream").result(), Status::upgrade_required);
 }
 
+TEST_F(ApiTest, AnswersHaveTheHeadersThatHttpRequires) {
+  const auto ask = [&](std::string_view line, std::string_view headers = {}) {
+    return site.send(fmt::format("{}\r\nHost: 127.0.0.1\r\n{}\r\n", line, headers));
+  };
+  EXPECT_EQ(ask("PUT /v1/latest HTTP/1.1")[Field::allow], "GET, HEAD");
+  EXPECT_EQ(ask("GET /v1/session HTTP/1.1")[Field::allow], "POST, DELETE");
+  EXPECT_EQ(ask("GET /v1/stream HTTP/1.1")[Field::upgrade], "websocket");
+  EXPECT_FALSE(ask("POST /v1/session HTTP/1.1").has_content_length());
+  // Without this, an HTTP/1.0 client waits for the connection to close.
+  EXPECT_EQ(ask("GET / HTTP/1.0", "Connection: keep-alive\r\n")[Field::connection], "keep-alive");
+}
+
 TEST_F(ApiTest, MalformedAndOversizedRequestsHarmNothing) {
   EXPECT_EQ(site.send("\x16\x03\x01 nonsense\r\n\r\n").result(), Status::bad_request);
   EXPECT_EQ(site.get("/", "Content-Length: 5\r\n\r\nabc").result(), Status::bad_request);

@@ -69,6 +69,25 @@ TEST_P(LimitsTest, StoppingClosesConnectionsThatHaveNotSpoken) {
 
 INSTANTIATE_TEST_SUITE_P(, LimitsTest, testing::Bool());
 
+TEST(Limits, AScreenThatSendsACloseFrameAndKeepsItsSocketLosesItsPlace) {
+  Site site{false, {.connections = 1}};
+  Transport lingering = ask(site, "/v1/stream", kUpgrade + "\r\n");
+  site.run_until([&] { return lingering.socket().available() > 0; });
+  const std::array<std::uint8_t, 6> masked_close{0x88, 0x80};
+  boost::asio::write(lingering.socket(), boost::asio::buffer(masked_close));
+  site.run_until([&] { return has_ended(lingering.socket()); });
+
+  const Instant give_up = site.env.now() + 20s;
+  const auto is_served = [&] {
+    try {
+      return site.get("/").result() == Status::ok;
+    } catch (const boost::system::system_error&) {
+      return false;
+    }
+  };
+  while (!is_served()) ASSERT_LT(site.env.now(), give_up);
+}
+
 TEST(Limits, HistoryQueriesBeyondTheCapsAreRefusedAndLiveOnesAreNot) {
   Site site{false};
   site.publish(to_version(1000));

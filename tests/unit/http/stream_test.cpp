@@ -80,6 +80,22 @@ TEST(Stream, AScreenThatStopsReadingIsToldWhatItMissedAndHoldsUpNobody) {
   EXPECT_EQ(reasons, "slow reader");
 }
 
+TEST(Stream, TheLongestProbeIsAnsweredWhenItComesInFragmentsAroundAPing) {
+  Site site{false};
+  screen::Transport transport = site.connect();
+  boost::beast::websocket::stream<screen::Transport::Socket&> screen{transport.socket()};
+  EXPECT_NO_THROW(site.meanwhile([&] {
+    screen.handshake("127.0.0.1", "/v1/stream");
+    screen.write_some(false, boost::asio::buffer(std::string(128, '?')));
+    screen.ping({});
+    screen.write_some(true, boost::asio::const_buffer{});
+    for (std::string text; text.find("time_ms") == std::string::npos;) {
+      auto buffer = boost::asio::dynamic_buffer(text);
+      screen.read(buffer);
+    }
+  }));
+}
+
 TEST(Stream, AClientLearnsThatItsTokenIsWrong) {
   Site site{true};
   Cluster stranger = site.cluster;
