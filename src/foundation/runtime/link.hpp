@@ -57,6 +57,10 @@ class Link {
   /// A longer incoming frame is refused.
   virtual void set_max_frame_bytes(std::size_t bytes) = 0;
 
+  /// The peer is not a node, so it may not hold up our thread: a frame that would be slow to parse
+  /// is refused, and a long run of frames is delivered in turns with other work.
+  virtual void expect_client() = 0;
+
   /// The other end, for logs.
   virtual std::string peer() const = 0;
 };

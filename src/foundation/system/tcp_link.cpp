@@ -21,6 +21,7 @@ using asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr Duration kLinger = 1s;
+constexpr Duration kClientTurn = 1ms;
 constexpr std::size_t kMaxFramesPerWrite = 64;
 // Callers are sent keepalives, so this is how long a vanished one holds its place.
 constexpr unsigned kCallerTimeoutMs = 20'000;
@@ -33,6 +34,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
       : reader(max_frame_bytes),
         metrics_(metrics),
         socket_(std::move(socket)),
+        resolver_(socket_.get_executor()),
         linger_(socket_.get_executor()) {
     if (tls != nullptr) tls_.emplace(socket_, *tls);
   }
@@ -40,10 +42,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void dial(const Address& address) {
     peer = to_string(address);
     if (tls_) tls_->set_verify_callback(asio::ssl::host_name_verification(address.host));
-    auto resolver = std::make_shared<tcp::resolver>(socket_.get_executor());
-    resolver->async_resolve(address.host, std::to_string(address.port),
+    resolver_.async_resolve(address.host, std::to_string(address.port),
                             tcp::resolver::numeric_service,
-                            unless_failed([this, resolver](const auto& endpoints) {
+                            unless_failed([this](const auto& endpoints) {
                               asio::async_connect(socket_, endpoints, unless_failed([this](auto&&) {
                                                     shake_hands(asio::ssl::stream_base::client);
                                                   }));
@@ -151,8 +152,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void deliver() {
+    const Instant turn_ends = std::chrono::steady_clock::now() + kClientTurn;
     try {
       while (state_ == State::kOpen && !paused_) {
+        // Nothing more is read meanwhile, so the peer's end cannot overtake its messages.
+        if (reader.expects_client() && std::chrono::steady_clock::now() > turn_ends) {
+          return soon([this] { deliver(); });
+        }
         auto message = reader.next();
         if (!message) break;
         metrics_.add("received_messages", 1);
@@ -210,6 +216,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (std::exchange(state_, State::kClosed) == State::kClosed) return;
     error_code ignored;
     socket_.close(ignored);  // NOLINT(bugprone-unused-return-value)
+    // Asio looks names up one at a time, so those of abandoned links would queue without bound.
+    resolver_.cancel();
     linger_.cancel();
     report(reason);
   }
@@ -222,6 +230,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Metrics& metrics_;
   tcp::socket socket_;
   std::optional<asio::ssl::stream<tcp::socket&>> tls_;
+  tcp::resolver resolver_;
   asio::steady_timer linger_;
   std::deque<wire::Frame> outbox_;
   std::size_t front_written_ = 0;
@@ -253,6 +262,7 @@ class TcpLink final : public Link {
   void set_max_frame_bytes(std::size_t bytes) override {
     connection_->reader.set_max_frame_bytes(bytes);
   }
+  void expect_client() override { connection_->reader.expect_client(); }
   std::string peer() const override { return connection_->peer; }
 
  private:

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "wire/client_frame.hpp"
 
 namespace comove::wire {
 namespace {
@@ -42,6 +43,7 @@ std::optional<Message> FrameReader::next() {
   }
   if (end_ - begin_ < kFrameHeaderBytes + size) return std::nullopt;
   begin_ += kFrameHeaderBytes + size;
+  if (expects_client_) check_client_frame({reinterpret_cast<const char*>(body), size});
   std::optional<Message> message(std::in_place);
   if (!message->ParseFromArray(body, static_cast<int>(size))) {
     throw Error("a frame of {} bytes is not a comove message", size);

@@ -16,6 +16,10 @@ class FrameReader {
 
   void set_max_frame_bytes(std::size_t bytes) { max_frame_bytes_ = bytes; }
 
+  /// From now on each frame must pass check_client_frame() before it is parsed.
+  void expect_client() { expects_client_ = true; }
+  bool expects_client() const { return expects_client_; }
+
   /// Where the next bytes go. Valid until the next call of space(); next() leaves it alone.
   std::span<char> space();
 
@@ -27,6 +31,7 @@ class FrameReader {
 
  private:
   std::size_t max_frame_bytes_;
+  bool expects_client_ = false;
   std::vector<char> buffer_;
   std::size_t begin_ = 0;
   std::size_t end_ = 0;

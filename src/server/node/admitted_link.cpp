@@ -35,6 +35,7 @@ class AdmittedLink final : public Link {
   std::uint64_t received_bytes() const override { return link_->received_bytes(); }
   void set_paused(bool paused) override { link_->set_paused(paused); }
   void set_max_frame_bytes(std::size_t bytes) override { link_->set_max_frame_bytes(bytes); }
+  void expect_client() override { link_->expect_client(); }
   std::string peer() const override { return link_->peer(); }
 
  private:

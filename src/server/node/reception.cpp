@@ -38,7 +38,8 @@ void check_token(const wire::Hello& hello, const Credentials& credentials) {
 }
 
 bool is_client(wire::Hello::Purpose purpose) {
-  return purpose == wire::Hello::FEED || purpose == wire::Hello::READ;
+  return purpose == wire::Hello::FEED || purpose == wire::Hello::READ ||
+         purpose == wire::Hello::STATUS || purpose == wire::Hello::CLOCK;
 }
 
 }  // namespace
@@ -73,6 +74,7 @@ void Reception::admit(std::uint64_t ticket, const wire::Message& first) {
     const wire::Hello& hello = first.hello();
     Handle seat = take_seat(hello);
     link = make_admitted_link(env_, std::move(link), std::move(seat));
+    if (is_client(hello.purpose())) link->expect_client();
     if (hello.purpose() == wire::Hello::STATUS) {
       wire::Message answer;
       *answer.mutable_status() = status();

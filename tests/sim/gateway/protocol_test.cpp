@@ -80,6 +80,20 @@ TEST_F(ProtocolTest, AMalformedBatchEndsOnlyItsOwnSessionAndStoresNothing) {
   rig.finish({&neighbour});
 }
 
+TEST_F(ProtocolTest, AFrameOfEmptyMessagesIsRefusedUnparsed) {
+  const auto link = rig.world.machine("a").connect({rig.leader(), 1});
+  std::string outcome;
+  link->set_handlers({{}, [&](std::string_view reason) { outcome = reason; }});
+  wire::Message message;
+  *message.mutable_hello() = rig.cluster.hello("raw", wire::Hello::FEED);
+  link->send(message);
+  for (int i = 0; i < 10'000; ++i) message.mutable_archive()->mutable_page()->add_results();
+  link->send(message);
+  rig.world.run_for(100ms);
+  EXPECT_THAT(outcome, HasSubstr("is not a Batch"));
+  rig.finish({&neighbour});
+}
+
 TEST_F(ProtocolTest, ReadersThatDoNotReadShareOneBoundOnMemory) {
   for (int i = 0; i < 16'000; ++i) neighbour.send(rig.world.true_time(), fmt::format("{:64}", i));
   rig.world.run_for(100ms);

@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "sim/world/world.hpp"
+#include "wire/client_frame.hpp"
 
 namespace comove::sim {
 namespace {
@@ -66,6 +67,7 @@ class Network::End : public std::enable_shared_from_this<End> {
   std::size_t waiting_bytes = 0;
   std::uint64_t received_bytes = 0;
   bool established = true;
+  bool expects_client = false;
   bool paused = false;
   bool closed = false;
 
@@ -96,6 +98,7 @@ class Network::End : public std::enable_shared_from_this<End> {
     if (message.has_refusal()) return end(std::string(kRefusedPrefix) + message.refusal().reason());
     try {
       if (size > max_frame_bytes) throw Error("a frame of {} bytes is over the limit", size);
+      if (expects_client) wire::check_client_frame(frame->substr(wire::kFrameHeaderBytes));
       if (const auto current = handlers; current && current->on_message)
         current->on_message(message);
     } catch (const Error& error) {
@@ -152,6 +155,7 @@ class Network::EndLink final : public Link {
   }
 
   void set_max_frame_bytes(std::size_t bytes) override { end_->max_frame_bytes = bytes; }
+  void expect_client() override { end_->expects_client = true; }
   std::string peer() const override { return end_->peer_host; }
 
  private:

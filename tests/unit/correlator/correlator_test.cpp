@@ -210,6 +210,7 @@ struct ClogLink : Link {
   std::uint64_t received_bytes() const override { return 0; }
   void set_paused(bool /*paused*/) override {}
   void set_max_frame_bytes(std::size_t /*bytes*/) override {}
+  void expect_client() override {}
   std::string peer() const override { return "clogged"; }
 
   std::size_t backlog = 0;

@@ -1,14 +1,34 @@
 #include "system/system_env.hpp"
 
+#include <dlfcn.h>
 #include <gmock/gmock.h>
+#include <netdb.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/write.hpp>
+#include <mutex>
 #include <thread>
 
 #include "base/error.hpp"
+
+namespace {
+
+std::mutex lookup_mutex;
+std::atomic<int> lookups;
+
+}  // namespace
+
+/// Stands in front of the C library's, so that a test can count lookups and hold them up.
+extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo* hints,
+                           addrinfo** found) {
+  const std::scoped_lock lock{lookup_mutex};
+  ++lookups;
+  return reinterpret_cast<decltype(&getaddrinfo)>(::dlsym(RTLD_NEXT, "getaddrinfo"))(name, service,
+                                                                                     hints, found);
+}
 
 namespace comove {
 namespace {
@@ -129,6 +149,48 @@ TEST_F(SystemEnvTest, ALinkThatIsPausedAfterAFailedWriteStillEnds) {
   socket.close();
   run_until([&] { return !server_end.empty(); });
   EXPECT_EQ(heard.size(), 3U);
+}
+
+TEST_F(SystemEnvTest, AClientsRunOfFramesLetsATimerInAndLosesNothing) {
+  std::size_t heard_by_timer = 0;
+  Handle timer;
+  on_message = [&](wire::Message&) {
+    server->expect_client();
+    heard.emplace_back();
+    if (!timer) timer = env.after(0s, [&] { heard_by_timer = heard.size(); });
+    std::this_thread::sleep_for(2ms);
+  };
+  std::string frames;
+  for (int i = 0; i < 50; ++i) frames += *wire::encode(text("x"));
+  tcp::socket socket(env.io());
+  socket.connect(endpoint);
+  boost::asio::write(socket, boost::asio::buffer(frames));
+  socket.close();
+  run_until([&] { return !server_end.empty(); });
+  EXPECT_EQ(heard.size(), 50U);
+  EXPECT_LT(heard_by_timer, 5U);
+}
+
+TEST_F(SystemEnvTest, AClientsFrameIsCheckedBeforeItIsParsed) {
+  on_message = [&](wire::Message&) { server->expect_client(); };
+  dial();
+  client->send(text("hello"));
+  client->send(text(std::string(10'000, 'x')));
+  run_until([&] { return !client_end.empty(); });
+  EXPECT_THAT(client_end, HasSubstr("is not a Batch"));
+}
+
+TEST_F(SystemEnvTest, TheNamesOfAbandonedLinksAreNotLookedUp) {
+  std::unique_lock name_server_is_down{lookup_mutex};
+  lookups = 0;
+  for (int i = 0; i < 20; ++i) dial();
+  client.reset();
+  const Instant past_linger = env.now() + 1500ms;
+  run_until([&] { return env.now() > past_linger; });
+  dial();
+  name_server_is_down.unlock();
+  run_until([&] { return server != nullptr; });
+  EXPECT_LE(lookups, 2);
 }
 
 TEST_F(SystemEnvTest, EntropyNeedsNoFile) {
