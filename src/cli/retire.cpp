@@ -18,8 +18,8 @@ struct Options {
 
 void run(const Options& options) {
   // As history, the new run sends no heartbeat, so it passes no version.
-  Feed(load_cluster(options.cluster), {.line = options.line, .history = true}, {}, kPatience)
-      .finish();
+  const FeedOptions line{.line = options.line, .history = true, .existing = true};
+  Feed(load_cluster(options.cluster), line, {}, kPatience).finish();
   fmt::print("Line {} is not waited for until a producer opens it again.\n", options.line);
 }
 

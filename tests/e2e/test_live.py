@@ -1,6 +1,7 @@
 """The main job on a running cluster, fed by the generator."""
 
 import io
+import re
 import time
 
 import pytest
@@ -113,6 +114,9 @@ def test_a_dead_line_is_named_until_it_is_retired(tmp_path):
     with LocalCluster(tmp_path, *FLAGS, "--line", "gone") as cluster:
         generate(cluster, "--history", 0)
         assert wait_for(cluster.latest)["missing_lines"] == ["gone"]
+        misspelt = cluster.run("retire", "goen", check=False)
+        assert misspelt.returncode != 0
+        assert re.search(r'no line "goen"; the lines are: \S+, gone$', misspelt.stderr.strip())
         cluster.run("retire", "gone")
         wait_for(lambda: (result := cluster.latest()) and not result["missing_lines"])
 

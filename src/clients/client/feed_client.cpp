@@ -177,6 +177,7 @@ void FeedClient::open_in(std::uint64_t term) {
   open.set_line(options_.line);
   open.set_run(run_);
   open.set_history(options_.history);
+  open.set_existing(options_.existing);
   open.set_term(term);
   open.set_resumes(resumes_);
   link_.leader().send(message);

@@ -26,6 +26,8 @@ struct FeedOptions {
   std::size_t max_unacked = 4'000'000;
   /// How long a quote may wait for others to share its batch.
   Duration linger = 2ms;
+  /// The run is refused unless the cluster has this line already.
+  bool existing = false;
 };
 
 /// One run of a feed line. Quotes are numbered from 1 in the order given, and each is stored once

@@ -292,7 +292,7 @@ TEST(Feed, HistoryLinesOfDifferentSpeedsAreMergedWithNoLateQuote) {
   rig.world.run_for(200ms);
   // More prices than the book may hold, so the fast line is pushed back.
   constexpr int kSymbols = 2000;
-  constexpr int kSeconds = Leader::kMaxOpenPrices / kSymbols + 200;
+  constexpr int kSeconds = Sealer::kMaxOpenPrices / kSymbols + 200;
   const UnixNanos start = rig.world.true_time() - 1h;
   for (int second = 0; second < kSeconds; ++second) {
     for (int i = 0; i < kSymbols; ++i) fast.send(start + second * 1s, std::to_string(i));
@@ -306,6 +306,37 @@ TEST(Feed, HistoryLinesOfDifferentSpeedsAreMergedWithNoLateQuote) {
   const Rig::Stored stored = rig.finish({&fast, &slow});
   EXPECT_EQ(stored.late, 0);
   EXPECT_EQ(std::ssize(stored.steps), kSeconds);
+}
+
+TEST(Feed, RunAfterRunCannotOverfillTheBookOrLeaveItStuck) {
+  Rig rig(1);
+  constexpr int kSymbols = 2000;
+  const UnixNanos start = rig.world.true_time() - 1h;
+  Producer& slow = rig.produce("slow", {.line = "slow", .history = true});
+  slow.quoting = false;
+  slow.send(start);
+  int second = 0;
+  std::uint64_t stored = 0;
+  Producer* run = nullptr;
+  for (int runs = 0; runs < 40; ++runs) {
+    run = &rig.produce(fmt::format("run{}", runs), {.line = "fast", .history = true});
+    run->quoting = false;
+    const int until = second + (runs == 0 ? Sealer::kMaxOpenPrices / kSymbols : 4);
+    for (; second < until; ++second) {
+      for (int i = 0; i < kSymbols; ++i) run->send(start + second * 1s, std::to_string(i));
+    }
+    rig.world.run_for(runs == 0 ? 2s : 50ms);
+    slow.send(start);
+    stored += run->client.acked();
+  }
+  EXPECT_GT(stored, Sealer::kMaxOpenPrices + kMaxBatchQuotes);
+  EXPECT_LE(stored, Sealer::kMaxOpenPrices + 2 * kMaxBatchQuotes + run->sent.size());
+
+  // No run that passed these windows is left, and the last is still held back.
+  slow.end();
+  run->end();
+  rig.world.run_for(Sealer::kHistoryPatience + 2s);
+  EXPECT_EQ(run->outcome, "ended");
 }
 
 }  // namespace

@@ -1,8 +1,10 @@
 #include "roles/gateway/leader.hpp"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/error.hpp"
@@ -23,6 +25,12 @@ constexpr Duration kClockRetry = 10ms;
       "line \"{}\" was opened by a newer run, which fences this one; two producers need "
       "two line names",
       line);
+}
+
+[[noreturn]] void throw_unknown(const std::string& line, const Ledger::Lines& lines) {
+  if (lines.empty()) throw Error("there is no line \"{}\", nor any other yet", line);
+  throw Error("there is no line \"{}\"; the lines are: {}", line,
+              fmt::join(std::views::keys(lines), ", "));
 }
 
 std::string too_far_ahead(UnixNanos time, UnixNanos clock) {
@@ -79,6 +87,7 @@ Leader::Session Leader::open(const wire::OpenLine& request) {
   }
   if (request.run() == 0) throw Error("a run must not be 0: draw a random number");
   const wire::LineState* line = ledger_.find_line(request.line());
+  if (line == nullptr && request.existing()) throw_unknown(request.line(), ledger_.lines());
   if (line == nullptr || line->run() != request.run()) {
     if (request.resumes() ||
         (line != nullptr && std::ranges::count(line->fenced_runs(), request.run()) > 0)) {
@@ -180,8 +189,12 @@ bool Leader::may_send(const Session& session) const {
   if (is_congested() || !clock_.latest()) return false;
   const PriceBook& book = ledger_.book();
   const wire::LineState* line = ledger_.find_line(session.line);
-  return book.open_prices() <= kMaxOpenPrices || line == nullptr ||
-         passed_version(*line, ledger_.settings()) < *book.first_open();
+  if (book.open_prices() <= Sealer::kMaxOpenPrices || line == nullptr) return true;
+  // Only its first batch shows whether a run is ahead. There is room for one from each line.
+  if (line->reached_ns() == 0) {
+    return book.open_prices() <= Sealer::kMaxOpenPrices + ledger_.lines().size() * kMaxBatchQuotes;
+  }
+  return passed_version(*line, ledger_.settings()) < *book.first_open();
 }
 
 void Leader::propose(wire::Result result) {

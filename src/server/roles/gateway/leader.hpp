@@ -25,8 +25,6 @@ class Leader {
  public:
   /// Producers are held back while the log has more than this to commit.
   static constexpr std::size_t kMaxPendingBytes = 8 << 20;
-  /// Lines that are ahead of the others are held back while the book has more than this.
-  static constexpr std::size_t kMaxOpenPrices = 1 << 20;
   /// How far after cluster time a quote or heartbeat may be stamped.
   static constexpr Duration kMaxLead = 1s;
 
@@ -56,8 +54,8 @@ class Leader {
     return appender_.release_quotes(index);
   }
 
-  /// Whether to read another batch from this line. A line that a seal waits for is never held back
-  /// for the sake of the book, so lines cannot deadlock.
+  /// Whether to read another batch from this line. A full book holds back the lines that are ahead,
+  /// and not those that a seal waits for, unless runs have been starting one after another.
   bool may_send(const Session& session) const;
 
   /// Logs the result if it follows the last one of its view, and otherwise ignores it.

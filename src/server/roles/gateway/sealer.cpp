@@ -77,7 +77,9 @@ Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clo
 /// Notes which lines have moved, and returns the newest version that any has passed.
 Version Sealer::observe_lines(const Ledger& ledger, Instant now) {
   std::erase_if(progress_, [&](const auto& entry) { return !ledger.find_line(entry.first); });
-  Version newest;
+  // The runs that filled a full book passed its first window, though they may since have gone.
+  const PriceBook& book = ledger.book();
+  Version newest = book.open_prices() > kMaxOpenPrices ? *book.first_open() : Version{};
   for (const auto& [name, line] : ledger.lines()) {
     Progress& progress = progress_[name];
     if (progress.run != line.run() || progress.through != line.through() ||
@@ -85,7 +87,7 @@ Version Sealer::observe_lines(const Ledger& ledger, Instant now) {
       progress = {line.run(), line.through(), line.reached_ns(), now, progress.back};
     }
     const Version passed = passed_version(line, ledger.settings());
-    if (passed >= ledger.book().sealed() && now <= back_by_) progress.back = true;
+    if (passed >= book.sealed() && now <= back_by_) progress.back = true;
     newest = std::max(newest, passed);
   }
   return newest;

@@ -24,6 +24,8 @@ class Sealer {
   static constexpr std::uint32_t kMissesTolerated = 2;
   /// An empty window that closed longer ago than this is sealed as part of a range.
   static constexpr Duration kLiveEmptyAge = 2s;
+  /// A book with more prices than this is full, and lines that are ahead are held back.
+  static constexpr std::size_t kMaxOpenPrices = 1 << 20;
 
   struct Seal {
     Version version;
