@@ -1,6 +1,7 @@
 import json
 import os
 import shutil
+import time
 
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
@@ -67,6 +68,10 @@ class Page:
         self.run = self.driver.execute_script
 
     def open(self, cluster, query="", state="live"):
+        """Waits out the feed's history first, since a page that sees it shows its skips."""
+        wait_for(cluster.latest)
+        serving = time.time()
+        wait_for(lambda: (result := cluster.latest()) and result["version"] > serving)
         self.driver.get(f"http://127.0.0.1:{cluster.port}/{query}")
         wait_for(lambda: self.state() == state and self.version())
 
