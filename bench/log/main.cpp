@@ -28,6 +28,7 @@ struct Options {
   std::uint16_t port = 11000;
   double megabytes_per_s = 25;
   std::size_t entry_bytes = 5500;
+  std::uint64_t segment_bytes = Config{}.segment_bytes;
   int seconds = 10;
   double fill_gigabytes = 0;
 };
@@ -48,7 +49,7 @@ class Loaded final : public Role, public Listener {
   Loaded(Env& env, Shared& shared, std::size_t rank)
       : env_(env),
         shared_(shared),
-        log_(ReplicatedLog::open(env, configure(shared.cluster, rank), *this)),
+        log_(ReplicatedLog::open(env, configure(shared, rank), *this)),
         reception_(env, shared.cluster, shared.cluster.nodes[rank], *this),
         feeder_(env.every(1ms, [this] { feed(); })),
         saver_(env.every(1s,
@@ -57,8 +58,10 @@ class Loaded final : public Role, public Listener {
   Status status() const { return log_->status(); }
 
  private:
-  static Config configure(const Cluster& cluster, std::size_t rank) {
-    Config config{.rank = rank, .cluster_id = cluster.id};
+  static Config configure(const Shared& shared, std::size_t rank) {
+    const Cluster& cluster = shared.cluster;
+    Config config{
+        .rank = rank, .cluster_id = cluster.id, .segment_bytes = shared.options.segment_bytes};
     config.hello = cluster.hello(cluster.nodes[rank].name, wire::Hello::REPLICA);
     for (const NodeSpec& node : cluster.nodes) config.replicas.push_back({node.name, node.address});
     return config;
@@ -234,6 +237,7 @@ int main(int argc, char** argv) try {
   app.add_option("--port", options.port, "The first of the loopback ports to use");
   app.add_option("--rate", options.megabytes_per_s, "The load in MB/s")->check(CLI::PositiveNumber);
   app.add_option("--entry-bytes", options.entry_bytes)->check(CLI::Range(1, 1 << 20));
+  app.add_option("--segment-bytes", options.segment_bytes, "Small ones stand in for a long log");
   app.add_option("--seconds", options.seconds, "How long the steady phase lasts");
   app.add_option("--fill", options.fill_gigabytes, "GB to write first, as fast as possible");
   CLI11_PARSE(app, argc, argv);

@@ -113,9 +113,9 @@ class FolderDisk final : public Disk {
   std::vector<std::string> list() override {
     std::vector<std::string> names;
     std::error_code error;
-    for (const auto& entry : fs::directory_iterator(path_, error)) {
-      if (std::error_code gone; entry.is_regular_file(gone))
-        names.push_back(entry.path().filename());
+    for (fs::directory_iterator entry(path_, error), end; entry != end; entry.increment(error)) {
+      if (std::error_code gone; entry->is_regular_file(gone))
+        names.push_back(entry->path().filename());
     }
     if (error) throw Error("cannot list {}: {}", path_.string(), error.message());
     std::ranges::sort(names);

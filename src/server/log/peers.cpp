@@ -67,4 +67,8 @@ void Peers::send(std::size_t peer, wire::LogMessage message) {
   }
 }
 
+void Peers::send_to_all(const wire::LogMessage& message) {
+  for (const std::size_t peer : ranks_) send(peer, message);
+}
+
 }  // namespace comove::log

@@ -38,6 +38,7 @@ class Peers {
 
   /// Dropped if the link is down, or has kMaxBacklogBytes waiting.
   void send(std::size_t peer, wire::LogMessage message);
+  void send_to_all(const wire::LogMessage& message);
   static constexpr std::size_t kMaxBacklogBytes = 64 << 20;
 
   bool is_open(std::size_t peer) const { return dialers_[peer]->is_open(); }

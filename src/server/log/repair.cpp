@@ -15,12 +15,19 @@ constexpr Duration kStartAskPeriod = 1s;
 constexpr std::size_t kCopyBytes = 4 << 20;
 constexpr std::size_t kFetchBytes = 512 << 10;
 constexpr std::size_t kMaxMisses = 20;
+/// A failed repair waits in proportion to what it wrote.
+constexpr std::uint64_t kMaxWastedBytesPerSecond = 128 << 10;
+constexpr Duration kMinRetryDelay = 1s;
+constexpr Duration kMaxRetryDelay = 10min;
 constexpr const char* kDraftName = "repair.new";
 
 }  // namespace
 
 Scrubber::Scrubber(Env& env, const Config& config, Store& store)
-    : env_(env), config_(config), store_(store) {
+    : env_(env),
+      config_(config),
+      store_(store),
+      small_files_timer_(env.every(kScrubRest, [this] { store_.scrub_small_files(); })) {
   rest(1s);
 }
 
@@ -29,7 +36,6 @@ void Scrubber::read_next() {
   next_ = std::max(next_, archive.base().index + 1);
   if (next_ > archive.last().index) {
     next_ = 0;
-    store_.scrub_small_files();
     return rest(kScrubRest);
   }
   const Index last = archive.find(next_)->last();
@@ -54,7 +60,9 @@ struct Repairer::Draft {
   std::unique_ptr<File> file;
   std::optional<SealedSegment> sealed;
 
-  void add(const Folder& folder, const Entries& entries, UnixNanos now) {
+  void add(const Folder& folder, const Entries& entries, UnixNanos now,
+           std::uint64_t reserve_bytes) {
+    folder.require_room(reserve_bytes);
     if (!file) {
       file = folder.disk().create(kDraftName);
       file->write(0, folder.header());
@@ -98,7 +106,9 @@ void Repairer::send_start(std::size_t peer, Index index) {
 }
 
 void Repairer::extend(Position start) {
-  if (draft_ || !lacks_history() || start < kOrigin || start.index >= store_.base().index) return;
+  if (draft_ || !lacks_history() || start < kOrigin || start.index >= store_.base().index ||
+      postponed_.contains(store_.base().index))
+    return;
   draft_ = std::make_shared<Draft>(
       Draft{{start, store_.base()}, start.index + 1, true, TableBuilder(store_.folder())});
   read_own();
@@ -113,7 +123,7 @@ void Repairer::ask_for_start() {
   next_start_ask_ = env_.now() + kStartAskPeriod;
   wire::LogMessage message;
   message.set_fetch_start(store_.base().index);
-  for (const std::size_t peer : peers_.ranks()) peers_.send(peer, message);
+  peers_.send_to_all(message);
 }
 
 void Repairer::receive(std::size_t peer, const wire::LogFetch& fetch) {
@@ -149,8 +159,7 @@ void Repairer::receive(wire::LogFetched& fetched) {
 
 void Repairer::check() {
   if (needs_peer_ && (peers_.ranks().empty() || ++misses_ > kMaxMisses)) {
-    needs_peer_ = false;
-    draft_.reset();
+    give_up();
   }
   if (needs_peer_) {
     wire::LogMessage message;
@@ -158,18 +167,31 @@ void Repairer::check() {
     message.mutable_fetch()->set_last(draft_->name.last->index);
     peers_.send(peers_.ranks()[next_peer_++ % peers_.ranks().size()], std::move(message));
   }
-  if (draft_) {
-    return;
+  if (!draft_) {
+    std::erase_if(postponed_, [this](const auto& until) { return until.second <= env_.now(); });
+    ask_for_start();
+    start_next();
   }
-  ask_for_start();
-  const auto& segments = store_.archive().segments();
-  const auto damaged = std::ranges::find_if(
-      segments, [this](const SealedSegment& s) { return s.damaged && s.last() > last_tried_; });
-  if (damaged == segments.end()) {
+}
+
+void Repairer::give_up() {
+  const auto draft = std::exchange(draft_, nullptr);
+  const Duration wasted = 1s * (draft->table.end() / kMaxWastedBytesPerSecond);
+  postponed_[draft->name.last->index] =
+      env_.now() + std::clamp(wasted, kMinRetryDelay, kMaxRetryDelay);
+  needs_peer_ = false;
+}
+
+void Repairer::start_next() {
+  const std::set<Index>& ends = store_.archive().damaged();
+  const auto next = std::find_if(ends.upper_bound(last_tried_), ends.end(),
+                                 [this](Index last) { return !postponed_.contains(last); });
+  if (next == ends.end()) {
     last_tried_ = 0;
     return;
   }
-  last_tried_ = damaged->last();
+  last_tried_ = *next;
+  const SealedSegment* damaged = store_.archive().find(*next);
   draft_ = std::make_shared<Draft>(
       Draft{damaged->name, damaged->first(), false, TableBuilder(store_.folder())});
   read_own();
@@ -194,16 +216,17 @@ void Repairer::write(Entries entries) {
   }
   draft_->next += entries.size();
   auto work = [draft = draft_, &folder = store_.folder(), entries = std::move(entries),
-               now = env_.wall_clock()] { draft->add(folder, entries, now); };
+               now = env_.wall_clock(),
+               reserve = config_.reserve_bytes] { draft->add(folder, entries, now, reserve); };
   attempt(store_.archive().upkeep_lane(), std::move(work), [this](const std::string& error) {
     if (error.empty() && draft_->next <= draft_->name.last->index) {
       return read_own();
     }
-    const auto draft = std::exchange(draft_, nullptr);
-    if (!error.empty() || !draft->sealed) {
-      spdlog::warn("log: cannot repair {} yet: {}", draft->name.text(), error);
-      return;
+    if (!error.empty() || !draft_->sealed) {
+      spdlog::warn("log: cannot repair {} yet: {}", draft_->name.text(), error);
+      return give_up();
     }
+    const auto draft = std::exchange(draft_, nullptr);
     spdlog::info("log: repaired {}", draft->name.text());
     env_.metrics().add("log_repairs", 1);
     if (!draft->extends) return store_.archive().repaired(*draft->sealed);

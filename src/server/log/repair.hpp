@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -24,6 +25,7 @@ class Scrubber {
   Store& store_;
   Index next_ = 0;
   Handle timer_;
+  Handle small_files_timer_;
 };
 
 /// Rewrites damaged segments, one at a time. It takes each entry from this replica if that copy is
@@ -46,6 +48,8 @@ class Repairer {
   struct Draft;
 
   void check();
+  void start_next();
+  void give_up();
   bool lacks_history() const;
   void ask_for_start();
   void read_own();
@@ -63,6 +67,8 @@ class Repairer {
   std::size_t misses_ = 0;
   std::size_t next_peer_ = 0;
   Index last_tried_ = 0;
+  /// Until when a failed repair is not tried again, by the last index of its segment.
+  std::map<Index, Instant> postponed_;
   Instant next_start_ask_{};
   Handle read_;
   std::vector<Handle> serving_;

@@ -107,8 +107,6 @@ class Log final : public ReplicatedLog {
   }
 
   Status status() const override {
-    const auto damaged =
-        std::ranges::count(store_.archive().segments(), true, &SealedSegment::damaged);
     return {.gated = !member_.has_rejoined(),
             .catching_up = catching_up_,
             .leading = told_reign_.has_value(),
@@ -119,7 +117,7 @@ class Log final : public ReplicatedLog {
             .applied = applier_.applied(),
             .committed = std::max(store_.committed(), member_.known_committed().value_or(0)),
             .disk_bytes = store_.disk_bytes(),
-            .damaged_segments = static_cast<std::size_t>(damaged),
+            .damaged_segments = store_.archive().damaged().size(),
             .disk_error = member_.disk_error()};
   }
 

@@ -113,9 +113,10 @@ TEST_F(Storage, ReadsRangesAndMarksWithinAByteBound) {
   EXPECT_EQ(marked.next, 31U);
   EXPECT_EQ(read_segment(folder, name, {2, 30, 1, "thirds", 61, 120}).next, 10U);
 
-  const SealedSegment segment = inspect_segment(folder, name);
-  EXPECT_TRUE(segment.may_hold({.stream = "thirds", .first_key = 300, .last_key = 400}));
-  EXPECT_FALSE(segment.may_hold({.stream = "thirds", .first_key = 301, .last_key = 400}));
+  KeyIndex keys;
+  keys.add(inspect_segment(folder, name));
+  EXPECT_EQ(keys.seek({.stream = "thirds", .first_key = 300, .last_key = 400}), 2U);
+  EXPECT_EQ(keys.seek({.stream = "thirds", .first_key = 301, .last_key = 400}), std::nullopt);
 }
 
 TEST_F(Storage, EveryFlippedBitOfASealedSegmentIsNoticedAndNoneIsReturned) {
@@ -191,6 +192,21 @@ TEST_F(Storage, AHeaderWhoseSyncFailedIsWrittenAgainAfterARestart) {
   TailFiles tail(folder, 1 << 20);
   tail.recover(kOrigin, list_segments(disk));
   tail.append(kOrigin, make_entries(2, 8, 1));
+  disk.lose_power();
+  EXPECT_EQ(recover().size(), 7U);
+}
+
+TEST_F(Storage, EntriesThatADeadProcessFailedToSyncAreWrittenAgain) {
+  write_open(make_entries(2, 4, 1));
+  std::string blocks;
+  for (const Entry& entry : make_entries(5, 8, 1)) put_block(blocks, *entry);
+  const auto file = disk.open(SegmentName{kOrigin}.text());
+  file->write(file->size(), blocks);
+  disk.faults.syncs_fail = true;
+  EXPECT_THROW(file->sync(), Error);
+  disk.faults = {};
+  disk.settle();
+  EXPECT_EQ(recover().size(), 7U);
   disk.lose_power();
   EXPECT_EQ(recover().size(), 7U);
 }

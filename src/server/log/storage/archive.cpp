@@ -42,8 +42,9 @@ const SealedSegment* Archive::find(Index index) const {
 }
 
 SealedSegment* Archive::find(const SegmentName& name) {
-  const auto found = std::ranges::find(segments_, name, &SealedSegment::name);
-  return found == segments_.end() ? nullptr : &*found;
+  const auto found =
+      std::ranges::lower_bound(segments_, name.last->index, {}, &SealedSegment::last);
+  return found != segments_.end() && found->name == name ? &*found : nullptr;
 }
 
 void Archive::read(Selection selection, std::function<void(SegmentRead)> done) {
@@ -56,8 +57,7 @@ void Archive::read(Selection selection, std::function<void(SegmentRead)> done) {
         *read = read_segment(folder_, name, selection);
       },
       [this, read, name = segment->name, done = std::move(done)] {
-        SealedSegment* damaged = read->damaged ? find(name) : nullptr;
-        if (damaged != nullptr && !std::exchange(damaged->damaged, true)) {
+        if (read->damaged && find(name) != nullptr && damaged_.insert(name.last->index).second) {
           spdlog::warn("log: {} is damaged", name.text());
         }
         done(std::move(*read));
@@ -111,23 +111,17 @@ void Archive::apply_retention(const Retention& retention, std::uint64_t other_by
   }
   const SegmentName name = segments_.front().name;
   base_ = *name.last;
-  bytes_ -= segments_.front().bytes;
+  discount(segments_.front());
   segments_.pop_front();
   removing_ = true;
   try_remove(name);
 }
 
 bool Archive::keeps_oldest(const wire::LogCheckpoint& checkpoint) const {
-  using Keys = std::numeric_limits<std::int64_t>;
-  const std::string& stream = checkpoint.keep_stream();
-  const Selection kept{
-      .stream = stream, .first_key = checkpoint.keep_key(), .last_key = Keys::max()};
-  if (stream.empty() || !segments_.front().may_hold(kept)) return false;
-  // If its own keys are unknown, they are still below those of any later segment.
-  const Selection older{.stream = stream, .first_key = Keys::min(), .last_key = kept.first_key};
-  return segments_.front().summary || std::ranges::none_of(segments_, [&](const SealedSegment& s) {
-           return s.summary && s.may_hold(older);
-         });
+  const Selection kept{.stream = checkpoint.keep_stream(),
+                       .first_key = checkpoint.keep_key(),
+                       .last_key = std::numeric_limits<std::int64_t>::max()};
+  return !kept.stream.empty() && keys_.seek(kept) == segments_.front().first();
 }
 
 void Archive::try_remove(const SegmentName& name) {
@@ -145,6 +139,8 @@ void Archive::try_remove(const SegmentName& name) {
 void Archive::forget(Position base, std::function<void()> done) {
   base_ = base;
   segments_.clear();
+  keys_ = {};
+  damaged_.clear();
   bytes_ = 0;
   sealing_.reset();
   seal_retry_.reset();
@@ -153,15 +149,16 @@ void Archive::forget(Position base, std::function<void()> done) {
 
 void Archive::repaired(SealedSegment segment) {
   if (SealedSegment* old = find(segment.name)) {
-    bytes_ = bytes_ - old->bytes + segment.bytes;
+    discount(*old);
     *old = std::move(segment);
+    count(*old);
   }
 }
 
 void Archive::prepend(SealedSegment segment) {
   if (segment.name.last != base_) return;
   base_ = segment.name.after;
-  bytes_ += segment.bytes;
+  count(segment);
   segments_.push_front(std::move(segment));
 }
 
@@ -169,8 +166,20 @@ void Archive::add(SealedSegment segment) {
   if (segment.damaged) {
     spdlog::warn("log: {} is damaged or missing", segment.name.text());
   }
-  bytes_ += segment.bytes;
+  count(segment);
   segments_.push_back(std::move(segment));
+}
+
+void Archive::count(const SealedSegment& segment) {
+  bytes_ += segment.bytes;
+  keys_.add(segment);
+  if (segment.damaged) damaged_.insert(segment.last());
+}
+
+void Archive::discount(const SealedSegment& segment) {
+  bytes_ -= segment.bytes;
+  keys_.remove(segment);
+  damaged_.erase(segment.last());
 }
 
 }  // namespace comove::log

@@ -5,8 +5,10 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
+#include "log/storage/key_index.hpp"
 #include "log/storage/segment.hpp"
 
 namespace comove::log {
@@ -22,7 +24,9 @@ class Archive {
   Position base() const { return base_; }
   Position last() const { return segments_.empty() ? base_ : *segments_.back().name.last; }
 
-  const std::deque<SealedSegment>& segments() const { return segments_; }
+  const KeyIndex& keys() const { return keys_; }
+  /// The last index of each segment that needs repair.
+  const std::set<Index>& damaged() const { return damaged_; }
   std::uint64_t bytes() const { return bytes_; }
 
   /// The segment that holds `index`, or null.
@@ -60,6 +64,9 @@ class Archive {
   };
 
   void add(SealedSegment segment);
+  /// Keep the totals and indexes in step with `segments_`.
+  void count(const SealedSegment& segment);
+  void discount(const SealedSegment& segment);
   bool keeps_oldest(const wire::LogCheckpoint& checkpoint) const;
   void try_seal();
   void try_remove(const SegmentName& name);
@@ -69,6 +76,8 @@ class Archive {
   const Folder& folder_;
   Position base_;
   std::deque<SealedSegment> segments_;
+  KeyIndex keys_;
+  std::set<Index> damaged_;
   std::uint64_t bytes_ = 0;
   std::shared_ptr<Sealing> sealing_;
   bool removing_ = false;

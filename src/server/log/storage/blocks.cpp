@@ -74,6 +74,13 @@ bool Folder::take_header(std::string_view& bytes, std::string_view name) const {
   return true;
 }
 
+void Folder::require_room(std::uint64_t reserve_bytes) const {
+  if (disk_.free_bytes() < reserve_bytes) {
+    throw Error("the disk is full (under {} MiB free): make room, or set a retention limit",
+                reserve_bytes >> 20);
+  }
+}
+
 void Folder::save(const std::string& name, const Stored& message) const {
   std::string bytes = header_;
   put_block(bytes, message, name);

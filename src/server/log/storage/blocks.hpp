@@ -41,6 +41,9 @@ class Folder {
   /// names another cluster or format.
   bool take_header(std::string_view& bytes, std::string_view name) const;
 
+  /// Throws Error if less than `reserve_bytes` is free.
+  void require_room(std::uint64_t reserve_bytes) const;
+
   /// Atomically and durably replaces a file of one message.
   void save(const std::string& name, const Stored& message) const;
 

@@ -57,15 +57,8 @@ Found Reader::select_cached(Selection selection) const {
 }
 
 std::optional<std::int64_t> Reader::first_key(std::string_view stream) const {
-  for (const SealedSegment& segment : store_.archive().segments()) {
-    if (!segment.summary) {
-      continue;
-    }
-    for (const auto& range : segment.summary->streams()) {
-      if (range.name() == stream) {
-        return range.first_key();
-      }
-    }
+  if (const auto key = store_.archive().keys().first_key(stream)) {
+    return key;
   }
   for (Index index = store_.archive().last().index + 1; index <= store_.committed(); ++index) {
     if (store_.entry(index)->stream() == stream) {
@@ -81,12 +74,11 @@ void Reader::advance(const std::shared_ptr<Query>& query) {
     return query->finish(true);  // Retention has overtaken the query: leave no hole in an answer.
   }
   rest.first = std::max(rest.first, store_.base().index + 1);
-  while (rest.first <= std::min(rest.last, store_.cache_base())) {
-    const SealedSegment& segment = *store_.archive().find(rest.first);
-    if (segment.may_hold(rest)) {
-      return rest.max_bytes == 0 ? query->finish(true) : read_archive(query);
-    }
-    rest.first = segment.last() + 1;
+  if (!rest.stream.empty() && rest.first <= store_.cache_base()) {
+    rest.first = store_.archive().keys().seek(rest).value_or(store_.archive().last().index + 1);
+  }
+  if (rest.first <= std::min(rest.last, store_.cache_base())) {
+    return rest.max_bytes == 0 ? query->finish(true) : read_archive(query);
   }
   Found cached = select_cached(rest);
   query->add(std::move(cached.entries));

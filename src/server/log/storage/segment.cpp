@@ -152,18 +152,13 @@ std::vector<SegmentName> list_segments(Disk& disk) {
 }
 
 void remove_segment(Disk& disk, const SegmentName& name) {
-  if (std::ranges::binary_search(disk.list(), name.text())) {
+  try {
     disk.remove(name.text());
+  } catch (const Error&) {
+    // Only now, as a long log is slow to list.
+    if (std::ranges::binary_search(disk.list(), name.text())) throw;
   }
   disk.sync_names();
-}
-
-bool SealedSegment::may_hold(const Selection& selection) const {
-  return selection.stream.empty() || !summary ||
-         std::ranges::any_of(summary->streams(), [&](const auto& stream) {
-           return stream.name() == selection.stream && stream.first_key() <= selection.last_key &&
-                  stream.last_key() >= selection.first_key;
-         });
 }
 
 TableBuilder::TableBuilder(const Folder& folder) : end_(folder.header().size()) {

@@ -38,11 +38,11 @@ struct SealedSegment {
   std::uint64_t bytes = 0;
   /// Empty if it could not be read.
   std::optional<wire::SegmentSummary> summary;
+  /// As found at start-up.
   bool damaged = false;
 
   Index first() const { return name.after.index + 1; }
   Index last() const { return name.last->index; }
-  bool may_hold(const Selection& selection) const;
 };
 
 /// Collects the table of a segment, entry by entry.

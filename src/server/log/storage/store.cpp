@@ -11,7 +11,6 @@ namespace comove::log {
 namespace {
 
 constexpr const char* kVoteFile = "vote";
-constexpr std::size_t kMaxBatchBytes = 8 << 20;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kRetentionPause = 2s;
 /// Freeing a whole segment's entries at once would hold up the node's thread.
@@ -126,7 +125,7 @@ void Store::flush() {
                                              .roll = roll,
                                              .after = position(stored_)});
   std::size_t bytes = 0;
-  for (writing_to_ = stored_; writing_to_ < last().index && bytes < kMaxBatchBytes;) {
+  for (writing_to_ = stored_; writing_to_ < last().index && bytes < TailFiles::kMaxBatchBytes;) {
     bytes += weight(*batch->entries.emplace_back(entry(++writing_to_)));
   }
   writing_since_ = env_.now();
@@ -179,10 +178,7 @@ void Store::write(Batch& batch) {
     tail_.roll(batch.after);
   }
   // The reserve leaves room to vote, to seal and to save the checkpoint that retention waits for.
-  if (folder_.disk().free_bytes() < config_.reserve_bytes) {
-    throw Error("the disk is full (under {} MiB free): make room, or set a retention limit",
-                config_.reserve_bytes >> 20);
-  }
+  folder_.require_room(config_.reserve_bytes);
   tail_.append(batch.after, batch.entries);
 }
 

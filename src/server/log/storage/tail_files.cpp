@@ -8,6 +8,17 @@
 #include "base/error.hpp"
 
 namespace comove::log {
+namespace {
+
+/// If an earlier process died after a failed sync, its last batch reads back but is not on disk,
+/// and no later sync would put it there.
+void rewrite_last_batch(File& file, const std::vector<std::uint64_t>& offsets) {
+  const std::uint64_t last_entry = offsets[offsets.size() - 2];
+  const std::uint64_t begin = last_entry - std::min(last_entry, TailFiles::kMaxBatchBytes);
+  file.write(begin, file.read(begin, offsets.back() - begin));
+}
+
+}  // namespace
 
 TailFiles::TailFiles(const Folder& folder, std::uint64_t segment_bytes)
     : folder_(folder), segment_bytes_(segment_bytes) {}
@@ -34,6 +45,7 @@ Entries TailFiles::recover(Position after, const std::vector<SegmentName>& names
       start(after);
       continue;
     }
+    rewrite_last_batch(*file, scan.offsets);
     trim(open_.emplace_back(Open{after, std::move(file), std::move(scan.offsets), true}));
     after = position_of(*scan.entries.back());
     entries.insert(entries.end(), scan.entries.begin(), scan.entries.end());

@@ -14,6 +14,9 @@ namespace comove::log {
 /// be repeated after a failure.
 class TailFiles {
  public:
+  /// The entries of one append(), but for the last, take up less than this.
+  static constexpr std::size_t kMaxBatchBytes = 8 << 20;
+
   TailFiles(const Folder& folder, std::uint64_t segment_bytes);
 
   /// Reads the entries that follow `after`, and makes them durable. Torn or damaged ones are

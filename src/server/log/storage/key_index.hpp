@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "log/storage/segment.hpp"
+
+namespace comove::log {
+
+/// Which sealed segments hold which keys of each stream. Keys rise with the index, so a lookup is a
+/// binary search however long the log is.
+class KeyIndex {
+ public:
+  void add(const SealedSegment& segment);
+  void remove(const SealedSegment& segment);
+
+  /// The first index, from `selection.first` on, in a segment that may hold its keys. A segment
+  /// whose summary is lost may hold any key between those of its neighbours.
+  std::optional<Index> seek(const Selection& selection) const;
+
+  /// The lowest key of `stream` that is known.
+  std::optional<std::int64_t> first_key(std::string_view stream) const;
+
+ private:
+  /// One stream's keys in one segment.
+  struct Span {
+    Index first = 0;
+    Index last = 0;
+    std::int64_t first_key = 0;
+    std::int64_t last_key = 0;
+  };
+
+  std::map<std::string, std::deque<Span>, std::less<>> streams_;
+  /// The segments without a summary: each one's first index, by its last.
+  std::map<Index, Index> unknown_;
+};
+
+}  // namespace comove::log
