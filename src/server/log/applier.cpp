@@ -41,6 +41,10 @@ void Applier::apply(const Entries& entries) {
     if (entry->index() != applied_ + 1) {
       continue;  // A checkpoint, or retention, came while it was being read.
     }
+    if (entry->barrier() && entry->key() != 0) {
+      failed_ = resting_ = true;  // It replaces a lost entry, which only a checkpoint covers.
+      return;
+    }
     ++applied_;
     failed_ = false;
     if (!entry->barrier()) {

@@ -20,7 +20,7 @@ class Applier {
 
   Index applied() const { return applied_; }
 
-  /// The next entry is damaged, or no longer retained.
+  /// The next entry is damaged, lost, or no longer retained.
   bool is_blocked() const { return failed_ || applied_ < store_.base().index; }
 
  private:

@@ -32,6 +32,10 @@ class Scenario : public testing::Test {
   }
   void TearDown() override { EXPECT_EQ(cluster->violation(), ""); }
   void run_for(Duration duration) const { cluster->world().run_for(duration); }
+  bool is_replaced_within(Duration limit) const {
+    return cluster->world().run_until([&] { return cluster->leader().value_or(leader) != leader; },
+                                      limit);
+  }
 
   std::unique_ptr<LogCluster> owner;
   LogCluster* cluster = nullptr;
@@ -71,21 +75,62 @@ TEST_F(Scenario, ALeaderWithAStalledDiskKeepsCommittingAndHandsOver) {
 
 TEST_F(Scenario, ASlowOrDistantLeaderHandsOverButOneAmongEqualsStays) {
   start(3);
-  const auto is_replaced = [&] { return cluster->leader().value_or(leader) != leader; };
   cluster->machine(leader).conditions.slowness = 3ms;
-  ASSERT_TRUE(cluster->world().run_until(is_replaced, 1s));
+  ASSERT_TRUE(is_replaced_within(1s));
   cluster->machine(leader).conditions = {};
   run_for(2s);
 
   leader = cluster->settle();
   cluster->network().conditions.extra_delay[LogCluster::host(leader)] = 50ms;
-  ASSERT_TRUE(cluster->world().run_until(is_replaced, 1s));
+  ASSERT_TRUE(is_replaced_within(1s));
   cluster->network().conditions = {};
   run_for(2s);
 
   leader = cluster->settle();
   cluster->network().conditions = {.min_delay = 20ms, .max_delay = 25ms};
-  EXPECT_FALSE(cluster->world().run_until(is_replaced, 10s));
+  EXPECT_FALSE(is_replaced_within(10s));
+}
+
+/// Runs with whichever replica leads made distant, and returns how often the lead changed.
+std::uint64_t delay_the_leader(LogCluster& cluster, Duration delay, Duration duration) {
+  const std::uint64_t term = cluster.status(0).term;
+  for (Duration spent{}; spent < duration; spent += 10ms) {
+    cluster.network().conditions = {};
+    if (const auto leader = cluster.leader()) {
+      cluster.network().conditions.extra_delay[LogCluster::host(*leader)] = delay;
+    }
+    cluster.world().run_for(10ms);
+  }
+  cluster.network().conditions = {};
+  return cluster.status(0).term - term;
+}
+
+TEST_F(Scenario, TheLeadStopsGoingRoundIfLeadingIsWhatMakesAReplicaSlow) {
+  start(5, Config{});
+  cluster->load_period = 50ms;
+  EXPECT_EQ(delay_the_leader(*cluster, 20ms, 70s), 7U);  // After 0, 1, 3, 7, 15, 31 and 63 s.
+
+  // The spacing is now a minute, but holds back neither a stalled leader nor a far slower one.
+  leader = cluster->settle();
+  cluster->machine(leader).conditions.lanes_stalled = true;
+  ASSERT_TRUE(is_replaced_within(1500ms));
+  cluster->machine(leader).conditions = {};
+  EXPECT_EQ(delay_the_leader(*cluster, 50ms, 2s), 0U);
+  leader = cluster->settle();
+  cluster->network().conditions.extra_delay[LogCluster::host(leader)] = 100ms;
+  EXPECT_TRUE(is_replaced_within(1500ms));
+}
+
+TEST_F(Scenario, SlowLeadersThatComeNowAndThenAreEachReplacedAtOnce) {
+  start(3, Config{});
+  cluster->load_period = 50ms;
+  for (int round = 0; round < 20; ++round) {
+    leader = cluster->settle();
+    cluster->network().conditions.extra_delay[LogCluster::host(leader)] = 50ms;
+    ASSERT_TRUE(is_replaced_within(1s)) << "round " << round;
+    cluster->network().conditions = {};
+    run_for(17s);
+  }
 }
 
 TEST_F(Scenario, FullDisksStopCommitsUntilThereIsRoom) {
@@ -144,6 +189,84 @@ TEST_F(Scenario, TheScrubRepairsEveryKindOfFile) {
   }
   EXPECT_EQ(cluster->status(follower).damaged_segments, 0U);
   EXPECT_TRUE(cluster->reads_everything(follower));
+}
+
+TEST_F(Scenario, TheVoteIsScrubbedThoughTheLogOutgrowsTheScrub) {
+  Config config = LogCluster::small_config();
+  config.scrub_bytes_per_s = 1000;
+  start(3, config);
+  const std::string vote = cluster->disk(follower).durable_image().at("vote");
+  cluster->disk(follower).flip_bit("vote", 200);
+  run_for(6s);
+  EXPECT_EQ(cluster->disk(follower).durable_image().at("vote"), vote);
+}
+
+TEST_F(Scenario, ARepairThatCannotSucceedDoesNotKeepTheDiskBusy) {
+  start(1, {.segment_bytes = 1 << 20, .cache_bytes = 0});
+  cluster->audit_share = 0;
+  cluster->load_period = 200us;
+  ASSERT_TRUE(
+      cluster->world().run_until([&] { return !cluster->sealed_segments(0).empty(); }, 20s));
+  cluster->load_period.reset();
+  cluster->disk(0).flip_bit(cluster->sealed_segments(0).front(), 8'000'000);
+  run_for(10s);
+  ASSERT_EQ(cluster->status(0).damaged_segments, 1U);
+  const std::uint64_t syncs = cluster->disk(0).syncs();
+  run_for(30s);
+  EXPECT_THAT(cluster->disk(0).syncs() - syncs, testing::AllOf(testing::Ge(1U), testing::Le(5U)));
+}
+
+TEST_F(Scenario, ARepairLeavesTheReserveAlone) {
+  start(3);
+  cluster->load_period.reset();
+  run_for(1s);
+  sim::Disk& disk = cluster->disk(follower);
+  disk.faults.capacity_bytes -= disk.free_bytes() - 3000;
+  disk.flip_bit(cluster->sealed_segments(follower).front(), 8000);
+  run_for(15s);
+  EXPECT_EQ(cluster->status(follower).damaged_segments, 1U);
+  EXPECT_THAT(disk.list(), testing::Not(testing::Contains("repair.new")));
+  disk.faults = {};
+  run_for(2s);
+  EXPECT_TRUE(cluster->reads_everything(follower));
+}
+
+TEST_F(Scenario, AnOldSegmentThatIsGoneDoesNotFailLookupsOfLaterKeys) {
+  start(1);
+  cluster->machine(0).kill();
+  cluster->disk(0).remove(cluster->sealed_segments(0)[1]);
+  cluster->machine(0).reboot();
+  cluster->settle();
+  ReadResult result;
+  const Handle read = cluster->log(0).read_marked("even", 250, 253, 1 << 20,
+                                                  [&](ReadResult r) { result = std::move(r); });
+  run_for(100ms);
+  EXPECT_EQ(result.error, "");
+  EXPECT_THAT(result.records, testing::ElementsAre(testing::Field(&Record::key, 250),
+                                                   testing::Field(&Record::key, 252)));
+}
+
+TEST_F(Scenario, ALogThatEndsBeforeItsCheckpointGoesOnFromTheCheckpoint) {
+  for (const std::size_t replicas : {1, 3}) {
+    start(replicas, Config{});
+    cluster->audit_share = 0;
+    sim::DiskImage backup = cluster->disk(leader).durable_image();
+    cluster->load_period = 200us;
+    ASSERT_TRUE(cluster->commits(5000, 10s));
+    cluster->load_period.reset();
+    run_for(1s);
+    backup["checkpoint"] = cluster->disk(leader).durable_image().at("checkpoint");
+    for (std::size_t rank = 0; rank < replicas; ++rank) {
+      cluster->machine(rank).lose_power();
+      cluster->disk(rank).restore(rank == leader ? backup : sim::DiskImage{});
+    }
+    for (std::size_t rank = 0; rank < replicas; ++rank) cluster->machine(rank).reboot();
+    leader = cluster->settle();
+    cluster->append(leader);
+    EXPECT_TRUE(cluster->commits(1, 1s)) << replicas << " replicas";
+    EXPECT_TRUE(cluster->converges(2s)) << replicas << " replicas";
+    EXPECT_EQ(cluster->violation(), "");
+  }
 }
 
 TEST_F(Scenario, ASegmentThatIsDamagedOnEveryReplicaIsPiecedTogether) {

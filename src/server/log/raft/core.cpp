@@ -213,10 +213,9 @@ void Core::receive(std::size_t peer, const wire::LogVote& vote) {
   const raft_update update = deliver(peer, message);
   if ((update.flags & RAFT_UPDATE_ENTRIES) != 0) {
     raft_free(update.entries.batch[0].batch);
-    wire::LogEntry barrier;
+    wire::LogEntry barrier = make_barrier();
     barrier.set_index(update.entries.index);
     barrier.set_term(term());
-    barrier.set_barrier(true);
     store_.put(share(std::move(barrier)));
   }
   send_all(update);
@@ -281,6 +280,15 @@ Index Core::submit(wire::LogEntry entry) {
   entry.set_term(term());
   store_.put(share(std::move(entry)));
   return store_.last().index;
+}
+
+wire::LogEntry Core::make_barrier() const {
+  wire::LogEntry barrier;
+  barrier.set_barrier(true);
+  if (const Index needed = store_.checkpoints().latest()->index(); needed > store_.last().index) {
+    barrier.set_key(static_cast<std::int64_t>(needed));
+  }
+  return barrier;
 }
 
 raft_update Core::deliver(std::size_t peer, raft_message& message) {

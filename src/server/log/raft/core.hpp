@@ -61,8 +61,10 @@ class Core {
 
   /// Gives `entry` its index and term, and returns the index.
   Index submit(wire::LogEntry entry);
+  Index submit_barrier() { return submit(make_barrier()); }
 
  private:
+  wire::LogEntry make_barrier() const;
   void skip_committed(wire::LogAppend& append) const;
   void take(std::size_t peer, wire::LogAppend& append);
   void install(std::size_t peer, const wire::LogAppend& append);

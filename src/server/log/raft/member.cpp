@@ -13,10 +13,8 @@ constexpr int kTicksPerPoll = 9;
 constexpr std::size_t kMaxHeldMessages = 64;
 /// A write that takes this long makes a replica unfit to lead.
 constexpr Duration kMaxWriteLag = 1s;
-/// The time between hand-overs that nobody asked for. It doubles while they keep coming, as they
-/// would if leading were itself what made a replica slow.
-constexpr Duration kMinHandoverSpacing = 1s;
-constexpr Duration kMaxHandoverSpacing = 64s;
+/// Barriers that replace lost entries are committed this many at a time.
+constexpr Index kMaxFillers = 4096;
 /// An unfit replica stands only if nobody else has won for this many election timeouts.
 constexpr int kUnfitPatience = 4;
 /// With this much in memory beyond the cache and a segment, a leader takes no more entries.
@@ -32,6 +30,7 @@ Member::Member(Env& env, const Config& config, Store& store, Reader& reader, Pee
       peers_(peers),
       boot_(env.entropy()),
       health_(env, config),
+      brake_(env, health_),
       gate_(config.replicas.size()),
       timer_(env, config),
       ballot_(config.replicas.size()),
@@ -119,14 +118,15 @@ void Member::review_leadership() {
   for (const auto& [peer, shipper] : shippers_) {
     if (shipper.is_at_base() && health_.recent(peer) != nullptr) store_.pause_retention();
   }
-  const Duration since = env_.now() - last_handover_;
-  if (since < (is_fit() ? handover_spacing_ : kMinHandoverSpacing) || !start_handover(is_fit()))
-    return;
-  last_handover_ = env_.now();
-  handover_spacing_ =
-      since > 2 * kMaxHandoverSpacing
-          ? kMinHandoverSpacing
-          : std::clamp(2 * handover_spacing_, kMinHandoverSpacing, kMaxHandoverSpacing);
+  if (!is_fit()) {
+    if (env_.now() >= next_unfit_handover_ && start_handover(false)) {
+      next_unfit_handover_ = env_.now() + HandoverBrake::kMinSpacing;
+    }
+  } else if (!brake_.holds() && start_handover(true)) {
+    wire::LogMessage message;
+    *message.mutable_slow_lead() = brake_.apply();
+    peers_.send_to_all(message);
+  }
 }
 
 bool Member::start_handover(bool only_to_quicker) {
@@ -169,9 +169,7 @@ void Member::poll(bool timed) {
   message.mutable_poll()->set_round(next_round_++);
   message.mutable_poll()->set_gated(gated_);
   if (timed) message.mutable_poll()->set_sent_ns(env_.now().time_since_epoch().count());
-  for (const std::size_t peer : peers_.ranks()) {
-    peers_.send(peer, message);
-  }
+  peers_.send_to_all(message);
 }
 
 void Member::answer(std::size_t peer, const wire::LogPoll& poll) {
@@ -245,6 +243,8 @@ void Member::take_part(std::size_t peer, wire::LogMessage& message) {
     invitation_.emplace(peer, message.invitation());
   } else if (message.has_resignation()) {
     timer_.lost(peer);
+  } else if (message.has_slow_lead()) {
+    brake_.hear(message.slow_lead());
   }
 }
 
@@ -304,9 +304,7 @@ void Member::settle() {
   timer_.lost(config_.rank);
   wire::LogMessage resignation;
   resignation.mutable_resignation();
-  for (const std::size_t peer : peers_.ranks()) {
-    peers_.send(peer, resignation);
-  }
+  peers_.send_to_all(resignation);
 }
 
 void Member::lead() {
@@ -324,9 +322,22 @@ void Member::lead() {
   if (handover_ || store_.cached_bytes() > max_cached) {
     reign_.reset();
   } else if (!reign_) {
-    wire::LogEntry barrier;
-    barrier.set_barrier(true);
-    reign_ = core_->submit(std::move(barrier));
+    begin_reign();
+  }
+}
+
+/// The log ends before its checkpoint if the only copy of its end was lost. Entries put there would
+/// never be applied, so barriers fill the gap first.
+void Member::begin_reign() {
+  const Index checkpoint = store_.checkpoints().latest()->index();
+  const Position last = store_.last();
+  if (last.index >= checkpoint) {
+    reign_ = core_->submit_barrier();
+  } else if (last.term != led_term_ || last.index == store_.committed()) {
+    const Index end = std::min(checkpoint, last.index + kMaxFillers);
+    spdlog::error("log: entries {} to {} are lost; going on from the checkpoint", last.index + 1,
+                  end);
+    while (store_.last().index < end) core_->submit_barrier();
   }
 }
 

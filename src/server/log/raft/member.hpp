@@ -12,6 +12,7 @@
 #include "log/raft/core.hpp"
 #include "log/raft/election_timer.hpp"
 #include "log/raft/gate.hpp"
+#include "log/raft/handover_brake.hpp"
 #include "log/raft/peer_health.hpp"
 #include "log/raft/shipper.hpp"
 
@@ -87,6 +88,7 @@ class Member {
   void send(std::size_t peer, wire::LogMessage message);
   void settle();
   void lead();
+  void begin_reign();
   bool is_leader() const { return core_ && core_->is_leader(); }
   bool is_fit() const;
   void review_leadership();
@@ -103,6 +105,7 @@ class Member {
   std::uint64_t next_round_ = 1;
   std::uint64_t wanted_round_ = 0;
   PeerHealth health_;
+  HandoverBrake brake_;
   Gate gate_;
   bool gated_ = true;
   bool has_rejoined_ = false;
@@ -125,8 +128,7 @@ class Member {
   std::map<std::size_t, Shipper> shippers_;
   std::optional<Index> reign_;
   std::optional<Handover> handover_;
-  Instant last_handover_{};
-  Duration handover_spacing_{};
+  Instant next_unfit_handover_{};
 };
 
 }  // namespace comove::log

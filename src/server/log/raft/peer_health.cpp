@@ -54,7 +54,11 @@ Duration PeerHealth::majority_round_trip(Case which) const {
 
 bool PeerHealth::is_far_quicker(std::size_t peer) const {
   const Duration theirs(recent(peer) != nullptr ? recent(peer)->round_trip_ns() : 0);
-  return theirs > Duration{} && (majority_round_trip(Case::kBest) - kMinGain) / kMinRatio > theirs;
+  return theirs > Duration{} && is_far_slower_than(theirs);
+}
+
+bool PeerHealth::is_far_slower_than(Duration round_trip) const {
+  return (majority_round_trip(Case::kBest) - kMinGain) / kMinRatio > round_trip;
 }
 
 std::string PeerHealth::majority_disk_error() const {

@@ -27,6 +27,7 @@ class PeerHealth {
   /// Whether `peer` at its worst reaches a majority so much sooner than we do at our best that it
   /// should lead instead.
   bool is_far_quicker(std::size_t peer) const;
+  bool is_far_slower_than(Duration round_trip) const;
 
   /// If a majority cannot store entries, why one of them cannot. Otherwise empty.
   std::string majority_disk_error() const;
