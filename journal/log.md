@@ -104,7 +104,8 @@ the same entries again. It costs up to one segment (64 MiB) of memory and a scan
   for silent, and waited behind the same queue for the successor's acknowledgement; so an overdue answer counts
   as a slow one, and the successor holds the invitation until its disk is ready. Then a network that slowed for
   everyone caused a hand-over, because our own figure was fresher than the peers'; so our best of three is
-  compared with their worst. If leading is itself what makes a replica slow, hand-overs space out from 1 s to 64 s.
+  compared with their worst. Leading can itself be what makes a replica slow: see
+  [when the lead goes round](lead-in-circles.md).
 
 ## Answers that were wrong without any entry being lost
 
@@ -159,8 +160,52 @@ time goes before a batch is read, probably in `gen`, which we did not profile. A
 sync. A longer linger in the producer would cut it, at the price of latency that `desk` has less of to spare.
 The leader still adds every quote to two price books, the tentative one and the committed one.
 
+## A second reading
+
+The code was read again beside libraft 0.22.1 and the rules of `fdatasync`, by someone who had not written it,
+with an eye to what takes weeks to show. Nothing new was found in the use of libraft or in the gate. These
+were found, and each has a test that fails without its fix.
+
+- **A checkpoint beyond the end of the log.** The random simulation damages only a minority, so some replica
+  always had the rest. But a single gateway with a flipped bit in its open segment has no such help, nor does a
+  cluster restored from one follower, which applies entries before its own disk has them. The leader then gave new
+  entries indexes that the checkpoint already covered, and never applied them. A real single gateway said that it
+  could take quotes, and acknowledged none of 200. In the simulator, refilled followers applied another history.
+  Discarding the checkpoint would seal the same versions twice, and is impossible after retention. So the leader
+  fills the gap with barriers that name the checkpoint, and a replica that meets one fetches that checkpoint.
+- **A failed sync, and then a dead process.** We cut off a batch whose sync fails, but the process may die
+  first, or the sync that fails may be the one at start-up. Linux reports the error once and marks the pages clean,
+  so the next start read entries that were on no disk. It now writes the last batch again, 8 MiB or so. Writing the
+  whole open segment would be simpler, at up to 64 MiB for each restart.
+- **Each lookup walked every segment, on the node's thread.** So did each status, and the repairer ten times a
+  second, and each removal listed the folder. Keys rise with the index, so `KeyIndex` bisects them.
+- **One lost summary failed every later lookup,** since a segment of unknown keys might hold any. With no peer to
+  repair from, that was for good. Its neighbours' keys now bound it.
+- **The vote and checkpoint were scrubbed only at the end of a pass,** and a log that grows faster than 8 MiB/s
+  has no such end. They have their own timer.
+- **A hopeless repair wrote without rest.** It copied the sound part of the segment, gave up, and began again
+  0.2 s later. It could also use up the reserve that votes need.
+
+| 100,000 segments of two entries, load 20 to 35 | before | after |
+|---|---|---|
+| Looking up one recent version | 12 to 15 ms | 0.07 ms |
+| `status()` | 0.12 ms | under 0.001 ms |
+| Listing the folder, for each removal | 64 to 78 ms | not done |
+| Memory for each segment, with two streams | 407 bytes | 475 bytes |
+| Start-up: syncing each file | 8.2 s | 8.0 s |
+| Start-up: reading their ends, cached / not | 1.1 s / not measured | 1.1 / 8.6 s |
+
+Those syncs are for a folder that was just copied from a backup. One `syncfs` would replace them, but it waits for
+every other program's writes to that file system, at every restart and however short the log. So they stay.
+
+`tests/operations/released` holds the folders of a cluster that release 0.1.0 wrote. Its market is from 2023, so
+that later quotes can follow it on any date.
+
 ## Not done
 
-- The scrub reads through the page cache, and skips the open segment.
+- The scrub reads through the page cache, and skips the open segment. It starts from the oldest segment at each
+  start, and never reaches the newest while the log grows faster than it reads.
+- If the newest sealed segment is missing at start-up, the open one is discarded too, since nothing proves that the
+  gap between them was committed.
 - A refill is not rate-limited. On a thin network it shares the leader's link with live traffic.
 - Membership is fixed: a replica can be replaced under its name, but three cannot become five.
