@@ -79,7 +79,7 @@ for three replicas and for five.
   votes, and a peer that is discarding its log. None broke it. This is a second argument, not a proof.
 - **Asio and Beast.** One read and one write at a time, buffers owned by their handlers, and closing during
   a handshake. Beast's wait for the peer's end after a closing frame has no timeout, but the next heartbeat
-  fails and closes the socket.
+  fails and closes the socket. (That last was wrong: see [network-edge.md](network-edge.md).)
 
 ## Left open
 
@@ -89,3 +89,5 @@ for three replicas and for five.
 - A 4 MiB frame of empty messages parses into two million objects before it is refused, on the gateway's
   one thread. A producer that repeats this can cause elections. This was not measured.
 - Before the first live seal, a producer that starts run after run can grow the open windows past their bound.
+
+The last two have since been measured and closed: see [network-edge.md](network-edge.md).

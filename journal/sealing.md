@@ -75,6 +75,7 @@ each, with two lines and the fault from 50 ms before the close to 12 ms after (`
 ## What is left open
 
 - A producer that can reach the followers but not the leader waits, since followers do not forward.
+  Since closed: it can ask a follower to forward.
 - A line that dies is named in every result until it is opened and ended. Forgetting it after a while
   would hide a lost feed, which is worse.
 - An instrument joins in the first version that it has a quote for, not when its symbol is logged.
