@@ -166,7 +166,7 @@ TEST_F(SystemEnvTest, AClientsRunOfFramesLetsATimerInAndLosesNothing) {
   socket.connect(endpoint);
   boost::asio::write(socket, boost::asio::buffer(frames));
   socket.close();
-  run_until([&] { return !server_end.empty(); });
+  run_until([&] { return !server_end.empty() && heard_by_timer > 0; });
   EXPECT_EQ(heard.size(), 50U);
   EXPECT_LT(heard_by_timer, 5U);
 }
