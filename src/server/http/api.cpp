@@ -107,8 +107,13 @@ Api::Api(Env& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publ
 }
 
 void Api::handle(const Request& request, Caller caller) {
-  const auto respond_to = [this, respond = caller.respond](std::string_view origin) {
-    return [this, respond, origin = std::string{origin}](Response response) {
+  const auto respond_to = [this, to = caller](std::string_view origin) {
+    return [this, respond = to.respond, has_room = to.has_room,
+            origin = std::string{origin}](Response response) {
+      if (has_room && !has_room(response.body().size())) {
+        response = error_response(Status::service_unavailable,
+                                  "too many long answers are waiting to be read; try again");
+      }
       add_headers(response, origin);
       respond(std::move(response));
     };

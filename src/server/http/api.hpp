@@ -20,6 +20,8 @@ class Api {
     /// Turns the connection into a WebSocket. It subscribes before it answers, and lets an Error
     /// from that pass.
     std::function<void(const std::string& view, std::optional<Version> after)> stream;
+    /// Whether there is room to hold an answer of this size until it is read. Empty means always.
+    std::function<bool(std::size_t bytes)> has_room;
   };
 
   Api(Env& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publisher);

@@ -20,17 +20,28 @@ namespace beast = boost::beast;
 using boost::system::error_code;
 using screen::Transport;
 
+/// An answer this short is never refused, and the kernel usually takes all of it at once.
+constexpr std::size_t kShortAnswerBytes = 64 << 10;
+
 /// Reads a connection's requests and answers them in turn.
 class Exchange : public std::enable_shared_from_this<Exchange> {
   auto then(auto step) { return peer_->then(shared_from_this(), step); }
 
  public:
-  Exchange(std::shared_ptr<Peer> peer, Api& api, Publisher& publisher, Duration patience)
-      : peer_(std::move(peer)), api_(api), publisher_(publisher), patience_(patience) {}
+  Exchange(std::shared_ptr<Peer> peer, Api& api, Publisher& publisher, Limits limits,
+           std::shared_ptr<std::size_t> unread_bytes)
+      : peer_(std::move(peer)),
+        api_(api),
+        publisher_(publisher),
+        limits_(limits),
+        unread_bytes_(std::move(unread_bytes)) {}
+  Exchange(const Exchange&) = delete;
+  Exchange& operator=(const Exchange&) = delete;
+  ~Exchange() { *unread_bytes_ -= response_.body().size(); }
 
   void read() {
     parser_.emplace().header_limit(Server::kMaxHeaderBytes);
-    peer_->set_deadline(patience_);
+    peer_->set_deadline(limits_.patience);
     beast::http::async_read(peer_->transport(), buffer_, *parser_,
                             [this, self = shared_from_this()](error_code error, std::size_t) {
                               if (peer_->is_open()) {
@@ -61,6 +72,11 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
                           .stream =
                               [&](const std::string& view, std::optional<Version> after) {
                                 start_stream(peer_, request, publisher_, view, after);
+                              },
+                          .has_room =
+                              [self](std::size_t bytes) {
+                                return bytes <= kShortAnswerBytes ||
+                                       *self->unread_bytes_ <= self->limits_.unread_bytes;
                               }});
   }
 
@@ -74,10 +90,11 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     if (parser_->get().method() == Verb::head) {
       response_.body().clear();
     }
-    peer_->set_deadline(patience_);
+    *unread_bytes_ += response_.body().size();
+    peer_->set_deadline(limits_.patience);
     beast::http::async_write(peer_->transport(), response_, then([this, keep_alive] {
-                               std::exchange(response_,
-                                             {});  // An idle connection keeps no large body.
+                               // An idle connection keeps no large body.
+                               *unread_bytes_ -= std::exchange(response_, {}).body().size();
                                keep_alive ? read() : peer_->close();
                              }));
   }
@@ -85,7 +102,9 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   std::shared_ptr<Peer> peer_;
   Api& api_;
   Publisher& publisher_;
-  Duration patience_;
+  Limits limits_;
+  /// In the `response_` of every exchange together.
+  std::shared_ptr<std::size_t> unread_bytes_;
   beast::flat_buffer buffer_{2 * Server::kMaxHeaderBytes};
   std::optional<beast::http::request_parser<beast::http::empty_body>> parser_;
   Response response_;
@@ -96,6 +115,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 struct Server::Parts {
   Api api;
   std::shared_ptr<Peer::Registry> peers = std::make_shared<Peer::Registry>();
+  std::shared_ptr<std::size_t> unread_bytes = std::make_shared<std::size_t>();
   std::optional<Handshakes> handshakes;
   Handle listener;
 };
@@ -107,7 +127,9 @@ Server::Server(SystemEnv& env, const Cluster& cluster, const NodeSpec& spec, Pub
             "a secured publisher has the cluster's key");
   const auto serve = [this, &publisher, limits](Transport transport) {
     auto peer = std::make_shared<Peer>(std::move(transport), parts_->peers);
-    std::make_shared<Exchange>(std::move(peer), parts_->api, publisher, limits.patience)->read();
+    std::make_shared<Exchange>(std::move(peer), parts_->api, publisher, limits,
+                               parts_->unread_bytes)
+        ->read();
   };
   if (env.server_tls() != nullptr) {
     parts_->handshakes.emplace(limits.patience, serve);

@@ -12,6 +12,8 @@ namespace comove::http {
 struct Limits {
   /// Further connections are closed at once. The limit on open files may lower this.
   std::size_t connections = 20'000;
+  /// While answers that are still being written hold more than this, long ones are refused.
+  std::size_t unread_bytes = 256 << 20;
   /// A connection is closed if a handshake, a request or an answer takes longer.
   Duration patience = 30s;
 };

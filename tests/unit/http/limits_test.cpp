@@ -88,6 +88,22 @@ TEST(Limits, AScreenThatSendsACloseFrameAndKeepsItsSocketLosesItsPlace) {
   while (!is_served()) ASSERT_LT(site.env.now(), give_up);
 }
 
+TEST(Limits, LongAnswersAreRefusedWhileTooMuchIsUnread) {
+  Site site{false, {.unread_bytes = 1 << 20}};
+  for (int version = 1000; version < 1060; ++version) site.publish(to_version(version), 5000);
+  // About 20 MB, which is more than the kernel holds.
+  Transport hoarder = ask(site, "/v1/results?from=1000&format=csv");
+  site.run_until([&] { return hoarder.socket().available() > 0; });
+  const auto long_answer = [&] { return site.get("/v1/results/1000?format=csv").result(); };
+  EXPECT_EQ(long_answer(), Status::service_unavailable);
+  EXPECT_EQ(site.get("/v1/cluster").result(), Status::ok);
+
+  hoarder.close();
+  EXPECT_EQ(site.get("/v1/cluster").result(), Status::ok);
+  // An answer that has been read holds nothing.
+  for (int again = 0; again < 10; ++again) EXPECT_EQ(long_answer(), Status::ok);
+}
+
 TEST(Limits, HistoryQueriesBeyondTheCapsAreRefusedAndLiveOnesAreNot) {
   Site site{false};
   site.publish(to_version(1000));
