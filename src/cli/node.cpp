@@ -15,7 +15,7 @@
 #include "node/reception.hpp"
 #include "roles/factory/make_role.hpp"
 #include "roles/publisher/publisher.hpp"
-#include "screen/open_files.hpp"
+#include "system/open_files.hpp"
 #include "system/system_env.hpp"
 
 namespace comove::cli {
@@ -40,7 +40,7 @@ void yield_to_other_roles(const Tuning& tuning) {
 /// Neither a crowd of callers nor the end of whatever reads our log may stop the node.
 void prepare_process() {
   constexpr std::size_t kSockets = Reception::kMaxStrangers + 2 * Reception::kMaxClients;
-  if (screen::reserve_sockets(kSockets) < kSockets) {
+  if (reserve_sockets(kSockets) < kSockets) {
     spdlog::warn("callers can use up the open files; raise the hard limit (ulimit -Hn) to 65536");
   }
   std::signal(SIGPIPE, SIG_IGN);

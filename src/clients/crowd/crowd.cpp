@@ -11,7 +11,7 @@
 #include "crowd/record_file.hpp"
 #include "runtime/cluster_clock.hpp"
 #include "screen/client.hpp"
-#include "screen/open_files.hpp"
+#include "system/open_files.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::crowd {
@@ -197,7 +197,7 @@ Span span_after(UnixNanos start, std::chrono::seconds duration, std::chrono::sec
 
 Outcome run(const Cluster& cluster, const Options& options) {
   if (const std::size_t sockets = options.screens * options.links;
-      screen::reserve_sockets(sockets) < sockets) {
+      reserve_sockets(sockets) < sockets) {
     throw Error("{} connections need more open files than `ulimit -Hn` allows", sockets);
   }
   Run run{cluster, options, chosen_publishers(cluster, options.publisher)};

@@ -10,7 +10,7 @@
 #include "http/handshakes.hpp"
 #include "http/peer.hpp"
 #include "http/stream.hpp"
-#include "screen/open_files.hpp"
+#include "system/open_files.hpp"
 #include "system/tcp_listener.hpp"
 
 namespace comove::http {
@@ -134,7 +134,7 @@ Server::Server(SystemEnv& env, const Cluster& cluster, const NodeSpec& spec, Pub
   if (env.server_tls() != nullptr) {
     parts_->handshakes.emplace(limits.patience, serve);
   }
-  const std::size_t most = screen::reserve_sockets(limits.connections);
+  const std::size_t most = reserve_sockets(limits.connections);
   const auto admit = [this, &env, serve, most](Transport::Socket socket) {
     std::optional<Handshakes>& handshakes = parts_->handshakes;
     if (parts_->peers->size() + (handshakes ? handshakes->pending() : 0) >= most) {

@@ -1,10 +1,10 @@
-#include "screen/open_files.hpp"
+#include "system/open_files.hpp"
 
 #include <sys/resource.h>
 
 #include <algorithm>
 
-namespace comove::screen {
+namespace comove {
 
 std::size_t reserve_sockets(std::size_t wanted) {
   constexpr rlim_t kOtherFiles = 256;
@@ -15,4 +15,4 @@ std::size_t reserve_sockets(std::size_t wanted) {
   return std::min<rlim_t>(wanted, limit.rlim_max - std::min(kOtherFiles, limit.rlim_max / 2));
 }
 
-}  // namespace comove::screen
+}  // namespace comove
