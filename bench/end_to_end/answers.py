@@ -74,7 +74,7 @@ def quality(comove: Comove, results: Results, plants: list[Json], count: int) ->
         span = ["--from", last - RUN + 1, "--to", last]
         return replay(comove, *span, "--stored-returns", "--effort", EFFORT, "--threads", 1)
 
-    with ThreadPoolExecutor(os.cpu_count()) as pool:
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         runs = list(pool.map(search_long, spread(results, count // RUN)))
     pairs = [(sizes(results[v]), sizes(run[v])) for run in runs for v in run if v in results]
     if pairs:

@@ -23,7 +23,7 @@ def add_options(parser: argparse.ArgumentParser, count: int) -> None:
     add = parser.add_argument
     add("--ranks", type=int, default=count, help="results to check rank by rank")
     add("--solver", default="", help="a command that proves a DIMACS graph's largest clique")
-    add("--jobs", type=int, default=os.cpu_count(), help="results to check at once")
+    add("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="results to check at once")
 
 
 def check_result(comove: Comove, result: Json, plants: list[Json], solver: str) -> list[Json]:
