@@ -25,9 +25,13 @@ def cluster(tmp_path_factory):
         yield running
 
 
-def get(cluster, node, path, token=None):
+def dial(cluster, node):
     tls = ssl.create_default_context(cadata=cluster.credential("authority.pem"))
-    connection = http.client.HTTPSConnection(node["host"], node["metrics_port"], context=tls)
+    return http.client.HTTPSConnection(node["host"], node["metrics_port"], context=tls)
+
+
+def get(cluster, node, path, token=None):
+    connection = dial(cluster, node)
     headers = {"Authorization": f"Bearer {cluster.credential(token)}"} if token else {}
     connection.request("GET", path, headers=headers)
     with connection.getresponse() as response:
@@ -45,6 +49,13 @@ def test_health_is_open_and_metrics_need_the_view_token(cluster):
         assert get(cluster, node, "/metrics")[0] == 401
         assert get(cluster, node, "/metrics", "feed.token")[0] == 401
         assert f'node="{node["name"]}"' in get(cluster, node, "/metrics", "view.token")[1]
+
+
+def test_the_metrics_port_names_the_method_that_it_allows(cluster):
+    connection = dial(cluster, cluster.nodes("judge")[0])
+    connection.request("DELETE", "/healthz")
+    with connection.getresponse() as response:
+        assert (response.status, response.getheader("Allow")) == (405, "GET")
 
 
 def test_a_producer_needs_only_the_feed_token(cluster, tmp_path):

@@ -108,7 +108,9 @@ class Server {
   Response answer(const Request& request) {
     const auto path = request.target().substr(0, request.target().find('?'));
     if (request.method() != http::verb::get) {
-      return respond(http::status::method_not_allowed, "use GET\n");
+      Response refusal = respond(http::status::method_not_allowed, "use GET\n");
+      refusal.set(http::field::allow, "GET");
+      return refusal;
     }
     if (path == "/healthz") return respond(http::status::ok, "ok\n");
     if (path == "/readyz") {
