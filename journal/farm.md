@@ -83,6 +83,7 @@ between the two runs, which is part of the gain.
 by side for 22 versions on 32 cores at a load of 95. The idle class was heard 5 times out of 88, the
 batch class at nice 5 was heard 32 times, and plain batch 59 times. Batch still never preempts a
 gateway when it wakes, so that is the default. Searchers that never rest stay in the idle class.
+That has a price in acknowledgements: see [searcher-priority.md](searcher-priority.md).
 
 Not built: a second round for late reports, merged in the idle part of the second. Once nearly all
 were on time it had nothing left to gain.
