@@ -36,7 +36,7 @@ install(DIRECTORY ${PROJECT_BINARY_DIR}/generated/ DESTINATION ${CMAKE_INSTALL_I
 install(DIRECTORY proto examples DESTINATION ${doc_dir} COMPONENT development)
 
 set(config_dir ${CMAKE_INSTALL_LIBDIR}/cmake/comove)
-write_basic_package_version_file(comove-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(comove-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(EXPORT comove NAMESPACE comove:: FILE comove-targets.cmake DESTINATION ${config_dir}
   COMPONENT development)
 install(FILES cmake/comove-config.cmake ${PROJECT_BINARY_DIR}/comove-config-version.cmake
