@@ -357,7 +357,7 @@ def fall_silent(seconds):
 
 def stop_reading(_, recorder):
     publishers = recorder.target.publishers[:1]
-    screen = recorder.open_screen("deaf", recorder.views[0], publishers, buffer_bytes=4096)
+    screen = recorder.open_screen("deaf", recorder.views[0], publishers, buffer_bytes=16384)
     time.sleep(1)
     screen.deaf = True
     time.sleep(HOLD_S)

@@ -5,7 +5,7 @@ import http.client
 import itertools
 import json
 import time
-from socket import SO_RCVBUF, SOL_SOCKET
+from socket import SO_RCVBUF, SOL_SOCKET, socket as Socket
 
 import websockets
 
@@ -31,17 +31,26 @@ class Screen:
             except (OSError, EOFError, websockets.WebSocketException):
                 await asyncio.sleep(0.1)
 
+    async def _narrow_socket(self, address):
+        """A buffer that shrinks after connecting drops packets, which are slow to come again."""
+        if not self._buffer_bytes:
+            return {}
+        raw = Socket()
+        raw.setsockopt(SOL_SOCKET, SO_RCVBUF, self._buffer_bytes)
+        raw.setblocking(False)
+        await asyncio.get_running_loop().sock_connect(raw, address)
+        return {"sock": raw, "server_hostname": address[0]}
+
     async def _visit(self, address):
         query = f"view={self._view}" + (f"&after={self._after}" if self._after else "")
         dialed = time.time()
         socket = await websockets.connect(
             f"{'wss' if self._target.tls else 'ws'}://{label(address)}/v1/stream?{query}",
             ssl=self._target.tls, extra_headers=self._target.headers, open_timeout=SILENCE_S,
-            ping_interval=None, max_size=None,
+            ping_interval=None, max_size=None, **await self._narrow_socket(address),
         )
         if self._buffer_bytes:
-            raw = socket.transport.get_extra_info("socket")
-            raw.setsockopt(SOL_SOCKET, SO_RCVBUF, self._buffer_bytes)
+            socket.transport.set_read_buffer_limits(self._buffer_bytes)  # TLS reads on up to this.
         self._note("connected", publisher=label(address))
         leave_at = time.monotonic() + (self._stay_s or float("inf"))
         was_deaf = False
