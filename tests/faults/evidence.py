@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import io
+import itertools
 import json
 import multiprocessing
 import os
@@ -11,6 +12,7 @@ import subprocess
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from decimal import Decimal
 
+import numpy as np
 import pandas as pd
 
 from faults.line import SECOND, SYMBOL_PREFIX
@@ -38,6 +40,15 @@ def collect(target, folder, note, settings, market, span):
             jobs.append(threads.submit(_history, target, note, view["name"], span, settings))
         for job in jobs:
             job.result()
+
+
+def collect_summaries(target, note, view, newest):
+    """What each publisher derives from the results up to a version that is known to be there."""
+    for address, name in itertools.product(target.publishers, ["sizes", "events"]):
+        with contextlib.closing(target.http(address, 60)) as connection:
+            path = f"/v1/{name}?view={view}&to={newest}"
+            status, body = target.get(connection, path)
+        note("summary", publisher=label(address), path=path, status=status, body=json.loads(body))
 
 
 def _replay(target, note, view, span):
@@ -80,8 +91,10 @@ def read_export(exported, generated, rules, note):
     header = exported.readline()
     generated.readline()
     tables, stored, difference = [], 0, None
-    for table, probes, load in _map_blocks(exported, header, rules):
+    for table, probes, load, cuts in _map_blocks(exported, header, rules):
         tables.append(table)
+        for is_load, due, version in cuts:
+            note("cut", is_load=bool(is_load), due=due, version=version)
         for row in probes:
             ts, symbol, bid, ask, version = row.decode().split(",")
             note("stored", symbol=symbol, ts=int(ts), bid=int(Decimal(bid) * SECOND),
@@ -113,4 +126,16 @@ def _digest_block(header, block, rules):
         probes.append(block[first:last])
         at = last + 1
     rows = VERSION_CELL.sub(b"\n", b"".join([*load, block[at:]]))
-    return read_closing_quotes(io.BytesIO(header + block), rules), probes, rows
+    closing_quotes = read_closing_quotes(io.BytesIO(header + block), rules)
+    return closing_quotes, probes, rows, _cuts(header + block, rules.step)
+
+
+def _cuts(text, step):
+    """Each run of rows that are alike in being the load's, and in their due and actual versions."""
+    table = pd.read_csv(io.BytesIO(text), usecols=["ts", "symbol", "version"],
+                        dtype={"symbol": "category"}, keep_default_na=False,
+                        na_values={"version": [""]})
+    is_load = ~table.symbol.cat.categories.str.startswith(SYMBOL_PREFIX)[table.symbol.cat.codes]
+    due = (table.ts // (step * SECOND) + 1) * step
+    rows = np.column_stack([is_load, due, table.version.fillna(0).astype(np.int64)])
+    return rows[np.diff(rows, axis=0, prepend=-1).any(1)].tolist()

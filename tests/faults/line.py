@@ -33,6 +33,7 @@ class Line:
 
     async def run(self):
         """Returns once the line has ended or was fenced."""
+        self._note("opened", symbol=self._symbol, line=self.name)
         links = [asyncio.create_task(self._keep_link(at)) for at in self._target.gateways]
         try:
             while not self._over:
@@ -47,7 +48,9 @@ class Line:
         now = time.time_ns()
         stamp = now - self.lag_ns
         ends = self.ends  # Read once: another thread may set it while a batch is being written.
-        if not ends:
+        if ends:
+            self._note("ending", symbol=self._symbol)
+        else:
             bid = 10_000 + random.randrange(20)
             self._quotes.append((stamp, bid))
             self._note("sent", symbol=self._symbol, number=len(self._quotes), ts=stamp,
@@ -124,7 +127,7 @@ class Line:
     def _on_receipt(self, body, message, answers_open):
         through = message.get(2, 0)
         ranges = [dict(wire.fields(value)) for field, value in wire.fields(body) if field == 4]
-        self._note("receipt", symbol=self._symbol, through=through,
+        self._note("receipt", symbol=self._symbol, through=through, ended=bool(message.get(5)),
                    owed=self._acked_at_open if answers_open else 0,
                    refusals=[[refused[1], refused[2]] for refused in ranges])
         self._acked, self._resumes = max(self._acked, through), True

@@ -4,12 +4,12 @@ import itertools
 import random
 from collections import Counter, defaultdict
 
-import numpy as np
-
-from faults import evidence
+from faults import evidence, naming
 from faults.line import SECOND
+from faults.sealing import Sealing
+from faults.sketch import Sketch
 from reference import Window
-from reference.returns import CLAMP, returns_from
+from reference.returns import returns_from
 
 LATE_S = 2
 REFUSED_AHEAD_S = 1
@@ -17,6 +17,8 @@ REFUSED_AHEAD_S = 1
 READING_S = 0.1
 # How long after its deadline a `stale` message may take to be written and read.
 STALE_NOTICE_S = 0.25
+MOST_UNREAD = 16
+KEPT_RESULTS = 64
 
 
 class Checker:
@@ -26,7 +28,6 @@ class Checker:
         self._record, self._faults, self._samples = record, faults, samples
         self._tolerance_s, self._step = tolerance_s, record.rules.step
         self._returns = returns_from(record.closing_quotes, record.rules)
-        self._column = {symbol: i for i, symbol in enumerate(self._returns.symbols)}
         self._live = defaultdict(set)
         for event in record.results("message", "latest"):
             self._live[event["view"], event["message"]["version"]].add(event["message"]["answer"])
@@ -36,11 +37,15 @@ class Checker:
         checks = {
             "durable": (self._load_is_stored, self._probes_are_stored),
             "replayable": (self._replay_agrees,),
-            "true": (self._groups_are_cliques, self._samples_are_exact),
-            "ordered": (self._screens_are_ordered, self._crowd_is_ordered),
+            "true": (self._results_are_right, self._groups_keep_their_names),
+            "sealed by the rules": (Sealing(self._record, self._tolerance_s).breaches,),
+            "ordered": (self._screens_are_ordered, self._crowd_is_ordered, self._skips_are_true),
             "timely or marked": (self._ages_are_honest, self._ages_cover_the_wait),
             "never stale in disguise": (self._latest_is_current, self._screens_are_told),
-            "one answer": (self._screens_agree, self._history_agrees, self._look_ups_agree),
+            "one answer": (
+                self._screens_agree, self._history_agrees, self._look_ups_agree,
+                self._summaries_agree,
+            ),
         }
         return {name: [b for check in some for b in check()] for name, some in checks.items()}
 
@@ -55,13 +60,11 @@ class Checker:
 
     def _probes_are_stored(self):
         events = self._record.events
-        acked, refused, acked_at = Counter(), set(), {}
+        refused, acked_at = set(), self._record.acknowledgements()
         for receipt in events["receipt"]:
             symbol, through = receipt["symbol"], receipt["through"]
             if through < receipt["owed"]:
                 yield f"{receipt['at']:.3f}: {symbol} went back from {receipt['owed']} to {through}"
-            acked_at |= {(symbol, n + 1): receipt["at"] for n in range(acked[symbol], through)}
-            acked[symbol] = max(acked[symbol], through)
             refused |= {(symbol, n) for a, b in receipt["refusals"] for n in range(a, b + 1)}
         if not acked_at:
             yield "no probe quote was acknowledged"
@@ -93,43 +96,32 @@ class Checker:
             if result["digest"] != (digest := replayed.get((view, version))):
                 yield f"{version} {view}: digest {result['digest']} replays as {digest}"
 
-    def _groups_are_cliques(self):
-        """Every result, in floating point, and only among each group's members."""
-        for name, version, result in self._live_results():
-            view = self._record.views[name]
-            if (result["view"], result["threshold"]) != (name, view.threshold):
+    def _results_are_right(self):
+        """Every result by its own groups' edges, and some by the whole graph."""
+        results, exact, jobs = list(self._live_results()), self._chosen_for_exactness(), []
+        for i, (name, version, result) in enumerate(results):
+            if (result["view"], result["step"]) != (name, self._step):
                 yield f"{version} {name}: the result is for another view"
-            units = self._unit_series(version, view)
-            for group in result["groups"]:
-                members = [self._column.get(symbol) for symbol in group["members"]]
-                series = None if None in members else units[:, members]
-                if series is None or not (series.T @ series).min() >= view.threshold - 1e-9:
-                    yield f"{version} {name}: group {group['id']} is not a clique"
+            is_short = len(result["groups"]) < self._record.rules.groups
+            jobs.append((self._record.views[name], result, is_short or i in exact))
+        shares = [jobs[k::evidence.WORKERS] for k in range(min(len(jobs), evidence.WORKERS))]
+        with evidence.workers() as pool:
+            for breaches in pool.map(_check_results, itertools.repeat(self._returns), shares):
+                yield from breaches
 
-    def _unit_series(self, version, view):
-        """Columns whose dot products are the view's correlations."""
-        size = self._record.rules.window
-        reach = range(size + view.horizon - 1)
-        steps = np.array([self._returns.at(version - k * self._step) for k in reach])
-        series = np.clip(sum(steps[k:k + size] for k in range(view.horizon)), -CLAMP, CLAMP)
-        series = series - series.mean(0)
-        market = series.sum(1)
-        if view.market_neutral and market.any():
-            series -= np.outer(market, market @ series / (market @ market))
-        return series / np.maximum(np.linalg.norm(series, axis=0), 1e-30)
-
-    def _samples_are_exact(self):
-        """The whole graph, for the first result after each fault's start and for random others."""
+    def _chosen_for_exactness(self):
+        """The places of the first result after each fault's start, and of random others."""
         results = list(self._live_results())
         chosen = set(random.Random(1).sample(range(len(results)), min(self._samples, len(results))))
         for fault, view in itertools.product(self._faults, self._record.views):
             later = (i for i, (of, v, _) in enumerate(results) if of == view and v > fault.start)
             chosen.update(itertools.islice(later, 1))
-        jobs = [(self._record.views[results[i][0]], results[i][2]) for i in sorted(chosen)]
-        shares = [jobs[k::evidence.WORKERS] for k in range(min(len(jobs), evidence.WORKERS))]
-        with evidence.workers() as pool:
-            for breaches in pool.map(_check_exactly, itertools.repeat(self._returns), shares):
-                yield from breaches
+        return chosen
+
+    def _groups_keep_their_names(self):
+        for view in self._record.views:
+            results = {v: result for of, v, result in self._live_results() if of == view}
+            yield from naming.breaches(results, self._step)
 
     def _screens_are_ordered(self):
         for name, events in self._record.screens().items():
@@ -156,6 +148,26 @@ class Checker:
             if unheard := sorted(set(self._record.versions()) - covered[screen]):
                 yield f"crowd screen {screen} heard nothing of {unheard}"
 
+    def _skips_are_true(self):
+        decided = {(result["view"], result["version"]) for result in self._record.answers.values()}
+        for event in [*self._record.events["message"], *self._crowd_events("skipped")]:
+            skip = event["message"].get("message", event["message"])
+            if skip["type"] != "skipped":
+                continue
+            versions = range(skip["from"], skip["to"] + 1, self._step)
+            has_result = any((event["view"], version) in decided for version in versions)
+            has_quotes = any(version in self._returns.by_version for version in versions)
+            steps_old = (event["at"] + self._tolerance_s - skip["from"]) / self._step
+            holds = {
+                "no quotes": not has_result and not has_quotes,
+                "pipeline behind": not has_result,
+                "slow reader": steps_old >= MOST_UNREAD or event["publisher"] is None,
+                "not kept": steps_old >= KEPT_RESULTS or event["publisher"] is None,
+                "changed publisher": event["publisher"] is None,
+            }
+            if not holds.get(skip["reason"]):
+                yield f"{event['at']:.3f}: {event['publisher']} gave a false reason in {skip}"
+
     def _may_be_held(self, event):
         """A bare client cannot blame the publisher for time spent on the way. Ours must notice."""
         return event.get("held") or event["publisher"] and any(
@@ -163,19 +175,19 @@ class Checker:
             for fault in self._faults
         )
 
-    def _crowd_results(self):
+    def _crowd_events(self, kind):
         """Its screens share threads, so after an outage their handshakes delay their reads."""
         outages = [fault for fault in self._faults if not fault.single]
         view = next(iter(self._record.views))
         for line in self._record.crowd:
-            if line["type"] == "result":
+            if line["type"] == kind:
                 at = line["arrival_ns"] / SECOND
                 held = any(fault.start <= at <= fault.end for fault in outages)
                 yield {"at": at, "publisher": line["publisher"], "view": view, "message": line,
                        "held": held}
 
     def _ages_are_honest(self):
-        for event in [*self._record.results("message", "latest"), *self._crowd_results()]:
+        for event in [*self._record.results("message", "latest"), *self._crowd_events("result")]:
             message = event["message"]
             version, late = message["version"], message["late"]
             who = f"{event['at']:.3f}: {version} from {event['publisher'] or event['screen']}"
@@ -197,7 +209,7 @@ class Checker:
             stated = result["stages_ms"]["decided"]
             decided_ms[view, version] = min(stated, decided_ms.get((view, version), stated))
         lacked_at = self._last_seen_lacking()
-        for event in [*self._record.results("message", "latest"), *self._crowd_results()]:
+        for event in [*self._record.results("message", "latest"), *self._crowd_events("result")]:
             version, age_ms = event["message"]["version"], event["message"]["age_ms"]
             key = event["view"], version
             moments = {
@@ -254,12 +266,6 @@ class Checker:
         for (view, version), names in self._live.items():
             if len(names) > 1:
                 yield f"{version} {view}: screens got {len(names)} different answers"
-        for event in self._record.events["message"]:
-            message = event["message"]
-            if message["type"] == "skipped" and message["reason"] == "no quotes":
-                for version in range(message["from"], message["to"] + 1, self._step):
-                    if (event["view"], version) in self._live:
-                        yield f"{version}: {event['screen']} was told that it has no quotes"
         hashes = defaultdict(set)
         for line in self._record.crowd:
             if line["type"] == "result":
@@ -288,6 +294,13 @@ class Checker:
                 yield (f"{event['at']:.3f}: {event['publisher']} answered {event['message']} "
                        f"for {event['version']} {event['view']}")
 
+    def _summaries_agree(self):
+        first = {}
+        for event in self._record.events["summary"]:
+            body = first.setdefault(event["path"], event["body"])
+            if event["status"] != 200 or event["body"] != body:
+                yield f"{event['publisher']} fails, or differs from the first, on {event['path']}"
+
 
 def _span(message):
     """The first and last version that a message covers, if any."""
@@ -297,11 +310,14 @@ def _span(message):
     return (message["version"], message["version"]) if kind == "result" else None
 
 
-def _check_exactly(returns, jobs):
+def _check_results(returns, jobs):
     breaches = []
-    for view, result in jobs:
+    for view, result, is_exact in jobs:
         try:
-            Window(returns, result["version"], view).check(result)
+            if is_exact:
+                Window(returns, result["version"], view).check(result)
+            else:
+                Sketch(returns, view, result).check(result)
         except (AssertionError, KeyError) as error:
             breaches.append(f"{result['version']} {result['view']}: {error}")
     return breaches

@@ -4,7 +4,7 @@ import hashlib
 import json
 import threading
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -100,6 +100,16 @@ class Record:
             event for kind in kinds for event in self.events[kind]
             if event["message"]["type"] == "result"
         ]
+
+    def acknowledgements(self):
+        """By symbol and number, when a small line's quote was first covered by a receipt."""
+        through, acked_at = Counter(), {}
+        for receipt in self.events["receipt"]:
+            symbol = receipt["symbol"]
+            numbers = range(through[symbol] + 1, receipt["through"] + 1)
+            acked_at |= {(symbol, number): receipt["at"] for number in numbers}
+            through[symbol] += len(numbers)
+        return acked_at
 
     def screens(self):
         """Each screen's connections and messages, in order."""

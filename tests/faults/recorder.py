@@ -14,6 +14,7 @@ from pathlib import Path
 from faults import evidence, screens
 from faults.line import Line
 from faults.record import Journal
+from faults.sealing import LOAD_LINE
 from faults.target import label
 from support import wait_for
 
@@ -75,7 +76,7 @@ class Recorder:
 
     def _start_load(self):
         self._market += ["--start", int(time.time())]
-        self.load = self._launch("gen", *self._market, "--line", "load", "--json")
+        self.load = self._launch("gen", *self._market, "--line", LOAD_LINE, "--json")
         for view in self.views:
             wait_for(lambda: self._is_live(view), 120)
 
@@ -158,3 +159,5 @@ class Recorder:
                   crowd=self._crowd_size, **{"from": self._from, "to": until})
         span = self._market[-1], int(time.time())
         evidence.collect(self.target, self._folder, self.note, self._settings, self._market, span)
+        for view, newest in list(self._journal.newest.items()):
+            evidence.collect_summaries(self.target, self.note, view, newest)

@@ -1,6 +1,5 @@
 """The verdict on a record: breaches of each promise, and what each fault cost."""
 
-import bisect
 import math
 from collections import defaultdict
 
@@ -56,16 +55,11 @@ def _delays(record):
 
 def _acknowledgements(record):
     """By version, the longest that a probe quote of that window waited for its receipt."""
-    receipts, waits, step = defaultdict(list), defaultdict(float), record.rules.step
-    for receipt in record.events["receipt"]:
-        run = receipts[receipt["symbol"]]
-        if not run or receipt["through"] > run[-1][0]:
-            run.append((receipt["through"], receipt["at"]))
+    acked_at, waits, step = record.acknowledgements(), defaultdict(float), record.rules.step
     for quote in record.events["sent"]:
-        run = receipts[quote["symbol"]]
-        if (i := bisect.bisect_left(run, (quote["number"],))) < len(run):
+        if at := acked_at.get((quote["symbol"], quote["number"])):
             version = (int(quote["at"]) // step + 1) * step
-            waits[version] = max(waits[version], run[i][1] - quote["at"])
+            waits[version] = max(waits[version], at - quote["at"])
     return waits
 
 

@@ -1,6 +1,7 @@
 """The checker passes a true record, and catches each way of falsifying it."""
 
 import copy
+import dataclasses
 import io
 
 import pytest
@@ -188,6 +189,181 @@ def hide_from_the_crowd_that_the_publisher_was_behind(record, since_s=-1):
     })
 
 
+def misstate(field, change):
+    def falsify(record):
+        holder = answer(record) if field in answer(record) else answer(record)["groups"][0]
+        holder[field] = change(holder[field])
+
+    falsify.__name__ = f"misstate_{field}"
+    return falsify
+
+
+def call_a_busy_member_quiet(record):
+    group = answer(record)["groups"][0]
+    group["quiet"] = group["members"][:1]
+
+
+def raise_min_size_above_a_group(record):
+    size = len(answer(record)["groups"][-1]["members"])
+    record.rules = dataclasses.replace(record.rules, min_size=size + 1)
+
+
+def list_a_group_twice(record):
+    groups = answer(record)["groups"]
+    groups[1] = groups[0] | {"id": 10**6, "since": middle(record)}
+
+
+def end_the_list_early(record):
+    answer(record)["groups"].pop()
+
+
+def rename_a_group(record):
+    answer(record)["groups"][0] |= {"id": 10**6, "since": middle(record)}
+
+
+def give_two_groups_one_id(record):
+    first, second, *_ = answer(record)["groups"]
+    second |= {"id": first["id"], "since": first["since"]}
+
+
+def swap_two_ids(record):
+    first, second, *_ = answer(record)["groups"]
+    for key in "id", "since":
+        first[key], second[key] = second[key], first[key]
+
+
+def backdate_a_new_group(record):
+    answer(record)["groups"][0] |= {"id": 10**6, "since": middle(record) - 1}
+
+
+def change_the_seal(record, version, missing=(), sealed_ms=5):
+    """The seal is as stated, and the result came after it."""
+    for event in record.results("message", "latest"):
+        if event["message"]["version"] == version:
+            event["at"] += sealed_ms / 1000
+            result = record.answers[event["message"]["answer"]]
+            result["missing_lines"], result["stages_ms"]["sealed"] = list(missing), sealed_ms
+
+
+def probe_row(record):
+    """The last stored quote of the probe that is stamped in the middle version's window."""
+    return [row for row in record.events["stored"] if row["ts"] < middle(record) * 10**9][-1]
+
+
+def delay_receipts(record, seconds):
+    for receipt in record.events["receipt"]:
+        receipt["at"] += seconds
+
+
+def count_a_quote_before_its_time(record):
+    record.events["cut"][0]["version"] -= 1
+
+
+def reopen_a_sealed_window(record):
+    record.events["cut"][:0] = [{"is_load": False, "due": 1, "version": middle(record)}]
+
+
+def seal_before_the_close(record):
+    change_the_seal(record, middle(record), sealed_ms=-100)
+
+
+def seal_after_the_result(record):
+    answer(record)["stages_ms"]["sealed"] = 60_000
+
+
+def give_up_on_a_line_at_once(record):
+    change_the_seal(record, middle(record) - 1)
+    change_the_seal(record, middle(record), ["load"], sealed_ms=100)
+
+
+def leave_out_the_load_unannounced(record):
+    change_the_seal(record, middle(record))
+    late = {"is_load": True, "due": middle(record), "version": middle(record) + 1}
+    record.events["cut"].append(late)
+
+
+def leave_out_an_acknowledged_quote(record):
+    probe_row(record)["version"] += 1
+    delay_receipts(record, -60)
+
+
+def leave_out_the_probe_unannounced(record):
+    change_the_seal(record, middle(record))
+    probe_row(record)["version"] += 1
+
+
+def count_a_quote_that_came_after_the_result(record):
+    row = probe_row(record)
+    row["version"] = middle(record)
+    next(quote for quote in record.events["sent"] if quote["ts"] == row["ts"])["at"] += 60
+
+
+def name_a_line_that_had_passed(record):
+    change_the_seal(record, middle(record), ["probe"], sealed_ms=60_000)
+
+
+def name_an_unknown_line(record):
+    change_the_seal(record, middle(record), ["stranger"], sealed_ms=250)
+
+
+def overlook_a_silent_line(record):
+    change_the_seal(record, middle(record))
+    del record.events["stored"][record.events["stored"].index(probe_row(record)):]
+    record.events["ending"].clear()
+
+
+def excuse_a_skip_with(reason, is_decided=True):
+    def falsify(record):
+        skip = {"type": "skipped", "from": middle(record), "to": middle(record), "reason": reason}
+        delivery(record).update(message=skip, at=middle(record) + 1)
+        if not is_decided:
+            skip["from"] = skip["to"] = int(record.closing_quotes.version.min())
+
+    falsify.__name__ = f"excuse_a_skip_with_{reason}"
+    return falsify
+
+
+def list_other_events_on_one_publisher(record):
+    record.events["summary"][-1]["body"] = {}
+
+
+# Each falsification, with words of the breach that it must cause.
+DETAILS = [
+    (leave_a_member_out, "could be extended"),
+    (add_a_stranger_to_a_group, "not a clique"),
+    (list_a_group_twice, "shares a member"),
+    (raise_min_size_above_a_group, "too small"),
+    (end_the_list_early, "a clique is left"),
+    (misstate("mean_correlation", lambda value: value + 0.02), "mean is"),
+    (misstate("return_bp", lambda value: value + 0.2), "return is"),
+    (misstate("warming_up", lambda value: not value), "the result says"),
+    (misstate("instruments", lambda value: value + 1), "the result says"),
+    (call_a_busy_member_quiet, "quiet members are"),
+    (misstate("since", lambda value: value - 1), "and was since"),
+    (rename_a_group, "is much the same"),
+    (give_two_groups_one_id, "share an id"),
+    (swap_two_ids, "none of its members"),
+    (backdate_a_new_group, "did not appear"),
+    (count_a_quote_before_its_time, "counts for"),
+    (reopen_a_sealed_window, "open"),
+    (seal_before_the_close, "was sealed at"),
+    (seal_after_the_result, "was sealed at"),
+    (give_up_on_a_line_at_once, "was sealed at"),
+    (leave_out_the_load_unannounced, "lacks quotes of the load"),
+    (leave_out_an_acknowledged_quote, "a seal that left it out"),
+    (leave_out_the_probe_unannounced, "and does not name probe"),
+    (count_a_quote_that_came_after_the_result, "before it was sent"),
+    (name_a_line_that_had_passed, "had passed it or ended"),
+    (name_an_unknown_line, "had never opened"),
+    (overlook_a_silent_line, "had not passed it"),
+    (excuse_a_skip_with("no quotes", is_decided=False), "false reason"),
+    *(
+        (excuse_a_skip_with(reason), "false reason") for reason in
+        ("no quotes", "pipeline behind", "slow reader", "not kept", "changed publisher", "whim")
+    ),
+    (list_other_events_on_one_publisher, "differs from the first"),
+]
+
 FALSIFICATIONS = {
     "durable": [
         lose_a_probe_quote, store_a_probe_quote_twice, invent_a_probe_quote,
@@ -223,6 +399,13 @@ def test_a_broken_promise_is_caught(record, promise, falsify):
     assert Checker(record, samples=0).breaches()[promise]
 
 
+@pytest.mark.parametrize(("falsify", "words"), DETAILS)
+def test_a_false_detail_is_named(record, falsify, words):
+    falsify(record)
+    breaches = Checker(record, samples=0).breaches()
+    assert [text for some in breaches.values() for text in some if words in text], breaches
+
+
 def breaches_of_timeliness_in_an_outage(record):
     outage = Fault("any", 0, record.run["to"] + 60, single=False, holds_messages=True)
     return Checker(record, [outage], samples=0).breaches()["timely or marked"]
@@ -244,9 +427,8 @@ def test_neither_slow_reading_nor_a_restart_makes_an_age_false(record):
     assert not breaches_of_timeliness_in_an_outage(record)
 
 
-@pytest.mark.parametrize("falsify", [leave_a_member_out, miscount_the_edges])
-def test_the_graph_after_a_fault_is_recomputed(record, falsify):
-    falsify(record)
+def test_the_graph_after_a_fault_is_recomputed(record):
+    miscount_the_edges(record)
     fault = Fault("any", middle(record) - 0.5, middle(record))
     assert Checker(record, [fault], samples=0).breaches()["true"]
 
@@ -275,5 +457,17 @@ def test_an_export_is_compared_with_what_was_sent(order):
     evidence.read_export(
         table(order, ",1"), table("ABCD", ""), Rules(), lambda _, **fields: notes.append(fields)
     )
-    assert notes[0]["count"] == len(order)
-    assert (notes[0]["difference"] is None) == (order == "ABC")
+    assert notes[-1]["count"] == len(order)
+    assert (notes[-1]["difference"] is None) == (order == "ABC")
+
+
+def test_an_export_shows_where_the_windows_were_cut():
+    rows = [(5, "A", 1), (6, "NA", 1), (7, "probe.1", 1), (8, "A", 2), (2 * 10**9, "A", "")]
+    text = "".join(f"{ts},{symbol},1.5,1.6,{version}\n" for ts, symbol, version in rows)
+    notes = []
+    evidence.read_export(
+        io.BytesIO(f"ts,symbol,bid,ask,version\n{text}".encode()), io.BytesIO(b"\n"), Rules(),
+        lambda kind, **fields: notes.append((kind, *fields.values())),
+    )
+    cuts = [note[1:] for note in notes if note[0] == "cut"]
+    assert cuts == [(True, 1, 1), (False, 1, 1), (True, 1, 2), (True, 3, 0)]

@@ -1,0 +1,173 @@
+"""Whether windows were cut as docs/protocol.md says, and results named the lines they lacked."""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from faults.line import SECOND
+
+LOAD_LINE = "load"
+
+
+@dataclass
+class Seal:
+    """What the results of one version say of it. Times are Unix seconds."""
+
+    at: float
+    missing: set
+    known_at: float  # When the first of them reached a client.
+
+
+@dataclass
+class Run:
+    """One run of a small line."""
+
+    line: str
+    opened: float
+    ending: float = math.inf  # When it first could have sent its end.
+    ended: float = math.inf  # When that was acknowledged.
+    quotes: list = field(default_factory=list)  # The stored ones, in the order of the log.
+
+
+@dataclass
+class Quote:
+    stamp_ns: int
+    version: float  # Infinite if it is not sealed.
+    sent: float
+    acked: float
+
+
+class Sealing:
+    def __init__(self, record, tolerance_s):
+        self._record, self._tolerance_s, self._step = record, tolerance_s, record.rules.step
+        settings = record.run["settings"]
+        self._grace_ns = settings["grace_ms"] * 10**6
+        self._max_wait_s = settings["max_wait_ms"] / 1000
+        self._seals, self._runs = _seals(record), _runs(record)
+
+    def breaches(self):
+        yield from self._quotes_follow_the_cuts()
+        yield from self._seals_wait()
+        yield from self._late_load_is_named()
+        for symbol, run in self._runs.items():
+            yield from self._quotes_count_when_due(symbol, run)
+        for version, seal in self._seals.items():
+            yield from self._lines_are_named(version, seal)
+
+    def _due(self, stamp_ns):
+        return (stamp_ns // (self._step * SECOND) + 1) * self._step
+
+    def _missed(self, due, version):
+        """The seals that a quote came too late for."""
+        return [(v, seal) for v, seal in self._seals.items() if due <= v < version] \
+            if version > due else []
+
+    def _quotes_follow_the_cuts(self):
+        """A late quote shows which version was open, and nothing after it may count earlier."""
+        first_open = 0
+        for cut in self._record.events["cut"]:
+            version = cut["version"] or math.inf
+            if version < max(cut["due"], first_open) or cut["version"] % self._step:
+                yield f"a quote due at {cut['due']} counts for {version}, with {first_open} open"
+            if cut["version"] > cut["due"]:
+                first_open = max(first_open, version)
+
+    def _seals_wait(self):
+        for version, seal in self._seals.items():
+            newly_missing = seal.missing - self._seals.get(version - self._step, seal).missing
+            earliest = version + (self._max_wait_s if newly_missing else 0)
+            if not earliest - self._tolerance_s <= seal.at <= seal.known_at + self._tolerance_s:
+                yield (f"{version} was sealed at {seal.at:.3f}, not between {earliest:.3f} "
+                       f"and its result at {seal.known_at:.3f}")
+        for result in self._record.answers.values():
+            seal = self._seals.get(result["version"])
+            if seal and set(result["missing_lines"]) != seal.missing:
+                yield f"{result['version']}: the results differ in their missing lines"
+
+    def _late_load_is_named(self):
+        """The generator sends in order of time, so it had passed no version that it missed."""
+        for cut in self._record.events["cut"]:
+            if cut["is_load"]:
+                for version, seal in self._missed(cut["due"], cut["version"] or math.inf):
+                    if LOAD_LINE not in seal.missing:
+                        yield f"{version} lacks quotes of the load, and does not name it"
+
+    def _quotes_count_when_due(self, symbol, run):
+        reached_ns = 0
+        for quote in run.quotes:
+            due, name = self._due(quote.stamp_ns), f"{symbol} at {quote.stamp_ns}"
+            missed = self._missed(due, quote.version)
+            sealed = max([due, *(seal.at for _, seal in missed)])
+            if quote.version > due and quote.acked < sealed - self._tolerance_s:
+                if missed or quote.version < math.inf:
+                    yield f"{name} was acknowledged before a seal that left it out"
+            if quote.version in self._seals and quote.sent > self._seals[quote.version].known_at:
+                yield f"{name} counts for a result that was out before it was sent"
+            for version, seal in missed:
+                was_open = run.quotes[0].version <= version
+                if was_open and not self._passes(reached_ns, version):
+                    if run.line not in seal.missing:
+                        yield f"{version} lacks {name}, and does not name {run.line}"
+            reached_ns = max(reached_ns, quote.stamp_ns)
+
+    def _passes(self, stamp_ns, version):
+        return stamp_ns >= version * SECOND + self._grace_ns
+
+    def _lines_are_named(self, version, seal):
+        lines = defaultdict(list)
+        for run in self._runs.values():
+            if run.opened < seal.known_at:
+                lines[run.line].append(run)
+        for line in seal.missing - {LOAD_LINE, *lines, *self._record.run["settings"]["lines"]}:
+            yield f"{version} names {line}, which had never opened"
+        for line, runs in lines.items():
+            if line in seal.missing and self._had_passed(runs[-1], version, seal):
+                yield f"{version} names {line}, which had passed it or ended"
+            if line not in seal.missing and self._cannot_have_passed(runs, version, seal):
+                yield f"{version} does not name {line}, which had not passed it"
+
+    def _had_passed(self, run, version, seal):
+        before = seal.at - self._tolerance_s
+        return run.ended < before or any(
+            quote.acked < before and self._passes(quote.stamp_ns, version) for quote in run.quotes
+        )
+
+    def _cannot_have_passed(self, runs, version, seal):
+        quotes = [quote for run in runs for quote in run.quotes]
+        return (
+            any(quote.version <= version for quote in quotes)
+            and all(run.ending > seal.known_at for run in runs)
+            and not any(
+                quote.sent < seal.known_at and self._passes(quote.stamp_ns, version)
+                for quote in quotes
+            )
+        )
+
+
+def _seals(record):
+    seals = {}
+    for event in sorted(record.results("message", "latest"), key=lambda event: event["at"]):
+        result = record.answers[event["message"]["answer"]]
+        at = result["version"] + result["stages_ms"]["sealed"] / 1000
+        seals.setdefault(result["version"], Seal(at, set(result["missing_lines"]), event["at"]))
+    return seals
+
+
+def _runs(record):
+    """By symbol, in the order of their opening."""
+    events = record.events
+    runs = {event["symbol"]: Run(event["line"], event["at"]) for event in events["opened"]}
+    for event in reversed(events["ending"]):
+        runs[event["symbol"]].ending = event["at"]
+    for event in reversed(events["receipt"]):
+        if event["ended"]:
+            runs[event["symbol"]].ended = event["at"]
+    acked_at = record.acknowledgements()
+    sent = {(quote["symbol"], quote["ts"]): quote for quote in events["sent"]}
+    for row in events["stored"]:
+        if quote := sent.get((row["symbol"], row["ts"])):
+            acked = acked_at.get((row["symbol"], quote["number"]), math.inf)
+            runs[row["symbol"]].quotes.append(
+                Quote(row["ts"], row["version"] or math.inf, quote["at"], acked)
+            )
+    return runs

@@ -1,0 +1,53 @@
+"""Judges all that a result says of its groups, at a small part of the cost of the whole graph."""
+
+import numpy as np
+
+from reference import Window
+
+ROUNDING = 1e-9
+FIRST_MEMBERS = 4
+
+
+class Sketch(Window):
+    """A window that knows, in floating point, only the edges that bear on one result's groups.
+
+    A pair that rounding could decide is settled in the result's favour. The edge count, the digest
+    and whether a clique is left need the whole graph, and are taken on trust.
+    """
+
+    def __init__(self, returns, view, result):
+        self._result = result
+        super().__init__(returns, result["version"], view)
+
+    def _find_edges(self):
+        units, size = self._unit_series(), len(self.column)
+        self.correlation, self.adjacent = np.zeros((size, size)), np.zeros((size, size), bool)
+        least = self.view.threshold
+        for group in self._result["groups"]:
+            members = [self.column[symbol] for symbol in group["members"]]
+            near = (units[members[:FIRST_MEMBERS]] @ units.T).min(0) >= least
+            others = np.union1d(members, np.flatnonzero(near))
+            pairs = np.ix_(members, others)
+            self.correlation[pairs] = units[members] @ units[others].T
+            margin = np.where(np.isin(others, members), -ROUNDING, ROUNDING)
+            self.adjacent[pairs] = self.correlation[pairs] >= least + margin
+        np.fill_diagonal(self.adjacent, False)
+
+    def _unit_series(self):
+        """Rows whose dot products are the view's correlations, or 0 where there can be no edge."""
+        series = self.series - self.series.mean(0)
+        market = series.sum(1)
+        if self.view.market_neutral and market.any():
+            series -= np.outer(market, market @ series / (market @ market))
+        series *= np.count_nonzero(self.steps, 0) >= self.rules.min_moves
+        return np.ascontiguousarray((series / np.maximum(np.linalg.norm(series, axis=0), 1e-30)).T)
+
+    @property
+    def edges(self):
+        return self._result["edges"]
+
+    def digest(self):
+        return self._result["digest"]
+
+    def has_clique(self, among, size):
+        return False
