@@ -31,6 +31,7 @@ def parse_options() -> argparse.Namespace:
     add("--searchers", type=int, help="for a cluster on this machine")
     add("--profile", default="desk")
     add("--seed", type=int, default=1)
+    add("--rate", type=int, help="quotes a second, in place of the profile's")
     add("--lines", type=int, default=1, help="feed lines that share the market")
     add("--seconds", type=int, default=60, help="windows to measure")
     add("--warm-up", type=int, default=10, help="seconds between the first result and measuring")
