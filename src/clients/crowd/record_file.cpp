@@ -13,7 +13,8 @@ RecordFile::RecordFile(std::filesystem::path path) : path_(std::move(path)), fil
 
 void RecordFile::append(std::string lines) {
   check();
-  if ((waiting_bytes_ += lines.size()) > kMaxWaitingBytes) {
+  waiting_bytes_ += lines.size();
+  if (waiting_bytes_ > kMaxWaitingBytes) {
     throw Error("the disk of {} cannot keep up with the record", path_.string());
   }
   boost::asio::post(writer_, [this, lines = std::move(lines)] {
