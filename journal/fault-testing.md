@@ -54,8 +54,8 @@ adds up to 90 ms and no write. A simulated test of it fails without the change.
 **Under overload the lead goes round in circles.** At a load of 60 to 125, runs had 23 to 52
 hand-overs to a gateway that "reaches the others much sooner"; at 25 to 55, six runs had three
 between them. Leading is itself what makes a starved gateway slow, and each gateway backs off on its
-own count. After some outages the feed had not caught up within a minute. How much of that is due to
-the hand-overs, and how much to the load, is not known: the run without them has not been made.
+own count. After some outages the feed had not caught up within a minute. That was the load, and not
+the hand-overs: [lead-in-circles.md](lead-in-circles.md) has the measurement and the cure.
 
 ## What we got wrong
 
@@ -94,6 +94,35 @@ Done by a model that wrote neither the system nor the tests, from the history of
   gate schedules were changed and keep their assertions; their mutants were not run again here.
   The log's audit now takes a disk's oldest segment, not the node's status, as proof of retention.
   That is a little more lenient, but also works for a node that is down.
-- **Neither checker judges** that a group is the largest, the preference for earlier members, `id`
+- **Neither checker then judged** that a group is the largest, the preference for earlier members, `id`
   and `since`, the exact `searchers` and `missing_lines`, when a window is sealed, or most skip
   reasons. Narrower tests cover most of these. None asserts that a gateway pushes back.
+
+## An audit of what was left unjudged
+
+A third model, which had written none of this, listed the promises afresh and compared them with the checker.
+
+| Gap | Now | Why this way |
+|---|---|---|
+| A group's figures, size and maximality were judged only on samples | Every result, by `Sketch` | Only members, and instruments linked to a group's first four, bear on these. It reuses the reference's own assertions on that part of the graph. A short list needs the whole graph, and gets it. |
+| `id` and `since` | `naming.py` | The docs do not fix the matching rule, so the check asks only what any fair rule gives: two groups that share over half of their union, one version apart, have one id. |
+| The export's `version`, the seal's time, `missing_lines` | `sealing.py` | A client never sees a seal, so each check is a proof by order. A late quote shows which window was open at that place in the log. A receipt before the seal shows that a line had passed, and a quote first sent after the result shows that it had not. What falls between is not judged, so slowness alone raises no alarm. |
+| Skip reasons | Each against the export and the results | `no quotes` was compared only with results that a screen had got. |
+
+All eight campaigns pass with these, and two of them also on two cores.
+
+**The deaf screen was still not deaf.** Its scenario failed on the first run, with no `slow reader`. Python's TLS layer
+reads 256 KiB ahead of a paused transport, which is 36 results; with the 16 that a publisher allows, that needs 52 s of
+deafness, and a quick campaign gives 48. Limiting that buffer alone failed too. The kernel's buffer had been shrunk after
+connecting, the stream stood still for 3 s once reading resumed, and the screen dialled again. With both at 16 KiB, the kernel's set
+before connecting, the notice comes after 7 results.
+
+**On real machines** (three and eight of four cores, `busy`, TLS, two views) five records held 835 million quotes and
+3,183 results, with no breach and no skip. The first record was judged before the new checks existed.
+
+- Earlier figures for eight machines, near 100 ms, were too kind. With the leader struck within 50 ms of a close, power
+  loss, pauses and cuts cost 200 to 290 ms there, as on three.
+- Five leaders were slowed in turn, 10 s apart, by 125 ms and 4% loss. Their worst results took 624, 713, 790, 840 and
+  896 ms. The first was replaced in half a second, and the last led for all of its 14 s: the
+  [brake on hand-overs](lead-in-circles.md) also counts those that helped. Short pauses, used to steer the lead, added to that count.
+- A leader cut from the clients alone held results for 2.5 s, until the load went through another gateway.
