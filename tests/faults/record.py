@@ -93,7 +93,7 @@ class Record:
     def versions(self):
         """Those that closed while every client was running."""
         step = self.rules.step
-        return range((int(self.run["from"]) // step + 1) * step, int(self.run["to"]), step)
+        return range((int(self.run["from"]) // step + 1) * step, int(self.run["to"]) + 1, step)
 
     def results(self, *kinds):
         return [
