@@ -60,6 +60,20 @@ hand-over or two early on, while the queues are still growing.
 
 5 s of probation was too short, as a fitful leader often lasted that long by luck. 30 s gained nothing over 15.
 
+## What the audit on real machines found in it
+
+C counted every hand-over, also those that had helped. Five leaders were given 125 ms of delay and 4% loss in turn,
+about 10 s apart. The first was replaced in 0.5 s, and the fifth led for all of its 14 s. The worst results were 624,
+713, 790, 840 and 896 ms: inside the bound, but only just. Our test of slow leaders "now and then" had put them 17 s
+apart, just beyond the probation. The logs showed a second cause. A leader that wakes from a pause finds itself slow
+and announces a hand-over, though another has long been elected, and that doubled the wait too.
+
+Time since the last hand-over was only a stand-in for the real question: did leading make it slow? That can be
+observed. The successor now looks at its predecessor once, after 2 s. If that is still 3 times slower as a follower,
+or silent, the wait is dropped for all. Looking only once matters: under overload some moment would always pass
+the test. An announcement from an old term is ignored. Two simulated tests failed before these changes, and the
+count under steady overload is unchanged.
+
 ## What remains
 
 Under lasting overload the lead still moves every 64 s. If a machine turns slow by itself during that time, and by

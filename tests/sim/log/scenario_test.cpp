@@ -133,6 +133,32 @@ TEST_F(Scenario, SlowLeadersThatComeNowAndThenAreEachReplacedAtOnce) {
   }
 }
 
+TEST_F(Scenario, HandOversThatHelpedDoNotDelayTheNext) {
+  start(5, Config{});
+  cluster->load_period = 50ms;
+  for (int round = 0; round < 10; ++round) {
+    leader = cluster->settle();
+    cluster->network().conditions.extra_delay[LogCluster::host(leader)] = 50ms;
+    ASSERT_TRUE(is_replaced_within(1500ms)) << "round " << round;
+    run_for(4s);
+    cluster->network().conditions = {};
+    run_for(2s);
+  }
+}
+
+TEST_F(Scenario, PausedLeadersDoNotDelayAHandOver) {
+  start(5, Config{});
+  cluster->load_period = 50ms;
+  for (int round = 0; round < 20; ++round) {
+    leader = cluster->settle();
+    cluster->machine(leader).pause(250ms + round * 15ms);
+    run_for(4s);
+  }
+  leader = cluster->settle();
+  cluster->network().conditions.extra_delay[LogCluster::host(leader)] = 50ms;
+  EXPECT_TRUE(is_replaced_within(1500ms));
+}
+
 TEST_F(Scenario, FullDisksStopCommitsUntilThereIsRoom) {
   start(3);
   for (const std::size_t rank : {follower, (follower + 1) % 3}) {

@@ -122,11 +122,18 @@ void Member::review_leadership() {
     if (env_.now() >= next_unfit_handover_ && start_handover(false)) {
       next_unfit_handover_ = env_.now() + HandoverBrake::kMinSpacing;
     }
+  } else if (brake_.release_if_vindicated()) {
+    announce({});
   } else if (!brake_.holds() && start_handover(true)) {
-    wire::LogMessage message;
-    *message.mutable_slow_lead() = brake_.apply();
-    peers_.send_to_all(message);
+    announce(brake_.apply());
   }
+}
+
+void Member::announce(wire::LogSlowLead lead) {
+  lead.set_term(led_term_);
+  wire::LogMessage message;
+  *message.mutable_slow_lead() = std::move(lead);
+  peers_.send_to_all(message);
 }
 
 bool Member::start_handover(bool only_to_quicker) {
@@ -243,8 +250,8 @@ void Member::take_part(std::size_t peer, wire::LogMessage& message) {
     invitation_.emplace(peer, message.invitation());
   } else if (message.has_resignation()) {
     timer_.lost(peer);
-  } else if (message.has_slow_lead()) {
-    brake_.hear(message.slow_lead());
+  } else if (message.has_slow_lead() && message.slow_lead().term() == core_->term()) {
+    brake_.hear(peer, message.slow_lead());
   }
 }
 

@@ -92,6 +92,7 @@ class Member {
   bool is_leader() const { return core_ && core_->is_leader(); }
   bool is_fit() const;
   void review_leadership();
+  void announce(wire::LogSlowLead lead);
   /// False if no follower can take over, or none that is far quicker where that is asked.
   bool start_handover(bool only_to_quicker);
 

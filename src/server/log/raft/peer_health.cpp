@@ -15,6 +15,8 @@ constexpr int kMinRatio = 3;
 /// Generous, because answers reach a slow leader late.
 constexpr int kSilentTimeouts = 6;
 
+bool far_exceeds(Duration slow, Duration quick) { return (slow - kMinGain) / kMinRatio > quick; }
+
 }  // namespace
 
 PeerHealth::PeerHealth(Env& env, const Config& config)
@@ -58,7 +60,12 @@ bool PeerHealth::is_far_quicker(std::size_t peer) const {
 }
 
 bool PeerHealth::is_far_slower_than(Duration round_trip) const {
-  return (majority_round_trip(Case::kBest) - kMinGain) / kMinRatio > round_trip;
+  return far_exceeds(majority_round_trip(Case::kBest), round_trip);
+}
+
+bool PeerHealth::is_far_slower(std::size_t peer) const {
+  const wire::LogAnswer* answer = recent(peer);
+  return answer == nullptr || far_exceeds(Duration(answer->round_trip_ns()), round_trip());
 }
 
 std::string PeerHealth::majority_disk_error() const {

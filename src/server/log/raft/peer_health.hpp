@@ -28,6 +28,8 @@ class PeerHealth {
   /// should lead instead.
   bool is_far_quicker(std::size_t peer) const;
   bool is_far_slower_than(Duration round_trip) const;
+  /// Whether `peer` is silent, or reaches a majority far later than we do.
+  bool is_far_slower(std::size_t peer) const;
 
   /// If a majority cannot store entries, why one of them cannot. Otherwise empty.
   std::string majority_disk_error() const;
