@@ -44,7 +44,7 @@ wire::Result draft_result(GroupStatistics& statistics, const Graph& graph, std::
   result.set_digest(digest(window, graph_hash));
   *result.mutable_missing_lines() = step.missing_lines();
   result.set_notice(complete ? window.notice() : kUnprovenNotice);
-  result.set_empty_until(empty_until(step));
+  if (const auto empty = EmptyRun::before(step)) empty->write_to(result);
   result.set_sealed_at_ns(step.sealed_at_ns());
   for (const Clique& group : search.groups()) {
     invariant(graph.is_clique(group), "a chosen group is a clique");
@@ -53,9 +53,14 @@ wire::Result draft_result(GroupStatistics& statistics, const Graph& graph, std::
   return result;
 }
 
-std::int64_t empty_until(const wire::Step& step) {
-  const std::int64_t before = step.version() - step.settings().step_s();
-  return step.previous() != 0 && step.previous() < before ? before : 0;
+std::optional<EmptyRun> EmptyRun::before(const wire::Step& step) {
+  const EmptyRun run{step.previous(), step.version() - step.settings().step_s()};
+  return run.after != 0 && run.after < run.until ? std::optional(run) : std::nullopt;
+}
+
+void EmptyRun::write_to(wire::Result& result) const {
+  result.set_empty_after(after);
+  result.set_empty_until(until);
 }
 
 Groups groups_of(const wire::Result& result, const Symbols& symbols) {

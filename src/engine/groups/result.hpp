@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "comove/result.pb.h"
 #include "correlation/statistics.hpp"
@@ -13,8 +14,15 @@ namespace comove {
 wire::Result draft_result(GroupStatistics& statistics, const Graph& graph, std::uint64_t graph_hash,
                           RankedSearch& search);
 
-/// The last of the empty versions just before `step`, or 0 if there is none.
-std::int64_t empty_until(const wire::Step& step);
+/// The versions between two steps, which had no quotes.
+struct EmptyRun {
+  std::int64_t after = 0;
+  std::int64_t until = 0;
+
+  /// Empty if `step` follows straight on from the one before.
+  static std::optional<EmptyRun> before(const wire::Step& step);
+  void write_to(wire::Result& result) const;
+};
 
 /// A result's groups as vertices. Members that `symbols` does not name are left out.
 Groups groups_of(const wire::Result& result, const Symbols& symbols);

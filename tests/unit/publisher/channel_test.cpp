@@ -14,11 +14,12 @@ using screen::Message;
 /// A channel with a step of 10 s, whose results come on time.
 class ChannelTest : public testing::Test {
  protected:
-  void add(std::int64_t version, std::int64_t empty_until = 0) {
+  void add(std::int64_t version, std::int64_t empty_until = 0, std::int64_t empty_after = 0) {
     latest = to_version(version) + 40ms;
     wire::Result result;
     result.set_version(version);
     result.set_follows(count(channel.newest()));
+    result.set_empty_after(empty_after);
     result.set_empty_until(empty_until);
     result.set_decided_at_ns(count(latest));
     channel.add(result, {Instant{}, latest});
@@ -61,6 +62,8 @@ TEST_F(ChannelTest, GapsAreAnnouncedWithTheirCause) {
   auto cursor = channel.join(to_version(100));
   add(200, 170);
   EXPECT_EQ(drain(cursor), "110-170 no quotes; 180-190 pipeline behind; 200; ");
+  add(300, 290, 220);
+  EXPECT_EQ(drain(cursor), "210-220 pipeline behind; 230-290 no quotes; 300; ");
 }
 
 TEST_F(ChannelTest, ResumingFromBeforeTheKeptResultsSkipsOnlyThose) {

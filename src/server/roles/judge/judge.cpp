@@ -71,13 +71,13 @@ void Judge::describe(wire::NodeStatus& status) const {
 
 void Judge::take_step(const wire::Step& step, bool more) {
   tape_.push(step);
-  empty_until_ = std::max(empty_until_, empty_until(step));
+  newest_empty_ = EmptyRun::before(step).value_or(newest_empty_);
   tape_filled_ = tape_filled_ || !more;
   if (!tape_filled_) return;
   for (const WindowPtr& window : tape_.windows()) {
     const std::string& name = window->view().name();
     View& view = views_.find_or_add(name, *this, name);
-    view.waiting[window->version()] = {window, empty_until_};
+    view.waiting[window->version()] = {window, newest_empty_};
     if (view.waiting.size() > Assembly::kMaxUpdates) view.waiting.erase(view.waiting.begin());
     if (!more) advance(name);
   }
@@ -152,7 +152,7 @@ void Judge::decide(View& view) {
   wire::Result draft =
       draft_result(*view.statistics, view.copy.graph(), view.copy.hash(), view.search);
   draft.set_searchers(tally.searchers);
-  draft.set_empty_until(view.sealed.empty_until);
+  view.sealed.empty.write_to(draft);
   draft.set_graph_at_ns(count(view.graph_at));
   draft.set_chosen_at_ns(count(env_.wall_clock()));
   view.proposals.add(std::move(draft), to_version(window.step().previous()));

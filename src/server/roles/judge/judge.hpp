@@ -16,6 +16,7 @@
 #include "farm/stripe_feed.hpp"
 #include "farm/view_table.hpp"
 #include "groups/ranked_search.hpp"
+#include "groups/result.hpp"
 #include "roles/judge/proposals.hpp"
 #include "runtime/role.hpp"
 
@@ -39,8 +40,8 @@ class Judge : public Role {
  private:
   struct Sealed {
     WindowPtr window;
-    /// Where the newest run of empty versions before it ends, or 0.
-    std::int64_t empty_until = 0;
+    /// The newest before it.
+    EmptyRun empty;
   };
 
   struct View {
@@ -73,7 +74,7 @@ class Judge : public Role {
   Tape tape_;
   /// Whether the tape has had every step that its windows depend on.
   bool tape_filled_ = false;
-  std::int64_t empty_until_ = 0;
+  EmptyRun newest_empty_;
   std::uint32_t searchers_heard_ = 0;
   ViewTable<View> views_;
   Callers relays_;

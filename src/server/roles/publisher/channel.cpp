@@ -13,6 +13,7 @@ void Channel::add(const wire::Result& result, const Moment& moment) {
   }
   entries_.push_back({.version = version,
                       .follows = to_version(result.follows()),
+                      .empty_after = to_version(result.empty_after()),
                       .empty_until = to_version(result.empty_until()),
                       .decided_at = to_time(result.decided_at_ns()),
                       .arrived = moment.now,
@@ -53,6 +54,9 @@ std::optional<Outgoing> Channel::next(Cursor& cursor, UnixNanos latest) const {
   if (covered < before) {
     if (covered < entry->follows) {
       return skip(cursor, std::min(entry->follows, before), "not kept");
+    }
+    if (covered < entry->empty_after) {
+      return skip(cursor, std::min(entry->empty_after, before), "pipeline behind");
     }
     if (covered < entry->empty_until) {
       return skip(cursor, std::min(entry->empty_until, before), "no quotes");

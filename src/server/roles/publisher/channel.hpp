@@ -70,6 +70,7 @@ class Channel {
   struct Entry {
     Version version;
     Version follows;
+    Version empty_after;
     Version empty_until;
     UnixNanos decided_at;
     Instant arrived;
