@@ -126,3 +126,27 @@ before connecting, the notice comes after 7 results.
   896 ms. The first was replaced in half a second, and the last led for all of its 14 s: the
   [brake on hand-overs](lead-in-circles.md) also counts those that helped. Short pauses, used to steer the lead, added to that count.
 - A leader cut from the clients alone held results for 2.5 s, until the load went through another gateway.
+
+## The audit repeated at `649b1d3`
+
+A fourth model, which had written none of this, ran the suite once on the 32-core VM, at a load of 3 to 17.
+It checked 363 million quotes and 1,225 results, and one campaign failed.
+
+**A version six seconds old was `not kept`.** A publisher was cut off for two versions, and the leader was restarted
+meanwhile. A restarted gateway remembers only its checkpoint's newest result and those after it, and greets followers
+with that short list. The publisher took it, did not ask for the one version in between, and announced it as skipped
+on 136 links. Order held and the history had the result, but the reason was false and the skip needless.
+
+The same scenario had passed before, so we first suspected the newest commit, which changed skip reasons. It was not
+that: the fault needs a checkpoint, saved every 2 s, to cover both versions. It needs no outage at all. After a rolling
+restart, screens that resumed from 20 s earlier lost 14 and 16 versions, of the 64 that a publisher should hold. No
+scenario had resumed from further back than its own outage.
+
+The same reading tried some of what the checker leaves out:
+
+| Promise | How | Found |
+|---|---|---|
+| Earlier members are preferred | For 964 pairs of results, which of the earlier groups were still cliques | None was passed over for a smaller group, and all 5,027 ties kept their members. |
+| A group's detail | 40 answers, from both views and publishers, against the reference | Right to the last digit shown. |
+| `no quotes` just after a jump | Both judges down over one silence, and then over two | Right for one. Of two, the earlier is called `pipeline behind`, since a result names only the newest. |
+| `stale` | Every such message | It is sent again when its reason changes. A publisher that has just restarted says `no result yet` for a moment, also of a view that has had results. |
