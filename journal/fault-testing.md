@@ -137,8 +137,8 @@ meanwhile. A restarted gateway remembers only its checkpoint's newest result and
 with that short list. The publisher took it, did not ask for the one version in between, and announced it as skipped
 on 136 links. Order held and the history had the result, but the reason was false and the skip needless.
 
-The same scenario had passed before, so we first suspected the newest commit, which changed skip reasons. It was not
-that: the fault needs a checkpoint, saved every 2 s, to cover both versions. It needs no outage at all. After a rolling
+The scenario had passed before by luck: it needs a checkpoint, saved every 2 s, to cover both versions. The code is older
+than the newest commits, and the fault needs no outage at all. After a rolling
 restart, screens that resumed from 20 s earlier lost 14 and 16 versions, of the 64 that a publisher should hold. No
 scenario had resumed from further back than its own outage.
 
