@@ -142,6 +142,16 @@ than the newest commits, and the fault needs no outage at all. After a rolling
 restart, screens that resumed from 20 s earlier lost 14 and 16 versions, of the 64 that a publisher should hold. No
 scenario had resumed from further back than its own outage.
 
+| Cure | Verdict |
+|---|---|
+| Keep 64 results of each view in the checkpoint | That is megabytes written every 2 s, for a rare event. |
+| A gateway reads them from its log before it greets | A gateway that is being refilled does not have them yet, and judges would wait for nothing. |
+| **The follower fetches what `follows` shows to be missing** | Any gateway can answer, and steps are repaired the same way. It gives up after the archive's 5 s, so an unreadable segment cannot keep screens stale. |
+
+The first version asked at once, and so at every start, while the rest of the greeting was still on its way. A test that counts
+queries caught that, and it now waits 20 ms. The simulator had never judged a skip's reason. Once it required that of `not kept`,
+4 of 3,200 runs failed without the cure. The process tests now resume from before a rolling restart.
+
 The same reading tried some of what the checker leaves out:
 
 | Promise | How | Found |

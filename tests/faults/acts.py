@@ -386,6 +386,15 @@ def restart_each_machine(rig, _):
         rig.wait("ready")
 
 
+def resume_from_before_a_restart(rig, recorder):
+    """Every gateway and publisher has lost the results that it held in memory."""
+    after = int(time.time()) - 15
+    restart_each_machine(rig, recorder)
+    for number, address in enumerate(rig.target.publishers):
+        for view in recorder.views:
+            recorder.open_screen(f"resuming-{number}/{view}", view, [address], after=after)
+
+
 def replace_leaders_machine(rig, _):
     [node] = leader(rig)
     unit = rig.units[node["host"]]

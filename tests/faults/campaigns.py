@@ -182,6 +182,7 @@ PROCEDURES = [
     Scenario("leader's machine replaced", acts.replace_leaders_machine),
     Scenario("backup", acts.back_up_a_follower),
     Scenario("restore", acts.restore_from_backup, single=False),
+    Scenario("screens resume from before a rolling restart", acts.resume_from_before_a_restart),
 ]
 
 # The longest first.

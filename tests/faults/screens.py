@@ -18,11 +18,13 @@ POLL_INTERVAL_S = 0.1
 class Screen:
     """A bare WebSocket that visits `publishers` in turn, resuming with `after` on each."""
 
-    def __init__(self, target, name, view, publishers, note, stay_s=None, buffer_bytes=None):
+    def __init__(
+        self, target, name, view, publishers, note, stay_s=None, buffer_bytes=None, after=None
+    ):
         self.deaf = False  # Any thread may set it, to stop the screen from reading.
         self._target, self._view, self._publishers, self._stay_s = target, view, publishers, stay_s
         self._note = lambda kind, **fields: note(kind, screen=name, view=view, **fields)
-        self._buffer_bytes, self._after = buffer_bytes, None
+        self._buffer_bytes, self._after = buffer_bytes, after
 
     async def run(self):
         for address in itertools.cycle(self._publishers):

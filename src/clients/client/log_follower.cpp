@@ -50,7 +50,9 @@ void LogFollower::receive(wire::ArchiveMessage& message) {
   if (message.has_head()) take_head(message.head());
   if (!settings_) return;
   if (message.has_step() && handlers_.on_step) take_step(*message.mutable_step());
-  if (message.has_result() && handlers_.on_result) take_result(message.result());
+  if (message.has_result() && handlers_.on_result) {
+    chain_of(message.result().view()).add(message.result(), wire::step_of(*settings_));
+  }
 }
 
 void LogFollower::take_head(const wire::Head& head) {
@@ -138,10 +140,12 @@ void LogFollower::deliver(const wire::Step& step) {
   handlers_.on_step(step, delivered_ < newest_ || needed_from_ < filled_from_);
 }
 
+ResultChain& LogFollower::chain_of(const std::string& view) {
+  const auto take = [this](const wire::Result& result) { take_result(result); };
+  return chains_.try_emplace(view, env_, archive_, recent_results_, take).first->second;
+}
+
 void LogFollower::take_result(const wire::Result& result) {
-  Version& decided = decided_[result.view()];
-  if (to_version(result.version()) <= decided) return;
-  decided = to_version(result.version());
   std::erase_if(proposals_, [&](const auto& entry) {
     return entry.first == result.view() &&
            entry.second.archive().result().follows() < result.version();
@@ -150,7 +154,7 @@ void LogFollower::take_result(const wire::Result& result) {
 }
 
 void LogFollower::propose(const wire::Result& result) {
-  if (to_version(result.follows()) < decided_[result.view()]) return;
+  if (to_version(result.follows()) < chain_of(result.view()).delivered()) return;
   wire::Message& message = proposals_[result.view()];
   *message.mutable_archive()->mutable_result() = result;
   send_to_all(message);

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "client/archive.hpp"
+#include "client/result_chain.hpp"
 #include "cluster/cluster.hpp"
 #include "runtime/dialer.hpp"
 #include "runtime/env.hpp"
@@ -33,7 +34,8 @@ class LogFollower {
     /// whole window, it stays true until one has, or the window has moved past the hole.
     std::function<void(const wire::Step& step, bool more)> on_step;
     /// In rising order for each view, and independent of the steps: a result may come before its
-    /// step. After a long loss of all gateways some are left out, as `follows` shows.
+    /// step. After a loss of all gateways only the newest `recent_results` are made up for, and
+    /// only if the log can be read: `follows` shows what is left out.
     std::function<void(const wire::Result& result)> on_result;
     /// Called once the settings are known, before any step or result, and when they change.
     std::function<void(const wire::Settings& settings)> on_settings;
@@ -66,6 +68,7 @@ class LogFollower {
   void take_head(const wire::Head& head);
   void take_step(wire::Step& step);
   void take_result(const wire::Result& result);
+  ResultChain& chain_of(const std::string& view);
   void advance();
   void fetch(Version from, bool restarts);
   void deliver(const wire::Step& step);
@@ -84,9 +87,9 @@ class LogFollower {
   Version needed_from_;  ///< The oldest version that the last step's windows depend on.
   std::map<Version, wire::Step> waiting_;
   std::vector<std::string> symbols_;
-  std::map<std::string, Version, std::less<>> decided_;
   std::map<std::string, wire::Message, std::less<>> proposals_;
   Archive archive_;
+  std::map<std::string, ResultChain, std::less<>> chains_;
   Handle fetch_;
   Handle advance_;
   Handle resend_;

@@ -197,6 +197,19 @@ TEST_F(Sabotage, ADroppedSkipNotice) {
   expect_breach("ordered");
 }
 
+TEST_F(Sabotage, ARecentResultThatPublishersNeverGet) {
+  const std::int64_t lost =
+      count(std::chrono::ceil<std::chrono::seconds>(scenario.world.true_time())) + 1;
+  intercept([&](const std::string& to, wire::Message& message) {
+    if (!to.starts_with("publisher") || !message.has_archive()) return true;
+    if (message.archive().has_page()) message.mutable_archive()->mutable_page()->clear_results();
+    if (message.archive().result().version() == lost) message.mutable_archive()->clear_result();
+    return true;
+  });
+  scenario.world.run_for(4s);
+  expect_breach("ordered");
+}
+
 TEST_F(Sabotage, PublishersWhoseTimeStandsBack) {
   intercept([](const std::string& to, wire::Message& message) {
     if (to.starts_with("publisher") && message.has_clock_probe()) {

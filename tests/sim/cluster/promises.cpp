@@ -15,6 +15,8 @@ namespace json = boost::json;
 
 constexpr Duration kLateAfter = 2s;
 constexpr Duration kStaleAfter = 2s;
+/// A publisher keeps this many results for screens that resume.
+constexpr int kKeptResults = 64;
 /// A screen looks at its own timer this often.
 constexpr Duration kScreenTick = 100ms;
 
@@ -141,6 +143,9 @@ class Checker {
       require(from <= to && from == covered.value_or(from - 1) + 1,
               "ordered: {} to {} came after {}", from, to, covered.value_or(0));
       covered = to;
+      if (message.is_result() || message.fields.at("reason") != "not kept") continue;
+      require(message.at - to_version(from) >= kKeptResults * 1s,
+              "ordered: {} was not kept, though it is recent", from);
     }
   }
 

@@ -24,6 +24,64 @@ TEST(Follower, StartsWithAFullWindowAndAgainAfterALongAbsence) {
   }
 }
 
+/// Restarted gateways greet a follower with only the results since their checkpoints.
+class RecentResults : public testing::Test {
+ protected:
+  void restart_gateways() {
+    for (const NodeSpec& spec : rig.cluster.nodes) {
+      rig.world.machine(spec.name).kill();
+      rig.world.machine(spec.name).reboot();
+      rig.world.run_for(1s);
+    }
+  }
+
+  void follow(std::uint32_t recent) {
+    rig.world.machine("follower").boot([this, recent](Env& env) {
+      const auto take = [this](const wire::Result& result) { seen.push_back(result.version()); };
+      return std::make_shared<LogFollower>(env, rig.cluster, "follower",
+                                           LogFollower::Handlers{.on_result = take}, recent);
+    });
+  }
+
+  std::vector<std::int64_t> newest(std::size_t count) const {
+    std::vector<std::int64_t> versions;
+    for (const wire::Result& result : std::span{judge.results}.last(count)) {
+      versions.push_back(result.version());
+    }
+    return versions;
+  }
+
+  void TearDown() override { rig.world.machine("follower").kill(); }
+
+  Rig rig{7};
+  Producer& producer = rig.produce("a", {});
+  const Watcher& judge = rig.watch("judge");
+  std::vector<std::int64_t> seen;
+};
+
+TEST_F(RecentResults, AreCountedBackAcrossASilence) {
+  rig.world.run_for(20s);
+  rig.world.machine("a").pause(40s);
+  rig.world.run_for(45s);
+  restart_gateways();
+  rig.run_to_next_close(200ms);
+  follow(20);
+  rig.world.run_for(500ms);
+  EXPECT_EQ(seen, newest(20));
+}
+
+TEST_F(RecentResults, FillTheGapOfAFollowerThatWasCutOff) {
+  follow(64);
+  rig.world.run_for(5s);
+  rig.world.network().isolate("follower");
+  rig.world.run_for(10s);
+  restart_gateways();
+  rig.world.network().heal();
+  rig.world.run_for(3s);
+  rig.run_to_next_close(500ms);
+  EXPECT_EQ(seen, newest(judge.results.size()));
+}
+
 TEST(Archive, FindsResultsByVersionWithAGatewayPaused) {
   Rig rig(2);
   Producer& producer = rig.produce("a", {});

@@ -54,6 +54,8 @@ class FakeLog final : public Role {
   int steps_sent = 0;
   /// Queries are counted and not answered.
   bool mute = false;
+  /// A new follower is greeted with at most this many results.
+  std::size_t remembered = 64;
 
  private:
   void follow(Link& caller, const wire::Follow& request) {
@@ -61,7 +63,8 @@ class FakeLog final : public Role {
     *head.mutable_archive()->mutable_head()->mutable_settings() = cluster_.settings;
     head.mutable_archive()->mutable_head()->set_settings_serial(1);
     caller.send(head);
-    const std::size_t recent = std::min<std::size_t>(request.results(), results_.size());
+    const std::size_t recent =
+        std::min<std::size_t>({request.results(), results_.size(), remembered});
     for (const wire::Message& result : std::span{results_}.last(recent)) caller.send(result);
     followers_.push_back(&caller);
   }

@@ -160,6 +160,26 @@ TEST_F(PublisherTest, AfterARestartAScreenResumesWithNothingSkipped) {
               testing::MatchesRegex("(no [a-z ]+; )+11 late; ([0-9]+ late; )+39; 40; "));
 }
 
+TEST_F(PublisherTest, FetchesTheResultsThatAGatewayHasForgotten) {
+  log->remembered = 1;
+  run_to(5200ms);
+  boot();
+  attach(sim::World::kStart + 2s);
+  run_to(5500ms);
+  EXPECT_THAT(screen.take(), testing::EndsWith("3 late; 4; 5; "));
+}
+
+TEST_F(PublisherTest, GoesOnWithoutForgottenResultsThatCannotBeRead) {
+  log->remembered = 1;
+  log->mute = true;
+  run_to(5200ms);
+  boot();
+  attach(sim::World::kStart + 2s);
+  run_to(11500ms);
+  EXPECT_THAT(screen.take(),
+              testing::EndsWith("not kept; 5 late; 6 late; 7 late; 8 late; 9; 10; 11; "));
+}
+
 TEST_F(PublisherTest, AgeIsDecidedWhenABlockedScreenCanBeWrittenTo) {
   run_to(1500ms);
   attach();
