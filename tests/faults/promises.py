@@ -127,6 +127,7 @@ class Checker:
         for name, events in self._record.screens().items():
             covered = None
             for event in events:
+                covered = covered or event.get("after")
                 if span := _span(event.get("message")):
                     if span[1] < span[0] or covered and span[0] != covered + self._step:
                         yield f"{event['at']:.3f}: {name} got {span} after {covered}"
@@ -157,12 +158,14 @@ class Checker:
             versions = range(skip["from"], skip["to"] + 1, self._step)
             has_result = any((event["view"], version) in decided for version in versions)
             has_quotes = any(version in self._returns.by_version for version in versions)
-            steps_old = (event["at"] + self._tolerance_s - skip["from"]) / self._step
+            first_age, last_age = (
+                (event["at"] + self._tolerance_s - skip[end]) / self._step for end in ("from", "to")
+            )
             holds = {
                 "no quotes": not has_result and not has_quotes,
                 "pipeline behind": not has_result,
-                "slow reader": steps_old >= MOST_UNREAD or event["publisher"] is None,
-                "not kept": steps_old >= KEPT_RESULTS or event["publisher"] is None,
+                "slow reader": first_age >= MOST_UNREAD or event["publisher"] is None,
+                "not kept": last_age >= KEPT_RESULTS or event["publisher"] is None,
                 "changed publisher": event["publisher"] is None,
             }
             if not holds.get(skip["reason"]):

@@ -53,7 +53,7 @@ class Screen:
         )
         if self._buffer_bytes:
             socket.transport.set_read_buffer_limits(self._buffer_bytes)  # TLS reads on up to this.
-        self._note("connected", publisher=label(address))
+        self._note("connected", publisher=label(address), after=self._after)
         leave_at = time.monotonic() + (self._stay_s or float("inf"))
         was_deaf = False
         try:

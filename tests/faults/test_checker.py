@@ -106,6 +106,10 @@ def announce_a_skip_of_a_delivered_version(record):
     record.events["message"].append(delivery(record) | {"message": skip})
 
 
+def resume_later_than_asked(record):
+    record.screens()[ROAMING][0]["after"] = middle(record) - 100
+
+
 def leave_a_crowd_screen_without_a_version(record):
     for line in crowd_lines(record):
         record.crowd.remove(line)
@@ -323,6 +327,12 @@ def excuse_a_skip_with(reason, is_decided=True):
     return falsify
 
 
+def keep_too_few_results(record):
+    delivery(record)["message"] = {
+        "type": "skipped", "from": middle(record) - 100, "to": middle(record), "reason": "not kept"
+    }
+
+
 def list_other_events_on_one_publisher(record):
     record.events["summary"][-1]["body"] = {}
 
@@ -361,6 +371,7 @@ DETAILS = [
         (excuse_a_skip_with(reason), "false reason") for reason in
         ("no quotes", "pipeline behind", "slow reader", "not kept", "changed publisher", "whim")
     ),
+    (keep_too_few_results, "false reason"),
     (list_other_events_on_one_publisher, "differs from the first"),
 ]
 
@@ -373,7 +384,7 @@ FALSIFICATIONS = {
     "true": [add_a_stranger_to_a_group],
     "ordered": [
         drop_a_version_unannounced, repeat_a_version, announce_a_skip_of_a_delivered_version,
-        leave_a_crowd_screen_without_a_version,
+        resume_later_than_asked, leave_a_crowd_screen_without_a_version,
     ],
     "timely or marked": [
         deliver_late_unmarked, deliver_late_unmarked_to_the_crowd, deliver_before_the_close,
