@@ -160,3 +160,34 @@ The same reading tried some of what the checker leaves out:
 | A group's detail | 40 answers, from both views and publishers, against the reference | Right to the last digit shown. |
 | `no quotes` just after a jump | Both judges down over one silence, and then over two | Right for one. Of two, the earlier is called `pipeline behind`, since a result names only the newest. |
 | `stale` | Every such message | It is sent again when its reason changes. A publisher that has just restarted says `no result yet` for a moment, also of a view that has had results. |
+
+## The audit repeated at `a3e5a87`
+
+A fifth model, which had written none of this, ran the suite once and made six records on real machines, with no
+breach and no miss. `docs/guarantees.md` has the figures. No record was discarded or made again.
+
+**The cure holds.** 160 screens resumed after a rolling restart, a loss of all power, a replaced machine or random faults. Those
+from 20 to 50 s back lost nothing, and those from 80 s back were skipped up to exactly the newest 64 results. The commit eased no test.
+
+**Two checks were too weak to guard it**, and are now stricter. Each has a falsified record.
+
+- A screen's order was judged from its first message, so a publisher that ignored `after` would have passed the new scenario.
+  The record now notes what each connection asked for. Four of the six records have that.
+- `not kept` was judged by the age of its first version, so one from 80 s back could have run up to the present. It is now judged
+  by its last. The simulator still uses the first.
+
+**The brake no longer holds slow leaders in place.** Twenty leaders were given 125 ms of delay and 4% loss, in four runs of five, 7 to 12 s apart.
+Each was replaced within 0.7 s. Worst results were 294 to 661 ms, with no steady rise along a run, where they had been 624 to 896.
+
+| Looked wrong | Was |
+|---|---|
+| 1,044 ms under random faults, each on one machine | One publisher's machine had been back for 0.6 s when the other's was cut off. The result was decided in 47 ms, and 200 screens were still reconnecting. |
+| 918 ms in the same mix, and receipts of 0.5 s with no fault planned | The network between the VMs. A UDP echo to each machine, every 4 ms, fell silent for 0.5 to 1.1 s at those moments. One such silence also gave the 268 ms of the destroyed machine, whose loss itself cost 236. The tables leave them in. |
+| A disk held to 10 operations a second cost nothing | The cap did bite: the leader handed over 1 to 2.4 s later. It cannot be aimed at a close. |
+| Receipts of 7.8 s with the leader cut from the clients | The recorder's own small line, which does not go through another gateway. The load did, after 2 s. |
+| `not kept` on screens that had just resumed in full | They were tied to the publisher that was then destroyed for 80 s. |
+| `stale` with a `last_version` a minute old | A publisher that had just restarted, part of the way through a gateway's greeting. |
+
+In 3,350 pairs of results no earlier group was passed over for a smaller one, and all 18,703 ties kept their members.
+Not tried on real machines: a full or failing disk, retention, a change of settings, and a log that no gateway can read
+while a publisher waits for it.
