@@ -144,8 +144,8 @@ class Checker {
               "ordered: {} to {} came after {}", from, to, covered.value_or(0));
       covered = to;
       if (message.is_result() || message.fields.at("reason") != "not kept") continue;
-      require(message.at - to_version(from) >= kKeptResults * 1s,
-              "ordered: {} was not kept, though it is recent", from);
+      require(message.at - to_version(to) >= kKeptResults * 1s,
+              "ordered: {} was not kept, though it is recent", to);
     }
   }
 
