@@ -33,9 +33,35 @@ screens showed that it was the load tool's machine.
 Latency alone would have hidden the worst finding. At stress the farm contributed nothing and every
 latency was on target; only the count of searchers heard, which each result carries, gave it away.
 
+## Measuring it all again
+
+The runs at `649b1d3` and `a3e5a87` were faster than those at `eef6873`: `desk` on 64 went from a p99 of 89 ms to 51 and 56.
+**We claim none of that for the code**, which had no speed work on this path in between. Clocks used to be set once and
+drifted by about 5 ms in a run; now they are set every 15 s. The rest is probably the hosts. Only the
+alternating runs against the baseline compare code with code.
+
+**We blamed the load tool for stalls, and were at best half right.** The first hour had eight versions of 0.5 to 1.1 s, each
+on about 50 screens, which was one thread's share. The tool did write its record from those threads. With a stalling file
+its p99 was 1,661 ms, and 49 once the writing had a thread of its own. But the next hour had five slow versions all the same. Four
+of them struck the same number, 54, of one publisher's 100 connections, and all but one had been written at about 35 ms. In a `stress` run
+two of three feed lines from one machine stalled together while the third went on, and the kernels counted TCP timeouts.
+A fixed share of the flows between two machines suggests one of the parallel links in their tunnel. We ran UDP echoes beside two
+later runs to prove it, and neither they nor the results stalled, so it remains an inference.
+
+That made one `market` run miss: a feed stall delayed one version of 100 on every screen, a second stall hit one machine of
+screens, and its p99 was 787 ms. With 100 windows the p99 is the second worst. We ran 400 more and got 111 ms, and report both.
+A producer has one connection, so nothing in the design hides such a stall; sending to two gateways at once would.
+
+In the hour, processor use rose from 0.9 to 1.2 cores and fell back to 1.1. That looked like growth with the log. But it
+was mostly one machine, where the gateway, judge and publisher slowed together, while the other two gateways stayed level.
+
+The 999 machines were not run again: it costs about 300 core-hours, more than was safely left.
+
 ## Left open
 
-At stress about 65 ms pass between the seal and the judge's graph, of which correlating is 16 and the
+At stress 48 ms pass between the seal and the judge's graph, of which correlating is 16 and the
 judge's own apply 14. The rest is presumably the commit and 80 KB to each of 67 followers. We did not
-measure it. Once, during stress's burst of history, `status` found no ready leader for a moment; the
-machines were gone before we read their logs.
+measure it.
+
+Stress's burst of history, 36 M quotes in about 10 s, moves the lead three or four times, since whoever leads is then slow.
+That is why `status` once found no ready leader. It costs only time, before the first live window.
