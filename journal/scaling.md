@@ -38,7 +38,8 @@ latency was on target; only the count of searchers heard, which each result carr
 The runs at `649b1d3` and `a3e5a87` were faster than those at `eef6873`: `desk` on 64 went from a p99 of 89 ms to 51 and 56.
 **We claim none of that for the code**, which had no speed work on this path in between. Clocks used to be set once and
 drifted by about 5 ms in a run; now they are set every 15 s. The rest is probably the hosts. Only the
-alternating runs against the baseline compare code with code.
+alternating runs against the baseline compare code with code, and even they move with the seed and the
+day: three sets gave 10 to 15%, 9 to 15% and 18 to 20% less latency.
 
 **We blamed the load tool for stalls, and were at best half right.** The first hour had eight versions of 0.5 to 1.1 s, each
 on about 50 screens, which was one thread's share. The tool did write its record from those threads. With a stalling file
