@@ -218,6 +218,10 @@ void Feed::heartbeat(UnixNanos time) {
   worker_->then([time](FeedClient& client) { client.heartbeat(time); });
 }
 
+void Feed::expect(UnixNanos time) {
+  worker_->then([time](FeedClient& client) { client.expect(time); });
+}
+
 void Feed::go_live() { worker_->then(&FeedClient::go_live); }
 
 Feed::Totals Feed::flush() { return worker_->wait_until_acked(false); }

@@ -44,6 +44,7 @@ class Feed {
 
   /// As FeedClient's.
   void heartbeat(UnixNanos time);
+  void expect(UnixNanos time);
   void go_live();
 
   /// Waits until a leader has the line open, and all that was sent is acknowledged.

@@ -80,6 +80,11 @@ void FeedClient::heartbeat(UnixNanos time) {
   if (open_) flush(true);
 }
 
+void FeedClient::expect(UnixNanos time) {
+  expected_ = time;
+  send_due_heartbeat();
+}
+
 void FeedClient::go_live() {
   live_ = true;
   held_back_ = false;
@@ -140,9 +145,16 @@ void FeedClient::arm_heartbeat() {
   // At least once a second, so that a step of the wall clock is soon made up for.
   heartbeat_ = env_.after(std::min<Duration>(due, 1s), [this] {
     // A caller that was held back has older quotes still to send, which this would make late.
-    if (!std::exchange(held_back_, is_full())) heartbeat(env_.wall_clock());
+    if (!std::exchange(held_back_, is_full())) due_heartbeat_ = env_.wall_clock();
+    send_due_heartbeat();
     arm_heartbeat();
   });
+}
+
+void FeedClient::send_due_heartbeat() {
+  if (!due_heartbeat_ || expected_ < *due_heartbeat_ - grace_) return;
+  heartbeat(*due_heartbeat_);
+  due_heartbeat_.reset();
 }
 
 void FeedClient::receive(const wire::FeedMessage& message) {

@@ -61,6 +61,10 @@ class FeedClient {
   /// the wall clock, as each window's grace runs out.
   void heartbeat(UnixNanos time);
 
+  /// For a caller that knows its quotes in advance: the next is stamped `time`. Until the next such
+  /// call, the line's own heartbeats wait if they would close that quote's window.
+  void expect(UnixNanos time);
+
   /// Ends the history: call it once the quotes sent have caught up with the wall clock.
   void go_live();
 
@@ -93,6 +97,7 @@ class FeedClient {
   void close_line(std::string reason);
   void pump();
   void arm_heartbeat();
+  void send_due_heartbeat();
   void finish(const std::optional<std::string>& error);
 
   Env& env_;
@@ -109,6 +114,8 @@ class FeedClient {
   bool finished_ = false;
   bool held_back_ = false;  ///< It has been full since the last heartbeat was due.
   UnixNanos last_heartbeat_;
+  std::optional<UnixNanos> due_heartbeat_;
+  UnixNanos expected_ = UnixNanos::max();
   std::vector<Quote> filling_;
   std::deque<Pending> pending_;
   std::size_t next_pending_ = 0;  ///< The first that has not been sent to this leader.

@@ -99,6 +99,8 @@ void Pacer::send_live(const std::stop_token& stop) {
     return;
   }
   spdlog::info("live, after {} quotes of history", feed_.totals().sent);
+  // Heartbeats come from the feed's thread, and must not overtake this one if it is held up.
+  feed_.expect(peek().front().time);
   feed_.go_live();
   while (!stop.stop_requested() && !peek().empty()) {
     const UnixNanos limit =
@@ -107,6 +109,7 @@ void Pacer::send_live(const std::stop_token& stop) {
       std::this_thread::sleep_for(std::min(wait, kLongestSleep));
     } else {
       send_before(limit, true);
+      if (!peek().empty()) feed_.expect(peek().front().time);
     }
   }
 }

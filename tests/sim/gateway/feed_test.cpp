@@ -33,6 +33,27 @@ void lose_leader(Rig& rig, Loss loss) {
   }
 }
 
+TEST(Heartbeat, WaitsForAQuoteThatTheCallerHasAnnounced) {
+  Rig rig(5);
+  Producer& producer = rig.produce("a", {});
+  const Watcher& watcher = rig.watch("watcher");
+  rig.run_to_next_close(900ms);
+  const UnixNanos stamp = rig.world.true_time();
+  const std::int64_t version = count(std::chrono::ceil<std::chrono::seconds>(stamp));
+  producer.quoting = false;
+  producer.client.expect(stamp);
+  rig.world.run_for(500ms);
+  EXPECT_LT(watcher.steps.back().version(), version);
+
+  producer.send(stamp);
+  producer.client.expect(stamp + 1min);
+  rig.world.run_for(50ms);
+  EXPECT_EQ(watcher.steps.back().version(), version);
+  rig.world.run_for(2s);
+  EXPECT_EQ(watcher.steps.back().version(), version + 2);
+  EXPECT_EQ(rig.finish({&producer}).late, 0);
+}
+
 class LeaderLoss : public testing::TestWithParam<Loss> {};
 
 TEST_P(LeaderLoss, SkipsNoVersionAndSealsOutNoQuote) {
