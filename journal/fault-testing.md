@@ -191,3 +191,22 @@ Each was replaced within 0.7 s. Worst results were 294 to 661 ms, with no steady
 In 3,350 pairs of results no earlier group was passed over for a smaller one, and all 18,703 ties kept their members.
 Not tried on real machines: a full or failing disk, retention, a change of settings, and a log that no gateway can read
 while a publisher waits for it.
+
+## A heartbeat that overtook its quotes
+
+The new resume scenario was run once on two cores, and the checker said that a version lacked quotes of the load and did
+not name it. The scenario had nothing to do with it. A live line's heartbeat comes from the feed's thread, by the clock, 5 ms after
+the close. `gen` and `feed` pace their quotes on another thread, and on a starved machine that one was later still. So the line passed a
+window whose last quotes it had not sent. They were stored and counted from the next version, with nothing on the screen to say so.
+
+The contract allows that, and we could have called the checker wrong: it assumes that the generator never passes what it has not sent.
+But these producers know their next quote, so the assumption ought to hold. Pausing `gen` for 2.5 s showed the size of it: quotes counted
+up to two versions late, in three runs of three.
+
+| Cure | Verdict |
+|---|---|
+| No heartbeats from a paced line | Minute bars would close a window only at the next bar. |
+| The pacer sends them | It would need the step and grace from the receipts, and a second copy of the timing. |
+| **The pacer announces its next quote's time, and a heartbeat waits only if it would close that quote's window** | Nothing changes when the pacer is on time: the seal stayed at 5.1 ms on `desk` and `market`. |
+
+A producer of truly live quotes cannot know its next one, so for it `grace_ms` is still the only allowance.

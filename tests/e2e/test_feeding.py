@@ -88,3 +88,18 @@ def test_a_restarted_generator_makes_no_group_of_its_price_jump(cluster):
     assert again.returncode == 0
     assert totals["acked"] == totals["sent"] > 0
     assert after["edges"] < 1.5 * before["edges"]
+
+
+def test_a_generator_that_was_held_up_closes_no_window_ahead_of_its_quotes(cluster):
+    start = int(time.time())
+    flags = ("--start", start, "--history", 0, "--seconds", 6, "--rate", 50_000)
+    generator = cluster.spawn("gen", *SMALL, *flags)
+    result_from(cluster, start + 2)
+    generator.send_signal(signal.SIGSTOP)
+    time.sleep(2.5)
+    generator.send_signal(signal.SIGCONT)
+    generator.communicate(timeout=60)
+    result_from(cluster, start + 6)
+
+    rows = [row.split(",") for row in cluster.run("export", "quotes").stdout.splitlines()[1:]]
+    assert {int(version) - int(ts) // 10**9 for ts, *_, version in rows} == {1}
