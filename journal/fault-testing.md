@@ -210,3 +210,7 @@ up to two versions late, in three runs of three.
 | **The pacer announces its next quote's time, and a heartbeat waits only if it would close that quote's window** | Nothing changes when the pacer is on time: the seal stayed at 5.1 ms on `desk` and `market`. |
 
 A producer of truly live quotes cannot know its next one, so for it `grace_ms` is still the only allowance.
+
+After this cure every campaign passed on two cores, and a model that had written none of it recorded both real clusters
+once more, with no breach. It also stalled only the pacing thread for 3 s, through a pipe: none of 6.5 million quotes was late. The
+price is that such a stall now holds the line, so screens go stale or name it as missing. That is the truth.
