@@ -14,6 +14,8 @@ inline constexpr std::uint32_t kMaxHorizon = 300;
 inline constexpr std::uint32_t kMaxGroups = 100;
 inline constexpr int kMaxViews = 8;
 inline constexpr int kMaxLines = 64;
+/// How many steps of browsable history may be sealed and still await their results.
+inline constexpr int kMaxInTurnAhead = 24;
 
 /// The documented defaults, with one view named "default".
 Settings default_settings();
