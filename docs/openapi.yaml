@@ -12,7 +12,12 @@ paths:
       operationId: stream
       summary: A WebSocket of results, skips, stale messages and heartbeats
       parameters:
+        - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/view"
+        - name: settings
+          in: query
+          description: Also send settings and rewound messages.
+          schema: { type: boolean, default: false }
         - name: after
           in: query
           description: Resume after this version.
@@ -28,12 +33,15 @@ paths:
                   - $ref: "#/components/schemas/Skipped"
                   - $ref: "#/components/schemas/Stale"
                   - $ref: "#/components/schemas/Heartbeat"
+                  - $ref: "#/components/schemas/Settings"
+                  - { type: object, required: [type], properties: { type: { const: rewound } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/latest:
     get:
       operationId: latest
       summary: The newest result, if it is current
       parameters:
+        - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/view"
       responses:
         "200":
@@ -51,6 +59,8 @@ paths:
     get:
       operationId: cluster
       summary: The views and publishers
+      parameters:
+        - $ref: "#/components/parameters/cluster"
       responses:
         "200":
           description: The cluster as it is now.
@@ -81,11 +91,60 @@ paths:
                         name: { type: string }
                         sector: { type: string }
         default: { $ref: "#/components/responses/Error" }
+  /v1/symbols:
+    get:
+      operationId: symbols
+      summary: The symbols that the feed has carried
+      parameters:
+        - $ref: "#/components/parameters/cluster"
+        - $ref: "#/components/parameters/view"
+        - name: version
+          in: query
+          description: The newest by default.
+          schema: { $ref: "#/components/schemas/Version" }
+      responses:
+        "200":
+          description: All that the log knows, and those that could have an edge at the version.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, symbols, active]
+                properties:
+                  version: { $ref: "#/components/schemas/Version" }
+                  symbols: { $ref: "#/components/schemas/Names" }
+                  active: { $ref: "#/components/schemas/Names" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/range:
+    get:
+      operationId: range
+      summary: The versions that can be browsed
+      parameters:
+        - $ref: "#/components/parameters/cluster"
+        - $ref: "#/components/parameters/view"
+      responses:
+        "200":
+          description: The versions are null if there is no such result.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [view, first, first_detail, last, deleted_before, in_force, live]
+                properties:
+                  view: { type: string }
+                  first: { type: [integer, "null"] }
+                  first_detail: { type: [integer, "null"] }
+                  last: { type: [integer, "null"] }
+                  deleted_before: { type: boolean }
+                  in_force: { type: boolean }
+                  live: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
   /v1/results:
     get:
       operationId: results
       summary: The results of up to 120 steps (10 by default)
       parameters:
+        - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/view"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
@@ -109,6 +168,7 @@ paths:
       summary: One past result
       parameters:
         - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/view"
         - $ref: "#/components/parameters/format"
         - name: or_earlier
@@ -135,6 +195,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/version"
         - { name: id, in: path, required: true, schema: { type: integer, minimum: 0 } }
+        - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/view"
         - name: limit
           in: query
@@ -152,6 +213,7 @@ paths:
       operationId: sizes
       summary: Group sizes over up to 3,600 steps (300 by default)
       parameters:
+        - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/view"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
@@ -171,6 +233,7 @@ paths:
       operationId: events
       summary: The events of up to 3,600 steps (300 by default)
       parameters:
+        - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/view"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
@@ -205,6 +268,11 @@ components:
       scheme: bearer
       description: The view token or a ticket. Needed only if the cluster has credentials.
   parameters:
+    cluster:
+      name: cluster
+      in: query
+      description: The id of the cluster that is meant. Another answers 409.
+      schema: { type: string }
     view:
       name: view
       in: query
@@ -223,7 +291,7 @@ components:
     Error:
       description: >-
         400 for a bad parameter, 401 without the token, 403 from a foreign page or host, 404 for an
-        unknown view, version or group, 503 if the log cannot be read just now.
+        unknown view, version or group, 409 from another cluster, 503 if the log cannot be read just now.
       content:
         application/json:
           schema:
@@ -232,7 +300,13 @@ components:
             properties:
               type: { const: error }
               reason: { type: string }
+              cause:
+                anyOf:
+                  - enum: [other cluster, no such view, starting]
+                  - $ref: "#/components/schemas/GapCause"
   schemas:
+    GapCause:
+      enum: [no quotes, never computed, view not in force, deleted, not yet, warming up]
     Version:
       type: integer
       minimum: 0
@@ -252,7 +326,7 @@ components:
     Result:
       type: object
       required: [type, version, view, step, threshold, warming_up, instruments, edges, digest,
-        searchers, missing_lines, groups]
+        searchers, missing_lines, late_quotes, lines, silent_lines, groups]
       properties:
         type: { const: result }
         version: { $ref: "#/components/schemas/Version" }
@@ -265,6 +339,19 @@ components:
         digest: { type: string, pattern: "^[0-9a-f]{16}$" }
         searchers: { type: integer }
         missing_lines: { $ref: "#/components/schemas/Names" }
+        window: { type: integer, description: Steps. }
+        late_quotes: { type: object, additionalProperties: { type: integer } }
+        lines:
+          type: array
+          items:
+            type: object
+            required: [name, lag_ms]
+            properties:
+              name: { type: string }
+              lag_ms: { type: integer }
+        silent_lines: { $ref: "#/components/schemas/Names" }
+        no_quotes: { const: true }
+        events: { type: array, items: { $ref: "#/components/schemas/Event" } }
         notice: { type: string }
         stages_ms:
           type: object
@@ -309,13 +396,24 @@ components:
           type: integer
           description: In answer to a message from the client, an upper bound on cluster time.
     Cluster:
-      type: object
-      required: [id, publisher, publishers, ticket, step, window, groups, min_size, views]
+      $ref: "#/components/schemas/SettingsInForce"
+      required: [id, publisher, publishers, ticket]
       properties:
         id: { type: string }
         publisher: { type: string, description: The one that answered. }
         publishers: { type: array, items: { type: string, format: uri } }
         ticket: { type: [string, "null"] }
+    Settings:
+      $ref: "#/components/schemas/SettingsInForce"
+      required: [type, cluster, view]
+      properties:
+        type: { const: settings }
+        cluster: { type: string }
+        view: { type: string, description: The stream's own. }
+    SettingsInForce:
+      type: object
+      required: [step, window, groups, min_size, views]
+      properties:
         step: { type: integer, description: Seconds. }
         window: { type: integer, description: Steps. }
         groups: { type: integer }
@@ -332,8 +430,17 @@ components:
               horizon: { type: integer }
     Range:
       type: object
-      required: [view, from, to]
+      required: [view, from, to, gaps]
       properties:
+        gaps:
+          type: array
+          items:
+            type: object
+            required: [from, to, cause]
+            properties:
+              from: { $ref: "#/components/schemas/Version" }
+              to: { $ref: "#/components/schemas/Version" }
+              cause: { $ref: "#/components/schemas/GapCause" }
         view: { type: string }
         from: { $ref: "#/components/schemas/Version" }
         to: { $ref: "#/components/schemas/Version" }
@@ -365,7 +472,8 @@ components:
         sample: { $ref: "#/components/schemas/Names" }
     GroupDetail:
       type: object
-      required: [view, version, id, since, members, shown, times, paths_bp, correlations]
+      required: [view, version, id, since, members, shown, times, paths_bp, mean_path_bp,
+        correlations]
       properties:
         view: { type: string }
         version: { $ref: "#/components/schemas/Version" }
@@ -375,4 +483,5 @@ components:
         shown: { $ref: "#/components/schemas/Names" }
         times: { type: array, items: { type: integer } }
         paths_bp: { type: array, items: { type: array, items: { type: number } } }
+        mean_path_bp: { type: array, items: { type: number } }
         correlations: { type: array, items: { type: array, items: { type: [number, "null"] } } }
