@@ -222,9 +222,9 @@ TEST_F(SealerTest, ACheckpointKeepsTheLinesAndTheBook) {
 
 TEST_F(SealerTest, AFullTableOfLinesMakesRoomOnlyInPlaceOfADeadOne) {
   for (int i = 0; i < wire::kMaxLines; ++i) open(std::to_string(i));
-  EXPECT_FALSE(ledger.has_room_for("new"));
+  EXPECT_FALSE(ledger.lines().has_room_for("new", ledger.settings()));
   send("7", -1s, false, true);
-  ASSERT_TRUE(ledger.has_room_for("new"));
+  ASSERT_TRUE(ledger.lines().has_room_for("new", ledger.settings()));
   open("new");
   EXPECT_EQ(ledger.find_line("7"), nullptr);
 }

@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "market/quote_codec.hpp"
+#include "roles/gateway/stamps.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -16,8 +17,6 @@ namespace {
 
 /// History can make thousands of versions due at once; the log's own timers must run in between.
 constexpr int kMaxSealsPerTurn = 16;
-/// A large table of symbols is not in the cache, so each is fetched this many quotes early.
-constexpr std::size_t kLookAhead = 32;
 constexpr Duration kClockRetry = 10ms;
 
 [[noreturn]] void throw_fenced(const std::string& line) {
@@ -27,44 +26,10 @@ constexpr Duration kClockRetry = 10ms;
       line);
 }
 
-[[noreturn]] void throw_unknown(const std::string& line, const Ledger::Lines& lines) {
+[[noreturn]] void throw_unknown(const std::string& line, const Lines& lines) {
   if (lines.empty()) throw Error("there is no line \"{}\", nor any other yet", line);
   throw Error("there is no line \"{}\"; the lines are: {}", line,
               fmt::join(std::views::keys(lines), ", "));
-}
-
-std::string too_far_ahead(UnixNanos time, UnixNanos clock) {
-  return fmt::format(
-      "stamped {:.3f} s after the cluster's clock, and the limit is 1 s: check the "
-      "producer's clock and the unit of its times",
-      to_millis(time - clock) / 1000);
-}
-
-std::string no_room(std::size_t symbols) {
-  return fmt::format("the cluster has no room for more than its {} symbols{}", symbols,
-                     symbols < kMaxInstruments ? ": plan it with more --instruments" : "");
-}
-
-/// Extends the last range if `number` adjoins it. `reason` is called only for a new range.
-void refuse(wire::QuotesRecord& record, std::uint64_t number, const auto& reason) {
-  auto& ranges = *record.mutable_refusals();
-  if (ranges.empty() || ranges.rbegin()->last() + 1 != number) {
-    wire::RefusedQuotes& range = *ranges.Add();
-    range.set_first(number);
-    range.set_reason(reason());
-  }
-  ranges.rbegin()->set_last(number);
-}
-
-void define_symbols(Leader::Session& session, const wire::Batch& batch) {
-  if (session.symbols.size() + batch.new_symbols_size() > kMaxInstruments) {
-    throw Error("a line may define at most {} symbols", kMaxInstruments);
-  }
-  for (const std::string& symbol : batch.new_symbols()) {
-    validate_symbol(symbol);
-    session.symbols.push_back(symbol);
-  }
-  session.logged_as.resize(session.symbols.size());
 }
 
 }  // namespace
@@ -74,8 +39,8 @@ Leader::Leader(Env& env, log::ReplicatedLog& log, const ClusterClock& clock, Led
     : env_(env),
       appender_(env, log),
       clock_(clock),
-      cluster_(cluster),
       ledger_(std::move(committed)),
+      intake_(env.metrics(), cluster, ledger_),
       on_room_(std::move(on_room)),
       sealer_(env.now()) {
   if (!ledger_.is_started()) propose(cluster.settings);
@@ -93,7 +58,7 @@ Leader::Session Leader::open(const wire::OpenLine& request) {
         (line != nullptr && std::ranges::count(line->fenced_runs(), request.run()) > 0)) {
       throw_fenced(request.line());
     }
-    if (!ledger_.has_room_for(request.line())) {
+    if (!ledger_.lines().has_room_for(request.line(), ledger_.settings())) {
       throw Error("there are {} lines already: reuse a name, or end one", wire::kMaxLines);
     }
     spdlog::info("line {} starts a new run", request.line());
@@ -109,8 +74,7 @@ Leader::Session Leader::open(const wire::OpenLine& request) {
 std::optional<std::string> Leader::take(Session& session, const wire::Batch& batch) {
   const wire::LineState* line = ledger_.find_line(session.line);
   if (line == nullptr || line->run() != session.run) throw_fenced(session.line);
-  define_symbols(session, batch);
-  from_columns(batch.quotes(), session.symbols.size(), quotes_);
+  Intake::unpack(session.symbols, batch, quotes_);
   if (quotes_.empty() && batch.heartbeat_ns() == 0 && !batch.ends()) return std::nullopt;
 
   const std::uint64_t next = line->through() + 1;
@@ -127,11 +91,11 @@ std::optional<std::string> Leader::take(Session& session, const wire::Batch& bat
   logged.set_line(session.line);
   logged.set_through(line->through() + quotes_.size());
   logged.set_ends(batch.ends());
-  sift(session, next, logged);
+  intake_.sift(session.symbols, next, *clock_.latest(), quotes_, logged);
   std::optional<std::string> notice;
-  if (to_time(batch.heartbeat_ns()) > *clock_.latest() + kMaxLead) {
+  if (batch.heartbeat_ns() != 0 && !is_plausible(to_time(batch.heartbeat_ns()), *clock_.latest())) {
     notice = "a heartbeat was refused: " +
-             too_far_ahead(to_time(batch.heartbeat_ns()), *clock_.latest());
+             why_implausible(to_time(batch.heartbeat_ns()), *clock_.latest());
   } else {
     logged.set_reached_ns(std::max(logged.reached_ns(), batch.heartbeat_ns()));
   }
@@ -142,47 +106,6 @@ std::optional<std::string> Leader::take(Session& session, const wire::Batch& bat
   appender_.append(std::move(record), {}, std::exchange(quotes_, {}));
   poll();
   return notice;
-}
-
-/// Drops the quotes that are refused, and gives the rest the log's symbol numbers.
-void Leader::sift(Session& session, std::uint64_t first, wire::QuotesRecord& record) {
-  const UnixNanos clock = *clock_.latest();
-  const SymbolTable& table = ledger_.book().symbols();
-  const std::uint32_t max_spread_e4 = ledger_.settings().max_spread_e4();
-  UnixNanos reached;
-  std::size_t kept = 0;
-  std::size_t unusable = 0;
-  for (std::size_t i = 0; i < quotes_.size(); ++i) {
-    if (i + kLookAhead < quotes_.size()) {
-      __builtin_prefetch(&session.logged_as[index(quotes_[i + kLookAhead].symbol)]);
-    }
-    const Quote& quote = quotes_[i];
-    if (quote.time > clock + kMaxLead) [[unlikely]] {
-      refuse(record, first + i, [&] { return too_far_ahead(quote.time, clock); });
-      continue;
-    }
-    std::optional<SymbolId>& logged_as = session.logged_as[index(quote.symbol)];
-    if (!logged_as) [[unlikely]] {
-      const std::string& name = session.symbols[index(quote.symbol)];
-      if (!table.find(name)) {
-        if (table.size() >= cluster_.max_instruments(ledger_.settings().views_size())) {
-          refuse(record, first + i, [&] { return no_room(table.size()); });
-          continue;
-        }
-        record.add_new_symbols(name);
-      }
-      logged_as = ledger_.intern(name);
-    }
-    reached = std::max(reached, quote.time);
-    unusable += is_usable(quote, max_spread_e4) ? 0 : 1;
-    if (kept != i) quotes_[kept] = quote;
-    quotes_[kept++].symbol = *logged_as;
-  }
-  env_.metrics().add("quotes", kept);
-  env_.metrics().add("unusable_quotes", unusable);
-  env_.metrics().add("refused_quotes", quotes_.size() - kept);
-  quotes_.resize(kept);
-  record.set_reached_ns(count(reached));
 }
 
 bool Leader::may_send(const Session& session) const {
@@ -253,7 +176,7 @@ void Leader::seal(const Sealer::Seal& seal, UnixNanos clock) {
   wire::Record record;
   *record.mutable_seal() = ledger_.seal(seal.version, seal.missing_lines, clock);
   appender_.append(std::move(record), log::Mark{kStepStream, count(seal.version)});
-  if (ledger_.is_live()) env_.metrics().time("seal", clock - seal.version);
+  if (ledger_.lines().is_live()) env_.metrics().time("seal", clock - seal.version);
 }
 
 void Leader::apply_and_append(wire::Record& record, std::optional<log::Mark> mark) {

@@ -10,6 +10,7 @@
 #include "cluster/cluster.hpp"
 #include "log/replicated_log.hpp"
 #include "roles/gateway/appender.hpp"
+#include "roles/gateway/intake.hpp"
 #include "roles/gateway/ledger.hpp"
 #include "roles/gateway/sealer.hpp"
 #include "runtime/cluster_clock.hpp"
@@ -25,16 +26,12 @@ class Leader {
  public:
   /// Producers are held back while the log has more than this to commit.
   static constexpr std::size_t kMaxPendingBytes = 8 << 20;
-  /// How far after cluster time a quote or heartbeat may be stamped.
-  static constexpr Duration kMaxLead = 1s;
 
   /// One connection's hold on a line.
   struct Session {
     std::string line;
     std::uint64_t run = 0;
-    /// The connection's symbols, and their numbers in the log once they have one.
-    std::vector<std::string> symbols;
-    std::vector<std::optional<SymbolId>> logged_as;
+    Intake::Symbols symbols;
   };
 
   /// Starts an empty log with the cluster's settings. Calls `on_room` when may_send() may have
@@ -68,7 +65,6 @@ class Leader {
   void poll();
 
  private:
-  void sift(Session& session, std::uint64_t first, wire::QuotesRecord& record);
   void apply_and_append(wire::Record& record, std::optional<log::Mark> mark = {});
   std::optional<Duration> seal_due_versions();
   void seal(const Sealer::Seal& seal, UnixNanos clock);
@@ -77,8 +73,8 @@ class Leader {
   Env& env_;
   Appender appender_;
   const ClusterClock& clock_;
-  const Cluster& cluster_;
   Ledger ledger_;
+  Intake intake_;
   std::function<void()> on_room_;
   Sealer sealer_;
   bool was_congested_ = false;

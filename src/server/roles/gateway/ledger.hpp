@@ -11,6 +11,7 @@
 #include "comove/archive.pb.h"
 #include "comove/record.pb.h"
 #include "market/price_book.hpp"
+#include "roles/gateway/lines.hpp"
 
 namespace comove {
 
@@ -25,7 +26,6 @@ inline std::string result_stream(const std::string& view) { return "result/" + v
 /// Records are checked before they are logged, and applying one cannot fail.
 class Ledger {
  public:
-  using Lines = std::map<std::string, wire::LineState, std::less<>>;
   using Results = std::map<std::string, wire::Result, std::less<>>;
 
   Ledger() = default;
@@ -51,14 +51,8 @@ class Ledger {
   const wire::Settings& settings() const { return book_->settings(); }
   wire::Head head() const;
 
-  /// Whether a version has ever been sealed on time, which ends the wait for history.
-  bool is_live() const { return live_; }
-
-  /// At most wire::kMaxLines that producers opened, and as many declared ones.
   const Lines& lines() const { return lines_; }
-  const wire::LineState* find_line(std::string_view name) const;
-  /// Whether the line is known, or there is room for it, if need be in place of a dead one.
-  bool has_room_for(std::string_view line) const;
+  const wire::LineState* find_line(std::string_view name) const { return lines_.find(name); }
 
   /// The last result of each view.
   const Results& results() const { return results_; }
@@ -66,15 +60,11 @@ class Ledger {
 
  private:
   void set_settings(const wire::Settings& settings);
-  void start_run(const wire::RunRecord& record);
   void replay_seal(const wire::Step& logged);
-  bool is_declared(std::string_view line) const;
-  const wire::LineState* deadest_line() const;
 
   std::optional<PriceBook> book_;
   Lines lines_;
   Results results_;
-  bool live_ = false;
   std::uint64_t settings_serial_ = 0;
   std::vector<Quote> unpacked_;
 };

@@ -44,8 +44,8 @@ Version passed_version(const wire::LineState& line, const wire::Settings& settin
 
 Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clock) {
   // A line that has just caught up from history has been behind through no fault of its own.
-  if (ledger.is_live() && !live_) start_afresh(now);
-  live_ = ledger.is_live();
+  if (ledger.lines().is_live() && !live_) start_afresh(now);
+  live_ = ledger.lines().is_live();
 
   // Waits run from when the clock passes too, or a line with a fast clock would shut out the rest.
   const Version passed = observe_lines(ledger, now);
@@ -110,7 +110,7 @@ Instant Sealer::wait_until(const wire::LineState& line, const Ledger& ledger, In
   const bool given_up = line.misses() >= kMissesTolerated && !progress.back;
   Instant until = given_up ? Instant{} : passed_at + max_wait(ledger);
 
-  if (!ledger.is_live()) {
+  if (!ledger.lines().is_live()) {
     if (line.history()) return std::max(until, moved_at + kHistoryPatience);
     // A declared line that has yet to connect may have history too.
     const bool is_history = passed_at - closed_at > kLiveEmptyAge;
