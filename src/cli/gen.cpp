@@ -8,6 +8,8 @@
 
 #include "base/error.hpp"
 #include "cli/commands.hpp"
+#include "cli/gen_lines.hpp"
+#include "cli/roughness_flags.hpp"
 #include "cli/send.hpp"
 #include "cluster/cluster_file.hpp"
 #include "feeding/log_head.hpp"
@@ -37,6 +39,7 @@ struct GenFlags {
   std::string out;
   std::string truth;
   std::string names;
+  RoughnessFlags roughness;
   SendFlags send;
 };
 
@@ -67,11 +70,20 @@ generator::Options to_options(const GenFlags& flags) {
     options.profile = scaled(options.profile, *flags.instruments);
   }
   options.profile.rate = flags.rate.value_or(options.profile.rate);
+  flags.roughness.apply_to(options.profile);
+  if (options.profile.instruments > kMaxInstruments) {
+    throw Error("a market has at most {} instruments; give fewer with --instruments",
+                kMaxInstruments);
+  }
   if (flags.length_s) {
     options.length = seconds{*flags.length_s};
   }
-  if (options.part >= options.parts || options.parts > options.profile.instruments) {
+  if (options.part >= options.parts || options.lines() > options.profile.instruments) {
     throw Error("--part I/N needs 1 <= I <= N, and no more parts than instruments");
+  }
+  const std::size_t lags = options.profile.delivery.lags.size();
+  if (lags > 1 && lags != options.lines()) {
+    throw Error("the market has {0} lines, one for each --lag, so a part is --part I/{0}", lags);
   }
   if (options.parts > 1 && !flags.send.cluster.empty() && !flags.start) {
     throw Error("--part needs --start, the same for every part, such as a second from `date +%s`");
@@ -96,7 +108,8 @@ void generate_to_cluster(const GenFlags& flags, generator::Options options) {
   const Cluster cluster = load_cluster(flags.send.cluster);
   const feeding::Schedule schedule{
       .not_before = earliest_time(feeding::read_log_head(cluster), flags.start.has_value())};
-  const Version now = std::chrono::floor<seconds>(std::chrono::system_clock::now());
+  const Version now = std::chrono::floor<seconds>(std::chrono::system_clock::now()) -
+                      options.profile.delivery.delay;
   options.start = flags.start ? to_version(*flags.start) : now;
   if (schedule.not_before > options.start - options.history) {
     const Version resumes = std::chrono::floor<seconds>(schedule.not_before);
@@ -106,6 +119,9 @@ void generate_to_cluster(const GenFlags& flags, generator::Options options) {
   SendFlags send = flags.send;
   if (send.line.empty() && options.parts > 1) {
     send.line = fmt::format("part-{}", flags.part.first);
+  }
+  if (!options.profile.delivery.is_prompt() || options.profile.silence.length > 0s) {
+    return send_lines(send, cluster, options, schedule.not_before);
   }
   generator::Generator source{std::move(options)};
   send_to_cluster(send, cluster, source, schedule);
@@ -146,7 +162,7 @@ void add_gen(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("gen", "Make a synthetic market, live or in a file");
   command
       .add_option("--profile", flags->profile,
-                  "small, desk, busy, shock, hard, even, market or stress")
+                  "small, desk, busy, shock, hard, even, market, stress, world or rough")
       ->capture_default_str();
   command.add_option("--seed", flags->seed, "The same seed gives the same market")
       ->capture_default_str();
@@ -169,6 +185,7 @@ void add_gen(CLI::App& app) {
   command.add_option("--part", flags->part, "One of N lines that carry the market between them")
       ->delimiter('/')
       ->type_name("I/N");
+  flags->roughness.add_to(command);
   command.callback([flags] { generate(*flags); });
 }
 

@@ -3,8 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <cstdlib>
-#include <future>
+#include <exception>
 #include <thread>
+#include <vector>
 
 #include "base/error.hpp"
 #include "system/system_env.hpp"
@@ -15,8 +16,10 @@ namespace {
 /// How long an interrupted feed waits for its last acknowledgements.
 constexpr Duration kLastWait = 3s;
 
-void print_totals(const feeding::Ledger& ledger, bool json) {
-  fmt::print("{}\n", json ? ledger.to_json() : ledger.to_text());
+void print_totals(std::span<const Sender> senders, bool json) {
+  for (const Sender& sender : senders) {
+    fmt::print("{}\n", json ? sender.ledger.to_json() : sender.ledger.to_text());
+  }
   std::fflush(stdout);
 }
 
@@ -28,37 +31,57 @@ CLI::Option* SendFlags::add_to(CLI::App& command) {
   return command.add_option("--cluster", cluster, "The cluster file");
 }
 
-void send_to_cluster(const SendFlags& flags, const Cluster& cluster, QuoteSource& source,
-                     const feeding::Schedule& schedule) {
-  feeding::Ledger ledger;
-  feeding::Pacer pacer{cluster, flags.line.empty() ? FeedOptions{}.line : flags.line, source,
-                       schedule, ledger};
-
-  // The pacer blocks, so it has a thread, and this one watches for signals.
+void run_senders(std::span<const Sender> senders, bool json) {
+  // A sender blocks, so each has a thread, and this one watches for signals.
   SystemEnv env;
   std::stop_source stop;
   Handle deadline;
   const Handle interrupt = env.on_interrupt([&] {
     if (stop.request_stop()) {
       deadline = env.after(kLastWait, [&] {
-        print_totals(ledger, flags.json);
+        print_totals(senders, json);
         spdlog::error("gave up waiting for the cluster; the line did not end cleanly");
         std::_Exit(EXIT_FAILURE);
       });
     }
   });
-  std::packaged_task<void()> sending{[&] { pacer.run(stop.get_token()); }};
-  const std::jthread thread{[&] {
-    sending();
-    env.post([&] { env.stop(); });
-  }};
+  std::exception_ptr failure;
+  std::size_t running = senders.size();
+  const auto on_end = [&](const std::exception_ptr& error) {
+    if (error && !failure) {
+      failure = error;
+      stop.request_stop();
+    }
+    if (--running == 0) env.stop();
+  };
+  std::vector<std::jthread> threads;
+  for (const Sender& sender : senders) {
+    threads.emplace_back([&] {
+      std::exception_ptr error;
+      try {
+        sender.run(stop.get_token());
+      } catch (...) {
+        error = std::current_exception();
+      }
+      env.post([&on_end, error] { on_end(error); });
+    });
+  }
   env.run();
 
-  print_totals(ledger, flags.json);
-  sending.get_future().get();
-  if (ledger.refused() != 0) {
-    throw Error("the cluster refused {} quotes", ledger.refused());
-  }
+  print_totals(senders, json);
+  if (failure) std::rethrow_exception(failure);
+  std::uint64_t refused = 0;
+  for (const Sender& sender : senders) refused += sender.ledger.refused();
+  if (refused != 0) throw Error("the cluster refused {} quotes", refused);
+}
+
+void send_to_cluster(const SendFlags& flags, const Cluster& cluster, QuoteSource& source,
+                     const feeding::Schedule& schedule) {
+  feeding::Ledger ledger;
+  feeding::Pacer pacer{cluster, flags.line.empty() ? FeedOptions{}.line : flags.line, source,
+                       schedule, ledger};
+  const Sender sender{ledger, [&](const std::stop_token& stop) { pacer.run(stop); }};
+  run_senders({&sender, 1}, flags.json);
 }
 
 }  // namespace comove::cli

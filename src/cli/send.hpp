@@ -1,6 +1,9 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <functional>
+#include <span>
+#include <stop_token>
 #include <string>
 
 #include "base/quote_source.hpp"
@@ -18,6 +21,15 @@ struct SendFlags {
   /// Returns the --cluster option.
   CLI::Option* add_to(CLI::App& command);
 };
+
+/// What sends one line: a call that blocks until the line has ended, and the totals that it keeps.
+struct Sender {
+  const feeding::Ledger& ledger;
+  std::function<void(const std::stop_token&)> run;
+};
+
+/// Runs the senders side by side, and stops all of them if one fails. Otherwise as the next.
+void run_senders(std::span<const Sender> senders, bool json);
 
 /// Sends `source` until it ends or SIGINT or SIGTERM comes, and prints the totals, also on failure.
 /// Throws Error unless all that was sent has been stored.

@@ -12,6 +12,8 @@ namespace {
 
 UnixNanos now() { return std::chrono::system_clock::now(); }
 
+}  // namespace
+
 FeedClient::Handlers handlers_for(Ledger& ledger) {
   return {.on_acked = [&ledger](std::uint64_t through) { ledger.add_acked(through, now()); },
           .on_refused =
@@ -22,8 +24,6 @@ FeedClient::Handlers handlers_for(Ledger& ledger) {
                 ledger.add_refused(quotes.last() - quotes.first() + 1 - quotes.stored());
               }};
 }
-
-}  // namespace
 
 Pacer::Pacer(const Cluster& cluster, const std::string& line, QuoteSource& source,
              Schedule schedule, Ledger& ledger)

@@ -20,6 +20,9 @@ struct Schedule {
   bool live = true;
 };
 
+/// Handlers that enter a feed's acknowledgements and refusals in `ledger`.
+FeedClient::Handlers handlers_for(Ledger& ledger);
+
 /// Sends a source down a feed line: what is past at full speed, as history, and the rest as it
 /// falls due, a millisecond at a time. The load is open-loop: a slow cluster does not slow the
 /// schedule, and shows as latency.

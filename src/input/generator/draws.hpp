@@ -20,6 +20,12 @@ inline double normal(Random& random) {
   return radius * std::cos(2 * std::numbers::pi * random.unit());
 }
 
+/// Student's t with more than two degrees of freedom, scaled to a variance of 1. Bailey's method.
+inline double student(Random& random, double degrees) {
+  const double radius = std::sqrt((degrees - 2) * (std::pow(1 - random.unit(), -2 / degrees) - 1));
+  return radius * std::cos(2 * std::numbers::pi * random.unit());
+}
+
 /// `count` different elements, or all of them if there are fewer.
 inline std::vector<std::uint32_t> sample(Random& random, std::vector<std::uint32_t> from,
                                          std::size_t count) {

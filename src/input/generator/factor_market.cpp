@@ -19,7 +19,10 @@ bool is_low_degree(std::size_t bed) { return bed % 2 == 0; }
 
 FactorMarket::FactorMarket(const Profile& profile, std::span<const Listing> listings,
                            std::optional<std::int64_t> first_crash, Random random)
-    : random_(random), planted_size_(profile.planted), first_crash_(first_crash) {
+    : random_(random),
+      planted_size_(profile.planted),
+      tails_(profile.tails),
+      first_crash_(first_crash) {
   for (const Listing& listing : listings) {
     const double market = uniform(random_, profile.bottom_loading, profile.top_loading);
     const double sector = uniform(random_, 0.25, 0.35);
@@ -48,24 +51,24 @@ void FactorMarket::make_beds(std::span<const Listing> listings) {
 }
 
 const Planting* FactorMarket::step(std::int64_t second, std::span<double> moves) {
-  const double market = normal(random_);
+  const double market = shock();
   const double fall = crash(second);
   std::array<double, kSectors> sectors{};
   std::array<double, kSectors * kIndustriesPerSector> industries{};
-  std::ranges::generate(sectors, [&] { return normal(random_); });
-  std::ranges::generate(industries, [&] { return normal(random_); });
+  std::ranges::generate(sectors, [&] { return shock(); });
+  std::ranges::generate(industries, [&] { return shock(); });
   for (std::size_t i = 0; i < moves.size(); ++i) {
     const Loadings& on = loadings_[i];
     moves[i] = on.market * (market + fall) +
                on.sector * sectors[on.industry_number / kIndustriesPerSector] +
-               on.industry * industries[on.industry_number] + on.own * normal(random_);
+               on.industry * industries[on.industry_number] + on.own * shock();
   }
 
   const Planting* planted = second % kPlantingGap == 0 ? plant(second) : nullptr;
   for (std::size_t bed = 0; bed < beds_.size(); ++bed) {
     if (const Planting& group = beds_[bed].group; second < group.ends) {
       const double lean = is_low_degree(bed) ? 0 : kOrdinaryLean;
-      const double factor = lean * market + std::sqrt(1 - lean * lean) * normal(random_);
+      const double factor = lean * market + std::sqrt(1 - lean * lean) * shock();
       for (const std::uint32_t member : group.members) {
         moves[member] += kPlantedMove * factor;
       }
@@ -86,6 +89,8 @@ const Planting* FactorMarket::plant(std::int64_t second) {
                .to = second + kWindow + kWindow / 2};
   return bed.group.members.size() >= 3 ? &bed.group : nullptr;
 }
+
+double FactorMarket::shock() { return tails_ ? student(random_, *tails_) : normal(random_); }
 
 double FactorMarket::crash(std::int64_t second) const {
   constexpr double kFall = -30;

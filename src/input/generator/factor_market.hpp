@@ -39,10 +39,13 @@ class FactorMarket final : public Model {
 
   void make_beds(std::span<const Listing> listings);
   const Planting* plant(std::int64_t second);
+  /// One second's move of a factor, or an instrument's own, with a variance of 1.
+  double shock();
   double crash(std::int64_t second) const;
 
   Random random_;
   std::uint32_t planted_size_;
+  std::optional<double> tails_;
   std::optional<std::int64_t> first_crash_;
   std::vector<Loadings> loadings_;
   std::array<Bed, 6> beds_;

@@ -14,7 +14,7 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 /// Each has its own random numbers, so that a change of rate leaves the market as it was.
-enum class Stream : std::uint64_t { kListings, kModel, kQuotes };
+enum class Stream : std::uint64_t { kListings, kModel, kQuotes, kRoster };
 
 Random random_for(std::uint64_t seed, Stream stream) {
   return Random{mix(seed) + static_cast<std::uint64_t>(stream)};
@@ -40,25 +40,28 @@ std::int32_t mid_of(const Listing& listing, double drift) {
 
 }  // namespace
 
+std::uint32_t Options::lines() const {
+  return parts > 1 ? parts : std::max<std::uint32_t>(profile.delivery.lags.size(), 1);
+}
+
 Generator::Generator(Options options)
     : options_(std::move(options)),
       origin_(options_.start - options_.history),
       listings_(make_listings(options_.profile, random_for(options_.seed, Stream::kListings))),
+      roster_(listings_, options_.profile.churn, random_for(options_.seed, Stream::kRoster)),
       model_(make_model(options_, listings_)),
       traffic_(options_.profile),
       random_(random_for(options_.seed, Stream::kQuotes)),
       moves_(listings_.size()),
       drifts_(listings_.size()) {
-  invariant(options_.part < options_.parts && options_.parts <= listings_.size() &&
-                listings_.size() <= kMaxInstruments,
-            "every part has an instrument, and there are not too many");
+  invariant(options_.part < options_.parts && options_.parts <= listings_.size(),
+            "every part has an instrument");
   for (const Listing& listing : listings_) {
     const std::size_t later = listings_.size() - 1 - books_.size();
     books_.push_back(
         {.closing_mid = mid_of(listing, 0),
          .tick_nanos = static_cast<std::int32_t>(listing.tick_nanos),
          .closes_at_ms = static_cast<std::int32_t>(999 - 1000 * later / listings_.size())});
-    names_.push_back(listing.symbol);
   }
 }
 
@@ -70,14 +73,12 @@ std::span<const Quote> Generator::next() {
       open_second(millisecond_ / 1000);
     }
     fill_millisecond();
+    keep_own_quotes();
+    roster_.name(block_);
+    add_junk();
     ++millisecond_;
-    if (options_.parts > 1) {
-      std::erase_if(block_, [this](const Quote& quote) {
-        return index(quote.symbol) % options_.parts != options_.part;
-      });
-    }
   }
-  table_.renumber(block_, names_);
+  table_.renumber(block_, roster_.symbols());
   return block_;
 }
 
@@ -86,7 +87,9 @@ void Generator::open_second(std::int64_t second) {
   constexpr double kPull = 1.0 / 20'000;
   if (const Planting* planting = model_->step(second, moves_)) {
     announce(*planting);
+    roster_.keep(planting->members, planting->to);
   }
+  roster_.churn(second);
   for (std::size_t i = 0; i < books_.size(); ++i) {
     drifts_[i] += listings_[i].volatility * moves_[i] - kPull * drifts_[i];
     books_[i].opening_mid = std::exchange(books_[i].closing_mid, mid_of(listings_[i], drifts_[i]));
@@ -106,7 +109,7 @@ void Generator::announce(const Planting& planting) const {
                      .from = origin_ + seconds{planting.from} + lost,
                      .to = origin_ + seconds{planting.to}};
   for (const std::uint32_t member : planting.members) {
-    group.members.push_back(names_[member]);
+    group.members.push_back(roster_.symbol_of(member));
   }
   std::ranges::sort(group.members);
   options_.on_planted(group);
@@ -142,6 +145,32 @@ void Generator::fill_millisecond() {
   for (Quote& quote : block_) {
     quote.time = time + Duration{random_.below(share.count())};
     time += share;
+  }
+}
+
+void Generator::keep_own_quotes() {
+  const std::uint32_t lines = options_.lines();
+  const auto line_of = [lines](const Quote& quote) { return index(quote.symbol) % lines; };
+  if (options_.parts > 1) {
+    std::erase_if(block_, [&](const Quote& quote) { return line_of(quote) != options_.part; });
+  }
+  const auto& [length, period] = options_.profile.silence;
+  const milliseconds live = milliseconds{millisecond_} - options_.history;
+  if (live >= 0s && live % period >= period - length) {
+    const std::int64_t silent = live / period % lines;
+    std::erase_if(block_, [&](const Quote& quote) { return line_of(quote) == silent; });
+  }
+}
+
+void Generator::add_junk() {
+  constexpr milliseconds kFirstBurst = 5500ms;
+  const milliseconds live = milliseconds{millisecond_} - options_.history;
+  if (live % 1min != kFirstBurst) return;
+  const UnixNanos time = origin_ + milliseconds{millisecond_ + 1} - 1ns;
+  for (std::uint32_t i = options_.part; i < options_.profile.junk; i += options_.parts) {
+    // Half are priced 0, and half look like a real listing that never quotes again.
+    const Price price{i % 2 == 0 ? 0 : Price::kOne};
+    block_.push_back({time, roster_.add(fmt::format("JUNK{}-{}", live / 1min, i)), price, price});
   }
 }
 

@@ -12,6 +12,7 @@
 #include "generator/listing.hpp"
 #include "generator/model.hpp"
 #include "generator/profile.hpp"
+#include "generator/roster.hpp"
 #include "generator/traffic.hpp"
 
 namespace comove::generator {
@@ -44,6 +45,9 @@ struct Options {
   std::uint32_t parts = 1;
   /// Called as each group is planted, before any of the quotes that show it.
   std::function<void(const PlantedGroup&)> on_planted;
+
+  /// How many lines carry the whole market.
+  std::uint32_t lines() const;
 };
 
 /// A synthetic quote feed that depends on its options alone.
@@ -75,12 +79,15 @@ class Generator final : public QuoteSource {
   void open_second(std::int64_t second);
   void announce(const Planting& planting) const;
   void fill_millisecond();
+  /// Leaves out of the block what belongs to other parts, or to a line that is silent.
+  void keep_own_quotes();
+  void add_junk();
   Quote make_quote(std::uint32_t instrument, std::int64_t mid, std::uint64_t widening) const;
 
   Options options_;
   Version origin_;
   std::vector<Listing> listings_;
-  std::vector<std::string> names_;
+  Roster roster_;
   std::unique_ptr<Model> model_;
   Traffic traffic_;
   Random random_;

@@ -27,7 +27,7 @@ Traffic::Traffic(const Profile& profile) : rate_(profile.rate), bursts_(profile.
   double usual_total = 0;
   double total = 0;
   for (std::uint32_t rank = profile.instruments; rank > 0; --rank) {
-    const double weight = std::pow(rank + 10, -0.9);
+    const double weight = std::pow(rank + 10, -profile.skew);
     usual_total += weight;
     total += profile.busy && 20 * rank <= profile.instruments ? 2 * weight : weight;
     cumulative.push_back(total);

@@ -24,7 +24,7 @@ class Traffic {
   static constexpr std::size_t kLotteryTickets = 1 << 18;
 
   /// Each instrument holds tickets in proportion to its activity.
-  std::vector<std::uint16_t> lottery_;
+  std::vector<std::uint32_t> lottery_;
   std::uint64_t rate_;
   std::uint64_t calm_rate_ = 0;
   bool bursts_;

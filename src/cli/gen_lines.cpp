@@ -1,0 +1,96 @@
+#include "cli/gen_lines.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <deque>
+#include <thread>
+
+#include "client/feed.hpp"
+#include "generator/courier.hpp"
+
+namespace comove::cli {
+namespace {
+
+UnixNanos now() { return std::chrono::system_clock::now(); }
+
+/// One producer, with the exchange and the network behind it.
+class RelayedLine {
+ public:
+  RelayedLine(const Cluster& cluster, const std::string& name, const generator::Options& options,
+              UnixNanos not_before)
+      : name_(name),
+        not_before_(not_before),
+        courier_(options),
+        feed_(cluster, {.line = name, .history = true, .linger = 1ms}, handlers_for(ledger_)) {}
+
+  void wait_until_open() { feed_.flush(); }
+
+  void run(const std::stop_token& stop) {
+    constexpr Duration kLongestSleep = 50ms;
+    bool live = false;
+    for (auto packet = courier_.next(); packet && !stop.stop_requested();) {
+      const Duration wait = packet->arrives - now();
+      if (wait <= 0s) {
+        send(*packet, live);
+        packet = courier_.next();
+      } else if (live) {
+        std::this_thread::sleep_for(std::min(wait, kLongestSleep));
+      } else {
+        spdlog::info("line {} is live, after {} quotes of history", name_, feed_.totals().sent);
+        feed_.go_live();
+        live = true;
+      }
+    }
+    feed_.finish();
+  }
+
+  const feeding::Ledger& ledger() const { return ledger_; }
+
+ private:
+  void send(generator::Courier::Packet& packet, bool live) {
+    std::erase_if(packet.quotes, [this](const Quote& quote) { return quote.time < not_before_; });
+    if (packet.quotes.empty()) return;
+    for (const std::string& symbol : courier_.symbols().subspan(symbols_named_)) {
+      feed_.symbol(symbol);
+      ++symbols_named_;
+    }
+    ledger_.add_sent(packet.quotes.size(), live ? std::optional{packet.arrives} : std::nullopt);
+    feed_.send(packet.quotes);
+  }
+
+  std::string name_;
+  UnixNanos not_before_;
+  generator::Courier courier_;
+  std::size_t symbols_named_ = 0;
+  feeding::Ledger ledger_;
+  Feed feed_;
+};
+
+}  // namespace
+
+void send_lines(const SendFlags& flags, const Cluster& cluster, const generator::Options& options,
+                UnixNanos not_before) {
+  std::deque<RelayedLine> lines;
+  if (options.parts > 1 || options.lines() == 1) {
+    lines.emplace_back(cluster, flags.line.empty() ? FeedOptions{}.line : flags.line, options,
+                       not_before);
+  } else {
+    generator::Options own = options;
+    own.parts = options.lines();
+    for (own.part = 0; own.part < own.parts; ++own.part) {
+      const std::string stem = flags.line.empty() ? "part" : flags.line;
+      lines.emplace_back(cluster, fmt::format("{}-{}", stem, own.part + 1), own, not_before);
+      own.on_planted = nullptr;  // The first line tells of all groups.
+    }
+  }
+
+  std::vector<Sender> senders;
+  for (RelayedLine& line : lines) {
+    // Every line is open before any sends, so that the cluster waits for the history of each.
+    line.wait_until_open();
+    senders.push_back({line.ledger(), [&line](const std::stop_token& stop) { line.run(stop); }});
+  }
+  run_senders(senders, flags.json);
+}
+
+}  // namespace comove::cli
