@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/quote.hpp"
+#include "wire/view.hpp"
 
 namespace comove::wire {
 namespace {
@@ -64,6 +65,7 @@ void validate(const Settings& settings) {
     }
     require_range("threshold, in ten-thousandths,", view.threshold_e4(), 1, 9999);
     require_range("horizon", view.horizon(), 1, kMaxHorizon);
+    if (view.window() != 0) require_range("a view's window", view.window(), 2, kMaxWindow);
   }
 }
 
@@ -92,9 +94,9 @@ const View* find_view(const Settings& settings, std::string_view name) {
 }
 
 std::uint32_t reach(const Settings& settings) {
-  std::uint32_t horizon = 1;
-  for (const View& view : settings.views()) horizon = std::max(horizon, view.horizon());
-  return settings.window() + horizon - 1;
+  std::uint32_t versions = settings.window();
+  for (const View& view : settings.views()) versions = std::max(versions, reach(view, settings));
+  return versions;
 }
 
 Version window_start(Version version, const Settings& settings) {

@@ -36,8 +36,8 @@ inline std::chrono::seconds step_of(const Settings& settings) {
   return std::chrono::seconds{settings.step_s()};
 }
 
-/// How many versions, ending with its own, decide a version's windows: the window plus the longest
-/// horizon, less one.
+/// How many versions, ending with its own, decide a version's windows: the longest reach of any
+/// view, and at least the cluster's window.
 std::uint32_t reach(const Settings& settings);
 
 /// The oldest of those versions.

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "comove/settings.pb.h"
+
+/// What follows from one view's definition and the cluster's settings.
+namespace comove::wire {
+
+/// An emerging view leaves out a pair whose correlation in the earlier window was this or more.
+inline constexpr std::uint32_t kEarlierThresholdE4 = 3000;
+
+/// The steps in the view's window.
+inline std::uint32_t window_of(const View& view, const Settings& settings) {
+  return view.window() != 0 ? view.window() : settings.window();
+}
+
+/// The price moves that an instrument needs in that window to have edges. A view with a window of
+/// its own asks for moves in two thirds of its steps at most.
+inline std::uint32_t moves_needed(const View& view, const Settings& settings) {
+  if (view.window() == 0) return settings.min_moves();
+  return std::min(settings.min_moves(), 2 * view.window() / 3);
+}
+
+/// How many versions, ending with its own, decide a version's graph in this view.
+inline std::uint32_t reach(const View& view, const Settings& settings) {
+  const std::uint32_t earlier = view.emerging() ? settings.window() : 0;
+  return earlier + window_of(view, settings) + view.horizon() - 1;
+}
+
+}  // namespace comove::wire
