@@ -2,9 +2,9 @@
 set(CPACK_GENERATOR DEB)
 set(CPACK_DEB_COMPONENT_INSTALL ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
-set(CPACK_DEBIAN_COMPRESSION_TYPE zstd)
+set(CPACK_DEBIAN_COMPRESSION_TYPE xz)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
-set(CPACK_PACKAGE_CONTACT "The comove authors")
+set(CPACK_PACKAGE_CONTACT "The comove authors <comove@example.org>")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "finds the instruments that move together, every second")
 set(CPACK_STRIP_FILES ON)
 
@@ -21,5 +21,24 @@ set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_SECTION libdevel)
 set(CPACK_DEBIAN_DEVELOPMENT_DESCRIPTION "The C++ feed client, with CMake config files.")
 string(JOIN ", " CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS libboost1.81-dev libfmt-dev
   libprotobuf-dev libspdlog-dev libssl-dev libtomlplusplus-dev libzstd-dev pkgconf)
+
+# What Debian asks of every package: a copyright file and a changelog in its own format.
+string(TIMESTAMP build_date "%a, %d %b %Y %H:%M:%S +0000" UTC)
+configure_file(packaging/debian/changelog debian/changelog @ONLY)
+execute_process(COMMAND gzip -9 --no-name --force ${PROJECT_BINARY_DIR}/debian/changelog
+  COMMAND_ERROR_IS_FATAL ANY)
+set(debian_docs packaging/debian/copyright ${PROJECT_BINARY_DIR}/debian/changelog.gz)
+install(FILES ${debian_docs} CHANGELOG.md DESTINATION ${doc_dir} COMPONENT runtime)
+install(FILES ${debian_docs} DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/libcomove-dev
+  COMPONENT development)
+
+# The notices of the libraries whose code is inside the program, as Debian ships them.
+install(FILES ${raft_root}/share/doc/libraft-dev/copyright DESTINATION ${doc_dir}/notices
+  RENAME libraft COMPONENT runtime)
+foreach(library libabsl libboost1.81 libcli11 libfmt libhwy libprotobuf libspdlog libtomlplusplus
+    libxxhash)
+  install(FILES /usr/share/doc/${library}-dev/copyright DESTINATION ${doc_dir}/notices
+    RENAME ${library} COMPONENT runtime)
+endforeach()
 
 include(CPack)

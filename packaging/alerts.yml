@@ -10,16 +10,13 @@ groups:
         annotations: {summary: "No gateway leads, so no quote is acknowledged."}
 
       - alert: ComoveScreensStale
-        expr: max(comove_ready{role="publisher"}) == 0
+        expr: absent(comove_ready{role="publisher"} == 1)
         for: 15s
         labels: {severity: page}
         annotations: {summary: "No publisher has a current result."}
 
       - alert: ComoveLateResults
-        # The counter appears with its first count, which increase() cannot see.
-        expr: >
-          sum(increase(comove_late_results_total[5m]) > 0
-            or (comove_late_results_total unless comove_late_results_total offset 5m))
+        expr: sum(increase(comove_late_results_total[5m])) > 0
         labels: {severity: ticket}
         annotations: {summary: "Results have reached screens more than two seconds late."}
 
@@ -60,6 +57,16 @@ groups:
         for: 10m
         labels: {severity: page}
         annotations: {summary: "The disk of {{ $labels.node }} is nearly full, or will be in six hours."}
+
+      - alert: ComoveCertificateExpiring
+        expr: min(comove_certificate_expiry_time_seconds) - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The cluster's certificate expires within 30 days."}
+
+      - alert: ComoveCertificateAboutToExpire
+        expr: min(comove_certificate_expiry_time_seconds) - time() < 3 * 86400
+        labels: {severity: page}
+        annotations: {summary: "Within three days, no node or client will be able to connect."}
 
       - alert: ComoveLineMissing
         expr: comove_missing_lines > 0 and on (node) comove_leader == 1

@@ -29,10 +29,29 @@ tests:
           - {labels: '{alertname="ComoveScreensStale"}', value: 1}
           - {labels: '{alertname="ComoveDiskFilling"}', value: 1}
 
+  - name: losing every publisher pages
+    interval: 1m
+    input_series:
+      - {series: 'comove_ready{node="publisher-1",role="publisher"}', values: 1x5 stale}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="ComoveScreensStale",alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{}', value: 1}]
+
+  - name: a certificate is reported from 30 days before it expires
+    interval: 1m
+    input_series:
+      - {series: 'comove_certificate_expiry_time_seconds{node="judge-1"}', values: 2592600x20}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname=~"ComoveCertificate.*"}', eval_time: 5m, exp_samples: []}
+      - expr: count by (severity) (ALERTS{alertname=~"ComoveCertificate.*"})
+        eval_time: 15m
+        exp_samples: [{labels: '{severity="ticket"}', value: 1}]
+
   - name: the first late result is noticed, and forgotten
     interval: 1m
     input_series:
-      - {series: 'comove_late_results_total{node="publisher-1"}', values: _x10 1x30}
+      - {series: 'comove_late_results_total{node="publisher-1"}', values: 0x10 1x30}
     alert_rule_test:
       - alertname: ComoveLateResults
         eval_time: 12m

@@ -10,11 +10,13 @@
 
 #include "cli/commands.hpp"
 #include "cluster/cluster_file.hpp"
+#include "cluster/credentials.hpp"
 #include "http/server.hpp"
 #include "monitoring/monitor_server.hpp"
 #include "node/reception.hpp"
 #include "roles/factory/make_role.hpp"
 #include "roles/publisher/publisher.hpp"
+#include "supervisor/hangup.hpp"
 #include "system/open_files.hpp"
 #include "system/system_env.hpp"
 
@@ -44,6 +46,7 @@ void prepare_process() {
     spdlog::warn("callers can use up the open files; raise the hard limit (ulimit -Hn) to 65536");
   }
   std::signal(SIGPIPE, SIG_IGN);
+  ignore_hangups_without_terminal();
 }
 
 /// A window that is filling, or a crash, brings updates many times the usual size from every
@@ -61,6 +64,9 @@ void run(const Options& options) {
   prepare_process();
 
   PrometheusMetrics metrics(spec);
+  if (const auto expiry = find_expiry(cluster.credentials.certificate)) {
+    metrics.set("certificate_expiry_time_seconds", expiry->time_since_epoch() / 1.0s);
+  }
   SystemEnv env(cluster.credentials, options.data, &metrics);
   const auto role = make_role(env, cluster, spec);
   wire::NodeStatus identity;

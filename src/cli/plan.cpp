@@ -24,7 +24,7 @@ struct Options {
   ClusterFlags flags;
   bool secure = false;
   std::vector<std::string> aliases;
-  int valid_days = 825;  // The longest that every browser accepts from a private authority.
+  int valid_days = kMaxCertificateDays;
 };
 
 void print_summary(const Cluster& cluster, const std::string& file) {
@@ -94,7 +94,7 @@ void add_plan(CLI::App& app) {
   security.add_flag("--secure", options->secure, "Create them even if every host is loopback");
   security.add_option("--alias", options->aliases, "Another name for the certificate; repeatable");
   security.add_option("--valid-days", options->valid_days, "The certificate's life [825]")
-      ->check(CLI::Range(1, 36'500));
+      ->check(CLI::Range(1, kMaxCertificateDays));
   command.callback([options] { run(*options); });
 }
 

@@ -19,7 +19,8 @@ SCENARIOS = [
 def reports(request, tmp_path_factory):
     """A future for the report of each campaign that a selected test needs."""
     if os.geteuid() != 0 or subprocess.run(["unshare", "--net", "--mount", "true"]).returncode:
-        pytest.skip("making network namespaces takes root")
+        give_up = pytest.fail if os.environ.get("COMOVE_REQUIRE_FAULT_TESTS") else pytest.skip
+        give_up("making network namespaces takes root")
     selected = [item for item in request.session.items if item.module is request.module]
     names = dict.fromkeys(item.callspec.params["name"] for item in selected)
     with ThreadPoolExecutor(max(1, campaign.CORES // campaign.CORES_FOR_FULL_LOAD)) as pool:

@@ -7,6 +7,8 @@ import signal
 import socket
 import subprocess
 
+import pytest
+
 from support import BINARY, LocalCluster, wait_for
 
 
@@ -45,3 +47,23 @@ def test_up_outlives_its_log_reader(tmp_path):
         pid = cluster.nodes("judge")[0]["pid"]
         os.kill(pid, signal.SIGKILL)
         wait_for(lambda: cluster.nodes("judge")[0]["pid"] not in (None, pid))
+
+
+@pytest.mark.parametrize("in_terminal", [False, True])
+def test_a_hangup_stops_up_only_in_a_terminal(tmp_path, in_terminal):
+    cluster = LocalCluster(tmp_path)
+    command = [BINARY, "up", "--data", tmp_path, "--port", str(cluster.port), "--searchers", "1"]
+    with contextlib.ExitStack() as stack:
+        _, terminal = (stack.enter_context(open(end, "rb", 0)) for end in os.openpty())
+        session = ["setsid", "--ctty"] if in_terminal else ["setsid"]
+        up = stack.enter_context(subprocess.Popen(session + command, stdin=terminal))
+        stack.callback(up.terminate)
+        cluster.run("status", "--wait", 60, "--expect", "up")
+        pids = [node["pid"] for node in cluster.nodes()]
+        up.send_signal(signal.SIGHUP)
+        if in_terminal:
+            assert up.wait(60) == 0
+            return
+        os.kill(pids[0], signal.SIGHUP)
+        cluster.run("status", "--wait", 60, "--expect", "up")
+        assert up.poll() is None and [node["pid"] for node in cluster.nodes()] == pids

@@ -20,6 +20,8 @@ def test_the_packages_hold_a_working_program_and_a_client_that_builds(tmp_path):
     usr = tmp_path / "root/usr"
     assert "libssl3" in run("dpkg-deb", "--field", *tmp_path.glob("comove_*.deb"), "Depends")
     assert "/usr/bin/comove up" in (usr / "lib/systemd/system/comove.service").read_text()
+    assert "Lesser General Public" in (usr / "share/doc/comove/notices/libraft").read_text()
+    run("lintian", "--fail-on", "error", *tmp_path.glob("*.deb"))
 
     example = tmp_path / "example"
     run("cmake", "-S", usr / "share/doc/comove/examples/feed", "-B", example, "-G", "Ninja",

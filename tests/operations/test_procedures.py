@@ -1,6 +1,7 @@
 """The procedures of docs/operations.md, followed step by step."""
 
 import shutil
+import subprocess
 import time
 
 import pytest
@@ -13,7 +14,7 @@ SPARE = "127.0.0.5"
 
 @pytest.fixture
 def cluster(tmp_path):
-    with PlannedCluster(tmp_path, "--alias", SPARE) as running:
+    with PlannedCluster(tmp_path) as running:
         yield running
 
 
@@ -98,3 +99,24 @@ def test_the_certificate_is_renewed_while_the_cluster_runs(cluster, tmp_path):
     shutil.copy(new / "authority.pem", old)
     send(cluster, "RENEWED")
     assert stored(cluster) == ["RENEWED"]
+
+
+def test_a_certificate_from_another_authority_must_name_its_host(tmp_path):
+    named, unnamed, _ = PlannedCluster.HOSTS
+    with PlannedCluster(tmp_path) as cluster:
+        cluster.stop()
+        files = tmp_path / "credentials"
+        subprocess.run(
+            ["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=a firm",
+             "-addext", f"subjectAltName=IP:{named}", "-keyout", files / "node.key",
+             "-out", files / "node.pem"], check=True, capture_output=True,
+        )
+        shutil.copy(files / "node.pem", files / "authority.pem")
+        cluster.start_machine(named)
+        cluster.start_machine(unnamed)
+
+        def only_the_named_host_is_trusted():
+            nodes = {node["host"]: node for node in cluster.nodes("gateway")}
+            return nodes[named]["pid"] and "certificate" in nodes[unnamed]["detail"]
+
+        wait_for(only_the_named_host_is_trusted)

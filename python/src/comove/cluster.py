@@ -60,7 +60,16 @@ class Cluster:
 
     def tls(self) -> ssl.SSLContext | None:
         """A context that trusts the cluster's authority alone, or None for a plain cluster."""
-        return ssl.create_default_context(cadata=self.authority) if self.authority else None
+        if not self.authority:
+            return None
+        context = ssl.create_default_context(cadata=self.authority)
+        # An authority that `comove plan` made has signed only the certificate that all nodes
+        # share, so that proves a node at any address. Any other must have named the host.
+        subjects = [str(authority["subject"]) for authority in context.get_ca_certs()]
+        context.check_hostname = not subjects or not all(
+            "('commonName', 'comove authority " in subject for subject in subjects
+        )
+        return context
 
 
 def as_cluster(cluster: Cluster | str | os.PathLike[str]) -> Cluster:

@@ -4,11 +4,11 @@
 #include <utility>
 
 #include <boost/asio/connect.hpp>
-#include <boost/asio/ssl/host_name_verification.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 
 #include "base/error.hpp"
 #include "screen/transport.hpp"
+#include "system/verify_node.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::screen {
@@ -84,7 +84,7 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
     if (tls == nullptr) {
       return upgrade();
     }
-    tls->set_verify_callback(asio::ssl::host_name_verification(address_.host));
+    tls->set_verify_callback(verify_node(address_.host));
     tls->async_handshake(Transport::Tls::client, then([this] { upgrade(); }));
   }
 

@@ -6,6 +6,8 @@
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
+#include <ctime>
 #include <memory>
 
 #include "base/error.hpp"
@@ -14,6 +16,8 @@ namespace comove {
 namespace {
 
 constexpr std::size_t kTokenBytes = 24;
+/// A certificate is valid from this long ago, for machines whose clocks are behind.
+constexpr long kBackdatedS = 3600;
 
 using Key = std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)>;
 using Certificate = std::unique_ptr<X509, decltype(&X509_free)>;
@@ -33,9 +37,10 @@ Certificate begin_certificate(const std::string& name, const Key& key, int days)
   const std::uint64_t serial = std::stoull(random_hex(8), nullptr, 16);
   check(X509_set_version(raw, X509_VERSION_3));
   check(ASN1_INTEGER_set_uint64(X509_get_serialNumber(raw), serial));
-  // Valid from yesterday, for machines whose clocks are behind.
-  check(X509_time_adj_ex(X509_getm_notBefore(raw), -1, 0, nullptr));
-  check(X509_time_adj_ex(X509_getm_notAfter(raw), days, 0, nullptr));
+  std::time_t start = std::time(nullptr) - kBackdatedS;
+  check(X509_time_adj_ex(X509_getm_notBefore(raw), 0, 0, &start));
+  // Both the first and the last second count towards its life.
+  check(X509_time_adj_ex(X509_getm_notAfter(raw), days, -1, &start));
   check(X509_set_pubkey(raw, key.get()));
   check(X509_NAME_add_entry_by_txt(X509_get_subject_name(raw), "CN", MBSTRING_ASC,
                                    reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1,
@@ -81,7 +86,7 @@ std::string to_pem(const auto& write, const auto&... arguments) {
 Credentials create_credentials(const std::vector<std::string>& hosts, int days) {
   const Key authority_key = make_key();
   const Certificate authority =
-      begin_certificate("comove authority " + random_hex(4), authority_key, days);
+      begin_certificate(std::string(kOwnAuthorityPrefix) + random_hex(4), authority_key, days);
   sign(authority, authority, authority_key,
        {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
         {NID_key_usage, "critical,keyCertSign"}});
@@ -103,6 +108,22 @@ Credentials create_credentials(const std::vector<std::string>& hosts, int days) 
       .feed_token = random_hex(kTokenBytes),
       .view_token = random_hex(kTokenBytes),
   };
+}
+
+std::optional<UnixNanos> find_expiry(const std::string& certificates) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> text{
+      check(BIO_new_mem_buf(certificates.c_str(), -1)), BIO_free};
+  std::optional<UnixNanos> first;
+  while (
+      const Certificate next{PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free}) {
+    std::tm end{};
+    check(ASN1_TIME_to_tm(X509_get0_notAfter(next.get()), &end));
+    // A certificate that never expires says 9999, which nanoseconds cannot hold.
+    const UnixNanos expiry{std::min(::timegm(&end), Duration::max() / 1s) * 1s};
+    first = std::min(first.value_or(expiry), expiry);
+  }
+  ERR_clear_error();  // The end of the text is reported as an error.
+  return first;
 }
 
 std::string random_hex(std::size_t bytes) {

@@ -1,17 +1,28 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
+#include "base/time.hpp"
 #include "cluster/cluster.hpp"
 
 namespace comove {
 
+/// The longest life that Apple's systems accept in a certificate from a private authority.
+inline constexpr int kMaxCertificateDays = 825;
+/// How the name of each authority that create_credentials() makes begins.
+inline constexpr std::string_view kOwnAuthorityPrefix = "comove authority ";
+
 /// Three random tokens, a new authority, and one certificate from it that names every host and
-/// lasts `days`. The authority's key is discarded, so it can vouch for nothing else, which makes it
-/// safe for a browser to trust.
+/// lasts `days`, less a second, from an hour ago. The authority's key is discarded, so it can vouch
+/// for nothing else, which makes it safe for a browser to trust.
 Credentials create_credentials(const std::vector<std::string>& hosts, int days);
+
+/// When the first of the certificates in this PEM text expires, or nothing if it holds none.
+std::optional<UnixNanos> find_expiry(const std::string& certificates);
 
 /// `bytes` unpredictable bytes, in hexadecimal.
 std::string random_hex(std::size_t bytes);

@@ -11,6 +11,7 @@
 
 #include "base/error.hpp"
 #include "base/time.hpp"
+#include "system/verify_node.hpp"
 #include "wire/frame_reader.hpp"
 
 namespace comove {
@@ -41,7 +42,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void dial(const Address& address) {
     peer = to_string(address);
-    if (tls_) tls_->set_verify_callback(asio::ssl::host_name_verification(address.host));
+    if (tls_) tls_->set_verify_callback(verify_node(address.host));
     resolver_.async_resolve(address.host, std::to_string(address.port),
                             tcp::resolver::numeric_service,
                             unless_failed([this](const auto& endpoints) {

@@ -9,6 +9,8 @@
 #include <fstream>
 #include <utility>
 
+#include "monitoring/series.hpp"
+
 namespace comove {
 namespace {
 
@@ -43,6 +45,10 @@ PrometheusMetrics::PrometheusMetrics(const NodeSpec& node)
                         .Labels(labels_)
                         .Register(registry_)) {
   set("start_time_seconds", static_cast<double>(std::time(nullptr)));
+  // Prometheus sees no increase in a counter that first appears at 1.
+  for (const Series& counter : counter_series()) {
+    if (counter.belongs_to(node.role)) add(counter.name, 0);
+  }
 }
 
 void PrometheusMetrics::add(std::string_view name, double amount) {
@@ -50,7 +56,11 @@ void PrometheusMetrics::add(std::string_view name, double amount) {
       counters_, name,
       [&]() -> auto& {
         const std::string full_name = fmt::format("comove_{}_total", name);
-        return prometheus::BuildCounter().Name(full_name).Register(registry_).Add(labels_);
+        return prometheus::BuildCounter()
+            .Name(full_name)
+            .Help(std::string(help_for(name)))
+            .Register(registry_)
+            .Add(labels_);
       })
       .Increment(amount);
 }
@@ -60,7 +70,11 @@ void PrometheusMetrics::set(std::string_view name, double value) {
       gauges_, name,
       [&]() -> auto& {
         const std::string full_name = fmt::format("comove_{}", name);
-        return prometheus::BuildGauge().Name(full_name).Register(registry_).Add(labels_);
+        return prometheus::BuildGauge()
+            .Name(full_name)
+            .Help(std::string(help_for(name)))
+            .Register(registry_)
+            .Add(labels_);
       })
       .Set(value);
 }

@@ -13,7 +13,8 @@
 
 namespace comove {
 
-/// A node's figures, each labelled with its `node` and `role`. A series exists from its first use.
+/// A node's figures, each labelled with its `node` and `role`. Its counters start at 0, and any
+/// other series exists from its first use.
 class PrometheusMetrics final : public Metrics {
  public:
   explicit PrometheusMetrics(const NodeSpec& node);
@@ -27,8 +28,8 @@ class PrometheusMetrics final : public Metrics {
   std::string scrape(const wire::NodeStatus& status);
 
  private:
-  template <typename Series>
-  using Table = std::map<std::string, Series*, std::less<>>;
+  template <typename Kind>
+  using Table = std::map<std::string, Kind*, std::less<>>;
 
   prometheus::Labels labels_;
   prometheus::Registry registry_;

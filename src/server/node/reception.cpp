@@ -6,7 +6,9 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "cluster/credentials.hpp"
 #include "node/admitted_link.hpp"
+#include "node/expiry.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -46,14 +48,26 @@ bool is_client(wire::Hello::Purpose purpose) {
 
 Reception::Reception(Env& env, const Cluster& cluster, const NodeSpec& spec, Role& role,
                      wire::NodeStatus identity)
-    : env_(env), cluster_(cluster), role_(role), identity_(std::move(identity)) {
+    : env_(env),
+      cluster_(cluster),
+      role_(role),
+      identity_(std::move(identity)),
+      expiry_(find_expiry(cluster.credentials.certificate)) {
   identity_.set_name(spec.name);
   listener_ = env.listen(spec.address, [this](auto link) { greet(std::move(link)); });
+  warn_of_expiry();
+  expiry_reminder_ = env.every(24h, [this] { warn_of_expiry(); });
+}
+
+void Reception::warn_of_expiry() const {
+  const std::string warning = expiry_ ? expiry_warning(*expiry_, env_.wall_clock()) : "";
+  if (!warning.empty()) spdlog::warn("{}", warning);
 }
 
 wire::NodeStatus Reception::status() const {
   wire::NodeStatus status = identity_;
   role_.describe(status);
+  if (expiry_) describe_expiry(*expiry_, env_.wall_clock(), status);
   return status;
 }
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "cluster/cluster.hpp"
 #include "runtime/env.hpp"
@@ -36,6 +37,7 @@ class Reception {
     Handle timeout;
   };
 
+  void warn_of_expiry() const;
   void greet(std::unique_ptr<Link> link);
   void admit(std::uint64_t ticket, const wire::Message& first);
   void check(const wire::Message& first) const;
@@ -46,6 +48,9 @@ class Reception {
   const Cluster& cluster_;
   Role& role_;
   wire::NodeStatus identity_;
+  /// Of the certificate, if there is one.
+  std::optional<UnixNanos> expiry_;
+  Handle expiry_reminder_;
   std::uint64_t next_ticket_ = 0;
   std::map<std::uint64_t, Stranger> strangers_;
   std::map<std::uint64_t, std::unique_ptr<Link>> visitors_;

@@ -10,6 +10,8 @@
 #include <cstring>
 #include <set>
 
+#include "supervisor/hangup.hpp"
+
 namespace comove {
 namespace {
 
@@ -44,6 +46,7 @@ Supervisor::Supervisor(std::vector<Program> programs) {
   for (Program& program : programs) children_.push_back({.program = std::move(program)});
   ::sigemptyset(&signals_);
   for (const int signal : {SIGCHLD, SIGINT, SIGTERM}) ::sigaddset(&signals_, signal);
+  ignore_hangups_without_terminal();
   // A blocked signal is delivered even if it is ignored, which would defeat nohup.
   if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) ::sigaddset(&signals_, SIGHUP);
   std::signal(SIGCHLD, SIG_DFL);

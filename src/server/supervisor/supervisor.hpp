@@ -33,7 +33,7 @@ class Supervisor {
 
   explicit Supervisor(std::vector<Program> programs);
 
-  /// Returns once SIGINT, SIGTERM or SIGHUP has arrived and every program has ended.
+  /// Returns once SIGINT, SIGTERM or a terminal's SIGHUP has arrived and every program has ended.
   void run();
 
  private:

@@ -31,5 +31,22 @@ TEST(Credentials, CertificateNamesEveryHostAndOnlyItsAuthoritySignedIt) {
   EXPECT_EQ(tokens.size(), 4);
 }
 
+TEST(Credentials, TheLongestLifeIs825DaysWithBothEndsCounted) {
+  const std::string pem = create_credentials({"a.example"}, kMaxCertificateDays).certificate;
+  const auto certificate = parse(pem);
+  int days = 0;
+  int seconds = 0;
+  ASN1_TIME_diff(&days, &seconds, X509_get0_notBefore(certificate.get()),
+                 X509_get0_notAfter(certificate.get()));
+  EXPECT_EQ(days * 24h + (seconds + 1) * 1s, 825 * 24h);
+}
+
+TEST(Credentials, AChainExpiresWithItsFirstCertificate) {
+  const std::string chain = create_credentials({"a.example"}, 30).certificate +
+                            create_credentials({"a.example"}, 10).authority;
+  EXPECT_EQ((find_expiry(chain).value_or(UnixNanos{}) - std::chrono::system_clock::now()) / 24h, 9);
+  EXPECT_EQ(find_expiry(""), std::nullopt);
+}
+
 }  // namespace
 }  // namespace comove

@@ -208,6 +208,9 @@ Handle answer_query(const wire::Query& query, log::ReplicatedLog& log, const Led
   if (query.kind() != wire::Query::NEWEST_RESULT && known > 0 && query.from() <= known) {
     return read_until(known, query, log, committed, reply);
   }
+  if (!status.disk_error.empty()) {
+    return decline("a gateway cannot store: " + status.disk_error, reply);
+  }
   return decline(status.leader ? "the gateway does not lead" : "the gateways have no quorum",
                  reply);
 }

@@ -1,0 +1,85 @@
+#include "monitoring/series.hpp"
+
+#include <algorithm>
+#include <array>
+
+namespace comove {
+namespace {
+
+constexpr unsigned bit(RoleKind role) { return 1U << static_cast<unsigned>(role); }
+
+constexpr unsigned kGateway = bit(RoleKind::kGateway);
+constexpr unsigned kCorrelator = bit(RoleKind::kCorrelator);
+constexpr unsigned kRelay = bit(RoleKind::kRelay);
+constexpr unsigned kSearcher = bit(RoleKind::kSearcher);
+constexpr unsigned kJudge = bit(RoleKind::kJudge);
+constexpr unsigned kPublisher = bit(RoleKind::kPublisher);
+constexpr unsigned kAll = ~0U;
+
+constexpr auto kCounters = std::to_array<Series>({
+    {"cpu_seconds", "Processor time that the process has used", kAll},
+    {"refused_callers", "Callers turned away at the node's port", kAll},
+    {"sent_bytes", "Bytes sent to nodes and clients, screens apart", kAll},
+    {"sent_messages", "Messages sent to nodes and clients, screens apart", kAll},
+    {"received_bytes", "Bytes received from nodes and clients, screens apart", kAll},
+    {"received_messages", "Messages received from nodes and clients, screens apart", kAll},
+
+    {"quotes", "Quotes taken into the log while leading", kGateway},
+    {"unusable_quotes", "Quotes that were stored but move no price", kGateway},
+    {"refused_quotes", "Quotes that were not stored", kGateway},
+    {"feed_pushbacks", "Times that producers were made to wait for the log", kGateway},
+    {"leaderships", "Times that this gateway began to lead", kGateway},
+    {"log_elections_won", "Elections that this gateway won", kGateway},
+    {"log_repairs", "Segments of the log fetched from another gateway", kGateway},
+
+    {"correlator_flip_bytes", "Bytes of flipped edges computed", kCorrelator},
+    {"correlator_snapshots", "Whole stripes sent to callers that were behind", kCorrelator},
+    {"correlator_skipped_versions", "Versions passed over to catch up", kCorrelator},
+
+    {"children_passed_over", "Graphs not sent to a child that was behind", kRelay},
+    {"graph_bytes_sent", "Bytes of graph updates sent down the tree", kRelay},
+    {"snapshots_sent", "Whole graphs sent to children", kRelay},
+    {"snapshots_requested", "Whole graphs or stripes asked for", kRelay | kSearcher | kJudge},
+    {"foster_parents", "Times that another relay was used as a parent", kRelay | kSearcher},
+    {"report_deadlines", "Versions for which not all reports came in time", kRelay | kJudge},
+    {"late_reports", "Reports that came after their deadline", kRelay | kJudge},
+    {"false_cliques", "Reported groups that were not cliques", kRelay | kJudge},
+    {"report_bytes", "Bytes of reports sent up the tree", kSearcher},
+    {"search_seconds", "Processor time spent searching", kSearcher},
+    {"apply_seconds", "Processor time spent updating the graph", kSearcher},
+    {"versions_jumped", "Versions left without a proposal to catch up", kJudge},
+
+    {"late_results", "Results sent to a screen marked late", kPublisher},
+    {"skip_notices", "Notices of skipped versions sent to screens", kPublisher},
+    {"refused_connections", "Connections turned away at the screens' port", kPublisher},
+});
+
+constexpr auto kGauges = std::to_array<Series>({
+    {"ready", "1 if the node is doing its job"},
+    {"leader", "1 on the gateway that leads"},
+    {"version", "The newest version that the node has finished with"},
+    {"resident_bytes", "The memory that the process holds"},
+    {"disk_free_bytes", "Free space on the disk of the node's folder"},
+    {"start_time_seconds", "When the process started, in Unix time"},
+    {"certificate_expiry_time_seconds", "When the node's certificate expires, in Unix time"},
+    {"instruments", "Instruments that hold a place in the graph"},
+    {"missing_lines", "Lines that the newest version was sealed without"},
+    {"children", "Relays and searchers linked to this relay"},
+    {"searchers_heard", "Searchers that reported in time for the newest version"},
+    {"screens", "Screens connected to this publisher"},
+    {"stale", "1 if the publisher has no current result"},
+});
+
+}  // namespace
+
+std::span<const Series> counter_series() { return kCounters; }
+
+std::string_view help_for(std::string_view name) {
+  for (const std::span<const Series> table : {counter_series(), std::span<const Series>(kGauges)}) {
+    const auto found = std::ranges::find(table, name, &Series::name);
+    if (found != table.end()) return found->help;
+  }
+  return {};
+}
+
+}  // namespace comove
