@@ -21,6 +21,12 @@ wire::Query make_query(wire::Query::Kind kind, Version from, Version to, std::st
   return query;
 }
 
+wire::Query make_first_query(wire::Query::Kind kind, Version from, std::string_view view) {
+  wire::Query query = make_query(kind, from, Version::max(), view);
+  query.set_only_first(true);
+  return query;
+}
+
 }  // namespace
 
 /// The caller's handle owns it, through a wrapper that marks it over when dropped.
@@ -74,6 +80,21 @@ Handle Archive::steps(Version from, Version to, Each<wire::Step> each, Done done
                       bool all_symbols) {
   wire::Query query = make_query(wire::Query::STEPS, from, to, {});
   query.set_all_symbols(all_symbols);
+  return start_steps(std::move(query), std::move(each), std::move(done));
+}
+
+Handle Archive::first_step(Version version, Each<wire::Step> each, Done done) {
+  return start_steps(make_first_query(wire::Query::STEPS, version, {}), std::move(each),
+                     std::move(done));
+}
+
+Handle Archive::first_result(std::string_view view, Version version, Each<wire::Result> each,
+                             Done done) {
+  return start_results(make_first_query(wire::Query::RESULTS, version, view), std::move(each),
+                       std::move(done));
+}
+
+Handle Archive::start_steps(wire::Query query, Each<wire::Step> each, Done done) {
   const auto unpack = [each = std::move(each)](wire::Page& page, Request& request) {
     request.give(*page.mutable_steps(), each);
   };
@@ -188,7 +209,9 @@ void Archive::receive(std::size_t gateway, wire::Page& page) {
 void Archive::take(Request& request, wire::Page page) {
   const auto keep_alive = request.shared_from_this();
   requests_.erase(page.id());
-  const bool is_last = page.next() <= request.query.from();
+  const bool has_item = !page.steps().empty() || !page.results().empty();
+  const bool is_last =
+      page.next() <= request.query.from() || (request.query.only_first() && has_item);
   if (!is_last) {
     // The gateway reads the next page while this one is worked through.
     request.query.set_from(page.next());

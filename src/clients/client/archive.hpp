@@ -43,6 +43,11 @@ class Archive {
   [[nodiscard]] Handle results(std::string_view view, Version from, Version to,
                                Each<wire::Result> each, Done done);
 
+  /// The oldest step or result at or after `version`, if there is one.
+  [[nodiscard]] Handle first_step(Version version, Each<wire::Step> each, Done done);
+  [[nodiscard]] Handle first_result(std::string_view view, Version version, Each<wire::Result> each,
+                                    Done done);
+
   /// The newest result at or before `version`, if there is one.
   [[nodiscard]] Handle newest_result(std::string_view view, Version version,
                                      Each<wire::Result> each, Done done);
@@ -54,6 +59,7 @@ class Archive {
   struct Request;
 
   Handle start(wire::Query query, std::function<void(wire::Page&, Request&)> unpack, Done done);
+  Handle start_steps(wire::Query query, Each<wire::Step> each, Done done);
   Handle start_results(wire::Query query, Each<wire::Result> each, Done done);
   void ask_for_page(Request& request);
   void ask(Request& request);

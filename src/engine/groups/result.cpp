@@ -38,6 +38,8 @@ wire::Result draft_result(GroupStatistics& statistics, const Graph& graph, std::
   result.set_version(step.version());
   result.set_step_s(window.settings().step_s());
   result.set_threshold_e4(window.view().threshold_e4());
+  result.set_max_groups(window.settings().groups());
+  result.set_min_size(window.settings().min_size());
   result.set_warming_up(window.warming_up());
   result.set_instruments(window.instruments());
   result.set_edges(graph.edges());

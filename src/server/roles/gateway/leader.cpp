@@ -129,6 +129,7 @@ void Leader::propose(wire::Result result) {
   }
   // Never our own clock: a stamp from the future would keep publishers from going stale.
   result.set_decided_at_ns(count(clock_.earliest().value_or(to_version(result.version()))));
+  ledger_.gaps().explain(result);
   log::Mark mark{result_stream(result.view()), result.version()};
   wire::Record record;
   *record.mutable_result() = std::move(result);

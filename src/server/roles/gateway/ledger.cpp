@@ -26,6 +26,7 @@ Ledger::Ledger(std::string_view checkpoint) {
   lines_ = Lines(state);
   for (const wire::Result& result : state.results()) results_[result.view()] = result;
   settings_serial_ = state.settings_serial();
+  gaps_ = GapBook{state.gaps()};
 }
 
 std::string Ledger::checkpoint() const {
@@ -35,6 +36,7 @@ std::string Ledger::checkpoint() const {
   lines_.save(state);
   for (const auto& [view, result] : results_) *state.add_results() = result;
   state.set_settings_serial(settings_serial_);
+  *state.mutable_gaps() = gaps_.state();
   return state.SerializeAsString();
 }
 
@@ -69,6 +71,7 @@ void Ledger::apply(const wire::QuotesRecord& record, std::span<const Quote> quot
 wire::Step Ledger::seal(Version version, std::span<const std::string> missing_lines,
                         UnixNanos sealed_at) {
   wire::Step step = book_->seal(version);
+  gaps_.add(step);
   step.mutable_missing_lines()->Add(missing_lines.begin(), missing_lines.end());
   step.set_sealed_at_ns(count(sealed_at));
   lines_.seal(step);

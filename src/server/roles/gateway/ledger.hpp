@@ -11,6 +11,7 @@
 #include "comove/archive.pb.h"
 #include "comove/record.pb.h"
 #include "market/price_book.hpp"
+#include "roles/gateway/gap_book.hpp"
 #include "roles/gateway/lines.hpp"
 
 namespace comove {
@@ -57,6 +58,7 @@ class Ledger {
   /// The last result of each view.
   const Results& results() const { return results_; }
   Version last_result(std::string_view view) const;
+  const GapBook& gaps() const { return gaps_; }
 
  private:
   void set_settings(const wire::Settings& settings);
@@ -65,6 +67,7 @@ class Ledger {
   std::optional<PriceBook> book_;
   Lines lines_;
   Results results_;
+  GapBook gaps_;
   std::uint64_t settings_serial_ = 0;
   std::vector<Quote> unpacked_;
 };

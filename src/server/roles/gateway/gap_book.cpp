@@ -1,0 +1,62 @@
+#include "roles/gateway/gap_book.hpp"
+
+#include <algorithm>
+
+#include "wire/settings.hpp"
+
+namespace comove {
+namespace {
+
+std::int64_t version_before(const wire::Step& step) {
+  return step.version() - step.settings().step_s();
+}
+
+}  // namespace
+
+void GapBook::add(const wire::Step& step) {
+  note_views(step);
+  if (step.previous() < version_before(step)) {
+    open(step.previous(), {}).set_until(version_before(step));
+  }
+  if (const int excess = state_.gaps_size() - kMaxGaps; excess > 0) {
+    state_.mutable_gaps()->DeleteSubrange(0, excess);
+  }
+}
+
+void GapBook::note_views(const wire::Step& step) {
+  const auto& views = step.settings().views();
+  if (std::ranges::equal(state_.views(), views, {}, {}, &wire::View::name)) return;
+  for (const std::string& name : state_.views()) {
+    if (wire::find_view(step.settings(), name) == nullptr) open(step.previous(), name);
+  }
+  for (const wire::View& view : views) {
+    // The first step that we see tells us the views, and adds none.
+    if (state_.views().empty() || std::ranges::count(state_.views(), view.name()) > 0) continue;
+    auto& gaps = *state_.mutable_gaps();
+    const auto absence = std::ranges::find_if(gaps, [&](const wire::Gap& gap) {
+      return gap.absent_view() == view.name() && gap.until() == 0;
+    });
+    (absence != gaps.end() ? *absence : open(0, view.name())).set_until(version_before(step));
+  }
+  state_.clear_views();
+  for (const wire::View& view : views) state_.add_views(view.name());
+}
+
+wire::Gap& GapBook::open(std::int64_t after, const std::string& absent_view) {
+  wire::Gap& gap = *state_.add_gaps();
+  gap.set_after(after);
+  gap.set_absent_view(absent_view);
+  return gap;
+}
+
+void GapBook::explain(wire::Result& result) const {
+  result.clear_gaps();
+  for (const wire::Gap& gap : state_.gaps()) {
+    const bool concerns = gap.absent_view().empty() || gap.absent_view() == result.view();
+    if (concerns && result.follows() < gap.until() && gap.until() < result.version()) {
+      *result.add_gaps() = gap;
+    }
+  }
+}
+
+}  // namespace comove

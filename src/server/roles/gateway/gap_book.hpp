@@ -1,0 +1,34 @@
+#pragma once
+
+#include <utility>
+
+#include "comove/record.pb.h"
+
+namespace comove {
+
+/// Remembers which versions were empty and when each view was not in force, so that a result can
+/// say why the versions before it have none. Only the gateways see every step: a judge that has
+/// restarted or fallen behind knows no more than its window.
+class GapBook {
+ public:
+  /// Beyond this the oldest is forgotten, and its versions then count as jumped over.
+  static constexpr int kMaxGaps = 4096;
+
+  GapBook() = default;
+  explicit GapBook(wire::GapBookState state) : state_(std::move(state)) {}
+  const wire::GapBookState& state() const { return state_; }
+
+  /// Takes every step, in order.
+  void add(const wire::Step& step);
+
+  /// Sets the result's `gaps` to those of its view between `follows` and its version.
+  void explain(wire::Result& result) const;
+
+ private:
+  void note_views(const wire::Step& step);
+  wire::Gap& open(std::int64_t after, const std::string& absent_view);
+
+  wire::GapBookState state_;
+};
+
+}  // namespace comove

@@ -1,0 +1,69 @@
+#include "roles/gateway/gap_book.hpp"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+namespace comove {
+namespace {
+
+class GapBookTest : public testing::Test {
+ protected:
+  /// The book is saved and loaded at each step, as a checkpoint might do.
+  void seal(std::int64_t version, const std::vector<std::string>& views = {"a"}) {
+    wire::Step step;
+    step.set_version(version);
+    step.set_previous(std::exchange(previous, version));
+    step.mutable_settings()->set_step_s(10);
+    for (const std::string& name : views) step.mutable_settings()->add_views()->set_name(name);
+    book.add(step);
+    book = GapBook{book.state()};
+  }
+
+  std::string gaps(const std::string& view, std::int64_t follows, std::int64_t version) const {
+    wire::Result result;
+    result.set_view(view);
+    result.set_follows(follows);
+    result.set_version(version);
+    book.explain(result);
+    std::string out;
+    for (const wire::Gap& gap : result.gaps()) {
+      out += fmt::format("{}({},{}] ", gap.absent_view(), gap.after(), gap.until());
+    }
+    return out;
+  }
+
+  GapBook book;
+  std::int64_t previous = 0;
+};
+
+TEST_F(GapBookTest, NamesEverySilenceBetweenTwoResults) {
+  for (const int version : {100, 110, 150, 160, 200, 250}) seal(version);
+  EXPECT_EQ(gaps("a", 0, 110), "(0,90] ");
+  EXPECT_EQ(gaps("a", 100, 200), "(110,140] (160,190] ");
+  EXPECT_EQ(gaps("a", 150, 160), "");
+}
+
+TEST_F(GapBookTest, NamesEachAbsenceToItsOwnView) {
+  seal(100);
+  seal(110, {"b", "a"});
+  seal(120, {"a"});
+  seal(130, {"a"});
+  seal(140, {"a", "b"});
+  EXPECT_EQ(gaps("b", 0, 110), "(0,90] b(0,100] ");
+  EXPECT_EQ(gaps("b", 110, 140), "b(110,130] ");
+  EXPECT_EQ(gaps("a", 100, 140), "");
+}
+
+TEST_F(GapBookTest, IsBounded) {
+  for (int step = 1; step < GapBook::kMaxGaps + 10; ++step) {
+    wire::Step next;
+    next.set_version(2 * step);
+    next.set_previous(2 * step - 2);
+    next.mutable_settings()->set_step_s(1);
+    book.add(next);
+  }
+  EXPECT_EQ(book.state().gaps_size(), GapBook::kMaxGaps);
+}
+
+}  // namespace
+}  // namespace comove
