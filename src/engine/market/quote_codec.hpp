@@ -12,6 +12,8 @@
 namespace comove {
 
 inline constexpr std::size_t kMaxBatchQuotes = 65'536;
+/// The longest cursor that a batch may carry.
+inline constexpr std::size_t kMaxCursorBytes = 4096;
 
 /// The form in which producers send quotes. Both forms hold any 64-bit time and price exactly.
 wire::QuoteColumns to_columns(std::span<const Quote> quotes);

@@ -275,16 +275,23 @@ TEST(Feed, GatewaysThatCannotKeepUpStopReadingAndDropNothing) {
   EXPECT_EQ(a.client.acked(), a.sent.size());
 }
 
-TEST(Feed, ALaggingLineIsNamedAndLosesNothing) {
+TEST(Feed, ALaggingLineIsWaitedForUpToALimitAndThenNamed) {
   Rig rig(1);
   Producer& a = rig.produce("a", {.line = "a"});
   Producer& b = rig.produce("b", {.line = "b"});
   const Watcher& watcher = rig.watch("watcher");
   rig.run_to_next_close(500ms);
   rig.world.network().conditions.extra_delay["b"] = 400ms;
-  rig.world.run_for(5s);
+  rig.world.run_for(3s);
+  EXPECT_THAT(watcher.steps.back().missing_lines(), IsEmpty());
+  EXPECT_LT(watcher.worst_delay, 450ms);
+  EXPECT_EQ(rig.read_log().late, 0);
+  for (const Duration delay : {1200ms, 2000ms}) {
+    rig.world.network().conditions.extra_delay["b"] = delay;
+    rig.world.run_for(4s);
+  }
   EXPECT_THAT(watcher.steps.back().missing_lines(), ElementsAre("b"));
-  EXPECT_LT(watcher.worst_delay, 300ms);
+  EXPECT_LT(watcher.worst_delay, 1550ms);
   rig.world.network().conditions.extra_delay.clear();
   rig.world.run_for(3s);
   EXPECT_THAT(watcher.steps.back().missing_lines(), IsEmpty());

@@ -1,9 +1,5 @@
-#include "roles/gateway/sealer.hpp"
-
-#include <fmt/ranges.h>
-#include <gmock/gmock.h>
-
-#include "wire/settings.hpp"
+// Lines that vouch for their time with heartbeats, and lines that send history.
+#include "unit/gateway/seal_bench.hpp"
 
 namespace comove {
 namespace {
@@ -11,89 +7,7 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr Version kT = to_version(1'700'000'000);
-
-/// Drives a ledger and a sealer as the leader does. Times are offsets from kT, and a seal reads
-/// "VERSION at MILLISECONDS", followed by the missing lines.
-class SealerTest : public testing::Test {
- protected:
-  SealerTest() { declare({}); }
-
-  void apply(wire::Record record) {
-    record.set_format(kRecordFormat);
-    ledger.apply(record);
-    poll();
-  }
-
-  void declare(const std::vector<std::string>& lines) {
-    wire::Record record;
-    *record.mutable_settings() = wire::default_settings();
-    record.mutable_settings()->mutable_lines()->Add(lines.begin(), lines.end());
-    apply(record);
-  }
-
-  void open(const std::string& line, bool history = false) {
-    wire::Record record;
-    record.mutable_run()->set_line(line);
-    record.mutable_run()->set_run(++runs);
-    record.mutable_run()->set_history(history);
-    apply(record);
-  }
-
-  void send(const std::string& line, Duration stamp, bool has_quote, bool ends = false) {
-    wire::QuotesRecord record;
-    record.set_line(line);
-    record.set_reached_ns(count(kT + stamp));
-    record.set_ends(ends);
-    const Quote quote{kT + stamp, ledger.intern("A"), {1}, {1}};
-    ledger.apply(record, {&quote, has_quote ? 1U : 0U});
-    poll();
-  }
-  void quote(const std::string& line, Duration stamp) { send(line, stamp, true); }
-  void beat(const std::string& line, Duration stamp) { send(line, stamp, false); }
-
-  void poll() {
-    Sealer::Decision decision;
-    while ((decision = sealer.decide(ledger, Instant{1h + now}, kT + now)).seal) {
-      const auto& [version, missing] = *decision.seal;
-      seals.push_back(fmt::format("{} at {}{}{}", (version - kT).count(), to_millis(now),
-                                  missing.empty() ? "" : " ", fmt::join(missing, " ")));
-      ledger.seal(version, missing, kT + now);
-    }
-    wake = decision.wait ? now + *decision.wait : Duration::max();
-  }
-
-  void run_until(Duration time) {
-    while (wake <= time) {
-      now = wake;
-      poll();
-    }
-    now = time;
-  }
-
-  /// Lines a and b, both live, with version 0 sealed.
-  void start_two_lines() {
-    open("a");
-    open("b");
-    quote("a", -1ms);
-    run_until(5ms);
-    beat("a", 5ms);
-    beat("b", 5ms);
-    ASSERT_THAT(std::exchange(seals, {}), ElementsAre("0 at 5"));
-  }
-
-  void beat_at(Duration time, const std::string& line, Duration stamp) {
-    run_until(time);
-    beat(line, stamp);
-  }
-
-  Duration now = -500ms;
-  Duration wake = Duration::max();
-  std::uint64_t runs = 0;
-  Ledger ledger;
-  Sealer sealer{Instant{}};
-  std::vector<std::string> seals;
-};
+using SealerTest = SealBench;
 
 TEST_F(SealerTest, AVersionWaitsForEveryLineToPassItsGrace) {
   start_two_lines();
@@ -117,16 +31,16 @@ TEST_F(SealerTest, ADeadLineIsWaitedForTwiceAndNamedUntilItIsBack) {
   beat_at(3006ms, "b", 3005ms);
   beat_at(4005ms, "a", 4005ms);
   beat_at(4006ms, "b", 4005ms);
-  EXPECT_THAT(seals, ElementsAre("1 at 1255 b", "2 at 2255 b", "3 at 3005 b", "4 at 4006"));
+  EXPECT_THAT(seals, ElementsAre("1 at 1505 b", "2 at 2255 b", "3 at 3005 b", "4 at 4006"));
 }
 
-TEST_F(SealerTest, ALineThatKeepsLaggingStopsCostingTime) {
+TEST_F(SealerTest, ALineThatKeepsLaggingIsWaitedForEveryTime) {
   start_two_lines();
   for (const Duration time : {1005ms, 2005ms, 3005ms, 4005ms}) {
     beat_at(time, "a", time);
     beat_at(time + 400ms, "b", time);
   }
-  EXPECT_THAT(seals, ElementsAre("1 at 1255 b", "2 at 2255 b", "3 at 3005 b", "4 at 4005 b"));
+  EXPECT_THAT(seals, ElementsAre("1 at 1405", "2 at 2405", "3 at 3405", "4 at 4405"));
 }
 
 TEST_F(SealerTest, AFastClockNeitherSealsEarlyNorShutsOutTheOthers) {
@@ -141,10 +55,11 @@ TEST_F(SealerTest, AFastClockNeitherSealsEarlyNorShutsOutTheOthers) {
 
 TEST_F(SealerTest, AnEndedLinePassesOneVersionAndLeaves) {
   start_two_lines();
-  send("a", 300ms, true, true);
+  quote("a", 300ms);
+  end("a");
   beat_at(1005ms, "b", 1005ms);
   beat_at(2005ms, "b", 2005ms);
-  send("b", 2005ms, false, true);
+  end("b");
   run_until(10s);
   EXPECT_THAT(seals, ElementsAre("1 at 1005", "2 at 2005", "3 at 3000"));
 }
@@ -159,17 +74,15 @@ TEST_F(SealerTest, ASilenceIsSealedAsOneRange) {
 TEST_F(SealerTest, ANewLeaderWaitsAfresh) {
   start_two_lines();
   beat_at(1005ms, "a", 1005ms);
-  now = 1400ms;
-  sealer = Sealer(Instant{1h + now});
-  poll();
-  run_until(2s);
-  EXPECT_THAT(seals, ElementsAre("1 at 1650 b"));
+  change_leader(1400ms);
+  beat_at(2005ms, "a", 2005ms);
+  beat_at(2400ms, "b", 1005ms);
+  EXPECT_THAT(seals, ElementsAre("1 at 2400"));
 }
 
 TEST_F(SealerTest, ALongResendAfterAnOutageIsNotSealedOut) {
   start_two_lines();
-  now = 3s;
-  sealer = Sealer(Instant{1h + now});
+  change_leader(3s);
   quote("a", 500ms);
   beat("a", 1005ms);
   for (int i = 1; i <= 6; ++i) beat_at(3s + i * 200ms, "b", i * 200ms);
@@ -193,20 +106,93 @@ TEST_F(SealerTest, HistoryWaitsForADeclaredLineToConnect) {
   declare({"a", "b"});
   open("a", true);
   quote("a", -300s);
-  quote("a", -299s + 5ms);
+  beat("a", -299s + 5ms);
   run_until(2s);
   open("b", true);
   quote("b", -310s);
-  quote("b", -299s + 5ms);
+  beat("b", -299s + 5ms);
   EXPECT_THAT(seals, ElementsAre("-309 at 2000", "-299 at 2000"));
 }
 
-TEST_F(SealerTest, HistoryIsNotWaitedForOnceTheClusterIsLive) {
+TEST_F(SealerTest, HistoryIsWaitedForAfterTheClusterHasBeenLive) {
   start_two_lines();
   open("b", true);
+  quote("a", 6ms);
   beat_at(1005ms, "a", 1005ms);
-  for (int i = 1; i <= 5; ++i) beat_at(1s + i * 100ms, "b", -100s + i * 1s);
-  EXPECT_THAT(seals, ElementsAre("1 at 1255 b"));
+  for (int i = 1; i <= 3; ++i) beat_at(i * 3s, "b", -100s + i * 1s);
+  beat_at(10s, "b", 1005ms);
+  EXPECT_THAT(seals, ElementsAre("1 at 10000"));
+}
+
+/// How the last run of line b stopped, before an outage of ten minutes.
+enum class Stop : std::uint8_t { kDied, kDiedEarlier, kEnded };
+class AfterAnOutage : public SealBench, public testing::WithParamInterface<Stop> {
+ protected:
+  void backfill(const std::string& line) {
+    open(line, true);
+    for (int second = 10; second < 410; ++second) quote(line, second * 1s);
+    end(line);
+  }
+};
+
+TEST_P(AfterAnOutage, HistoryWaitsForEachDeclaredLine) {
+  declare({"a", "b"});
+  start_two_lines();
+  if (GetParam() == Stop::kEnded) end("b");
+  if (GetParam() == Stop::kDiedEarlier) {
+    for (Duration time = 1005ms; time < 5s; time += 1s) beat_at(time, "a", time);
+  }
+  run_until(600s);
+  backfill("a");
+  run_until(603s);
+  backfill("b");
+  EXPECT_EQ(late("b"), 0U);
+  EXPECT_EQ(seals.back(), "410 at 603000");
+}
+
+INSTANTIATE_TEST_SUITE_P(Stops, AfterAnOutage,
+                         testing::Values(Stop::kDied, Stop::kDiedEarlier, Stop::kEnded));
+
+/// A hundred versions of history, on a line that asks for a result at each.
+class EveryVersion : public SealBench {
+ protected:
+  EveryVersion() {
+    open("file", true, true);
+    for (int second = -200; second < -100; ++second) quote("file", second * 1s);
+    end("file");
+  }
+  void give_result(const wire::Step& step) {
+    wire::Record record;
+    record.mutable_result()->set_view("default");
+    record.mutable_result()->set_version(step.version());
+    apply(record);
+  }
+};
+
+TEST_F(EveryVersion, HistoryIsSealedAtThePaceOfItsResultsWhoeverLeads) {
+  for (std::size_t done = 0; done < 100; ++done) {
+    ASSERT_GT(steps.size(), done);
+    ASSERT_LE(steps.size(), done + wire::kMaxInTurnAhead);
+    EXPECT_TRUE(steps[done].in_turn());
+    if (done == 30) change_leader(now);
+    run_until(now + 300ms);
+    give_result(steps[done]);
+  }
+}
+
+TEST_F(EveryVersion, HistoryGoesOnIfNoResultComes) {
+  run_until(Pacer::kPatience - 1s);
+  EXPECT_EQ(steps.size(), wire::kMaxInTurnAhead);
+  run_until(Pacer::kPatience);
+  EXPECT_EQ(steps.size(), 100U);
+  EXPECT_FALSE(steps.back().in_turn());
+}
+
+TEST_F(EveryVersion, ALiveLineIsNotKeptWaiting) {
+  open("live");
+  quote("live", -1ms);
+  beat_at(5ms, "live", 5ms);
+  EXPECT_EQ(seals.back(), "0 at 5");
 }
 
 TEST_F(SealerTest, ACheckpointKeepsTheLinesAndTheBook) {
@@ -217,16 +203,7 @@ TEST_F(SealerTest, ACheckpointKeepsTheLinesAndTheBook) {
   EXPECT_EQ(ledger.checkpoint(), checkpoint);
   beat_at(1005ms, "a", 1005ms);
   run_until(2s);
-  EXPECT_THAT(seals, ElementsAre("1 at 1255 b"));
-}
-
-TEST_F(SealerTest, AFullTableOfLinesMakesRoomOnlyInPlaceOfADeadOne) {
-  for (int i = 0; i < wire::kMaxLines; ++i) open(std::to_string(i));
-  EXPECT_FALSE(ledger.lines().has_room_for("new", ledger.settings()));
-  send("7", -1s, false, true);
-  ASSERT_TRUE(ledger.lines().has_room_for("new", ledger.settings()));
-  open("new");
-  EXPECT_EQ(ledger.find_line("7"), nullptr);
+  EXPECT_THAT(seals, ElementsAre("1 at 1505 b"));
 }
 
 }  // namespace

@@ -141,6 +141,7 @@ void FeedService::acknowledge(Producer& producer) {
   const std::optional<wire::Receipt> last = std::exchange(producer.receipt, receipt);
   if (last && last->SerializeAsString() == receipt.SerializeAsString()) return;
   if (!last || last->refused() != line->refused()) *receipt.mutable_refusals() = line->refusals();
+  if (!last) receipt.set_cursor(line->cursor());
   producer.link->send(message);
 
   if (producer.timed && producer.timed->through <= line->through()) {

@@ -75,6 +75,11 @@ void Gateway::describe(wire::NodeStatus& status) const {
   if (committed_.is_started()) {
     status.set_version(count(committed_.book().sealed()));
     status.set_detail(describe_lines(committed_));
+    if (const auto clock = clock_.earliest(); clock && leader_) {
+      const auto lines =
+          committed_.lines().reports(*clock, committed_.book().sealed(), committed_.settings());
+      status.mutable_lines()->Add(lines.begin(), lines.end());
+    }
   }
   if (!log.disk_error.empty()) {
     status.set_state("disk error");
@@ -117,6 +122,7 @@ void Gateway::on_apply(log::Index index, std::string_view payload) {
   }
   applied_ = index;
   if (record.has_seal()) {
+    env_.metrics().set("no_quotes", record.seal().no_quotes() ? 1 : 0);
     const wire::Settings& settings = record.seal().settings();
     const Version start = wire::window_start(to_version(record.seal().version()), settings);
     keep_from_ = {kStepStream, count(start - kSpareSteps * wire::step_of(settings))};

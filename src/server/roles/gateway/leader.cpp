@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "market/quote_codec.hpp"
+#include "roles/gateway/line_timing.hpp"
 #include "roles/gateway/stamps.hpp"
 #include "wire/settings.hpp"
 
@@ -66,7 +67,9 @@ Leader::Session Leader::open(const wire::OpenLine& request) {
     record.mutable_run()->set_line(request.line());
     record.mutable_run()->set_run(request.run());
     record.mutable_run()->set_history(request.history());
+    record.mutable_run()->set_every_version(request.every_version());
     apply_and_append(record);
+    poll();
   }
   return {request.line(), request.run()};
 }
@@ -75,31 +78,56 @@ std::optional<std::string> Leader::take(Session& session, const wire::Batch& bat
   const wire::LineState* line = ledger_.find_line(session.line);
   if (line == nullptr || line->run() != session.run) throw_fenced(session.line);
   Intake::unpack(session.symbols, batch, quotes_);
-  if (quotes_.empty() && batch.heartbeat_ns() == 0 && !batch.ends()) return std::nullopt;
+  if (batch.cursor().size() > kMaxCursorBytes) {
+    throw Error("a cursor has {} bytes, and the limit is {}", batch.cursor().size(),
+                kMaxCursorBytes);
+  }
+  std::optional<std::string> notice;
+  if (!quotes_.empty() || batch.heartbeat_ns() != 0 || batch.ends() || !batch.cursor().empty()) {
+    notice = store(session, *line, batch);
+  }
+  // A producer that has yet to resend some of what it numbered is not idle, whatever it says.
+  if (const auto clock = clock_.earliest();
+      clock && batch.idle() && batch.first() <= line->through() + 1) {
+    sealer_.note_idle(*line, ledger_.settings(), env_.now(), *clock);
+    // Not at once: if the word was held up on its way, quotes may be right behind it.
+    timer_ = env_.after(0s, [this] { poll(); });
+  }
+  return notice;
+}
 
-  const std::uint64_t next = line->through() + 1;
+std::optional<std::string> Leader::store(Session& session, const wire::LineState& line,
+                                         const wire::Batch& batch) {
+  const std::uint64_t next = line.through() + 1;
   if (batch.first() == 0 || batch.first() > next) {
     throw Error("a batch starts at quote {}, but the next of this run is {}", batch.first(), next);
   }
   const bool reaches_next = batch.first() + quotes_.size() >= next;
   quotes_.erase(quotes_.begin(), quotes_.begin() + std::min(next - batch.first(), quotes_.size()));
-  if (line->ended() && !quotes_.empty()) throw Error("a batch has quotes after the line's end");
-  if (line->ended() || !reaches_next) return std::nullopt;
+  if (line.ended() && !quotes_.empty()) throw Error("a batch has quotes after the line's end");
+  if (line.ended() || !reaches_next) return std::nullopt;
 
   wire::Record record;
   wire::QuotesRecord& logged = *record.mutable_quotes();
   logged.set_line(session.line);
-  logged.set_through(line->through() + quotes_.size());
+  logged.set_through(line.through() + quotes_.size());
   logged.set_ends(batch.ends());
-  intake_.sift(session.symbols, next, *clock_.latest(), quotes_, logged);
+  if (batch.cursor() != line.cursor()) logged.set_cursor(batch.cursor());
+  const UnixNanos clock = *clock_.latest();
+  logged.set_arrived_ns(count(clock));
+  logged.set_held_up(sealer_.has_held_up(env_.now()));
+  intake_.sift(session.symbols, next, clock, quotes_, logged);
+
   std::optional<std::string> notice;
-  if (batch.heartbeat_ns() != 0 && !is_plausible(to_time(batch.heartbeat_ns()), *clock_.latest())) {
-    notice = "a heartbeat was refused: " +
-             why_implausible(to_time(batch.heartbeat_ns()), *clock_.latest());
-  } else {
+  const UnixNanos heartbeat = to_time(batch.heartbeat_ns());
+  if (batch.heartbeat_ns() != 0 && !is_plausible(heartbeat, clock)) {
+    notice = "a heartbeat was refused: " + why_implausible(heartbeat, clock);
+  } else if (batch.heartbeat_ns() > line.timing().vouched_ns()) {
+    logged.set_heartbeat_ns(batch.heartbeat_ns());
     logged.set_reached_ns(std::max(logged.reached_ns(), batch.heartbeat_ns()));
   }
-  if (logged.through() < next && logged.reached_ns() <= line->reached_ns() && !logged.ends()) {
+  if (logged.through() < next && logged.heartbeat_ns() == 0 && !logged.ends() &&
+      logged.cursor().empty()) {
     return notice;
   }
   ledger_.apply(logged, quotes_);
@@ -176,6 +204,8 @@ void Leader::seal(const Sealer::Seal& seal, UnixNanos clock) {
   }
   wire::Record record;
   *record.mutable_seal() = ledger_.seal(seal.version, seal.missing_lines, clock);
+  record.mutable_seal()->set_in_turn(seal.in_turn);
+  record.mutable_seal()->clear_lines();  // LogStepper does not pass them on yet.
   appender_.append(std::move(record), log::Mark{kStepStream, count(seal.version)});
   if (ledger_.lines().is_live()) env_.metrics().time("seal", clock - seal.version);
 }

@@ -65,6 +65,8 @@ class Leader {
   void poll();
 
  private:
+  std::optional<std::string> store(Session& session, const wire::LineState& line,
+                                   const wire::Batch& batch);
   void apply_and_append(wire::Record& record, std::optional<log::Mark> mark = {});
   std::optional<Duration> seal_due_versions();
   void seal(const Sealer::Seal& seal, UnixNanos clock);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "market/price_book.hpp"
+#include "roles/gateway/line_timing.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -10,7 +12,7 @@ namespace {
 constexpr int kFencedRunsKept = 16;
 constexpr int kRefusalsKept = 64;
 /// A version that is sealed within this time of its close is live.
-constexpr Duration kLiveDelay = 1s;
+constexpr Duration kLiveDelay = 3s;
 /// A line that has missed this many seals may lose its place to a new one.
 constexpr std::uint32_t kMissesWhenDead = 60;
 
@@ -30,14 +32,31 @@ void join_closest(google::protobuf::RepeatedPtrField<wire::RefusedQuotes>& range
   ranges.DeleteSubrange(best + 1, 1);
 }
 
+wire::LineReport report_of(const wire::LineState& line, UnixNanos clock, Version sealed,
+                           const wire::Settings& settings) {
+  wire::LineReport report;
+  report.set_name(line.name());
+  // A missing line may have stopped, and then it falls further behind than when it last moved.
+  const bool is_missing = line.misses() > 0;
+  const Duration lag =
+      is_missing && line.reached_ns() != 0 ? clock - to_time(line.reached_ns()) : 0s;
+  report.set_lag_ms(std::max(lag, lag_of(line)) / 1ms);
+  report.set_silent(!is_missing && !line.ended() && line.quoted_ns() != 0 &&
+                    to_time(line.quoted_ns()) <
+                        sealed - settings.max_gap() * wire::step_of(settings));
+  return report;
+}
+
 }  // namespace
 
-Lines::Lines(const wire::LedgerState& state) : live_(state.live()) {
+Lines::Lines(const wire::LedgerState& state)
+    : evicted_(state.evicted_lines().begin(), state.evicted_lines().end()), live_(state.live()) {
   for (const wire::LineState& line : state.lines()) lines_[line.name()] = line;
 }
 
 void Lines::save(wire::LedgerState& state) const {
   for (const auto& [name, line] : lines_) *state.add_lines() = line;
+  state.mutable_evicted_lines()->Add(evicted_.begin(), evicted_.end());
   state.set_live(live_);
 }
 
@@ -46,12 +65,25 @@ void Lines::declare(const wire::Settings& settings) {
   for (const std::string& name : settings.lines()) lines_[name].set_name(name);
 }
 
-void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> /*quotes*/,
-                 Version /*sealed*/, const wire::Settings& /*settings*/) {
+void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes, Version sealed,
+                 const wire::Settings& settings) {
   wire::LineState& line = lines_.at(record.line());
   line.set_through(record.through());
   line.set_reached_ns(std::max(line.reached_ns(), record.reached_ns()));
   line.set_ended(record.ends());
+  if (!record.cursor().empty()) line.set_cursor(record.cursor());
+  learn(*line.mutable_timing(), record, quotes);
+
+  const auto late =
+      std::ranges::count_if(quotes, [&](const Quote& quote) { return quote.time < sealed; });
+  line.set_late_quotes(line.late_quotes() + late);
+  line.set_unreported_late_quotes(line.unreported_late_quotes() + late);
+  // The last usable quote stands for the newest, so that one test usually serves a whole batch.
+  const auto usable = std::find_if(quotes.rbegin(), quotes.rend(), [&](const Quote& quote) {
+    return is_usable(quote, settings.max_spread_e4());
+  });
+  if (usable != quotes.rend()) line.set_quoted_ns(std::max(line.quoted_ns(), count(usable->time)));
+
   for (const wire::RefusedQuotes& refusal : record.refusals()) {
     line.set_refused(line.refused() + refusal.last() - refusal.first() + 1);
     *line.add_refusals() = refusal;
@@ -60,26 +92,65 @@ void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> /*quot
 }
 
 void Lines::seal(wire::Step& step) {
+  const Version version = to_version(step.version());
+  const UnixNanos sealed_at = to_time(step.sealed_at_ns());
   for (auto& [name, line] : lines_) {
     const bool missing = std::ranges::count(step.missing_lines(), name) > 0;
     line.set_misses(missing ? std::min(line.misses() + 1, kMissesWhenDead) : 0);
+    if (line.quoted_ns() == 0) line.set_quoted_ns(count(UnixNanos{version}));
+    count_seal(line);
+    if (line.ended() && line.unreported_late_quotes() == 0) continue;
+    wire::LineReport& report = *step.add_lines() =
+        report_of(line, sealed_at, version, step.settings());
+    report.set_late_quotes(line.unreported_late_quotes());
+    line.clear_unreported_late_quotes();
   }
-  live_ = live_ || to_time(step.sealed_at_ns()) - to_version(step.version()) <= kLiveDelay;
+  live_ = sealed_at - version <= kLiveDelay;
+}
+
+std::vector<wire::LineReport> Lines::reports(UnixNanos clock, Version sealed,
+                                             const wire::Settings& settings) const {
+  std::vector<wire::LineReport> reports;
+  for (const auto& [name, line] : lines_) {
+    if (line.ended()) continue;
+    reports.push_back(report_of(line, clock, sealed, settings));
+    reports.back().set_late_quotes(line.late_quotes());
+  }
+  return reports;
 }
 
 void Lines::start_run(const wire::RunRecord& record, const wire::Settings& settings) {
+  wire::LineState fresh;
+  if (const auto old = std::ranges::find(evicted_, record.line(), &wire::LineState::name);
+      old != evicted_.end()) {
+    fresh = std::move(*old);
+    evicted_.erase(old);
+  }
   if (!lines_.contains(record.line()) && std::ssize(lines_) >= wire::kMaxLines) {
-    lines_.erase(lines_.find(deadest_line(settings)->name()));
+    evict(*deadest_line(settings));
   }
   wire::LineState& line = lines_[record.line()];
-  wire::LineState fresh;
   fresh.set_name(record.line());
   fresh.set_run(record.run());
   fresh.set_history(record.history());
+  fresh.set_every_version(record.every_version());
+  *fresh.mutable_timing() = habits_of(line.timing());
+  if (!line.cursor().empty()) fresh.set_cursor(line.cursor());
+  fresh.set_late_quotes(line.late_quotes());
+  fresh.set_unreported_late_quotes(line.unreported_late_quotes());
   *fresh.mutable_fenced_runs() = line.fenced_runs();
   if (line.run() != 0) fresh.add_fenced_runs(line.run());
   keep_last(*fresh.mutable_fenced_runs(), kFencedRunsKept);
   line = std::move(fresh);
+}
+
+void Lines::evict(const wire::LineState& line) {
+  if (!line.cursor().empty()) {
+    if (evicted_.size() == kMaxEvictedCursors) evicted_.pop_front();
+    evicted_.emplace_back().set_name(line.name());
+    evicted_.back().set_cursor(line.cursor());
+  }
+  lines_.erase(lines_.find(line.name()));
 }
 
 const wire::LineState* Lines::find(std::string_view name) const {

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstddef>
+#include <deque>
 #include <map>
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/quote.hpp"
 #include "comove/record.pb.h"
@@ -15,6 +17,9 @@ namespace comove {
 /// alone. It holds at most wire::kMaxLines that producers opened, and as many declared ones.
 class Lines {
  public:
+  /// The cursors of this many lines are kept after the lines have lost their places to new ones.
+  static constexpr std::size_t kMaxEvictedCursors = 256;
+
   Lines() = default;
   explicit Lines(const wire::LedgerState& state);
   void save(wire::LedgerState& state) const;
@@ -25,10 +30,15 @@ class Lines {
   /// Notes a batch that was stored when `sealed` was the newest sealed version.
   void take(const wire::QuotesRecord& record, std::span<const Quote> quotes, Version sealed,
             const wire::Settings& settings);
-  /// Notes which lines a step went without.
+  /// Notes which lines a step went without, and writes the report of each line into it.
   void seal(wire::Step& step);
 
-  /// Whether a version has ever been sealed on time, which ends the wait for history.
+  /// The lines that have not ended, when the cluster's clock shows `clock` and `sealed` is the
+  /// newest sealed version. Each has all the late quotes of its life.
+  std::vector<wire::LineReport> reports(UnixNanos clock, Version sealed,
+                                        const wire::Settings& settings) const;
+
+  /// Whether the newest version was sealed within a few seconds of its close.
   bool is_live() const { return live_; }
 
   const wire::LineState* find(std::string_view name) const;
@@ -41,9 +51,11 @@ class Lines {
   bool empty() const { return lines_.empty(); }
 
  private:
+  void evict(const wire::LineState& line);
   const wire::LineState* deadest_line(const wire::Settings& settings) const;
 
   std::map<std::string, wire::LineState, std::less<>> lines_;
+  std::deque<wire::LineState> evicted_;  ///< Names and cursors only, the oldest first.
   bool live_ = false;
 };
 

@@ -2,95 +2,135 @@
 
 #include <algorithm>
 
+#include "base/error.hpp"
+#include "roles/gateway/line_timing.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
 namespace {
 
+using State = LineWatch::State;
+
 /// Beyond this many, a passage takes the time of the one before.
 constexpr std::size_t kMaxPassages = 4096;
+constexpr Instant kNoWait = Instant::min();
 
-Duration max_wait(const Ledger& ledger) {
-  return std::chrono::milliseconds{ledger.settings().max_wait_ms()};
+Duration max_wait(const wire::Settings& settings) {
+  return std::chrono::milliseconds{settings.max_wait_ms()};
 }
 
-/// The newest version at or before `time`, or 0.
-Version version_at(UnixNanos time, const wire::Settings& settings) {
-  return first_version(time, {}, wire::step_of(settings)) - wire::step_of(settings);
-}
-
-/// The version to seal next, of those up to `frontier`. Nothing precedes the first quote.
-std::optional<Version> next_version(const Ledger& ledger, Version frontier, UnixNanos clock) {
+/// The version to seal next, of those up to `frontier`. Nothing precedes the first quote. Empty
+/// windows are left to a later version's range, unless they closed shortly before `present`.
+std::optional<Version> next_version(const Ledger& ledger, Version frontier, UnixNanos present) {
   const PriceBook& book = ledger.book();
   if (frontier <= book.sealed()) return std::nullopt;
-  const Version first_open = book.first_open().value_or(Version::max());
-  if (book.sealed() == Version{}) {
-    return first_open <= frontier ? std::optional{first_open} : std::nullopt;
+  Version version = book.first_open().value_or(Version::max());
+  if (book.sealed() != Version{}) {
+    version = std::min(version, first_version(present - Sealer::kLiveEmptyAge, book.sealed(),
+                                              wire::step_of(ledger.settings())));
   }
-  const Version first_live =
-      first_version(clock - Sealer::kLiveEmptyAge, book.sealed(), wire::step_of(ledger.settings()));
-  const Version version = std::min(first_open, first_live);
   return version <= frontier ? std::optional{version} : std::nullopt;
+}
+
+/// Whether a version that is sealed before the line has passed it must name the line. It need not
+/// if it only cut short an allowance for quotes that the line may well not have.
+bool is_missing(const wire::LineState& line, const LineWatch& watch, const wire::Settings& settings,
+                Version version, Instant now) {
+  if (line.ended() || reached_version(line, settings) >= version) return false;
+  return !watch.is_idle(now) || watch.state() == State::kBehind;
 }
 
 }  // namespace
 
-Version passed_version(const wire::LineState& line, const wire::Settings& settings) {
-  if (line.reached_ns() == 0) return {};
-  const UnixNanos reached = to_time(line.reached_ns());
-  if (line.ended()) return first_version(reached, {}, wire::step_of(settings));
-  return version_at(reached - std::chrono::milliseconds{settings.grace_ms()}, settings);
-}
-
 Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clock) {
-  // A line that has just caught up from history has been behind through no fault of its own.
-  if (ledger.lines().is_live() && !live_) start_afresh(now);
-  live_ = ledger.lines().is_live();
-
+  const wire::Settings& settings = ledger.settings();
   // Waits run from when the clock passes too, or a line with a fast clock would shut out the rest.
-  const Version passed = observe_lines(ledger, now);
-  const Version closed = version_at(clock, ledger.settings());
-  const Version frontier = std::min(passed, closed);
-  const std::optional<Version> version = next_version(ledger, frontier, clock);
+  const Front front = observe_lines(ledger, now, clock);
+  const Version closed = version_at(clock, settings);
+  const Version frontier = std::min(front.passed, closed);
+  // A delayed feed that is quiet gets a version for each empty window, as a timely one does.
+  const UnixNanos present = front.passed_idle && !timely_since_ ? *front.passed_idle : clock;
+  const std::optional<Version> version = next_version(ledger, frontier, present);
   if (!version) {
-    if (passed <= closed) return {};
-    return {.wait = closed + wire::step_of(ledger.settings()) - clock};
+    if (front.passed <= closed) return {};
+    return {.wait = closed + wire::step_of(settings) - clock};
   }
+  invariant(ledger.book().sealed() < *version && *version <= clock,
+            "a version is sealed once, and never before the clock has reached it");
 
-  const Instant passed_at = std::max(first_passed(*version, frontier, now), afresh_);
-  const Instant closed_at = now - (clock - *version);
+  Window window{.version = *version,
+                .closed_at = now - (clock - *version),
+                .passed_at = std::max(first_passed(*version, frontier, now), afresh_)};
+  window.is_old = window.passed_at - window.closed_at > lag_limit(settings);
+
   Seal seal{*version};
-  Instant due = now;
+  Instant due = wait_for_newcomers(ledger, window);
   for (const auto& [name, line] : ledger.lines()) {
-    if (line.ended() || passed_version(line, ledger.settings()) >= *version) continue;
-    seal.missing_lines.push_back(name);
-    due = std::max(due, wait_until(line, ledger, passed_at, closed_at));
+    const LineWatch& watch = watches_.at(name);
+    if (watch.passed() >= *version) continue;
+    if (is_missing(line, watch, settings, *version, now)) seal.missing_lines.push_back(name);
+    due = std::max(due, wait_for_line(line, ledger, window));
   }
   if (due > now) return {.wait = due - now};
 
+  if (!timely_since_) {
+    const Pacer::Turn turn = pacer_.take_turn(ledger, *version, now);
+    if (turn == Pacer::Turn::kWait) return {};
+    seal.in_turn = turn == Pacer::Turn::kInTurn;
+  }
   while (!passages_.empty() && passages_.front().version <= *version) passages_.pop_front();
-  back_by_ = passed_at + max_wait(ledger);
-  for (auto& [name, progress] : progress_) progress.back = false;
   return {.seal = std::move(seal)};
 }
 
-/// Notes which lines have moved, and returns the newest version that any has passed.
-Version Sealer::observe_lines(const Ledger& ledger, Instant now) {
-  std::erase_if(progress_, [&](const auto& entry) { return !ledger.find_line(entry.first); });
-  // The runs that filled a full book passed its first window, though they may since have gone.
-  const PriceBook& book = ledger.book();
-  Version newest = book.open_prices() > kMaxOpenPrices ? *book.first_open() : Version{};
-  for (const auto& [name, line] : ledger.lines()) {
-    Progress& progress = progress_[name];
-    if (progress.run != line.run() || progress.through != line.through() ||
-        progress.reached_ns != line.reached_ns()) {
-      progress = {line.run(), line.through(), line.reached_ns(), now, progress.back};
+void Sealer::note_idle(const wire::LineState& line, const wire::Settings& settings, Instant now,
+                       UnixNanos clock) {
+  watch(line, settings, now, clock).note_idle(now, clock);
+}
+
+/// The up-to-date watch of the line's present run.
+LineWatch& Sealer::watch(const wire::LineState& line, const wire::Settings& settings, Instant now,
+                         UnixNanos clock) {
+  auto found = watches_.find(line.name());
+  if (found == watches_.end() || found->second.run() != line.run()) {
+    const auto is_active = [&](const auto& entry) {
+      const auto& [name, other] = entry;
+      return name != line.name() && other.state() != State::kAwaited &&
+             other.state() != State::kEnded && now < other.heard_at() + kMaxLag;
+    };
+    if (!is_declared(line.name(), settings) && is_untried(line) &&
+        std::ranges::none_of(watches_, is_active)) {
+      gathering_ = {line.name(), now};
     }
-    const Version passed = passed_version(line, ledger.settings());
-    if (passed >= book.sealed() && now <= back_by_) progress.back = true;
-    newest = std::max(newest, passed);
+    found = watches_.insert_or_assign(line.name(), LineWatch(line, now)).first;
   }
-  return newest;
+  found->second.observe(line, settings, now, clock);
+  return found->second;
+}
+
+Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos clock) {
+  std::erase_if(watches_, [&](const auto& entry) { return !ledger.find_line(entry.first); });
+  const wire::Settings& settings = ledger.settings();
+  const PriceBook& book = ledger.book();
+  const bool is_full = book.open_prices() > kMaxOpenPrices;
+  // The runs that filled a full book passed its first window, though they may since have gone.
+  Front front{.passed = is_full ? *book.first_open() : Version{}};
+  const Version overdue = version_at(clock - lag_limit(settings), settings);
+  bool any_timely = false;
+  for (const auto& [name, line] : ledger.lines()) {
+    LineWatch& seen = watch(line, settings, now, clock);
+    if (is_full && seen.passed() >= *book.first_open()) seen.excuse(now);
+    backlog_since_ = std::max(backlog_since_, seen.backlog_since());
+    // A run that has sent nothing may turn out to be a delayed feed. It keeps live windows closing,
+    // but must not bring those of the past up to the present.
+    if (line.reached_ns() == 0 && !ledger.lines().is_live()) continue;
+    front.passed = std::max(front.passed, seen.passed());
+    if (seen.is_idle(now)) {
+      front.passed_idle = std::min(front.passed_idle.value_or(Version::max()), seen.passed());
+    }
+    any_timely |= seen.state() == State::kTimely && seen.passed() >= overdue;
+  }
+  timely_since_ = any_timely ? std::optional(timely_since_.value_or(now)) : std::nullopt;
+  return front;
 }
 
 Instant Sealer::first_passed(Version version, Version frontier, Instant now) {
@@ -99,31 +139,79 @@ Instant Sealer::first_passed(Version version, Version frontier, Instant now) {
   } else if (passages_.empty() || passages_.back().version < frontier) {
     passages_.push_back({frontier, now});
   }
-  return std::ranges::lower_bound(passages_, version, {}, &Passage::version)->at;
+  const auto passage = std::ranges::lower_bound(passages_, version, {}, &Passage::version);
+  invariant(passage != passages_.end(), "a version that can be sealed has been passed");
+  return passage->at;
 }
 
-/// Until when a version waits for a line that has not passed it.
-Instant Sealer::wait_until(const wire::LineState& line, const Ledger& ledger, Instant passed_at,
-                           Instant closed_at) const {
-  const Progress& progress = progress_.at(line.name());
-  const Instant moved_at = std::max(progress.at, afresh_);
-  const bool given_up = line.misses() >= kMissesTolerated && !progress.back;
-  Instant until = given_up ? Instant{} : passed_at + max_wait(ledger);
+/// Undeclared lines that are started together do not connect at the same instant. A live line that
+/// vouches for its time, or a line that has ended, has asked for its windows to close, and is not
+/// held.
+Instant Sealer::wait_for_newcomers(const Ledger& ledger, const Window& window) const {
+  const wire::LineState* first = gathering_ ? ledger.find_line(gathering_->line) : nullptr;
+  if (first == nullptr || first->ended()) return kNoWait;
+  if (first->timing().vouched_ns() != 0 && first->timing().caught_up()) return kNoWait;
+  const Instant until = gathering_->since + kMaxLag;
+  return window.is_old ? until : std::min(until, window.closed_at + kMaxLag);
+}
 
-  if (!ledger.lines().is_live()) {
-    if (line.history()) return std::max(until, moved_at + kHistoryPatience);
-    // A declared line that has yet to connect may have history too.
-    const bool is_history = passed_at - closed_at > kLiveEmptyAge;
-    if (line.run() == 0 && line.misses() == 0 && is_history) {
-      return std::max(until, passed_at + kHistoryPatience);
-    }
+/// When one line starts to send from the past, each declared line is given time to do the same,
+/// whatever became of its last run, unless that run was itself a part of this backfill.
+Instant Sealer::wait_for_declared(const LineWatch& watch, const Window& window) const {
+  if (!window.is_old || !backlog_since_) return kNoWait;
+  const std::optional<Instant> own = watch.backlog_since();
+  if (own && *own + kHistoryPatience >= *backlog_since_) return kNoWait;
+  return *backlog_since_ + kHistoryPatience;
+}
+
+/// Until when a window waits for a line that has not passed it.
+Instant Sealer::wait_for_line(const wire::LineState& line, const Ledger& ledger,
+                              const Window& window) const {
+  const wire::Settings& settings = ledger.settings();
+  const LineWatch& watch = watches_.at(line.name());
+  Instant until = is_declared(line.name(), settings) ? wait_for_declared(watch, window) : kNoWait;
+  if (watch.state() == State::kEnded) return until;
+
+  const bool is_back = watch.state() == State::kTimely && watch.passed() >= ledger.book().sealed();
+  if (line.misses() < kMissesTolerated || is_back) {
+    until = std::max(until, window.passed_at + max_wait(settings));
   }
-  // The window closed while there was no leader. A line that is resending gets as long again.
-  if (!given_up && closed_at < leading_since_) {
-    const Instant limit = leading_since_ + (leading_since_ - closed_at);
-    until = std::max(until, std::min(moved_at, limit) + max_wait(ledger));
+  return std::max(until, wait_for_progress(line, settings, window));
+}
+
+/// The part of that wait which a line earns by moving.
+Instant Sealer::wait_for_progress(const wire::LineState& line, const wire::Settings& settings,
+                                  const Window& window) const {
+  const LineWatch& watch = watches_.at(line.name());
+  const Duration limit = lag_limit(settings);
+  const bool was_missing = line.misses() > 0;
+  // A line is not blamed for a silence that it shared with every other line, or with the gateway.
+  Instant heard_at = watch.heard_at();
+  if (!was_missing) heard_at = std::max(heard_at, window.is_old ? window.passed_at : afresh_);
+
+  Duration patience = limit;
+  switch (watch.state()) {
+    case State::kBackfilling:
+      return std::max(watch.moved_at(), was_missing ? kNoWait : afresh_) + kHistoryPatience;
+    case State::kAwaited:
+      return was_missing ? kNoWait : window.closed_at + kMaxLag;
+    case State::kBehind:
+      if (timely_since_ && was_missing) return kNoWait;
+      if (!timely_since_) patience = std::max(limit, kHistoryPatience);
+      break;
+    case State::kStarting:
+    case State::kTimely:
+      break;
+    case State::kEnded:
+      invariant(false, "a line that has ended makes no progress");
   }
-  return until;
+  if (!timely_since_) return heard_at + patience;
+
+  // Another line is timely. If it has only just caught up, say after an outage, then this one gets
+  // as long again as the window had waited by then.
+  const Instant since = std::max(*timely_since_, afresh_);
+  const Duration extra = std::min(since - window.closed_at, kHistoryPatience);
+  return std::min(heard_at + patience, std::max(window.closed_at + limit, since + extra));
 }
 
 }  // namespace comove

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstddef>
+#include <cstdint>
 #include <deque>
 #include <map>
 #include <optional>
@@ -8,17 +10,21 @@
 
 #include "base/time.hpp"
 #include "roles/gateway/ledger.hpp"
+#include "roles/gateway/line_watch.hpp"
+#include "roles/gateway/pacer.hpp"
 
 namespace comove {
 
-/// The newest version that a line has passed, or 0.
-Version passed_version(const wire::LineState& line, const wire::Settings& settings);
-
 /// Decides when a window closes. One lives as long as one leadership, and all that it remembers
 /// is when things happened: its decisions become records, so no other replica needs to agree.
+///
+/// A version can be sealed once the clock and one line have passed it. It then waits for each other
+/// line, for a time that depends on that line's LineWatch::State. While some line keeps up with the
+/// clock, those waits are cut short so that its results are on time. While none does, there is no
+/// hurry, and windows follow the slowest line that still moves.
 class Sealer {
  public:
-  /// How long a history line may make no progress before versions are sealed without it.
+  /// How long a line that sends from the past may stand still before versions go on without it.
   static constexpr Duration kHistoryPatience = 5s;
   /// A line that has missed this many seals in a row is not waited for until it is back.
   static constexpr std::uint32_t kMissesTolerated = 2;
@@ -30,21 +36,30 @@ class Sealer {
   struct Seal {
     Version version;
     std::vector<std::string> missing_lines;
+    bool in_turn = false;
   };
   struct Decision {
     /// To be applied to the ledger before the next call.
     std::optional<Seal> seal;
-    /// With no seal: when to ask again if the ledger has not changed by then.
+    /// With no seal: when to ask again if the ledger has not changed by then. Some lines pass by
+    /// time alone, so the caller also asks every few hundredths of a second.
     std::optional<Duration> wait;
   };
 
-  explicit Sealer(Instant leading_since) : leading_since_(leading_since), afresh_(leading_since) {}
+  explicit Sealer(Instant leading_since) : afresh_(leading_since) {}
 
   /// Call it after each change to the ledger. `clock` is a lower bound on cluster time.
   Decision decide(const Ledger& ledger, Instant now, UnixNanos clock);
 
+  /// The line's producer holds no quote that it has not sent.
+  void note_idle(const wire::LineState& line, const wire::Settings& settings, Instant now,
+                 UnixNanos clock);
+
   /// The gateway itself held the lines up until `now`, so every wait starts again.
   void start_afresh(Instant now) { afresh_ = now; }
+
+  /// Whether a batch that arrives now may have been delayed by the cluster, and not by its source.
+  bool has_held_up(Instant now) const { return now < afresh_ + 500ms; }
 
  private:
   /// From `at` on, some line had passed every version up to `version`, and so had the clock.
@@ -52,25 +67,45 @@ class Sealer {
     Version version;
     Instant at;
   };
-  struct Progress {
-    std::uint64_t run = 0;
-    std::uint64_t through = 0;
-    std::int64_t reached_ns = 0;
-    Instant at;
-    bool back = false;  ///< It passed the last sealed version within max_wait, if after the seal.
+  /// The version that is to be sealed next.
+  struct Window {
+    Version version;
+    Instant closed_at;  ///< When the clock passed it.
+    Instant passed_at;  ///< When the clock and one line had.
+    bool is_old;        ///< No line passed it in time.
+  };
+  /// A run opened at `since` while no other was active, so others may be about to.
+  struct Gathering {
+    std::string line;
+    Instant since;
+  };
+  /// How far the lines have come.
+  struct Front {
+    Version passed;                      ///< By the line that leads.
+    std::optional<Version> passed_idle;  ///< By all the lines that are idle, if any is.
   };
 
-  Version observe_lines(const Ledger& ledger, Instant now);
+  LineWatch& watch(const wire::LineState& line, const wire::Settings& settings, Instant now,
+                   UnixNanos clock);
+  Front observe_lines(const Ledger& ledger, Instant now, UnixNanos clock);
   Instant first_passed(Version version, Version frontier, Instant now);
-  Instant wait_until(const wire::LineState& line, const Ledger& ledger, Instant passed_at,
-                     Instant closed_at) const;
 
-  Instant leading_since_;
+  Instant wait_for_newcomers(const Ledger& ledger, const Window& window) const;
+  Instant wait_for_declared(const LineWatch& watch, const Window& window) const;
+  Instant wait_for_line(const wire::LineState& line, const Ledger& ledger,
+                        const Window& window) const;
+  Instant wait_for_progress(const wire::LineState& line, const wire::Settings& settings,
+                            const Window& window) const;
+
   Instant afresh_;
-  Instant back_by_ = Instant::max();
-  bool live_ = false;
+  /// Since when some line has kept up with the clock, if one does now.
+  std::optional<Instant> timely_since_;
+  /// When a run last began to send from the past.
+  std::optional<Instant> backlog_since_;
+  std::optional<Gathering> gathering_;
   std::deque<Passage> passages_;
-  std::map<std::string, Progress> progress_;
+  std::map<std::string, LineWatch> watches_;
+  Pacer pacer_;
 };
 
 }  // namespace comove

@@ -1,0 +1,76 @@
+#include "roles/gateway/line_watch.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.hpp"
+#include "roles/gateway/line_timing.hpp"
+
+namespace comove {
+namespace {
+
+/// A producer that has not repeated that it is idle for this long may have died.
+constexpr Duration kIdleLifetime = 500ms;
+/// Quotes that come later than usual may be the start of a burst, which is given this long to end.
+constexpr Duration kBurstTime = 50ms;
+
+}  // namespace
+
+Duration lag_limit(const wire::Settings& settings) {
+  return std::max<Duration>(kMaxLag, std::chrono::milliseconds{settings.max_wait_ms()});
+}
+
+LineWatch::LineWatch(const wire::LineState& line, Instant now)
+    : run_(line.run()), through_(line.through()), reached_ns_(line.reached_ns()), moved_at_(now) {}
+
+void LineWatch::observe(const wire::LineState& line, const wire::Settings& settings, Instant now,
+                        UnixNanos clock) {
+  invariant(line.run() == run_, "a watch follows one run");
+  invariant(line.through() >= through_ && line.reached_ns() >= reached_ns_,
+            "a run never goes back");
+  invariant(line.ended() || state_ != State::kEnded, "a run that has ended stays so");
+  if (line.through() != through_) note_quotes(line, now, clock);
+  if (line.through() != through_ || line.reached_ns() != reached_ns_) {
+    if (reached_ns_ == 0 && lag_of(line) > kMaxLag) backlog_since_ = now;
+    through_ = line.through();
+    reached_ns_ = line.reached_ns();
+    moved_at_ = now;
+    idle_.reset();
+  }
+  state_ = classify(line, settings, now);
+
+  passed_ =
+      std::max({passed_, passed_version(line, settings), version_passed_at(cleared_, settings)});
+  // After so long a silence, no quote that is out of order is still on its way.
+  if (now >= moved_at_ + kStallPatience) {
+    passed_ = std::max(passed_, reached_version(line, settings));
+  }
+  if (idle_ && state_ != State::kStarting && state_ != State::kEnded) {
+    passed_ =
+        std::max(passed_, version_at(idle_time(line, settings, idle_->clock, cleared_), settings));
+  }
+}
+
+/// While a line flows as usual, a quote that is older than its longest delay is not coming. On a
+/// line with jitter, the clock shows that sooner than the newest quote does.
+void LineWatch::note_quotes(const wire::LineState& line, Instant now, UnixNanos clock) {
+  const Duration delay = longest_delay(line);
+  if (delay > std::exchange(longest_delay_, delay) || delay <= lag_of(line)) delay_grew_at_ = now;
+  if (now >= delay_grew_at_ + kBurstTime) {
+    cleared_ = std::min(to_time(line.timing().newest_ns()), clock - delay);
+  }
+}
+
+bool LineWatch::is_idle(Instant now) const { return idle_ && now <= idle_->at + kIdleLifetime; }
+
+LineWatch::State LineWatch::classify(const wire::LineState& line, const wire::Settings& settings,
+                                     Instant now) const {
+  if (line.run() == 0) return State::kAwaited;
+  if (line.ended()) return State::kEnded;
+  // A producer says that it is idle only once its history is over.
+  if (is_backfilling(line) && !idle_) return State::kBackfilling;
+  if (is_untried(line) && now < moved_at_ + kStallPatience) return State::kStarting;
+  return lag_of(line) <= lag_limit(settings) ? State::kTimely : State::kBehind;
+}
+
+}  // namespace comove

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/time.hpp"
+#include "comove/record.pb.h"
+
+namespace comove {
+
+/// What one leader has seen of one run of a line: when it moved, and how far it has come. The
+/// ledger holds what every replica must agree on, and this holds what depends on the leader's time.
+class LineWatch {
+ public:
+  enum class State : std::uint8_t {
+    kAwaited,      ///< It is declared, and has never connected.
+    kStarting,     ///< The run has just opened, and nothing is known of its lag.
+    kBackfilling,  ///< It sends history, and has yet to reach the present.
+    kTimely,       ///< When it last moved, its lag was one that windows wait for.
+    kBehind,       ///< When it last moved, its lag was longer than that.
+    kEnded,
+  };
+
+  LineWatch(const wire::LineState& line, Instant now);
+
+  /// Brings the watch up to date with the ledger's state of the same run.
+  void observe(const wire::LineState& line, const wire::Settings& settings, Instant now,
+               UnixNanos clock);
+
+  /// The producer held no quote at `now`, when the cluster's clock showed `clock`.
+  void note_idle(Instant now, UnixNanos clock) { idle_ = {now, clock}; }
+
+  /// The gateway is not reading from the line, so the line is not to blame for standing still.
+  void excuse(Instant now) { moved_at_ = now; }
+
+  std::uint64_t run() const { return run_; }
+  State state() const { return state_; }
+  /// The newest version that the run has passed, or 0. It never falls.
+  Version passed() const { return passed_; }
+
+  /// When the run last stored a quote or a newer heartbeat, or else when it was first seen.
+  Instant moved_at() const { return moved_at_; }
+  /// The same, but word that its producer is idle counts too.
+  Instant heard_at() const { return idle_ ? idle_->at : moved_at_; }
+  /// Whether its producer says, at present, that it has nothing to send.
+  bool is_idle(Instant now) const;
+
+  /// When the run's first batch came, if that was from the past: history, a backlog or a delay.
+  std::optional<Instant> backlog_since() const { return backlog_since_; }
+
+ private:
+  struct Idle {
+    Instant at;
+    UnixNanos clock;
+  };
+
+  void note_quotes(const wire::LineState& line, Instant now, UnixNanos clock);
+  State classify(const wire::LineState& line, const wire::Settings& settings, Instant now) const;
+
+  std::uint64_t run_;
+  std::uint64_t through_;
+  std::int64_t reached_ns_;
+  Instant moved_at_;
+  std::optional<Idle> idle_;  ///< Only if it came after the last move.
+  std::optional<Instant> backlog_since_;
+  /// The line's longest delay as of its last quotes, and when that last grew.
+  Duration longest_delay_{};
+  Instant delay_grew_at_;
+  UnixNanos cleared_;  ///< Quotes have flowed at their usual pace since all before this were due.
+  State state_ = State::kAwaited;
+  Version passed_;
+};
+
+/// How far behind the clock a line may be and still be waited for: kMaxLag, or `max_wait_ms` if
+/// that is longer.
+Duration lag_limit(const wire::Settings& settings);
+
+}  // namespace comove

@@ -1,0 +1,93 @@
+#include "roles/gateway/stamps.hpp"
+#include "unit/gateway/seal_bench.hpp"
+
+namespace comove {
+namespace {
+
+using testing::HasSubstr;
+
+class LineTable : public SealBench {
+ protected:
+  void store_cursor(const std::string& line, const std::string& cursor) {
+    wire::QuotesRecord record = batch(line);
+    record.set_cursor(cursor);
+    store(record);
+  }
+  bool has_room() const { return ledger.lines().has_room_for("new", ledger.settings()); }
+};
+
+TEST_F(LineTable, AFullTableMakesRoomOnlyInPlaceOfADeadLine) {
+  for (int i = 0; i < wire::kMaxLines; ++i) open(std::to_string(i));
+  EXPECT_FALSE(has_room());
+  end("7");
+  ASSERT_TRUE(has_room());
+  open("new");
+  EXPECT_EQ(ledger.find_line("7"), nullptr);
+}
+
+TEST_F(LineTable, ACursorOutlivesItsRunItsPlaceInTheTableAndACheckpoint) {
+  open("a");
+  store_cursor("a", "offset 17");
+  quote("a", -1s);
+  open("a");
+  EXPECT_EQ(ledger.find_line("a")->cursor(), "offset 17");
+  end("a");
+  for (int i = 0; i < wire::kMaxLines; ++i) open(std::to_string(i));
+  ASSERT_EQ(ledger.find_line("a"), nullptr);
+  end("0");
+  change_leader(now);
+  open("a");
+  EXPECT_EQ(ledger.find_line("a")->cursor(), "offset 17");
+}
+
+TEST_F(LineTable, TheCursorsOfEvictedLinesAreBounded) {
+  const auto churn = [&](std::size_t lines) {
+    for (std::size_t i = 0; i < lines; ++i) {
+      const std::string name = std::to_string(1000 + runs);
+      open(name);
+      store_cursor(name, "here");
+      end(name);
+    }
+    return ledger.checkpoint().size();
+  };
+  const std::size_t full = churn(wire::kMaxLines + Lines::kMaxEvictedCursors);
+  EXPECT_EQ(churn(100), full);
+}
+
+TEST_F(LineTable, LateQuotesOfALineThatThenEndsAreStillReported) {
+  start_two_lines();
+  quote("b", -2s);
+  end("b");
+  beat_at(1005ms, "a", 1005ms);
+  beat_at(2005ms, "a", 2005ms);
+  ASSERT_EQ(step(1).lines_size(), 2);
+  EXPECT_EQ(step(1).lines(1).late_quotes(), 1U);
+  EXPECT_EQ(step(2).lines_size(), 1);
+}
+
+TEST_F(LineTable, QuotesThatMoveNoPriceDoNotEndASilence) {
+  start_two_lines();
+  for (Duration time = 1005ms; time < 13s; time += 1s) {
+    run_until(time);
+    quote("a", time);
+    quote("b", time, Price{0});
+    beat("a", time);
+    beat("b", time);
+  }
+  EXPECT_FALSE(step(12).lines(0).silent());
+  EXPECT_TRUE(step(12).lines(1).silent());
+}
+
+TEST(Stamps, ATimeInAnotherUnitIsRefusedWithThatUnitsName) {
+  for (const auto& [per_second, unit] : {std::pair{1, "like seconds"},
+                                         {1000, "like milliseconds"},
+                                         {1'000'000, "like microseconds"}}) {
+    const UnixNanos stamp = to_time(count(kT) * per_second);
+    EXPECT_FALSE(is_plausible(stamp, kT));
+    EXPECT_THAT(why_implausible(stamp, kT), HasSubstr(unit));
+  }
+  EXPECT_TRUE(is_plausible(kT - 50 * 365 * 24h, kT));
+}
+
+}  // namespace
+}  // namespace comove
