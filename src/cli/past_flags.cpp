@@ -54,7 +54,9 @@ void PastFlags::read(Version from, Version to, LogReturns returns, const EachWin
   if (!cluster_.empty()) return read_windows(load_cluster(cluster_), returns, selection, each);
 
   const wire::Settings settings = selection.applied_to(file_settings());
-  const auto quotes = open_quote_file(file_, read_options_);
+  ReadOptions options = read_options_;
+  fit_to(options, settings);
+  const auto quotes = open_quote_file(file_, options);
   const auto report = [&] { fmt::print(stderr, "{}", to_string(quotes->report())); };
   if (!read_options_.in_order) report();
   read_windows(*quotes, settings, selection, each);

@@ -6,6 +6,8 @@
 #include <map>
 #include <string>
 
+#include "wire/settings.hpp"
+
 namespace comove::cli {
 namespace {
 
@@ -40,8 +42,15 @@ void add_column_flags(CLI::App& group, ReadOptions& options) {
   auto* ask = group.add_option("--ask-column", options.ask_column, "A heading or a number");
   group.add_option("--price-column", options.price_column, "One price, for both bid and ask")
       ->excludes(bid, ask);
+  group.add_option("--venue-column", options.venue_column, "Whose quote a row is, or none");
+  group
+      .add_option("--ignore-column", options.ignored_columns,
+                  "A wide table's column that holds no prices")
+      ->allow_extra_args(false);
   group.add_option("--header", options.header, "Headings for a file with none: ts,symbol,bid,ask");
   group.add_option("--symbol", options.symbol, "The symbol of a file with no symbol column");
+  group.add_option("--symbol-pattern", options.symbol_pattern,
+                   "A regular expression whose first group finds the symbol in a file's path");
 }
 
 void add_value_flags(CLI::App& group, ReadOptions& options) {
@@ -52,18 +61,42 @@ void add_value_flags(CLI::App& group, ReadOptions& options) {
                         "How to read 01/02/2024");
   group.add_option("--time-format", options.time_format, "Any other written time: '%d %b %Y %T'");
   add_choice<std::int64_t>(group, "--time-unit", options.time_unit_ns,
-                           {{"s", 1'000'000'000}, {"ms", 1'000'000}, {"us", 1'000}, {"ns", 1}},
-                           "The unit of times that are numbers");
+                           {{"s", 1'000'000'000},
+                            {"ms", 1'000'000},
+                            {"us", 1'000},
+                            {"ns", 1},
+                            {"days", kSpreadsheetDayNs}},
+                           "The unit of times that are numbers; days are a spreadsheet's");
+  group.add_option("--clock-digits", options.clock_digits, "With 6, 93000 means 09:30:00")
+      ->check(CLI::IsMember({4, 6, 9, 12, 15}))
+      ->excludes("--time-unit", "--time-format");
+  group
+      .add_option("--bar-seconds", options.bar_seconds,
+                  "The length of bars that are stamped with their start; 0 if with their end")
+      ->check(CLI::Range(0, 86'400));
+  add_choice<RowOrder>(
+      group, "--row-order", options.row_order,
+      {{"oldest-first", RowOrder::kOldestFirst}, {"newest-first", RowOrder::kNewestFirst}},
+      "Which of two rows with the same time is the later");
+  add_choice<MissingSide>(
+      group, "--missing-side", options.missing_side,
+      {{"unchanged", MissingSide::kUnchanged}, {"withdrawn", MissingSide::kWithdrawn}},
+      "What a bid or ask that is empty or 0 means");
   add_choice<char>(group, "--separator", options.separator,
                    {{",", ','}, {";", ';'}, {"|", '|'}, {"tab", '\t'}, {"space", ' '}},
                    "What is between cells");
   add_choice<char>(group, "--decimal", options.decimal_mark, {{"point", '.'}, {"comma", ','}},
                    "The decimal mark in prices");
   group.add_option("--price-decimals", options.price_decimals, "With 4, 1234500 means 123.45")
-      ->check(CLI::Range(0, 18));
+      ->check(CLI::Range(-18, 18));
 }
 
 }  // namespace
+
+void fit_to(ReadOptions& options, const wire::Settings& settings) {
+  options.step = wire::step_of(settings);
+  options.max_spread_e4 = settings.max_spread_e4();
+}
 
 void add_read_flags(CLI::App& command, ReadOptions& options) {
   CLI::App& group = *command.add_option_group("Reading the file",

@@ -42,7 +42,8 @@ void run(Input& input) {
        .day = std::chrono::sys_days{std::chrono::days{19'000}},
        .date_order = DateOrder::kMonthFirst},
       {.zone = parse_zone("-11:30"), .date_order = DateOrder::kDayFirst, .unit_ns = 1'000'000'000},
-      {.day = std::chrono::sys_days{}, .packed_clock = true},
+      {.day = std::chrono::sys_days{}, .clock_digits = 6},
+      {.unit_ns = kSpreadsheetDayNs},
       {.format = "%Y/%m/%d %H.%M.%E*S"},
       {.zone = parse_zone("+05:30"), .format = "%s", .unit_ns = 1},
   };

@@ -13,17 +13,29 @@
 
 namespace comove {
 
-/// What one block of a file's rows holds. Blocks are parsed apart from each other, so its symbol
-/// ids are its own and its lines count from 1.
+/// What one block of a file's rows holds. Blocks are parsed apart from each other, so its listings'
+/// numbers are its own and its lines count from 1.
 struct Batch {
   struct Tally {
     std::uint64_t count = 0;
     std::uint64_t first_line = 0;
   };
 
-  /// In time order, and in the file's among equal times.
+  /// A symbol at one venue, or simply a symbol if the rows name no venue.
+  struct Listing {
+    /// Starts with the symbol.
+    std::string key;
+    std::size_t symbol_size = 0;
+    bool has_price = false;
+    std::array<std::uint32_t, kPriceFaults> faults{};
+
+    std::string_view symbol() const { return {key.data(), symbol_size}; }
+  };
+
+  /// Each has its listing's number in place of a symbol's, and may have a side that
+  /// is kUnchanged or kWithdrawn.
   std::vector<Quote> quotes;
-  std::vector<std::string> symbols;
+  std::vector<Listing> listings;
   std::uint64_t lines = 0;
 
   /// The first and last quote's times in the file's own order, and the first one's line.
@@ -32,7 +44,15 @@ struct Batch {
   std::uint64_t opening_line = 0;
   Tally steps_back;
 
-  std::uint64_t unusable = 0;
+  /// Rows with one side alone, in a file that has not shown what it means by them.
+  std::uint64_t lone_bids = 0;
+  std::uint64_t lone_asks = 0;
+  /// The line and the listing of the first split that shows as a move.
+  std::optional<std::pair<std::uint64_t, SymbolId>> unadjusted;
+  BarLength bars;
+  written::DateEvidence dates;
+  std::uint64_t unclear_date_line = 0;
+
   std::array<Tally, kSkipKinds> skipped;
   /// What was wrong with the first bad row.
   std::string bad_row;
@@ -40,7 +60,10 @@ struct Batch {
   bool saw_absolute = false;
 };
 
-/// Parses whole rows. Unless `skip_bad_rows` is set, it stops after the first bad one.
-Batch parse_batch(const Layout& layout, std::string_view text, bool skip_bad_rows);
+enum class BatchOrder { kByTime, kAsWritten };
+
+/// Parses whole rows. It throws nothing: whatever is wrong with them is told in the batch.
+Batch parse_batch(const Layout& layout, std::string_view text, const ReadOptions& options,
+                  BatchOrder order = BatchOrder::kByTime);
 
 }  // namespace comove

@@ -1,32 +1,11 @@
 #include "files/blocks.hpp"
 
-#include <algorithm>
-
 #include "base/error.hpp"
 #include "files/csv.hpp"
 #include "files/file_name.hpp"
 #include "files/header.hpp"
 
 namespace comove {
-namespace {
-
-/// Why a file with no header that we know cannot be read.
-std::string explain(std::string_view start) {
-  const std::string_view first_line = start.substr(0, start.find('\n'));
-  if (start.starts_with("PAR1") || start.starts_with("DBN") || start.starts_with("ARROW1") ||
-      first_line.find('\0') != first_line.npos || !is_utf8(first_line)) {
-    return "is not UTF-8 text; export it as CSV";
-  }
-  if (start.starts_with('{') || start.starts_with('[') || start.starts_with('<')) {
-    return "is JSON or XML, or a spreadsheet's own format; export it as CSV";
-  }
-  return fmt::format(
-      "has no heading for the time at or below {}; give --time-column, or --header if the file "
-      "has no headings",
-      shown(first_line));
-}
-
-}  // namespace
 
 BlockReader::BlockReader(const std::filesystem::path& path, const ReadOptions& options,
                          ReadReport& report)
@@ -34,8 +13,8 @@ BlockReader::BlockReader(const std::filesystem::path& path, const ReadOptions& o
 
 std::optional<Block> BlockReader::next(std::string buffer) {
   if (!file_ended_) {
-    read_rows(buffer);
-    return Block{layout_, std::move(buffer)};
+    read_rows(buffer, false);
+    return Block{layout_, std::move(buffer), std::nullopt, file_ended_};
   }
   while (input_.next_file()) {
     if (auto block = open_file(buffer)) {
@@ -53,25 +32,38 @@ std::optional<Block> BlockReader::open_file(std::string& buffer) {
     }
     return std::nullopt;
   }
+  if (input_.is_member() && std::filesystem::path{name}.filename() == Symbology::kFileName) {
+    return std::nullopt;
+  }
   book_.reset();
   carried_.clear();
   file_ended_ = false;
   const auto book = lobster_book_name(name);
   const ReadOptions options = book ? open_lobster(*book) : options_;
-  read_rows(buffer);
-  const std::string_view start = text_of(name, buffer);
-  const auto header = find_header(start, options);
+  read_rows(buffer, true);
+  const std::string_view start = without_byte_order_mark(buffer);
+  const auto header = find_header(name, start, options);
   if (!header) {
-    skip_file(start.empty() ? "is empty" : explain(start));
+    skip_file(why_no_header(start, options));
     return std::nullopt;
   }
-  layout_ = std::make_shared<Layout>(choose_layout(name, input_.is_member(), *header, options));
-  ++report_.files;
-  for (const std::string& note : layout_->notes) {
-    report_.note(note);
+  Layout layout = choose_layout(name, input_.is_member(), *header, options);
+  if (layout.has_daily_ids && input_.is_member() && std::filesystem::exists(path_)) {
+    layout.symbology = symbology_beside(name);
   }
+  layout_ = std::make_shared<Layout>(std::move(layout));
   buffer.erase(0, buffer.size() - start.size() + header->bytes);
-  return Block{layout_, std::move(buffer), header->lines};
+  return Block{layout_, std::move(buffer), header->lines, file_ended_};
+}
+
+std::shared_ptr<const Symbology> BlockReader::symbology_beside(const std::string& file) {
+  std::filesystem::path list{file};
+  list.replace_filename(Symbology::kFileName);
+  if (list != symbology_name_) {
+    symbology_ = Symbology::load(path_, list);
+    symbology_name_ = list;
+  }
+  return symbology_;
 }
 
 /// The options that describe the rows that join_lobster_rows() makes.
@@ -98,7 +90,7 @@ void BlockReader::skip_file(std::string_view why) {
   report_.skip(Skip::kFile, 1, fmt::format("{}: {}", input_.name(), why));
 }
 
-void BlockReader::read_rows(std::string& text) {
+void BlockReader::read_rows(std::string& text, bool is_start) {
   text = carried_;
   std::size_t whole = 0;
   for (std::size_t wanted = kBlockBytes; whole == 0 && !file_ended_; wanted += kBlockBytes) {
@@ -111,10 +103,8 @@ void BlockReader::read_rows(std::string& text) {
       file_ended_ = bytes.empty();
       text += bytes;
     }
-    if (text.find('\n') == std::string::npos) {
-      std::ranges::replace(text, '\r', '\n');  // Excel for the Mac ends lines so.
-    }
-    whole = file_ended_ ? text.size() : whole_rows_size(text);
+    end_lines_with_lf(text);
+    whole = file_ended_ || (is_start && !is_text(text)) ? text.size() : whole_rows_size(text);
   }
   carried_.assign(text, whole);
   text.resize(whole);

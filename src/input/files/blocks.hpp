@@ -19,6 +19,7 @@ struct Block {
   std::string text;
   /// In a file's first block: how many lines of the file come before the text.
   std::optional<std::uint64_t> header_lines;
+  bool ends_file = false;
 };
 
 /// Cuts the files of an input into blocks, and works out each file's layout on the way.
@@ -26,7 +27,7 @@ class BlockReader {
  public:
   static constexpr std::size_t kBlockBytes = 2 << 20;
 
-  /// Counts files and adds notes in `report`. It and `options` must outlive this.
+  /// Counts skipped files and adds notes in `report`. It and `options` must outlive this.
   BlockReader(const std::filesystem::path& path, const ReadOptions& options, ReadReport& report);
 
   /// Nothing after the last. `buffer` is storage to use again.
@@ -38,7 +39,8 @@ class BlockReader {
   std::optional<Block> open_file(std::string& buffer);
   ReadOptions open_lobster(const std::string& book);
   void skip_file(std::string_view why);
-  void read_rows(std::string& text);
+  std::shared_ptr<const Symbology> symbology_beside(const std::string& file);
+  void read_rows(std::string& text, bool is_start);
   void join_lobster_rows(std::string& text);
 
   std::filesystem::path path_;
@@ -51,6 +53,9 @@ class BlockReader {
   std::string carried_;
   /// While a LOBSTER message file is open: its book file.
   std::optional<LineReader> book_;
+  /// The list of ids that was last looked for, which serves a whole folder.
+  std::filesystem::path symbology_name_;
+  std::shared_ptr<const Symbology> symbology_;
 };
 
 }  // namespace comove

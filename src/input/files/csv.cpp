@@ -134,13 +134,18 @@ std::size_t whole_rows_size(std::string_view text) {
   return size;
 }
 
-std::string_view text_of(std::string_view file, std::string_view start) {
-  if (start.starts_with("\xff\xfe") || start.starts_with("\xfe\xff")) {
-    throw Error("{}: is UTF-16 text; save it as UTF-8", file);
+void end_lines_with_lf(std::string& text) {
+  if (text.find('\n') == kNone) {
+    std::ranges::replace(text, '\r', '\n');
   }
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-  return start.substr(start.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
 }
+
+std::string_view without_byte_order_mark(std::string_view start) {
+  constexpr std::string_view kMark = "\xef\xbb\xbf";
+  return start.substr(start.starts_with(kMark) ? kMark.size() : 0);
+}
+
+bool is_text(std::string_view start) { return start.substr(0, 1024).find('\0') == kNone; }
 
 std::string heading_key(std::string_view heading) {
   std::string key;

@@ -52,8 +52,14 @@ class CsvRows {
 /// The length of the rows of `text` that are complete: up to the last newline outside quotes.
 std::size_t whole_rows_size(std::string_view text);
 
-/// The start of a file without its byte-order mark. Throws Error if it is not UTF-8 text at all.
-std::string_view text_of(std::string_view file, std::string_view start);
+/// Replaces the CRs of a text that has no LF. Excel for the Mac ends lines so.
+void end_lines_with_lf(std::string& text);
+
+std::string_view without_byte_order_mark(std::string_view start);
+
+/// Whether a file that starts so can be UTF-8 text, which holds no NUL.
+bool is_text(std::string_view start);
+inline constexpr std::string_view kNotText = "is not UTF-8 text; save or export it as CSV in UTF-8";
 
 /// A heading's letters and digits in lower case, so that "Bid Price" and "bid_price" are equal.
 std::string heading_key(std::string_view heading);

@@ -2,6 +2,8 @@
 
 #include <regex>
 
+#include "base/error.hpp"
+
 namespace comove {
 namespace {
 
@@ -14,16 +16,59 @@ std::string tail_of(std::string_view file) {
 const std::string kDate = R"(((?:19|20)\d\d)[-_.]?(0[1-9]|1[0-2])[-_.]?(0[1-9]|[12]\d|3[01]))";
 const std::string kLobsterStart = R"((_\d{4}-\d\d-\d\d_\d+_\d+_))";
 
+const std::string kInterval = R"(\d+(?:s|m|min|h|d|w|mo))";
+
+std::string without_extensions(std::string_view name) {
+  static const std::regex kExtensions{R"((\.(csv|tsv|psv|txt|dat|gz|bz2|xz|zst|lz4|zip|tar|7z))+$)",
+                                      std::regex::icase};
+  return std::regex_replace(tail_of(name), kExtensions, "");
+}
+
 }  // namespace
 
 std::string symbol_in_name(std::string_view file) {
-  static const std::regex kExtensions{R"((\.(csv|tsv|psv|txt|dat|gz|bz2|xz|zst|lz4))+$)",
-                                      std::regex::icase};
-  // Eight digits may be part of a symbol, so only a date with dashes can follow it directly.
-  static const std::regex kSuffix{R"((?!^)[-_. ]?\d{4}-\d\d-\d\d.*|[-_. ](bookTicker|)" + kDate +
-                                  ").*|^" + kDate + "[-_. ]"};
-  const std::string name = tail_of(file.substr(file.rfind('/') + 1));
-  return std::regex_replace(std::regex_replace(name, kExtensions, ""), kSuffix, "");
+  static const std::string kMonth = R"((?:19|20)\d\d[-_.]?(?:0[1-9]|1[0-2]))";
+  static const std::regex kOnlyDate{kDate + R"((_quote|_trade)?|\d{4}-\d\d)"};
+  static const std::regex kPeriod{
+      // What vendors put between the symbol and the period goes with the period.
+      "(?:[-_](?:" + kInterval +
+      "|trades|aggTrades))?(?:"
+      // Digits may be part of a symbol, so only a date with dashes can follow it directly.
+      R"((?!^)[-_. ]?\d{4}-\d\d-\d\d.*|[-_. ](?:bookTicker|)" +
+      kDate + ").*|[-_ ]" + kMonth + R"($|(?:[-_ ](?:19[7-9]|20[0-4])\d)+$)|^)" + kDate +
+      "[-_. ]"
+      // LEAN's names end with what the file holds.
+      "|_(?:(?:tick|second|minute)_(?:quote|trade)|(?:Quote|Trade)_Tick)$"};
+  const std::size_t slash = file.rfind('/');
+  const std::string name = without_extensions(file.substr(slash + 1));
+  if (slash != file.npos && slash != 0 && std::regex_match(name, kOnlyDate)) {
+    return symbol_in_name(tail_of(file.substr(0, slash)));
+  }
+  return std::regex_replace(name, kPeriod, "");
+}
+
+std::string symbol_by_pattern(std::string_view file, const std::string& pattern) try {
+  const std::string path = tail_of(file);
+  std::smatch match;
+  if (!std::regex_search(path, match, std::regex{pattern}) || match.length(1) == 0) {
+    throw Error("--symbol-pattern {} has no group in brackets that matches this path", pattern);
+  }
+  return match[1];
+} catch (const std::regex_error& error) {
+  throw Error("--symbol-pattern {} is not a regular expression: {}", pattern, error.what());
+}
+
+std::string undated_name(std::string_view file) {
+  static const std::regex kAnyDate{kDate};
+  return std::regex_replace(without_extensions(file), kAnyDate, "");
+}
+
+std::string header_for_name(std::string_view file) {
+  static const std::regex kBinanceBars{"(^|/)[A-Z0-9_]+-" + kInterval + R"(-\d{4}-\d\d(-\d\d)?$)"};
+  return std::regex_search(without_extensions(file), kBinanceBars)
+             ? "open_time,open,high,low,close,volume,close_time,quote_volume,count,"
+               "taker_buy_volume,taker_buy_quote_volume,ignore"
+             : "";
 }
 
 std::optional<std::chrono::sys_days> date_in_name(std::string_view file) {

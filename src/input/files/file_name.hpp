@@ -8,8 +8,18 @@
 namespace comove {
 
 /// The symbol that a one-symbol file is named for: the name without its folders, extensions and
-/// date. "BRK.B.csv.gz" gives BRK.B, and "BTCUSDT-bookTicker-2024-01-01.csv" BTCUSDT.
+/// period. "BRK.B.csv.gz" gives BRK.B, and "BTCUSDT-1d-2024-01.csv" BTCUSDT. A file that is named
+/// for its date alone has its folder's symbol.
 std::string symbol_in_name(std::string_view file);
+
+/// What the first group of a regular expression matches in the path. Throws Error.
+std::string symbol_by_pattern(std::string_view file, const std::string& pattern);
+
+/// The path without its dates and extensions, which the days of one series have in common.
+std::string undated_name(std::string_view file);
+
+/// The headings of a file that has none, if its name shows whose it is. Otherwise empty.
+std::string header_for_name(std::string_view file);
 
 /// The date, as 2024-01-31 or 20240131, in a file's name, or else in its nearest folder's.
 std::optional<std::chrono::sys_days> date_in_name(std::string_view file);

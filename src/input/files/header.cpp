@@ -1,10 +1,12 @@
 #include "files/header.hpp"
 
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
 #include "files/csv.hpp"
+#include "files/file_name.hpp"
 #include "files/headings.hpp"
 
 namespace comove {
@@ -12,6 +14,7 @@ namespace {
 
 /// Enough to see a decimal mark in, without copying a wide table whole.
 constexpr std::size_t kSampleCells = 5'000;
+constexpr std::size_t kTailBytes = 16 << 10;
 
 Row keys_of(const Row& row) {
   Row keys;
@@ -26,12 +29,26 @@ bool has_digit(std::string_view cell) { return cell.find_first_of("0123456789") 
 /// A number, a date or a clock time. A symbol can be all digits, so this settles nothing alone.
 bool starts_with_digit(std::string_view cell) { return has_digit(cell.substr(0, 1)); }
 
+/// A date, a clock time, an epoch time or a number with a fraction. No symbol looks so.
+bool is_value(std::string_view cell) {
+  return starts_with_digit(cell) && cell.find_first_not_of("0123456789-+:./ TZ") == cell.npos &&
+         (cell.size() > 9 || cell.find_first_not_of("0123456789TZ.") != cell.npos ||
+          (cell.find('.') != cell.npos && has_digit(cell.substr(cell.size() - 1))));
+}
+
 bool names_time(const Row& row, const ReadOptions& options) {
+  // A sale condition of T, or the symbol TS, does not make a row of data the header.
+  if (std::ranges::any_of(row, is_value) &&
+      (heading_key(row.front()).size() <= 2 || has_digit(row.front()) ||
+       !find_heading(keys_of({row.front()}), headings::kTime)) &&
+      options.time_column.empty()) {
+    return false;
+  }
   if (options.time_column.empty()) {
     return row.front().empty() || find_heading(keys_of(row), headings::kTime);
   }
   if (starts_with_digit(options.time_column)) {
-    return !std::ranges::all_of(row, starts_with_digit);
+    return !std::ranges::all_of(row, starts_with_digit) && std::ranges::none_of(row, is_value);
   }
   return std::ranges::count(keys_of(row), heading_key(options.time_column)) != 0;
 }
@@ -39,8 +56,7 @@ bool names_time(const Row& row, const ReadOptions& options) {
 /// Whether every heading after the first is the likes of Close or Volume.
 bool is_field_row(const Row& row) {
   const auto is_field = [](const std::string& key) {
-    return std::ranges::count(headings::kPrice, key) + std::ranges::count(headings::kOther, key) >
-           0;
+    return is_among(key, {headings::kAdjusted, headings::kPrice, headings::kOther});
   };
   const Row keys = keys_of(row);
   return keys.size() > 1 && std::count_if(keys.begin() + 1, keys.end(), is_field) * 2 >=
@@ -95,6 +111,14 @@ Header make_header(std::string_view start, char separator, CsvRows rows, Row hea
     header.sample.push_back(row_of(below));
     header.sample.back().resize(header.headings.size());
   }
+  // The first rows of a large file may all have one time, or one symbol.
+  const std::size_t tail = start.size() - std::min(start.size(), kTailBytes);
+  const std::size_t from = std::max(header.bytes + below.bytes_read(), start.rfind('\n', tail) + 1);
+  for (CsvRows last{start.substr(from), separator}; last.next();) {
+    if (last.cells().size() == header.headings.size()) {
+      header.sample.push_back(row_of(last));
+    }
+  }
   return header;
 }
 
@@ -134,9 +158,53 @@ std::size_t first_row_cells(const Header& header) {
   return header.headings.size() + row.size() - std::ranges::count(row, "");
 }
 
+Row first_row(std::string_view start) {
+  Row widest;
+  for (const char separator : kSeparators) {
+    if (CsvRows rows{start, separator}; rows.next() && rows.cells().size() > widest.size()) {
+      widest = row_of(rows);
+    }
+  }
+  return widest;
+}
+
 }  // namespace
 
-std::optional<Header> find_header(std::string_view start, const ReadOptions& options) {
+std::string why_no_header(std::string_view start, const ReadOptions& options) {
+  const Row row = first_row(start);
+  if (row.empty()) return "is empty";
+  if (!is_text(start)) return std::string{kNotText};
+  if (start.find_first_of("{[<") == 0 && start.find_first_of("\"?") <= 3) {
+    return "is JSON or XML; export it as CSV";
+  }
+  const std::string line = shown(start.substr(0, start.find('\n')));
+  if (row.size() == 1 && !options.separator) {
+    return fmt::format(
+        "has no table at or below {}; for cells between spaces, give --separator space", line);
+  }
+  if (std::ranges::any_of(row, is_value)) {
+    return fmt::format(
+        "has no headings above {}; name its {} columns with --header, calling those that are "
+        "needed time, symbol, and bid and ask or price",
+        line, row.size());
+  }
+  if (!options.time_column.empty()) {
+    return fmt::format("has no heading {} at or below {}", shown(options.time_column), line);
+  }
+  return fmt::format("has no heading for the time at or below {}; give --time-column", line);
+}
+
+std::optional<Header> find_header(std::string_view file, std::string_view start,
+                                  const ReadOptions& options) {
+  if (!is_text(start)) {
+    return std::nullopt;
+  }
+  if (options.header.empty() && starts_with_digit(start)) {
+    const Row usual = absl::StrSplit(header_for_name(file), ',');
+    if (usual.size() > 1 && usual.size() == first_row(start).size()) {
+      return make_header(start, ',', CsvRows{start, ','}, usual);
+    }
+  }
   if (options.separator) {
     return find_with(start, *options.separator, options);
   }

@@ -25,12 +25,16 @@ struct Header {
   /// In a table with two rows of headings, as yfinance writes: each column's Close, Volume, ...
   /// The headings are then the symbols.
   Row fields;
-  /// Each as long as the headings.
+  /// The first rows, and the last of the text that was given. Each is as long as the headings.
   std::vector<Row> sample;
 };
 
 /// Finds the separator and the headings at the start of a file: the first row that has a heading
 /// for the time and numbers below it. Nothing if there is none.
-std::optional<Header> find_header(std::string_view start, const ReadOptions& options);
+std::optional<Header> find_header(std::string_view file, std::string_view start,
+                                  const ReadOptions& options);
+
+/// The cause and the remedy, for a file in which find_header() found nothing.
+std::string why_no_header(std::string_view start, const ReadOptions& options);
 
 }  // namespace comove

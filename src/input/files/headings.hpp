@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <span>
 #include <string_view>
 
 /// What vendors call their columns, as heading_key() gives them. In each list the best comes first.
@@ -16,6 +18,7 @@ inline constexpr auto kTime = std::to_array<std::string_view>({"tsrecv",
                                                                "timem",
                                                                "time",
                                                                "windowstart",
+                                                               "opentime",
                                                                "quotetime",
                                                                "tsevent",
                                                                "eventtime",
@@ -24,10 +27,16 @@ inline constexpr auto kTime = std::to_array<std::string_view>({"tsrecv",
                                                                "timestamputc",
                                                                "datetimeutc",
                                                                "timeutc",
+                                                               "utctime",
+                                                               "gmttime",
+                                                               "timegmt",
+                                                               "dateutc",
+                                                               "closetime",
                                                                "unixtime",
                                                                "epoch",
                                                                "date",
                                                                "tradedate",
+                                                               "dt",
                                                                "t"});
 
 inline constexpr auto kDate = std::to_array<std::string_view>({"date", "tradedate", "day"});
@@ -39,16 +48,46 @@ inline constexpr auto kSymbol = std::to_array<std::string_view>(
 inline constexpr auto kSuffix = std::to_array<std::string_view>({"symsuffix"});
 
 /// The national best comes before one venue's own.
-inline constexpr auto kBid = std::to_array<std::string_view>(
-    {"bestbidprice", "bestbid", "bid", "bidprice", "bidpx00", "bidpx", "bp"});
+inline constexpr auto kBid =
+    std::to_array<std::string_view>({"bestbidprice", "bestbid", "bid", "bidprice", "bidpx00",
+                                     "bidpx", "bids0price", "bidclose", "closebid", "bp"});
 
 inline constexpr auto kAsk = std::to_array<std::string_view>(
     {"bestofferprice", "bestaskprice", "bestask", "bestoffer", "ask", "askprice", "offerprice",
-     "offer", "askpx00", "askpx", "ap"});
+     "offer", "askpx00", "askpx", "asks0price", "askclose", "closeask", "ofr", "ap"});
+
+/// A close that takes splits and dividends into account. It comes before any other single price.
+inline constexpr auto kAdjusted = std::to_array<std::string_view>(
+    {"adjclose", "adjustedclose", "closeadj", "closeadjusted", "adjcloseprice",
+     "adjustedcloseprice", "adjprice", "adjustedprice", "adjusted"});
 
 inline constexpr auto kPrice =
     std::to_array<std::string_view>({"mid", "midprice", "price", "last", "lastprice", "ltp",
-                                     "tradeprice", "close", "closeprice", "adjclose"});
+                                     "tradeprice", "close", "closeprice", "closelast"});
+
+/// How many new shares a row's split gives for one.
+inline constexpr auto kSplit = std::to_array<std::string_view>(
+    {"splitratio", "splitfactor", "splitcoefficient", "stocksplits", "split", "splits"});
+
+/// Whose quote a row is.
+inline constexpr auto kVenue =
+    std::to_array<std::string_view>({"exchange", "venue", "ex", "exch", "publisherid", "exchangeid",
+                                     "exchangecode", "venueid", "mic", "marketcenter"});
+
+/// A file that names a venue for each side has already chosen the best of each.
+inline constexpr auto kSideVenue = std::to_array<std::string_view>(
+    {"bestbidexchange", "bestbidex", "bidexchange", "bidex", "bidvenue", "bidpb00", "bx"});
+
+/// Columns of text that a wide table may have beside its prices.
+inline constexpr auto kRemark = std::to_array<std::string_view>(
+    {"remark", "remarks", "note", "notes", "comment", "comments", "weekday"});
+
+/// The words of which the headings of one instrument's fields are made, as in "bidopen".
+inline constexpr auto kFieldWords = std::to_array<std::string_view>(
+    {"bid",    "ask",    "offer",    "mid",    "open",     "high",   "low",  "close",
+     "last",   "price",  "px",       "adj",    "adjusted", "volume", "vol",  "size",
+     "qty",    "tick",   "spread",   "vwap",   "settle",   "value",  "rate", "nav",
+     "change", "return", "turnover", "trades", "count",    "amount", "buy",  "sell"});
 
 /// Columns that are never symbols, and are not needed.
 inline constexpr auto kOther = std::to_array<std::string_view>(
@@ -56,3 +95,13 @@ inline constexpr auto kOther = std::to_array<std::string_view>(
      "exchange", "dividends", "stocksplits"});
 
 }  // namespace comove::headings
+
+namespace comove {
+
+using Keys = std::span<const std::string_view>;
+
+inline bool is_among(std::string_view key, std::initializer_list<Keys> lists) {
+  return std::ranges::any_of(lists, [&](Keys list) { return std::ranges::count(list, key) != 0; });
+}
+
+}  // namespace comove

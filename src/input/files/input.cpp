@@ -11,6 +11,7 @@
 
 #include "base/error.hpp"
 #include "files/gunzip.hpp"
+#include "files/unzstd.hpp"
 
 namespace comove {
 namespace {
@@ -56,7 +57,7 @@ class Input::Layer {
   }
 
   bool next_entry() {
-    if (gunzip_) {
+    if (decompressor_) {
       // A tar file ends before its gzip does, and the checksum comes last.
       while (!read().empty()) {
       }
@@ -73,10 +74,10 @@ class Input::Layer {
     return false;
   }
 
-  std::string_view read() { return gunzip_ ? gunzip_->read() : read_stored(); }
+  std::string_view read() { return decompressor_ ? decompressor_->read() : read_stored(); }
 
   /// Whether read() gives a file's own bytes, with nothing more to unpack.
-  bool is_innermost() const { return is_plain() && !gunzip_; }
+  bool is_innermost() const { return is_plain() && !decompressor_; }
   bool is_plain() const { return plain_; }
   const std::string& name() const { return name_; }
   std::uint64_t bytes_read() const { return archive_filter_bytes(archive_.get(), -1); }
@@ -85,10 +86,9 @@ class Input::Layer {
   void configure() {
     // Not the *_all calls: some of their formats claim plain text, and some run other programs.
     for (auto* support : {archive_read_support_filter_bzip2, archive_read_support_filter_xz,
-                          archive_read_support_filter_zstd, archive_read_support_filter_lz4,
-                          archive_read_support_format_tar, archive_read_support_format_zip,
-                          archive_read_support_format_7zip, archive_read_support_format_empty,
-                          archive_read_support_format_raw}) {
+                          archive_read_support_filter_lz4, archive_read_support_format_tar,
+                          archive_read_support_format_zip, archive_read_support_format_7zip,
+                          archive_read_support_format_empty, archive_read_support_format_raw}) {
       check(support(archive_.get()));
     }
   }
@@ -97,8 +97,11 @@ class Input::Layer {
     plain_ = archive_format(archive_.get()) == ARCHIVE_FORMAT_RAW;
     entry_ended_ = false;
     peeked_ = plain_ ? read_stored() : std::string_view{};
+    const auto source = [this] { return read_stored(); };
     if (Gunzip::recognises(peeked_)) {
-      gunzip_.emplace(name_, [this] { return read_stored(); });
+      decompressor_ = std::make_unique<Gunzip>(name_, source);
+    } else if (Unzstd::recognises(peeked_)) {
+      decompressor_ = std::make_unique<Unzstd>(name_, source);
     }
   }
 
@@ -152,7 +155,7 @@ class Input::Layer {
   bool plain_ = false;
   bool entry_ended_ = false;
   std::string_view peeked_;
-  std::optional<Gunzip> gunzip_;
+  std::unique_ptr<Decompressor> decompressor_;
 };
 
 Input::Input(const fs::path& path) : is_folder_(fs::is_directory(path)) {

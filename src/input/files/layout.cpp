@@ -1,162 +1,19 @@
 #include "files/layout.hpp"
 
 #include <absl/strings/ascii.h>
-#include <fmt/ranges.h>
 
 #include <algorithm>
-#include <charconv>
-#include <set>
 
 #include "base/error.hpp"
+#include "files/columns.hpp"
 #include "files/csv.hpp"
 #include "files/file_name.hpp"
-#include "files/headings.hpp"
+#include "files/order_book.hpp"
+#include "files/time_layout.hpp"
+#include "files/wide_table.hpp"
 
 namespace comove {
 namespace {
-
-using Column = std::optional<std::size_t>;
-using Keys = std::span<const std::string_view>;
-
-/// No vendor's long file is wider, and among so many symbols some are spelled like headings.
-constexpr std::size_t kMaxLongColumns = 128;
-
-bool has_key(const Header& header, std::string_view key) {
-  return std::ranges::count(header.keys, key) != 0;
-}
-
-bool is_among(std::string_view key, std::initializer_list<Keys> lists) {
-  return std::ranges::any_of(lists, [&](Keys list) { return std::ranges::count(list, key) != 0; });
-}
-
-bool is_known(std::string_view key) {
-  using namespace headings;
-  return is_among(key, {kTime, kDate, kSymbol, kBid, kAsk, kPrice, kOther});
-}
-
-/// TS, BP, MID and LOW are all listed.
-bool could_be_ticker(std::string_view heading) {
-  return heading.size() <= 4 && std::ranges::all_of(heading, absl::ascii_isupper);
-}
-
-std::string listed(const Header& header) {
-  return shown(fmt::to_string(fmt::join(header.headings, ", ")));
-}
-
-/// The column that a flag names, or else the best of `usual`.
-Column find_column(const Header& header, std::string_view flag, const std::string& given,
-                   Keys usual) {
-  if (given.empty()) {
-    return find_heading(header.keys, usual);
-  }
-  if (const auto exact = std::ranges::find(header.headings, given);
-      exact != header.headings.end()) {
-    return exact - header.headings.begin();
-  }
-  std::size_t number = 0;
-  if (std::from_chars(given.data(), given.data() + given.size(), number).ptr ==
-          given.data() + given.size() &&
-      number >= 1 && number <= header.keys.size()) {
-    return number - 1;
-  }
-  const std::string key = heading_key(given);
-  if (const Column column = find_heading(header.keys, std::array{std::string_view{key}});
-      column && !key.empty()) {
-    return column;
-  }
-  throw Error("{} {} is not among the headings {}", flag, shown(given), listed(header));
-}
-
-/// The same, unless two columns have that heading.
-Column find_only_column(const Header& header, std::string_view flag, const std::string& given,
-                        Keys usual) {
-  const Column column = find_column(header, flag, given, usual);
-  if (column && given.empty() && std::ranges::count(header.keys, header.keys[*column]) > 1) {
-    throw Error("two columns are headed {}; give the right one's number to {}",
-                shown(header.headings[*column]), flag);
-  }
-  return column;
-}
-
-Shape choose_shape(const Header& header, const ReadOptions& options) {
-  if (options.shape != Shape::kDetect || !header.fields.empty()) {
-    return header.fields.empty() ? options.shape : Shape::kWide;
-  }
-  if (!options.bid_column.empty() || !options.ask_column.empty() || !options.price_column.empty() ||
-      !options.symbol_column.empty()) {
-    return Shape::kLong;
-  }
-  if (header.keys.size() > kMaxLongColumns) {
-    return Shape::kWide;
-  }
-  // Headings after the time's, by whether they are sure to be words or may be symbols.
-  bool sure_word = false;
-  bool all_known = true;
-  for (std::size_t column = 1; column < header.keys.size(); ++column) {
-    const std::string& key = header.keys[column];
-    const bool is_time = is_among(key, {headings::kTime, headings::kDate});
-    sure_word |= is_known(key) && !is_time && !could_be_ticker(header.headings[column]);
-    all_known &= is_known(key);
-  }
-  const auto has = [&](Keys keys) { return find_heading(header.keys, keys).has_value(); };
-  if (sure_word || (has_key(header, "bid") && has_key(header, "ask"))) {
-    return Shape::kLong;
-  }
-  if (has(headings::kPrice) && !all_known) {
-    throw Error("the headings {} may be symbols or fields; give --layout wide or long",
-                listed(header));
-  }
-  return has(headings::kPrice) ? Shape::kLong : Shape::kWide;
-}
-
-bool holds_clock(const Header& header, std::size_t column) {
-  return !header.sample.empty() && header.sample.front()[column].find(':') != std::string::npos;
-}
-
-void choose_wide_times(Layout& layout, const Header& header, const ReadOptions& options) {
-  // pandas writes its row numbers first, under no heading.
-  const bool numbered = header.headings.size() > 2 && header.headings[0].empty() &&
-                        is_among(header.keys[1], {headings::kTime}) &&
-                        !could_be_ticker(header.headings[1]);
-  layout.time = numbered ? 1 : 0;
-  if (!numbered && !header.headings[0].empty() && !is_among(header.keys[0], {headings::kTime})) {
-    layout.time = find_heading(header.keys, headings::kTime).value_or(0);
-  }
-  const std::size_t next = layout.time + 1;
-  if (next < header.keys.size() && header.keys[next] == "time" && holds_clock(header, next)) {
-    layout.date = std::exchange(layout.time, next);
-  }
-  layout.time = find_column(header, "--time-column", options.time_column, {}).value_or(layout.time);
-  if (!options.date_column.empty()) {
-    layout.date = find_column(header, "--date-column", options.date_column, {});
-  }
-}
-
-void choose_wide_columns(Layout& layout, const Header& header, const ReadOptions& options) {
-  choose_wide_times(layout, header, options);
-  std::string field;
-  if (!header.fields.empty()) {
-    field = options.price_column.empty() ? "close" : heading_key(options.price_column);
-  }
-  std::set<std::string_view> symbols;
-  for (std::size_t column = 0; column < header.headings.size(); ++column) {
-    const std::string& symbol = header.headings[column];
-    if (column == layout.time || column == layout.date || symbol.empty() ||
-        (!field.empty() && header.fields[column] != field)) {
-      continue;
-    }
-    if (!symbols.insert(symbol).second) {
-      throw Error("two columns are headed {}; remove one", shown(symbol));
-    }
-    layout.series.push_back({column, column, symbol});
-  }
-  if (layout.series.empty()) {
-    throw Error("no column holds {} prices; see --price-column", field.empty() ? "any" : field);
-  }
-  layout.notes.push_back(fmt::format("a wide table: time from {}, and a symbol in each {} column",
-                                     shown(header.headings[layout.time]),
-                                     field.empty() ? "other" : field));
-}
 
 /// A column of changing words, in a file that seems to have no symbols, may well hold them.
 void refuse_unnamed_symbols(const Header& header) {
@@ -185,8 +42,13 @@ Layout::Series choose_prices(const Header& header, const ReadOptions& options) {
                   bid ? "ask" : "bid", listed(header));
     }
   }
-  const Column price =
-      find_only_column(header, "--price-column", options.price_column, headings::kPrice);
+  Column price =
+      find_only_column(header, "--price-column", options.price_column, headings::kAdjusted);
+  const auto lacks_it = [&](const Row& row) { return is_missing(row[*price]); };
+  if (!price || (options.price_column.empty() && std::ranges::all_of(header.sample, lacks_it))) {
+    const Column plain = find_only_column(header, "--price-column", "", headings::kPrice);
+    price = plain ? plain : price ? price : lettered_close(header);
+  }
   if (!price) {
     throw Error(
         "found no prices among the headings {}; give --bid-column and --ask-column, "
@@ -194,6 +56,84 @@ Layout::Series choose_prices(const Header& header, const ReadOptions& options) {
         listed(header));
   }
   return {*price, *price};
+}
+
+/// Whether a missing side is one that the row leaves as it was. In most files it is an empty side
+/// of the book, so it takes a sample made mostly of such rows, of both kinds.
+bool carries_sides(const Layout& layout, const Header& header) {
+  if (has_key(header, "flags") && header.headings[layout.series[0].bid] == "<BID>") {
+    return true;  // MetaTrader's ticks.
+  }
+  std::size_t bids = 0;
+  std::size_t asks = 0;
+  std::size_t both = 0;
+  for (const Row& row : header.sample) {
+    const auto has = [&](std::size_t column) {
+      return row[column].find_first_of("123456789") != std::string::npos;
+    };
+    const bool bid = has(layout.series[0].bid);
+    const bool ask = has(layout.series[0].ask);
+    both += bid && ask ? 1 : 0;
+    bids += bid && !ask ? 1 : 0;
+    asks += ask && !bid ? 1 : 0;
+  }
+  // Before the open, many venues do quote one side alone.
+  return bids > 0 && asks > 0 && (layout.venue ? both == 0 : bids + asks > both);
+}
+
+/// Decides whether a row is a whole quote, one venue's, or one side's.
+void choose_parts(Layout& layout, const Header& header, const ReadOptions& options) {
+  const bool is_national = find_heading(header.keys, headings::kSideVenue) ||
+                           (header.keys[layout.series[0].bid].starts_with("best") &&
+                            (has_key(header, "bid") || has_key(header, "bidprice")));
+  if (options.venue_column != "none" && (!is_national || !options.venue_column.empty())) {
+    layout.venue =
+        find_only_column(header, "--venue-column", options.venue_column, headings::kVenue);
+  }
+  layout.missing_side = options.missing_side;
+  if (layout.missing_side == MissingSide::kDetect) {
+    if (is_taq(header) || is_national || has_key(header, "bidpx00") ||
+        has_key(header, "localtimestamp")) {
+      layout.missing_side = MissingSide::kWithdrawn;
+    } else if (carries_sides(layout, header)) {
+      layout.missing_side = MissingSide::kUnchanged;
+    }
+  }
+  if (layout.missing_side == MissingSide::kUnchanged) {
+    layout.notes.emplace_back("a side that a row lacks is carried forward");
+    // Such a row tells of a new best bid or offer, and its exchange is merely the one that holds
+    // it.
+    if (options.venue_column.empty()) layout.venue.reset();
+  }
+  if (layout.venue) {
+    layout.notes.push_back(fmt::format("the best bid and offer over the venues in {}",
+                                       shown(header.headings[*layout.venue])));
+  }
+}
+
+void choose_symbol(Layout& layout, bool is_member, const Header& header,
+                   const ReadOptions& options) {
+  if (!options.symbol.empty()) {
+    layout.series[0].symbol = options.symbol;
+    return;
+  }
+  if (!options.symbol_pattern.empty()) {
+    layout.series[0].symbol = symbol_by_pattern(layout.file, options.symbol_pattern);
+    return;
+  }
+  layout.symbol =
+      find_only_column(header, "--symbol-column", options.symbol_column, headings::kSymbol);
+  layout.suffix = find_heading(header.keys, headings::kSuffix);
+  if (layout.symbol) {
+    layout.has_daily_ids = options.symbol_column.empty() && has_key(header, "tsevent") &&
+                           header.keys[*layout.symbol] == "instrumentid";
+    return;
+  }
+  if (!is_member) {
+    refuse_unnamed_symbols(header);
+  }
+  layout.series[0].symbol = symbol_in_name(layout.file);
+  layout.is_named_for_symbol = true;
 }
 
 void choose_long_columns(Layout& layout, bool is_member, const Header& header,
@@ -204,17 +144,14 @@ void choose_long_columns(Layout& layout, bool is_member, const Header& header,
   if (layout.date == layout.time) {
     layout.date.reset();
   }
-  Layout::Series& series = layout.series.emplace_back(choose_prices(header, options));
-  if (options.symbol.empty()) {
-    layout.symbol =
-        find_only_column(header, "--symbol-column", options.symbol_column, headings::kSymbol);
-    layout.suffix = find_heading(header.keys, headings::kSuffix);
-  }
-  if (!layout.symbol) {
-    if (options.symbol.empty() && !is_member) {
-      refuse_unnamed_symbols(header);
-    }
-    series.symbol = options.symbol.empty() ? symbol_in_name(layout.file) : options.symbol;
+  const Layout::Series& series = layout.series.emplace_back(choose_prices(header, options));
+  refuse_order_book(header, options, series.bid != series.ask);
+  choose_symbol(layout, is_member, header, options);
+  const std::string& price = header.keys[series.bid];
+  const bool is_adjusted = is_among(price, {headings::kAdjusted});
+  layout.holds_closes = is_adjusted || price == "c" || price.find("close") != std::string::npos;
+  if (series.bid == series.ask && !is_adjusted && options.price_column.empty()) {
+    layout.split = find_heading(header.keys, headings::kSplit);
   }
 
   const auto heading = [&](std::size_t column) { return shown(header.headings[column]); };
@@ -225,6 +162,9 @@ void choose_long_columns(Layout& layout, bool is_member, const Header& header,
       series.bid == series.ask
           ? "price from " + heading(series.bid)
           : fmt::format("bid from {}, ask from {}", heading(series.bid), heading(series.ask))));
+  if (series.bid != series.ask) {
+    choose_parts(layout, header, options);
+  }
 }
 
 std::vector<std::string_view> sample_prices(const Layout& layout, const Header& header) {
@@ -267,27 +207,6 @@ PriceStyle choose_price_style(const Layout& layout, const Header& header,
       options.price_decimals.value_or(fixed_point && integers ? 9 : 0)};
 }
 
-TimeStyle choose_time_style(Layout& layout, const Header& header, const ReadOptions& options) {
-  TimeStyle style{.day = options.date.empty() ? date_in_name(layout.file)
-                                              : parse_date(options.date, options.date_order),
-                  .date_order = options.date_order,
-                  .format = options.time_format,
-                  .unit_ns = options.time_unit_ns};
-  const bool daily_taq = has_key(header, "offerprice") && has_key(header, "sequencenumber");
-  const bool wrds_taq = has_key(header, "timem") && has_key(header, "symroot");
-  style.packed_clock = daily_taq && options.time_unit_ns == 0;
-  if (!options.zone.empty()) {
-    style.zone = parse_zone(options.zone);
-  } else if (daily_taq || wrds_taq) {
-    style.zone = parse_zone("America/New_York");
-    layout.notes.emplace_back("a TAQ file, so its times are New York's");
-  }
-  if ((daily_taq || wrds_taq) && !header.keys[layout.series[0].bid].starts_with("best")) {
-    layout.notes.emplace_back("rows are single venues' quotes; the NBBO file gives truer prices");
-  }
-  return style;
-}
-
 }  // namespace
 
 Layout choose_layout(std::string_view file, bool is_member, const Header& header,
@@ -295,18 +214,18 @@ Layout choose_layout(std::string_view file, bool is_member, const Header& header
   Layout layout{
       .file = std::string{file}, .separator = header.separator, .headings = header.headings};
   if (choose_shape(header, options) == Shape::kWide) {
-    choose_wide_columns(layout, header, options);
+    choose_wide_columns(layout, is_member, header, options);
   } else {
     choose_long_columns(layout, is_member, header, options);
   }
-  layout.time_style = choose_time_style(layout, header, options);
+  choose_times(layout, header, options);
   layout.price_style = choose_price_style(layout, header, options);
   if (layout.price_style.decimal_mark == ',') {
     layout.notes.emplace_back("prices have a decimal comma");
   }
   if (layout.price_style.decimals != 0) {
     layout.notes.push_back(
-        fmt::format("prices are in units of 1e-{}", layout.price_style.decimals));
+        fmt::format("prices are in units of 1e{}", -layout.price_style.decimals));
   }
   return layout;
 } catch (const Error& error) {

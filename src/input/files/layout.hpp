@@ -1,13 +1,16 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "files/bar_times.hpp"
 #include "files/header.hpp"
 #include "files/price_text.hpp"
 #include "files/read_options.hpp"
+#include "files/symbology.hpp"
 #include "files/time_text.hpp"
 
 namespace comove {
@@ -32,8 +35,31 @@ struct Layout {
   std::vector<Series> series;
   TimeStyle time_style;
   PriceStyle price_style;
+
+  /// The symbol was taken from the file's name, by the usual rules.
+  bool is_named_for_symbol = false;
+  /// The symbol column holds ids that are unique only within a day. `symbology` may name them.
+  bool has_daily_ids = false;
+  std::shared_ptr<const Symbology> symbology;
+
+  /// Rows are the quotes of the venue in this column.
+  std::optional<std::size_t> venue;
+  /// If it is still kDetect, a missing side is taken as withdrawn for as long as few are missing.
+  MissingSide missing_side = MissingSide::kDetect;
+  /// A column of split ratios, beside prices that may not have been adjusted for them.
+  std::optional<std::size_t> split;
+
+  /// The prices are the closes of bars, and so were not known at the bars' start.
+  bool holds_closes = false;
+  /// Set for daily bars.
+  std::optional<DailyCalendar> calendar;
+  bool newest_first = false;
+
   /// For ReadReport::notes.
   std::vector<std::string> notes;
+
+  /// Whether a row may be less than a symbol's whole quote.
+  bool has_parts() const { return venue || missing_side == MissingSide::kUnchanged; }
 };
 
 /// Decides what the columns mean. `is_member` says that the file is one of a folder or an archive.

@@ -13,6 +13,8 @@ namespace comove {
 namespace {
 
 constexpr int kPlaces = 9;
+/// In billionths. Cutting the digits of a smaller price may change it by over a thousandth.
+constexpr std::int64_t kLeastCutPrice = 1'000;
 constexpr std::int64_t kMax = std::numeric_limits<std::int64_t>::max();
 
 constexpr auto kPowers = [] {
@@ -47,7 +49,7 @@ std::optional<Price> parse_simple(std::string_view text, char mark) {
   if (at != text.end() && *at == mark) {
     ++at;
     places = take_digits();
-    at = std::find_if_not(at, text.end(), is_digit);
+    at = digits >= kLeastCutPrice ? std::find_if_not(at, text.end(), is_digit) : at;
   }
   return at == text.end() ? std::optional{Price{digits * kPowers[kPlaces - places]}} : std::nullopt;
 }
@@ -70,9 +72,23 @@ std::size_t thousands_mark_size(std::string_view text, char decimal_mark) {
   return 0;
 }
 
+std::string_view without_currency(std::string_view text) {
+  for (const auto sign :
+       std::to_array<std::string_view>({"$", "\u20ac", "\u00a3", "\u00a5", "\u20b9"})) {
+    if (text.starts_with(sign) || text.ends_with(sign)) {
+      text = text.substr(text.starts_with(sign) ? sign.size() : 0, text.size() - sign.size());
+      text.remove_prefix(text.starts_with(' ') ? 1 : 0);
+      text.remove_suffix(text.ends_with(' ') ? 1 : text.ends_with("\u00a0") ? 2 : 0);
+      break;
+    }
+  }
+  return text;
+}
+
 std::optional<Decimal> parse_decimal(std::string_view text, char mark) {
   Decimal number{.negative = text.starts_with('-')};
   text.remove_prefix(number.negative || text.starts_with('+') ? 1 : 0);
+  text = without_currency(text);
   const auto take_digits = [&] {
     const std::size_t size = leading_digits(text);
     number.digits += text.substr(0, size);
@@ -112,6 +128,10 @@ PriceCell to_price(const Decimal& number, int decimals) {
       return {PriceStatus::kHuge};
     }
     nanos = 10 * nanos + digit;
+  }
+  if (nanos < kLeastCutPrice &&
+      number.digits.find_first_not_of('0', std::max(kept, 0)) != std::string::npos) {
+    return {PriceStatus::kTiny};
   }
   return {.price = Price{number.negative ? -nanos : nanos}};
 }

@@ -15,16 +15,18 @@ struct PriceStyle {
   int decimals = 0;
 };
 
-/// What a cell held in place of a price, if anything.
-enum class PriceStatus { kPrice, kMissing, kHuge };
+/// What a cell held in place of a price, if anything. A tiny price is one under a millionth that
+/// has digits after the ninth place, so that cutting them would hide its moves.
+enum class PriceStatus { kPrice, kMissing, kHuge, kTiny };
 
 struct PriceCell {
   PriceStatus status = PriceStatus::kPrice;
   Price price;
 };
 
-/// Reads a decimal exactly, cutting digits after the ninth place. Takes a sign, an exponent and
-/// thousands marks. Throws Error for any other text that is not a known way to say "no price".
+/// Reads a decimal exactly, cutting digits after the ninth place. Takes a sign, an exponent,
+/// a currency sign and thousands marks. Throws Error for any other text that is not a known way to
+/// say "no price".
 PriceCell parse_price(std::string_view text, PriceStyle style);
 
 /// The decimal mark that a number proves: "1,5" and "1.234,567" prove a comma, "1,234" nothing.

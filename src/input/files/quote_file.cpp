@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "base/first_use.hpp"
+#include "files/market_stages.hpp"
 #include "files/scan.hpp"
 #include "files/sorter.hpp"
 
@@ -10,6 +10,10 @@ namespace comove {
 namespace {
 
 namespace fs = std::filesystem;
+
+bool can_reread(const fs::path& path) {
+  return fs::is_regular_file(path) || fs::is_directory(path);
+}
 
 class OrderedFile : public QuoteFile {
  public:
@@ -19,8 +23,7 @@ class OrderedFile : public QuoteFile {
       return;
     }
     sorter_.emplace(std::uint64_t{options.memory_mib} << 20);
-    const bool can_reread = fs::is_regular_file(path) || fs::is_directory(path);
-    if (load(can_reread)) {
+    if (load(can_reread(path))) {
       return;
     }
     // Too large to hold, and in order so far. If it stays so, it needs no sorting and no disk.
@@ -29,6 +32,7 @@ class OrderedFile : public QuoteFile {
     }
     if (scan_->report().steps_back == 0) {
       checked_ = scan_->report();
+      stages_.emplace(scan_->census());
       options.in_order = true;
       options.on_progress = nullptr;
       scan_.emplace(path, options);
@@ -40,12 +44,18 @@ class OrderedFile : public QuoteFile {
   }
 
   std::span<const Quote> next() override {
-    block_ = sorter_ ? sorter_->next() : scan_->next();
-    table_.renumber(block_, scan_->symbols());
+    do {
+      block_ = sorter_ ? sorter_->next() : scan_->next();
+      if (block_.empty()) break;
+      if (!stages_) stages_.emplace(scan_->census());
+      stages_->apply(block_, scan_->census());
+    } while (block_.empty());
     return block_;
   }
 
-  std::span<const std::string> symbols() const override { return table_.symbols(); }
+  std::span<const std::string> symbols() const override {
+    return stages_ ? stages_->symbols() : std::span<const std::string>{};
+  }
   const ReadReport& report() const override { return checked_ ? *checked_ : scan_->report(); }
 
  private:
@@ -65,14 +75,22 @@ class OrderedFile : public QuoteFile {
   std::optional<Sorter> sorter_;
   /// The report of the first pass, if there are two.
   std::optional<ReadReport> checked_;
-  FirstUse table_;
+  std::optional<MarketStages> stages_;
   std::vector<Quote> block_;
 };
 
 }  // namespace
 
 std::unique_ptr<QuoteFile> open_quote_file(const fs::path& path, const ReadOptions& options) {
-  return std::make_unique<OrderedFile>(path, options);
+  try {
+    return std::make_unique<OrderedFile>(path, options);
+  } catch (const UnclearDate&) {
+    if (!can_reread(path)) throw;
+    ReadOptions settled = options;
+    settled.date_order = find_date_order(path, options);
+    if (settled.date_order == DateOrder::kUnknown) throw;
+    return std::make_unique<OrderedFile>(path, settled);
+  }
 }
 
 }  // namespace comove

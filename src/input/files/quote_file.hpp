@@ -9,7 +9,17 @@
 
 namespace comove {
 
-/// A file's quotes in time order. Those with equal times keep the file's order.
+/// A file's quotes in time order. Those with equal times keep the file's order, or its reverse if
+/// the newest row comes first. The same input and options always give the same sequence.
+///
+/// The bytes pass through these stages:
+///
+///     Input          unpacks archives and compression
+///     BlockReader    cuts each file into blocks of rows, and chooses its Layout
+///     parse_batch    reads a block's times and prices, and puts daily bars on their dates
+///     Census         numbers the symbols, writes the report, and refuses what is unclear
+///     Sorter         orders the rows by time
+///     MarketStages   moves bars to their end, and joins sides and venues into one quote
 class QuoteFile : public QuoteSource {
  public:
   /// Complete from the start, or with ReadOptions::in_order once next() has reached the end.
@@ -18,7 +28,7 @@ class QuoteFile : public QuoteSource {
 
 /// Opens a file, an archive or a folder of quotes. Unless `options.in_order` is set, it reads the
 /// whole input before it returns, so that a mistake on the last line stops a job before it starts.
-/// Throws Error with the file, line, cause and remedy, also if there is no quote at all.
+/// Throws Error with the file, line, cause and remedy, also if there is no usable quote.
 std::unique_ptr<QuoteFile> open_quote_file(const std::filesystem::path& path,
                                            const ReadOptions& options = {});
 

@@ -1,15 +1,24 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 namespace comove {
 
 /// Long: a quote a row. Wide: a time a row and a symbol a column.
 enum class Shape { kDetect, kLong, kWide };
 enum class DateOrder { kUnknown, kDayFirst, kMonthFirst };
+/// What a row means by a bid or an ask that is empty or 0.
+enum class MissingSide { kDetect, kUnchanged, kWithdrawn };
+enum class RowOrder { kDetect, kOldestFirst, kNewestFirst };
+
+/// As a time's unit, this stands for a spreadsheet's day numbers, in which 45699.5 is noon on
+/// 11 February 2025.
+inline constexpr std::int64_t kSpreadsheetDayNs = 86'400'000'000'000;
 
 /// How to read a quote file. Whatever is left empty is worked out from the file.
 struct ReadOptions {
@@ -21,12 +30,18 @@ struct ReadOptions {
   std::string bid_column;
   std::string ask_column;
   std::string price_column;
+  /// "none" reads each row as the whole market's quote.
+  std::string venue_column;
+  /// Columns of a wide table that hold no prices.
+  std::vector<std::string> ignored_columns;
   /// The headings of a file that has none, separated by commas.
   std::string header;
 
   /// For a file with no symbol column, or with times of day alone, in place of what its name says.
   std::string symbol;
   std::string date;
+  /// A regular expression whose first group, in a file's path, is that file's symbol.
+  std::string symbol_pattern;
 
   /// An IANA name or an offset, for written times that have neither.
   std::string zone;
@@ -35,11 +50,23 @@ struct ReadOptions {
   std::string time_format;
   /// The nanoseconds in one unit of a time that is a number, or 0 to tell from its size.
   std::int64_t time_unit_ns = 0;
+  /// If not 0, a time that is a number is HHMM, HHMMSS or HHMMSS and a fraction, of this many
+  /// digits once its leading zeros are put back.
+  int clock_digits = 0;
+  /// How long after its row's time a price is known: the length of a bar stamped with its start.
+  std::optional<std::int64_t> bar_seconds;
+  RowOrder row_order = RowOrder::kDetect;
 
   std::optional<char> separator;
   std::optional<char> decimal_mark;
   /// Prices are written in units of 10^-price_decimals.
   std::optional<int> price_decimals;
+  MissingSide missing_side = MissingSide::kDetect;
+
+  /// The settings that the quotes are read for. The step decides whether a bar's time must move,
+  /// and the spread which quotes are reported as unusable.
+  std::chrono::seconds step{1};
+  std::uint32_t max_spread_e4 = 1'000;
 
   /// Count rows that cannot be understood instead of stopping at the first.
   bool skip_bad_rows = false;

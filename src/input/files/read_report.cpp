@@ -1,6 +1,7 @@
 #include "files/read_report.hpp"
 
 #include <fmt/chrono.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
@@ -11,14 +12,28 @@ namespace {
 /// In the order of Skip.
 constexpr std::array<std::string_view, kSkipKinds> kReasons = {
     "with no price",
-    "with a price over 9e9 (see --price-decimals)",
     "with no time",
     "with no symbol",
-    "dated 1970 or before (for numbers, see --time-unit)",
+    "dated 1970 or before (--time-unit keeps numbers that small)",
     "of comments, trailers or repeated headings",
     "that could not be read",
     "that held no table of quotes",
 };
+
+/// In the order of PriceFault: the cause, and the remedy if there is one.
+constexpr std::array<std::pair<std::string_view, std::string_view>, kPriceFaults> kFaults = {{
+    {"a zero, negative or crossed side", ""},
+    {"a price of a billion or more", "; --price-decimals 3 divides all prices by 1,000"},
+    {"a price too small for nine decimal places",
+     "; --price-decimals -6 multiplies all prices by 1,000,000"},
+    {"a spread wider than the setting allows", "; raise --max-spread to use them"},
+}};
+
+std::string listed(const ReadReport::Symbols& symbols) {
+  const std::uint64_t more = symbols.count - symbols.named.size();
+  return fmt::format("{}{}", fmt::join(symbols.named, ", "),
+                     more == 0 ? "" : fmt::format(" and {} more", fmt::group_digits(more)));
+}
 
 std::string counted(std::uint64_t count, std::string_view noun) {
   return fmt::format("{} {}{}", fmt::group_digits(count), noun, count == 1 ? "" : "s");
@@ -29,6 +44,12 @@ std::string in_utc(UnixNanos time) {
 }
 
 }  // namespace
+
+void ReadReport::Symbols::add(std::string_view symbol) {
+  if (count++ < kMaxNamed) {
+    named.emplace_back(symbol);
+  }
+}
 
 void ReadReport::note(std::string_view text) {
   if (notes.size() < kMaxNotes && std::ranges::find(notes, text) == notes.end()) {
@@ -53,13 +74,18 @@ std::string to_string(const ReadReport& report) {
   if (report.steps_back != 0) {
     text += fmt::format("  sorted by time, after {} back\n", counted(report.steps_back, "step"));
   }
-  if (report.unusable != 0) {
-    text += fmt::format("  kept {} with a zero, negative or crossed side; they move no price\n",
-                        counted(report.unusable, "quote"));
+  for (const auto& [fault, unusable] : report.unusable) {
+    const auto [cause, remedy] = kFaults[static_cast<std::size_t>(fault)];
+    text += fmt::format("  took no price from {} with {}, of {}{}\n",
+                        counted(unusable.quotes, "quote"), cause, listed(unusable.symbols), remedy);
+  }
+  if (report.unpriced.count != 0) {
+    text += fmt::format("  no usable quote is left of {}\n", listed(report.unpriced));
   }
   for (const auto& [why, skipped] : report.skipped) {
-    const bool is_quote = why == Skip::kNoPrice || why == Skip::kHugePrice;
-    const std::string_view noun = why == Skip::kFile ? "file" : is_quote ? "quote" : "row";
+    const std::string_view noun = why == Skip::kFile      ? "file"
+                                  : why == Skip::kNoPrice ? "quote"
+                                                          : "row";
     text += fmt::format("  skipped {} {}, the first at {}\n", counted(skipped.count, noun),
                         kReasons[static_cast<std::size_t>(why)], skipped.first);
   }

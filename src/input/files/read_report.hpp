@@ -11,8 +11,12 @@
 namespace comove {
 
 /// Why a row, a cell or a file gave no quote.
-enum class Skip { kNoPrice, kHugePrice, kNoTime, kNoSymbol, kDated1970, kNotData, kBadRow, kFile };
+enum class Skip { kNoPrice, kNoTime, kNoSymbol, kDated1970, kNotData, kBadRow, kFile };
 inline constexpr std::size_t kSkipKinds = static_cast<std::size_t>(Skip::kFile) + 1;
+
+/// Why a quote moves no price.
+enum class PriceFault { kNotPositive, kHuge, kTiny, kWide };
+inline constexpr std::size_t kPriceFaults = static_cast<std::size_t>(PriceFault::kWide) + 1;
 
 /// What was read and what was left out.
 struct ReadReport {
@@ -24,11 +28,27 @@ struct ReadReport {
     std::string first;
   };
 
+  /// A number of symbols, with the names of the first few.
+  struct Symbols {
+    static constexpr std::size_t kMaxNamed = 8;
+    std::uint64_t count = 0;
+    std::vector<std::string> named;
+
+    void add(std::string_view symbol);
+  };
+
+  struct Unusable {
+    std::uint64_t quotes = 0;
+    Symbols symbols;
+  };
+
   std::uint64_t files = 0;
   std::uint64_t quotes = 0;
   std::uint64_t symbols = 0;
-  /// Quotes with a zero, negative or crossed side. They are handed out, and move no price.
-  std::uint64_t unusable = 0;
+  /// Those that a Price can hold are handed out all the same.
+  std::map<PriceFault, Unusable> unusable;
+  /// The symbols that have no usable quote at all.
+  Symbols unpriced;
   /// Quotes stamped earlier than the one before them in the input.
   std::uint64_t steps_back = 0;
   UnixNanos first = UnixNanos::max();

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <deque>
 #include <filesystem>
 #include <future>
@@ -10,6 +8,7 @@
 
 #include "files/batch.hpp"
 #include "files/blocks.hpp"
+#include "files/census.hpp"
 
 namespace comove {
 
@@ -19,14 +18,12 @@ class Scan {
  public:
   Scan(const std::filesystem::path& path, ReadOptions options);
 
-  /// The next block's quotes, sorted among themselves. Empty at the end.
+  /// The next block's rows, sorted among themselves and numbered by listing. Empty at the end.
   std::vector<Quote> next();
 
-  /// In no particular order.
-  const std::vector<std::string>& symbols() const { return symbols_; }
-
   /// Of what next() has returned.
-  const ReadReport& report() const { return report_; }
+  const Census& census() const { return census_; }
+  const ReadReport& report() const { return census_.report(); }
 
  private:
   struct Parsed {
@@ -35,25 +32,19 @@ class Scan {
   };
 
   void start_parsers();
-  void account(const Layout& layout, const Batch& batch);
-  void account_for_order(const Layout& layout, const Batch& batch);
-  void renumber(const Layout& layout, Batch& batch);
-  void finish();
+  void hold_back_ties(Batch& batch, bool ends_file);
   void show_progress(bool done) const;
-  std::string place(const Layout& layout, std::uint64_t line) const;
 
-  std::string name_;
   ReadOptions options_;
-  ReadReport report_;
+  Census census_;
   BlockReader blocks_;
   std::deque<std::future<Parsed>> parsing_;
   std::string spare_buffer_;
-  std::vector<std::string> symbols_;
-  absl::flat_hash_map<std::string, SymbolId> ids_;
-  std::uint64_t lines_before_ = 0;
-  UnixNanos previous_time_ = UnixNanos::min();
-  bool assumed_utc_ = false;
-  bool saw_absolute_ = false;
+  /// In a file that has its newest row first: the last rows of the block before.
+  std::vector<Quote> held_;
 };
+
+/// Reads until a date such as 13/02/2025 shows whether the input has its days or its months first.
+DateOrder find_date_order(const std::filesystem::path& path, const ReadOptions& options);
 
 }  // namespace comove

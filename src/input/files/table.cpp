@@ -54,8 +54,13 @@ std::vector<TableRow> read_rows(std::string_view name, CsvRows& rows, const Plac
 
 std::vector<TableRow> parse_table(std::string_view name, std::string_view text,
                                   const std::vector<TableColumn>& columns) {
+  if (!is_text(text)) {
+    throw Error("{}: {}", name, kNotText);
+  }
+  std::string lines{without_byte_order_mark(text)};
+  end_lines_with_lf(lines);
   for (const char separator : kSeparators) {
-    CsvRows rows{text_of(name, text), separator};
+    CsvRows rows{lines, separator};
     for (std::size_t row = 0; row < kMaxTitleRows && rows.next(); ++row) {
       if (const auto places = match_header(rows.cells(), columns)) {
         return read_rows(name, rows, *places);

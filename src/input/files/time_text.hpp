@@ -10,6 +10,7 @@
 
 #include "base/time.hpp"
 #include "files/read_options.hpp"
+#include "files/written_time.hpp"
 
 namespace comove {
 
@@ -26,8 +27,8 @@ struct TimeStyle {
   DateOrder date_order = DateOrder::kUnknown;
   std::string format;
   std::int64_t unit_ns = 0;
-  /// Numbers are HHMMSS followed by the second's fraction, as in NYSE's TAQ files.
-  bool packed_clock = false;
+  /// As in ReadOptions.
+  int clock_digits = 0;
 };
 
 /// An IANA name or an offset such as +05:30. Throws Error.
@@ -35,6 +36,12 @@ absl::TimeZone parse_zone(std::string_view text);
 
 /// A date with nothing else. Throws Error.
 std::chrono::sys_days parse_date(std::string_view text, DateOrder order);
+
+/// Whether the text starts with five digits that a spreadsheet would show as a date before 2100.
+bool is_spreadsheet_day(std::string_view text);
+
+/// The message for a date that has two readings.
+std::string ask_for_date_order(std::string_view date);
 
 /// Reads the times of one file. Not for two threads at once.
 class TimeParser {
@@ -50,17 +57,26 @@ class TimeParser {
   bool assumed_utc() const { return assumed_utc_; }
   bool saw_absolute() const { return saw_absolute_; }
 
+  /// The offset from UTC that the last time was written with, or 0.
+  Duration written_offset() const { return written_offset_; }
+
+  /// If a date here is unclear, the times so far must not be used.
+  const written::DateEvidence& dates() const { return dates_; }
+
  private:
   std::optional<UnixNanos> parse_number(std::string_view text, std::string_view date);
-  void refuse_numeric_clock(UnixNanos time, std::string_view text, std::string_view date) const;
+  void refuse_small_number(UnixNanos time, std::string_view text, std::string_view date);
+  UnixNanos parse_packed(std::string_view text, std::string_view date);
   UnixNanos parse_written(std::string_view text, std::string_view date);
   UnixNanos parse_formatted(std::string_view text, std::string_view date);
-  std::chrono::sys_days day_of(std::string_view text, std::string_view date) const;
+  std::chrono::sys_days day_of(std::string_view text, std::string_view date);
   UnixNanos from_local(std::chrono::sys_days day, Duration clock);
 
   const TimeStyle& style_;
   bool assumed_utc_ = false;
   bool saw_absolute_ = false;
+  Duration written_offset_{};
+  written::DateEvidence dates_;
   /// The zone's offset in the local minute that was last asked about.
   std::optional<std::chrono::sys_time<std::chrono::minutes>> minute_;
   Duration offset_{};

@@ -26,6 +26,8 @@ class FileTest : public testing::Test {
   FileTest() {
     std::string name = testing::TempDir() + "comove-files-XXXXXX";
     folder = mkdtemp(name.data());
+    // Most tests here write a bid of 1 and an ask of 2.
+    options.max_spread_e4 = 9'999;
   }
   ~FileTest() override { std::filesystem::remove_all(folder); }
 

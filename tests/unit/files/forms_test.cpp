@@ -65,7 +65,7 @@ TEST_F(Forms, WhatHasTwoReadingsAsksForAFlag) {
            {"zeit,symbol,bid,ask\n1739284200,A,1,2\n", "--time-column"},
            {"1739284200,A,1,2\n1739284201,A,1,2\n", "--header"},
            {kHeader + "2025-02-11 10:00Z,A,1,2\n2025-02-11 10:01,A,1,2\n", "--zone"},
-           {std::string{"\xff\xfet\0s\0", 6}, "UTF-16"},
+           {std::string{"\xff\xfet\0s\0", 6}, "not UTF-8 text"},
            {"{\"t\": 1}\n", "JSON"},
            {kHeader, "holds no quotes"},
            {"", "holds no quotes"},
@@ -77,6 +77,7 @@ TEST_F(Forms, WhatHasTwoReadingsAsksForAFlag) {
 TEST_F(Forms, ColumnsCanBeGivenByNameOrNumber) {
   options = {.time_column = "Zeit", .symbol_column = "2", .bid_column = "geld", .ask_column = "4"};
   options.date_order = DateOrder::kDayFirst;
+  options.max_spread_e4 = 3'000;
   EXPECT_THAT(read_text("Zeit;Papier;Geld;Brief\n11/02/25 14:30;A;1,5;2\n"),
               ElementsAre("1739284200 A 1.5 2"));
   options = {.header = "time,symbol,price", .time_format = "%H%M %d %m %Y", .price_decimals = 2};
@@ -102,14 +103,15 @@ TEST_F(Forms, ZonelessTimesAreUtcAndTheReportSaysSo) {
 
 TEST_F(Forms, WhatIsLeftOutIsCounted) {
   options.skip_bad_rows = true;
-  EXPECT_THAT(
-      read_text(kHeader + "1970-01-01 05:30:00,A,1,2\n0,A,1,2\n,A,1,2\n"
-                          "2025-02-11 14:30,,1,2\n2025-02-11 14:30,A,NaN,2\noops\n"
-                          "2025-02-11 14:30,A,1,1e12\n2025-02-11 14:30,A,-1,0.0000000019\n"),
-      ElementsAre("1739284200 A -1 0.000000001"));
+  EXPECT_THAT(read_text(kHeader + "1970-01-01 05:30:00,A,1,2\n0,A,1,2\n,A,1,2\n"
+                                  "2025-02-11 14:30,,1,2\n2025-02-11 14:30,A,NaN,2\noops\n"
+                                  "2025-02-11 14:30,A,1,1e12\n2025-02-11 14:30,A,-1,1.0000000019\n"
+                                  "2025-02-11 14:30,A,1,2\n"),
+              ElementsAre("1739284200 A -1 1.000000001", "1739284200 A 1 2"));
+  EXPECT_EQ(report.unusable[PriceFault::kHuge].quotes, 1);
+  EXPECT_EQ(report.unusable[PriceFault::kNotPositive].quotes, 1);
   EXPECT_EQ(report.skipped[Skip::kDated1970].count, 2);
-  for (const Skip why :
-       {Skip::kNoTime, Skip::kNoSymbol, Skip::kNoPrice, Skip::kBadRow, Skip::kHugePrice}) {
+  for (const Skip why : {Skip::kNoTime, Skip::kNoSymbol, Skip::kNoPrice, Skip::kBadRow}) {
     EXPECT_EQ(report.skipped[why].count, 1);
   }
   EXPECT_THAT(report.skipped[Skip::kBadRow].first, HasSubstr("quotes.csv:7: "));

@@ -20,9 +20,9 @@ TEST_F(Vendors, DailyTaqQuotes) {
             "END|20250211|2||||||\n");
   EXPECT_THAT(read(path),
               ElementsAre("1739284200.000000123 BRK B 470.1 470.3", "1739307600.5 BRK B 0 470.3"));
-  EXPECT_EQ(report.unusable, 1);
+  EXPECT_EQ(report.unusable[PriceFault::kNotPositive].quotes, 1);
   EXPECT_EQ(report.skipped[Skip::kNotData].count, 1);
-  EXPECT_THAT(to_string(report), HasSubstr("single venues"));
+  EXPECT_THAT(to_string(report), HasSubstr("best bid and offer over the venues"));
 }
 
 TEST_F(Vendors, DailyTaqPrefersTheNationalBest) {
@@ -69,8 +69,9 @@ TEST_F(Vendors, PolygonQuotesAndBars) {
 
 TEST_F(Vendors, Alpaca) {
   EXPECT_THAT(read_text("symbol,timestamp,bid_price,bid_size,ask_price,ask_size,conditions\n"
-                        "A,2025-02-11 14:30:00.000059+00:00,159.52,1,158.65,1,\"['R', 'Y']\"\n"),
-              ElementsAre("1739284200.000059 A 159.52 158.65"));
+                        "A,2025-02-11 14:30:00.000059+00:00,159.52,1,158.65,1,\"['R', 'Y']\"\n"
+                        "A,2025-02-11 14:30:01+00:00,158.6,1,158.65,1,[]\n"),
+              ElementsAre("1739284200.000059 A 159.52 158.65", "1739284201 A 158.6 158.65"));
   EXPECT_THAT(read(write("SPY.csv", "t,ax,ap,as,bx,bp,bs\n2025-02-11T14:30:00Z,K,2,1,K,1,1\n")),
               ElementsAre("1739284200 SPY 1 2"));
 }
@@ -140,7 +141,7 @@ TEST_F(Vendors, AFolderOfOneFileASymbol) {
   write("all/M&M_2025-02-11_.csv", header + "2025-02-11 09:29:00-05:00,1,1,1,5,3,4\n");
   write("all/README.md", "Prices, by the minute.\n");
   write("all/.DS_Store", "\1\2");
-  EXPECT_THAT(read(folder / "all"), ElementsAre("1739284140 M&M 5 5", "1739284200 BRK-B 2 2"));
+  EXPECT_THAT(read(folder / "all"), ElementsAre("1739284140 M&M 3 3", "1739284200 BRK-B 3 3"));
   EXPECT_EQ(report.skipped[Skip::kFile].count, 1);
 }
 

@@ -1,0 +1,94 @@
+#include "files/bar_times.hpp"
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+
+namespace comove {
+namespace {
+
+using std::chrono::days;
+
+Duration clock_of(UnixNanos time) { return time - std::chrono::floor<days>(time); }
+
+/// Whether the time can be midnight in a zone east of Greenwich, written in UTC.
+bool may_be_eve(Stamp stamp) {
+  const Duration clock = clock_of(stamp.time);
+  return stamp.offset == 0s && clock > 12h && clock % 30min == 0s;
+}
+
+}  // namespace
+
+std::optional<DailyCalendar> DailyCalendar::of(std::span<const Stamp> sample,
+                                               std::chrono::seconds step,
+                                               std::optional<absl::TimeZone> zone) {
+  std::set<UnixNanos> times;
+  std::set<std::chrono::sys_days> dates;
+  std::set<unsigned> eves;
+  for (const Stamp stamp : sample) {
+    const auto date = std::chrono::floor<days>(stamp.local());
+    times.insert(stamp.local());
+    dates.insert(date);
+    if (may_be_eve(stamp)) eves.insert(std::chrono::weekday{date}.iso_encoding());
+  }
+  const std::size_t midnights = std::ranges::count(times, 0s, clock_of);
+  // A download made during the day ends with a bar that has the time of the download.
+  const bool at_midnight = midnights >= 2 && midnights * 2 > times.size();
+  const bool one_a_day = times.size() == dates.size() && (dates.size() >= 2 || midnights == 1);
+  if (!at_midnight && !(one_a_day && step == days{1})) {
+    return std::nullopt;
+  }
+  DailyCalendar calendar;
+  calendar.zone_ = zone;
+  // A week whose bars start on Sunday evening is one whose first date is Monday.
+  calendar.on_the_eve_ = eves.contains(7) && !eves.contains(6);
+  return calendar;
+}
+
+UnixNanos DailyCalendar::place(Stamp stamp) const {
+  if (stamp.offset != 0s || clock_of(stamp.time) == 0s) {
+    return std::max(stamp.local(), UnixNanos{});
+  }
+  if (zone_) {
+    const int offset = zone_->At(absl::FromUnixNanos(count(stamp.time))).offset;
+    return std::max(stamp.time + std::chrono::seconds{offset}, UnixNanos{});
+  }
+  return on_the_eve_ && may_be_eve(stamp) ? std::chrono::ceil<days>(stamp.time) : stamp.time;
+}
+
+void BarLength::add(UnixNanos time, std::optional<UnixNanos> neighbour) {
+  ++bars_;
+  if (grid_ns_ == 0 || count(time) % grid_ns_ != 0) {
+    grid_ns_ = std::gcd(grid_ns_, count(time));
+  }
+  if (const Duration gap = std::chrono::abs(time - neighbour.value_or(time)); gap != 0s) {
+    ++all_gaps_;
+    if (gap % 1s == 0s && gap <= 12h) ++gaps_[gap];
+  }
+}
+
+void BarLength::add(const BarLength& other) {
+  bars_ += other.bars_;
+  grid_ns_ = std::gcd(grid_ns_, other.grid_ns_);
+  all_gaps_ += other.all_gaps_;
+  for (const auto& [gap, times] : other.gaps_) gaps_[gap] += times;
+}
+
+Duration BarLength::usual_gap() const {
+  const auto usual =
+      std::ranges::max_element(gaps_, {}, [](const auto& gap) { return gap.second; });
+  return usual != gaps_.end() && usual->second > 1 && usual->second * 3 >= all_gaps_ ? usual->first
+                                                                                     : 0s;
+}
+
+Duration BarLength::delay(const ReadOptions& options) const {
+  const Duration length =
+      options.bar_seconds ? std::chrono::seconds{*options.bar_seconds} : usual_gap();
+  if (length == 0s || (options.step % length == 0s && grid_ns_ % length.count() == 0)) {
+    return 0s;
+  }
+  // A bar that ends just as a window closes belongs to that window.
+  return length - 1ns;
+}
+
+}  // namespace comove

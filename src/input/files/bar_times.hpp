@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+
+#include "base/time.hpp"
+#include "files/read_options.hpp"
+
+/// When a bar's close counts. A daily bar belongs to its calendar date wherever it traded, and a
+/// shorter one to the moment at which it ends.
+namespace comove {
+
+/// A row's time, and the offset from UTC that it was written with.
+struct Stamp {
+  UnixNanos time;
+  Duration offset{};
+
+  UnixNanos local() const { return time + offset; }
+};
+
+/// Puts daily bars on the UTC day that has their own date, so that one date is one version.
+class DailyCalendar {
+ public:
+  /// Nothing unless the sample is of daily bars. `zone` is the market's, if it is known and the
+  /// times are written in UTC.
+  static std::optional<DailyCalendar> of(std::span<const Stamp> sample, std::chrono::seconds step,
+                                         std::optional<absl::TimeZone> zone);
+
+  UnixNanos place(Stamp stamp) const;
+
+ private:
+  std::optional<absl::TimeZone> zone_;
+  /// The times are an eastern midnight written in UTC, and so fall on the day before their date.
+  bool on_the_eve_ = false;
+};
+
+/// Measures the length of bars that are stamped with their start. One thinly traded symbol does
+/// not show it, so it is taken over the whole input.
+class BarLength {
+ public:
+  /// Takes a bar, with the time of the same symbol's bar in the row before, if there was one.
+  void add(UnixNanos time, std::optional<UnixNanos> neighbour);
+  void add(const BarLength& other);
+
+  std::uint64_t bars() const { return bars_; }
+
+  /// How far to move the bars' times so that none counts before it ends. It is 0 if bars and
+  /// steps line up, or if the rows are too irregular to be bars.
+  Duration delay(const ReadOptions& options) const;
+
+ private:
+  Duration usual_gap() const;
+
+  std::uint64_t bars_ = 0;
+  /// The greatest number of nanoseconds that divides every time.
+  std::int64_t grid_ns_ = 0;
+  std::uint64_t all_gaps_ = 0;
+  /// How often each gap occurs, of those that a bar within a day can have.
+  std::map<Duration, std::uint64_t> gaps_;
+};
+
+}  // namespace comove

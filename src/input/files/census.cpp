@@ -1,0 +1,214 @@
+#include "files/census.hpp"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "files/csv.hpp"
+
+namespace comove {
+namespace {
+
+/// Symbols are text, so "abc" and "ABC." are not "ABC". More often than not, that is a slip.
+void note_lookalikes(std::span<const std::string> symbols, ReadReport& report) {
+  absl::flat_hash_map<std::string, std::string_view> seen;
+  for (const std::string& symbol : symbols) {
+    const std::string key =
+        absl::AsciiStrToUpper(symbol.substr(0, symbol.find_last_not_of('.') + 1));
+    if (const auto [entry, added] = seen.try_emplace(key, symbol); !added) {
+      return report.note(fmt::format("some symbols look alike and were kept apart: {} and {}",
+                                     shown(entry->second), shown(symbol)));
+    }
+  }
+}
+
+}  // namespace
+
+void Census::start_file(const Layout& layout, std::uint64_t header_lines) {
+  lines_before_ = header_lines;
+  has_parts_ |= layout.has_parts();
+  ++report_.files;
+  for (const std::string& note : layout.notes) {
+    report_.note(note);
+  }
+}
+
+void Census::take(const Layout& layout, Batch& batch) {
+  if (batch.unclear_date_line != 0) {
+    throw UnclearDate("{}: {}", place(layout, batch.unclear_date_line),
+                      ask_for_date_order(batch.dates.unclear));
+  }
+  count_skips(layout, batch);
+  check_zones(layout, batch);
+  if (batch.unadjusted) {
+    const auto [line, listing] = *batch.unadjusted;
+    throw Error(
+        "{}: {} splits here, and its prices are not adjusted for that; export the adjusted close "
+        "too, or give --price-column {} to count the split as a move",
+        place(layout, line), shown(batch.listings[index(listing)].symbol()),
+        shown(layout.headings[layout.series[0].bid]));
+  }
+  if (!batch.quotes.empty()) {
+    count_times(layout, batch);
+    check_daily_ids(layout, batch);
+  }
+  lone_bids_ += batch.lone_bids;
+  lone_asks_ += batch.lone_asks;
+  if (options_.in_order) check_sides();
+  renumber(batch);
+  lines_before_ += batch.lines;
+}
+
+void Census::count_skips(const Layout& layout, const Batch& batch) {
+  for (std::size_t kind = 0; kind < kSkipKinds; ++kind) {
+    const auto [count, line] = batch.skipped[kind];
+    const auto why = static_cast<Skip>(kind);
+    if (count == 0) {
+      continue;
+    }
+    std::string where = place(layout, line);
+    if (why == Skip::kBadRow) {
+      where += ": " + batch.bad_row;
+      if (!options_.skip_bad_rows) {
+        // Where many rows are bad, the file is being read wrongly and skipping them is no remedy.
+        const bool are_few = count * 100 <= batch.lines || (count == 1 && batch.lines > 1);
+        throw Error("{}{}", where, are_few ? " (or --skip-bad-rows)" : "");
+      }
+    }
+    report_.skip(why, count, where);
+  }
+}
+
+void Census::check_zones(const Layout& layout, const Batch& batch) {
+  assumed_utc_ |= batch.assumed_utc;
+  saw_absolute_ |= batch.saw_absolute;
+  if (assumed_utc_ && saw_absolute_) {
+    throw Error("{}: some times have a zone and some have none; give --zone for those without",
+                layout.file);
+  }
+  if (assumed_utc_) {
+    report_.note("the times have no zone and were read as UTC; give --zone for true versions");
+  }
+}
+
+void Census::count_times(const Layout& layout, const Batch& batch) {
+  const bool opens_back = batch.opening < previous_time_;
+  previous_time_ = batch.closing;
+  report_.steps_back += batch.steps_back.count + (opens_back ? 1 : 0);
+  if (options_.in_order && report_.steps_back != 0) {
+    throw Error("{}: the time steps back; leave out --in-order to have the file sorted",
+                place(layout, opens_back ? batch.opening_line : batch.steps_back.first_line));
+  }
+  const UnixNanos first = batch.quotes.front().time;
+  const UnixNanos last = batch.quotes.back().time;
+  report_.quotes += batch.quotes.size();
+  report_.first = std::min(report_.first, first);
+  report_.last = std::max(report_.last, last);
+  bars_.add(batch.bars);
+  if (layout.is_named_for_symbol) {
+    named_files_.add(layout.file, layout.series[0].symbol, first, last);
+  }
+}
+
+void Census::check_daily_ids(const Layout& layout, const Batch& batch) {
+  if (!layout.has_daily_ids || layout.symbology) return;
+  for (const Quote& quote : {batch.quotes.front(), batch.quotes.back()}) {
+    const auto day = std::chrono::floor<std::chrono::days>(quote.time);
+    if (std::exchange(ids_day_, day).value_or(day) != day) {
+      throw Error(
+          "{}: the input covers more than one day, and an instrument_id may be another "
+          "instrument's on each; give the folder that also holds {}, export with a symbol column, "
+          "or give --symbol-column instrument_id if these ids last",
+          layout.file, Symbology::kFileName);
+    }
+  }
+}
+
+void Census::check_sides() const {
+  constexpr std::uint64_t kFewRows = 20;
+  const std::uint64_t fewer = std::min(lone_bids_, lone_asks_);
+  if (fewer > kFewRows && fewer * 20 > report_.quotes) {
+    throw Error(
+        "{}: {} rows have a bid or an ask alone; give --missing-side unchanged to carry the other "
+        "side forward, or --missing-side withdrawn to take no price from them",
+        input_, fmt::group_digits(lone_bids_ + lone_asks_));
+  }
+}
+
+void Census::renumber(Batch& batch) {
+  std::vector<SymbolId> ids;
+  ids.reserve(batch.listings.size());
+  for (const Batch::Listing& listing : batch.listings) {
+    const SymbolId symbol = symbol_of_[index(ids.emplace_back(enter(listing)))];
+    Health& health = health_[index(symbol)];
+    health.has_price |= listing.has_price;
+    for (std::size_t fault = 0; fault < kPriceFaults; ++fault) {
+      if (listing.faults[fault] == 0) continue;
+      ReadReport::Unusable& unusable = report_.unusable[static_cast<PriceFault>(fault)];
+      unusable.quotes += listing.faults[fault];
+      if (!health.faults[fault]) unusable.symbols.add(listing.symbol());
+      health.faults.set(fault);
+    }
+  }
+  for (Quote& quote : batch.quotes) {
+    quote.symbol = ids[index(quote.symbol)];
+  }
+  report_.symbols = symbols_.size();
+}
+
+SymbolId Census::enter(const Batch::Listing& listing) {
+  const auto [entry, is_new] =
+      listing_ids_.try_emplace(listing.key, static_cast<SymbolId>(symbol_of_.size()));
+  if (is_new) {
+    const auto [symbol, is_new_symbol] = symbol_ids_.try_emplace(
+        std::string{listing.symbol()}, static_cast<SymbolId>(symbols_.size()));
+    if (is_new_symbol) {
+      symbols_.push_back(symbol->first);
+      health_.emplace_back();
+    }
+    symbol_of_.push_back(symbol->second);
+  }
+  return entry->second;
+}
+
+Duration Census::bar_delay() const {
+  const Duration delay = bars_.delay(options_);
+  if (delay == 0s || bars_.bars() == 0) return 0s;
+  if (bars_.bars() != report_.quotes) {
+    throw Error(
+        "{}: holds bars, which count when they end, among other prices; read them apart, or "
+        "give --bar-seconds 0 to take every time as it is written",
+        input_);
+  }
+  return delay;
+}
+
+void Census::finish() {
+  check_sides();
+  named_files_.check();
+  note_lookalikes(symbols_, report_);
+  if (const Duration delay = bar_delay(); delay != 0s) {
+    report_.note(
+        fmt::format("bars of {} s count when they end; if they are stamped with their end, give "
+                    "--bar-seconds 0",
+                    std::chrono::ceil<std::chrono::seconds>(delay).count()));
+  }
+  report_.unpriced = {};
+  for (std::size_t symbol = 0; symbol < symbols_.size(); ++symbol) {
+    if (!health_[symbol].has_price) report_.unpriced.add(symbols_[symbol]);
+  }
+  if (report_.unpriced.count != symbols_.size()) return;
+  if (const auto files = report_.skipped.find(Skip::kFile);
+      report_.files == 0 && files != report_.skipped.end()) {
+    throw Error("{}", files->second.first);
+  }
+  std::string summary = to_string(report_);
+  summary.pop_back();
+  throw Error("{}: holds no quotes that can be used: {}", input_, summary);
+}
+
+std::string Census::place(const Layout& layout, std::uint64_t line) const {
+  return fmt::format("{}:{}", layout.file, lines_before_ + line);
+}
+
+}  // namespace comove

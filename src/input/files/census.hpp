@@ -1,0 +1,91 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <bitset>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/error.hpp"
+#include "files/batch.hpp"
+#include "files/named_files.hpp"
+
+namespace comove {
+
+/// A date has two readings, which a later row may yet settle.
+class UnclearDate : public Error {
+ public:
+  using Error::Error;
+};
+
+/// What is known of a whole input, from its batches in the order of its rows. It numbers the
+/// symbols, writes the report, and throws Error for whatever would otherwise be misread.
+class Census {
+ public:
+  /// `options` must outlive this.
+  Census(std::string input, const ReadOptions& options)
+      : input_(std::move(input)), options_(options) {}
+
+  /// Comes before a file's batches. Its first row follows `header_lines` lines.
+  void start_file(const Layout& layout, std::uint64_t header_lines);
+
+  /// Counts the batch, and gives its quotes the numbers that their listings have in the input.
+  void take(const Layout& layout, Batch& batch);
+
+  /// Throws Error if so many rows have one side alone that the other may be meant as unchanged.
+  void check_sides() const;
+
+  /// Makes the checks that need the whole input.
+  void finish();
+
+  /// In no particular order.
+  std::span<const std::string> symbols() const { return symbols_; }
+  /// By listing. While no file has_parts(), a listing's number is its symbol's.
+  std::span<const SymbolId> symbol_of() const { return symbol_of_; }
+  bool has_parts() const { return has_parts_; }
+
+  /// How far every time must move so that no bar counts before it ends.
+  Duration bar_delay() const;
+
+  ReadReport& report() { return report_; }
+  const ReadReport& report() const { return report_; }
+
+ private:
+  struct Health {
+    bool has_price = false;
+    std::bitset<kPriceFaults> faults;
+  };
+
+  void count_skips(const Layout& layout, const Batch& batch);
+  void check_zones(const Layout& layout, const Batch& batch);
+  void count_times(const Layout& layout, const Batch& batch);
+  void check_daily_ids(const Layout& layout, const Batch& batch);
+  void renumber(Batch& batch);
+  SymbolId enter(const Batch::Listing& listing);
+  std::string place(const Layout& layout, std::uint64_t line) const;
+
+  std::string input_;
+  const ReadOptions& options_;
+  ReadReport report_;
+  std::uint64_t lines_before_ = 0;
+
+  std::vector<std::string> symbols_;
+  std::vector<Health> health_;  ///< By symbol.
+  std::vector<SymbolId> symbol_of_;
+  absl::flat_hash_map<std::string, SymbolId> symbol_ids_;
+  absl::flat_hash_map<std::string, SymbolId> listing_ids_;
+  NamedFiles named_files_;
+  /// The day of the ids that are unique only within one.
+  std::optional<std::chrono::sys_days> ids_day_;
+
+  UnixNanos previous_time_ = UnixNanos::min();
+  bool assumed_utc_ = false;
+  bool saw_absolute_ = false;
+  BarLength bars_;
+  bool has_parts_ = false;
+  std::uint64_t lone_bids_ = 0;
+  std::uint64_t lone_asks_ = 0;
+};
+
+}  // namespace comove

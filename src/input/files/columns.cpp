@@ -1,0 +1,80 @@
+#include "files/columns.hpp"
+
+#include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/error.hpp"
+#include "files/csv.hpp"
+#include "files/price_text.hpp"
+
+namespace comove {
+
+bool has_key(const Header& header, std::string_view key) {
+  return std::ranges::count(header.keys, key) != 0;
+}
+
+bool is_known(std::string_view key) {
+  using namespace headings;
+  return is_among(key, {kTime, kDate, kSymbol, kBid, kAsk, kAdjusted, kPrice, kOther});
+}
+
+bool could_be_ticker(std::string_view heading) {
+  return heading.size() <= 4 && std::ranges::all_of(heading, absl::ascii_isupper);
+}
+
+Column lettered_close(const Header& header) {
+  const auto has = [&](const char* letter) {
+    return std::ranges::count(header.headings, letter) != 0;
+  };
+  const bool is_bar = has("o") && has("h") && has("l") && has("c") && has("t");
+  return is_bar ? find_column(header, "", "c", {}) : std::nullopt;
+}
+
+std::string listed(const Header& header) {
+  return shown(fmt::to_string(fmt::join(header.headings, ", ")));
+}
+
+Column find_column(const Header& header, std::string_view flag, const std::string& given,
+                   Keys usual) {
+  if (given.empty()) {
+    return find_heading(header.keys, usual);
+  }
+  if (const auto exact = std::ranges::find(header.headings, given);
+      exact != header.headings.end()) {
+    return exact - header.headings.begin();
+  }
+  std::size_t number = 0;
+  if (std::from_chars(given.data(), given.data() + given.size(), number).ptr ==
+          given.data() + given.size() &&
+      number >= 1 && number <= header.keys.size()) {
+    return number - 1;
+  }
+  const std::string key = heading_key(given);
+  if (const Column column = find_heading(header.keys, std::array{std::string_view{key}});
+      column && !key.empty()) {
+    return column;
+  }
+  throw Error("{} {} is not among the headings {}", flag, shown(given), listed(header));
+}
+
+Column find_only_column(const Header& header, std::string_view flag, const std::string& given,
+                        Keys usual) {
+  const Column column = find_column(header, flag, given, usual);
+  if (column && given.empty() && std::ranges::count(header.keys, header.keys[*column]) > 1) {
+    throw Error("two columns are headed {}; give the right one's number to {}",
+                shown(header.headings[*column]), flag);
+  }
+  return column;
+}
+
+double rough_price(std::string_view cell) try {
+  const Price price = parse_price(cell, {proven_decimal_mark(cell).value_or('.')}).price;
+  return static_cast<double>(price.nanos) / Price::kOne;
+} catch (const Error&) {
+  return 0;
+}
+
+}  // namespace comove

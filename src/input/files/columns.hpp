@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "files/header.hpp"
+#include "files/headings.hpp"
+
+/// Questions about a file's columns, which every part of its layout asks.
+namespace comove {
+
+/// Counts from 0.
+using Column = std::optional<std::size_t>;
+
+bool has_key(const Header& header, std::string_view key);
+
+/// Whether a heading_key() is one of those that name a time, a symbol, a price or another field.
+bool is_known(std::string_view key);
+
+/// TS, BP, MID and LOW are all listed.
+bool could_be_ticker(std::string_view heading);
+
+/// The close of a bar whose fields are o, h, l and c. In capitals, all four are symbols.
+Column lettered_close(const Header& header);
+
+/// The headings, as a message shows them.
+std::string listed(const Header& header);
+
+/// The column that `flag` names with `given`, or else the best of `usual`. Throws Error.
+Column find_column(const Header& header, std::string_view flag, const std::string& given,
+                   Keys usual);
+
+/// The same, but it is an Error if two columns have that usual heading.
+Column find_only_column(const Header& header, std::string_view flag, const std::string& given,
+                        Keys usual);
+
+/// A cell's price with either decimal mark, or 0. It serves to judge a sample, never for a quote.
+double rough_price(std::string_view cell);
+
+}  // namespace comove

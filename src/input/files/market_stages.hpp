@@ -1,0 +1,39 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/first_use.hpp"
+#include "files/best_quotes.hpp"
+#include "files/census.hpp"
+
+namespace comove {
+
+/// Turns an input's rows, in time order, into quotes.
+class MarketStages {
+ public:
+  /// The length of bars is fixed now, from what the census has seen so far.
+  explicit MarketStages(const Census& census) : bar_delay_(census.bar_delay()) {}
+
+  /// It may leave fewer quotes than there were rows, or none.
+  void apply(std::vector<Quote>& rows, const Census& census) {
+    if (bar_delay_ != 0s) {
+      for (Quote& row : rows) row.time += bar_delay_;
+    }
+    if (census.has_parts()) {
+      best_.apply(rows, census.symbol_of());
+    }
+    table_.renumber(rows, census.symbols());
+  }
+
+  /// As QuoteSource::symbols().
+  std::span<const std::string> symbols() const { return table_.symbols(); }
+
+ private:
+  Duration bar_delay_;
+  BestQuotes best_;
+  FirstUse table_;
+};
+
+}  // namespace comove

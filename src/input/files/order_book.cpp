@@ -1,0 +1,56 @@
+#include "files/order_book.hpp"
+
+#include "base/error.hpp"
+#include "files/columns.hpp"
+#include "files/csv.hpp"
+
+namespace comove {
+namespace {
+
+using Words = std::initializer_list<std::string_view>;
+
+/// The first column with one of these headings that holds one of these values, or any if none is
+/// given.
+Column column_with(const Header& header, Words keys, Words values = {}) {
+  for (std::size_t column = 0; column < header.keys.size(); ++column) {
+    const auto holds = [&](const Row& row) { return is_among(heading_key(row[column]), {values}); };
+    if (is_among(header.keys[column], {keys}) &&
+        (values.size() == 0 || std::ranges::any_of(header.sample, holds))) {
+      return column;
+    }
+  }
+  return std::nullopt;
+}
+
+Column proof_of_book(const Header& header, bool has_sides) {
+  Column column = column_with(header, {"level", "booklevel", "pricelevel"}, {"2"});
+  if (column || has_sides) return column;
+  column = column_with(header, {"issnapshot", "updatetype", "updateaction", "mdupdateaction"});
+  if (column) return column;
+  return column_with(header, {"action", "type", "event", "eventtype", "messagetype"},
+                     {"a", "add", "new", "insert", "c", "cancel", "m", "modify", "delete"});
+}
+
+/// A few vendors' trades have these marks too.
+Column sign_of_book(const Header& header) {
+  if (has_key(header, "tradeid")) return std::nullopt;
+  const Column side =
+      column_with(header, {"side", "type", "bidask"}, {"bid", "bids", "ask", "asks", "offer"});
+  return side ? side : column_with(header, {"orderid", "orderref", "orderno"});
+}
+
+}  // namespace
+
+void refuse_order_book(const Header& header, const ReadOptions& options, bool has_sides) {
+  if (!options.price_column.empty() || !options.bid_column.empty()) return;
+  const Column proof = proof_of_book(header, has_sides);
+  const Column column = proof || has_sides ? proof : sign_of_book(header);
+  if (!column) return;
+  throw Error(
+      "the column {} shows that the rows are single levels or orders of an order book, and not the "
+      "market's price; export the top of the book (best bid and ask) or the trades instead{}",
+      shown(header.headings[*column]),
+      proof ? "" : ", or give --price-column if every row is a trade");
+}
+
+}  // namespace comove

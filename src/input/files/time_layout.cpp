@@ -1,0 +1,145 @@
+#include "files/time_layout.hpp"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "files/columns.hpp"
+#include "files/csv.hpp"
+#include "files/file_name.hpp"
+
+namespace comove {
+namespace {
+
+bool is_daily_taq(const Header& header) {
+  return has_key(header, "offerprice") && has_key(header, "sequencenumber");
+}
+
+/// Whether the sample has times, and all of them pass the test.
+bool all_times(const Layout& layout, const Header& header, const auto& test) {
+  const auto has_time = [&](const Row& row) { return !is_missing(row[layout.time]); };
+  return std::ranges::any_of(header.sample, has_time) &&
+         std::ranges::all_of(header.sample, [&](const Row& row) {
+           return !has_time(row) || test(row[layout.time]);
+         });
+}
+
+/// Recognises the numbers that are neither epoch times nor dates.
+void choose_number_form(Layout& layout, const Header& header) {
+  TimeStyle& style = layout.time_style;
+  if (style.unit_ns != 0 || style.clock_digits != 0 || !style.format.empty()) return;
+  // A count from midnight starts with few digits and is never padded.
+  const auto has_six_digits = [](std::string_view time) {
+    return time.size() == 6 && std::ranges::all_of(time, absl::ascii_isdigit);
+  };
+  const auto is_day_number = [](std::string_view time) {
+    return is_spreadsheet_day(time) && time >= "25934";  // 1971 began on this day.
+  };
+  if (is_daily_taq(header)) {
+    style.clock_digits = 6;
+  } else if (layout.date && all_times(layout, header, has_six_digits)) {
+    style.clock_digits = 6;
+    layout.notes.emplace_back("times of day are HHMMSS");
+  } else if (!layout.date && header.keys[layout.time].find("date") != std::string::npos &&
+             all_times(layout, header, is_day_number)) {
+    style.unit_ns = kSpreadsheetDayNs;
+    layout.notes.emplace_back("dates are a spreadsheet's day numbers");
+  }
+}
+
+std::optional<absl::TimeZone> choose_zone(Layout& layout, const Header& header,
+                                          const ReadOptions& options) {
+  const auto given = options.zone.empty() ? std::nullopt : std::optional{parse_zone(options.zone)};
+  const std::string& key = header.keys[layout.time];
+  const bool has_offset = key.find_first_of("0123456789") != key.npos;  // As in "Time (GMT+2)".
+  if (!has_offset && (key.find("utc") != key.npos || key.find("gmt") != key.npos)) {
+    return absl::UTCTimeZone();
+  }
+  if (!given && is_taq(header)) {
+    layout.notes.emplace_back("a TAQ file, so its times are New York's");
+    return parse_zone("America/New_York");
+  }
+  return given;
+}
+
+struct SampleTimes {
+  std::vector<Stamp> stamps;
+  DateOrder proven_order = DateOrder::kUnknown;
+  bool are_absolute = false;
+};
+
+SampleTimes read_sample(const Layout& layout, const Header& header) {
+  SampleTimes sample;
+  TimeParser parser{layout.time_style};
+  // A file whose every row is bad would otherwise pay for thousands of exceptions.
+  int failures_left = 20;
+  for (auto row = header.sample.begin(); row != header.sample.end() && failures_left > 0; ++row) {
+    try {
+      const auto time = parser.parse((*row)[layout.time],
+                                     layout.date ? std::string_view{(*row)[*layout.date]} : "");
+      if (time >= kEarliestRealTime) sample.stamps.push_back({*time, parser.written_offset()});
+    } catch (const Error&) {
+      --failures_left;  // The row is reported when it is parsed for its quote.
+    }
+  }
+  sample.proven_order = parser.dates().proven();
+  sample.are_absolute = parser.saw_absolute();
+  return sample;
+}
+
+/// A file that is grouped by symbol steps the other way once for each symbol.
+bool runs_backwards(std::span<const Stamp> stamps) {
+  std::size_t back = 0;
+  std::size_t forward = 0;
+  for (std::size_t i = 1; i < stamps.size(); ++i) {
+    back += stamps[i].time < stamps[i - 1].time ? 1 : 0;
+    forward += stamps[i].time > stamps[i - 1].time ? 1 : 0;
+  }
+  // One step back among a few rows may be a stray row.
+  constexpr std::size_t kFewRows = 100;
+  return back > 3 * forward && (back > 1 || stamps.size() > kFewRows);
+}
+
+}  // namespace
+
+bool is_taq(const Header& header) {
+  return is_daily_taq(header) || (has_key(header, "timem") && has_key(header, "symroot"));
+}
+
+void choose_times(Layout& layout, const Header& header, const ReadOptions& options) {
+  TimeStyle& style = layout.time_style;
+  style = {.day = options.date.empty() ? date_in_name(layout.file)
+                                       : parse_date(options.date, options.date_order),
+           .date_order = options.date_order,
+           .format = options.time_format,
+           .unit_ns = options.time_unit_ns,
+           .clock_digits = options.clock_digits};
+  choose_number_form(layout, header);
+
+  // The sample is read with no zone, so that it shows the clock as it is written.
+  SampleTimes sample = read_sample(layout, header);
+  if (sample.proven_order != DateOrder::kUnknown) {
+    style.date_order = sample.proven_order;
+    sample = read_sample(layout, header);
+  }
+  const auto zone = choose_zone(layout, header, options);
+  layout.calendar =
+      DailyCalendar::of(sample.stamps, options.step, sample.are_absolute ? zone : std::nullopt);
+  if (layout.calendar) {
+    layout.notes.emplace_back("daily bars: each counts on its own calendar date");
+  } else {
+    style.zone = zone;
+  }
+
+  const bool is_stamped_at_end = header.keys[layout.time] == "closetime";
+  layout.holds_closes = options.bar_seconds || (layout.holds_closes && !is_stamped_at_end);
+  layout.newest_first = options.row_order == RowOrder::kDetect
+                            ? runs_backwards(sample.stamps)
+                            : options.row_order == RowOrder::kNewestFirst;
+  if (layout.newest_first) {
+    layout.notes.emplace_back("the newest row comes first, also among equal times");
+  }
+}
+
+}  // namespace comove

@@ -1,0 +1,228 @@
+#include "files/wide_table.hpp"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/error.hpp"
+#include "files/columns.hpp"
+#include "files/csv.hpp"
+
+namespace comove {
+namespace {
+
+/// No vendor's long file is wider, and among so many symbols some are spelled like headings.
+constexpr std::size_t kMaxLongColumns = 128;
+
+bool holds_clock(const Header& header, std::size_t column) {
+  return !header.sample.empty() && header.sample.front()[column].find(':') != std::string::npos;
+}
+
+void choose_wide_times(Layout& layout, const Header& header, const ReadOptions& options) {
+  // pandas writes its row numbers first, under no heading.
+  const bool numbered = header.headings.size() > 2 && header.headings[0].empty() &&
+                        is_among(header.keys[1], {headings::kTime}) &&
+                        !could_be_ticker(header.headings[1]);
+  layout.time = numbered ? 1 : 0;
+  if (!numbered && !header.headings[0].empty() && !is_among(header.keys[0], {headings::kTime})) {
+    layout.time = find_heading(header.keys, headings::kTime).value_or(0);
+  }
+  const std::size_t next = layout.time + 1;
+  if (next < header.keys.size() && header.keys[next] == "time" && holds_clock(header, next)) {
+    layout.date = std::exchange(layout.time, next);
+  }
+  layout.time = find_column(header, "--time-column", options.time_column, {}).value_or(layout.time);
+  if (!options.date_column.empty()) {
+    layout.date = find_column(header, "--date-column", options.date_column, {});
+  }
+}
+
+/// The field that a heading names, as "bidopen" and "AAPL.Close" do, or nothing.
+std::string field_in(const std::string& heading) {
+  std::string field;
+  for (const absl::string_view part : absl::StrSplit(heading, absl::ByAnyChar(" _.-/:()"))) {
+    const std::string key = heading_key({part.data(), part.size()});
+    const auto starts_field = [&](std::string_view word) {
+      return key.starts_with(word) &&
+             (key == word || is_among(key.substr(word.size()), {headings::kFieldWords}));
+    };
+    field += std::ranges::any_of(headings::kFieldWords, starts_field) ? key : "";
+  }
+  return field;
+}
+
+/// "AAPL_close,MSFT_close" are symbols, as they name the same field. "bidopen,bidclose" are not.
+bool are_named_like_fields(std::span<const Layout::Series> all) {
+  std::set<std::string> fields;
+  std::size_t named = 0;
+  std::size_t surely = 0;
+  for (const Layout::Series& series : all) {
+    if (std::string field = field_in(series.symbol); !field.empty()) {
+      ++named;
+      surely += could_be_ticker(series.symbol) ? 0 : 1;
+      fields.insert(std::move(field));
+    }
+  }
+  return fields.size() > 1 && (surely * 4 >= all.size() || (named == all.size() && named > 2));
+}
+
+/// Whether four neighbouring columns are an open, a high, a low and a close, in any language: one
+/// is never under the others, one is never over them, and all lie close together.
+bool hold_a_bar(std::span<const Layout::Series> four, const Header& header) {
+  std::set<std::size_t> highs{0, 1, 2, 3};
+  std::set<std::size_t> lows = highs;
+  for (const Row& row : header.sample) {
+    std::array<double, 4> prices{};
+    std::ranges::transform(four, prices.begin(),
+                           [&](const auto& series) { return rough_price(row[series.bid]); });
+    const auto [low, high] = std::ranges::minmax(prices);
+    std::erase_if(highs, [&, high = high](std::size_t i) { return prices[i] < high; });
+    std::erase_if(lows, [&, low = low](std::size_t i) { return prices[i] > low; });
+    if (highs.empty() || lows.empty() || high > 1.5 * low) return false;
+  }
+  // Every bar has its high and its low side by side, as four symbols seldom would.
+  return header.sample.size() >= 5 && highs.size() == 1 && lows.size() == 1 &&
+         *highs.begin() + 1 == *lows.begin();
+}
+
+bool has_lower_case(const Layout::Series& series) {
+  return std::ranges::any_of(
+      series.symbol, [](char c) { return absl::ascii_islower(c) || !absl::ascii_isascii(c); });
+}
+
+bool may_be_fields(const Layout& layout, bool is_member, const Header& header) {
+  const std::span<const Layout::Series> all = layout.series;
+  if (all.size() == 1) {
+    // Were "Date,Value" a table, all such files in a folder would be the one instrument Value.
+    return is_member && has_lower_case(all[0]) &&
+           heading_key(layout.file).find(heading_key(all[0].symbol)) == std::string::npos;
+  }
+  if (all.size() <= 8 && std::ranges::all_of(all, has_lower_case)) {
+    for (std::size_t first = 0; first + 4 <= all.size(); ++first) {
+      if (hold_a_bar(all.subspan(first, 4), header)) return true;
+    }
+  }
+  return are_named_like_fields(all);
+}
+
+/// Whether the column has words and no number.
+bool holds_text(const Header& header, std::size_t column) {
+  bool words = false;
+  for (const Row& row : header.sample) {
+    const std::string& cell = row[column];
+    if (is_missing(cell) || cell.starts_with('#')) continue;
+    if (!absl::ascii_isalpha(cell.front())) return false;
+    words = true;
+  }
+  return words;
+}
+
+/// With two rows of headings: each symbol's column of the wanted field, or its best close.
+void choose_fields(Layout& layout, const Header& header, const ReadOptions& options) {
+  const std::string wanted =
+      options.price_column.empty() ? "close" : heading_key(options.price_column);
+  std::map<std::string_view, std::size_t> adjusted;
+  for (const Layout::Series& series : layout.series) {
+    const auto has_price = [&](const Row& row) { return !is_missing(row[series.bid]); };
+    if (options.price_column.empty() &&
+        is_among(header.fields[series.bid], {headings::kAdjusted}) &&
+        std::ranges::any_of(header.sample, has_price)) {
+      adjusted[header.headings[series.bid]] = series.bid;
+    }
+  }
+  std::erase_if(layout.series, [&](const Layout::Series& series) {
+    const auto found = adjusted.find(series.symbol);
+    return found != adjusted.end() ? found->second != series.bid
+                                   : header.fields[series.bid] != wanted;
+  });
+  layout.holds_closes = wanted.find("close") != std::string::npos;
+  layout.notes.push_back(
+      fmt::format("prices from the {} columns", adjusted.empty() ? wanted : "adjusted close"));
+}
+
+}  // namespace
+
+Shape choose_shape(const Header& header, const ReadOptions& options) {
+  if (options.shape != Shape::kDetect || !header.fields.empty()) {
+    return header.fields.empty() ? options.shape : Shape::kWide;
+  }
+  if (!options.bid_column.empty() || !options.ask_column.empty() || !options.price_column.empty() ||
+      !options.symbol_column.empty()) {
+    return Shape::kLong;
+  }
+  if (header.keys.size() > kMaxLongColumns) {
+    return Shape::kWide;
+  }
+  // Headings after the time's, by whether they are sure to be words or may be symbols.
+  bool sure_word = false;
+  bool all_known = true;
+  for (std::size_t column = 1; column < header.keys.size(); ++column) {
+    const std::string& key = header.keys[column];
+    const bool is_time = is_among(key, {headings::kTime, headings::kDate});
+    sure_word |= is_known(key) && !is_time && !could_be_ticker(header.headings[column]);
+    all_known &= is_known(key);
+  }
+  const auto has = [&](Keys keys) { return find_heading(header.keys, keys).has_value(); };
+  if (sure_word || (has_key(header, "bid") && has_key(header, "ask")) || lettered_close(header)) {
+    return Shape::kLong;
+  }
+  if (has(headings::kPrice) && !all_known) {
+    throw Error("the headings {} may be symbols or fields; give --layout wide or long",
+                listed(header));
+  }
+  return has(headings::kPrice) ? Shape::kLong : Shape::kWide;
+}
+
+void choose_wide_columns(Layout& layout, bool is_member, const Header& header,
+                         const ReadOptions& options) {
+  choose_wide_times(layout, header, options);
+  layout.notes.push_back(
+      fmt::format("a wide table: time from {}, and a symbol in each other column",
+                  shown(header.headings[layout.time])));
+  std::set<Column> passed_over{layout.time, layout.date};
+  for (const std::string& ignored : options.ignored_columns) {
+    // Only some of a folder's files may have the column.
+    if (!is_member || has_key(header, heading_key(ignored)) ||
+        std::ranges::all_of(ignored, absl::ascii_isdigit)) {
+      passed_over.insert(find_column(header, "--ignore-column", ignored, {}));
+    }
+  }
+  for (std::size_t column = 0; column < header.headings.size(); ++column) {
+    const std::string& symbol = header.headings[column];
+    if (passed_over.contains(column) || symbol.empty()) continue;
+    const bool is_text = header.fields.empty() && holds_text(header, column);
+    if (is_among(header.keys[column], {headings::kRemark}) &&
+        (is_text || !could_be_ticker(symbol))) {
+      layout.notes.push_back(fmt::format("the column {} was passed over", shown(symbol)));
+    } else if (is_text) {
+      throw Error(
+          "the column {0} holds words; give --ignore-column {0} if the other columns are "
+          "symbols, or --symbol-column {0} if it holds the symbols",
+          shown(symbol));
+    } else {
+      layout.series.push_back({column, column, symbol});
+    }
+  }
+  if (!header.fields.empty()) {
+    choose_fields(layout, header, options);
+  } else if (options.shape == Shape::kDetect && may_be_fields(layout, is_member, header)) {
+    throw Error(
+        "the headings {} may be fields and not symbols; give --price-column if the file "
+        "holds one instrument, or --layout wide if each column is one",
+        listed(header));
+  }
+  if (layout.series.empty()) {
+    throw Error("no column holds the wanted prices; see --price-column");
+  }
+  std::set<std::string_view> symbols;
+  for (const Layout::Series& series : layout.series) {
+    if (!symbols.insert(series.symbol).second) {
+      throw Error("two columns are headed {}; remove one", shown(series.symbol));
+    }
+  }
+}
+
+}  // namespace comove
