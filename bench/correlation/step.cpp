@@ -103,7 +103,7 @@ void run(const Options& options) {
     for (std::size_t i = 0; i < other_work.size(); i += 64) ++other_work[i];
     return time_ms([&] {
       tape.push(step);
-      flips = stripe.advance(tape.windows().front());
+      flips = stripe.advance(tape.windows().front()).flips();
     });
   };
   const auto apply = [&] { return time_ms([&] { apply_edge_set(flips, graph); }); };

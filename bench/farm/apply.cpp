@@ -8,9 +8,9 @@
 #include "correlation/tape.hpp"
 #include "cpu_time.hpp"
 #include "farm/assembly.hpp"
-#include "farm/graph_copy.hpp"
 #include "generator/generator.hpp"
 #include "market/stepper.hpp"
+#include "round/graph_copy.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -36,17 +36,10 @@ class Path {
     double assemble_ms = 0;
     for (std::uint32_t i = 0; i < stripes_.size(); ++i) {
       wire::StripeUpdate update;
-      update.set_view(window->view().name());
-      update.set_stripe(i);
-      update.set_version(count(window->version()));
-      update.set_base(count(searcher_.version()));
-      update.set_instruments(window->instruments());
-      update.set_groups(window->settings().groups());
-      update.set_min_size(window->settings().min_size());
-      correlate_ms += cpu_ms([&] { update.set_flips(stripes_[i].advance(window)); });
+      correlate_ms += cpu_ms([&] { update = stripes_[i].advance(window); });
       assemble_ms += cpu_ms([&] { assembly_.add(std::move(update)); });
     }
-    const wire::GraphUpdate update = assembly_.take(window->version());
+    const wire::GraphUpdate update = assembly_.take({window->version(), window->id()});
     const double apply_ms = cpu_ms([&] { searcher_.apply(update); });
     const double judge_ms = cpu_ms([&] { judge_.apply(update, &window->symbols()); });
     fmt::print("{} {} {:.1f} {:.2f} {:.2f} {:.2f} {:016x}\n", searcher_.graph().edges(),

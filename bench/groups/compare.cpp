@@ -10,7 +10,7 @@
 #include "cpu_time.hpp"
 #include "design.hpp"
 #include "groups/naming.hpp"
-#include "groups/result.hpp"
+#include "round/result.hpp"
 #include "score.hpp"
 
 namespace comove::bench {

@@ -37,7 +37,7 @@ void Market::advance() {
     tape_.push(*steps_.next());
   } while (window().version() <= kStart);
   graph_.grow(window().instruments());
-  apply_edge_set(stripe_.advance(tape_.windows().front()), graph_);
+  apply_edge_set(stripe_.advance(tape_.windows().front()).flips(), graph_);
 }
 
 std::vector<Plant> Market::plants() const {

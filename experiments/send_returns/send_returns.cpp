@@ -12,9 +12,9 @@
 #include "cluster/cluster_file.hpp"
 #include "correlation/stripe.hpp"
 #include "correlation/tape.hpp"
-#include "farm/graph_copy.hpp"
 #include "farm/uplink.hpp"
 #include "graph/edge_set.hpp"
+#include "round/graph_copy.hpp"
 #include "system/system_env.hpp"
 
 namespace comove {
@@ -27,7 +27,7 @@ class FromFlips {
   FromFlips(Env& env, const Cluster& cluster, const NodeSpec& self, const OnGraph& on_graph)
       : copy_(cluster.tuning.stripes),
         uplink_(env, cluster, self,
-                {.version_held = [this](const auto&) { return copy_.version(); },
+                {.graph_held = [this](const auto&) { return copy_.name(); },
                  .on_update =
                      [this, on_graph](const wire::GraphUpdate& update, Instant) {
                        copy_.apply(update);
@@ -55,7 +55,7 @@ class FromReturns {
     if (more) return;
     const WindowPtr& window = tape_.windows().front();
     graph_.grow(window->instruments());
-    apply_edge_set(stripe_.advance(window), graph_);
+    apply_edge_set(stripe_.advance(window).flips(), graph_);
     on_graph_(window->version(), graph_);
   }
 

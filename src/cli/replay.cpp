@@ -32,7 +32,7 @@ void print(const wire::Result& result, bool as_json) {
 }
 
 void run(Options options) {
-  options.pipeline.budget = static_cast<Work>(options.effort * GroupFinder::kDefaultBudget);
+  options.pipeline.budget = static_cast<Work>(options.effort * Round::kDefaultBudget);
   // A few stray rows can raise a notice too, so it is repeated only if most versions have one.
   std::string notice;
   std::int64_t majority = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -11,7 +12,9 @@
 #include <vector>
 
 #include "client/archive.hpp"
+#include "client/log_witness.hpp"
 #include "client/result_chain.hpp"
+#include "client/step_chain.hpp"
 #include "cluster/cluster.hpp"
 #include "runtime/dialer.hpp"
 #include "runtime/env.hpp"
@@ -20,13 +23,20 @@ namespace comove {
 
 /// Delivers what the log commits. It is linked to every gateway and takes each step and result
 /// from whichever is first, so the loss of one costs no time. Do not destroy it from a handler.
+///
+/// A log can lose its tail only while its gateways are down. So each new link is trusted only once
+/// the log is known still to have all that was seen before:
+///
+///     kClosed --opens--> kGreeting --its Head--> kVerifying --verdict--> kTrusted
+///
+/// Only a trusted link is listened to, or sent proposals. Any link may close at any time.
 class LogFollower {
  public:
   /// Leave on_step or on_result empty to be sent none of those.
   struct Handlers {
     /// Forget all earlier steps. Called before the first step, and again if the follower fell more
     /// than a window behind. The next step starts a new chain,
-    /// whatever its `previous`, and lists every instrument in new_symbols.
+    /// whatever its `previous`, and names the holder of every slot.
     std::function<void()> on_restart;
     /// Each step names the one before as `previous`. `more` says that a newer one is committed, so
     /// this one need only be absorbed. Whenever it is false, the steps since the restart fill the
@@ -39,6 +49,9 @@ class LogFollower {
     std::function<void(const wire::Result& result)> on_result;
     /// Called once the settings are known, before any step or result, and when they change.
     std::function<void(const wire::Settings& settings)> on_settings;
+    /// The log has lost some of what was delivered. Drop everything: settings, steps and results
+    /// all start again, and versions may repeat with other contents.
+    std::function<void()> on_rewind;
   };
 
   /// Starts with up to `recent_results` (1 to 64) of each view's latest results. Uses the node
@@ -50,48 +63,51 @@ class LogFollower {
   /// view that is later than `result.follows()`. It replaces the view's earlier proposal.
   void propose(const wire::Result& result);
 
-  /// The names of the instruments of the last step delivered.
-  std::span<const std::string> symbols() const { return symbols_; }
+  /// Stops offering the proposals of every other view.
+  void withdraw_all_but(std::span<const std::string> views);
 
   /// The newest settings heard of, if any. A step carries those that apply to it.
   const std::optional<wire::Settings>& settings() const { return settings_; }
 
   /// The newest version known to be sealed, or 0. Kept up to date only if steps are followed.
-  Version newest() const { return newest_; }
+  Version newest() const { return steps_->newest(); }
 
   /// Whether any gateway is linked.
   bool is_connected() const;
 
  private:
-  void greet(Dialer& gateway);
-  void receive(wire::ArchiveMessage& message);
+  enum class Trust { kClosed, kGreeting, kVerifying, kTrusted };
+
+  struct Gateway {
+    std::unique_ptr<Dialer> dialer;
+    Trust trust = Trust::kClosed;
+    /// What came while it was being verified, starting with its Head.
+    std::vector<wire::ArchiveMessage> held;
+    Handle verification;
+  };
+
+  void greet(Gateway& gateway);
+  static void distrust(Gateway& gateway);
+  void receive(Gateway& gateway, wire::ArchiveMessage& message);
+  void take_verdict(Gateway& gateway, LogWitness::Verdict verdict);
+  void start_afresh();
+  void take(wire::ArchiveMessage& message);
   void take_head(const wire::Head& head);
-  void take_step(wire::Step& step);
   void take_result(const wire::Result& result);
   ResultChain& chain_of(const std::string& view);
-  void advance();
-  void fetch(Version from, bool restarts);
-  void deliver(const wire::Step& step);
-  void schedule_advance(Duration delay);
   void send_to_all(const wire::Message& message);
 
   Env& env_;
   Handlers handlers_;
   std::uint32_t recent_results_;
-  std::vector<std::unique_ptr<Dialer>> gateways_;
+  Archive archive_;
+  LogWitness witness_{archive_};
   std::optional<wire::Settings> settings_;
   std::uint64_t settings_serial_ = 0;
-  Version newest_;
-  Version delivered_;    ///< The last step's version, or 0 before a restart.
-  Version filled_from_;  ///< Every step from this version on has been delivered.
-  Version needed_from_;  ///< The oldest version that the last step's windows depend on.
-  std::map<Version, wire::Step> waiting_;
-  std::vector<std::string> symbols_;
-  std::map<std::string, wire::Message, std::less<>> proposals_;
-  Archive archive_;
+  std::optional<StepChain> steps_;
   std::map<std::string, ResultChain, std::less<>> chains_;
-  Handle fetch_;
-  Handle advance_;
+  std::map<std::string, wire::Message, std::less<>> proposals_;
+  std::deque<Gateway> gateways_;
   Handle resend_;
 };
 

@@ -51,7 +51,7 @@ void export_graph(std::ostream& out, const WindowPtr& window) {
   Graph graph(window->instruments());
   const std::uint32_t stripes = std::uint64_t{graph.size()} * graph.size() / 2 / kPairsAtOnce + 1;
   for (std::uint32_t i = 0; i < stripes; ++i) {
-    apply_edge_set(Stripe({i, stripes}).advance(window), graph);
+    apply_edge_set(Stripe({i, stripes}).advance(window).flips(), graph);
   }
   const Symbols& symbols = window->symbols();
   out << fmt::format("c version {}\nc view {}\nc threshold {}\nc digest {:016x}\n",
@@ -69,7 +69,7 @@ void export_correlations(std::ostream& out, const Window& window,
   std::vector<Series> all;
   for (const Vertex v : find_instruments(window, symbols)) {
     Series series{csv_cell(window.symbols().names[v]), loading(window, v)};
-    for (const SlicePtr& slice : window.slices()) series.returns.push_back((*slice)[v]);
+    for (const Place& place : window.places()) series.returns.push_back(window.at(place, v));
     if (series.loading.spread > 0) all.push_back(std::move(series));
   }
   out << "a,b,correlation\n";

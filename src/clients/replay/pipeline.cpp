@@ -1,12 +1,9 @@
 #include "replay/pipeline.hpp"
 
 #include <boost/asio/post.hpp>
-#include <memory>
-#include <string>
 #include <vector>
 
-#include "correlation/digest.hpp"
-#include "graph/edge_set.hpp"
+#include "groups/naming.hpp"
 
 namespace comove {
 namespace {
@@ -23,7 +20,8 @@ auto start(boost::asio::thread_pool& thread, Job job) {
 
 Pipeline::Pipeline(const Options& options, std::function<void(const wire::Result&)> on_result)
     : on_result_(std::move(on_result)),
-      finder_(options.seed, options.budget),
+      budget_(options.budget),
+      round_(options.stripes, options.seed),
       workers_(options.stripes) {
   for (std::uint32_t i = 0; i < options.stripes; ++i) {
     workers_[i].stripe = Stripe({i, options.stripes});
@@ -32,23 +30,27 @@ Pipeline::Pipeline(const Options& options, std::function<void(const wire::Result
 
 void Pipeline::push(const WindowPtr& window) {
   if (results_.size() >= kMaxUnderWay) deliver_oldest();
-  std::vector<std::future<std::string>> stripes;
+  std::vector<std::future<wire::StripeUpdate>> stripes;
   stripes.reserve(workers_.size());
   for (StripeWorker& worker : workers_) {
     stripes.push_back(
         start(worker.thread, [&stripe = worker.stripe, window] { return stripe.advance(window); }));
   }
   results_.push_back(start(search_thread_, [this, window, stripes = std::move(stripes)]() mutable {
-    graph_.grow(window->instruments());
-    for (std::future<std::string>& stripe : stripes) {
-      const std::string flips = stripe.get();
-      apply_edge_set(flips, graph_);
-      graph_hash_ ^= hash_edge_set(flips, window->symbols());
-    }
-    wire::Result result = finder_.find(*window, graph_, graph_hash_);
-    result.set_searchers(1);
-    return result;
+    wire::GraphUpdate update;
+    for (auto& stripe : stripes) add_part(update, stripe.get());
+    return choose(window, update);
   }));
+}
+
+wire::Result Pipeline::choose(const WindowPtr& window, const wire::GraphUpdate& update) {
+  round_.move_to(window, update);
+  round_.open(previous_);
+  round_.search(round_.work_alone(budget_));
+  wire::Result result = round_.decide();
+  result.set_searchers(1);
+  name_groups(result, previous_);
+  return previous_ = std::move(result);
 }
 
 void Pipeline::finish() {

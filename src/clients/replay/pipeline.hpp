@@ -8,8 +8,7 @@
 
 #include "comove/result.pb.h"
 #include "correlation/stripe.hpp"
-#include "graph/graph.hpp"
-#include "groups/group_finder.hpp"
+#include "round/round.hpp"
 
 namespace comove {
 
@@ -24,7 +23,7 @@ class Pipeline {
   struct Options {
     std::uint32_t stripes = 1;
     std::uint64_t seed = 1;
-    Work budget = GroupFinder::kDefaultBudget;
+    Work budget = Round::kDefaultBudget;
   };
 
   /// `on_result` is called in order, from inside push() and finish().
@@ -42,13 +41,15 @@ class Pipeline {
     boost::asio::thread_pool thread{1};
   };
 
+  wire::Result choose(const WindowPtr& window, const wire::GraphUpdate& update);
   void deliver_oldest();
 
   std::function<void(const wire::Result&)> on_result_;
   std::deque<std::future<wire::Result>> results_;
-  Graph graph_;
-  std::uint64_t graph_hash_ = 0;
-  GroupFinder finder_;
+  Work budget_;
+  /// This and the next are the search thread's.
+  Round round_;
+  wire::Result previous_;
   std::deque<StripeWorker> workers_;
   /// Declared after the stripes, so that it stops first: it may be waiting for them.
   boost::asio::thread_pool search_thread_{1};

@@ -30,8 +30,7 @@ class Selector {
     }
     *step.mutable_settings() = selection_.applied_to(step.settings());
     tape_.push(step);
-    if (!unseen_) unseen_ = to_version(step.previous());
-    cut_ = *unseen_ != Version{} && window_start(version, step.settings()) <= *unseen_;
+    cut_ = !tape_.is_whole();
     if (cut_) return true;
     if (version < selection_.from) {
       before_ = version;
@@ -60,9 +59,7 @@ class Selector {
   const Selection& selection_;
   const EachWindow& each_;
   Tape tape_;
-  /// The last version that was sealed before the first step, or 0.
-  std::optional<Version> unseen_;
-  /// Whether the latest window reaches back to that version.
+  /// Whether the latest window depends on steps that were not given.
   bool cut_ = false;
   bool in_range_ = false;
   bool found_ = false;

@@ -68,14 +68,6 @@ std::uint64_t symbol_key(std::string_view symbol) {
   return key;
 }
 
-std::uint64_t hash_returns(std::span<const std::int32_t> returns, const Symbols& symbols) {
-  std::uint64_t hash = 0;
-  for (std::size_t v = 0; v < returns.size(); ++v) {
-    hash ^= mix(symbols.keys[v] + returns[v]) * static_cast<std::uint64_t>(returns[v] != 0);
-  }
-  return hash;
-}
-
 std::uint64_t hash_edge_set(std::string_view bytes, const Symbols& symbols) {
   std::uint64_t hash = 0;
   for (EdgeSetReader reader(bytes, symbols.keys.size()); reader.next();) {
@@ -93,10 +85,37 @@ std::uint64_t hash_graph(const Graph& graph, const Symbols& symbols) {
   return hash_edge_set(encode_edges(graph), symbols);
 }
 
+std::uint64_t hash_renaming(const Graph& graph, const Symbols& before, const Symbols& after) {
+  const auto renamed = [&](Vertex v) { return before.keys[v] != after.keys[v]; };
+  std::uint64_t hash = 0;
+  for (Vertex v = 0; v < graph.size(); ++v) {
+    if (!renamed(v) || graph.degree(v) == 0) continue;
+    const auto row = graph.row(v);
+    for (std::size_t w = 0; w < row.size(); ++w) {
+      for (std::uint64_t word = row[w]; word != 0; word &= word - 1) {
+        const Vertex u = 64 * w + std::countr_zero(word);
+        if (renamed(u) && u > v) continue;  // That edge is met again from its other end.
+        hash ^= mix(before.keys[v] + before.keys[u]) ^ mix(after.keys[v] + after.keys[u]);
+      }
+    }
+  }
+  return hash;
+}
+
 std::uint64_t digest(const Window& window, std::uint64_t graph_hash) {
   std::uint64_t hash = 0;
-  for (const SlicePtr& slice : window.slices()) hash = fold(hash, slice->hash);
+  for (const Window* part : {window.earlier().get(), &window}) {
+    if (part == nullptr) continue;
+    for (const Place& place : part->places()) hash = fold(hash, place.returns->hash());
+  }
   return fold(hash, graph_hash);
+}
+
+std::uint64_t identify(const Window& window) {
+  std::uint64_t hash = digest(window, window.symbols().hash);
+  for (const Place& place : window.places()) hash = fold(hash, place.step_returns->hash());
+  hash = fold(hash, symbol_key(window.view().SerializeAsString()));
+  return fold(hash, window.settings().min_moves());
 }
 
 }  // namespace comove

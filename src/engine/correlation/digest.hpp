@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 #include <string_view>
 
 #include "correlation/window.hpp"
@@ -13,9 +12,6 @@ namespace comove {
 
 std::uint64_t symbol_key(std::string_view symbol);
 
-/// The hash of one version's returns. Returns of 0 add nothing to it.
-std::uint64_t hash_returns(std::span<const std::int32_t> returns, const Symbols& symbols);
-
 /// The hash of an edge set (graph/edge_set.hpp). It is an exclusive or over the pairs, so a graph's
 /// hash is the exclusive or of the hashes of the flips that made it, in any order, from 0.
 /// Throws Error if the bytes are malformed or name an instrument beyond `symbols`.
@@ -24,6 +20,13 @@ std::uint64_t hash_edge_set(std::string_view bytes, const Symbols& symbols);
 /// The hash of all the edges, from scratch. `symbols` names every vertex.
 std::uint64_t hash_graph(const Graph& graph, const Symbols& symbols);
 
+/// What the hash of `graph` changes by, in an exclusive or, when its slots pass from the holders
+/// `before` to the holders `after`. Both name every vertex.
+std::uint64_t hash_renaming(const Graph& graph, const Symbols& before, const Symbols& after);
+
 std::uint64_t digest(const Window& window, std::uint64_t graph_hash);
+
+/// What Window::id() gives: a hash of all that decides the graph, and of who holds each slot.
+std::uint64_t identify(const Window& window);
 
 }  // namespace comove

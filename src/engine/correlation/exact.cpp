@@ -12,7 +12,7 @@ using Wide = boost::multiprecision::int512_t;
 
 /// The covariance of two series, times the square of the window's length.
 __int128_t scatter(const Window& window, __int128_t products, __int128_t sum_a, __int128_t sum_b) {
-  return window.settings().window() * products - sum_a * sum_b;
+  return window.length() * products - sum_a * sum_b;
 }
 
 __int128_t market_scatter(const Window& window) {
@@ -36,7 +36,9 @@ Wide residual(const Window& window, const Moments& a, const Moments& b, std::int
 
 std::int64_t sum_of_products(const Window& window, Vertex a, Vertex b) {
   std::int64_t sum = 0;
-  for (const SlicePtr& slice : window.slices()) sum += std::int64_t{(*slice)[a]} * (*slice)[b];
+  for (const Place& place : window.places()) {
+    sum += std::int64_t{window.at(place, a)} * window.at(place, b);
+  }
   return sum;
 }
 
@@ -44,7 +46,7 @@ bool reaches_threshold(const Window& window, Vertex a, Vertex b, std::int64_t pr
   const Moments& x = window.moments(a);
   const Moments& y = window.moments(b);
   const Wide shared = residual(window, x, y, products) * 10'000;
-  const std::uint32_t threshold = window.view().threshold_e4();
+  const std::uint32_t threshold = window.threshold_e4();
   return shared > 0 && shared * shared >= residual(window, x, x, x.squares) *
                                               residual(window, y, y, y.squares) *
                                               (threshold * threshold);
@@ -52,7 +54,7 @@ bool reaches_threshold(const Window& window, Vertex a, Vertex b, std::int64_t pr
 
 Loading loading(const Window& window, Vertex v) {
   const Moments& x = window.moments(v);
-  const double length = window.settings().window();
+  const double length = window.length();
   const auto total = static_cast<double>(scatter(window, x.squares, x.sum, x.sum)) / length;
   Loading result{.mean = static_cast<double>(x.sum) / std::sqrt(length)};
   double unexplained = total;

@@ -10,8 +10,8 @@ namespace comove {
 /// The sum over the window of the products of two instruments' returns.
 std::int64_t sum_of_products(const Window& window, Vertex a, Vertex b);
 
-/// Whether the pair's correlation is at least the view's threshold, as real numbers. `products` is
-/// their sum_of_products(), and both have variance.
+/// Whether the pair's correlation is at least the window's threshold, as real numbers. `products`
+/// is their sum_of_products(), and both have variance.
 bool reaches_threshold(const Window& window, Vertex a, Vertex b, std::int64_t products);
 
 /// One instrument's share in its correlations. With `products` as above, a pair's correlation is

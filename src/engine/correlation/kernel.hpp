@@ -7,7 +7,7 @@
 
 #include "graph/stripes.hpp"
 
-/// The vector code behind Stripe, chosen at run time for the processor.
+/// The vector code behind PairSums, chosen at run time for the processor.
 ///
 /// Sums of products are whole numbers below 2^53, so doubles hold them exactly, whatever the order
 /// of the additions and whether or not they are fused. All arrays are aligned for any vector.

@@ -22,8 +22,8 @@ std::optional<double> correlation(const Window& window, Vertex a, Vertex b) {
 }
 
 void GroupStatistics::gather(std::span<const Clique> groups) {
-  const auto slices = window_->slices();
-  const bool plain = window_->view().horizon() == 1;
+  const auto places = window_->places();
+  const bool plain = window_->view().horizon() == 1 && !window_->view().robust();
   std::vector<Vertex> absent;
   for (const Clique& group : groups) {
     std::ranges::copy_if(group, std::back_inserter(absent),
@@ -34,13 +34,13 @@ void GroupStatistics::gather(std::span<const Clique> groups) {
   for (const Vertex v : absent) {
     places_[v] = members_.size();
     Member& member = members_.emplace_back(Member{loading(*window_, v)});
-    member.returns.resize(padded(slices.size()));
-    std::ranges::transform(slices, member.returns.begin(),
-                           [&](const SlicePtr& slice) { return (*slice)[v]; });
+    member.returns.resize(padded(places.size()));
+    std::ranges::transform(places, member.returns.begin(),
+                           [&](const Place& place) { return window_->at(place, v); });
     if (plain) {
       member.step_sum = window_->moments(v).sum;
     } else {
-      for (const SlicePtr& slice : window_->step_slices()) member.step_sum += (*slice)[v];
+      for (const Place& place : places) member.step_sum += window_->step_at(place, v);
     }
   }
 }
@@ -50,7 +50,7 @@ double GroupStatistics::mean_correlation(const Clique& members) {
   gather({&members, 1});
   // The variance of the sum of the standardised members is the sum of all their correlations,
   // each member's own 1 included.
-  std::vector<double> sums(padded(window_->slices().size()));
+  std::vector<double> sums(padded(window_->length()));
   double mean = 0;
   double market = 0;
   double varying = 0;

@@ -2,11 +2,14 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "base/error.hpp"
 #include "base/quote.hpp"
+#include "base/random.hpp"
 #include "correlation/digest.hpp"
 #include "wire/settings.hpp"
+#include "wire/view.hpp"
 
 namespace comove {
 namespace {
@@ -18,28 +21,6 @@ constexpr std::size_t kMaxArrivals = 16;
 /// Far beyond any date, and small enough that no difference of versions overflows.
 constexpr std::int64_t kMaxVersion = std::int64_t{1} << 40;
 
-const SlicePtr& empty_slice() {
-  static const SlicePtr empty = std::make_shared<Slice>();
-  return empty;
-}
-
-SlicePtr make_slice(std::vector<std::int32_t> returns, const Symbols& symbols) {
-  if (std::ranges::all_of(returns, [](std::int32_t x) { return x == 0; })) return empty_slice();
-  auto slice = std::make_shared<Slice>();
-  for (const std::int32_t x : returns) slice->market += x;
-  slice->hash = hash_returns(returns, symbols);
-  slice->returns = std::move(returns);
-  return slice;
-}
-
-/// Whether windows under both settings hold the same numbers.
-bool same_windows(const wire::Settings& a, const wire::Settings& b) {
-  const auto same_series = [](const wire::View& x, const wire::View& y) {
-    return x.horizon() == y.horizon() && x.market_neutral() == y.market_neutral();
-  };
-  return a.window() == b.window() && std::ranges::equal(a.views(), b.views(), same_series);
-}
-
 std::shared_ptr<const wire::Step> without_returns(const wire::Step& step) {
   auto head = std::make_shared<wire::Step>();
   head->set_version(step.version());
@@ -48,35 +29,51 @@ std::shared_ptr<const wire::Step> without_returns(const wire::Step& step) {
   head->set_quiet(step.quiet());
   *head->mutable_missing_lines() = step.missing_lines();
   head->set_sealed_at_ns(step.sealed_at_ns());
+  head->set_instruments(step.has_instruments() ? step.instruments() : step.returns_size());
+  head->set_no_quotes(step.no_quotes());
+  *head->mutable_lines() = step.lines();
+  head->set_in_turn(step.in_turn());
   return head;
+}
+
+/// Whether no price in the step is recent. A step of format 1 shows it only by its quiet bits.
+bool is_all_quiet(const wire::Step& step) {
+  if (step.has_instruments()) return step.no_quotes();
+  int quiet = 0;
+  for (const unsigned char byte : step.quiet()) quiet += std::popcount(byte);
+  return quiet >= step.returns_size();
 }
 
 }  // namespace
 
 void Tape::push(const wire::Step& step) {
   check(step);
-  name_instruments(step);
-  const SlicePtr slice = make_slice({step.returns().begin(), step.returns().end()}, *symbols_);
-
   const bool follows = step_ && step.previous() == step_->version();
-  if (follows) {
-    const std::int64_t empty = (step.version() - step.previous()) / step.settings().step_s() - 1;
-    for (auto left = std::min(empty, std::ssize(slices_)); left > 0; --left) append(empty_slice());
-    append(slice);
-  } else {
-    slices_ = {slice};
+  if (!follows || step.settings().trading_time() != step_->settings().trading_time()) {
+    forget();
+    entries_.push_back({step.settings().trading_time() ? Version{} : to_version(step.previous())});
+    fit_reach(step.settings());
+    unseen_until_ = follows ? Version{} : to_version(step.previous());
+    unseen_ = unseen_until_ == Version{} ? 0 : entries_.size();
   }
-  const bool continues = follows && same_windows(step_->settings(), step.settings());
+  assign_slots(step);
+  SlicePtr slice = make_slice(step);
+  note_arrival(step, !slice->is_zero());
+  take_places(step, std::move(slice));
+  if (to_version(step.reaches_from()) > unseen_until_) unseen_ = 0;
   step_ = without_returns(step);
-  if (!continues) restart_tracks();
+  apply_settings();
 
-  const auto spacing = note_arrival(step, slice != empty_slice());
   windows_.clear();
-  for (Track& track : tracks_) {
-    track.window.step_ = step_;
-    track.window.symbols_ = symbols_;
-    track.window.spacing_ = spacing;
-    windows_.push_back(std::make_shared<Window>(track.window));
+  for (int i = 0; i < step.settings().views_size(); ++i) {
+    const wire::View& definition = step.settings().views(i);
+    View& view = views_.at(definition.name());
+    Window window = make_window(view.recent, i);
+    if (view.earlier) window.earlier_ = std::make_shared<Window>(make_window(*view.earlier, i));
+    window.spacing_ = spacing();
+    window.lines_ = lines_over(reach(definition, step.settings()));
+    window.id_ = identify(window);
+    windows_.push_back(std::make_shared<Window>(std::move(window)));
   }
 }
 
@@ -91,98 +88,209 @@ void Tape::check(const wire::Step& step) const {
   wire::validate(step.settings());
   const std::int64_t version = step.version();
   if (version <= (step_ ? step_->version() : -kMaxVersion) || version >= kMaxVersion ||
-      version % step.settings().step_s() != 0) {
+      version % step.settings().step_s() != 0 || step.previous() <= -kMaxVersion ||
+      step.previous() >= kMaxVersion) {
     throw Error("step {} is out of order, or not a multiple of the step", version);
   }
-  const std::size_t instruments = step.returns_size();
+  const std::size_t slots = step.returns_size();
   const std::size_t known = symbols_->names.size();
-  const std::size_t added = step.new_symbols_size();
-  if (instruments > kMaxInstruments || instruments < std::max(known, added) ||
-      instruments > known + added) {
-    throw Error("step {} has {} returns, for {} known and {} new instruments", version, instruments,
-                known, added);
+  const std::size_t named = step.new_symbols_size();
+  const auto is_slot = [&](const auto& change) { return change.slot() < slots; };
+  if (slots > kMaxInstruments || named > slots || slots > known + named ||
+      !std::ranges::all_of(step.reassigned(), is_slot) ||
+      step.unslotted_symbols_size() != step.unslotted_returns_size()) {
+    throw Error("step {} has {} returns, which do not fit its symbols", version, slots);
   }
   const auto in_range = [](std::int32_t x) { return -kReturnLimit <= x && x <= kReturnLimit; };
-  if (!std::ranges::all_of(step.returns(), in_range)) {
-    throw Error("step {} has a return beyond 10%", version);
+  if (!std::ranges::all_of(step.returns(), in_range) ||
+      !std::ranges::all_of(step.unslotted_returns(), in_range)) {
+    throw Error("step {} has a return beyond the limit", version);
   }
 }
 
-void Tape::name_instruments(const wire::Step& step) {
-  const std::size_t instruments = step.returns_size();
-  if (instruments == symbols_->names.size()) return;
+void Tape::forget() {
+  while (!entries_.empty()) drop_oldest();
+  views_.clear();
+}
+
+void Tape::assign_slots(const wire::Step& step) {
+  const std::size_t slots = step.returns_size();
+  if (slots == symbols_->names.size() && step.new_symbols().empty() && step.reassigned().empty()) {
+    return;
+  }
   auto symbols = std::make_shared<Symbols>(*symbols_);
-  const auto& added = step.new_symbols();
-  for (auto name = added.end() - (instruments - symbols->names.size()); name != added.end();
-       ++name) {
-    symbols->names.push_back(*name);
-    symbols->keys.push_back(symbol_key(*name));
-  }
+  // Columns are let go only at the end, so that none changes hands within one step.
+  std::vector<Column> vacated;
+  const auto assign = [&](Vertex slot, const std::string& name) {
+    if (symbols->names[slot] == name) return;
+    const auto slot_hash = [&] { return mix(symbols->keys[slot] * (2 * slot + 1)); };
+    if (symbols->columns[slot] != kNoColumn) vacated.push_back(symbols->columns[slot]);
+    symbols->hash ^= slot_hash();
+    symbols->names[slot] = name;
+    symbols->keys[slot] = symbol_key(name);
+    symbols->columns[slot] = name.empty() ? kNoColumn : columns_.hold(name);
+    symbols->hash ^= slot_hash();
+  };
+  for (Vertex slot = slots; slot < symbols->names.size(); ++slot) assign(slot, {});
+  symbols->names.resize(slots);
+  symbols->keys.resize(slots);
+  symbols->columns.resize(slots, kNoColumn);
+  Vertex slot = slots - step.new_symbols_size();
+  for (const std::string& name : step.new_symbols()) assign(slot++, name);
+  for (const auto& change : step.reassigned()) assign(change.slot(), change.symbol());
+  for (const Column column : vacated) columns_.release(column);
+
   symbols_ = std::move(symbols);
-  for (Track& track : tracks_) {
-    track.window.moments_.resize(instruments);
-    track.window.moves_.resize(instruments);
-    track.totals.resize(instruments);
+  for (auto& [name, view] : views_) {
+    view.recent.set_symbols(symbols_);
+    if (view.earlier) view.earlier->set_symbols(symbols_);
   }
 }
 
-void Tape::append(SlicePtr slice) {
-  slices_.push_back(std::move(slice));
-  for (Track& track : tracks_) slide(track, slices_.size() - 1);
-  slices_.pop_front();
-}
-
-void Tape::slide(Track& track, std::size_t position) const {
-  const SlicePtr& newest = slices_[position];
-  const std::uint32_t horizon = track.window.view().horizon();
-  if (horizon == 1) return track.window.slide(newest, newest);
-
-  const Slice& expired = position >= horizon ? *slices_[position - horizon] : *empty_slice();
-  std::vector<std::int32_t> returns(track.totals.size());
-  for (Vertex v = 0; v < returns.size(); ++v) {
-    track.totals[v] += (*newest)[v] - expired[v];
-    returns[v] = std::clamp(track.totals[v], -kReturnLimit, kReturnLimit);
+/// Takes a hold on the column of each return that is not 0, which drop_oldest() lets go.
+SlicePtr Tape::make_slice(const wire::Step& step) {
+  std::vector<Column> unslotted;
+  for (const std::string& name : step.unslotted_symbols()) unslotted.push_back(columns_.hold(name));
+  std::vector<std::int32_t> returns(columns_.keys().size());
+  for (int v = 0; v < step.returns_size(); ++v) {
+    returns[index(symbols_->columns[v])] = step.returns(v);
   }
-  track.window.slide(make_slice(std::move(returns), *symbols_), newest);
+  for (int i = 0; i < step.unslotted_returns_size(); ++i) {
+    returns[index(unslotted[i])] = step.unslotted_returns(i);
+  }
+  returns[index(kNoColumn)] = 0;
+  SlicePtr slice = Slice::make(returns, columns_.keys());
+  slice->for_each_move([&](Column column, std::int32_t) { columns_.hold(column); });
+  for (const Column column : unslotted) columns_.release(column);
+  return slice;
 }
 
-void Tape::restart_tracks() {
+/// Gives the step and the empty versions before it their places, if they take any.
+void Tape::take_places(const wire::Step& step, SlicePtr slice) {
+  const Version version = to_version(step.version());
+  const Version previous = to_version(step.previous());
+  const auto stride = wire::step_of(step.settings());
+  const bool trading_time = step.settings().trading_time();
+  if (!trading_time) {
+    const std::int64_t since = previous == Version{} ? INT64_MAX : (version - previous) / stride;
+    for (auto back = std::min(since - 1, std::ssize(entries_)); back > 0; --back) {
+      append(version - back * stride, Slice::zero());
+    }
+  }
+  if (!trading_time || !slice->is_zero()) append(version, std::move(slice));
+  // Late quotes in a step that takes no place belong to an earlier one, so they go with the last.
+  for (const wire::LineReport& line : step.lines()) {
+    if (line.late_quotes() > 0) entries_.back().late_quotes[line.name()] += line.late_quotes();
+  }
+}
+
+void Tape::append(Version version, SlicePtr slice) {
+  entries_.push_back({version, std::move(slice)});
+  ++position_;
+  for (auto& [name, view] : views_) {
+    view.recent.slide(entries_, entries_.size() - 1, columns_.keys());
+    if (view.earlier) view.earlier->slide(entries_, entries_.size() - 1, columns_.keys());
+  }
+  drop_oldest();
+}
+
+void Tape::drop_oldest() {
+  entries_.front().returns->for_each_move(
+      [&](Column column, std::int32_t) { columns_.release(column); });
+  entries_.pop_front();
+  if (unseen_ > 0) --unseen_;
+}
+
+void Tape::fit_reach(const wire::Settings& settings) {
+  const std::size_t places = reach(settings);
+  while (entries_.size() > places) drop_oldest();
+  while (entries_.size() < places) {
+    const Version oldest = entries_.front().version;
+    entries_.push_front({settings.trading_time() ? Version{} : oldest - wire::step_of(settings)});
+    if (unseen_ > 0) ++unseen_;
+  }
+}
+
+/// Makes and drops the views' state, so that it is that of the newest settings.
+void Tape::apply_settings() {
   const wire::Settings& settings = step_->settings();
-  const std::size_t versions = reach(settings);
-  while (slices_.size() > versions) slices_.pop_front();
-  while (slices_.size() < versions) slices_.push_front(empty_slice());
+  fit_reach(settings);
+  std::map<std::string, View> before = std::exchange(views_, {});
+  for (const wire::View& definition : settings.views()) {
+    const Track::Shape shape{.length = window_of(definition, settings),
+                             .horizon = definition.horizon(),
+                             .market_neutral = definition.market_neutral(),
+                             .robust = definition.robust()};
+    auto kept = before.extract(definition.name());
+    View view = kept ? std::move(kept.mapped()) : View{.recent = make_track(shape)};
+    if (view.recent.shape() != shape) view.recent = make_track(shape);
 
-  const std::size_t instruments = symbols_->names.size();
-  tracks_.assign(settings.views_size(), {});
-  for (int view = 0; view < settings.views_size(); ++view) {
-    Track& track = tracks_[view];
-    track.window.step_ = step_;
-    track.window.view_index_ = view;
-    track.window.slices_.assign(settings.window(), empty_slice());
-    track.window.step_slices_ = track.window.slices_;
-    track.window.moments_.resize(instruments);
-    track.window.moves_.resize(instruments);
-    track.totals.resize(instruments);
-    for (std::size_t position = 0; position < versions; ++position) slide(track, position);
+    Track::Shape earlier = shape;
+    earlier.length = settings.window();
+    earlier.lag = shape.length;
+    if (!definition.emerging()) {
+      view.earlier.reset();
+    } else if (!view.earlier || view.earlier->shape() != earlier) {
+      view.earlier = make_track(earlier);
+    }
+    views_.emplace(definition.name(), std::move(view));
   }
 }
 
-std::chrono::seconds Tape::note_arrival(const wire::Step& step, bool moved) {
+Track Tape::make_track(const Track::Shape& shape) const {
+  Track track(shape);
+  track.set_symbols(symbols_);
+  for (std::size_t at = 0; at < entries_.size(); ++at) track.slide(entries_, at, columns_.keys());
+  return track;
+}
+
+Window Tape::make_window(Track& track, int view_index) const {
+  const wire::Settings& settings = step_->settings();
+  const wire::View& definition = settings.views(view_index);
+  const bool is_earlier = track.shape().lag > 0;
+  Window window = track.window();
+  window.step_ = step_;
+  window.view_index_ = view_index;
+  window.position_ = position_;
+  window.moves_needed_ = is_earlier ? settings.min_moves() : moves_needed(definition, settings);
+  window.threshold_e4_ = is_earlier ? wire::kEarlierThresholdE4 : definition.threshold_e4();
+  return window;
+}
+
+std::vector<wire::LineReport> Tape::lines_over(std::size_t places) const {
+  std::map<std::string, wire::LineReport> by_name;
+  for (const wire::LineReport& line : step_->lines()) {
+    (by_name[line.name()] = line).clear_late_quotes();
+  }
+  for (auto entry = entries_.end() - places; entry != entries_.end(); ++entry) {
+    for (const auto& [name, late] : entry->late_quotes) {
+      wire::LineReport& line = by_name[name];
+      line.set_name(name);
+      line.set_late_quotes(line.late_quotes() + late);
+    }
+  }
+  std::vector<wire::LineReport> lines;
+  lines.reserve(by_name.size());
+  for (auto& [name, line] : by_name) lines.push_back(std::move(line));
+  return lines;
+}
+
+void Tape::note_arrival(const wire::Step& step, bool moved) {
   // Prices further apart than max_gap give no returns, so they show only as the end of a silence.
   const std::int64_t max_gap_s = std::int64_t{step.settings().max_gap()} * step.settings().step_s();
   const bool was_silent = all_quiet_ || step.previous() <= step.version() - max_gap_s;
-  int quiet = 0;
-  for (const unsigned char byte : step.quiet()) quiet += std::popcount(byte);
-  all_quiet_ = quiet >= step.returns_size();
+  all_quiet_ = is_all_quiet(step);
   if (moved || (was_silent && !all_quiet_)) arrivals_.push_back(to_version(step.version()));
   if (arrivals_.size() > kMaxArrivals) arrivals_.pop_front();
+}
 
+std::chrono::seconds Tape::spacing() const {
   if (arrivals_.size() < kMinArrivals) return 0s;
-  auto spacing = std::chrono::seconds::max();
+  auto least = std::chrono::seconds::max();
   for (std::size_t i = 1; i < arrivals_.size(); ++i) {
-    spacing = std::min(spacing, arrivals_[i] - arrivals_[i - 1]);
+    least = std::min(least, arrivals_[i] - arrivals_[i - 1]);
   }
-  return spacing;
+  return least;
 }
 
 }  // namespace comove

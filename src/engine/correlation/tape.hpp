@@ -1,24 +1,29 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
+#include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
+#include "correlation/columns.hpp"
+#include "correlation/track.hpp"
 #include "correlation/window.hpp"
 
 namespace comove {
 
-/// Turns the chain of steps into a Window for every view.
+/// Turns the chain of steps into a Window for every view in force.
 ///
-/// It remembers wire::reach() versions and no more, so when new settings reach further back, what
+/// It remembers wire::reach() places and no more, so when new settings reach further back, what
 /// lies beyond the old reach counts as 0. Hence a tape that was fed only the steps within a
 /// version's reach gives the same windows for it as one that was fed them all.
 class Tape {
  public:
   /// Takes a later step. If it does not follow the last one, the earlier returns are forgotten.
-  /// The first step, and one after such a break, must name every instrument not yet named.
+  /// The first step, and one after such a break, must name the holder of every slot.
   /// Throws Error, and changes nothing, if the step is malformed.
   void push(const wire::Step& step);
 
@@ -28,26 +33,42 @@ class Tape {
   /// Null if the last step has no such view.
   WindowPtr window(std::string_view view) const;
 
+  /// Whether it has been given every step that those windows depend on.
+  bool is_whole() const { return step_ && unseen_ == 0; }
+
  private:
-  /// A view's window under construction.
-  struct Track {
-    Window window;
-    /// Each instrument's returns over the horizon, before the clamp.
-    std::vector<std::int32_t> totals;
+  /// The state of one view, which lives as long as the view is in force.
+  struct View {
+    Track recent;
+    std::optional<Track> earlier;
   };
 
   void check(const wire::Step& step) const;
-  void name_instruments(const wire::Step& step);
-  void append(SlicePtr slice);
-  void slide(Track& track, std::size_t position) const;
-  void restart_tracks();
-  std::chrono::seconds note_arrival(const wire::Step& step, bool moved);
+  void forget();
+  void assign_slots(const wire::Step& step);
+  SlicePtr make_slice(const wire::Step& step);
+  void take_places(const wire::Step& step, SlicePtr slice);
+  void append(Version version, SlicePtr slice);
+  void drop_oldest();
+  void fit_reach(const wire::Settings& settings);
+  void apply_settings();
+  Track make_track(const Track::Shape& shape) const;
+  Window make_window(Track& track, int view_index) const;
+  std::vector<wire::LineReport> lines_over(std::size_t places) const;
+  void note_arrival(const wire::Step& step, bool moved);
+  std::chrono::seconds spacing() const;
 
   std::shared_ptr<const wire::Step> step_;
+  Columns columns_;
   std::shared_ptr<const Symbols> symbols_ = std::make_shared<Symbols>();
-  /// One-step returns, oldest first: reach() of them.
-  std::deque<SlicePtr> slices_;
-  std::vector<Track> tracks_;
+  /// Oldest first: wire::reach() of them.
+  std::deque<TapeEntry> entries_;
+  std::uint64_t position_ = 0;
+  /// How many of the oldest entries stand in for versions before the first step that it was given.
+  std::size_t unseen_ = 0;
+  /// The newest of those versions.
+  Version unseen_until_;
+  std::map<std::string, View> views_;
   std::vector<WindowPtr> windows_;
   /// The last few versions at which prices arrived.
   std::deque<Version> arrivals_;

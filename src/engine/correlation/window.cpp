@@ -14,8 +14,11 @@ bool Window::quiet(Vertex v) const {
 }
 
 bool Window::warming_up() const {
-  const auto moved = [](const SlicePtr& slice) { return !slice->returns.empty(); };
-  return std::ranges::count_if(step_slices_, moved) * 10 < std::ssize(step_slices_) * 9;
+  const auto is_thin = [](const Window& window) {
+    const auto moved = [](const Place& place) { return !place.step_returns->is_zero(); };
+    return std::ranges::count_if(window.places_, moved) * 10 < std::ssize(window.places_) * 9;
+  };
+  return is_thin(*this) || (earlier_ && is_thin(*earlier_));
 }
 
 std::string Window::notice() const {
@@ -24,30 +27,6 @@ std::string Window::notice() const {
       "prices arrive at most every {0} s, which cannot fill a window at a step of {1} s; "
       "use a step of {0} s",
       spacing_.count(), settings().step_s());
-}
-
-void Window::slide(SlicePtr slice, SlicePtr step_slice) {
-  accumulate(*slices_.front(), *step_slices_.front(), -1);
-  accumulate(*slice, *step_slice, 1);
-  std::shift_left(slices_.begin(), slices_.end(), 1);
-  std::shift_left(step_slices_.begin(), step_slices_.end(), 1);
-  slices_.back() = std::move(slice);
-  step_slices_.back() = std::move(step_slice);
-}
-
-void Window::accumulate(const Slice& slice, const Slice& step_slice, int sign) {
-  const std::int64_t market = view().market_neutral() ? slice.market : 0;
-  market_.sum += sign * market;
-  market_.squares += static_cast<__int128_t>(sign * market) * market;
-  for (std::size_t v = 0; v < slice.returns.size(); ++v) {
-    const std::int64_t x = slice.returns[v];
-    moments_[v].sum += sign * x;
-    moments_[v].squares += sign * x * x;
-    moments_[v].with_market += sign * x * market;  // Below 2^20 * 2^36.
-  }
-  for (std::size_t v = 0; v < step_slice.returns.size(); ++v) {
-    moves_[v] += step_slice.returns[v] != 0 ? sign : 0;
-  }
 }
 
 }  // namespace comove

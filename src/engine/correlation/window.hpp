@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -8,30 +9,21 @@
 
 #include "base/time.hpp"
 #include "comove/step.pb.h"
+#include "correlation/slice.hpp"
 #include "graph/graph.hpp"
 
 namespace comove {
 
-/// The bound on a return, over one step or several: 10%, in units of 10^-7.
-inline constexpr std::int32_t kReturnLimit = 1'000'000;
-
-/// The instruments' names, and the numbers that stand for them in digests.
+/// Who holds each slot at one version. A slot is a vertex of the graph.
 struct Symbols {
+  /// Empty for a vacant slot.
   std::vector<std::string> names;
+  /// The numbers that stand for the names in digests. 0 for a vacant slot.
   std::vector<std::uint64_t> keys;
-};
-
-/// Every instrument's return at one version.
-struct Slice {
-  /// Instruments beyond the end have a return of 0. Empty if all do.
-  std::vector<std::int32_t> returns;
-  /// The sum of the returns.
-  std::int64_t market = 0;
+  std::vector<Column> columns;
+  /// Of all the slots with their holders.
   std::uint64_t hash = 0;
-
-  std::int32_t operator[](Vertex v) const { return v < returns.size() ? returns[v] : 0; }
 };
-using SlicePtr = std::shared_ptr<const Slice>;
 
 /// Exact sums over the window of one series x.
 struct Moments {
@@ -47,58 +39,108 @@ struct MarketMoments {
   __int128_t squares = 0;
 };
 
+/// One version's place in a window.
+struct Place {
+  /// 0 for a place before the data began, in trading time.
+  Version version;
+  /// The returns over the view's horizon, and over one step.
+  SlicePtr returns = Slice::zero();
+  SlicePtr step_returns = Slice::zero();
+  /// The market's return. 0 unless the view is market-neutral.
+  std::int64_t market = 0;
+};
+
+class Window;
+using WindowPtr = std::shared_ptr<const Window>;
+
 /// One view's window at one version. It never changes once Tape has made it, so it may be kept
 /// while later steps arrive, and read on any thread. Neighbours share their slices.
 class Window {
  public:
-  /// The step that closed the window, without its returns and new symbols.
+  /// The step that closed the window, without its returns and symbols.
   const wire::Step& step() const { return *step_; }
   Version version() const { return to_version(step_->version()); }
   const wire::Settings& settings() const { return step_->settings(); }
   const wire::View& view() const { return settings().views(view_index_); }
 
-  Vertex instruments() const { return moments_.size(); }
+  /// Equal on two nodes only if their windows give the same graph on the same vertices.
+  std::uint64_t id() const { return id_; }
+
+  /// The number of slots, vacant ones included.
+  Vertex instruments() const { return series_.size(); }
   const Symbols& symbols() const { return *symbols_; }
+
+  /// Oldest first.
+  std::span<const Place> places() const { return places_; }
+  std::uint32_t length() const { return places_.size(); }
+
+  /// How many places its tape had been given when it made this window.
+  std::uint64_t position() const { return position_; }
+
+  /// The instrument's return in this view at one of this window's places.
+  std::int32_t at(const Place& place, Vertex v) const {
+    const std::int32_t cap = series_[v].cap;
+    return std::clamp((*place.returns)[symbols_->columns[v]], -cap, cap);
+  }
+
+  /// Its one-step return there, never capped.
+  std::int32_t step_at(const Place& place, Vertex v) const {
+    return (*place.step_returns)[symbols_->columns[v]];
+  }
+
+  /// The bound on the size of at(). Below kReturnLimit only in a robust view.
+  std::int32_t cap(Vertex v) const { return series_[v].cap; }
+  const Moments& moments(Vertex v) const { return series_[v].moments; }
+  const MarketMoments& market() const { return market_; }
+
+  /// How many of the instrument's one-step returns are not 0.
+  std::uint32_t moves(Vertex v) const { return series_[v].moves; }
+
+  /// Whether it has moved often enough in this window to have edges.
+  bool moves_enough(Vertex v) const { return moves(v) >= moves_needed_; }
+
+  /// The least correlation that links a pair in this window.
+  std::uint32_t threshold_e4() const { return threshold_e4_; }
+
+  /// In an emerging view, the long window that ends where this one starts, and otherwise null.
+  const WindowPtr& earlier() const { return earlier_; }
 
   /// Whether `v` had no usable quote in the last max_gap steps.
   bool quiet(Vertex v) const;
 
-  /// Whether under 90% of the window's steps hold a price move.
+  /// Whether under 90% of the places, here or in earlier(), hold a price move.
   bool warming_up() const;
 
   /// Advice for the user if the data is too sparse for the step, and otherwise empty.
   std::string notice() const;
 
-  /// The returns over the view's horizon, oldest first: settings().window() slices.
-  std::span<const SlicePtr> slices() const { return slices_; }
-
-  /// The one-step returns of the same versions.
-  std::span<const SlicePtr> step_slices() const { return step_slices_; }
-
-  const Moments& moments(Vertex v) const { return moments_[v]; }
-  const MarketMoments& market() const { return market_; }
-
-  /// How many of the instrument's one-step returns are not 0.
-  std::uint32_t moves(Vertex v) const { return moves_[v]; }
+  /// The step's lines, each with the late quotes that affect this window.
+  std::span<const wire::LineReport> lines() const { return lines_; }
 
  private:
   friend class Tape;
+  friend class Track;
 
-  /// Drops the oldest version and appends one.
-  void slide(SlicePtr slice, SlicePtr step_slice);
-  void accumulate(const Slice& slice, const Slice& step_slice, int sign);
+  struct Series {
+    Moments moments;
+    std::uint32_t moves = 0;
+    std::int32_t cap = kReturnLimit;
+  };
 
   std::shared_ptr<const wire::Step> step_;
   int view_index_ = 0;
+  std::uint64_t id_ = 0;
   std::shared_ptr<const Symbols> symbols_;
-  std::vector<SlicePtr> slices_;
-  std::vector<SlicePtr> step_slices_;
-  std::vector<Moments> moments_;
-  std::vector<std::uint32_t> moves_;
+  std::vector<Place> places_;
+  std::uint64_t position_ = 0;
+  std::vector<Series> series_;
   MarketMoments market_;
+  std::uint32_t moves_needed_ = 1;
+  std::uint32_t threshold_e4_ = 0;
+  WindowPtr earlier_;
   /// The least time between recent arrivals of prices, or 0 if too few have been seen.
   std::chrono::seconds spacing_{};
+  std::vector<wire::LineReport> lines_;
 };
-using WindowPtr = std::shared_ptr<const Window>;
 
 }  // namespace comove

@@ -1,1 +1,1 @@
-comove_library(groups PUBLIC comove::correlation comove::search comove::wire)
+comove_library(groups PUBLIC comove::search comove::wire)

@@ -69,10 +69,6 @@ std::vector<Claim> claims_on(std::vector<Elder>& elders, const wire::Result& res
 
 void name_groups(wire::Result& result, const wire::Result& previous) {
   result.set_follows(previous.version());
-  if (result.empty_until() <= previous.version()) {
-    result.clear_empty_after();
-    result.clear_empty_until();
-  }
 
   std::vector<Elder> elders = elders_of(previous, result.version() - kLapseSteps * result.step_s());
   for (wire::Group& group : *result.mutable_groups()) group.clear_id();

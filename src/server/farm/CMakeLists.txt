@@ -1,1 +1,1 @@
-comove_library(farm PUBLIC comove::cluster comove::groups)
+comove_library(farm PUBLIC comove::cluster comove::round)

@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "farm/messages.hpp"
 #include "graph/edge_set.hpp"
+#include "round/graph_copy.hpp"
 
 namespace comove {
 
@@ -15,8 +16,8 @@ void Assembly::add(wire::StripeUpdate update) {
     throw Error("an update is for stripe {}, but the cluster file has {}", update.stripe(), count);
   }
   Updates& updates = stripes_[update.stripe()];
-  const std::pair key{update.version(), update.base()};
-  if (update.version() <= version_ || updates.contains(key)) return;
+  const std::pair key{GraphName::of(update), GraphName::base_of(update)};
+  if (key.first.version <= version() || updates.contains(key)) return;
   check_edge_set(update.flips(), update.instruments(), {update.stripe(), count});
   updates.emplace(key, std::move(update));
 
@@ -28,61 +29,51 @@ void Assembly::add(wire::StripeUpdate update) {
   }
 }
 
-bool Assembly::reaches(std::uint32_t stripe, Version version) const {
-  return count(version) <= version_ || routes(stripes_[stripe]).contains(count(version));
+bool Assembly::reaches(std::uint32_t stripe, GraphName graph) const {
+  return graph.version <= version() || routes(stripes_[stripe]).contains(graph);
 }
 
-std::vector<Version> Assembly::complete() const {
-  std::map<std::int64_t, std::size_t> stripes_reaching;
+std::vector<GraphName> Assembly::complete() const {
+  std::map<GraphName, std::size_t> stripes_reaching;
   for (const Updates& updates : stripes_) {
     if (updates.empty()) return {};
     for (const auto& route : routes(updates)) ++stripes_reaching[route.first];
   }
-  std::vector<Version> versions;
-  for (const auto& [version, stripes] : stripes_reaching) {
-    if (stripes == stripes_.size()) versions.push_back(to_version(version));
+  std::vector<GraphName> graphs;
+  for (const auto& [graph, stripes] : stripes_reaching) {
+    if (stripes == stripes_.size()) graphs.push_back(graph);
   }
-  return versions;
+  return graphs;
 }
 
-wire::GraphUpdate Assembly::take(Version version) {
+wire::GraphUpdate Assembly::take(GraphName graph) {
   wire::GraphUpdate whole;
-  whole.set_version(count(version));
   for (Updates& updates : stripes_) {
     const auto route_to = routes(updates);
-    invariant(route_to.contains(count(version)), "only a complete version is taken");
+    invariant(route_to.contains(graph), "only a complete graph is taken");
     std::vector<wire::StripeUpdate*> legs;
-    for (std::int64_t at = count(version); at > version_; at = legs.back()->base()) {
+    for (GraphName at = graph; at.version > version(); at = route_to.at(at).base) {
       legs.push_back(&updates.at({at, route_to.at(at).base}));
     }
-    whole.set_view(legs.front()->view());
-    whole.set_groups(legs.front()->groups());
-    whole.set_min_size(legs.front()->min_size());
-    whole.set_base(std::max(whole.base(), legs.back()->base()));
-    for (auto leg = legs.rbegin(); leg != legs.rend(); ++leg) {
-      whole.set_instruments(std::max(whole.instruments(), (*leg)->instruments()));
-      wire::GraphUpdate::Part& part = *whole.add_parts();
-      part.set_stripe((*leg)->stripe());
-      part.set_replaces((*leg)->base() == 0);
-      part.set_flips(std::move(*(*leg)->mutable_flips()));
-    }
-    std::erase_if(updates, [&](const auto& entry) { return entry.first.first <= count(version); });
+    for (auto leg = legs.rbegin(); leg != legs.rend(); ++leg) add_part(whole, std::move(**leg));
+    std::erase_if(updates,
+                  [&](const auto& entry) { return entry.first.first.version <= graph.version; });
   }
-  version_ = count(version);
+  taken_ = graph;
   return whole;
 }
 
-std::map<std::int64_t, Assembly::Route> Assembly::routes(const Updates& updates) const {
-  std::map<std::int64_t, Route> found;
+std::map<GraphName, Assembly::Route> Assembly::routes(const Updates& updates) const {
+  std::map<GraphName, Route> found;
   for (const auto& [key, update] : updates) {
-    const auto [version, base] = key;
+    const auto [graph, base] = key;
     Route route{base, update.flips().size()};
-    if (base != 0 && base != version_) {
+    if (base != GraphName{} && base != taken_) {
       const auto earlier = found.find(base);
       if (earlier == found.end()) continue;
       route.bytes += earlier->second.bytes;
     }
-    Route& best = found.try_emplace(version, route).first->second;
+    Route& best = found.try_emplace(graph, route).first->second;
     if (route.bytes < best.bytes) best = route;
   }
   return found;

@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "farm/graph_copy.hpp"
 #include "groups/pool.hpp"
+#include "round/graph_copy.hpp"
 #include "runtime/env.hpp"
 
 namespace comove {

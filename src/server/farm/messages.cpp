@@ -1,5 +1,6 @@
 #include "farm/messages.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/error.hpp"
@@ -19,6 +20,10 @@ void check_shared_fields(const Update& update) {
   if (!wire::is_name(update.view())) throw Error("an update's view is not a valid name");
   if (update.base() < 0 || update.version() <= update.base()) {
     throw Error("an update to version {} cannot start from {}", update.version(), update.base());
+  }
+  if (update.views_size() > wire::kMaxViews ||
+      std::ranges::find(update.views(), update.view()) == update.views().end()) {
+    throw Error("an update's view is not among at most {} in force", wire::kMaxViews);
   }
   if (update.instruments() > kMaxInstruments) {
     throw Error("an update has {} instruments; the most is {}", update.instruments(),

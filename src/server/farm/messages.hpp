@@ -8,6 +8,7 @@
 
 #include "base/time.hpp"
 #include "groups/rules.hpp"
+#include "round/view_table.hpp"
 #include "wire/frame.hpp"
 
 namespace comove {
@@ -29,6 +30,18 @@ wire::Frame published_frame(wire::Cliques cliques, Instant now);
 wire::Frame snapshot_request_frame(const std::string& view);
 /// `update` is as it was afterwards, but for its start.
 wire::Frame update_frame(wire::GraphUpdate& update, Instant started_at, Instant now);
+
+/// Destroys what a relay or a searcher holds that does not carry over to `update`: the views that
+/// have left the settings, a view whose graph has shrunk, and everything if time has gone back.
+template <typename View>
+void drop_outdated(ViewTable<View>& views, const wire::GraphUpdate& update) {
+  const Version version = to_version(update.version());
+  if (const View* view = views.find(update.view()); view != nullptr && update.base() == 0) {
+    if (version <= view->version()) return views.clear();
+    if (update.instruments() < view->copy.graph().size()) views.erase(update.view());
+  }
+  if (version >= views.newest()) views.keep_only(update.views());
+}
 
 /// Throws Error unless the fields that the two kinds of update share are in range.
 void check_update(const wire::StripeUpdate& update);

@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "farm/messages.hpp"
+#include "wire/settings.hpp"
 
 namespace comove {
 namespace {
@@ -24,6 +25,7 @@ StripeFeed::StripeFeed(Env& env, const Cluster& cluster, const NodeSpec& self,
         .on_message = [this, copy](wire::Message& message) { receive(copy, message); },
         .on_close =
             [this, copy](std::string_view) {
+              copies_[copy].newest = {};
               for (auto& entry : views_) entry.second.copies.erase(copy);
             },
     };
@@ -32,20 +34,23 @@ StripeFeed::StripeFeed(Env& env, const Cluster& cluster, const NodeSpec& self,
   }
 }
 
-std::vector<Version> StripeFeed::complete(const std::string& view) {
+std::vector<GraphName> StripeFeed::complete(const std::string& view) {
   const View* found = views_.find(view);
-  return found != nullptr ? found->assembly.complete() : std::vector<Version>{};
+  return found != nullptr ? found->assembly.complete() : std::vector<GraphName>{};
 }
 
-wire::GraphUpdate StripeFeed::take(const std::string& view, Version version) {
+wire::GraphUpdate StripeFeed::take(const std::string& view, GraphName graph) {
   View& found = *views_.find(view);
-  wire::GraphUpdate update = found.assembly.take(version);
+  wire::GraphUpdate update = found.assembly.take(graph);
   ask_for_snapshots(view, found);
   return update;
 }
 
 void StripeFeed::restart(const std::string& view) {
-  if (View* found = views_.find(view)) found->assembly = Assembly(stripes_);
+  View* found = views_.find(view);
+  if (found == nullptr) return;
+  found->assembly = Assembly(stripes_);
+  ask_for_snapshots(view, *found);
 }
 
 bool StripeFeed::is_connected() const {
@@ -65,11 +70,21 @@ void StripeFeed::receive(std::size_t copy, wire::Message& message) {
                 copies_[copy].stripe, update.stripe());
   }
   const std::string name = update.view();
+  const GraphName graph = GraphName::of(update);
+  copies_[copy].newest = std::max(copies_[copy].newest, graph.version);
+  if (graph.version == std::ranges::max_element(copies_, {}, &Copy::newest)->newest) {
+    views_.keep_only(update.views());
+  } else if (views_.find(name) == nullptr && views_.size() >= wire::kMaxViews) {
+    return;
+  }
   View& view = views_.find_or_add(name, stripes_);
   Progress& progress = view.copies[copy];
-  progress.newest = to_version(update.version());
+  progress.newest = graph;
   if (update.base() == 0) progress.asked_at.reset();
-  view.newest = std::max(view.newest, progress.newest);
+  const auto is_behind = [&](const auto& entry) {
+    return entry.second.newest.version < view.assembly.version();
+  };
+  if (std::ranges::all_of(view.copies, is_behind)) view.assembly = Assembly(stripes_);
   view.assembly.add(std::move(update));
   ask_for_snapshots(name, view);
   on_change_(name);

@@ -10,7 +10,7 @@
 
 #include "cluster/cluster.hpp"
 #include "farm/assembly.hpp"
-#include "farm/view_table.hpp"
+#include "round/view_table.hpp"
 #include "runtime/dialer.hpp"
 #include "runtime/env.hpp"
 
@@ -18,6 +18,9 @@ namespace comove {
 
 /// A judge's or root relay's links to every correlator. It takes each stripe from whichever copy is
 /// first, and asks a copy for a snapshot when that copy is at a version which it cannot reach.
+///
+/// It reads no log. The views in force are those that the foremost copy names, and a view that is
+/// ahead of every copy starts again, because the log has then lost what it was built from.
 class StripeFeed {
  public:
   /// `on_change` is told the view whose complete() may have grown.
@@ -25,8 +28,8 @@ class StripeFeed {
              std::function<void(const std::string& view)> on_change);
 
   /// As Assembly's.
-  std::vector<Version> complete(const std::string& view);
-  wire::GraphUpdate take(const std::string& view, Version version);
+  std::vector<GraphName> complete(const std::string& view);
+  wire::GraphUpdate take(const std::string& view, GraphName graph);
 
   /// Starts the view again from snapshots, for a caller that has lost its graph.
   void restart(const std::string& view);
@@ -38,18 +41,18 @@ class StripeFeed {
   struct Copy {
     std::uint32_t stripe = 0;
     std::unique_ptr<Dialer> dialer;
+    /// Its newest version in any view, since its link opened.
+    Version newest;
   };
   /// What is known of one copy in one view, since its link opened.
   struct Progress {
-    Version newest;
+    GraphName newest;
     std::optional<Instant> asked_at;
   };
   struct View {
     explicit View(std::uint32_t stripes) : assembly(stripes) {}
-    Version version() const { return newest; }
 
     Assembly assembly;
-    Version newest;
     std::map<std::size_t, Progress> copies;
   };
 

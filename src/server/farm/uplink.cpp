@@ -7,6 +7,11 @@
 #include "farm/tree.hpp"
 
 namespace comove {
+namespace {
+
+constexpr Duration kLongestLag = 2s;
+
+}  // namespace
 
 Uplink::Uplink(Env& env, const Cluster& cluster, const NodeSpec& self, Handlers handlers)
     : env_(env),
@@ -59,9 +64,13 @@ void Uplink::receive(Dialer& from, ParentClock& clock, wire::FarmMessage& messag
   if (!message.has_graph_update()) throw Error("expected a graph or its published groups");
   wire::GraphUpdate& update = *message.mutable_graph_update();
   check_update(update);
-  const std::int64_t held = count(handlers_.version_held(update.view()));
-  if (update.version() <= held) return;
-  if (update.base() == 0 || update.base() == held) {
+  const GraphName held = handlers_.graph_held(update.view());
+  const GraphName offered = GraphName::of(update);
+  if (offered == held) return;
+  // A new parent may be a moment behind the last one.
+  if (offered.version <= held.version && now - last_update_at_ < kLongestLag) return;
+  if (update.base() == 0 || GraphName::base_of(update) == held) {
+    last_update_at_ = now;
     return handlers_.on_update(update, clock.translate(update.started_ns(), now));
   }
   from.send(snapshot_request_frame(update.view()));

@@ -7,6 +7,7 @@
 
 #include "cluster/cluster.hpp"
 #include "farm/schedule.hpp"
+#include "round/graph_name.hpp"
 #include "runtime/dialer.hpp"
 #include "runtime/env.hpp"
 
@@ -17,9 +18,10 @@ namespace comove {
 class Uplink {
  public:
   struct Handlers {
-    /// The version of the view's graph that the node holds, or 0.
-    std::function<Version(const std::string& view)> version_held;
-    /// A newer version, as a snapshot or based on the one held, and when its round started.
+    /// The view's graph that the node holds, with a version of 0 if there is none.
+    std::function<GraphName(const std::string& view)> graph_held;
+    /// A snapshot or an update of the graph held, and when its round started. It is of a newer
+    /// version, unless the parent has stayed behind for so long that the log must have gone back.
     std::function<void(wire::GraphUpdate&, Instant started_at)> on_update;
     std::function<void(wire::Cliques&)> on_published;
   };
@@ -45,6 +47,7 @@ class Uplink {
   std::vector<Address> foster_addresses_;
   ParentClock home_clock_;
   ParentClock foster_clock_;
+  Instant last_update_at_;
   std::unique_ptr<Dialer> home_;
   std::unique_ptr<Dialer> foster_;
 };

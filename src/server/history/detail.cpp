@@ -70,7 +70,7 @@ std::string path_json(const Window& window, Vertex member, std::span<const std::
   std::size_t step = 0;
   return json_array(points, [&](std::size_t point) {
     for (; step < point; ++step) {
-      total += (*window.step_slices()[step])[member];
+      total += window.step_at(window.places()[step], member);
     }
     return rounded(static_cast<double>(total) / kUnitsPerBp, 2);
   });
@@ -80,7 +80,7 @@ std::string path_json(const Window& window, Vertex member, std::span<const std::
 
 std::string detail_json(const Window& window, const wire::Group& group, std::size_t limit) {
   const std::vector<Vertex> shown = shown_members(window, group, limit);
-  const std::size_t steps = window.step_slices().size();
+  const std::size_t steps = window.length();
   const std::vector<std::size_t> points = path_points(steps);
   const auto name = [&](Vertex member) { return json_string(window.symbols().names[member]); };
   const auto time = [&](std::size_t point) {

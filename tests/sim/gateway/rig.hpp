@@ -72,7 +72,8 @@ struct Watcher {
     if (!steps.empty()) {
       EXPECT_EQ(step.previous(), steps.back().version());
     }
-    EXPECT_EQ(std::ssize(follower.symbols()), step.returns_size());
+    EXPECT_LE(step.returns_size(),
+              (steps.empty() ? 0 : steps.back().returns_size()) + step.new_symbols_size());
     EXPECT_GE(world.true_time(), to_version(step.version()));
     steps.push_back(step);
     worst_delay = std::max(worst_delay, world.true_time() - to_version(step.version()));

@@ -1,1 +1,1 @@
-comove_test(correlation comove::correlation Boost::headers)
+comove_test(correlation comove::round Boost::headers)

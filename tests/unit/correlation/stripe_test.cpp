@@ -25,10 +25,10 @@ class Engine {
     const WindowPtr window = tape_.windows().front();
     graph_.grow(window->instruments());
     for (std::uint32_t i = 0; i < stripes_.size(); ++i) {
-      const std::string flips = stripes_[i].advance(window);
+      const std::string flips = stripes_[i].advance(window).flips();
       apply_edge_set(flips, graph_);
       hash_ ^= hash_edge_set(flips, window->symbols());
-      EXPECT_EQ(stripes_[i].snapshot(), encode_edges(graph_, StripeId(i, stripes_.size())));
+      EXPECT_EQ(stripes_[i].snapshot().flips(), encode_edges(graph_, StripeId(i, stripes_.size())));
     }
     EXPECT_EQ(hash_, hash_graph(graph_, window->symbols()));
     return to_pairs(encode_edges(graph_));

@@ -13,7 +13,7 @@ namespace comove::test {
 namespace {
 
 std::uint64_t digest_of(const WindowPtr& window) {
-  return digest(*window, hash_edge_set(Stripe().advance(window), window->symbols()));
+  return digest(*window, hash_edge_set(Stripe().advance(window).flips(), window->symbols()));
 }
 
 void change_at_random(wire::Settings& settings, Random& random) {
@@ -121,7 +121,8 @@ TEST(Tape, RefusesMalformedStepsAndCarriesOn) {
   };
   refuses([](wire::Step& step) { step.set_version(1); });
   refuses([](wire::Step& step) { step.add_returns(0); });
-  refuses([](wire::Step& step) { step.mutable_returns()->RemoveLast(); });
+  refuses([](wire::Step& step) { step.add_reassigned()->set_slot(2); });
+  refuses([](wire::Step& step) { step.add_unslotted_symbols("X"); });
   refuses([](wire::Step& step) { step.set_returns(0, kReturnLimit + 1); });
   refuses([](wire::Step& step) { step.mutable_settings()->set_window(0); });
   tape.push(good);

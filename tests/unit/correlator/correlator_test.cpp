@@ -111,7 +111,7 @@ class Caller {
       if (step.version() <= update.version()) tape.push(step);
     }
     EXPECT_EQ(update.stripe(), id_.index);
-    EXPECT_EQ(encode_edges(graph), Stripe(id_).advance(tape.window(update.view())));
+    EXPECT_EQ(encode_edges(graph), Stripe(id_).advance(tape.window(update.view())).flips());
   }
 
   const Steps& steps_;

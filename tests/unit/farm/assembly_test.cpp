@@ -4,7 +4,7 @@
 
 #include "base/error.hpp"
 #include "correlation/digest.hpp"
-#include "farm/graph_copy.hpp"
+#include "round/graph_copy.hpp"
 #include "unit/farm/history.hpp"
 
 namespace comove::testing {
@@ -12,6 +12,8 @@ namespace {
 
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
+
+GraphName named(std::int64_t version) { return {to_version(version)}; }
 
 Symbols symbols_for(const Graph& graph) {
   Symbols symbols;
@@ -29,17 +31,17 @@ TEST(Assembly, CompletesOnlyVersionsAtWhichAllStripesAgree) {
   assembly.add(history.update(1, 0, 2));
   EXPECT_THAT(assembly.complete(), IsEmpty());
   assembly.add(history.update(1, 2, 3));
-  EXPECT_THAT(assembly.complete(), ElementsAre(to_version(3)));
+  EXPECT_THAT(assembly.complete(), ElementsAre(named(3)));
 }
 
 TEST(Assembly, JoinsTheUpdatesOfDifferentCopiesInAnyOrder) {
   const History history(1, 1, 5);
   Assembly assembly(1);
   assembly.add(history.update(0, 2, 4));
-  EXPECT_FALSE(assembly.reaches(0, to_version(4)));
+  EXPECT_FALSE(assembly.reaches(0, named(4)));
   assembly.add(history.update(0, 0, 1));
   assembly.add(history.update(0, 1, 2));
-  EXPECT_THAT(assembly.complete(), ElementsAre(to_version(1), to_version(2), to_version(4)));
+  EXPECT_THAT(assembly.complete(), ElementsAre(named(1), named(2), named(4)));
 }
 
 TEST(Assembly, DropsTheOldestUpdatesOfAStripeThatIsFarAhead) {
@@ -47,9 +49,9 @@ TEST(Assembly, DropsTheOldestUpdatesOfAStripeThatIsFarAhead) {
   Assembly assembly(2);
   for (std::size_t v = 1; v <= Assembly::kMaxUpdates; ++v)
     assembly.add(history.update(0, v - 1, v));
-  EXPECT_TRUE(assembly.reaches(0, to_version(Assembly::kMaxUpdates)));
+  EXPECT_TRUE(assembly.reaches(0, named(Assembly::kMaxUpdates)));
   assembly.add(history.update(0, Assembly::kMaxUpdates, Assembly::kMaxUpdates + 1));
-  EXPECT_FALSE(assembly.reaches(0, to_version(Assembly::kMaxUpdates)));
+  EXPECT_FALSE(assembly.reaches(0, named(Assembly::kMaxUpdates)));
 }
 
 TEST(Assembly, RefusesMalformedUpdatesAndKeepsNothingOfThem) {
@@ -70,8 +72,8 @@ TEST(Assembly, RefusesMalformedUpdatesAndKeepsNothingOfThem) {
     damage(update);
     EXPECT_THROW(assembly.add(update), Error);
   }
-  EXPECT_FALSE(assembly.reaches(0, to_version(1)));
-  EXPECT_FALSE(assembly.reaches(1, to_version(1)));
+  EXPECT_FALSE(assembly.reaches(0, named(1)));
+  EXPECT_FALSE(assembly.reaches(1, named(1)));
 }
 
 TEST(Assembly, GivesTheTrueGraphWhileCopiesLagJumpAndLoseUpdates) {
@@ -92,14 +94,14 @@ TEST(Assembly, GivesTheTrueGraphWhileCopiesLagJumpAndLoseUpdates) {
       positions[c] = version;
       if (random.chance(0.2)) continue;
       if (version > base) assembly.add(history.update(stripe, base, version));
-      if (!assembly.reaches(stripe, to_version(version))) {
+      if (!assembly.reaches(stripe, named(version))) {
         assembly.add(history.update(stripe, 0, version));
       }
 
-      const std::vector<Version> complete = assembly.complete();
+      const std::vector<GraphName> complete = assembly.complete();
       if (complete.empty() || random.chance(0.3)) continue;
-      const Version taken = complete[random.below(complete.size())];
-      const Graph& truth = history.at(count(taken));
+      const GraphName taken = complete[random.below(complete.size())];
+      const Graph& truth = history.at(count(taken.version));
       const Symbols symbols = symbols_for(truth);
       copy.apply(assembly.take(taken), &symbols);
       ASSERT_EQ(encode_edges(copy.graph()), encode_edges(truth));
@@ -114,10 +116,10 @@ TEST(GraphCopy, IsDroppedByAMalformedUpdateAndRestoredByASnapshot) {
   assembly.add(history.update(0, 0, 1));
   assembly.add(history.update(0, 1, 2));
   GraphCopy copy(1);
-  copy.apply(assembly.take(to_version(1)));
-  const wire::GraphUpdate snapshot = copy.snapshot("default");
+  copy.apply(assembly.take(named(1)));
+  const wire::GraphUpdate snapshot = copy.snapshot();
 
-  wire::GraphUpdate damaged = assembly.take(to_version(2));
+  wire::GraphUpdate damaged = assembly.take(named(2));
   damaged.mutable_parts(0)->mutable_flips()->push_back('\xff');
   EXPECT_THROW(copy.apply(damaged), Error);
   EXPECT_EQ(copy.version(), Version{});

@@ -31,6 +31,7 @@ class History {
     apply_edge_set(encode_edges(at(version)), change);
     wire::StripeUpdate update;
     update.set_view("default");
+    update.add_views("default");
     update.set_stripe(stripe);
     update.set_base(base);
     update.set_version(version);

@@ -73,8 +73,6 @@ TEST(Naming, NamesAgainAfterAnotherResultLands) {
   const wire::Result first = next({}, 100, {"abc"});
   const wire::Result between = next(first, 105, {"klm", "xyz"});
   wire::Result draft = next(first, 106, {"xyz"});
-  draft.set_empty_after(101);
-  draft.set_empty_until(104);
   name_groups(draft, between);
   EXPECT_EQ(draft.SerializeAsString(), next(between, 106, {"xyz"}).SerializeAsString());
 }

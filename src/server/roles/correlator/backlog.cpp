@@ -20,7 +20,9 @@ void Backlog::push(WindowPtr window) {
 
 WindowPtr Backlog::take() {
   auto next = windows_.begin();
-  if (windows_.size() > kMaxInTurn) next = std::ranges::max_element(windows_, {}, roundness);
+  if (windows_.size() > kMaxInTurn && !windows_.back()->step().in_turn()) {
+    next = std::ranges::max_element(windows_, {}, roundness);
+  }
   WindowPtr window = std::move(*next);
   windows_.erase(windows_.begin(), next + 1);
   return window;

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "correlation/window.hpp"
+#include "wire/settings.hpp"
 
 namespace comove {
 
@@ -13,13 +14,13 @@ namespace comove {
 /// behind must skip the same versions without talking to each other. Each jumps to the roundest
 /// version that it holds: the one whose number of steps is divisible by the highest power of two.
 /// One that takes n steps' time for a version thus computes every multiple of about 2n, as do all
-/// that are faster.
+/// that are faster. History that is to be browsed is never skipped, unless a live version waits.
 class Backlog {
  public:
   /// Up to this many are computed in turn, so that a short delay skips nothing.
   static constexpr std::size_t kMaxInTurn = 3;
   /// The oldest is dropped beyond this many.
-  static constexpr std::size_t kMaxWindows = 16;
+  static constexpr std::size_t kMaxWindows = wire::kMaxInTurnAhead + 4;
 
   void push(WindowPtr window);
 

@@ -18,17 +18,9 @@ StripeId stripe_of(const Cluster& cluster, const NodeSpec& node) {
   return {static_cast<std::uint32_t>(cluster.rank(node) % stripes), stripes};
 }
 
-wire::Frame encode_update(StripeId id, const Window& window, Version base, std::string flips) {
+wire::Frame encode_update(wire::StripeUpdate update) {
   wire::Message message;
-  wire::StripeUpdate& update = *message.mutable_farm()->mutable_stripe_update();
-  update.set_view(window.view().name());
-  update.set_stripe(id.index);
-  update.set_version(count(window.version()));
-  update.set_base(count(base));
-  update.set_instruments(window.instruments());
-  update.set_flips(std::move(flips));
-  update.set_groups(window.settings().groups());
-  update.set_min_size(window.settings().min_size());
+  *message.mutable_farm()->mutable_stripe_update() = std::move(update);
   return wire::encode(message);
 }
 
@@ -38,12 +30,9 @@ Correlator::Correlator(Env& env, const Cluster& cluster, const NodeSpec& node)
     : env_(env),
       id_(stripe_of(cluster, node)),
       follower_(env, cluster, node.name,
-                {.on_restart =
-                     [this] {
-                       tape_ = {};
-                       filled_ = false;
-                     },
-                 .on_step = [this](const wire::Step& step, bool more) { take_step(step, more); }}),
+                {.on_restart = [this] { steps_ = {}; },
+                 .on_step = [this](const wire::Step& step, bool more) { take_step(step, more); },
+                 .on_rewind = [this] { drop_everything(); }}),
       lane_(env.make_lane("stripe")) {}
 
 void Correlator::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
@@ -57,10 +46,11 @@ void Correlator::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) 
 }
 
 void Correlator::describe(wire::NodeStatus& status) const {
+  const auto windows = steps_.tape().windows();
   const auto allowance =
-      Backlog::kMaxInTurn *
-      (tape_.windows().empty() ? 0s : wire::step_of(tape_.windows()[0]->settings()));
-  const bool behind = follower_.newest() - computed_ > allowance && (computing_ || !filled_);
+      Backlog::kMaxInTurn * (windows.empty() ? 0s : wire::step_of(windows[0]->settings()));
+  const bool behind =
+      follower_.newest() - computed_ > allowance && (computing_ || !steps_.is_filled());
   status.set_ready(follower_.is_connected() && !behind);
   status.set_state(!follower_.is_connected() ? "no gateway" : behind ? "catching up" : "ready");
   status.set_version(count(computed_));
@@ -69,26 +59,31 @@ void Correlator::describe(wire::NodeStatus& status) const {
 }
 
 void Correlator::take_step(const wire::Step& step, bool more) {
-  tape_.push(step);
-  filled_ = filled_ || !more;
-  if (!filled_) return;
+  const auto windows = steps_.push(step, more);
+  if (windows.empty()) return;
 
   std::vector<std::shared_ptr<View>> views;
-  for (const WindowPtr& window : tape_.windows()) {
+  for (const WindowPtr& window : windows) {
     const std::string& name = window->view().name();
     const auto known = std::ranges::find(views_, name, &View::name);
-    // A log that was restored from a backup may have fewer instruments or earlier versions.
-    const bool continues = known != views_.end() &&
-                           (*known)->newest->instruments() <= window->instruments() &&
-                           (*known)->newest->version() < window->version();
+    // A follower that starts afresh may give the newest version again.
+    const bool continues = known != views_.end() && (*known)->newest < window->version();
     if (!continues) spdlog::info("computing view {} from version {}", name, step.version());
     View& view = *views.emplace_back(
         continues ? *known : std::make_shared<View>(View{.name = name, .stripe = Stripe(id_)}));
-    view.newest = window;
+    view.newest = window->version();
     view.backlog.push(window);
   }
   views_ = std::move(views);
   work();
+}
+
+/// The callers dial again, and so learn that what they have from this node no longer holds.
+void Correlator::drop_everything() {
+  steps_ = {};
+  views_.clear();
+  callers_.clear();
+  computed_ = {};
 }
 
 void Correlator::receive(CallerId caller, const wire::Message& message) {
@@ -116,17 +111,21 @@ void Correlator::compute(const std::shared_ptr<View>& view) {
   const std::size_t waiting = view->backlog.size();
   const WindowPtr window = view->backlog.take();
   env_.metrics().add("correlator_skipped_versions", waiting - view->backlog.size() - 1);
-  const Version base = view->stripe.window() ? view->stripe.window()->version() : Version{};
   const auto frame = std::make_shared<wire::Frame>();
   computing_ = true;
   lane_->post(
-      [=, id = id_] { *frame = encode_update(id, *window, base, view->stripe.advance(window)); },
+      [=] {
+        wire::StripeUpdate update = view->stripe.advance(window);
+        const bool is_snapshot = update.base() == 0;
+        *frame = encode_update(std::move(update));
+        view->snapshot = is_snapshot ? *frame : nullptr;
+      },
       [=, this, started = env_.now()] {
         computing_ = false;
-        computed_ = window->version();
-        // Flips from the empty graph are a snapshot already.
-        view->snapshot = base == Version{} ? *frame : nullptr;
-        send_flips(*view, *frame);
+        if (std::ranges::find(views_, view) != views_.end()) {
+          computed_ = window->version();
+          send_flips(*view, *frame);
+        }
         env_.metrics().time("correlate", env_.now() - started);
         env_.metrics().add("correlator_flip_bytes", (*frame)->size());
         work();
@@ -151,7 +150,7 @@ void Correlator::send_snapshots(View& view) {
       continue;
     }
     if (!view.snapshot) {
-      view.snapshot = encode_update(id_, *view.stripe.window(), {}, view.stripe.snapshot());
+      view.snapshot = encode_update(view.stripe.snapshot());
     }
     link->send(view.snapshot);
     view.current.push_back(caller);

@@ -9,7 +9,7 @@
 #include "client/log_follower.hpp"
 #include "cluster/cluster.hpp"
 #include "correlation/stripe.hpp"
-#include "correlation/tape.hpp"
+#include "farm/followed_tape.hpp"
 #include "roles/correlator/backlog.hpp"
 #include "runtime/env.hpp"
 #include "runtime/role.hpp"
@@ -39,9 +39,9 @@ class Correlator : public Role {
   struct View {
     std::string name;
     Backlog backlog;
-    /// The newest window given to the backlog.
-    WindowPtr newest;
-    /// The lane's while `computing_`.
+    /// Of the newest window given to the backlog.
+    Version newest;
+    /// This and the next are the lane's while `computing_`.
     Stripe stripe;
     /// Of the stripe as it is; made when first needed.
     wire::Frame snapshot;
@@ -50,6 +50,7 @@ class Correlator : public Role {
   };
 
   void take_step(const wire::Step& step, bool more);
+  void drop_everything();
   void receive(CallerId caller, const wire::Message& message);
   void work();
   void compute(const std::shared_ptr<View>& view);
@@ -58,9 +59,7 @@ class Correlator : public Role {
 
   Env& env_;
   StripeId id_;
-  Tape tape_;
-  /// Whether the tape has had a whole window since the follower last started afresh.
-  bool filled_ = false;
+  FollowedTape steps_;
   std::vector<std::shared_ptr<View>> views_;
   std::size_t next_view_ = 0;
   bool computing_ = false;

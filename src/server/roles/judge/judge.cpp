@@ -10,7 +10,7 @@
 #include "farm/messages.hpp"
 #include "farm/schedule.hpp"
 #include "farm/tree.hpp"
-#include "groups/result.hpp"
+#include "round/result.hpp"
 
 namespace comove {
 namespace {
@@ -22,14 +22,15 @@ constexpr Work kSoloWork = 10'000'000;
 }  // namespace
 
 Judge::View::View(Judge& judge, const std::string& name)
-    : copy(judge.cluster_.tuning.stripes),
-      search(judge.env_.entropy()),
+    : round(judge.cluster_.tuning.stripes, judge.env_.entropy()),
       collector(judge.env_,
                 [this, &judge, name] {
-                  judge.decide(*this);
+                  judge.take_tally(*this);
                   judge.advance(name);
                 }),
-      proposals(judge.env_, [&judge](const wire::Result& result) { judge.log_.propose(result); }) {}
+      proposals(
+          judge.env_, [&judge](const wire::Result& result) { judge.log_.propose(result); },
+          judge.committed_[name]) {}
 
 Judge::Judge(Env& env, const Cluster& cluster, const NodeSpec& self)
     : env_(env),
@@ -46,13 +47,10 @@ Judge::Judge(Env& env, const Cluster& cluster, const NodeSpec& self)
       feed_(env, cluster, self, std::bind_front(&Judge::advance, this)),
       log_(env, cluster, self.name,
            {
-               .on_restart =
-                   [this] {
-                     tape_ = Tape();
-                     tape_filled_ = false;
-                   },
+               .on_restart = [this] { steps_ = {}; },
                .on_step = std::bind_front(&Judge::take_step, this),
                .on_result = std::bind_front(&Judge::take_result, this),
+               .on_rewind = [this] { drop_everything(); },
            }) {}
 
 void Judge::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
@@ -61,35 +59,50 @@ void Judge::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
 }
 
 void Judge::describe(wire::NodeStatus& status) const {
-  status.set_ready(log_.is_connected() && feed_.is_connected());
-  status.set_state(!log_.is_connected() ? "no gateway"
-                   : status.ready()     ? "ready"
-                                        : "stripe missing");
+  std::string state = !log_.is_connected()    ? "no gateway"
+                      : !feed_.is_connected() ? "stripe missing"
+                                              : "ready";
+  std::string detail =
+      fmt::format("{} relays, {} searchers heard", relays_.size(), searchers_heard_);
+  for (const auto& [name, view] : views_) {
+    if (!view.waiting_since || env_.now() - *view.waiting_since < kStallLimit) continue;
+    if (state == "ready") state = "view stalled";
+    detail += fmt::format("; no graph for view {}", name);
+  }
+  status.set_ready(state == "ready");
+  status.set_state(state);
   status.set_version(count(views_.newest()));
-  status.set_detail(fmt::format("{} relays, {} searchers heard", relays_.size(), searchers_heard_));
+  status.set_detail(detail);
 }
 
 void Judge::take_step(const wire::Step& step, bool more) {
-  tape_.push(step);
-  newest_empty_ = EmptyRun::before(step).value_or(newest_empty_);
-  tape_filled_ = tape_filled_ || !more;
-  if (!tape_filled_) return;
-  for (const WindowPtr& window : tape_.windows()) {
+  const auto windows = steps_.push(step, more);
+  if (windows.empty()) return;
+  std::vector<std::string> names;
+  for (const WindowPtr& window : windows) names.push_back(window->view().name());
+  views_.keep_only(names);
+  log_.withdraw_all_but(names);
+  for (const WindowPtr& window : windows) {
     const std::string& name = window->view().name();
     View& view = views_.find_or_add(name, *this, name);
-    view.waiting[window->version()] = {window, newest_empty_};
+    view.waiting[window->version()] = window;
     if (view.waiting.size() > Assembly::kMaxUpdates) view.waiting.erase(view.waiting.begin());
-    if (!more) advance(name);
+    if (!view.waiting_since) view.waiting_since = env_.now();
+    if (!more || step.in_turn()) advance(name);
   }
 }
 
 void Judge::take_result(const wire::Result& result) {
-  views_.find_or_add(result.view(), *this, result.view()).proposals.note_committed(result);
-  const WindowPtr window = tape_.window(result.view());
-  if (!window) return;
-  const Groups groups = groups_of(result, window->symbols());
-  relays_.broadcast(published_frame(
-      pack_cliques(result.view(), to_version(result.version()), groups), env_.now()));
+  committed_[result.view()] = result;
+  View* view = views_.find(result.view());
+  if (view == nullptr) return;
+  view->proposals.note_committed(result);
+  if (const WindowPtr window = steps_.tape().window(result.view())) {
+    const Groups groups = groups_of(result, window->symbols());
+    relays_.broadcast(published_frame(
+        pack_cliques(result.view(), to_version(result.version()), groups), env_.now()));
+  }
+  advance(result.view());
 }
 
 void Judge::take_report(const std::string& relay, const wire::FarmMessage& message) {
@@ -98,65 +111,92 @@ void Judge::take_report(const std::string& relay, const wire::FarmMessage& messa
   if (View* view = views_.find(report.view())) view->collector.take(relay, report);
 }
 
+void Judge::drop_everything() {
+  steps_ = {};
+  committed_.clear();
+  views_.clear();
+}
+
 /// Opens the next version that has both its window and its graph, unless one is open.
 void Judge::advance(const std::string& name) {
   View* view = views_.find(name);
-  if (view == nullptr || view->collector.is_open()) return;
-  std::vector<Version> ready = feed_.complete(name);
-  std::erase_if(ready, [&](Version version) { return !view->waiting.contains(version); });
-  if (ready.empty()) return;
+  while (view != nullptr && view->round.stage() == Round::Stage::kIdle) {
+    std::vector<GraphName> ready = feed_.complete(name);
+    std::erase_if(ready, [&](GraphName graph) {
+      const auto window = view->waiting.find(graph.version);
+      return window == view->waiting.end() || window->second->id() != graph.window_id;
+    });
+    if (ready.empty()) return;
 
-  const auto undecided = std::ranges::upper_bound(ready, view->version());
-  const std::size_t behind = ready.end() - undecided;
-  const Version next = behind == 0 || behind > kMaxBehind ? ready.back() : *undecided;
-  if (behind > kMaxBehind) env_.metrics().add("versions_jumped", behind - 1);
-  try {
-    open(*view, feed_.take(name, next));
-  } catch (const Error& error) {
-    spdlog::error("view {}: {}; starting again from snapshots", name, error.what());
-    feed_.restart(name);
+    // History that is to be browsed goes in turn, and at the pace at which the log takes results.
+    const bool in_turn = view->waiting.rbegin()->second->step().in_turn();
+    if (in_turn && view->proposals.size() == Proposals::kMaxDrafts) return;
+    const auto undecided =
+        std::ranges::upper_bound(ready, view->version(), {}, &GraphName::version);
+    const std::size_t behind = ready.end() - undecided;
+    const bool jumps = behind > kMaxBehind && !in_turn;
+    if (jumps) env_.metrics().add("versions_jumped", behind - 1);
+    try {
+      open(name, *view, behind == 0 || jumps ? ready.back() : *undecided);
+    } catch (const Error& error) {
+      spdlog::warn("view {}: {}; starting again from snapshots", name, error.what());
+      feed_.restart(name);
+    }
   }
 }
 
-void Judge::open(View& view, const wire::GraphUpdate& update) {
-  const Version version = to_version(update.version());
+void Judge::open(const std::string& name, View& view, GraphName graph) {
   view.opened_at = env_.now();
-  view.sealed = view.waiting.at(version);
-  view.waiting.erase(view.waiting.begin(), view.waiting.upper_bound(version));
-  const Window& window = *view.sealed.window;
-  view.copy.apply(update, &window.symbols());
+  const WindowPtr window = view.waiting.at(graph.version);
+  view.round.move_to(window, feed_.take(name, graph));
+  view.waiting.erase(view.waiting.begin(), view.waiting.upper_bound(graph.version));
+  view.waiting_since = view.waiting.empty() ? std::nullopt : std::optional(view.opened_at);
   view.graph_at = env_.wall_clock();
   env_.metrics().time("judge_apply", env_.now() - view.opened_at);
-  if (version <= view.version()) return;
+  if (graph.version <= view.version()) return;
 
-  const Instant deadline = view.opened_at + stretch(patience_, update.instruments());
-  view.collector.open(view.copy, relays_.names(), deadline);
-  view.search.begin(view.copy.graph(), GroupRules::of(window.settings()),
-                    groups_of(view.proposals.newest(), window.symbols()));
-  view.search.run(stretch(kWarmUpWork, update.instruments()));
-  // Most of these members will be in the result, and now is the time to spare.
-  view.statistics.emplace(window).gather(view.search.groups());
+  view.round.open(view.proposals.newest());
+  // Searchers are paced for one version a second, so history is searched as a replay would.
+  if (window->step().in_turn()) return search_alone(name, view, view.round.work_alone());
+  const Instant deadline = view.opened_at + stretch(patience_, window->instruments());
+  view.collector.open(view.round.copy(), relays_.names(), deadline);
+  view.round.search(stretch(kWarmUpWork, window->instruments()));
+  view.round.prepare();
 }
 
-void Judge::decide(View& view) {
+/// Searches in slices, so that the node goes on answering.
+void Judge::search_alone(const std::string& name, View& view, Work left) {
+  view.next_slice = env_.after(0ns, [=, this, &view] {
+    const Work slice = std::min(left, Round::kDefaultBudget);
+    view.round.search(slice);
+    if (left > slice) return search_alone(name, view, left - slice);
+    propose(view, 1);
+    advance(name);
+  });
+}
+
+void Judge::take_tally(View& view) {
   const Instant start = env_.now();
   const Tally tally = view.collector.close();
   searchers_heard_ = tally.searchers;
   env_.metrics().set("searchers_heard", tally.searchers);
   env_.metrics().time("reports", start - view.opened_at);
-  if (view.copy.version() <= view.version()) return;  // Another judge was first.
+  view.round.offer(tally.cliques);
+  const Window& window = *view.round.window();
+  if (tally.searchers == 0 && window.version() > view.version()) {
+    view.round.search(stretch(kSoloWork, window.instruments()));
+  }
+  propose(view, tally.searchers);
+  env_.metrics().time("choose", env_.now() - start);
+}
 
-  view.search.offer(tally.cliques);
-  if (tally.searchers == 0) view.search.run(stretch(kSoloWork, view.copy.graph().size()));
-  const Window& window = *view.sealed.window;
-  wire::Result draft =
-      draft_result(*view.statistics, view.copy.graph(), view.copy.hash(), view.search);
-  draft.set_searchers(tally.searchers);
-  view.sealed.empty.write_to(draft);
+/// Ends the round. If another judge was first, the draft goes no further.
+void Judge::propose(View& view, std::uint32_t searchers) {
+  wire::Result draft = view.round.decide();
+  draft.set_searchers(searchers);
   draft.set_graph_at_ns(count(view.graph_at));
   draft.set_chosen_at_ns(count(env_.wall_clock()));
-  view.proposals.add(std::move(draft), to_version(window.step().previous()));
-  env_.metrics().time("choose", env_.now() - start);
+  view.proposals.add(std::move(draft), to_version(view.round.window()->step().previous()));
 }
 
 }  // namespace comove

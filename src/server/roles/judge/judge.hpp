@@ -8,16 +8,13 @@
 
 #include "client/log_follower.hpp"
 #include "cluster/cluster.hpp"
-#include "correlation/statistics.hpp"
-#include "correlation/tape.hpp"
 #include "farm/callers.hpp"
 #include "farm/collector.hpp"
-#include "farm/graph_copy.hpp"
+#include "farm/followed_tape.hpp"
 #include "farm/stripe_feed.hpp"
-#include "farm/view_table.hpp"
-#include "groups/ranked_search.hpp"
-#include "groups/result.hpp"
 #include "roles/judge/proposals.hpp"
+#include "round/round.hpp"
+#include "round/view_table.hpp"
 #include "runtime/role.hpp"
 
 namespace comove {
@@ -26,11 +23,14 @@ namespace comove {
 ///
 /// It keeps its own windows and graphs and checks every clique against them, so a searcher can make
 /// a result better but never wrong. With none heard it repairs the last groups and searches alone.
-/// Versions are decided in order, once both the step and all the stripes are here.
+/// A version is opened once both its step and all the stripes of that same window are here. The
+/// choosing itself is a Round's, and this class adds the links and the deadlines.
 class Judge : public Role {
  public:
   /// With more versions than this ready at once, the judge is behind and takes only the newest.
   static constexpr std::size_t kMaxBehind = 4;
+  /// A view whose windows have waited this long for a graph makes the judge not ready.
+  static constexpr Duration kStallLimit = 5s;
 
   Judge(Env& env, const Cluster& cluster, const NodeSpec& self);
 
@@ -38,43 +38,39 @@ class Judge : public Role {
   void describe(wire::NodeStatus& status) const override;
 
  private:
-  struct Sealed {
-    WindowPtr window;
-    /// The newest before it.
-    EmptyRun empty;
-  };
-
   struct View {
     View(Judge& judge, const std::string& name);
     Version version() const { return to_version(proposals.newest().version()); }
 
     /// The windows that await their graphs; as many as an Assembly holds, and the oldest go.
-    std::map<Version, Sealed> waiting;
-    GraphCopy copy;
-    RankedSearch search;
+    std::map<Version, WindowPtr> waiting;
+    /// Since when windows have waited with no graph coming, if any do.
+    std::optional<Instant> waiting_since;
+    Round round;
     Collector collector;
     Proposals proposals;
-    /// The version in hand, while the collector is open.
-    Sealed sealed;
-    std::optional<GroupStatistics> statistics;
+    /// Of the open round.
     Instant opened_at;
     UnixNanos graph_at;
+    Handle next_slice;
   };
 
   void take_step(const wire::Step& step, bool more);
   void take_result(const wire::Result& result);
   void take_report(const std::string& relay, const wire::FarmMessage& message);
+  void drop_everything();
   void advance(const std::string& name);
-  void open(View& view, const wire::GraphUpdate& update);
-  void decide(View& view);
+  void open(const std::string& name, View& view, GraphName graph);
+  void search_alone(const std::string& name, View& view, Work left);
+  void take_tally(View& view);
+  void propose(View& view, std::uint32_t searchers);
 
   Env& env_;
   const Cluster& cluster_;
   Duration patience_;
-  Tape tape_;
-  /// Whether the tape has had every step that its windows depend on.
-  bool tape_filled_ = false;
-  EmptyRun newest_empty_;
+  FollowedTape steps_;
+  /// The last result under each name. A view that comes back goes on from its own.
+  std::map<std::string, wire::Result> committed_;
   std::uint32_t searchers_heard_ = 0;
   ViewTable<View> views_;
   Callers relays_;

@@ -20,13 +20,17 @@ class Proposals {
   /// A draft that would skip a version waits this long, in case another judge has that version.
   static constexpr Duration kSkipDelay = 100ms;
 
-  Proposals(Env& env, std::function<void(const wire::Result&)> propose)
-      : env_(env), propose_(std::move(propose)) {}
+  /// `committed` is the view's last result in the log, if it has one.
+  Proposals(Env& env, std::function<void(const wire::Result&)> propose, wire::Result committed = {})
+      : env_(env), propose_(std::move(propose)), committed_(std::move(committed)) {}
 
   /// `draft` is later than newest(). `previous` is the version of the step before it, or 0.
   void add(wire::Result draft, Version previous);
 
   void note_committed(const wire::Result& result);
+
+  /// How many drafts have yet to be committed.
+  std::size_t size() const { return drafts_.size(); }
 
   /// The last draft, or else the last committed result, or else an empty one.
   const wire::Result& newest() const {

@@ -46,7 +46,11 @@ Relay::Relay(Env& env, const Cluster& cluster, const NodeSpec& self)
     dial_as_root(self);
   } else {
     Uplink::Handlers handlers{
-        .version_held = [this](const std::string& view) { return views_.version_of(view); },
+        .graph_held =
+            [this](const std::string& name) {
+              const View* view = views_.find(name);
+              return view != nullptr ? view->name() : GraphName{};
+            },
         .on_update = [this](wire::GraphUpdate& update,
                             Instant started_at) { pass_down(std::move(update), started_at); },
         .on_published = [this](wire::Cliques& published) { pass_down(published); },
@@ -61,7 +65,7 @@ Relay::Relay(Env& env, const Cluster& cluster, const NodeSpec& self)
 
 void Relay::dial_as_root(const NodeSpec& self) {
   feed_.emplace(env_, cluster_, self, [this](const std::string& view) {
-    const std::vector<Version> complete = feed_->complete(view);
+    const std::vector<GraphName> complete = feed_->complete(view);
     if (!complete.empty()) pass_down(feed_->take(view, complete.back()), env_.now());
   });
   const wire::Hello hello = cluster_.hello(self.name, wire::Hello::REPORT);
@@ -95,6 +99,7 @@ bool Relay::is_connected() const {
 }
 
 void Relay::pass_down(wire::GraphUpdate update, Instant started_at) {
+  drop_outdated(views_, update);
   View& view = views_.find_or_add(update.view(), *this, update.view());
   if (view.unapplied) apply(view);
   if (view.collector.is_open()) pass_up(update.view(), view);
@@ -186,7 +191,7 @@ void Relay::send_snapshot() {
       // Encoding one takes a while, so it waits until the reports have gone up.
       if (view.unapplied || view.collector.is_open() || !children_.keeps_up(child)) continue;
       if (!view.snapshot) {
-        wire::GraphUpdate whole = view.copy.snapshot(name);
+        wire::GraphUpdate whole = view.copy.snapshot();
         view.snapshot = update_frame(whole, view.started_at, env_.now());
       }
       children_.send(child, view.snapshot);

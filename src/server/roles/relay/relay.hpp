@@ -9,10 +9,10 @@
 #include "cluster/cluster.hpp"
 #include "farm/callers.hpp"
 #include "farm/collector.hpp"
-#include "farm/graph_copy.hpp"
 #include "farm/stripe_feed.hpp"
 #include "farm/uplink.hpp"
-#include "farm/view_table.hpp"
+#include "round/graph_copy.hpp"
+#include "round/view_table.hpp"
 #include "runtime/role.hpp"
 
 namespace comove {
@@ -33,9 +33,8 @@ class Relay : public Role {
  private:
   struct View {
     View(Relay& relay, const std::string& name);
-    Version version() const {
-      return unapplied ? to_version(unapplied->version()) : copy.version();
-    }
+    GraphName name() const { return unapplied ? GraphName::of(*unapplied) : copy.name(); }
+    Version version() const { return name().version; }
 
     GraphCopy copy;
     /// The newest update, while it is still being sent on.

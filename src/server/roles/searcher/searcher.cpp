@@ -25,13 +25,16 @@ Searcher::Searcher(Env& env, const Cluster& cluster, const NodeSpec& self)
     : env_(env),
       tuning_(cluster.tuning),
       seeds_(env.entropy()),
-      uplink_(
-          env, cluster, self,
-          {
-              .version_held = [this](const std::string& view) { return views_.version_of(view); },
-              .on_update = std::bind_front(&Searcher::take_update, this),
-              .on_published = std::bind_front(&Searcher::take_published, this),
-          }) {}
+      uplink_(env, cluster, self,
+              {
+                  .graph_held =
+                      [this](const std::string& name) {
+                        const View* view = views_.find(name);
+                        return view != nullptr ? view->copy.name() : GraphName{};
+                      },
+                  .on_update = std::bind_front(&Searcher::take_update, this),
+                  .on_published = std::bind_front(&Searcher::take_published, this),
+              }) {}
 
 void Searcher::accept(std::unique_ptr<Link>&& /*link*/, const wire::Hello& /*hello*/) {
   throw Error("a searcher serves no callers");
@@ -52,6 +55,7 @@ void Searcher::count_cpu(std::string_view counter, const auto& action) {
 }
 
 void Searcher::take_update(const wire::GraphUpdate& update, Instant started_at) {
+  drop_outdated(views_, update);
   View& view = views_.find_or_add(update.view(), tuning_, seeds_());
   view.started_at = started_at;
   view.stage = Stage::kResting;  // As it stays if the update is malformed.

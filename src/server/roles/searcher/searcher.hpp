@@ -5,10 +5,10 @@
 #include <string>
 
 #include "cluster/cluster.hpp"
-#include "farm/graph_copy.hpp"
 #include "farm/uplink.hpp"
-#include "farm/view_table.hpp"
 #include "groups/ranked_search.hpp"
+#include "round/graph_copy.hpp"
+#include "round/view_table.hpp"
 #include "runtime/role.hpp"
 
 namespace comove {

@@ -1,4 +1,4 @@
-#include "groups/result.hpp"
+#include "round/result.hpp"
 
 #include <algorithm>
 #include <string_view>
@@ -25,6 +25,15 @@ void describe_group(GroupStatistics& statistics, Clique members, wire::Group& gr
   }
 }
 
+/// Of the listed instruments. One that has stopped quoting may still have moved enough.
+std::uint32_t count_too_few_moves(const Window& window) {
+  std::uint32_t left = window.step().instruments();
+  for (Vertex v = 0; v < window.instruments() && left > 0; ++v) {
+    if (window.moves(v) > 0 && window.moves_enough(v)) --left;
+  }
+  return left;
+}
+
 }  // namespace
 
 wire::Result draft_result(GroupStatistics& statistics, const Graph& graph, std::uint64_t graph_hash,
@@ -41,28 +50,21 @@ wire::Result draft_result(GroupStatistics& statistics, const Graph& graph, std::
   result.set_max_groups(window.settings().groups());
   result.set_min_size(window.settings().min_size());
   result.set_warming_up(window.warming_up());
-  result.set_instruments(window.instruments());
+  result.set_window(window.length());
+  result.set_instruments(step.instruments());
+  result.set_too_few_moves(count_too_few_moves(window));
   result.set_edges(graph.edges());
   result.set_digest(digest(window, graph_hash));
   *result.mutable_missing_lines() = step.missing_lines();
   result.set_notice(complete ? window.notice() : kUnprovenNotice);
-  if (const auto empty = EmptyRun::before(step)) empty->write_to(result);
+  result.mutable_lines()->Add(window.lines().begin(), window.lines().end());
+  result.set_no_quotes(step.no_quotes());
   result.set_sealed_at_ns(step.sealed_at_ns());
   for (const Clique& group : search.groups()) {
     invariant(graph.is_clique(group), "a chosen group is a clique");
     describe_group(statistics, group, *result.add_groups());
   }
   return result;
-}
-
-std::optional<EmptyRun> EmptyRun::before(const wire::Step& step) {
-  const EmptyRun run{step.previous(), step.version() - step.settings().step_s()};
-  return run.after != 0 && run.after < run.until ? std::optional(run) : std::nullopt;
-}
-
-void EmptyRun::write_to(wire::Result& result) const {
-  result.set_empty_after(after);
-  result.set_empty_until(until);
 }
 
 Groups groups_of(const wire::Result& result, const Symbols& symbols) {

@@ -1,7 +1,8 @@
-#include "farm/graph_copy.hpp"
+#include "round/graph_copy.hpp"
 
 #include <map>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/error.hpp"
@@ -9,6 +10,34 @@
 #include "graph/edge_set.hpp"
 
 namespace comove {
+namespace {
+
+/// Copies what says where an update leads, from either kind of update.
+void copy_heading(const auto& from, wire::GraphUpdate& to) {
+  to.set_view(from.view());
+  to.set_version(from.version());
+  to.set_window_id(from.window_id());
+  to.set_instruments(from.instruments());
+  to.set_groups(from.groups());
+  to.set_min_size(from.min_size());
+  *to.mutable_views() = from.views();
+}
+
+}  // namespace
+
+void add_part(wire::GraphUpdate& whole, wire::StripeUpdate update) {
+  const bool starts_stripe =
+      whole.parts().empty() || whole.parts().rbegin()->stripe() != update.stripe();
+  if (starts_stripe && update.base() != 0) {
+    whole.set_base(update.base());
+    whole.set_base_window_id(update.base_window_id());
+  }
+  copy_heading(update, whole);
+  wire::GraphUpdate::Part& part = *whole.add_parts();
+  part.set_stripe(update.stripe());
+  part.set_replaces(update.base() == 0);
+  part.set_flips(std::move(*update.mutable_flips()));
+}
 
 void GraphCopy::apply(const wire::GraphUpdate& update, const Symbols* symbols) {
   if (update.base() == 0) *this = GraphCopy(stripes_);
@@ -18,19 +47,23 @@ void GraphCopy::apply(const wire::GraphUpdate& update, const Symbols* symbols) {
     *this = GraphCopy(stripes_);
     throw;
   }
-  version_ = to_version(update.version());
-  rules_ = {update.groups(), update.min_size()};
+  copy_heading(update, heading_);
 }
 
 void GraphCopy::apply_parts(const wire::GraphUpdate& update, const Symbols* symbols) {
-  if (update.base() != count(version_)) {
+  if (GraphName::base_of(update) != name() || update.instruments() < graph_.size()) {
     throw Error("an update from version {} does not fit the graph of {}", update.base(),
-                count(version_));
+                heading_.version());
   }
   graph_.grow(update.instruments());
   if (symbols != nullptr && symbols->names.size() != graph_.size()) {
     throw Error("version {} has {} instruments in the log but {} in its graph", update.version(),
                 symbols->names.size(), graph_.size());
+  }
+  if (symbols != nullptr && symbols->keys != hashed_with_.keys) {
+    hashed_with_.keys.resize(graph_.size());
+    hash_ ^= hash_renaming(graph_, hashed_with_, *symbols);
+    hashed_with_.keys = symbols->keys;
   }
   std::map<std::uint32_t, std::string> replaced;
   std::vector<std::string_view> sets;
@@ -49,13 +82,8 @@ void GraphCopy::apply_parts(const wire::GraphUpdate& update, const Symbols* symb
   for (const std::string_view pairs : sets) hash_ ^= hash_edge_set(pairs, *symbols);
 }
 
-wire::GraphUpdate GraphCopy::snapshot(const std::string& view) const {
-  wire::GraphUpdate update;
-  update.set_view(view);
-  update.set_version(count(version_));
-  update.set_instruments(graph_.size());
-  update.set_groups(rules_.groups);
-  update.set_min_size(rules_.min_size);
+wire::GraphUpdate GraphCopy::snapshot() const {
+  wire::GraphUpdate update = heading_;
   update.add_parts()->set_flips(encode_edges(graph_));
   return update;
 }

@@ -1,0 +1,111 @@
+#include "client/step_chain.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "wire/settings.hpp"
+
+namespace comove {
+namespace {
+
+/// Beyond this many undelivered steps the oldest is dropped, and fetched again if it is needed.
+constexpr std::size_t kMaxWaitingSteps = 256;
+constexpr Duration kRefetchPause = 100ms;
+/// A backlog that no gateway had whole is asked for again after this.
+constexpr Duration kHolePause = 2s;
+
+/// The oldest version that the windows of a step, or of a head's version, depend on.
+Version reaches_from(const auto& message) {
+  if (message.reaches_from() != 0) return to_version(message.reaches_from());
+  return window_start(to_version(message.version()), message.settings());
+}
+
+}  // namespace
+
+void StepChain::note_newest(const auto& head_or_step) {
+  if (to_version(head_or_step.version()) <= newest_) return;
+  newest_ = to_version(head_or_step.version());
+  newest_reaches_from_ = reaches_from(head_or_step);
+}
+
+void StepChain::add(const wire::Head& head) {
+  note_newest(head);
+  advance_after(0s);
+}
+
+void StepChain::add(wire::Step step) {
+  const Version version = to_version(step.version());
+  if (version <= delivered()) return;
+  note_newest(step);
+  waiting_.try_emplace(version, std::move(step));
+  if (waiting_.size() > kMaxWaitingSteps) waiting_.erase(waiting_.begin());
+  // Input that is already waiting comes first, so that `more` knows of the steps in it.
+  advance_after(0s);
+}
+
+void StepChain::advance_after(Duration delay) {
+  if (pending_) return;
+  pending_ = env_.after(delay, [this] {
+    invariant(state_ != State::kFetching, "nothing else is pending during a fetch");
+    pending_.reset();
+    state_ = State::kFollowing;
+    advance();
+  });
+}
+
+void StepChain::advance() {
+  while (!waiting_.empty() && to_version(waiting_.begin()->second.previous()) <= delivered()) {
+    const auto next = waiting_.extract(waiting_.begin());
+    if (next.key() > delivered()) deliver(next.mapped());
+  }
+  if (delivered() < newest_) {
+    const bool restarts = delivered() == Version{} || delivered() < newest_reaches_from_;
+    fetch(restarts ? newest_reaches_from_ : delivered(), restarts);
+  } else if (!is_whole()) {
+    // The newest settings have a shorter window than the newest step has, or the backlog was cut.
+    fetch(needed_from_, true);
+  }
+}
+
+/// Unless it `restarts`, it starts with the last step delivered, to see that it is still the log's.
+void StepChain::fetch(Version from, bool restarts) {
+  if (restarts) delivered_ = {};
+  const auto each = [this](const wire::Step& step) {
+    if (LogWitness::mark_of(step) == delivered_) return;
+    if (to_version(step.version()) <= delivered() ||
+        (delivered() != Version{} && to_version(step.previous()) != delivered())) {
+      delivered_ = {};
+      throw Error("the log no longer has the steps before {}", step.version());
+    }
+    deliver(step);
+  };
+  const auto done = [this, from, to = newest_](const std::optional<Error>& error) {
+    if (error) spdlog::warn("fetching steps: {}", error->what());
+    pending_.reset();
+    const bool has_hole = from < filled_from_ && !is_whole();
+    if (has_hole) {
+      spdlog::warn("no gateway has the steps before {}: waiting for a whole window",
+                   count(filled_from_));
+    }
+    state_ = has_hole ? State::kResting : State::kFollowing;
+    advance_after(has_hole ? kHolePause : delivered() < to ? kRefetchPause : 0s);
+  };
+  state_ = State::kFetching;
+  pending_ = archive_.steps(from, newest_, each, done, restarts);
+}
+
+void StepChain::deliver(const wire::Step& step) {
+  if (delivered() == Version{}) {
+    needed_from_ = Version::min();
+    filled_from_ = step.previous() == 0 ? Version::min() : to_version(step.previous()) + 1s;
+    if (handlers_.on_restart) handlers_.on_restart();
+  }
+  invariant(to_version(step.version()) > delivered(), "steps are delivered in rising order");
+  delivered_ = LogWitness::mark_of(step);
+  // A window that grows does not take in again what an earlier one had let go.
+  needed_from_ = std::max(needed_from_, reaches_from(step));
+  handlers_.on_step(step, delivered() < newest_ || !is_whole());
+}
+
+}  // namespace comove

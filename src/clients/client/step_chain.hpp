@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <utility>
+
+#include "base/time.hpp"
+#include "client/archive.hpp"
+#include "client/log_witness.hpp"
+#include "comove/step.pb.h"
+#include "runtime/env.hpp"
+
+namespace comove {
+
+/// Puts the steps that gateways send in order, and fetches those that were left out.
+///
+///     kFollowing --a step is missing--> kFetching --done--> kFollowing
+///                                       kFetching --no gateway has the whole window--> kResting
+///     kResting --after a pause--> kFollowing
+///
+/// It delivers only a chain: each step names the last as `previous`, unless on_restart came
+/// between.
+class StepChain {
+ public:
+  enum class State { kFollowing, kFetching, kResting };
+
+  /// The first two are as LogFollower's.
+  struct Handlers {
+    std::function<void()> on_restart;
+    std::function<void(const wire::Step& step, bool more)> on_step;
+  };
+
+  StepChain(Env& env, Archive& archive, Handlers handlers)
+      : env_(env), archive_(archive), handlers_(std::move(handlers)) {}
+
+  /// Takes word of how far a gateway's log has come. Call it before the first add().
+  void add(const wire::Head& head);
+
+  /// Takes steps in any order, and repeats too.
+  void add(wire::Step step);
+
+  /// The newest version known to be sealed, or 0.
+  Version newest() const { return newest_; }
+
+ private:
+  void note_newest(const auto& head_or_step);
+  void advance_after(Duration delay);
+  void advance();
+  void fetch(Version from, bool restarts);
+  void deliver(const wire::Step& step);
+  Version delivered() const { return to_version(delivered_.version); }
+  bool is_whole() const { return needed_from_ >= filled_from_; }
+
+  Env& env_;
+  Archive& archive_;
+  Handlers handlers_;
+  State state_ = State::kFollowing;
+  Version newest_;
+  /// The oldest version that the windows of `newest_` depend on.
+  Version newest_reaches_from_;
+  /// The last step delivered. Its version is 0 before a restart.
+  LogWitness::Mark delivered_;
+  Version filled_from_;  ///< Every step from this version on has been delivered.
+  Version needed_from_;  ///< The oldest version that the last step's windows depend on.
+  std::map<Version, wire::Step> waiting_;
+  /// The query while fetching, and otherwise the timer of the next advance(), if one is due.
+  Handle pending_;
+};
+
+}  // namespace comove

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <queue>
+#include <span>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "correlation/slice.hpp"
+
+namespace comove {
+
+/// Gives a Tape's instruments their columns. An instrument keeps its column for as long as anything
+/// holds it: its slot, or a remembered return that is not 0. Then the column is used again.
+class Columns {
+ public:
+  /// The symbol's column, new if need be, with one more hold on it.
+  Column hold(const std::string& symbol);
+  void hold(Column column) { ++holds_[index(column)]; }
+  void release(Column column);
+
+  /// The symbol_key() of each column's symbol. Its size bounds the columns.
+  std::span<const std::uint64_t> keys() const { return keys_; }
+
+ private:
+  std::unordered_map<std::string, Column> by_symbol_;
+  // By column. The first is kNoColumn.
+  std::vector<std::string> symbols_{1};
+  std::vector<std::uint64_t> keys_{0};
+  std::vector<std::uint32_t> holds_{0};
+  /// The lowest is used first, which keeps slices dense.
+  std::priority_queue<Column, std::vector<Column>, std::greater<>> free_;
+};
+
+}  // namespace comove

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <utility>
+#include <vector>
+
+namespace comove {
+
+/// The bound on a return, over one step or several, in the units of its step.
+inline constexpr std::int32_t kReturnLimit = 1'000'000;
+
+/// An instrument's place in the slices of one Tape. Unlike a slot, it means nothing to another
+/// node.
+enum class Column : std::uint32_t {};
+constexpr std::uint32_t index(Column column) { return static_cast<std::uint32_t>(column); }
+
+/// The column of a vacant slot. Its returns are always 0.
+inline constexpr Column kNoColumn{0};
+
+class Slice;
+using SlicePtr = std::shared_ptr<const Slice>;
+
+/// Every instrument's return at one version, whether or not it holds a slot.
+///
+/// The lower columns are an array and the rest a sorted list of the returns that are not 0. So a
+/// burst of junk, which leaves a few live columns far above the others, costs no lasting space.
+class Slice {
+ public:
+  /// The one slice whose returns are all 0.
+  static const SlicePtr& zero();
+
+  /// `returns` and the symbols' `keys` are by column. Gives zero() if every return is 0.
+  static SlicePtr make(std::span<const std::int32_t> returns, std::span<const std::uint64_t> keys);
+
+  bool is_zero() const { return dense_.empty() && sparse_.empty(); }
+
+  std::int32_t operator[](Column column) const {
+    return index(column) < dense_.size() ? dense_[index(column)] : find_sparse(column);
+  }
+
+  /// Calls `visit(column, return)` for every return that is not 0.
+  void for_each_move(auto&& visit) const {
+    for (std::uint32_t i = 0; i < dense_.size(); ++i) {
+      if (dense_[i] != 0) visit(Column{i}, dense_[i]);
+    }
+    for (const auto& [column, value] : sparse_) visit(column, value);
+  }
+
+  /// The sum of the returns.
+  std::int64_t market() const { return market_; }
+
+  /// As in digest.hpp.
+  std::uint64_t hash() const { return hash_; }
+
+ private:
+  std::int32_t find_sparse(Column column) const;
+
+  std::vector<std::int32_t> dense_;
+  std::vector<std::pair<Column, std::int32_t>> sparse_;
+  std::int64_t market_ = 0;
+  std::uint64_t hash_ = 0;
+};
+
+}  // namespace comove

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "correlation/robust.hpp"
+#include "correlation/window.hpp"
+
+namespace comove {
+
+/// What a Tape remembers of one version.
+struct TapeEntry {
+  Version version;
+  SlicePtr returns = Slice::zero();
+  /// By line.
+  std::map<std::string, std::uint64_t> late_quotes;
+};
+
+/// Keeps one window's series and sums up to date as its Tape moves on.
+class Track {
+ public:
+  /// All that decides a window's series. Views that differ in nothing else could share a track.
+  struct Shape {
+    std::uint32_t length = 0;
+    /// How many places before the tape's newest the window ends.
+    std::uint32_t lag = 0;
+    std::uint32_t horizon = 1;
+    bool market_neutral = false;
+    bool robust = false;
+    bool operator==(const Shape&) const = default;
+  };
+
+  /// Starts with a window of zeros and no slots.
+  explicit Track(const Shape& shape);
+
+  const Shape& shape() const { return shape_; }
+
+  /// Takes new holders of the slots, and works out the sums of those that have changed.
+  void set_symbols(std::shared_ptr<const Symbols> symbols);
+
+  /// Moves on by one place, for a tape whose newest entry is now `entries[newest]`. `keys` are the
+  /// Columns'.
+  void slide(const std::deque<TapeEntry>& entries, std::size_t newest,
+             std::span<const std::uint64_t> keys);
+
+  /// The series and sums as they stand. The Tape fills in the rest.
+  Window window();
+
+ private:
+  Place make_place(const std::deque<TapeEntry>& entries, std::size_t at,
+                   std::span<const std::uint64_t> keys);
+  void accumulate(const Place& place, int sign);
+  void accumulate(const Place& place, Vertex v, int sign);
+  void recount(Vertex v, std::int32_t cap);
+
+  Shape shape_;
+  Window window_;
+  /// By column: the returns over the horizon, before the clamp.
+  std::vector<std::int32_t> totals_;
+  /// By slot, in a robust view: the sizes of the returns before their cap.
+  std::vector<SizeCounts> sizes_;
+};
+
+}  // namespace comove

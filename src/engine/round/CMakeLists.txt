@@ -1,0 +1,1 @@
+comove_library(round PUBLIC comove::correlation comove::groups)

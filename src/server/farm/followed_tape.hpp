@@ -1,0 +1,28 @@
+#pragma once
+
+#include <span>
+
+#include "correlation/tape.hpp"
+
+namespace comove {
+
+/// A Tape that is fed by a LogFollower, and knows which steps are only there to fill its windows.
+class FollowedTape {
+ public:
+  /// Takes what LogFollower's on_step is given. Returns the step's windows if they are to be
+  /// computed, and none while it is still catching up with the newest step after a start.
+  std::span<const WindowPtr> push(const wire::Step& step, bool more) {
+    tape_.push(step);
+    filled_ = filled_ || !more || (step.in_turn() && tape_.is_whole());
+    return filled_ ? tape_.windows() : std::span<const WindowPtr>{};
+  }
+
+  const Tape& tape() const { return tape_; }
+  bool is_filled() const { return filled_; }
+
+ private:
+  Tape tape_;
+  bool filled_ = false;
+};
+
+}  // namespace comove
