@@ -4,8 +4,9 @@ from comove.cluster import Address, Cluster
 from comove.error import Error
 from comove.feed import Feed
 from comove.messages import Group, Message, Result, Skipped, Stale
-from comove.outbox import Price, Totals
+from comove.outbox import Totals
 from comove.subscriber import subscribe, subscribe_async
+from comove.values import Price
 
 __all__ = [
     "Address",

@@ -1,18 +1,21 @@
 """A feed line behind blocking calls."""
 
 import asyncio
+import contextlib
 import operator
 import os
 import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from types import TracebackType
 from typing import TypeVar
 
 from comove.cluster import Cluster, as_cluster
 from comove.error import Error
-from comove.line import Line
-from comove.outbox import BATCH_QUOTES, Price, Totals, check_time, to_nanos
+from comove.line import Line, Phase
+from comove.outbox import BATCH_QUOTES, MAX_BATCH_QUOTES, Totals
+from comove.pulse import Basis
+from comove.values import Cursor, Price, to_cursor, to_nanos, to_time
 
 _Value = TypeVar("_Value")
 
@@ -24,18 +27,33 @@ def _listed(column: Iterable[_Value]) -> list[_Value]:
     return list(column.tolist() if hasattr(column, "tolist") else column)
 
 
+def _check_columns(
+    symbols: list[str], bids: list[int], asks: list[int], times_ns: list[int] | None, cursor: bytes
+) -> None:
+    lengths = [len(column) for column in (symbols, bids, asks, times_ns) if column is not None]
+    if len(set(lengths)) > 1:
+        raise ValueError(f"the columns must be equally long, but have {lengths} values")
+    if times_ns:
+        to_time(min(times_ns))
+        to_time(max(times_ns))
+    if cursor and len(symbols) > MAX_BATCH_QUOTES:
+        raise ValueError(f"a cursor covers {len(symbols)} quotes, but the limit is "
+                         f"{MAX_BATCH_QUOTES}: send fewer, each with its cursor")
+
+
 class Feed:
     """One run of a feed line. Each quote is stored once, whichever gateways fail meanwhile.
 
         with Feed("cluster.toml", line="nyse") as feed:
             feed.send("BRK.B", bid=412.10, ask=412.14)
 
-    A thread of its own sends, resends and heartbeats. Any thread may call it. Calls raise Error
-    once the run is refused, or fenced by a newer one on the same line, or when they have waited
-    `patience_s` with no acknowledgement.
+    A thread of its own sends and resends, and lets windows close while the caller is quiet. Any
+    thread may call the feed. Calls raise Error once the run is refused, or fenced by a newer one on
+    the same line, or when they have waited `patience_s` with no acknowledgement.
 
-    With `history`, the line starts with old quotes at full speed, and sends no heartbeat of its
-    own until go_live().
+    With `history`, the line starts with old quotes at full speed, and says nothing by itself until
+    go_live(). `every_version` is history of which every version gets a result, so the cluster takes
+    it only as fast as it computes those.
     """
 
     def __init__(
@@ -44,13 +62,14 @@ class Feed:
         line: str = "default",
         *,
         history: bool = False,
+        every_version: bool = False,
         max_unacked: int = 1_000_000,
         patience_s: float = 120,
     ) -> None:
         cluster = as_cluster(cluster)
         if not cluster.gateways:
             raise Error("the cluster has no gateway")
-        self._line = Line(cluster, line, history)
+        self._line = Line(cluster, line, history or every_version, every_version)
         self._outbox = self._line.outbox
         self._max_unacked = max_unacked
         self._patience_s = patience_s
@@ -60,21 +79,37 @@ class Feed:
         self._thread = threading.Thread(target=self._run, name=f"comove {line}", daemon=True)
         self._thread.start()
 
+    def stored_cursor(self) -> bytes:
+        """Waits until the line is open, and returns the last cursor that an earlier run stored, or
+        b"". A producer that continues its source from there leaves no gap and repeats nothing."""
+        with self._line.changed:
+            self._wait(lambda: self._line.stored_cursor is not None)
+            return self._line.stored_cursor or b""
+
     def send(
-        self, symbol: str, bid: Price, ask: Price | None = None, *, time_ns: int | None = None
+        self,
+        symbol: str,
+        bid: Price,
+        ask: Price | None = None,
+        *,
+        time_ns: int | None = None,
+        cursor: Cursor | None = None,
     ) -> None:
         """Queues a quote, stamped now unless `time_ns` is given. `ask` defaults to `bid`.
 
+        `cursor` says where the source stands after this quote, and is stored with it or not at all.
         Blocks only while `max_unacked` quotes are unacknowledged. A bad symbol, price or time
         raises ValueError or TypeError and leaves the feed as it was.
         """
         bid_nanos = to_nanos(bid)
         ask_nanos = bid_nanos if ask is None else to_nanos(ask)
+        given = None if time_ns is None else to_time(time_ns)
+        place = b"" if cursor is None else to_cursor(cursor)
         with self._line.changed:
             self._await_room()
-            stamp = time.time_ns() if time_ns is None else operator.index(time_ns)
-            if self._outbox.add(symbol, stamp, bid_nanos, ask_nanos):
+            if self._outbox.add(symbol, given or time.time_ns(), bid_nanos, ask_nanos, place):
                 self._wake()
+            self._line.pulse.note_quotes(time.monotonic(), Basis.SOURCE if given else Basis.CLOCK)
 
     def send_many(
         self,
@@ -83,60 +118,60 @@ class Feed:
         asks: Iterable[Price] | None = None,
         *,
         times_ns: Iterable[int] | None = None,
+        cursor: Cursor | None = None,
     ) -> None:
         """As send() for each row of these columns: lists, NumPy arrays or pandas series.
 
-        It is several times faster. One bad value raises before any row is queued.
+        It is several times faster. One bad value raises before any row is queued. A cursor covers
+        all the rows, of which there may then be 65,536 at most, or none.
         """
-        names = _listed(symbols)
-        bid_nanos = list(map(to_nanos, _listed(bids)))
-        ask_nanos = bid_nanos if asks is None else list(map(to_nanos, _listed(asks)))
-        stamps = None if times_ns is None else list(map(operator.index, _listed(times_ns)))
-        lengths = [len(names)] + [len(c) for c in (bid_nanos, ask_nanos, stamps) if c is not None]
-        if len(set(lengths)) > 1:
-            raise ValueError(f"the columns must be equally long, but have {lengths} values")
-        if stamps:
-            check_time(min(stamps))
-            check_time(max(stamps))
-        distinct = dict.fromkeys(names)
-        with self._line.changed:
-            self._require_open()
-            self._outbox.define(distinct)
-        # A batch at a time, so that the lock is never held for long.
-        for first in range(0, len(names), BATCH_QUOTES):
-            rows = slice(first, first + BATCH_QUOTES)
-            batch = names[rows]
+        with self._holding_quotes():
+            names = _listed(symbols)
+            bid_nanos = list(map(to_nanos, _listed(bids)))
+            ask_nanos = bid_nanos if asks is None else list(map(to_nanos, _listed(asks)))
+            stamps = None if times_ns is None else list(map(operator.index, _listed(times_ns)))
+            place = b"" if cursor is None else to_cursor(cursor)
+            _check_columns(names, bid_nanos, ask_nanos, stamps, place)
+            distinct = dict.fromkeys(names)
             with self._line.changed:
-                self._await_room()
-                times = stamps[rows] if stamps else [time.time_ns()] * len(batch)
-                self._outbox.add_columns(batch, times, bid_nanos[rows], ask_nanos[rows])
-                self._wake()
+                self._require_open()
+                self._outbox.check_symbols(distinct)
+            # A batch at a time, so that the lock is never held for long.
+            size = MAX_BATCH_QUOTES if place else BATCH_QUOTES
+            for first in range(0, max(len(names), bool(place)), size):
+                rows = slice(first, first + size)
+                times = None if stamps is None else stamps[rows]
+                self._add_batch(names[rows], times, bid_nanos[rows], ask_nanos[rows], place)
 
     def heartbeat(self, time_ns: int) -> None:
-        """Says that no quote stamped earlier is to come. A live line does this by itself."""
+        """Vouches that no quote stamped earlier is to come, so that windows up to it close at once."""
+        time_ns = to_time(time_ns)
         with self._line.changed:
             self._require_open()
-            self._outbox.heartbeat_ns = max(self._outbox.heartbeat_ns, operator.index(time_ns))
+            self._outbox.marks = self._outbox.marks._replace(heartbeat_ns=time_ns)
             self._wake()
 
     def go_live(self) -> None:
-        """Ends the history. Call it once the quotes sent have caught up with the wall clock."""
+        """Ends the history. Call it once the quotes sent have caught up with their source."""
         with self._line.changed:
-            self._line.live = True
-            self._line.held_back = False
+            if self._line.phase is Phase.HISTORY:
+                self._line.phase = Phase.LIVE
+                self._line.pulse.basis = Basis.UNKNOWN
 
     def flush(self) -> Totals:
         """Waits until the line is open, and all that was sent is either durable or refused."""
         with self._line.changed:
             sent = self._outbox.sent
-            self._wait(lambda: self._line.opened and self._outbox.receipt.through >= sent)
+            self.stored_cursor()
+            self._wait(lambda: self._outbox.receipt.through >= sent)
             return self._outbox.totals()
 
     def finish(self) -> Totals:
         """Ends the line cleanly, waits until that is durable, and closes the feed."""
         try:
             with self._line.changed:
-                self._outbox.ending = True
+                self._line.phase = Phase.ENDING
+                self._outbox.marks = self._outbox.marks._replace(ends=True)
                 self._wake()
                 self._wait(lambda: self._outbox.receipt.ended)
                 return self._outbox.totals()
@@ -178,17 +213,44 @@ class Feed:
                     self._failure = str(error) or "the feed is closed"
                     self._line.changed.notify_all()
 
+    def _add_batch(
+        self,
+        symbols: list[str],
+        times_ns: list[int] | None,
+        bids: list[int],
+        asks: list[int],
+        cursor: bytes,
+    ) -> None:
+        with self._line.changed:
+            self._await_room()
+            stamps = times_ns or [time.time_ns()] * len(symbols)
+            self._outbox.add_columns(symbols, stamps, bids, asks, cursor)
+            if symbols:
+                basis = Basis.SOURCE if times_ns else Basis.CLOCK
+                self._line.pulse.note_quotes(time.monotonic(), basis)
+            self._wake()
+
+    @contextlib.contextmanager
+    def _holding_quotes(self) -> Iterator[None]:
+        """Meanwhile the line neither says that it is idle nor vouches for its clock."""
+        with self._line.changed:
+            self._line.held_callers += 1
+        try:
+            yield
+        finally:
+            with self._line.changed:
+                self._line.held_callers -= 1
+
     def _has_room(self) -> bool:
         return self._outbox.sent - self._outbox.receipt.through < self._max_unacked
 
     def _await_room(self) -> None:
         if not self._has_room():
             self._wait(self._has_room)
-            self._line.held_back = True
         self._require_open()
 
     def _require_open(self) -> None:
-        if self._failure or self._outbox.ending:
+        if self._failure or self._line.phase is Phase.ENDING:
             raise Error(self._failure or "the line has ended")
 
     def _wake(self) -> None:
@@ -196,8 +258,12 @@ class Feed:
             self._loop.call_soon_threadsafe(self._line.work.set)
 
     def _wait(self, done: Callable[[], bool]) -> None:
+        """A caller that waits here is not reading its source, where quotes may be piling up."""
         while not done():
             if self._failure:
                 raise Error(self._failure)
-            if not self._line.changed.wait(self._patience_s):
+            with self._holding_quotes():
+                has_changed = self._line.changed.wait(self._patience_s)
+                self._line.pulse.note_held(time.monotonic())
+            if not has_changed:
                 raise Error(f"no acknowledgement in {self._patience_s} s: {self._line.trouble}")

@@ -2,23 +2,19 @@
 
 import bisect
 import operator
-import re
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
-from decimal import Decimal
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from comove.feed_pb2 import Batch, QuoteColumns, Receipt
-
-Price = float | int | Decimal | str
-"""Text and decimals are cut after nine places. A float stands for its shortest decimal form."""
+from comove.values import check_symbol
 
 BATCH_QUOTES = 10_000
+"""A batch is cut at this size, unless a cursor covers more."""
+MAX_BATCH_QUOTES = 65_536
 BATCH_SYMBOLS = 10_000
-MAX_SYMBOLS = 65_536
-MAX_SYMBOL_BYTES = 64
-LIMIT = 1 << 62
-"""Bounds times and prices, so that their differences fit in 64 bits."""
+TABLE_SYMBOLS = 65_536
+"""When a connection's table of symbols is this full, the next batch starts an empty one."""
 
 
 @dataclass(frozen=True)
@@ -29,120 +25,132 @@ class Totals:
     refused: int
 
 
-@dataclass
-class Cursor:
-    """What one connection has been sent."""
+class Marks(NamedTuple):
+    """What a line says besides its quotes. No receipt confirms these, so every connection is told
+    the latest."""
 
-    through: int
-    symbols: int = 0
     heartbeat_ns: int = 0
-    ended: bool = False
+    cursor: bytes = b""
+    ends: bool = False
+
+
+@dataclass
+class Position:
+    """What one connection has been sent. A connection that has just opened the line starts anew."""
+
+    through: int = 0
+    table: list[str] = field(default_factory=list)
+    symbols: int = 0
+    """How many of `table`."""
+    marks: Marks = Marks()
 
 
 class _Pending(NamedTuple):
     last: int
-    batch: bytes
-
-
-def to_nanos(price: Price) -> int:
-    try:
-        if isinstance(price, float) and abs(price) < 1e6:  # Here a float resolves a billionth.
-            return round(price * 1e9)
-        nanos = int(Decimal(str(price)).scaleb(9))
-    except (ArithmeticError, ValueError):
-        nanos = LIMIT
-    if abs(nanos) >= LIMIT:
-        raise ValueError(f"{price!r} is not a price; send 0 for a side that has none")
-    return nanos
-
-
-def check_time(time_ns: int) -> None:
-    if not 0 <= time_ns < LIMIT:
-        raise ValueError(f"time_ns is {time_ns}, but must be nanoseconds since 1970")
-
-
-def _check_symbol(symbol: str, number: int) -> None:
-    if not isinstance(symbol, str):
-        raise TypeError(f"a symbol is text, not {symbol!r}")
-    if not 0 < len(symbol.encode()) <= MAX_SYMBOL_BYTES or re.search("[\0-\x1f\x7f]", symbol):
-        raise ValueError(f"{symbol!r} must be 1 to 64 bytes, with no control characters")
-    if number == MAX_SYMBOLS:
-        raise ValueError(f"{symbol!r} does not fit: a line has at most {MAX_SYMBOLS} symbols")
+    """The number of the batch's last quote."""
+    table: list[str]
+    symbols: int
+    """How many of `table` the batch may name."""
+    cursor: bytes
+    quotes: bytes
 
 
 class Outbox:
-    """Numbers quotes from 1, and keeps them in batches until a receipt covers them."""
+    """Numbers quotes from 1, and keeps them in batches until a receipt covers them. It knows of no
+    link: each connection reads it through a Position of its own."""
 
     def __init__(self) -> None:
         self.sent = 0
         self.receipt = Receipt()
-        self.ending = False
-        self.heartbeat_ns = 0
-        self._numbers: dict[str, int] = {}
-        self._symbols: list[str] = []
-        # Four numbers for each quote of the next batch: its symbol, time, bid and ask.
+        self.marks = Marks()
+        self._table: list[str] = []
+        self._places: dict[str, int] = {}
+        # Four numbers for each quote of the next batch: its symbol's place, time, bid and ask.
         self._filling: list[int] = []
         self._pending: list[_Pending] = []
 
     def totals(self) -> Totals:
         return Totals(self.sent, self.receipt.through - self.receipt.refused, self.receipt.refused)
 
-    def add(self, symbol: str, time_ns: int, bid: int, ask: int) -> bool:
-        """Returns whether the quote began a batch. Takes nothing if it raises."""
-        check_time(time_ns)
-        if symbol not in self._numbers:
-            self.define([symbol])
+    def add(self, symbol: str, time_ns: int, bid: int, ask: int, cursor: bytes = b"") -> bool:
+        """Returns whether the quote began a batch. Takes nothing if the symbol is bad."""
+        if symbol not in self._places:
+            check_symbol(symbol)
+            self._place([symbol])
         self._make_room(1)
-        self._filling += self._numbers[symbol], time_ns, bid, ask
+        self._filling += self._places[symbol], time_ns, bid, ask
         self.sent += 1
+        if cursor:
+            self.marks = self.marks._replace(cursor=cursor)
         return len(self._filling) == 4
 
+    def check_symbols(self, symbols: Iterable[str]) -> None:
+        for symbol in symbols:
+            if symbol not in self._places:
+                check_symbol(symbol)
+
     def add_columns(
-        self, symbols: Sequence[str], times_ns: list[int], bids: list[int], asks: list[int]
+        self,
+        symbols: Sequence[str],
+        times_ns: list[int],
+        bids: list[int],
+        asks: list[int],
+        cursor: bytes = b"",
     ) -> None:
-        """Takes up to BATCH_QUOTES quotes whose symbols are defined and whose times are checked."""
+        """Puts checked quotes in one batch, together with their cursor."""
+        assert len(symbols) <= MAX_BATCH_QUOTES
+        self._place(list(dict.fromkeys(symbols)))
         numbers = [0] * (4 * len(symbols))
-        numbers[0::4] = map(self._numbers.__getitem__, symbols)
+        numbers[0::4] = map(self._places.__getitem__, symbols)
         numbers[1::4], numbers[2::4], numbers[3::4] = times_ns, bids, asks
         self._make_room(len(symbols))
         self._filling += numbers
         self.sent += len(symbols)
-
-    def define(self, symbols: Iterable[str]) -> None:
-        """Numbers those of these distinct symbols that are new, or none if it raises."""
-        new = [symbol for symbol in symbols if symbol not in self._numbers]
-        for number, symbol in enumerate(new, len(self._symbols)):
-            _check_symbol(symbol, number)
-        for symbol in new:
-            self._numbers[symbol] = len(self._symbols)
-            self._symbols.append(symbol)
+        if cursor:
+            self.marks = self.marks._replace(cursor=cursor)
 
     def take_receipt(self, receipt: Receipt) -> None:
+        assert self.receipt.through <= receipt.through <= self.sent
         self.receipt = receipt
         del self._pending[: self._count_through(receipt.through)]
 
-    def next_batch(self, cursor: Cursor) -> Batch | None:
+    def is_drained(self, position: Position) -> bool:
+        """Whether a connection has been sent every quote."""
+        return max(position.through, self.receipt.through) == self.sent
+
+    def next_batch(self, position: Position) -> Batch | None:
         """The connection's next batch, if any. A heartbeat and the end wait for all quotes."""
-        # What an earlier connection sent may have been committed since this one opened.
-        cursor.through = max(cursor.through, self.receipt.through)
-        if cursor.symbols < len(self._symbols):
-            symbols = self._symbols[cursor.symbols:cursor.symbols + BATCH_SYMBOLS]
-            cursor.symbols += len(symbols)
-            return Batch(first=cursor.through + 1, new_symbols=symbols)
-        index = self._count_through(cursor.through)
-        if index == len(self._pending) and self._filling:
+        index = self._count_through(position.through)
+        if index == len(self._pending):
             self._cut()
         if index < len(self._pending):
-            cursor.through = self._pending[index].last
-            batch: Batch = Batch.FromString(self._pending[index].batch)
-        elif (cursor.heartbeat_ns, cursor.ended) != (self.heartbeat_ns, self.ending):
+            pending = self._pending[index]
+            if position.table is not pending.table or position.symbols < pending.symbols:
+                return _define_symbols(position, pending)
+            quotes = QuoteColumns.FromString(pending.quotes)
+            batch = Batch(first=pending.last - len(quotes.bid) + 1, quotes=quotes)
+            batch.cursor = pending.cursor
+            position.through = pending.last
+        elif position.marks != self.marks:
             batch = Batch(first=self.sent + 1)
         else:
             return None
-        if cursor.through >= self.sent:
-            batch.heartbeat_ns = cursor.heartbeat_ns = self.heartbeat_ns
-            batch.ends = cursor.ended = self.ending
+        if self.is_drained(position):
+            if self.marks.heartbeat_ns != position.marks.heartbeat_ns:
+                batch.heartbeat_ns = self.marks.heartbeat_ns
+            batch.cursor, batch.ends = self.marks.cursor, self.marks.ends
+            position.marks = self.marks
         return batch
+
+    def _place(self, distinct: list[str]) -> None:
+        """Makes sure that these symbols are all in the table at once."""
+        new = [symbol for symbol in distinct if symbol not in self._places]
+        if len(self._table) + len(new) > TABLE_SYMBOLS:
+            self._cut()
+            self._table, self._places, new = [], {}, distinct
+        self._places.update(zip(new, range(len(self._table), TABLE_SYMBOLS)))
+        self._table += new
+        assert len(self._places) == len(self._table) <= TABLE_SYMBOLS
 
     def _count_through(self, number: int) -> int:
         return bisect.bisect_right(self._pending, number, key=lambda pending: pending.last)
@@ -152,6 +160,8 @@ class Outbox:
             self._cut()
 
     def _cut(self) -> None:
+        if not self._filling:
+            return
         symbols, times, bids, asks = (self._filling[column::4] for column in range(4))
         quotes = QuoteColumns(
             symbol=symbols,
@@ -159,7 +169,18 @@ class Outbox:
             bid=bids,
             spread=list(map(operator.sub, asks, bids)),
             price_unit=1,
-        )
-        batch = Batch(first=self.sent - len(symbols) + 1, quotes=quotes)
-        self._pending.append(_Pending(self.sent, batch.SerializeToString()))
+        ).SerializeToString()
+        table = self._table
+        self._pending.append(_Pending(self.sent, table, len(table), self.marks.cursor, quotes))
         self._filling = []
+
+
+def _define_symbols(position: Position, pending: _Pending) -> Batch:
+    batch = Batch()
+    if position.table is not pending.table:
+        batch.forgets_symbols = position.symbols > 0
+        position.table, position.symbols = pending.table, 0
+    end = min(position.symbols + BATCH_SYMBOLS, pending.symbols)
+    batch.new_symbols.extend(pending.table[position.symbols:end])
+    position.symbols = end
+    return batch

@@ -20,15 +20,15 @@ class Feed::Worker {
  public:
   Worker(Cluster cluster, FeedOptions options, FeedClient::Handlers handlers, Duration patience)
       : cluster_(std::move(cluster)),
-        line_(options.line),
-        max_unacked_(std::max<std::size_t>(options.max_unacked, 1)),
+        options_(std::move(options)),
         patience_(patience),
         handlers_(std::move(handlers)),
         env_(cluster_.credentials),
-        client_(env_, cluster_, std::move(options),
+        client_(env_, cluster_, options_,
                 {[this](std::uint64_t through) { on_acked(through); },
                  [this](const wire::RefusedQuotes& quotes) { on_refused(quotes); },
-                 [this](const std::optional<std::string>& error) { on_end(error); }}),
+                 [this](const std::optional<std::string>& error) { on_end(error); },
+                 [this] { return holds_quotes(); }}),
         watch_(env_.every(kWatchPeriod, [this] { watch(); })),
         thread_([this] { run(); }) {}
 
@@ -39,29 +39,42 @@ class Feed::Worker {
 
   SymbolId symbol(std::string_view name) {
     const std::size_t known = symbols_.size();
-    const SymbolId symbol = symbols_.intern(name);
+    const SymbolId symbol = symbols_.number(name);
     if (symbols_.size() > known) {
-      const std::lock_guard lock(mutex_);
-      inbox_.symbols.emplace_back(name);
+      then([name = std::string{name}](FeedClient& client) { client.symbol(name); });
     }
     return symbol;
   }
 
-  void send(std::span<const Quote> quotes) {
+  void forget_symbols() {
+    symbols_.clear();
+    then(&FeedClient::forget_symbols);
+  }
+
+  std::string stored_cursor() {
     std::unique_lock lock(mutex_);
-    wait(lock, [&] { return sent_ - state_.through < max_unacked_; });
+    wait(lock, [&] { return state_.stored_cursor.has_value(); });
+    return state_.stored_cursor.value_or("");
+  }
+
+  void send(std::span<const Quote> quotes, std::string_view cursor) {
+    check_send(options_, symbols_.size(), quotes, cursor);
+    std::unique_lock lock(mutex_);
+    wait(lock, [&] { return sent_ == state_.through || !is_full(); });
     if (state_.ended) throw Error("the line has ended, and takes no more quotes");
-    if (quotes.empty()) return;
-    if (inbox_.quotes.empty()) env_.post([this] { drain(); });
+    if (quotes.empty() && cursor.empty()) return;
+    wake();
+    const std::size_t first = inbox_.quotes.size();
     inbox_.quotes.insert(inbox_.quotes.end(), quotes.begin(), quotes.end());
+    if (!cursor.empty()) inbox_.calls.push_back({first, quotes.size(), std::string{cursor}, {}});
     sent_ += quotes.size();
   }
 
   /// Runs `action` on the feed's thread, after the quotes sent so far and before later ones.
   void then(std::function<void(FeedClient&)> action) {
     const std::lock_guard lock(mutex_);
-    inbox_.actions.emplace_back(inbox_.quotes.size(), std::move(action));
-    env_.post([this] { drain(); });
+    wake();
+    inbox_.calls.push_back({inbox_.quotes.size(), 0, {}, std::move(action)});
   }
 
   Totals wait_until_acked(bool and_ended) {
@@ -72,6 +85,8 @@ class Feed::Worker {
     return totals();
   }
 
+  const FeedOptions& options() const { return options_; }
+
   Totals totals() {
     const std::lock_guard lock(mutex_);
     return {sent_, state_.through - state_.refused, state_.refused};
@@ -80,12 +95,19 @@ class Feed::Worker {
  private:
   static constexpr Duration kWatchPeriod = 250ms;
 
-  struct Inbox {
-    std::vector<std::string> symbols;
-    std::vector<Quote> quotes;
-    /// Each with the number of quotes that precede it.
-    std::vector<std::pair<std::size_t, std::function<void(FeedClient&)>>> actions;
+  /// Anything but a plain send: either a send with a cursor, or an action.
+  struct Call {
+    std::size_t first = 0;   ///< How many of the inbox's quotes precede it.
+    std::size_t quotes = 0;  ///< How many the cursor covers.
+    std::string cursor;
+    std::function<void(FeedClient&)> action;
   };
+  struct Inbox {
+    std::vector<Quote> quotes;
+    std::vector<Call> calls;
+    bool empty() const { return quotes.empty() && calls.empty(); }
+  };
+  /// The client as the caller's thread may see it.
   struct State {
     std::uint64_t through = 0;
     std::uint64_t refused = 0;
@@ -93,18 +115,36 @@ class Feed::Worker {
     bool ended = false;
     std::optional<std::string> error;
     std::string trouble;
+    std::optional<std::string> stored_cursor;
   };
+
+  bool is_full() const { return sent_ - state_.through >= options_.max_unacked; }
+
+  /// Call it before adding to the inbox. One that is not empty already has a drain() on its way.
+  void wake() {
+    if (inbox_.empty()) env_.post([this] { drain(); });
+  }
 
   void wait(std::unique_lock<std::mutex>& lock, const auto& is_ready) {
     while (!state_.error && !is_ready()) {
       const std::uint64_t through = state_.through;
       const auto has_moved = [&] { return state_.error || is_ready() || state_.through > through; };
-      if (!changed_.wait_for(lock, patience_, has_moved)) {
+      is_caller_waiting_ = has_caller_waited_ = true;
+      const bool moved = changed_.wait_for(lock, patience_, has_moved);
+      is_caller_waiting_ = false;
+      if (!moved) {
         throw Error("no quote was acknowledged for {:.0f} s ({})", to_millis(patience_) / 1000,
                     state_.trouble);
       }
     }
     if (state_.error) throw Error("{}", *state_.error);
+  }
+
+  /// A caller that waits here is not reading its source, where quotes may be piling up.
+  bool holds_quotes() {
+    if (handlers_.holds_quotes && handlers_.holds_quotes()) return true;
+    const std::lock_guard lock(mutex_);
+    return std::exchange(has_caller_waited_, is_caller_waiting_) || !inbox_.quotes.empty();
   }
 
   void run() {
@@ -120,21 +160,21 @@ class Feed::Worker {
       const std::lock_guard lock(mutex_);
       std::swap(inbox_, draining_);
     }
-    for (const std::string& name : draining_.symbols) client_.symbol(name);
     const std::span<const Quote> quotes = draining_.quotes;
     std::size_t done = 0;
-    const auto send_until = [&](std::size_t end) {
-      if (end > done) client_.send(quotes.subspan(done, end - done));
+    const auto send_until = [&](std::size_t end, std::string_view cursor) {
+      invariant(done <= end && end <= quotes.size(), "calls are in the order of their quotes");
+      if (end > done || !cursor.empty()) client_.send(quotes.subspan(done, end - done), cursor);
       done = end;
     };
-    for (const auto& [position, action] : draining_.actions) {
-      send_until(position);
-      action(client_);
+    for (const Call& call : draining_.calls) {
+      send_until(call.first, {});
+      send_until(call.first + call.quotes, call.cursor);
+      if (call.action) call.action(client_);
     }
-    send_until(quotes.size());
-    draining_.symbols.clear();
+    send_until(quotes.size(), {});
     draining_.quotes.clear();
-    draining_.actions.clear();
+    draining_.calls.clear();
   }
 
   /// Tells the user of a wait even if no call is blocked yet, as send() is not until it is full.
@@ -143,7 +183,7 @@ class Feed::Worker {
     const bool is_idle = client_.is_open() && client_.acked() == client_.sent();
     stalled_ = is_idle ? 0s : stalled_ + kWatchPeriod;
     if (stalled_ >= kQuietWait && !std::exchange(has_warned_, true)) {
-      spdlog::warn("line {} is waiting for the cluster ({})", line_, client_.trouble());
+      spdlog::warn("line {} is waiting for the cluster ({})", options_.line, client_.trouble());
     }
   }
 
@@ -153,12 +193,13 @@ class Feed::Worker {
     state_.refused = client_.refused();
     state_.open = client_.is_open();
     state_.trouble = client_.trouble();
+    state_.stored_cursor = client_.stored_cursor();
     changed_.notify_all();
   }
 
   void on_acked(std::uint64_t through) {
     stalled_ = 0s;
-    if (std::exchange(has_warned_, false)) spdlog::warn("line {} is moving again", line_);
+    if (std::exchange(has_warned_, false)) spdlog::warn("line {} is moving again", options_.line);
     if (handlers_.on_acked) handlers_.on_acked(through);
     publish();
   }
@@ -181,17 +222,18 @@ class Feed::Worker {
   }
 
   const Cluster cluster_;
-  const std::string line_;
-  const std::size_t max_unacked_;
+  const FeedOptions options_;
   const Duration patience_;
   const FeedClient::Handlers handlers_;
-  SymbolTable symbols_;  ///< The caller's thread's.
+  SymbolNumbers symbols_;  ///< The caller's thread's.
 
   std::mutex mutex_;
   std::condition_variable changed_;
   Inbox inbox_;
   State state_;
   std::uint64_t sent_ = 0;
+  bool is_caller_waiting_ = false;
+  bool has_caller_waited_ = false;  ///< Since holds_quotes() was last asked.
 
   // The feed's thread's.
   Inbox draining_;
@@ -212,13 +254,21 @@ Feed::~Feed() = default;
 
 SymbolId Feed::symbol(std::string_view name) { return worker_->symbol(name); }
 
-void Feed::send(std::span<const Quote> quotes) { worker_->send(quotes); }
+void Feed::forget_symbols() { worker_->forget_symbols(); }
+
+std::string Feed::stored_cursor() { return worker_->stored_cursor(); }
+
+void Feed::send(std::span<const Quote> quotes, std::string_view cursor) {
+  worker_->send(quotes, cursor);
+}
 
 void Feed::heartbeat(UnixNanos time) {
+  check_time(worker_->options(), time);
   worker_->then([time](FeedClient& client) { client.heartbeat(time); });
 }
 
 void Feed::expect(UnixNanos time) {
+  check_time(worker_->options(), time);
   worker_->then([time](FeedClient& client) { client.expect(time); });
 }
 

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "base/quote.hpp"
@@ -37,10 +38,15 @@ class Feed {
 
   /// As FeedClient's. A QuoteSource's symbols, given in order, keep their numbers.
   SymbolId symbol(std::string_view name);
+  void forget_symbols();
 
-  /// Blocks only while too many quotes are unacknowledged.
-  void send(std::span<const Quote> quotes);
-  void send(const Quote& quote) { send({&quote, 1}); }
+  /// Waits until the line is open, and returns the last cursor that an earlier run stored, or empty
+  /// text. A producer that continues its source from there leaves no gap and repeats nothing.
+  std::string stored_cursor();
+
+  /// As FeedClient's. Blocks only while too many quotes are unacknowledged.
+  void send(std::span<const Quote> quotes, std::string_view cursor = {});
+  void send(const Quote& quote, std::string_view cursor = {}) { send({&quote, 1}, cursor); }
 
   /// As FeedClient's.
   void heartbeat(UnixNanos time);

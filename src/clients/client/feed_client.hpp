@@ -1,37 +1,27 @@
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "base/quote.hpp"
+#include "client/feed_options.hpp"
 #include "client/leader_link.hpp"
+#include "client/outbox.hpp"
+#include "client/pulse.hpp"
 #include "cluster/cluster.hpp"
-#include "market/symbol_table.hpp"
 #include "runtime/env.hpp"
 
 namespace comove {
 
-struct FeedOptions {
-  std::string line = "default";
-  /// The line starts with history at full speed. It sends no heartbeat of its own until go_live().
-  bool history = false;
-  /// The client is full when this many quotes are unacknowledged. Each takes about 12 bytes.
-  std::size_t max_unacked = 4'000'000;
-  /// How long a quote may wait for others to share its batch.
-  Duration linger = 2ms;
-  /// The run is refused unless the cluster has this line already.
-  bool existing = false;
-};
-
 /// One run of a feed line. Quotes are numbered from 1 in the order given, and each is stored once
 /// whichever gateways fail. Handlers may call any method, but must not destroy the client.
+///
+/// The Outbox holds what is to be sent, the Pulse decides what a quiet line says, and the
+/// LeaderLink finds where to send it. This class is the conversation that joins them.
 class FeedClient {
  public:
   /// Any may be empty.
@@ -45,6 +35,9 @@ class FeedClient {
     /// The last call. With no error, the line has ended cleanly and everything is acknowledged.
     /// With one, the run was fenced by a newer one or refused by the gateways.
     std::function<void(const std::optional<std::string>& error)> on_end;
+    /// Whether the caller has quotes that it has yet to send. While it has, the line neither says
+    /// that it is idle nor vouches for its clock. A full client assumes so without asking.
+    std::function<bool()> holds_quotes;
   };
 
   /// Throws Error for an invalid line name.
@@ -52,83 +45,86 @@ class FeedClient {
 
   /// The number by which quotes name a symbol: 0, 1, 2... in order of first use. Throws Error for
   /// an invalid symbol.
-  SymbolId symbol(std::string_view name) { return symbols_.intern(name); }
+  SymbolId symbol(std::string_view name) { return outbox_.symbols().number(name); }
+
+  /// Voids every number that symbol() has given out, and frees their memory. A producer whose
+  /// symbols keep changing calls it now and then.
+  void forget_symbols() { outbox_.forget_symbols(); }
 
   /// Takes the quotes even when full: a caller that respects is_full() keeps the buffer bounded.
-  void send(std::span<const Quote> quotes);
+  /// A `cursor` says where the source stands after them, and is stored with all of them or not at
+  /// all. Throws Error as check_send() does, and then takes nothing.
+  void send(std::span<const Quote> quotes, std::string_view cursor = {});
 
-  /// Says that no quote stamped before `time` is to come. A live line does this by itself, from
-  /// the wall clock, as each window's grace runs out.
+  /// The last cursor that an earlier run of the line stored, which is empty text if none did. It
+  /// is known once the line has first opened, and from then on those runs can store nothing more.
+  const std::optional<std::string>& stored_cursor() const { return stored_cursor_; }
+
+  /// Vouches that no quote stamped before `time` is to come, so that windows up to it close at once.
   void heartbeat(UnixNanos time);
 
-  /// For a caller that knows its quotes in advance: the next is stamped `time`. Until the next such
-  /// call, the line's own heartbeats wait if they would close that quote's window.
+  /// For a caller that knows its quotes in advance: the next is stamped `time`. From the first such
+  /// call on, a live line vouches for the wall clock, but never beyond the time last announced.
   void expect(UnixNanos time);
 
-  /// Ends the history: call it once the quotes sent have caught up with the wall clock.
+  /// Ends the history: call it once the quotes sent have caught up with their source.
   void go_live();
 
   /// Ends the line cleanly. Nothing may be sent afterwards.
   void end();
 
-  bool is_full() const { return sent_ - acked_ >= options_.max_unacked; }
+  bool is_full() const { return sent() - acked() >= options_.max_unacked; }
   /// Whether a leader has the line open.
-  bool is_open() const { return open_; }
-  std::uint64_t sent() const { return sent_; }
-  std::uint64_t acked() const { return acked_; }
+  bool is_open() const { return status_ == Status::kOpen; }
+  std::uint64_t sent() const { return outbox_.added(); }
+  std::uint64_t acked() const { return outbox_.acknowledged(); }
   std::uint64_t refused() const { return refused_; }
   /// Why the line is not open or not moving, for a message to the user.
   const std::string& trouble() const { return trouble_; }
 
  private:
-  struct Pending {
-    std::uint64_t last = 0;  ///< The number of the last quote up to and including this batch.
-    wire::Frame frame;
+  /// Where the run stands with the gateways. A change of leader leads back to kSeeking or kOpening.
+  enum class Status {
+    kSeeking,   ///< There is no way to a leader.
+    kOpening,   ///< A leader has been sent OpenLine.
+    kOpen,      ///< It has answered, and the outbox flows to it.
+    kFinished,  ///< The end is durable, or the run was fenced or refused. This is final.
   };
+  /// Where the caller stands with its source. It only moves down this list.
+  enum class Phase { kHistory, kLive, kEnding };
 
-  void receive(const wire::FeedMessage& message);
-  void lose(const std::string& reason, bool denied);
+  bool has_opened() const { return stored_cursor_.has_value(); }
+  void enter(Status status, std::string trouble);
   void open_in(std::uint64_t term);
+  void lose(const std::string& reason, bool denied);
+  void receive(const wire::FeedMessage& message);
   void take_receipt(const wire::Receipt& receipt);
-  void flush(bool marks);
-  void send_symbols();
-  void drop_acked();
-  void resend();
-  void close_line(std::string reason);
-  void pump();
-  void arm_heartbeat();
-  void send_due_heartbeat();
   void finish(const std::optional<std::string>& error);
+
+  void pump();
+  void beat();
+  void vouch_if_due();
+  void say_idle();
 
   Env& env_;
   FeedOptions options_;
   Handlers handlers_;
   std::uint64_t run_;
-  SymbolTable symbols_;
+  Status status_ = Status::kSeeking;
+  Phase phase_;
+  std::string trouble_ = "no gateway has answered";
+  std::optional<std::string> stored_cursor_;
+  std::uint64_t refused_ = 0;
+
+  Outbox outbox_;
+  Pulse pulse_;
   LeaderLink link_;
   std::uint64_t term_ = 0;
-  bool open_ = false;
-  bool resumes_ = false;
-  bool live_;
-  bool ending_ = false;
-  bool finished_ = false;
-  bool held_back_ = false;  ///< It has been full since the last heartbeat was due.
-  UnixNanos last_heartbeat_;
-  std::optional<UnixNanos> due_heartbeat_;
-  UnixNanos expected_ = UnixNanos::max();
-  std::vector<Quote> filling_;
-  std::deque<Pending> pending_;
-  std::size_t next_pending_ = 0;  ///< The first that has not been sent to this leader.
-  std::size_t symbols_sent_ = 0;
-  std::uint64_t sent_ = 0;
-  std::uint64_t acked_ = 0;
-  std::uint64_t refused_ = 0;
-  Duration step_{};
-  Duration grace_{};
-  std::string trouble_ = "no gateway has answered";
-  Handle linger_;
-  Handle pump_;
-  Handle heartbeat_;
+  std::optional<Outbox::Position> position_;  ///< The leader's. There is one exactly in kOpen.
+
+  Handle linger_timer_;
+  Handle pump_timer_;
+  Handle beat_timer_;
 };
 
 }  // namespace comove

@@ -1,0 +1,41 @@
+#include "client/feed_options.hpp"
+
+#include "base/error.hpp"
+#include "market/quote_codec.hpp"
+
+namespace comove {
+namespace {
+
+/// 26 April 1970. Any time up to the year 2286 is less than this in microseconds.
+constexpr UnixNanos kEarliestTime = to_time(10'000'000'000'000'000);
+
+}  // namespace
+
+void check_time(const FeedOptions& options, UnixNanos time) {
+  if (time < kEarliestTime && !options.any_time) [[unlikely]] {
+    throw Error(
+        "the time {} is before May 1970: times are nanoseconds since 1970, not seconds, "
+        "milliseconds or microseconds",
+        count(time));
+  }
+}
+
+void check_send(const FeedOptions& options, std::size_t symbols, std::span<const Quote> quotes,
+                std::string_view cursor) {
+  if (cursor.size() > kMaxFeedCursorBytes) {
+    throw Error("a cursor has {} bytes, but the limit is {}", cursor.size(), kMaxFeedCursorBytes);
+  }
+  if (!cursor.empty() && quotes.size() > kMaxBatchQuotes) {
+    throw Error("a cursor covers {} quotes, but the limit is {}: send fewer, each with its cursor",
+                quotes.size(), kMaxBatchQuotes);
+  }
+  for (const Quote& quote : quotes) {
+    check_time(options, quote.time);
+    if (index(quote.symbol) >= symbols) [[unlikely]] {
+      throw Error("a quote names symbol number {}, which symbol() has not given out",
+                  index(quote.symbol));
+    }
+  }
+}
+
+}  // namespace comove

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/quote.hpp"
+
+namespace comove {
+
+struct FeedOptions {
+  std::string line = "default";
+  /// The line starts with history at full speed. It says nothing by itself until go_live().
+  bool history = false;
+  /// The client is full when this many quotes are unacknowledged. Each takes about 12 bytes.
+  std::size_t max_unacked = 4'000'000;
+  /// How long a quote may wait for others to share its batch.
+  Duration linger = 2ms;
+  /// The run is refused unless the cluster has this line already.
+  bool existing = false;
+  /// History of which every version is to get a result. The cluster then takes the quotes only as
+  /// fast as it computes those. It implies `history`.
+  bool every_version = false;
+  /// The caller stamps each quote from this machine's clock as it sends it, so the line may vouch
+  /// for the time on that clock. Never set it for times that come from a source.
+  bool clock_stamped = false;
+  /// Take times before May 1970, which are otherwise refused as being in the wrong unit.
+  bool any_time = false;
+};
+
+inline constexpr std::size_t kMaxFeedCursorBytes = 256;
+
+/// Throws Error if the time looks like a count of seconds, milliseconds or microseconds.
+void check_time(const FeedOptions& options, UnixNanos time);
+
+/// Throws Error unless a line that has numbered `symbols` symbols can send these.
+void check_send(const FeedOptions& options, std::size_t symbols, std::span<const Quote> quotes,
+                std::string_view cursor);
+
+}  // namespace comove

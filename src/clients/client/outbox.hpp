@@ -1,0 +1,95 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/quote.hpp"
+#include "client/symbol_numbers.hpp"
+#include "wire/frame.hpp"
+
+namespace comove {
+
+/// The quotes of one run, from the caller's hands to their acknowledgement. It numbers them from 1,
+/// cuts them into batches, and keeps each batch until it is acknowledged. It knows of no link: each
+/// connection reads it through a Position of its own.
+class Outbox {
+  /// A connection's table of symbols. When one is full, the next batch starts an empty one.
+  using Table = std::vector<std::string>;
+
+  /// What a line says besides its quotes. No number covers these, so no receipt confirms them, and
+  /// every connection is told the latest.
+  struct Marks {
+    UnixNanos heartbeat;
+    std::string cursor;
+    bool ends = false;
+    bool operator==(const Marks&) const = default;
+  };
+
+ public:
+  /// What one connection has been sent. A connection that has just opened the line starts anew.
+  class Position {
+    friend Outbox;
+    std::uint64_t through = 0;
+    std::shared_ptr<const Table> table;
+    std::size_t symbols = 0;  ///< Of `table`.
+    Marks marks;
+  };
+
+  SymbolNumbers& symbols() { return symbols_; }
+  /// The caller's numbers start again from 0. Quotes that were added keep their symbols.
+  void forget_symbols();
+
+  /// With a cursor, the quotes all go in one batch, so there must be kMaxBatchQuotes at most.
+  void add(std::span<const Quote> quotes, std::string_view cursor);
+  void set_heartbeat(UnixNanos time);
+  void end();
+
+  /// Closes the batch that is being filled, so that next() gives it out.
+  void cut();
+  bool is_filling() const { return !filling_.empty(); }
+
+  /// The next frame for a connection, or null if it has had all that is cut.
+  wire::Frame next(Position& position) const;
+  /// Whether a connection has been sent every quote.
+  bool is_drained(const Position& position) const;
+
+  void acknowledge(std::uint64_t through);
+
+  std::uint64_t added() const { return added_; }
+  std::uint64_t acknowledged() const { return acknowledged_; }
+
+ private:
+  struct Batch {
+    std::uint64_t last = 0;  ///< The number of its last quote.
+    std::shared_ptr<const Table> table;
+    std::size_t symbols = 0;  ///< How many of `table` it may name.
+    Marks marks;              ///< As they stood when it was cut.
+    wire::Frame frame;
+  };
+
+  void add_to_one_batch(std::span<const Quote> quotes);
+  bool table_has_room_for(std::span<const Quote> quotes) const;
+  static wire::Frame define_symbols(Position& position, const Batch& batch);
+  static void write_changes(const Marks& before, const Marks& after, wire::Batch& batch);
+
+  SymbolNumbers symbols_;
+  std::shared_ptr<Table> table_ = std::make_shared<Table>();
+  /// By the caller's number: the symbol's place in `table_`, if it has one.
+  std::vector<std::optional<SymbolId>> places_;
+
+  std::vector<Quote> filling_;  ///< They name their symbols by place.
+  std::deque<Batch> batches_;
+  Marks marks_;
+  Marks marks_at_last_cut_;
+  std::uint64_t added_ = 0;
+  std::uint64_t acknowledged_ = 0;
+};
+
+}  // namespace comove
