@@ -1,9 +1,11 @@
 #include <fmt/format.h>
 
+#include <filesystem>
 #include <memory>
 #include <optional>
 
 #include "cli/commands.hpp"
+#include "cli/feed_history.hpp"
 #include "cli/read_flags.hpp"
 #include "cli/send.hpp"
 #include "cli/version_flag.hpp"
@@ -18,6 +20,8 @@ namespace {
 struct FeedFlags {
   std::string file;
   std::optional<std::int64_t> live_from;
+  bool follow = false;
+  bool from_start = false;
   ReadOptions read;
   SendFlags send;
 };
@@ -29,29 +33,53 @@ std::chrono::seconds shift_to_now(Version moment, std::chrono::seconds step) {
   return ahead - (ahead % step + step) % step;
 }
 
+feeding::Bookmarks bookmarks_for(const FeedFlags& flags) {
+  // A live pipe that is started again does not repeat itself, so there is nothing to leave out.
+  if (flags.follow && !std::filesystem::is_regular_file(flags.file)) {
+    return feeding::Bookmarks::kNone;
+  }
+  return flags.from_start ? feeding::Bookmarks::kStore : feeding::Bookmarks::kResume;
+}
+
+void follow(const FeedFlags& flags, const Cluster& cluster) {
+  feeding::Ledger ledger;
+  std::optional<feeding::Pacer> pacer;
+  ReadOptions read = flags.read;
+  read.on_progress = nullptr;
+  read.keep_waiting = [&] { return !pacer || pacer->keep_waiting(); };
+  const auto file = open_quote_file(flags.file, read);
+  const feeding::Schedule schedule{.pace = feeding::Pace::kArrival,
+                                   .bookmarks = bookmarks_for(flags)};
+  pacer.emplace(cluster, flags.send.line_name(), *file, schedule, ledger);
+  const Sender sender{ledger, [&](const std::stop_token& stop) { pacer->run(stop); }};
+  run_senders({&sender, 1}, flags.send.json);
+  fmt::print(stderr, "{}", to_string(file->report()));
+}
+
 void feed(const FeedFlags& flags) {
   const Cluster cluster = load_cluster(flags.send.cluster);
+  if (flags.follow) return follow(flags, cluster);
   const auto file = open_quote_file(flags.file, flags.read);
-  const auto show_report = [&] { fmt::print(stderr, "{}", to_string(file->report())); };
-  if (!flags.read.in_order) {
-    show_report();
-  }
+  const bool has_report = !flags.read.in_order;
+  if (has_report) fmt::print(stderr, "{}", to_string(file->report()));
 
   const wire::Head head = feeding::read_log_head(cluster);
-  feeding::Schedule schedule{.live = flags.live_from.has_value()};
+  feeding::Schedule schedule{.bookmarks = bookmarks_for(flags)};
   if (flags.live_from) {
     schedule.shift = shift_to_now(to_version(*flags.live_from), wire::step_of(head.settings()));
+    schedule.playing = *flags.live_from + 1;
   }
-  if (!flags.read.in_order && file->report().first + schedule.shift < to_version(head.version())) {
-    fmt::print(stderr,
-               "  the cluster has sealed version {}; earlier quotes are stored, and change "
-               "no past window\n",
+  if (has_report && file->report().first + schedule.shift < to_version(head.version())) {
+    fmt::print(stderr, "  the cluster has sealed version {}; earlier quotes change no past window\n",
                head.version());
   }
-  send_to_cluster(flags.send, cluster, *file, schedule);
-  if (flags.read.in_order) {
-    show_report();
+  if (flags.live_from) {
+    send_to_cluster(flags.send, cluster, *file, schedule);
+  } else {
+    feed_history(flags.send, cluster, head, *file, schedule,
+                 has_report ? std::optional{file->report().last} : std::nullopt);
   }
+  if (!has_report) fmt::print(stderr, "{}", to_string(file->report()));
 }
 
 }  // namespace
@@ -67,6 +95,12 @@ void add_feed(CLI::App& app) {
                   "Shift all times so that this second is now, and pace what follows it")
       ->transform(second_or_time())
       ->check(CLI::Range(std::int64_t{0}, screen::kMaxVersion));
+  command
+      .add_flag("--follow", flags->follow,
+                "Send the rows of a pipe or a growing file as they come, as a live line")
+      ->excludes("--live-from");
+  command.add_flag("--from-start", flags->from_start,
+                   "Send all of the file, even what an earlier run of the line has stored");
   add_read_flags(command, flags->read);
   command.callback([flags] { feed(*flags); });
 }

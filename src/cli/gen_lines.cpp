@@ -72,7 +72,7 @@ void send_lines(const SendFlags& flags, const Cluster& cluster, const generator:
                 UnixNanos not_before) {
   std::deque<RelayedLine> lines;
   if (options.parts > 1 || options.lines() == 1) {
-    lines.emplace_back(cluster, flags.line.empty() ? FeedOptions{}.line : flags.line, options,
+    lines.emplace_back(cluster, flags.line_name(), options,
                        not_before);
   } else {
     generator::Options own = options;

@@ -20,6 +20,8 @@ struct SendFlags {
 
   /// Returns the --cluster option.
   CLI::Option* add_to(CLI::App& command);
+
+  std::string line_name() const { return line.empty() ? FeedOptions{}.line : line; }
 };
 
 /// What sends one line: a call that blocks until the line has ended, and the totals that it keeps.

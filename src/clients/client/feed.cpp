@@ -85,6 +85,11 @@ class Feed::Worker {
     return totals();
   }
 
+  bool has_ended() {
+    const std::lock_guard lock(mutex_);
+    return state_.ended;
+  }
+
   const FeedOptions& options() const { return options_; }
 
   Totals totals() {
@@ -282,5 +287,7 @@ Feed::Totals Feed::finish() {
 }
 
 Feed::Totals Feed::totals() const { return worker_->totals(); }
+
+bool Feed::has_ended() const { return worker_->has_ended(); }
 
 }  // namespace comove

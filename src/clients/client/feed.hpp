@@ -61,6 +61,9 @@ class Feed {
 
   Totals totals() const;
 
+  /// Whether the run is over, cleanly or not. finish() then says which.
+  bool has_ended() const;
+
  private:
   class Worker;
   std::unique_ptr<Worker> worker_;

@@ -41,6 +41,11 @@ void Ledger::set_shift(std::chrono::seconds shift) {
   shift_ = shift;
 }
 
+void Ledger::set_resumed_after(std::uint64_t quotes) {
+  const std::scoped_lock lock{mutex_};
+  resumed_after_ = quotes;
+}
+
 std::uint64_t Ledger::refused() const {
   const std::scoped_lock lock{mutex_};
   return refused_;
@@ -58,6 +63,7 @@ std::string Ledger::to_json() const {
     text += fmt::format(R"(, "ack_{}_ms": {})", name,
                         std::isinf(millis) ? "null" : fmt::to_string(millis));
   }
+  if (resumed_after_ != 0) text += fmt::format(R"(, "resumed_after": {})", resumed_after_);
   return text + '}';
 }
 
@@ -65,6 +71,9 @@ std::string Ledger::to_text() const {
   const std::scoped_lock lock{mutex_};
   std::string text = fmt::format("{} of {} quotes acknowledged", fmt::group_digits(acked()),
                                  fmt::group_digits(sent_));
+  if (resumed_after_ != 0) {
+    text += fmt::format(", after {} that were stored before", fmt::group_digits(resumed_after_));
+  }
   if (shift_ != 0s) {
     text += fmt::format(", shifted by {} s", shift_.count());
   }

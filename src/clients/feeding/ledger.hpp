@@ -20,6 +20,8 @@ class Ledger {
   void add_acked(std::uint64_t through, UnixNanos now);
   void add_refused(std::uint64_t quotes);
   void set_shift(std::chrono::seconds shift);
+  /// How many of the source's quotes were left out because an earlier run had stored them.
+  void set_resumed_after(std::uint64_t quotes);
 
   std::uint64_t refused() const;
 
@@ -41,6 +43,7 @@ class Ledger {
   std::uint64_t live_ = 0;
   std::uint64_t through_ = 0;
   std::uint64_t refused_ = 0;
+  std::uint64_t resumed_after_ = 0;
   std::chrono::seconds shift_{};
   std::deque<Outstanding> outstanding_;
   Histogram latency_;

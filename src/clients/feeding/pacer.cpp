@@ -4,11 +4,15 @@
 
 #include <algorithm>
 #include <thread>
+#include <utility>
 
 #include "base/error.hpp"
 
 namespace comove::feeding {
 namespace {
+
+/// The most quotes in one send, and so under one bookmark.
+constexpr std::size_t kSendQuotes = 8192;
 
 UnixNanos now() { return std::chrono::system_clock::now(); }
 
@@ -28,90 +32,192 @@ FeedClient::Handlers handlers_for(Ledger& ledger) {
 Pacer::Pacer(const Cluster& cluster, const std::string& line, QuoteSource& source,
              Schedule schedule, Ledger& ledger)
     : source_(source),
-      schedule_(schedule),
+      schedule_(std::move(schedule)),
       ledger_(ledger),
-      feed_(cluster, {.line = line, .history = true, .linger = 1ms}, handlers_for(ledger)) {
-  ledger_.set_shift(schedule_.shift);
+      keeper_(schedule_.playing),
+      feed_(cluster,
+            {.line = line,
+             .history = true,
+             .linger = 1ms,
+             .every_version = schedule_.pace == Pace::kResults,
+             .any_time = true},
+            handlers()) {
+  set_shift(schedule_.shift);
+}
+
+FeedClient::Handlers Pacer::handlers() {
+  FeedClient::Handlers handlers = handlers_for(ledger_);
+  handlers.holds_quotes = [this] { return !is_source_dry_; };
+  return handlers;
 }
 
 void Pacer::run(const std::stop_token& stop) {
-  if (schedule_.live) {
-    catch_up(stop);
-    send_live(stop);
-  } else {
-    send_history(UnixNanos::max(), stop);
+  stop_ = stop;
+  if (const auto quotes = peek(); schedule_.bookmarks != Bookmarks::kNone && !quotes.empty()) {
+    keeper_.open(quotes.front(), source_.symbols());
+    if (schedule_.bookmarks == Bookmarks::kResume) resume();
+  }
+  switch (schedule_.pace) {
+    case Pace::kClock:
+      catch_up();
+      send_by_clock();
+      // To play a source again once it is over is to play it anew, with another shift.
+      if (schedule_.bookmarks != Bookmarks::kNone && has_source_ended_) {
+        feed_.send(std::span<const Quote>{}, to_cursor({}));
+      }
+      break;
+    case Pace::kResults:
+      send_history(UnixNanos::max());
+      break;
+    case Pace::kArrival:
+      send_on_arrival();
+      break;
   }
   feed_.finish();
 }
 
+bool Pacer::keep_waiting() {
+  // A source that runs dry before the bookmark is not the one that was sent.
+  if (is_skipping_) return false;
+  if (!is_live_) go_live();
+  is_source_dry_ = true;
+  return !stop_.stop_requested() && !feed_.has_ended();
+}
+
 std::span<const Quote> Pacer::peek() {
-  while (taken_ == block_.size() && !ended_) {
+  if (stop_.stop_requested()) return {};
+  while (taken_ == block_.size() && !has_source_ended_) {
     const std::span<const Quote> quotes = source_.next();
-    ended_ = quotes.empty();
-    block_.clear();
+    is_source_dry_ = false;
+    has_source_ended_ = quotes.empty();
+    block_.assign(quotes.begin(), quotes.end());
+    std::erase_if(block_, [&](const Quote& quote) { return quote.time < schedule_.not_before; });
     taken_ = 0;
-    for (Quote quote : quotes) {
-      quote.time += schedule_.shift;
-      if (quote.time >= schedule_.not_before) {
-        block_.push_back(quote);
-      }
-    }
+    if (schedule_.on_read) schedule_.on_read(block_);
     for (const std::string& name : source_.symbols().subspan(symbols_named_)) {
       invariant(index(feed_.symbol(name)) == symbols_named_++, "a source's symbols are distinct");
     }
   }
-  return std::span{block_}.subspan(taken_);
+  return std::span{block_}.subspan(taken_, std::min(kSendQuotes, block_.size() - taken_));
 }
 
-void Pacer::send_before(UnixNanos limit, bool live) {
-  const std::span<const Quote> next = peek();
-  const std::span quotes{next.begin(), std::ranges::lower_bound(next, limit, {}, &Quote::time)};
-  ledger_.add_sent(quotes.size(), live ? std::optional{quotes.front().time} : std::nullopt);
-  feed_.send(quotes);
+std::optional<UnixNanos> Pacer::next_time() {
+  const std::span<const Quote> quotes = peek();
+  if (quotes.empty()) return std::nullopt;
+  return quotes.front().time + schedule_.shift;
+}
+
+void Pacer::take(std::span<const Quote> quotes) {
+  invariant(quotes.data() == block_.data() + taken_, "quotes are taken in the source's order");
   taken_ += quotes.size();
+  if (schedule_.bookmarks != Bookmarks::kNone) keeper_.advance(quotes, source_.symbols());
 }
 
-void Pacer::send_history(UnixNanos limit, const std::stop_token& stop) {
-  while (!stop.stop_requested() && !peek().empty() && peek().front().time < limit) {
-    send_before(limit, false);
+void Pacer::resume() {
+  const std::optional<Bookmark> stored = parse_bookmark(feed_.stored_cursor());
+  if (!stored || stored->quotes == 0) return;
+  if (stored->opening != keeper_.bookmark().opening) {
+    spdlog::info("the line last carried other quotes, so these are sent from the start");
+    return;
+  }
+  set_shift(stored->shift);
+  skip_to(*stored);
+  if (stop_.stop_requested()) return;
+  spdlog::info("resuming after the {} quotes that an earlier run stored; --from-start sends all",
+               fmt::group_digits(stored->quotes));
+  ledger_.set_resumed_after(stored->quotes);
+}
+
+void Pacer::skip_to(const Bookmark& stored) {
+  is_skipping_ = true;
+  UnixNanos last;
+  for (std::uint64_t left = stored.quotes; left > 0;) {
+    std::span<const Quote> quotes = peek();
+    if (quotes.empty()) break;
+    quotes = quotes.first(std::min<std::uint64_t>(left, quotes.size()));
+    last = quotes.back().time;
+    left -= quotes.size();
+    take(quotes);
+  }
+  is_skipping_ = false;
+  if (stop_.stop_requested()) return;
+  if (keeper_.bookmark() != stored) {
+    feed_.finish();
+    throw Error(
+        "the line has stored {} quotes of a file that began as this one does, but this one does "
+        "not go on with the same quotes: it was edited, cut short, read with other flags or given "
+        "rows out of time order. Nothing was sent; --from-start sends it all, as another file",
+        fmt::group_digits(stored.quotes));
+  }
+  // If nothing is left to send, only this tells the new run which window its end closes.
+  if (schedule_.pace != Pace::kArrival) feed_.heartbeat(last + schedule_.shift);
+}
+
+void Pacer::set_shift(std::chrono::seconds shift) {
+  schedule_.shift = shift;
+  keeper_.set_shift(shift);
+  ledger_.set_shift(shift);
+}
+
+void Pacer::send(std::span<const Quote> quotes, std::optional<UnixNanos> due) {
+  take(quotes);
+  shifted_.assign(quotes.begin(), quotes.end());
+  for (Quote& quote : shifted_) quote.time += schedule_.shift;
+  ledger_.add_sent(quotes.size(), due);
+  const bool has_bookmark = schedule_.bookmarks != Bookmarks::kNone;
+  feed_.send(shifted_, has_bookmark ? to_cursor(keeper_.bookmark()) : "");
+}
+
+void Pacer::send_before(UnixNanos limit, std::optional<UnixNanos> due) {
+  const std::span<const Quote> next = peek();
+  const auto is_before = [&](const Quote& quote) { return quote.time + schedule_.shift < limit; };
+  if (!next.empty()) send({next.begin(), std::ranges::partition_point(next, is_before)}, due);
+}
+
+void Pacer::send_history(UnixNanos limit) {
+  for (auto next = next_time(); next && *next < limit; next = next_time()) {
+    send_before(limit, std::nullopt);
   }
 }
 
 /// More falls due while history is being stored. Each round sends that, and so is shorter than the
 /// last, unless the cluster cannot keep up; then the latency that follows says so.
-void Pacer::catch_up(const std::stop_token& stop) {
+void Pacer::catch_up() {
   constexpr int kMaxRounds = 6;
   constexpr Duration kCaughtUp = 10ms;
   for (int round = 0; round < kMaxRounds; ++round) {
     const UnixNanos limit = now();
-    send_history(limit, stop);
+    send_history(limit);
     feed_.flush();
-    if (now() - limit < kCaughtUp) {
-      break;
-    }
+    if (now() - limit < kCaughtUp) break;
   }
-  send_history(now(), stop);
+  send_history(now());
 }
 
-void Pacer::send_live(const std::stop_token& stop) {
+void Pacer::send_by_clock() {
   constexpr Duration kLongestSleep = 50ms;
-  if (stop.stop_requested() || peek().empty()) {
-    return;
-  }
-  spdlog::info("live, after {} quotes of history", feed_.totals().sent);
-  // Heartbeats come from the feed's thread, and must not overtake this one if it is held up.
-  feed_.expect(peek().front().time);
-  feed_.go_live();
-  while (!stop.stop_requested() && !peek().empty()) {
-    const UnixNanos limit =
-        std::chrono::floor<std::chrono::milliseconds>(peek().front().time) + 1ms;
+  for (auto next = next_time(); next; next = next_time()) {
+    // Heartbeats come from the feed's thread, and must not overtake this one if it is held up.
+    feed_.expect(*next);
+    if (!is_live_) go_live();
+    const UnixNanos limit = std::chrono::floor<std::chrono::milliseconds>(*next) + 1ms;
     if (const Duration wait = limit - now(); wait > 0ns) {
       std::this_thread::sleep_for(std::min(wait, kLongestSleep));
-    } else {
-      send_before(limit, true);
-      if (!peek().empty()) feed_.expect(peek().front().time);
     }
+    if (limit <= now()) send_before(limit, next);
   }
+}
+
+void Pacer::send_on_arrival() {
+  for (auto quotes = peek(); !quotes.empty(); quotes = peek()) {
+    send(quotes, is_live_ ? std::optional{now()} : std::nullopt);
+  }
+}
+
+void Pacer::go_live() {
+  spdlog::info("live, after {} quotes of history", feed_.totals().sent);
+  feed_.go_live();
+  is_live_ = true;
 }
 
 }  // namespace comove::feeding

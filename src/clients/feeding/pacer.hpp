@@ -1,31 +1,55 @@
 #pragma once
 
+#include <atomic>
+#include <functional>
+#include <optional>
 #include <span>
 #include <stop_token>
 #include <vector>
 
 #include "base/quote_source.hpp"
 #include "client/feed.hpp"
+#include "feeding/bookmark.hpp"
 #include "feeding/ledger.hpp"
 
 namespace comove::feeding {
 
-/// When a source's quotes are sent.
+enum class Pace {
+  /// What is past goes at full speed, as history. The rest goes as it falls due on the wall clock,
+  /// a millisecond at a time. The load is open-loop: a slow cluster does not slow the schedule, and
+  /// shows as latency.
+  kClock,
+  /// All is history, and goes as fast as the cluster computes a result for every version.
+  kResults,
+  /// Quotes go as the source gives them, in any order of time. The line is live from the moment
+  /// when the source first has to wait for more.
+  kArrival,
+};
+
+enum class Bookmarks {
+  kNone,
+  kStore,   ///< Each batch is stored with a Bookmark as its cursor.
+  kResume,  ///< That, and what the line's last bookmark covers is not sent again.
+};
+
+/// Which of a source's quotes are sent, and when.
 struct Schedule {
-  /// Added to every time.
+  /// Added to every time. A run that resumes another keeps that one's shift.
   std::chrono::seconds shift{};
-  /// Quotes that are earlier than this once shifted are left out.
+  /// Quotes that the source stamps earlier than this are left out.
   UnixNanos not_before = UnixNanos::min();
-  /// Whether a quote waits for its time on the wall clock. Otherwise all are history.
-  bool live = true;
+  Pace pace = Pace::kClock;
+  Bookmarks bookmarks = Bookmarks::kNone;
+  /// As BookmarkKeeper's.
+  std::uint64_t playing = 0;
+  /// Sees each block that is read, before any shift. May be empty.
+  std::function<void(std::span<const Quote>)> on_read;
 };
 
 /// Handlers that enter a feed's acknowledgements and refusals in `ledger`.
 FeedClient::Handlers handlers_for(Ledger& ledger);
 
-/// Sends a source down a feed line: what is past at full speed, as history, and the rest as it
-/// falls due, a millisecond at a time. The load is open-loop: a slow cluster does not slow the
-/// schedule, and shows as latency.
+/// Sends a source down a feed line.
 class Pacer {
  public:
   /// `cluster` is dialled at once. `source` and `ledger` must outlive this.
@@ -33,26 +57,49 @@ class Pacer {
         Ledger& ledger);
 
   /// Returns when the source has ended or a stop is requested, and the line has ended cleanly.
-  /// Throws Error as Feed does.
+  /// Throws Error as Feed does, and if the source starts as the bookmarked one did but then differs.
   void run(const std::stop_token& stop);
 
+  /// With Pace::kArrival, the source calls this from next() for as long as it has nothing to give.
+  /// Returns whether it should go on waiting.
+  bool keep_waiting();
+
  private:
-  /// The quotes that are next, shifted. Empty at the end.
+  FeedClient::Handlers handlers();
+  /// The quotes that are next, as the source stamps them. Empty at the end, or after a stop.
   std::span<const Quote> peek();
-  /// Sends those of peek() that are before `limit`, which must be some.
-  void send_before(UnixNanos limit, bool live);
-  void send_history(UnixNanos limit, const std::stop_token& stop);
-  void catch_up(const std::stop_token& stop);
-  void send_live(const std::stop_token& stop);
+  /// The first of those quotes' time, shifted.
+  std::optional<UnixNanos> next_time();
+  void take(std::span<const Quote> quotes);
+
+  void resume();
+  void skip_to(const Bookmark& stored);
+  void set_shift(std::chrono::seconds shift);
+
+  /// Sends the start of peek(). `due` is when live quotes should have gone.
+  void send(std::span<const Quote> quotes, std::optional<UnixNanos> due);
+  /// Sends some of those that are before `limit`, which the next must be.
+  void send_before(UnixNanos limit, std::optional<UnixNanos> due);
+  void send_history(UnixNanos limit);
+  void catch_up();
+  void send_by_clock();
+  void send_on_arrival();
+  void go_live();
 
   QuoteSource& source_;
   Schedule schedule_;
   Ledger& ledger_;
-  Feed feed_;
+  std::stop_token stop_;
+  BookmarkKeeper keeper_;
   std::vector<Quote> block_;
   std::size_t taken_ = 0;
+  std::vector<Quote> shifted_;
   std::size_t symbols_named_ = 0;
-  bool ended_ = false;
+  bool has_source_ended_ = false;
+  bool is_skipping_ = false;
+  bool is_live_ = false;
+  std::atomic<bool> is_source_dry_ = false;  ///< The feed's thread reads it.
+  Feed feed_;
 };
 
 }  // namespace comove::feeding
