@@ -20,7 +20,6 @@ namespace {
 struct FeedFlags {
   std::string file;
   std::optional<std::int64_t> live_from;
-  bool follow = false;
   bool from_start = false;
   ReadOptions read;
   SendFlags send;
@@ -34,31 +33,11 @@ std::chrono::seconds shift_to_now(Version moment, std::chrono::seconds step) {
 }
 
 feeding::Bookmarks bookmarks_for(const FeedFlags& flags) {
-  // A live pipe that is started again does not repeat itself, so there is nothing to leave out.
-  if (flags.follow && !std::filesystem::is_regular_file(flags.file)) {
-    return feeding::Bookmarks::kNone;
-  }
   return flags.from_start ? feeding::Bookmarks::kStore : feeding::Bookmarks::kResume;
-}
-
-void follow(const FeedFlags& flags, const Cluster& cluster) {
-  feeding::Ledger ledger;
-  std::optional<feeding::Pacer> pacer;
-  ReadOptions read = flags.read;
-  read.on_progress = nullptr;
-  read.keep_waiting = [&] { return !pacer || pacer->keep_waiting(); };
-  const auto file = open_quote_file(flags.file, read);
-  const feeding::Schedule schedule{.pace = feeding::Pace::kArrival,
-                                   .bookmarks = bookmarks_for(flags)};
-  pacer.emplace(cluster, flags.send.line_name(), *file, schedule, ledger);
-  const Sender sender{ledger, [&](const std::stop_token& stop) { pacer->run(stop); }};
-  run_senders({&sender, 1}, flags.send.json);
-  fmt::print(stderr, "{}", to_string(file->report()));
 }
 
 void feed(const FeedFlags& flags) {
   const Cluster cluster = load_cluster(flags.send.cluster);
-  if (flags.follow) return follow(flags, cluster);
   const auto file = open_quote_file(flags.file, flags.read);
   const bool has_report = !flags.read.in_order;
   if (has_report) fmt::print(stderr, "{}", to_string(file->report()));
@@ -95,10 +74,6 @@ void add_feed(CLI::App& app) {
                   "Shift all times so that this second is now, and pace what follows it")
       ->transform(second_or_time())
       ->check(CLI::Range(std::int64_t{0}, screen::kMaxVersion));
-  command
-      .add_flag("--follow", flags->follow,
-                "Send the rows of a pipe or a growing file as they come, as a live line")
-      ->excludes("--live-from");
   command.add_flag("--from-start", flags->from_start,
                    "Send all of the file, even what an earlier run of the line has stored");
   add_read_flags(command, flags->read);

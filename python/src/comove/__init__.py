@@ -5,6 +5,8 @@ from comove.error import Error
 from comove.feed import Feed
 from comove.messages import Group, Message, Result, Skipped, Stale
 from comove.outbox import Totals
+from comove.quote_frames import replay, send_frame
+from comove.result_frames import fetch_events, fetch_groups
 from comove.subscriber import subscribe, subscribe_async
 from comove.values import Price
 
@@ -20,6 +22,10 @@ __all__ = [
     "Skipped",
     "Stale",
     "Totals",
+    "fetch_events",
+    "fetch_groups",
+    "replay",
+    "send_frame",
     "subscribe",
     "subscribe_async",
 ]

@@ -2,8 +2,8 @@
 
 import enum
 
-PERIOD_NS = 25_000_000
-QUIET_S = 0.02
+PERIOD_NS = 10_000_000
+QUIET_S = 0.01
 """A caller that was sending or held up more recently than this may be working through a backlog."""
 LONGEST_GAP_S = 0.1
 """A longer gap between beats means that the process was paused, and its caller with it."""

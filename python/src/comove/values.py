@@ -10,7 +10,7 @@ Cursor = bytes | str | int
 """A place in a source. Text is stored as UTF-8, and a number as its decimal digits."""
 
 MAX_SYMBOL_BYTES = 64
-MAX_CURSOR_BYTES = 256
+MAX_CURSOR_BYTES = 4096
 LIMIT = 1 << 62
 """Bounds times and prices, so that their differences fit in 64 bits."""
 EARLIEST_NS = 10**16

@@ -29,8 +29,6 @@ struct FeedOptions {
   bool any_time = false;
 };
 
-inline constexpr std::size_t kMaxFeedCursorBytes = 256;
-
 /// Throws Error if the time looks like a count of seconds, milliseconds or microseconds.
 void check_time(const FeedOptions& options, UnixNanos time);
 

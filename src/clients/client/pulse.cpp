@@ -6,9 +6,9 @@ namespace comove {
 namespace {
 
 /// A caller that was sending or held up more recently than this may be working through a backlog.
-constexpr Duration kQuiet = 20ms;
+constexpr Duration kQuiet = Pulse::kPeriod;
 /// A longer gap between beats means that the process was paused, and its caller with it.
-constexpr Duration kLongestGap = 4 * Pulse::kPeriod;
+constexpr Duration kLongestGap = 100ms;
 
 }  // namespace
 

@@ -10,7 +10,7 @@ namespace comove {
 /// vouches for a time only where it knows that no earlier quote can come.
 class Pulse {
  public:
-  static constexpr Duration kPeriod = 25ms;
+  static constexpr Duration kPeriod = 10ms;
 
   /// What the line knows of the quotes to come.
   enum class Basis {
