@@ -6,7 +6,8 @@
 
 int main(int argc, char** argv) try {
   constexpr std::int64_t kCent = comove::Price::kOne / 100;
-  comove::Feed feed(comove::load_cluster(argc > 1 ? argv[1] : "cluster.toml"), {.line = "example"});
+  comove::Feed feed(comove::load_cluster(argc > 1 ? argv[1] : "cluster.toml"),
+                    {.line = "example", .clock_stamped = true});
   const comove::SymbolId symbol = feed.symbol("BRK.B");
   for (std::int64_t cents = 41'200; cents < 41'300; ++cents) {
     feed.send({.time = std::chrono::system_clock::now(),

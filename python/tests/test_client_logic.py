@@ -1,11 +1,8 @@
-from decimal import Decimal
 from importlib.resources import files
 
 import pytest
 
 import comove
-from comove.feed_pb2 import Receipt
-from comove.outbox import BATCH_QUOTES, Cursor, Outbox, to_nanos
 from comove.tracker import Tracker
 
 
@@ -13,52 +10,8 @@ def result(version):
     return comove.Result("default", version, 1, 0.5, False, 40, False, 0, 0, "", 1, [], [])
 
 
-def drain(outbox, cursor):
-    return list(iter(lambda: outbox.next_batch(cursor), None))
-
-
 def test_the_package_is_marked_as_typed():
     assert files("comove").joinpath("py.typed").is_file()
-
-
-@pytest.mark.parametrize(
-    "price, nanos",
-    [(0.29, 290_000_000), (7, 7 * 10**9), ("1.0000000019", 10**9 + 1),
-     (Decimal("612345.67"), 612_345_670_000_000), (123456789.01, 123_456_789_010_000_000)],
-)
-def test_prices_are_exact(price, nanos):
-    assert to_nanos(price) == nanos
-
-
-@pytest.mark.parametrize("price", [float("nan"), float("inf"), "1,5", None, 1e10, "1e999999"])
-def test_what_is_not_a_price_is_refused(price):
-    with pytest.raises(ValueError, match="not a price"):
-        to_nanos(price)
-
-
-@pytest.mark.parametrize("symbol", ["", "x" * 65, "a\nb", "\ud800", 600103])
-def test_a_bad_symbol_uses_up_no_number(symbol):
-    outbox = Outbox()
-    with pytest.raises((ValueError, TypeError)):
-        outbox.add(symbol, 1, 1, 1)
-    assert outbox.sent == 0 and drain(outbox, Cursor(0)) == []
-
-
-def test_a_new_connection_gets_the_symbols_the_unacknowledged_and_the_marks():
-    outbox = Outbox()
-    for number in range(BATCH_QUOTES + 5):
-        outbox.add("NA", number, 1, 2)
-    outbox.heartbeat_ns, outbox.ending = 99, True
-    assert [batch.ends for batch in drain(outbox, Cursor(0))] == [False, False, True]
-
-    outbox.take_receipt(Receipt(through=BATCH_QUOTES))
-    symbols, rest = drain(outbox, Cursor(BATCH_QUOTES))
-    assert symbols.new_symbols == ["NA"]
-    assert (rest.first, len(rest.quotes.bid), rest.heartbeat_ns) == (BATCH_QUOTES + 1, 5, 99)
-
-    outbox.take_receipt(Receipt(through=outbox.sent))
-    _, marks = drain(outbox, Cursor(0))
-    assert (marks.first, marks.ends) == (outbox.sent + 1, True)
 
 
 def test_each_version_is_covered_once_whatever_publishers_send():

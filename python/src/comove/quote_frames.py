@@ -3,6 +3,7 @@
 import csv
 import json
 import os
+import re
 import subprocess
 import tempfile
 from pathlib import Path
@@ -15,6 +16,9 @@ from comove.values import Cursor, Price, check_symbol, to_nanos, to_time
 
 if TYPE_CHECKING:
     from pandas import DataFrame, Series
+
+_FIELD = re.compile(r"\W*(bid|ask|open|high|low|close|volume|price|size)(\b|_|px|price)", re.I)
+"""One such heading may be a symbol, as LOW is. Two are the fields of a quote or a bar."""
 
 
 class _Columns(NamedTuple):
@@ -99,8 +103,8 @@ def _long_form(frame: "DataFrame") -> "DataFrame":
     names = {*frame.columns, *frame.index.names}
     has_time_index = frame.index.dtype.kind == "M"
     if has_time_index and not names & {"symbol", "bid", "ask", "price"}:
-        if {str(name).lower() for name in frame.columns} >= {"open", "close"}:
-            raise ValueError("these columns are one instrument's fields, and not symbols: give "
+        if sum(bool(_FIELD.match(str(name))) for name in frame.columns) >= 2:
+            raise ValueError("these columns are an instrument's fields, and not symbols: give "
                              "the frame the columns symbol and price")
         wide = frame.rename_axis(index="ts", columns=None)
         return wide.melt(var_name="symbol", value_name="price", ignore_index=False).reset_index()

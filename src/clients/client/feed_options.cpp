@@ -2,7 +2,6 @@
 
 #include "base/error.hpp"
 #include "market/quote_codec.hpp"
-#include "wire/settings.hpp"
 
 namespace comove {
 namespace {
@@ -23,8 +22,8 @@ void check_time(const FeedOptions& options, UnixNanos time) {
 
 void check_send(const FeedOptions& options, std::size_t symbols, std::span<const Quote> quotes,
                 std::string_view cursor) {
-  if (cursor.size() > wire::kMaxCursorBytes) {
-    throw Error("a cursor has {} bytes, but the limit is {}", cursor.size(), wire::kMaxCursorBytes);
+  if (cursor.size() > kMaxCursorBytes) {
+    throw Error("a cursor has {} bytes, but the limit is {}", cursor.size(), kMaxCursorBytes);
   }
   if (!cursor.empty() && quotes.size() > kMaxBatchQuotes) {
     throw Error("a cursor covers {} quotes, but the limit is {}: send fewer, each with its cursor",
