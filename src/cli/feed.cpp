@@ -10,6 +10,7 @@
 #include "cli/send.hpp"
 #include "cli/version_flag.hpp"
 #include "cluster/cluster_file.hpp"
+#include "feeding/followed_file.hpp"
 #include "feeding/log_head.hpp"
 #include "screen/encode.hpp"
 #include "wire/settings.hpp"
@@ -20,6 +21,7 @@ namespace {
 struct FeedFlags {
   std::string file;
   std::optional<std::int64_t> live_from;
+  bool follow = false;
   bool from_start = false;
   ReadOptions read;
   SendFlags send;
@@ -33,23 +35,42 @@ std::chrono::seconds shift_to_now(Version moment, std::chrono::seconds step) {
 }
 
 feeding::Bookmarks bookmarks_for(const FeedFlags& flags) {
+  // A live pipe that is started again does not repeat itself, so there is nothing to leave out.
+  if (flags.follow && !std::filesystem::is_regular_file(flags.file)) {
+    return feeding::Bookmarks::kNone;
+  }
   return flags.from_start ? feeding::Bookmarks::kStore : feeding::Bookmarks::kResume;
 }
 
-void feed(const FeedFlags& flags) {
+void follow(const FeedFlags& flags, const Cluster& cluster) {
+  feeding::Ledger ledger;
+  std::optional<feeding::Pacer> pacer;
+  feeding::FollowedFile file{flags.file, flags.read, [&] { return pacer->keep_waiting(); }};
+  const feeding::Schedule schedule{.pace = feeding::Pace::kArrival,
+                                   .bookmarks = bookmarks_for(flags)};
+  pacer.emplace(cluster, flags.send.line_name(), file, schedule, ledger);
+  const Sender sender{ledger, [&](const std::stop_token& stop) { pacer->run(stop); }};
+  run_senders({&sender, 1}, flags.send.json);
+  fmt::print(stderr, "{}", to_string(file.report()));
+}
+
+void feed(FeedFlags& flags) {
   const Cluster cluster = load_cluster(flags.send.cluster);
+  const wire::Head head = feeding::read_log_head(cluster);
+  fit_to(flags.read, head.settings());
+  if (flags.follow) return follow(flags, cluster);
   const auto file = open_quote_file(flags.file, flags.read);
   const bool has_report = !flags.read.in_order;
   if (has_report) fmt::print(stderr, "{}", to_string(file->report()));
 
-  const wire::Head head = feeding::read_log_head(cluster);
   feeding::Schedule schedule{.bookmarks = bookmarks_for(flags)};
   if (flags.live_from) {
     schedule.shift = shift_to_now(to_version(*flags.live_from), wire::step_of(head.settings()));
     schedule.playing = *flags.live_from + 1;
   }
   if (has_report && file->report().first + schedule.shift < to_version(head.version())) {
-    fmt::print(stderr, "  the cluster has sealed version {}; earlier quotes change no past window\n",
+    fmt::print(stderr,
+               "  the cluster has sealed version {}; earlier quotes change no past window\n",
                head.version());
   }
   if (flags.live_from) {
@@ -74,6 +95,10 @@ void add_feed(CLI::App& app) {
                   "Shift all times so that this second is now, and pace what follows it")
       ->transform(second_or_time())
       ->check(CLI::Range(std::int64_t{0}, screen::kMaxVersion));
+  command
+      .add_flag("--follow", flags->follow,
+                "Send the rows of a pipe or a growing file as they come, as a live line")
+      ->excludes("--live-from");
   command.add_flag("--from-start", flags->from_start,
                    "Send all of the file, even what an earlier run of the line has stored");
   add_read_flags(command, flags->read);

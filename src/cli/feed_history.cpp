@@ -54,29 +54,26 @@ class ProgressLine {
   ProgressLine(const Span& span, std::optional<UnixNanos> last) : span_(span), last_(last) {}
 
   void show(Version reached) {
-    constexpr Duration kLogPeriod = 5s;
+    const Instant now = std::chrono::steady_clock::now();
     const Version first = span_.first();
-    if (first == Version{} || reached < first) return;
+    if (first == Version{} || reached < first || now < next_line_) return;
+    next_line_ = now + (is_terminal_ ? 100ms : 5s);
     std::string text = "results have reached " + to_text(reached);
     if (last_ && reached < *last_) {
       const std::chrono::duration<double> whole = *last_ - first;
       text += fmt::format(", {:.0f}% of the way", 100 * ((reached - first) / whole));
     }
-    if (isatty(STDERR_FILENO) != 0) {
-      fmt::print(stderr, "\x1b[K{}\r", text);
-    } else if (const Instant now = std::chrono::steady_clock::now(); now >= next_line_) {
-      next_line_ = now + kLogPeriod;
-      fmt::print(stderr, "{}\n", text);
-    }
+    fmt::print(stderr, "{}{}", text, is_terminal_ ? "\x1b[K\r" : "\n");
   }
 
-  static void clear() {
-    if (isatty(STDERR_FILENO) != 0) fmt::print(stderr, "\x1b[K");
+  void clear() const {
+    if (is_terminal_) fmt::print(stderr, "\x1b[K");
   }
 
  private:
   const Span& span_;
   std::optional<UnixNanos> last_;
+  bool is_terminal_ = isatty(STDERR_FILENO) != 0;
   Instant next_line_;
 };
 
@@ -96,12 +93,11 @@ void feed_history(const SendFlags& flags, const Cluster& cluster, const wire::He
   const auto run = [&](const std::stop_token& stop) {
     ProgressLine progress{span, last};
     {
-      feeding::ResultWatch results{cluster, head.settings(),
-                                   [&](Version reached) { progress.show(reached); }};
+      feeding::ResultWatch results{cluster, [&](Version reached) { progress.show(reached); }};
       pacer.run(stop);
       results.wait_for(span.last(), stop);
     }
-    ProgressLine::clear();
+    progress.clear();
     if (stop.stop_requested() || span.last() == Version{}) return;
     fmt::print(stderr, "every view has its results up to {}\n", to_text(span.last()));
   };

@@ -72,8 +72,7 @@ void send_lines(const SendFlags& flags, const Cluster& cluster, const generator:
                 UnixNanos not_before) {
   std::deque<RelayedLine> lines;
   if (options.parts > 1 || options.lines() == 1) {
-    lines.emplace_back(cluster, flags.line_name(), options,
-                       not_before);
+    lines.emplace_back(cluster, flags.line_name(), options, not_before);
   } else {
     generator::Options own = options;
     own.parts = options.lines();

@@ -78,8 +78,7 @@ void run_senders(std::span<const Sender> senders, bool json) {
 void send_to_cluster(const SendFlags& flags, const Cluster& cluster, QuoteSource& source,
                      const feeding::Schedule& schedule) {
   feeding::Ledger ledger;
-  feeding::Pacer pacer{cluster, flags.line_name(), source,
-                       schedule, ledger};
+  feeding::Pacer pacer{cluster, flags.line_name(), source, schedule, ledger};
   const Sender sender{ledger, [&](const std::stop_token& stop) { pacer.run(stop); }};
   run_senders({&sender, 1}, flags.json);
 }

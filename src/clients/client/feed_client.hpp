@@ -60,7 +60,8 @@ class FeedClient {
   /// is known once the line has first opened, and from then on those runs can store nothing more.
   const std::optional<std::string>& stored_cursor() const { return stored_cursor_; }
 
-  /// Vouches that no quote stamped before `time` is to come, so that windows up to it close at once.
+  /// Vouches that no quote stamped before `time` is to come, so that windows up to it close at
+  /// once.
   void heartbeat(UnixNanos time);
 
   /// For a caller that knows its quotes in advance: the next is stamped `time`. From the first such

@@ -1,1 +1,1 @@
-comove_library(feeding PUBLIC comove::client PRIVATE comove::system)
+comove_library(feeding PUBLIC comove::client comove::files PRIVATE comove::system)

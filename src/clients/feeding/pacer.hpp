@@ -57,7 +57,8 @@ class Pacer {
         Ledger& ledger);
 
   /// Returns when the source has ended or a stop is requested, and the line has ended cleanly.
-  /// Throws Error as Feed does, and if the source starts as the bookmarked one did but then differs.
+  /// Throws Error as Feed does, and if the source starts as the bookmarked one did but then
+  /// differs.
   void run(const std::stop_token& stop);
 
   /// With Pace::kArrival, the source calls this from next() for as long as it has nothing to give.

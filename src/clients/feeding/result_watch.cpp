@@ -1,27 +1,21 @@
 #include "feeding/result_watch.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/error.hpp"
 
 namespace comove::feeding {
-namespace {
 
-constexpr Duration kPollPeriod = 50ms;
-
-}  // namespace
-
-ResultWatch::ResultWatch(const Cluster& cluster, const wire::Settings& settings,
-                         std::function<void(Version)> on_progress)
+ResultWatch::ResultWatch(const Cluster& cluster, std::function<void(Version)> on_progress)
     : on_progress_(std::move(on_progress)),
       env_(cluster.credentials),
-      archive_(env_, cluster, "feed") {
-  for (const wire::View& view : settings.views()) views_.push_back(view.name());
-  invariant(!views_.empty(), "settings have a view");
-  ask(0, Version::max());
-  thread_ = std::thread([this] { env_.run(); });
-}
+      gateway_(env_, cluster.addresses(RoleKind::kGateway),
+               cluster.hello("feed", wire::Hello::READ),
+               {.on_open = [this] { ask_to_follow(); },
+                .on_message = [this](wire::Message& message) { receive(message.archive()); }}),
+      thread_([this] { env_.run(); }) {}
 
 ResultWatch::~ResultWatch() {
   env_.post([this] { env_.stop(); });
@@ -33,22 +27,26 @@ bool ResultWatch::is_allowed(const Cluster& cluster) {
   return !held.secured() || !held.view_token.empty() || !held.node_token.empty();
 }
 
-/// Asks for each view in turn. `least` is the oldest answer of the views before this one. A query
-/// that fails counts as no result, and the next round asks again.
-void ResultWatch::ask(std::size_t view, Version least) {
-  if (view == views_.size()) {
-    publish(least);
-    pending_ = env_.after(kPollPeriod, [this] { ask(0, Version::max()); });
-    return;
-  }
-  answer_ = {};
-  pending_ = archive_.newest_result(
-      views_[view], Version::max(),
-      [this](const wire::Result& result) { answer_ = to_version(result.version()); },
-      [this, view, least](const auto&) { ask(view + 1, std::min(least, answer_)); });
+/// The gateway answers with a Head and each view's newest result, and then sends each new one.
+void ResultWatch::ask_to_follow() {
+  has_head_ = false;
+  wire::Message message;
+  message.mutable_archive()->mutable_follow()->set_results(1);
+  gateway_.send(message);
 }
 
-void ResultWatch::publish(Version reached) {
+void ResultWatch::receive(const wire::ArchiveMessage& message) {
+  if (message.has_head()) {
+    // A later Head means that the views have changed, or that results were left out.
+    if (std::exchange(has_head_, true)) return ask_to_follow();
+    newest_.clear();
+    for (const wire::View& view : message.head().settings().views()) newest_[view.name()] = {};
+    return;
+  }
+  const auto view = newest_.find(message.result().view());
+  if (view == newest_.end()) return;
+  view->second = to_version(message.result().version());
+  const Version reached = std::ranges::min(std::views::values(newest_));
   const std::lock_guard lock(mutex_);
   if (reached <= reached_) return;
   reached_ = reached;

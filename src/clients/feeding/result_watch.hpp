@@ -2,15 +2,14 @@
 
 #include <condition_variable>
 #include <functional>
+#include <map>
 #include <mutex>
-#include <optional>
 #include <stop_token>
 #include <string>
 #include <thread>
-#include <vector>
 
-#include "client/archive.hpp"
 #include "cluster/cluster.hpp"
+#include "runtime/dialer.hpp"
 #include "system/system_env.hpp"
 
 namespace comove::feeding {
@@ -19,8 +18,7 @@ namespace comove::feeding {
 class ResultWatch {
  public:
   /// `on_progress` is called on that thread, whenever the version has risen.
-  ResultWatch(const Cluster& cluster, const wire::Settings& settings,
-              std::function<void(Version)> on_progress);
+  ResultWatch(const Cluster& cluster, std::function<void(Version)> on_progress);
   ~ResultWatch();
 
   /// Whether a client of this cluster holds a token that may read results.
@@ -31,10 +29,9 @@ class ResultWatch {
   void wait_for(Version version, const std::stop_token& stop, Duration patience = 30s);
 
  private:
-  void ask(std::size_t view, Version least);
-  void publish(Version reached);
+  void ask_to_follow();
+  void receive(const wire::ArchiveMessage& message);
 
-  std::vector<std::string> views_;
   std::function<void(Version)> on_progress_;
 
   std::mutex mutex_;
@@ -42,9 +39,9 @@ class ResultWatch {
   Version reached_;
 
   SystemEnv env_;
-  Archive archive_;
-  Version answer_;
-  Handle pending_;  ///< A query, or the pause before the next.
+  std::map<std::string, Version> newest_;  ///< For each view in force.
+  bool has_head_ = false;                  ///< Since it last asked to follow.
+  Dialer gateway_;
   std::thread thread_;
 };
 

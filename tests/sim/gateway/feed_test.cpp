@@ -61,8 +61,8 @@ TEST_P(LeaderLoss, SkipsNoVersionAndSealsOutNoQuote) {
   for (std::uint64_t seed = 0; seed < 40; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     Rig rig(seed);
-    Producer& a = rig.produce("a", {.line = "a"});
-    Producer& b = rig.produce("b", {.line = "b"});
+    Producer& a = rig.produce("a", {.line = "a", .clock_stamped = true});
+    Producer& b = rig.produce("b", {.line = "b", .clock_stamped = true});
     const Watcher& watcher = rig.watch("watcher");
     rig.run_to_next_close(rig.world.between(-50ms, 12ms));
     lose_leader(rig, GetParam());
@@ -277,8 +277,8 @@ TEST(Feed, GatewaysThatCannotKeepUpStopReadingAndDropNothing) {
 
 TEST(Feed, ALaggingLineIsWaitedForUpToALimitAndThenNamed) {
   Rig rig(1);
-  Producer& a = rig.produce("a", {.line = "a"});
-  Producer& b = rig.produce("b", {.line = "b"});
+  Producer& a = rig.produce("a", {.line = "a", .clock_stamped = true});
+  Producer& b = rig.produce("b", {.line = "b", .clock_stamped = true});
   const Watcher& watcher = rig.watch("watcher");
   rig.run_to_next_close(500ms);
   rig.world.network().conditions.extra_delay["b"] = 400ms;
@@ -301,7 +301,7 @@ TEST(Feed, ALaggingLineIsWaitedForUpToALimitAndThenNamed) {
 TEST(Feed, TheLeadersWrongClockChangesNothing) {
   for (const Duration error : {30s, -30s}) {
     Rig rig(1);
-    Producer& a = rig.produce("a", {});
+    Producer& a = rig.produce("a", {.clock_stamped = true});
     const Watcher& watcher = rig.watch("watcher");
     rig.world.run_for(2s);
     rig.world.machine(rig.leader()).conditions.clock_error = error;

@@ -59,8 +59,8 @@ TEST_F(QuietLine, SaysNothingDuringHistory) {
 
 TEST_F(QuietLine, SaysNothingWhileItsCallerIsHeldBack) {
   for (const bool clock_stamped : {false, true}) {
-    Producer& producer =
-        start(fmt::format("a{}", clock_stamped), {.max_unacked = 1, .clock_stamped = clock_stamped});
+    Producer& producer = start(fmt::format("a{}", clock_stamped),
+                               {.max_unacked = 1, .clock_stamped = clock_stamped});
     const auto stall_disks = [&](bool stalled) {
       for (const NodeSpec& spec : rig.cluster.nodes) {
         rig.world.machine(spec.name).conditions.lanes_stalled = stalled;

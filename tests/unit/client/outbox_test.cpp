@@ -119,7 +119,8 @@ TEST(Outbox, ASendIsCheckedBeforeItIsTaken) {
     };
   };
   EXPECT_NO_THROW(check(count(kTime), kMaxBatchQuotes, 4096)());
-  EXPECT_THAT(check(count(kTime), kMaxBatchQuotes + 1, 1), ThrowsMessage<Error>(HasSubstr("fewer")));
+  EXPECT_THAT(check(count(kTime), kMaxBatchQuotes + 1, 1),
+              ThrowsMessage<Error>(HasSubstr("fewer")));
   EXPECT_THAT(check(count(kTime), 1, 4097), ThrowsMessage<Error>(HasSubstr("4097 bytes")));
   for (const std::int64_t unit : {1'000, 1'000'000, 1'000'000'000}) {
     EXPECT_THAT(check(count(kTime) / unit, 1, 0), ThrowsMessage<Error>(HasSubstr("nanoseconds")));
