@@ -60,7 +60,7 @@ def test_a_file_is_shifted_to_now_and_paced(cluster, tmp_path):
 
 
 def test_refused_quotes_fail_the_feed(cluster, tmp_path):
-    (tmp_path / "future.csv").write_text("ts,symbol,bid,ask\n2090-01-01T00:00Z,A,1,2\n")
+    (tmp_path / "future.csv").write_text("ts,symbol,bid,ask\n2090-01-01T00:00Z,A,1,1.01\n")
     done = cluster.run("feed", tmp_path / "future.csv", "--json", check=False)
     (totals,) = json_lines(done.stdout)
     assert (done.returncode, totals["acked"], totals["refused"]) == (1, 0, 1)
