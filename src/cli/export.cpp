@@ -9,7 +9,7 @@
 #include "client/blocking.hpp"
 #include "cluster/cluster_file.hpp"
 #include "files/price_text.hpp"
-#include "market/price_book.hpp"
+#include "market/prices.hpp"
 #include "market/quote_codec.hpp"
 #include "wire/settings.hpp"
 
@@ -23,13 +23,21 @@ class QuotePrinter {
   QuotePrinter(const wire::Summary& summary, Version sealed)
       : step_(wire::step_of(summary.head().settings())),
         newest_(to_version(summary.head().version())),
-        sealed_(sealed) {
-    for (const std::string& symbol : summary.symbols()) cells_.push_back(csv_cell(symbol));
+        sealed_(sealed) {}
+
+  /// Takes the table of symbols as it is at the first record.
+  void start(std::span<const std::string> symbols) {
+    for (const std::string& symbol : symbols) cells_.push_back(csv_cell(symbol));
   }
 
   void print(const wire::Record& record) {
     if (record.has_seal()) sealed_ = to_version(record.seal().version());
-    unpack_quotes(record.quotes().packed(), cells_.size(), quotes_);
+    const wire::QuotesRecord& batch = record.quotes();
+    for (int i = 0; i < std::min(batch.new_ids_size(), batch.new_symbols_size()); ++i) {
+      if (batch.new_ids(i) >= cells_.size()) cells_.resize(batch.new_ids(i) + 1);
+      cells_[batch.new_ids(i)] = csv_cell(batch.new_symbols(i));
+    }
+    unpack_quotes(batch.packed(), cells_.size(), quotes_);
     text_.clear();
     for (const Quote& quote : quotes_) {
       text_ += fmt::format_int(count(quote.time)).c_str();
@@ -67,7 +75,8 @@ void export_quotes(const std::string& cluster_file) {
   std::cout << "ts,symbol,bid,ask,version\n";
   await_query(env, [&](Archive::Done done) {
     return archive.records(
-        summary, [&](const wire::Record& record) { printer.print(record); }, std::move(done));
+        summary, [&](const wire::Record& record) { printer.print(record); }, std::move(done),
+        [&](const std::vector<std::string>& symbols) { printer.start(symbols); });
   });
   if (!std::cout.flush()) throw Error("cannot write to standard output");
 }

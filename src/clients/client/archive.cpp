@@ -120,11 +120,18 @@ Handle Archive::start_results(wire::Query query, Each<wire::Result> each, Done d
   return start(std::move(query), unpack, std::move(done));
 }
 
-Handle Archive::records(const wire::Summary& summary, Each<wire::Record> each, Done done) {
+Handle Archive::records(const wire::Summary& summary, Each<wire::Record> each, Done done,
+                        Each<std::vector<std::string>> on_symbols) {
   wire::Query query;
   query.set_kind(wire::Query::RECORDS);
   query.set_to(summary.last_position());
-  const auto unpack = [each = std::move(each)](wire::Page& page, Request& request) {
+  query.set_all_symbols(on_symbols != nullptr);
+  const auto unpack = [each = std::move(each), on_symbols = std::move(on_symbols)](
+                          wire::Page& page, Request& request) {
+    if (!page.symbols().empty() && on_symbols) {
+      std::vector names(page.symbols().begin(), page.symbols().end());
+      on_symbols(names);
+    }
     wire::Record record;
     request.give(page.records(), [&](const std::string& bytes) {
       if (!record.ParseFromString(bytes)) throw Error("a gateway sent a malformed record");

@@ -35,8 +35,8 @@ class Archive {
   /// The settings, the newest version, the extent of the log and its table of symbols.
   [[nodiscard]] Handle summary(Each<wire::Summary> each, Done done);
 
-  /// With `all_symbols`, the first step lists every instrument in new_symbols, so that a window can
-  /// start from it. The window of version V needs the steps from window_start(V, settings) on.
+  /// With `all_symbols`, the first step lists the holder of every slot in new_symbols, so that a
+  /// window can start from it. A version's windows need the steps from its reaches_from on.
   [[nodiscard]] Handle steps(Version from, Version to, Each<wire::Step> each, Done done,
                              bool all_symbols = true);
 
@@ -53,7 +53,9 @@ class Archive {
                                      Each<wire::Result> each, Done done);
 
   /// Every record up to the end of `summary`, in log order. LogStepper turns them into steps.
-  [[nodiscard]] Handle records(const wire::Summary& summary, Each<wire::Record> each, Done done);
+  /// `on_symbols`, if given, is first called with the table that the oldest quotes refer to.
+  [[nodiscard]] Handle records(const wire::Summary& summary, Each<wire::Record> each, Done done,
+                               Each<std::vector<std::string>> on_symbols = nullptr);
 
  private:
   struct Request;

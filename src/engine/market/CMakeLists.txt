@@ -1,1 +1,1 @@
-comove_library(market PUBLIC comove::wire PRIVATE PkgConfig::zstd)
+comove_library(market PUBLIC comove::wire comove::universe absl::flat_hash_map PRIVATE PkgConfig::zstd)

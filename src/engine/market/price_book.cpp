@@ -4,69 +4,50 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "market/trail.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
 namespace {
 
-/// A tick is two dependent loads away, so each is started this many quotes before the next.
-constexpr std::size_t kLookAhead = 24;
+/// A seal's trail names what it releases, so it releases about this much, and the next goes on.
+constexpr std::size_t kMaxReleasedBytes = 2 << 20;
+constexpr std::size_t kTrailBytesPerSymbol = 5;
+
+/// Whatever the settings were, an instrument whose price is older has no move within reach.
+constexpr std::int64_t kLongestMemorySteps = wire::kMaxWindow + wire::kMaxHorizon + wire::kMaxGap;
 
 }  // namespace
 
-bool is_usable(const Quote& quote, std::uint32_t max_spread_e4) {
-  const std::int64_t bid = quote.bid.nanos;
-  const std::int64_t ask = quote.ask.nanos;
-  return 0 < bid && bid <= ask && ask < Price::kOne * Price::kOne &&
-         __int128_t{ask - bid} * 20'000 <= __int128_t{ask + bid} * max_spread_e4;
-}
-
-std::int32_t step_return(std::int64_t a, std::int64_t b) {
-  constexpr __int128_t kLimit = 1'000'000;
-  const __int128_t sum = __int128_t{a} + b;
-  const __int128_t scaled = __int128_t{std::abs(b - a)} * 20'000'000;
-  const auto size = static_cast<std::int32_t>(std::min((2 * scaled + sum) / (2 * sum), kLimit));
-  return b < a ? -size : size;
-}
-
-Version first_version(UnixNanos time, Version sealed, std::chrono::seconds step) {
-  const auto second = std::max(std::chrono::floor<std::chrono::seconds>(time), sealed);
-  return second - second.time_since_epoch() % step + step;
+void mark_quiet(wire::Step& step, std::uint32_t slot) {
+  std::string& bits = *step.mutable_quiet();
+  bits[slot / 8] = static_cast<char>(bits[slot / 8] | 1 << slot % 8);
 }
 
 PriceBook::PriceBook(wire::Settings settings) : settings_(std::move(settings)) {}
 
 PriceBook::PriceBook(const wire::BookState& state)
-    : settings_(state.settings()), sealed_(to_version(state.sealed().version())) {
-  for (const std::string& name : state.symbols()) symbols_.intern(name);
-  slots_.resize(symbols_.size());
-  for (int i = 0; i < state.sealed().symbol_size(); ++i) {
-    const wire::PriceColumns& columns = state.sealed();
-    const Tick tick{SymbolId{columns.symbol(i)}, columns.time_ns(i), columns.price(i)};
-    prices_[join(tick.symbol)] = tick;
-  }
-  for (const wire::PriceColumns& columns : state.open()) {
-    const Version version = to_version(columns.version());
-    std::vector<Tick>& window = open_[version];
-    for (int i = 0; i < columns.symbol_size(); ++i)
-      put(version, window, SymbolId{columns.symbol(i)}, columns.time_ns(i), columns.price(i));
-  }
-}
+    : settings_(state.settings()),
+      symbols_(std::vector(state.symbols().begin(), state.symbols().end())),
+      open_(state),
+      listings_(state),
+      universe_(state.universe()),
+      sealed_(to_version(state.sealed().version())),
+      trail_from_(to_version(state.trail_from())),
+      reassigned_at_(to_version(state.reassigned_at())),
+      trail_turn_(state.trail_turn()) {}
 
 wire::BookState PriceBook::save() const {
-  const auto write = [](Version version, const std::vector<Tick>& ticks, wire::PriceColumns& out) {
-    out.set_version(count(version));
-    for (const Tick& tick : ticks) {
-      out.add_symbol(index(tick.symbol));
-      out.add_time_ns(tick.time_ns);
-      out.add_price(tick.price);
-    }
-  };
   wire::BookState state;
   *state.mutable_settings() = settings_;
   for (const std::string& name : symbols_.names()) state.add_symbols(name);
-  write(sealed_, prices_, *state.mutable_sealed());
-  for (const auto& [version, window] : open_) write(version, window, *state.add_open());
+  state.mutable_sealed()->set_version(count(sealed_));
+  listings_.save(state);
+  open_.save(state);
+  *state.mutable_universe() = universe_.save();
+  state.set_trail_from(count(trail_from_));
+  state.set_reassigned_at(count(reassigned_at_));
+  state.set_trail_turn(trail_turn_);
   return state;
 }
 
@@ -75,111 +56,111 @@ void PriceBook::set_settings(const wire::Settings& settings) {
   settings_ = settings;
 }
 
-void PriceBook::add(std::span<const Quote> quotes) {
-  slots_.resize(symbols_.size());
-  for (const Quote& quote : quotes) {
-    invariant(index(quote.symbol) < slots_.size(), "a quote's symbol is in the book's table");
+std::vector<SymbolId> PriceBook::holders() const {
+  if (trail_from_ != Version{}) return {universe_.slots().begin(), universe_.slots().end()};
+  std::vector<SymbolId> all;
+  for (const Listings::Listing& listing : listings_.all()) all.push_back(listing.tick.symbol);
+  return all;
+}
+
+std::vector<std::string> PriceBook::slot_names() const {
+  std::vector<std::string> names;
+  for (const SymbolId holder : holders()) {
+    names.push_back(holder == kVacant ? std::string() : symbols_.name(holder));
   }
-  const std::uint32_t max_spread_e4 = settings_.max_spread_e4();
-  // Neighbouring quotes nearly always share a second, and so a window.
-  Version second = Version::min();
-  Version version;
-  std::vector<Tick>* window = nullptr;
-  for (std::size_t i = 0; i < quotes.size(); ++i) {
-    const Quote& quote = quotes[i];
-    const auto quote_second = std::chrono::floor<std::chrono::seconds>(quote.time);
-    if (quote_second != second) {
-      second = quote_second;
-      version = first_version(quote.time, sealed_, wire::step_of(settings_));
-      window = &open_[version];
-      if (window->size() > 2 * slots_.size()) compact(version, *window);
-    }
-    if (i + 2 * kLookAhead < quotes.size()) {
-      __builtin_prefetch(&slots_[index(quotes[i + 2 * kLookAhead].symbol)]);
-      const std::uint32_t position = slots_[index(quotes[i + kLookAhead].symbol)].position;
-      if (position < window->size()) {
-        // It may lie across two cache lines.
-        __builtin_prefetch(&(*window)[position].time_ns);
-        __builtin_prefetch(&(*window)[position].price);
-      }
-    }
-    const bool usable = is_usable(quote, max_spread_e4);
-    put(version, *window, quote.symbol, usable ? count(quote.time) : kNever,
-        usable ? quote.bid.nanos + quote.ask.nanos : 0);
+  return names;
+}
+
+wire::Step PriceBook::seal(Version version, std::uint32_t slot_limit, wire::Trail* trail) {
+  wire::Step step = begin_step(version);
+  step.set_slot_limit(slot_limit);
+  if (trail_from_ == Version{}) {
+    leave_format_1();
+    trail_from_ = version;
   }
+  sealed_ = version;
+
+  const std::vector<SymbolId> before = holders();
+  universe_.advance(step, listings_.update(open_.take(version), version, settings_),
+                    symbols_.names());
+  const std::span<const SymbolId> after = universe_.slots();
+  if (after.size() < before.size() || step.reassigned_size() > 0) reassigned_at_ = version;
+  write_quiet(step, after);
+  step.set_no_quotes(std::ranges::none_of(listings_.all(), [&](const Listings::Listing& listing) {
+    return is_recent(listing.tick, version, settings_);
+  }));
+
+  universe_.forget(listings_.delist(version, settings_, universe_, symbols_.names()));
+  step.set_instruments(listings_.all().size());
+  const std::vector<SymbolId> unneeded = find_unneeded();
+  if (trail != nullptr) *trail = make_trail(trail_turn_, before, after, unneeded, symbols_.names());
+  trail_turn_ = (trail_turn_ + 1) % kTrailSeals;
+  symbols_.release(unneeded);
+  return step;
 }
 
-// It takes fields, because copying a Tick that has only just been built stalls the processor.
-[[gnu::always_inline]] inline void PriceBook::put(Version version, std::vector<Tick>& window,
-                                                  SymbolId symbol, std::int64_t time_ns,
-                                                  std::int64_t price) {
-  Slot& slot = slots_[index(symbol)];
-  if (slot.version != version) [[unlikely]] {
-    slot.version = version;
-    slot.position = window.size();
-    window.push_back({symbol, time_ns, price});
-    ++open_prices_;
-  } else if (Tick& held = window[slot.position]; time_ns >= held.time_ns) {
-    held.time_ns = time_ns;
-    held.price = price;
+wire::Step PriceBook::seal_format_1(Version version) {
+  invariant(trail_from_ == Version{}, "no seal of format 1 follows a later one");
+  wire::Step step = begin_step(version);
+  sealed_ = version;
+  const std::size_t known = listings_.all().size();
+  const std::vector<Move> moves = listings_.update(open_.take(version), version, settings_);
+  const std::vector<SymbolId> slots = holders();
+  for (const SymbolId symbol : std::span{slots}.subspan(known)) {
+    step.add_new_symbols(symbols_.name(symbol));
   }
+  step.mutable_returns()->Resize(slots.size(), 0);
+  for (const Move& move : moves) step.set_returns(listings_.position(move.symbol), move.value);
+  write_quiet(step, slots);
+  return step;
 }
 
-// Quotes that go back and forth between windows leave several ticks of a symbol in each.
-void PriceBook::compact(Version version, std::vector<Tick>& window) {
-  const std::vector<Tick> ticks = std::exchange(window, {});
-  open_prices_ -= ticks.size();
-  for (const Tick& tick : ticks) slots_[index(tick.symbol)].version = {};
-  for (const Tick& tick : ticks) put(version, window, tick.symbol, tick.time_ns, tick.price);
-}
-
-std::uint32_t PriceBook::join(SymbolId symbol) {
-  std::uint32_t& instrument = slots_[index(symbol)].instrument;
-  if (instrument == kNoInstrument) {
-    instrument = instruments_.size();
-    instruments_.push_back(symbol);
-    prices_.push_back({symbol});
-  }
-  return instrument;
-}
-
-std::optional<Version> PriceBook::first_open() const {
-  if (open_.empty()) return std::nullopt;
-  return open_.begin()->first;
-}
-
-wire::Step PriceBook::seal(Version version) {
+wire::Step PriceBook::begin_step(Version version) const {
   invariant(version > sealed_ && version <= first_open().value_or(version),
             "versions are sealed in order, and only empty ones are skipped");
-  const std::vector<Tick> before = prices_;
-  if (const auto window = open_.extract(version)) {
-    open_prices_ -= window.mapped().size();
-    for (const Tick& tick : window.mapped()) {
-      Tick& price = prices_[join(tick.symbol)];
-      if (tick.time_ns >= price.time_ns) price = tick;
-    }
-  }
-
   wire::Step step;
   step.set_version(count(version));
-  step.set_previous(count(std::exchange(sealed_, version)));
+  step.set_previous(count(sealed_));
   *step.mutable_settings() = settings_;
-  step.mutable_returns()->Resize(prices_.size(), 0);
-  std::string& quiet = *step.mutable_quiet();
-  quiet.resize((prices_.size() + 7) / 8);
-  const Version oldest = version - settings_.max_gap() * wire::step_of(settings_);
-  const auto is_recent = [&](const Tick& tick) {
-    return std::chrono::floor<std::chrono::seconds>(to_time(tick.time_ns)) >= oldest;
-  };
-  for (std::size_t i = 0; i < prices_.size(); ++i) {
-    if (!is_recent(prices_[i])) quiet[i / 8] = static_cast<char>(quiet[i / 8] | 1 << i % 8);
-    if (i >= before.size()) {
-      step.add_new_symbols(symbols_.name(instruments_[i]));
-    } else if (before[i].price != prices_[i].price && is_recent(before[i])) {
-      step.set_returns(i, step_return(before[i].price, prices_[i].price));
+  return step;
+}
+
+/// A replica may have come here from a checkpoint of format 1, which has only the prices. So every
+/// replica starts from those alone, and assumes the most of what they leave open.
+void PriceBook::leave_format_1() {
+  const Version oldest = sealed_ - kLongestMemorySteps * wire::step_of(settings_);
+  std::vector<SymbolId> busy;
+  for (const auto& [tick, seen] : listings_.all()) {
+    if (std::chrono::floor<std::chrono::seconds>(to_time(tick.time_ns)) >= oldest) {
+      busy.push_back(tick.symbol);
     }
   }
-  return step;
+  universe_ = Universe(sealed_, settings_, holders(), busy);
+  listings_.mark_all_seen(sealed_);
+}
+
+void PriceBook::write_quiet(wire::Step& step, std::span<const SymbolId> slots) const {
+  step.mutable_quiet()->resize((slots.size() + 7) / 8);
+  for (std::uint32_t slot = 0; slot < slots.size(); ++slot) {
+    if (slots[slot] == kVacant ||
+        !is_recent(listings_.all()[listings_.position(slots[slot])].tick, sealed_, settings_)) {
+      mark_quiet(step, slot);
+    }
+  }
+}
+
+/// The symbols that are not listed, and have no quote in an open window either.
+std::vector<SymbolId> PriceBook::find_unneeded() const {
+  std::vector<SymbolId> found;
+  if (symbols_.in_use() == listings_.all().size()) return found;
+  std::size_t bytes = 0;
+  for (std::uint32_t i = 0; i < symbols_.size() && bytes < kMaxReleasedBytes; ++i) {
+    const SymbolId symbol{i};
+    if (listings_.has(symbol) || symbols_.name(symbol).empty() || open_.holds(symbol)) continue;
+    found.push_back(symbol);
+    bytes += symbols_.name(symbol).size() + kTrailBytesPerSymbol;
+  }
+  return found;
 }
 
 }  // namespace comove

@@ -2,34 +2,30 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <limits>
-#include <map>
 #include <optional>
 #include <span>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "base/quote.hpp"
 #include "comove/record.pb.h"
+#include "market/listings.hpp"
+#include "market/open_windows.hpp"
+#include "market/prices.hpp"
 #include "market/symbol_table.hpp"
+#include "universe/universe.hpp"
 
 namespace comove {
 
-/// Whether a quote may move a price: 0 < bid <= ask < 10^9, and a spread within the bound.
-bool is_usable(const Quote& quote, std::uint32_t max_spread_e4);
-
-/// The return from price `a` to price `b`, both positive, in ten-millionths: their difference over
-/// their mean, rounded half away from zero and clamped to 10%.
-std::int32_t step_return(std::int64_t a, std::int64_t b);
-
-/// The first version that a quote stamped `time` counts for, when `sealed` is the newest sealed.
-Version first_version(UnixNanos time, Version sealed, std::chrono::seconds step);
-
 /// Turns quotes, in log order, into one Step for each sealed version.
 ///
-/// A symbol becomes an instrument in the first version that one of its quotes counts for. So steps
-/// do not depend on how far beyond a version the quotes had run when it was sealed.
+/// A symbol passes through these states, and may come back:
+///
+///     in the table -> listed -> holds a slot -> listed -> in the table -> forgotten
+///
+/// It is in the table from its first quote, and listed from the first version that a quote counts
+/// for. Listings and Universe decide the next states from sealed versions alone, so steps do not
+/// depend on how far beyond a version the quotes had run when it was sealed.
 class PriceBook {
  public:
   explicit PriceBook(wire::Settings settings);
@@ -40,59 +36,69 @@ class PriceBook {
   /// For quotes added and versions sealed from now on. The step cannot change.
   void set_settings(const wire::Settings& settings);
 
-  /// The table that added quotes refer to.
+  /// The table that added quotes refer to. A seal releases the symbols that are no longer needed.
   SymbolTable& symbols() { return symbols_; }
   const SymbolTable& symbols() const { return symbols_; }
 
-  /// The symbol of each instrument, in the order of Step::returns.
-  std::span<const SymbolId> instruments() const { return instruments_; }
+  const Listings& listings() const { return listings_; }
+  const Universe& universe() const { return universe_; }
+
+  /// The symbol of each slot of the last step, with empty text for a vacant one.
+  std::vector<std::string> slot_names() const;
 
   /// Quotes may come in any order of time. One whose window is sealed counts for the next.
-  void add(std::span<const Quote> quotes);
+  void add(std::span<const Quote> quotes) {
+    open_.add(quotes, symbols_.size(), settings_, sealed_);
+  }
 
   /// The newest sealed version, or 0.
   Version sealed() const { return sealed_; }
 
+  /// As in the step of that version, or 0 if it has none.
+  Version reaches_from() const {
+    return trail_from_ == Version{} ? Version{} : universe_.activity().reaches_from(sealed_);
+  }
+
   /// The first unsealed version that a quote counts for. The versions before it are empty.
-  std::optional<Version> first_open() const;
+  std::optional<Version> first_open() const { return open_.first(); }
 
   /// How many prices are held for unsealed versions. The caller bounds this.
-  std::size_t open_prices() const { return open_prices_; }
+  std::size_t open_prices() const { return open_.size(); }
 
   /// Seals `version`, a multiple of the step after sealed() and not after first_open(), together
-  /// with the empty versions before it. Leaves missing_lines and sealed_at_ns to the caller.
-  wire::Step seal(Version version);
+  /// with the empty versions before it. Leaves what concerns feed lines and the clock to the
+  /// caller. A `slot_limit` of 0 stands for kMaxInstruments.
+  wire::Step seal(Version version, std::uint32_t slot_limit = 0, wire::Trail* trail = nullptr);
+
+  /// The same as a log of format 1 did it, with a slot for every instrument and nothing forgotten.
+  /// Only before the first seal().
+  wire::Step seal_format_1(Version version);
+
+  /// The first version that seal() sealed, or 0. No slot or symbol changed its meaning before it.
+  Version trail_from() const { return trail_from_; }
+
+  /// The last version that took a slot from its holder or gave out a vacant one, or 0.
+  Version reassigned_at() const { return reassigned_at_; }
 
  private:
-  static constexpr std::int64_t kNever = std::numeric_limits<std::int64_t>::min();
-  static constexpr std::uint32_t kNoInstrument = std::numeric_limits<std::uint32_t>::max();
-
-  /// An unusable quote is kept as price 0 at time kNever, which displaces no usable one.
-  struct Tick {
-    SymbolId symbol{};
-    std::int64_t time_ns = kNever;
-    std::int64_t price = 0;  ///< bid + ask
-  };
-  /// Where a symbol's last tick went, so that the next in the same window overwrites it.
-  struct Slot {
-    Version version;
-    std::uint32_t position = 0;
-    std::uint32_t instrument = kNoInstrument;
-  };
-
-  void put(Version version, std::vector<Tick>& window, SymbolId symbol, std::int64_t time_ns,
-           std::int64_t price);
-  void compact(Version version, std::vector<Tick>& window);
-  std::uint32_t join(SymbolId symbol);
+  wire::Step begin_step(Version version) const;
+  std::vector<SymbolId> holders() const;
+  void leave_format_1();
+  void write_quiet(wire::Step& step, std::span<const SymbolId> slots) const;
+  std::vector<SymbolId> find_unneeded() const;
 
   wire::Settings settings_;
   SymbolTable symbols_;
-  std::vector<Slot> slots_;  ///< By symbol.
-  std::vector<SymbolId> instruments_;
-  std::vector<Tick> prices_;  ///< By instrument, as of sealed_.
-  std::map<Version, std::vector<Tick>> open_;
-  std::size_t open_prices_ = 0;
+  OpenWindows open_;
+  Listings listings_;
+  Universe universe_;
   Version sealed_;
+  Version trail_from_;
+  Version reassigned_at_;
+  std::uint32_t trail_turn_ = 0;
 };
+
+/// Sets the bit of Step::quiet for one slot.
+void mark_quiet(wire::Step& step, std::uint32_t slot);
 
 }  // namespace comove

@@ -65,7 +65,7 @@ void read_stamps(const auto& columns, std::initializer_list<int> others, std::si
   quotes.resize(size);
   std::int64_t time_ns = 0;
   for (int i = 0; i < size; ++i) {
-    if (columns.symbol(i) >= std::min<std::size_t>(symbols, kMaxInstruments)) {
+    if (columns.symbol(i) >= std::min<std::size_t>(symbols, kMaxSymbols)) {
       throw Error("a quote names symbol number {}, but only {} have been defined",
                   columns.symbol(i), symbols);
     }
@@ -82,8 +82,11 @@ void set_prices(Quote& quote, std::int64_t bid, std::int64_t spread, std::int64_
 
 /// Room for each symbol's previous bid, with 0 for the symbols of `quotes`.
 std::span<std::int64_t> fresh_bids(std::span<const Quote> quotes) {
-  thread_local std::vector<std::int64_t> bids(kMaxInstruments);
-  for (const Quote& quote : quotes) bids.at(index(quote.symbol)) = 0;
+  thread_local std::vector<std::int64_t> bids;
+  for (const Quote& quote : quotes) {
+    if (index(quote.symbol) >= bids.size()) bids.resize(index(quote.symbol) + 1);
+    bids[index(quote.symbol)] = 0;
+  }
   return bids;
 }
 

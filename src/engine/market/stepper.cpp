@@ -1,9 +1,37 @@
 #include "market/stepper.hpp"
 
+#include <algorithm>
+
 #include "base/error.hpp"
 #include "market/quote_codec.hpp"
 
 namespace comove {
+namespace {
+
+/// The book reads this far ahead of a due seal at most, so that it holds few symbols of the future.
+constexpr std::size_t kQuotesAtOnce = 4096;
+
+/// Whether the steps agree in all that a book decides.
+bool is_same_market(const wire::Step& a, const wire::Step& b) {
+  const auto same_change = [](const auto& x, const auto& y) {
+    return x.slot() == y.slot() && x.symbol() == y.symbol();
+  };
+  return a.previous() == b.previous() && a.quiet() == b.quiet() &&
+         std::ranges::equal(a.returns(), b.returns()) &&
+         std::ranges::equal(a.new_symbols(), b.new_symbols()) &&
+         std::ranges::equal(a.reassigned(), b.reassigned(), same_change) &&
+         std::ranges::equal(a.unslotted_symbols(), b.unslotted_symbols()) &&
+         std::ranges::equal(a.unslotted_returns(), b.unslotted_returns());
+}
+
+}  // namespace
+
+void require_record_format(std::string_view what, std::uint32_t format) {
+  if (format < 1 || format > kRecordFormat) {
+    throw Error("the log holds a {} of format {}, but this program reads up to {}: upgrade it",
+                what, format, kRecordFormat);
+  }
+}
 
 SourceStepper::SourceStepper(QuoteSource& source, const wire::Settings& settings)
     : source_(source), book_(settings) {}
@@ -16,39 +44,69 @@ std::optional<wire::Step> SourceStepper::next() {
       return book_.seal(*version);
     }
     if (at_end) return std::nullopt;
-    read_block();
+    read_some();
   }
 }
 
-void SourceStepper::read_block() {
-  const std::span<const Quote> quotes = source_.next();
-  for (const std::string& name : source_.symbols().subspan(book_.symbols().size())) {
-    book_.symbols().intern(name);
+void SourceStepper::read_some() {
+  if (unread_.empty()) unread_ = source_.next();
+  const std::span<const Quote> quotes = unread_.first(std::min(unread_.size(), kQuotesAtOnce));
+  unread_ = unread_.subspan(quotes.size());
+  const std::span<const std::string> names = source_.symbols();
+  numbers_.refresh(names, book_.symbols());
+  renumbered_.assign(quotes.begin(), quotes.end());
+  for (Quote& quote : renumbered_) {
+    if (!numbers_[quote.symbol]) [[unlikely]] {
+      numbers_.set(quote.symbol, book_.symbols().intern(names[index(quote.symbol)]));
+    }
+    quote.symbol = *numbers_[quote.symbol];
   }
-  book_.add(quotes);
+  book_.add(renumbered_);
   reached_ = quotes.empty() ? UnixNanos::max() : quotes.back().time;
 }
 
 std::optional<wire::Step> LogStepper::apply(const wire::Record& record) {
+  require_record_format("record", record.format());
   if (record.has_settings() && !book_) book_.emplace(record.settings());
   if (!book_) throw Error("the log's oldest records are gone, so prices cannot be recomputed");
   if (record.has_settings()) book_->set_settings(record.settings());
   if (record.has_quotes()) {
-    for (const std::string& name : record.quotes().new_symbols()) book_->symbols().intern(name);
+    define_symbols(record.quotes());
     unpack_quotes(record.quotes().packed(), book_->symbols().size(), quotes_);
     book_->add(quotes_);
   }
   if (!record.has_seal()) return std::nullopt;
+  check_seal(record);
+  return record.seal();
+}
 
-  const wire::Step& seal = record.seal();
-  const Version version = to_version(seal.version());
-  if (version <= book_->sealed() || version > book_->first_open().value_or(version)) {
-    throw Error("the log seals version {} out of order", seal.version());
+void LogStepper::apply(const wire::QuotesRecord& record, std::span<const Quote> quotes) {
+  define_symbols(record);
+  book_->add(quotes);
+}
+
+void LogStepper::define_symbols(const wire::QuotesRecord& record) {
+  for (int i = 0; i < record.new_symbols_size(); ++i) {
+    const SymbolId symbol = book_->symbols().intern(record.new_symbols(i));
+    if (i < record.new_ids_size() && record.new_ids(i) != index(symbol)) {
+      throw Error("the log numbers the symbol \"{}\" out of order", record.new_symbols(i));
+    }
   }
-  wire::Step step = book_->seal(version);
-  *step.mutable_missing_lines() = seal.missing_lines();
-  step.set_sealed_at_ns(seal.sealed_at_ns());
-  return step;
+}
+
+void LogStepper::check_seal(const wire::Record& record) {
+  const wire::Step& logged = record.seal();
+  const Version version = to_version(logged.version());
+  const bool is_old = record.format() == 1;
+  if (version <= book_->sealed() || version > book_->first_open().value_or(version) ||
+      (is_old && book_->trail_from() != Version{})) {
+    throw Error("the log seals version {} out of order", logged.version());
+  }
+  const wire::Step step =
+      is_old ? book_->seal_format_1(version) : book_->seal(version, logged.slot_limit());
+  if (!is_same_market(step, logged)) {
+    throw Error("the log's quotes do not give the returns sealed as version {}", logged.version());
+  }
 }
 
 }  // namespace comove

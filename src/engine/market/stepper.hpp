@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/quote_source.hpp"
@@ -8,6 +10,12 @@
 #include "market/price_book.hpp"
 
 namespace comove {
+
+/// The format in which records and checkpoints are written. Every earlier one is read too.
+inline constexpr std::uint32_t kRecordFormat = 2;
+
+/// Throws Error, naming `what`, if this program cannot read that format.
+void require_record_format(std::string_view what, std::uint32_t format);
 
 /// The steps of a file or of the generator. No quote is late, and empty windows cost nothing.
 class SourceStepper {
@@ -19,21 +27,43 @@ class SourceStepper {
   std::optional<wire::Step> next();
 
  private:
-  void read_block();
+  void read_some();
 
   QuoteSource& source_;
   PriceBook book_;
+  SymbolMap numbers_;
+  std::span<const Quote> unread_;  ///< The rest of the source's last block.
+  std::vector<Quote> renumbered_;
   UnixNanos reached_ = UnixNanos::min();
 };
 
-/// The steps of a log, computed afresh from its quotes and cut where its seals cut them.
+/// Keeps a PriceBook in step with a log: it computes each step afresh from the quotes, cut where
+/// the seals cut them. The gateways and replay both use it.
 class LogStepper {
  public:
-  /// Takes every record in order, from the log's first, and returns a step for each seal. Throws
-  /// Error if the records do not fit together.
+  LogStepper() = default;
+  /// Goes on from a checkpoint.
+  explicit LogStepper(const wire::BookState& state) : book_(state) {}
+
+  /// Takes every record in order, and returns the step of each seal. Throws Error if the records do
+  /// not fit together, or if the quotes do not give the step that was sealed.
   std::optional<wire::Step> apply(const wire::Record& record);
 
+  /// The same for a record whose quotes the caller has unpacked already.
+  void apply(const wire::QuotesRecord& record, std::span<const Quote> quotes);
+
+  /// The quotes of the last record that apply() unpacked.
+  std::span<const Quote> quotes() const { return quotes_; }
+
+  /// False until the first record, which holds the settings. Until then there is no book.
+  bool is_started() const { return book_.has_value(); }
+  PriceBook& book() { return *book_; }
+  const PriceBook& book() const { return *book_; }
+
  private:
+  void define_symbols(const wire::QuotesRecord& record);
+  void check_seal(const wire::Record& record);
+
   std::optional<PriceBook> book_;
   std::vector<Quote> quotes_;
 };

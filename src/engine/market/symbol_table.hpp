@@ -1,9 +1,12 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstddef>
+#include <cstdint>
 #include <functional>
-#include <map>
 #include <optional>
+#include <queue>
 #include <span>
 #include <string>
 #include <string_view>
@@ -16,20 +19,52 @@ namespace comove {
 /// Throws Error unless `name` is 1 to kMaxSymbolBytes bytes of UTF-8 with no control character.
 void validate_symbol(std::string_view name);
 
-/// Numbers symbols in order of first use. It holds at most kMaxInstruments.
+/// Numbers up to kMaxSymbols symbols. A new one gets the lowest number that is not in use.
 class SymbolTable {
  public:
+  SymbolTable() = default;
+  /// The table whose names() these are.
+  explicit SymbolTable(std::vector<std::string> names);
+
   /// The symbol's number, new if need be. Throws Error for an invalid symbol or a full table.
   SymbolId intern(std::string_view name);
 
+  /// Frees these numbers for other symbols.
+  void release(std::span<const SymbolId> symbols);
+
+  /// Changes whenever numbers are freed.
+  std::uint64_t generation() const { return generation_; }
+
   std::optional<SymbolId> find(std::string_view name) const;
+  /// By number. The text is empty for a number that is not in use.
   std::span<const std::string> names() const { return names_; }
   const std::string& name(SymbolId symbol) const { return names_[index(symbol)]; }
+  /// One more than the highest number in use.
   std::size_t size() const { return names_.size(); }
+  std::size_t in_use() const { return ids_.size(); }
 
  private:
   std::vector<std::string> names_;
-  std::map<std::string, SymbolId, std::less<>> ids_;
+  absl::flat_hash_map<std::string, SymbolId> ids_;
+  /// The numbers below size() that are not in use, and some stale ones that lie beyond it.
+  std::priority_queue<SymbolId, std::vector<SymbolId>, std::greater<>> free_;
+  std::uint64_t generation_ = 0;
+};
+
+/// Remembers the numbers that a SymbolTable has for the symbols of a file or a feed line.
+class SymbolMap {
+ public:
+  /// Drops what `table` has released since the last call. Call it before each run of look-ups.
+  /// `names` are the file's or line's own, and may only have grown.
+  void refresh(std::span<const std::string> names, const SymbolTable& table);
+
+  const std::optional<SymbolId>& operator[](SymbolId own) const { return numbers_[index(own)]; }
+  void set(SymbolId own, SymbolId number);
+
+ private:
+  std::vector<std::optional<SymbolId>> numbers_;
+  std::vector<SymbolId> mapped_;  ///< Those that have a number.
+  std::uint64_t generation_ = 0;
 };
 
 }  // namespace comove

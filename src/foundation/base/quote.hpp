@@ -8,7 +8,11 @@
 
 namespace comove {
 
+/// The most instruments that can have edges at one time.
 inline constexpr std::uint32_t kMaxInstruments = 65'536;
+/// The most symbols in the table of one feed connection, and in that of the log.
+inline constexpr std::uint32_t kMaxLineSymbols = 262'144;
+inline constexpr std::uint32_t kMaxSymbols = 524'288;
 inline constexpr std::size_t kMaxSymbolBytes = 64;
 
 /// A price with nine decimal places.
@@ -19,7 +23,7 @@ struct Price {
 };
 
 /// A symbol's place in the table of whoever hands over the quote: a file, a feed line or the log.
-/// Tables only grow, in order of first use.
+/// The log gives the place of a symbol that it has forgotten to a new one.
 enum class SymbolId : std::uint32_t {};
 
 constexpr std::uint32_t index(SymbolId symbol) { return static_cast<std::uint32_t>(symbol); }

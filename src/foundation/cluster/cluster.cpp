@@ -11,6 +11,17 @@
 #include "base/quote.hpp"
 
 namespace comove {
+namespace {
+
+/// 1.6 GB, and eight times what `plan` assigns to a stripe.
+constexpr double kMaxStripeSums = 200e6;
+
+/// An emerging view has two windows, and a sum for each.
+double sums_per_pair(const wire::Settings& settings) {
+  return settings.views_size() + std::ranges::count_if(settings.views(), &wire::View::emerging);
+}
+
+}  // namespace
 
 std::string_view to_string(RoleKind role) {
   constexpr std::array kNames{"gateway", "correlator", "relay", "searcher", "judge", "publisher"};
@@ -81,10 +92,23 @@ std::size_t Cluster::rank(const NodeSpec& node) const {
   return std::ranges::find(peers, node.name, &NodeSpec::name) - peers.begin();
 }
 
-std::uint32_t Cluster::max_instruments(int views) const {
-  constexpr double kMaxStripePairs = 200e6;  // 1.6 GB of sums, and eight times what `plan` assigns.
-  const double fits = std::sqrt(2 * kMaxStripePairs * tuning.stripes / views);
+std::uint32_t Cluster::max_instruments(const wire::Settings& views) const {
+  const double fits = std::sqrt(2 * kMaxStripeSums * tuning.stripes / sums_per_pair(views));
   return std::min(kMaxInstruments, static_cast<std::uint32_t>(fits));
+}
+
+void Cluster::require_room(std::uint32_t instruments, const wire::Settings& views) const {
+  if (instruments <= max_instruments(views)) return;
+  if (instruments > kMaxInstruments) {
+    throw Error("{} instruments could have edges, and the limit is {}: raise min_moves",
+                instruments, kMaxInstruments);
+  }
+  const double sums = 0.5 * instruments * instruments * sums_per_pair(views);
+  throw Error(
+      "with these views, stripes = {} holds {} instruments, and there are {}: use fewer views, or "
+      "set stripes = {} in the cluster file, list at least as many correlators there and restart "
+      "the nodes",
+      tuning.stripes, max_instruments(views), instruments, std::ceil(sums / kMaxStripeSums));
 }
 
 wire::Hello Cluster::hello(std::string_view name, wire::Hello::Purpose purpose) const {

@@ -108,9 +108,11 @@ struct Cluster {
   /// The node's place among those with its role.
   std::size_t rank(const NodeSpec& node) const;
 
-  /// The most instruments whose sums the correlators can hold with this many views. A symbol is
-  /// never dropped, so one wrong file could otherwise exhaust their memory at every restart.
-  std::uint32_t max_instruments(int views) const;
+  /// The most instruments whose sums the correlators can hold under these settings.
+  std::uint32_t max_instruments(const wire::Settings& views) const;
+
+  /// Throws Error, with the remedy, if that is fewer than `instruments`.
+  void require_room(std::uint32_t instruments, const wire::Settings& views) const;
 
   /// The greeting of caller `name`, with the strongest token held.
   wire::Hello hello(std::string_view name, wire::Hello::Purpose purpose) const;

@@ -49,7 +49,7 @@ void validate(const Settings& settings) {
   require_range("step", settings.step_s(), 1, 86'400);
   require_range("window", settings.window(), 2, kMaxWindow);
   require_range("min_moves", settings.min_moves(), 0, settings.window());
-  require_range("max_gap", settings.max_gap(), 2, 10'000);
+  require_range("max_gap", settings.max_gap(), 2, kMaxGap);
   require_range("max_spread, in ten-thousandths,", settings.max_spread_e4(), 1, 9999);
   require_range("groups", settings.groups(), 1, kMaxGroups);
   require_range("min_size", settings.min_size(), 2, kMaxInstruments);
@@ -101,6 +101,16 @@ std::uint32_t reach(const Settings& settings) {
 
 Version window_start(Version version, const Settings& settings) {
   return version - (reach(settings) - 1) * step_of(settings);
+}
+
+std::string crowding_notice(const Step& step) {
+  if (step.left_out() == 0) return {};
+  const bool is_planned = step.slot_limit() != 0 && step.slot_limit() < kMaxInstruments;
+  return fmt::format("{} instruments have no edges, because there is room for only {}: {}",
+                     step.left_out(), is_planned ? step.slot_limit() : kMaxInstruments,
+                     is_planned ? "remove a view, or raise `stripes` in the cluster file, list as "
+                                  "many correlators there and restart the nodes"
+                                : "raise min_moves, or leave some symbols out");
 }
 
 }  // namespace comove::wire

@@ -2,15 +2,18 @@
 
 #include <chrono>
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 #include "base/time.hpp"
 #include "comove/settings.pb.h"
+#include "comove/step.pb.h"
 
 namespace comove::wire {
 
 inline constexpr std::uint32_t kMaxWindow = 3000;
 inline constexpr std::uint32_t kMaxHorizon = 300;
+inline constexpr std::uint32_t kMaxGap = 10'000;
 inline constexpr std::uint32_t kMaxGroups = 100;
 inline constexpr int kMaxViews = 8;
 inline constexpr int kMaxLines = 64;
@@ -42,5 +45,8 @@ std::uint32_t reach(const Settings& settings);
 
 /// The oldest of those versions.
 Version window_start(Version version, const Settings& settings);
+
+/// What to tell the user if the step leaves instruments out for lack of room, and otherwise empty.
+std::string crowding_notice(const Step& step);
 
 }  // namespace comove::wire

@@ -176,7 +176,7 @@ class Rig {
     LogStepper stepper;
     std::vector<Quote> quotes;
     for (const wire::Record& record : records.value()) {
-      unpack_quotes(record.quotes().packed(), summary.symbols_size(), quotes);
+      unpack_quotes(record.quotes().packed(), kMaxSymbols, quotes);
       for (const Quote& quote : quotes) {
         ++stored.bids[quote.bid.nanos];
         if (!stored.steps.empty() && quote.time < to_version(stored.steps.back().version())) {

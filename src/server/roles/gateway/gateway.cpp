@@ -122,9 +122,12 @@ void Gateway::on_apply(log::Index index, std::string_view payload) {
   }
   applied_ = index;
   if (record.has_seal()) {
-    env_.metrics().set("no_quotes", record.seal().no_quotes() ? 1 : 0);
-    const wire::Settings& settings = record.seal().settings();
-    const Version start = wire::window_start(to_version(record.seal().version()), settings);
+    const wire::Step& step = record.seal();
+    env_.metrics().set("no_quotes", step.no_quotes() ? 1 : 0);
+    const wire::Settings& settings = step.settings();
+    const Version start = step.reaches_from() != 0
+                              ? to_version(step.reaches_from())
+                              : wire::window_start(to_version(step.version()), settings);
     keep_from_ = {kStepStream, count(start - kSpareSteps * wire::step_of(settings))};
   }
   readers_.publish(record);
@@ -190,7 +193,7 @@ void Gateway::report() {
   if (!log.disk_error.empty()) feeds_.notify_all("a gateway cannot store: " + log.disk_error);
   if (applied_ == checkpointed_) return;
   log_->save_checkpoint(checkpointed_ = applied_, committed_.checkpoint(), keep_from_);
-  env_.metrics().set("instruments", committed_.book().instruments().size());
+  env_.metrics().set("instruments", committed_.book().listings().all().size());
   env_.metrics().set("missing_lines",
                      std::ranges::count_if(committed_.lines(), [](const auto& line) {
                        return line.second.misses() > 0;

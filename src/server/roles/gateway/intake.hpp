@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,13 +17,13 @@ class Intake {
   /// One connection's symbols, and their numbers in the log once they have one.
   struct Symbols {
     std::vector<std::string> names;
-    std::vector<std::optional<SymbolId>> logged_as;
+    SymbolMap logged_as;
   };
 
   Intake(Metrics& metrics, const Cluster& cluster, Ledger& ledger)
       : metrics_(metrics), cluster_(cluster), ledger_(ledger) {}
 
-  /// Adds the batch's new symbols to `symbols`, and puts its quotes in `quotes`. Throws Error if
+  /// Changes `symbols` as the batch says, and puts its quotes in `quotes`. Throws Error if
   /// the batch is malformed.
   static void unpack(Symbols& symbols, const wire::Batch& batch, std::vector<Quote>& quotes);
 
@@ -33,7 +32,12 @@ class Intake {
   void sift(Symbols& symbols, std::uint64_t first, UnixNanos clock, std::vector<Quote>& quotes,
             wire::QuotesRecord& record);
 
+  /// How many slots the machines hold under the settings in force.
+  std::uint32_t slot_limit() const { return cluster_.max_instruments(ledger_.settings()); }
+
  private:
+  bool define(Symbols& symbols, SymbolId own, bool usable, wire::QuotesRecord& record);
+
   Metrics& metrics_;
   const Cluster& cluster_;
   Ledger& ledger_;

@@ -203,9 +203,9 @@ void Leader::seal(const Sealer::Seal& seal, UnixNanos clock) {
     }
   }
   wire::Record record;
-  *record.mutable_seal() = ledger_.seal(seal.version, seal.missing_lines, clock);
+  *record.mutable_seal() = ledger_.seal(seal.version, seal.missing_lines, clock,
+                                        intake_.slot_limit(), record.mutable_trail());
   record.mutable_seal()->set_in_turn(seal.in_turn);
-  record.mutable_seal()->clear_lines();  // LogStepper does not pass them on yet.
   appender_.append(std::move(record), log::Mark{kStepStream, count(seal.version)});
   if (ledger_.lines().is_live()) env_.metrics().time("seal", clock - seal.version);
 }

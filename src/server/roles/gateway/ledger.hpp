@@ -2,22 +2,17 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "comove/archive.pb.h"
 #include "comove/record.pb.h"
-#include "market/price_book.hpp"
+#include "market/stepper.hpp"
 #include "roles/gateway/gap_book.hpp"
 #include "roles/gateway/lines.hpp"
 
 namespace comove {
-
-/// The format of records and checkpoints.
-inline constexpr std::uint32_t kRecordFormat = 1;
 
 /// The log's streams of marks, keyed by version.
 inline const std::string kStepStream = "step";
@@ -41,15 +36,16 @@ class Ledger {
   void apply(const wire::QuotesRecord& record, std::span<const Quote> quotes);
 
   /// For the leader: seals a version, and returns the step for its record.
-  wire::Step seal(Version version, std::span<const std::string> missing_lines, UnixNanos sealed_at);
+  wire::Step seal(Version version, std::span<const std::string> missing_lines, UnixNanos sealed_at,
+                  std::uint32_t slot_limit = 0, wire::Trail* trail = nullptr);
 
   /// For the leader, whose next record must list the symbol as new.
-  SymbolId intern(std::string_view symbol) { return book_->symbols().intern(symbol); }
+  SymbolId intern(std::string_view symbol) { return stepper_.book().symbols().intern(symbol); }
 
   /// False until the first record, which holds the settings. Until then there is no book.
-  bool is_started() const { return book_.has_value(); }
-  const PriceBook& book() const { return *book_; }
-  const wire::Settings& settings() const { return book_->settings(); }
+  bool is_started() const { return stepper_.is_started(); }
+  const PriceBook& book() const { return stepper_.book(); }
+  const wire::Settings& settings() const { return book().settings(); }
   wire::Head head() const;
 
   const Lines& lines() const { return lines_; }
@@ -61,15 +57,13 @@ class Ledger {
   const GapBook& gaps() const { return gaps_; }
 
  private:
-  void set_settings(const wire::Settings& settings);
-  void replay_seal(const wire::Step& logged);
+  void note_seal(wire::Step step);
 
-  std::optional<PriceBook> book_;
+  LogStepper stepper_;
   Lines lines_;
   Results results_;
   GapBook gaps_;
   std::uint64_t settings_serial_ = 0;
-  std::vector<Quote> unpacked_;
 };
 
 }  // namespace comove

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "roles/gateway/past_names.hpp"
 
 namespace comove {
 namespace {
@@ -46,18 +47,52 @@ Handle summary(const log::Status& status, const Ledger& ledger, const Reply& rep
   return reply_now(page, reply);
 }
 
+/// Runs `read`, and has `complete` add to its page before the reply. Either may answer at once.
+Handle in_two_stages(const std::function<Handle(Reply)>& read,
+                     std::function<Handle(wire::Page&)> complete) {
+  const auto stages = std::make_shared<std::pair<Handle, Handle>>();
+  stages->first =
+      read([complete = std::move(complete), weak = std::weak_ptr(stages)](wire::Page& page) {
+        const auto alive = weak.lock();
+        alive->second = complete(page);
+      });
+  return stages;
+}
+
+/// Has the page's first step list the holder of every slot.
+Handle name_slots(wire::Page& first, log::ReplicatedLog& log, const Ledger& ledger,
+                  const Reply& reply) {
+  if (first.steps().empty()) return reply_now(first, reply);
+  const Version version = to_version(first.steps(0).version());
+  const auto done = [page = std::move(first), reply](PastNames& found) mutable {
+    if (!found.error.empty() || found.resumes_at != Version{}) {
+      page.Clear();
+      page.set_error(found.error);
+      page.set_next(count(found.resumes_at));
+      return reply(page);
+    }
+    wire::Step& step = *page.mutable_steps(0);
+    found.names.resize(step.returns_size());
+    step.mutable_new_symbols()->Assign(found.names.begin(), found.names.end());
+    step.clear_reassigned();
+    reply(page);
+  };
+  return find_past_names(log, ledger, PastNames::Table::kSlots, version, done);
+}
+
 Handle steps(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,
              const Reply& reply) {
-  const auto add = [&ledger, all = query.all_symbols()](log::Record& stored, wire::Page& page) {
-    wire::Step& step = *page.add_steps() = std::move(*parse(stored).mutable_seal());
+  const auto add = [](log::Record& stored, wire::Page& page) {
+    *page.add_steps() = std::move(*parse(stored).mutable_seal());
     page.set_next(stored.key + 1);
-    if (!all || page.steps_size() > 1) return;
-    step.clear_new_symbols();
-    for (const SymbolId symbol : ledger.book().instruments().first(step.returns_size())) {
-      step.add_new_symbols(ledger.book().symbols().name(symbol));
-    }
   };
-  return log.read_marked(kStepStream, query.from(), query.to(), kPageBytes, paged(add, reply));
+  const auto read = [&](const Reply& next) {
+    return log.read_marked(kStepStream, query.from(), query.to(), kPageBytes, paged(add, next));
+  };
+  if (!query.all_symbols()) return read(reply);
+  return in_two_stages(read, [&log, &ledger, reply](wire::Page& page) {
+    return name_slots(page, log, ledger, reply);
+  });
 }
 
 void add_result(log::Record& stored, wire::Page& page) {
@@ -89,12 +124,34 @@ Handle newest_result(const wire::Query& query, log::ReplicatedLog& log, const Le
   return reading;
 }
 
-Handle records(const wire::Query& query, log::ReplicatedLog& log, const Reply& reply) {
+/// Adds the table of symbols to a page that was read when the log began at position `start`.
+Handle name_symbols(wire::Page& first, log::Index start, log::ReplicatedLog& log,
+                    const Ledger& ledger, const Reply& reply) {
+  const auto done = [page = std::move(first), start, &log, reply](PastNames& found) mutable {
+    if (log.status().first != start) found.error = "retention moved the start of the log";
+    if (!found.error.empty()) {
+      page.Clear();
+      page.set_error(found.error);
+    }
+    page.mutable_symbols()->Assign(found.names.begin(), found.names.end());
+    reply(page);
+  };
+  return find_past_names(log, ledger, PastNames::Table::kSymbols, {}, done);
+}
+
+Handle records(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,
+               const Reply& reply) {
   const auto add = [](log::Record& stored, wire::Page& page) {
     page.add_records(std::move(stored.payload));
     page.set_next(stored.index + 1);
   };
-  return log.read(query.from(), query.to(), kPageBytes, paged(add, reply));
+  const auto read = [&](const Reply& next) {
+    return log.read(query.from(), query.to(), kPageBytes, paged(add, next));
+  };
+  if (!query.all_symbols() || query.from() != 0) return read(reply);
+  return in_two_stages(read, [start = log.status().first, &log, &ledger, reply](wire::Page& page) {
+    return name_symbols(page, start, log, ledger, reply);
+  });
 }
 
 /// The last `to` for which a replica knows the whole answer without asking the others.
@@ -165,7 +222,7 @@ Handle read(const wire::Query& query, log::ReplicatedLog& log, const Ledger& led
     case wire::Query::NEWEST_RESULT:
       return newest_result(query, log, ledger, reply);
     case wire::Query::RECORDS:
-      return records(query, log, reply);
+      return records(query, log, ledger, reply);
     default:
       return summary(log.status(), ledger, reply);
   }

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <limits>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "market/open_windows.hpp"
+#include "universe/universe.hpp"
+
+namespace comove {
+
+/// Whether `tick` is recent enough to start a return at `version`.
+bool is_recent(const Tick& tick, Version version, const wire::Settings& settings);
+
+/// The instruments that are listed, with their prices as of the last sealed version.
+///
+/// A symbol is listed by the first version that one of its quotes counts for. It is delisted once
+/// its price is too old to start a return and it has no move within reach, which therefore changes
+/// no return.
+class Listings {
+ public:
+  /// Beyond either bound, instruments without a slot are delisted early. The second bound keeps a
+  /// seal within the size of a log record.
+  static constexpr std::size_t kMaxListed = kMaxSymbols / 2;
+  static constexpr std::size_t kMaxListedBytes = 6 << 20;
+  static_assert(kMaxListed >= std::size_t{2} * kMaxInstruments);
+
+  struct Listing {
+    Tick tick;
+    Version seen;  ///< The last version that one of its quotes counted for.
+  };
+
+  Listings() = default;
+  explicit Listings(const wire::BookState& state);
+  void save(wire::BookState& state) const;
+
+  /// Takes the ticks that count for `version`, and returns the moves that they make.
+  std::vector<Move> update(std::span<const Tick> ticks, Version version,
+                           const wire::Settings& settings);
+
+  /// Takes it that every instrument had a quote for `version`.
+  void mark_all_seen(Version version);
+
+  /// Delists the instruments that are due to go at `version`, and returns them.
+  std::vector<SymbolId> delist(Version version, const wire::Settings& settings,
+                               const Universe& universe, std::span<const std::string> names);
+
+  /// In the order in which they were listed.
+  std::span<const Listing> all() const { return listings_; }
+  bool has(SymbolId symbol) const {
+    return index(symbol) < position_of_.size() && position_of_[index(symbol)] != kUnlisted;
+  }
+  std::uint32_t position(SymbolId symbol) const { return position_of_[index(symbol)]; }
+
+ private:
+  static constexpr std::uint32_t kUnlisted = std::numeric_limits<std::uint32_t>::max();
+
+  Listing& list(SymbolId symbol);
+  void remove(std::span<const SymbolId> symbols);
+  std::vector<SymbolId> surplus(const Universe& universe, std::span<const std::string> names) const;
+
+  std::vector<Listing> listings_;
+  std::vector<std::uint32_t> position_of_;  ///< By symbol.
+};
+
+}  // namespace comove

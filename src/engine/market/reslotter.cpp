@@ -1,0 +1,116 @@
+#include "market/reslotter.hpp"
+
+#include <algorithm>
+#include <cstdint>
+#include <ranges>
+
+#include "base/error.hpp"
+#include "market/price_book.hpp"
+#include "wire/settings.hpp"
+
+namespace comove {
+namespace {
+
+bool was_quiet(const wire::Step& stored, std::size_t slot) {
+  const std::string& bits = stored.quiet();
+  return slot / 8 < bits.size() && (bits[slot / 8] >> slot % 8 & 1) != 0;
+}
+
+}  // namespace
+
+wire::Step Reslotter::apply(const wire::Step& stored, const wire::Settings& settings) {
+  const Version previous = to_version(stored.previous());
+  if (last_ != previous) {
+    *this = {};
+    universe_ = Universe(previous, settings, {}, {});
+  }
+  last_ = to_version(stored.version());
+  follow_slots(stored);
+
+  wire::Step step = stored;
+  *step.mutable_settings() = settings;
+  step.clear_returns();
+  step.clear_new_symbols();
+  step.clear_reassigned();
+  step.clear_unslotted_symbols();
+  step.clear_unslotted_returns();
+  step.clear_left_out();
+  // The limit was the cluster's, and matters only where it shaped the graphs that were published.
+  if (stored.left_out() == 0) step.clear_slot_limit();
+  if (!stored.has_instruments()) {
+    step.set_instruments(stored.returns_size());
+    step.set_no_quotes(std::ranges::all_of(std::views::iota(0, stored.returns_size()),
+                                           [&](int slot) { return was_quiet(stored, slot); }));
+  }
+  const std::vector<Move> moves = read_moves(stored);
+  universe_.advance(step, moves, symbols_.names());
+  step.clear_reaches_from();
+  write_quiet(stored, step);
+  release_unneeded();
+  return step;
+}
+
+void Reslotter::follow_slots(const wire::Step& stored) {
+  const auto number = [this](const std::string& name) {
+    return name.empty() ? kVacant : symbols_.intern(name);
+  };
+  const int slots = stored.returns_size();
+  int slot = slots - stored.new_symbols_size();
+  if (slot < 0 || slot > std::ssize(stored_slots_) ||
+      stored.unslotted_symbols_size() != stored.unslotted_returns_size()) {
+    throw Error("step {} does not name the instrument of each of its returns", stored.version());
+  }
+  stored_slots_.resize(slots);
+  for (const std::string& name : stored.new_symbols()) stored_slots_[slot++] = number(name);
+  for (const wire::Step::Reassignment& change : stored.reassigned()) {
+    if (change.slot() >= stored_slots_.size()) {
+      throw Error("step {} reassigns a slot that it does not have", stored.version());
+    }
+    stored_slots_[change.slot()] = number(change.symbol());
+  }
+}
+
+std::vector<Move> Reslotter::read_moves(const wire::Step& stored) {
+  std::vector<Move> moves;
+  for (int slot = 0; slot < stored.returns_size(); ++slot) {
+    if (stored.returns(slot) == 0 || stored_slots_[slot] == kVacant) continue;
+    moves.push_back({stored_slots_[slot], stored.returns(slot)});
+  }
+  for (int i = 0; i < stored.unslotted_symbols_size(); ++i) {
+    moves.push_back({symbols_.intern(stored.unslotted_symbols(i)), stored.unslotted_returns(i)});
+  }
+  moved_at_.resize(symbols_.size());
+  for (const Move& move : moves) moved_at_[index(move.symbol)] = *last_;
+  return moves;
+}
+
+/// Of an instrument that had no slot, a step holds only the moves, so those stand for its quotes.
+void Reslotter::write_quiet(const wire::Step& stored, wire::Step& step) {
+  const Version stale = *last_ - step.settings().max_gap() * wire::step_of(step.settings());
+  std::vector<bool> is_quiet(symbols_.size());
+  for (std::size_t i = 0; i < is_quiet.size(); ++i) is_quiet[i] = moved_at_[i] <= stale;
+  for (std::size_t slot = 0; slot < stored_slots_.size(); ++slot) {
+    if (stored_slots_[slot] == kVacant) continue;
+    is_quiet[index(stored_slots_[slot])] = was_quiet(stored, slot);
+  }
+  const std::span<const SymbolId> slots = universe_.slots();
+  step.mutable_quiet()->assign((slots.size() + 7) / 8, '\0');
+  for (std::uint32_t slot = 0; slot < slots.size(); ++slot) {
+    if (slots[slot] == kVacant || is_quiet[index(slots[slot])]) mark_quiet(step, slot);
+  }
+}
+
+void Reslotter::release_unneeded() {
+  std::vector<bool> is_needed(symbols_.size());
+  for (const SymbolId symbol : universe_.activity().movers()) is_needed[index(symbol)] = true;
+  for (const SymbolId symbol : stored_slots_) {
+    if (symbol != kVacant) is_needed[index(symbol)] = true;
+  }
+  std::vector<SymbolId> unneeded;
+  for (std::uint32_t i = 0; i < is_needed.size(); ++i) {
+    if (!is_needed[i] && !symbols_.names()[i].empty()) unneeded.push_back(SymbolId{i});
+  }
+  symbols_.release(unneeded);
+}
+
+}  // namespace comove

@@ -1,0 +1,1 @@
+comove_library(universe PUBLIC comove::wire)
