@@ -1,15 +1,17 @@
 #include "cli/cluster_flags.hpp"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
-#include <sstream>
+#include <span>
 
 #include "base/error.hpp"
 #include "cluster/credentials.hpp"
 #include "cluster/small_file.hpp"
 #include "history/names.hpp"
 #include "wire/settings.hpp"
+#include "wire/view.hpp"
 
 namespace comove::cli {
 namespace {
@@ -27,21 +29,27 @@ wire::View& view_named(const std::string& name, wire::Settings& settings) {
 }
 
 void apply_view(const std::string& text, wire::Settings& settings) {
-  std::istringstream parts(text);
-  std::string part;
-  std::getline(parts, part, ',');
-  wire::View& view = view_named(part, settings);
-  while (std::getline(parts, part, ',')) {
+  const std::vector<std::string> parts = absl::StrSplit(text, ',');
+  wire::View& view = view_named(parts.front(), settings);
+  const std::span<const std::string> options = std::span{parts}.subspan(1);
+  // This comes first, because the other options override its defaults.
+  if (!view.emerging() && std::ranges::count(options, "emerging") > 0) wire::make_emerging(view);
+  for (const std::string& part : options) {
     const std::string value = part.substr(part.find('=') + 1);
-    std::uint32_t horizon = 0;
+    std::uint32_t steps = 0;
     if (part == "market_neutral") {
       view.set_market_neutral(true);
+    } else if (part == "robust") {
+      view.set_robust(true);
     } else if (part.starts_with("threshold=")) {
       view.set_threshold_e4(wire::parse_fraction("a view's threshold", value));
-    } else if (part.starts_with("horizon=") && absl::SimpleAtoi(value, &horizon)) {
-      view.set_horizon(horizon);
-    } else {
-      throw Error("--view {}: \"{}\" must be threshold=X, horizon=N or market_neutral", text, part);
+    } else if (part.starts_with("horizon=") && absl::SimpleAtoi(value, &steps)) {
+      view.set_horizon(steps);
+    } else if (part.starts_with("window=") && absl::SimpleAtoi(value, &steps) && steps != 0) {
+      view.set_window(steps);
+    } else if (part != "emerging" && !part.empty()) {
+      throw Error("--view {}: \"{}\" must be {}", text, part,
+                  "threshold=X, horizon=N, window=N, market_neutral, robust or emerging");
     }
   }
 }
@@ -54,8 +62,11 @@ void ClusterFlags::add_to(CLI::App& group) {
   group.add_option("--step", step_s, "Seconds between versions [1]");
   group.add_option("--window", window, "Steps in a window [300]");
   group.add_option("--min-moves", min_moves, "Moves in a window that an edge needs [20]");
+  group.add_flag_function(
+      "--trading-time,!--no-trading-time", [this](std::int64_t given) { trading_time = given > 0; },
+      "Leave steps in which no price moved out of the window [on if the step is a day]");
   group.add_option("--view", views, "Add a view, or alter \"default\"; repeatable")
-      ->type_name("NAME[,threshold=X][,horizon=N][,market_neutral]");
+      ->type_name("NAME[,threshold=X][,horizon=N][,window=N][,market_neutral][,robust][,emerging]");
   group.add_option("--line", lines, "A feed line to wait for from the start; repeatable")
       ->type_name("NAME");
   group.add_option("--names", names, "A CSV file of symbol,name,sector for the screen")
@@ -67,7 +78,11 @@ void ClusterFlags::apply_to(Cluster& cluster) const {
   if (threshold) {
     settings.mutable_views(0)->set_threshold_e4(wire::parse_fraction("--threshold", *threshold));
   }
-  if (step_s) settings.set_step_s(*step_s);
+  if (step_s && *step_s != settings.step_s()) {
+    settings.set_step_s(*step_s);
+    settings.set_trading_time(*step_s == wire::kDailyStepS);
+  }
+  if (trading_time) settings.set_trading_time(*trading_time);
   if (window) settings.set_window(*window);
   if (window && !min_moves && settings.min_moves() > *window) {
     throw Error("an edge needs {} moves, which --window {} cannot hold; lower --min-moves too",

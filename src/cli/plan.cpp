@@ -47,6 +47,7 @@ void run(const Options& options) {
   options.flags.apply_to(cluster);
   cluster.tuning.fan_out = options.fan_out;
   lay_out(cluster, machines, options.demand);
+  cluster.require_room(options.demand.instruments, cluster.settings);
 
   std::vector<std::string> hosts = options.aliases;
   std::ranges::for_each(hosts, require_host);

@@ -1,14 +1,17 @@
 #include "wire/settings.hpp"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <memory>
 
+#include "base/error.hpp"
 #include "cli/commands.hpp"
 #include "client/blocking.hpp"
 #include "cluster/cluster_file.hpp"
 #include "cluster/file_keys.hpp"
+#include "wire/view.hpp"
 
 namespace comove::cli {
 namespace {
@@ -28,21 +31,33 @@ std::string settings_json(const wire::Head& head) {
   }
   std::vector<std::string> views;
   for (const wire::View& view : settings.views()) {
-    views.push_back(
-        fmt::format(R"({{"name":"{}","threshold":{},"market_neutral":{},"horizon":{}}})",
-                    view.name(), view.threshold_e4() / 1e4, view.market_neutral(), view.horizon()));
+    views.push_back(fmt::format(R"({{"name":"{}","threshold":{},"market_neutral":{},"horizon":{},)"
+                                R"("window":{},"robust":{},"emerging":{}}})",
+                                view.name(), view.threshold_e4() / 1e4, view.market_neutral(),
+                                view.horizon(), wire::window_of(view, settings), view.robust(),
+                                view.emerging()));
   }
-  return text + fmt::format(R"("max_spread":{},"lines":[{:?}],"views":[{}]}})",
-                            settings.max_spread_e4() / 1e4, fmt::join(settings.lines(), ","),
-                            fmt::join(views, ","));
+  return text + fmt::format(R"("max_spread":{},"trading_time":{},"lines":[{:?}],"views":[{}]}})",
+                            settings.max_spread_e4() / 1e4, settings.trading_time(),
+                            fmt::join(settings.lines(), ","), fmt::join(views, ","));
+}
+
+/// The lines of the file's [tuning] that differ from those that a gateway runs with.
+std::vector<std::string> changed_tuning(const Tuning& wanted, const std::string& running) {
+  std::vector<std::string> lines = absl::StrSplit(format_tuning(wanted), '\n', absl::SkipEmpty());
+  std::erase_if(lines, [&](const std::string& line) {
+    return running.empty() || running.find('\n' + line + '\n') != std::string::npos;
+  });
+  return lines;
 }
 
 void run(const Options& options) {
   const Cluster cluster = load_cluster(options.cluster);
   SystemEnv env(cluster.credentials);
   Archive archive(env, cluster, "settings");
-  const wire::Head head = options.apply ? change_settings(env, cluster, cluster.settings)
-                                        : read_summary(env, archive).head();
+  const wire::Summary summary = read_summary(env, archive);
+  const wire::Head head =
+      options.apply ? change_settings(env, cluster, cluster.settings) : summary.head();
   if (options.json) {
     fmt::print("{}\n", settings_json(head));
   } else {
@@ -52,6 +67,14 @@ void run(const Options& options) {
   if (format_settings(head.settings()) != format_settings(cluster.settings)) {
     spdlog::warn("{} has other settings; --apply puts those in force", options.cluster);
   }
+  const std::vector<std::string> changed = changed_tuning(cluster.tuning, summary.tuning());
+  if (changed.empty()) return;
+  const std::string advice = fmt::format(
+      "not in force: {}. Nodes read [tuning] only when they start, so put the file on every "
+      "machine and restart them",
+      fmt::join(changed, ", "));
+  if (options.apply) throw Error("[settings] and [[views]] were applied, but {}", advice);
+  spdlog::warn("{}", advice);
 }
 
 }  // namespace

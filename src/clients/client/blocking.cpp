@@ -41,6 +41,7 @@ wire::Head change_settings(SystemEnv& env, const Cluster& cluster, const wire::S
   wire::Message proposal;
   *proposal.mutable_archive()->mutable_settings() = settings;
   std::optional<wire::Head> after;
+  std::string refusal;
   std::string trouble = "no gateway leads";
   std::vector<std::unique_ptr<Dialer>> gateways;
   for (const Address& address : cluster.addresses(RoleKind::kGateway)) {
@@ -48,6 +49,10 @@ wire::Head change_settings(SystemEnv& env, const Cluster& cluster, const wire::S
         .on_open = [&, i = gateways.size()] { gateways[i]->send(follow); },
         .on_message =
             [&](wire::Message& message) {
+              if (message.archive().has_refusal()) {
+                refusal = message.archive().refusal();
+                return env.stop();
+              }
               const wire::Head& head = message.archive().head();
               if (after || head.settings_serial() <= before.settings_serial()) return;
               if (head.settings().SerializeAsString() != settings.SerializeAsString()) return;
@@ -63,6 +68,7 @@ wire::Head change_settings(SystemEnv& env, const Cluster& cluster, const wire::S
   });
   const Handle timeout = env.after(5s, [&] { env.stop(); });
   env.run();
+  if (!after && !refusal.empty()) throw Error("the settings were refused: {}", refusal);
   if (!after) throw Error("the gateways did not confirm the settings ({})", trouble);
   return *after;
 }

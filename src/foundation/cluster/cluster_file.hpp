@@ -26,6 +26,9 @@ void require_node_credentials(const Cluster& cluster);
 /// The [settings] and [[views]] tables.
 std::string format_settings(const wire::Settings& settings);
 
+/// The [tuning] table, with one key on each line.
+std::string format_tuning(const Tuning& tuning);
+
 /// The text of the cluster file. Names are not stored: the nodes of a role are ROLE-1, ROLE-2 and
 /// so on, in file order.
 std::string format_cluster(const Cluster& cluster);

@@ -9,6 +9,7 @@
 #include "cluster/small_file.hpp"
 #include "cluster/toml_section.hpp"
 #include "wire/settings.hpp"
+#include "wire/view.hpp"
 
 namespace comove {
 namespace {
@@ -36,6 +37,7 @@ void read_settings(TomlSection section, wire::Settings& settings) {
     section.checking(setting.key, [&] { wire::validate(settings); });
   }
   settings.set_max_spread_e4(read_fraction(section, "max_spread", settings.max_spread_e4()));
+  settings.set_trading_time(section.boolean("trading_time").value_or(false));
   for (const std::string& line : section.texts("lines")) settings.add_lines(line);
   section.checking("lines", [&] { wire::validate(settings); });
   section.refuse_unknown_keys();
@@ -47,7 +49,11 @@ void read_views(std::vector<TomlSection> sections, wire::Settings& settings) {
   for (TomlSection& section : sections) {
     wire::View& view = *settings.add_views();
     view.set_name(section.text("name").value_or(defaults.name()));
-    view.set_threshold_e4(read_fraction(section, "threshold", defaults.threshold_e4()));
+    view.set_threshold_e4(defaults.threshold_e4());
+    if (section.boolean("emerging").value_or(false)) wire::make_emerging(view);
+    view.set_threshold_e4(read_fraction(section, "threshold", view.threshold_e4()));
+    view.set_window(section.integer("window", 2, wire::kMaxWindow).value_or(view.window()));
+    view.set_robust(section.boolean("robust").value_or(false));
     view.set_market_neutral(section.boolean("market_neutral").value_or(false));
     view.set_horizon(section.integer("horizon", 1, wire::kMaxHorizon).value_or(1));
     section.refuse_unknown_keys();

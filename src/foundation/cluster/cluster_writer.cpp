@@ -61,19 +61,6 @@ std::string format_list(const auto& words) {
   return text + "]";
 }
 
-std::string format_tuning(const Tuning& tuning) {
-  std::string text = "\n[tuning]\n";
-  file_keys::for_each_tuning(
-      tuning, [&]<typename Field>(std::string_view key, const Field& field, auto, auto) {
-        if constexpr (std::is_same_v<Field, Duration>) {
-          text += fmt::format("{} = {}\n", key, to_millis(field));
-        } else {
-          text += fmt::format("{} = {}\n", key, field);
-        }
-      });
-  return text;
-}
-
 std::string format_nodes(const NodeRun& run) {
   const NodeSpec& first = run.first;
   std::string text = fmt::format("\n[[nodes]]\nrole = \"{}\"\nhosts = {}\n", to_string(first.role),
@@ -98,11 +85,29 @@ std::string format_settings(const wire::Settings& settings) {
   }
   text += fmt::format("max_spread = {}\nlines = {}\n", settings.max_spread_e4() / 1e4,
                       format_list(settings.lines()));
+  // Options that are off are left out, so that `up` knows a file of an earlier release as its own.
+  if (settings.trading_time()) text += "trading_time = true\n";
   for (const wire::View& view : settings.views()) {
     text += fmt::format(
         "\n[[views]]\nname = \"{}\"\nthreshold = {}\nmarket_neutral = {}\nhorizon = {}\n",
         view.name(), view.threshold_e4() / 1e4, view.market_neutral(), view.horizon());
+    if (view.window() != 0) text += fmt::format("window = {}\n", view.window());
+    if (view.robust()) text += "robust = true\n";
+    if (view.emerging()) text += "emerging = true\n";
   }
+  return text;
+}
+
+std::string format_tuning(const Tuning& tuning) {
+  std::string text = "\n[tuning]\n";
+  file_keys::for_each_tuning(
+      tuning, [&]<typename Field>(std::string_view key, const Field& field, auto, auto) {
+        if constexpr (std::is_same_v<Field, Duration>) {
+          text += fmt::format("{} = {}\n", key, to_millis(field));
+        } else {
+          text += fmt::format("{} = {}\n", key, field);
+        }
+      });
   return text;
 }
 

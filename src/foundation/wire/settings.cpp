@@ -46,7 +46,7 @@ Settings default_settings() {
 }
 
 void validate(const Settings& settings) {
-  require_range("step", settings.step_s(), 1, 86'400);
+  require_range("step", settings.step_s(), 1, kDailyStepS);
   require_range("window", settings.window(), 2, kMaxWindow);
   require_range("min_moves", settings.min_moves(), 0, settings.window());
   require_range("max_gap", settings.max_gap(), 2, kMaxGap);

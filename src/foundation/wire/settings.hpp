@@ -11,6 +11,8 @@
 
 namespace comove::wire {
 
+/// The longest step. A new cluster or a replay with this step counts trading time by default.
+inline constexpr std::uint32_t kDailyStepS = 86'400;
 inline constexpr std::uint32_t kMaxWindow = 3000;
 inline constexpr std::uint32_t kMaxHorizon = 300;
 inline constexpr std::uint32_t kMaxGap = 10'000;

@@ -10,6 +10,16 @@ namespace comove::wire {
 
 /// An emerging view leaves out a pair whose correlation in the earlier window was this or more.
 inline constexpr std::uint32_t kEarlierThresholdE4 = 3000;
+/// The window and threshold of an emerging view that states none.
+inline constexpr std::uint32_t kEmergingWindow = 20;
+inline constexpr std::uint32_t kEmergingThresholdE4 = 7000;
+
+/// Makes the view an emerging one with those defaults.
+inline void make_emerging(View& view) {
+  view.set_emerging(true);
+  view.set_window(kEmergingWindow);
+  view.set_threshold_e4(kEmergingThresholdE4);
+}
 
 /// The steps in the view's window.
 inline std::uint32_t window_of(const View& view, const Settings& settings) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "cluster/cluster_file.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -39,6 +40,23 @@ std::string describe_lines(const Ledger& ledger) {
   return lines.empty() ? "no feed line" : fmt::format("lines: {}", fmt::join(lines, ", "));
 }
 
+/// Throws Error if the machines cannot hold the present market under the `proposed` settings. A
+/// change that eases a shortage is let through, even if it does not end it.
+void require_room(const Cluster& cluster, const PriceBook& book, const wire::Settings& proposed) {
+  // A log of format 1 has a slot for every instrument, and no counts.
+  const auto count_with = [&](std::uint32_t moves) -> std::uint32_t {
+    return book.trail_from() == Version{} ? book.listings().all().size()
+                                          : book.universe().count_with(moves);
+  };
+  const std::uint32_t moves = moves_for_a_slot(proposed);
+  if (cluster.max_instruments(proposed) < cluster.max_instruments(book.settings())) {
+    // Soon after the start of a feed, instruments have not yet made the moves that they will.
+    cluster.require_room(count_with(1), proposed);
+  } else if (moves < moves_for_a_slot(book.settings())) {
+    cluster.require_room(count_with(moves), proposed);
+  }
+}
+
 }  // namespace
 
 Gateway::Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec)
@@ -51,7 +69,8 @@ Gateway::Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec)
              [this, name = spec.name](auto handlers) {
                return dial_leader(name, std::move(handlers));
              }),
-      readers_(*log_, committed_, [this](wire::ArchiveMessage& proposal) { propose(proposal); }),
+      readers_(*log_, committed_, format_tuning(cluster.tuning),
+               [this](wire::ArchiveMessage& proposal) { propose(proposal); }),
       ticker_(env.every(kTickPeriod, [this] { tick(); })),
       reporter_(env.every(kReportPeriod, [this] { report(); })) {}
 
@@ -164,8 +183,13 @@ void Gateway::propose(wire::ArchiveMessage& proposal) {
     if (proposal.settings().step_s() != settings.step_s()) {
       throw Error("the step is {} s for the life of this cluster", settings.step_s());
     }
-    if (leader_) leader_->propose(proposal.settings());
-    return;
+    if (!leader_) return;
+    try {
+      require_room(cluster_, committed_.book(), proposal.settings());
+    } catch (const Error& error) {
+      return proposal.set_refusal(error.what());
+    }
+    return leader_->propose(proposal.settings());
   }
   wire::Result& result = *proposal.mutable_result();
   if (wire::find_view(settings, result.view()) == nullptr) return;

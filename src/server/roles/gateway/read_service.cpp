@@ -32,6 +32,10 @@ void ReadService::receive(Reader& reader, wire::ArchiveMessage& message) {
   }
   if (!reader.may_propose) throw Error("proposing results or settings needs the node token");
   propose_(message);
+  if (!message.has_refusal()) return;
+  wire::Message answer;
+  *answer.mutable_archive() = std::move(message);
+  reader.link->send(answer);
 }
 
 void ReadService::query(Reader& reader, const wire::Query& query) {
@@ -42,6 +46,7 @@ void ReadService::query(Reader& reader, const wire::Query& query) {
       page.set_error("the gateway holds too many answers that have not been read");
     }
     page.set_id(id);
+    if (page.has_summary()) page.mutable_summary()->set_tuning(tuning_);
     wire::Message message;
     *message.mutable_archive()->mutable_page() = std::move(page);
     reader.link->send(message);

@@ -31,11 +31,16 @@ class ReadService {
   static constexpr std::size_t kMaxTotalBacklogBytes = 256 << 20;
   static constexpr std::size_t kRecentResults = 64;
 
-  /// Takes a proposed result or settings, and may throw Error.
+  /// Takes a proposed result or settings. Throws Error if it is malformed, and sets the message's
+  /// refusal for settings that cannot be put in force.
   using Propose = std::function<void(wire::ArchiveMessage&)>;
 
-  ReadService(log::ReplicatedLog& log, const Ledger& committed, Propose propose)
-      : log_(log), committed_(committed), propose_(std::move(propose)) {}
+  /// `tuning` is the text that summaries carry.
+  ReadService(log::ReplicatedLog& log, const Ledger& committed, std::string tuning, Propose propose)
+      : log_(log),
+        committed_(committed),
+        tuning_(std::move(tuning)),
+        propose_(std::move(propose)) {}
 
   void accept(std::unique_ptr<Link>&& link, bool may_propose);
 
@@ -66,6 +71,7 @@ class ReadService {
 
   log::ReplicatedLog& log_;
   const Ledger& committed_;
+  std::string tuning_;
   Propose propose_;
   std::map<std::string, std::deque<wire::Frame>> recent_results_;
   std::list<Reader> readers_;
