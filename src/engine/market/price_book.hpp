@@ -65,6 +65,11 @@ class PriceBook {
   /// How many prices are held for unsealed versions. The caller bounds this.
   std::size_t open_prices() const { return open_.size(); }
 
+  /// Whether the symbols of unsealed versions are close to filling the table. Seals make room.
+  bool is_crowded() const {
+    return open_.size() > 0 && symbols_.in_use() > Listings::kMaxListed + kMaxSymbols / 8;
+  }
+
   /// Seals `version`, a multiple of the step after sealed() and not after first_open(), together
   /// with the empty versions before it. Leaves what concerns feed lines and the clock to the
   /// caller. A `slot_limit` of 0 stands for kMaxInstruments.

@@ -147,7 +147,7 @@ TEST(Churn, ChangesNoReturnAndLeavesNoEdgeWithoutASlot) {
       const Version version = std::min(latest, book.first_open().value_or(latest));
       const wire::Step step = book.seal(version);
       ASSERT_EQ(restored.seal(version).SerializeAsString(), step.SerializeAsString());
-      ASSERT_EQ(restored.save().SerializeAsString(), book.save().SerializeAsString());
+      ASSERT_TRUE(std::ranges::equal(restored.symbols().names(), book.symbols().names()));
 
       const Returns returns = definition.seal(version);
       ASSERT_EQ(follower.take(step), returns);

@@ -140,7 +140,7 @@ bool Leader::may_send(const Session& session) const {
   if (is_congested() || !clock_.latest()) return false;
   const PriceBook& book = ledger_.book();
   const wire::LineState* line = ledger_.find_line(session.line);
-  if (book.open_prices() <= Sealer::kMaxOpenPrices || line == nullptr) return true;
+  if (!Sealer::is_full(book) || line == nullptr) return true;
   // Only its first batch shows whether a run is ahead. There is room for one from each line.
   if (line->reached_ns() == 0) {
     return book.open_prices() <= Sealer::kMaxOpenPrices + ledger_.lines().size() * kMaxBatchQuotes;

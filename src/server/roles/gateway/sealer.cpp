@@ -111,7 +111,7 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
   std::erase_if(watches_, [&](const auto& entry) { return !ledger.find_line(entry.first); });
   const wire::Settings& settings = ledger.settings();
   const PriceBook& book = ledger.book();
-  const bool is_full = book.open_prices() > kMaxOpenPrices;
+  const bool is_full = Sealer::is_full(book);
   // The runs that filled a full book passed its first window, though they may since have gone.
   Front front{.passed = is_full ? *book.first_open() : Version{}};
   const Version overdue = version_at(clock - lag_limit(settings), settings);
