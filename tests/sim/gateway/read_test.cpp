@@ -109,7 +109,7 @@ TEST(Archive, FindsResultsByVersionWithAGatewayPaused) {
 }
 
 TEST(Archive, AGatewayWithNoQuorumAnswersForThePastButNotForThePresent) {
-  Rig rig(3);
+  Rig rig(3, [](Cluster& cluster) { cluster.settings.set_min_moves(1); });
   rig.produce("a", {});
   rig.world.run_for(5s);
   const Version past = std::chrono::floor<std::chrono::seconds>(rig.world.true_time()) - 2s;

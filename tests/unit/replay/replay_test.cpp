@@ -118,7 +118,7 @@ TEST(Export, GraphAndCorrelationsAgreeWithTheResult) {
     export_graph(graph, window);
     EXPECT_THAT(graph.str(), HasSubstr(fmt::format("p edge 40 {}\n", result.edges())));
     EXPECT_THAT(graph.str(), HasSubstr(fmt::format("c digest {:016x}\n", result.digest())));
-    EXPECT_THAT(graph.str(), HasSubstr("c v 2 S1\n"));
+    EXPECT_THAT(graph.str(), HasSubstr("c v 1 =1,2\n"));
 
     std::ostringstream strong;
     export_correlations(strong, *window, {}, 0.4);
