@@ -74,10 +74,37 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Versions are being sealed without a feed line."}
 
+      - alert: ComoveNoQuotes
+        expr: comove_no_quotes == 1 and on (node) comove_leader == 1
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Producers are running, but no line sends a usable quote."}
+
+      - alert: ComoveLineSilent
+        expr: comove_line_silent == 1 unless on (node) comove_no_quotes == 1
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Line {{ $labels.line }} is running, but sends no usable quote."}
+
+      - alert: ComoveLineBehind
+        expr: comove_line_lag_seconds > 1.5
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "Line {{ $labels.line }} is {{ $value }} s behind the clock."}
+
+      - alert: ComoveLateQuotes
+        # A line's counter appears when the line does, and may have counted before it is scraped.
+        expr: >
+          sum by (line) (increase(comove_line_late_quotes_total[5m])) > 0
+          or (max by (line) (comove_line_late_quotes_total) > 0
+            unless on (line) comove_line_late_quotes_total offset 5m)
+        labels: {severity: ticket}
+        annotations: {summary: "Quotes of line {{ $labels.line }} have come after their window was sealed."}
+
       - alert: ComoveQuotesRefused
         expr: sum(increase(comove_refused_quotes_total[5m])) > 0
         labels: {severity: ticket}
-        annotations: {summary: "Quotes are being refused; a producer's clock may be ahead."}
+        annotations: {summary: "Quotes are being refused; a producer's clock or unit of time may be wrong."}
 
       - alert: ComoveNoSearchers
         expr: max(comove_searchers_heard{role="judge"}) == 0

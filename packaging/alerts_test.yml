@@ -9,6 +9,10 @@ tests:
       - {series: 'comove_leader{node="gateway-1",role="gateway"}', values: 1x60}
       - {series: 'comove_leader{node="gateway-2",role="gateway"}', values: 0x60}
       - {series: 'comove_missing_lines{node="gateway-2",role="gateway"}', values: 1x60}
+      - {series: 'comove_no_quotes{node="gateway-1"}', values: 0x60}
+      - {series: 'comove_line_silent{node="gateway-1",line="a"}', values: 0x60}
+      - {series: 'comove_line_lag_seconds{node="gateway-1",line="a"}', values: 0.9x60}
+      - {series: 'comove_line_late_quotes_total{node="gateway-1",line="a"}', values: 7x60}
       - {series: 'comove_ready{node="publisher-1",role="publisher"}', values: 1x60}
       - {series: 'comove_ready{node="publisher-2",role="publisher"}', values: 0x60}
       - {series: 'comove_disk_free_bytes{node="gateway-1",role="gateway"}', values: 1e12-1e8x60}
@@ -47,6 +51,35 @@ tests:
       - expr: count by (severity) (ALERTS{alertname=~"ComoveCertificate.*"})
         eval_time: 15m
         exp_samples: [{labels: '{severity="ticket"}', value: 1}]
+
+  - name: a silent line pages by name, until all are silent
+    interval: 1m
+    input_series:
+      - {series: 'comove_leader{node="gateway-1",role="gateway"}', values: 1x20}
+      - {series: 'comove_no_quotes{node="gateway-1"}', values: 0x9 1x10}
+      - {series: 'comove_line_silent{node="gateway-1",line="a"}', values: 0x9 1x10}
+      - {series: 'comove_line_silent{node="gateway-1",line="b"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, line) (ALERTS{alertname=~"Comove(NoQuotes|LineSilent)"})
+        eval_time: 5m
+        exp_samples: [{labels: '{alertname="ComoveLineSilent",line="b"}', value: 1}]
+      - expr: count by (alertname, line) (ALERTS{alertname=~"Comove(NoQuotes|LineSilent)"})
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="ComoveNoQuotes"}', value: 1}]
+
+  - name: lines that are behind or have late quotes are named, even at their first scrape
+    interval: 1m
+    input_series:
+      - {series: 'comove_line_lag_seconds{node="gateway-1",line="a"}', values: 0.1x9 12x10}
+      - {series: 'comove_line_late_quotes_total{node="gateway-1",line="a"}', values: 0x9 100+100x10}
+      - {series: 'comove_line_late_quotes_total{node="gateway-1",line="b"}', values: _x11 390x9}
+    promql_expr_test:
+      - expr: count by (alertname, line) (ALERTS{alertstate="firing",line!=""})
+        eval_time: 13m
+        exp_samples:
+          - {labels: '{alertname="ComoveLineBehind",line="a"}', value: 1}
+          - {labels: '{alertname="ComoveLateQuotes",line="a"}', value: 1}
+          - {labels: '{alertname="ComoveLateQuotes",line="b"}', value: 1}
 
   - name: the first late result is noticed, and forgotten
     interval: 1m

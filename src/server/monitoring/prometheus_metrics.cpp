@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <fstream>
 #include <utility>
+#include <vector>
 
 #include "monitoring/series.hpp"
 
@@ -33,6 +34,29 @@ double resident_bytes() {
   double resident_pages = 0;
   std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
   return resident_pages * ::getpagesize();
+}
+
+/// The series of each feed line. They are made anew for each scrape, so that a line which has ended
+/// leaves none behind.
+std::vector<prometheus::MetricFamily> line_series(const wire::NodeStatus& status,
+                                                  const prometheus::Labels& labels) {
+  prometheus::Registry registry;
+  const auto family = [&](auto builder, std::string_view name, std::string_view suffix) -> auto& {
+    return builder.Name(fmt::format("comove_{}{}", name, suffix))
+        .Help(std::string(help_for(name)))
+        .Labels(labels)
+        .Register(registry);
+  };
+  auto& lag = family(prometheus::BuildGauge(), "line_lag_seconds", "");
+  auto& silent = family(prometheus::BuildGauge(), "line_silent", "");
+  auto& late = family(prometheus::BuildCounter(), "line_late_quotes", "_total");
+  for (const wire::LineReport& line : status.lines()) {
+    const prometheus::Labels label{{"line", line.name()}};
+    lag.Add(label).Set(line.lag_ms() * 1ms / 1.0s);
+    silent.Add(label).Set(line.silent() ? 1 : 0);
+    late.Add(label).Increment(static_cast<double>(line.late_quotes()));
+  }
+  return registry.Collect();
 }
 
 }  // namespace
@@ -104,7 +128,8 @@ std::string PrometheusMetrics::scrape(const wire::NodeStatus& status) {
   if (!unknown) set("disk_free_bytes", static_cast<double>(free_bytes));
   const double cpu_s = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
   add("cpu_seconds", cpu_s - std::exchange(cpu_s_, cpu_s));
-  return prometheus::TextSerializer().Serialize(registry_.Collect());
+  const prometheus::TextSerializer text;
+  return text.Serialize(registry_.Collect()) + text.Serialize(line_series(status, labels_));
 }
 
 }  // namespace comove

@@ -68,6 +68,30 @@ std::string align(const std::vector<Row>& rows) {
   return text;
 }
 
+/// A table of the feed lines, after an empty line, or nothing if no gateway tells of any.
+std::string line_table(const Reports& reports) {
+  std::vector<Row> rows{{"LINE", "LAG", "LATE QUOTES"}};
+  for (const NodeReport& report : reports) {
+    for (const wire::LineReport& line : report.status.lines()) {
+      rows.push_back({line.name(), fmt::format("{:.3f} s", line.lag_ms() * 1ms / 1.0s),
+                      std::to_string(line.late_quotes()),
+                      line.silent() ? "silent: it runs, but sends no usable quote" : ""});
+    }
+  }
+  return rows.size() == 1 ? "" : '\n' + align(rows);
+}
+
+boost::json::array lines_json(const wire::NodeStatus& status) {
+  boost::json::array lines;
+  for (const wire::LineReport& line : status.lines()) {
+    lines.push_back(boost::json::object{{"name", line.name()},
+                                        {"lag_ms", line.lag_ms()},
+                                        {"late_quotes", line.late_quotes()},
+                                        {"silent", line.silent()}});
+  }
+  return lines;
+}
+
 }  // namespace
 
 std::string status_json(const Reports& reports) {
@@ -94,6 +118,7 @@ std::string status_json(const Reports& reports) {
         {"lag", known(lag.has_value(), lag.value_or(0))},
         {"data", known(report.answered, status.data())},
         {"detail", status.detail()},
+        {"lines", known(status.leader(), lines_json(status))},
     });
     text += '\n';
   }
@@ -117,8 +142,8 @@ std::string status_table(const Reports& reports, bool every_node) {
   }
   const auto is_ready = [](const NodeReport& report) { return report.status.ready(); };
   return fmt::format("{}\nThe cluster {} take quotes. Of {} nodes, {} answered and {} are ready.\n",
-                     align(rows), can_take_quotes(reports) ? "can" : "CANNOT", reports.size(),
-                     std::ranges::count(reports, true, &NodeReport::answered),
+                     align(rows) + line_table(reports), can_take_quotes(reports) ? "can" : "CANNOT",
+                     reports.size(), std::ranges::count(reports, true, &NodeReport::answered),
                      std::ranges::count_if(reports, is_ready));
 }
 

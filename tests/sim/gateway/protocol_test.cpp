@@ -12,11 +12,11 @@ class ProtocolTest : public testing::Test {
  protected:
   ProtocolTest() { rig.world.run_for(100ms); }
 
-  void open() {
+  void open(std::uint64_t run = 7) {
     wire::Message message;
     wire::OpenLine& request = *message.mutable_feed()->mutable_open();
     request.set_line("raw");
-    request.set_run(7);
+    request.set_run(run);
     request.set_term(term);
     dialer.send(message);
     message.mutable_feed()->mutable_batch()->add_new_symbols("RAW");
@@ -39,6 +39,8 @@ class ProtocolTest : public testing::Test {
   void receive(const wire::FeedMessage& message) {
     if (message.has_leadership()) term = message.leadership().term();
     if (message.has_receipt()) through = message.receipt().through();
+    if (!message.receipt().cursor().empty()) cursor = message.receipt().cursor();
+    if (!message.receipt().refusals().empty()) refusal = message.receipt().refusals(0).reason();
     if (message.notice().fatal()) fatal = message.notice().text();
   }
 
@@ -47,6 +49,8 @@ class ProtocolTest : public testing::Test {
   std::uint64_t term = 0;
   std::uint64_t through = 0;
   std::string fatal;
+  std::string cursor;
+  std::string refusal;
   Dialer dialer{rig.world.machine("a"),
                 {{rig.leader(), 1}},
                 rig.cluster.hello("raw", wire::Hello::FEED),
@@ -65,12 +69,40 @@ TEST_F(ProtocolTest, OverlappingBatchesAreStoredOnce) {
   EXPECT_THAT(bids, ElementsAre(Pair(1, 1), Pair(2, 1), Pair(3, 1), Pair(4, 1)));
 }
 
+TEST_F(ProtocolTest, ANewRunLearnsTheCursorOfTheLastBatchThatWasStored) {
+  const auto at = [](const char* place) {
+    return [place](wire::Batch& batch) { batch.set_cursor(place); };
+  };
+  open();
+  send(1, 2, at("two"));
+  send(3, 4, at("four"));
+  send(1, 2, at("two"));
+  send(9, 9, at("after a gap"));
+  open(8);
+  rig.world.run_for(100ms);
+  EXPECT_EQ(cursor, "four");
+  send(1, 0, at("no quotes"));
+  open(9);
+  rig.world.run_for(100ms);
+  EXPECT_EQ(cursor, "no quotes");
+}
+
+TEST_F(ProtocolTest, AQuoteStampedInMillisecondsIsRefusedWithTheCause) {
+  open();
+  send(1, 1, [](wire::Batch& batch) {
+    batch.mutable_quotes()->set_time_delta(0, batch.quotes().time_delta(0) / 1'000'000);
+  });
+  EXPECT_THAT(refusal, HasSubstr("looks like milliseconds"));
+  rig.finish({&neighbour});
+}
+
 TEST_F(ProtocolTest, AMalformedBatchEndsOnlyItsOwnSessionAndStoresNothing) {
   const std::vector<std::pair<std::string, std::function<void(wire::Batch&)>>> cases{
       {"next of this run is 1", [](wire::Batch& batch) { batch.set_first(2); }},
       {"starts at quote 0", [](wire::Batch& batch) { batch.set_first(0); }},
       {"symbol number 1", [](wire::Batch& batch) { batch.mutable_quotes()->set_symbol(1, 1); }},
       {"not as many", [](wire::Batch& batch) { batch.mutable_quotes()->add_bid(1); }},
+      {"limit is 4096", [](wire::Batch& batch) { batch.set_cursor(std::string(4097, 'x')); }},
       {"control characters", [](wire::Batch& batch) { batch.add_new_symbols("A\n"); }}};
   for (const auto& [reason, spoil] : cases) {
     open();

@@ -78,6 +78,12 @@ TEST_F(LineTable, QuotesThatMoveNoPriceDoNotEndASilence) {
   EXPECT_TRUE(step(12).lines(1).silent());
 }
 
+TEST_F(LineTable, TheLagOfALineThatHasStoppedGrowsThoughNothingIsSealed) {
+  start_two_lines();
+  EXPECT_EQ(ledger.lines().reports(kT + 900ms, kT, ledger.settings()).at(0).lag_ms(), 0);
+  EXPECT_EQ(ledger.lines().reports(kT + 60s, kT, ledger.settings()).at(0).lag_ms(), 59'000);
+}
+
 TEST(Stamps, ATimeInAnotherUnitIsRefusedWithThatUnitsName) {
   for (const auto& [per_second, unit] : {std::pair{1, "like seconds"},
                                          {1000, "like milliseconds"},

@@ -14,6 +14,15 @@ using testing::ContainsRegex;
 using testing::HasSubstr;
 using testing::Not;
 
+wire::LineReport slow_line() {
+  wire::LineReport line;
+  line.set_name("nyse");
+  line.set_lag_ms(12'500);
+  line.set_late_quotes(390);
+  line.set_silent(true);
+  return line;
+}
+
 /// Ready at version 100, except that judges are at 97. The first gateway leads.
 class FakeNode : public Role {
  public:
@@ -27,6 +36,7 @@ class FakeNode : public Role {
     status.set_ready(true);
     status.set_leader(spec_.name == "gateway-1");
     status.set_version(spec_.role == RoleKind::kJudge ? 97 : 100);
+    if (status.leader()) *status.add_lines() = slow_line();
     status.set_detail("a\x1b[2J\nb");
   }
 
@@ -72,6 +82,13 @@ TEST_F(Status, OneSilentSearcherStandsOutAmongSixHundred) {
   EXPECT_EQ(std::ranges::count(status_json(reports), '\n'), cluster.nodes.size());
 }
 
+TEST_F(Status, EachLineHasItsLagAndLateQuotes) {
+  EXPECT_THAT(status_table(survey(cluster), false), ContainsRegex("nyse +12.500 s +390 +silent"));
+  EXPECT_THAT(
+      status_json(reports),
+      HasSubstr(R"("lines":[{"name":"nyse","lag_ms":12500,"late_quotes":390,"silent":true}])"));
+}
+
 TEST_F(Status, WithoutALeaderNoQuotesCanBeTaken) {
   world.machine("gateway-1").lose_power();
   EXPECT_FALSE(can_take_quotes(survey(cluster)));
@@ -82,6 +99,18 @@ TEST_F(Status, AnotherClustersFileIsRefused) {
   Cluster other = cluster;
   other.id = "other";
   EXPECT_EQ(survey(other).front().status.state(), "refused");
+}
+
+TEST(PrometheusMetrics, ALineHasSeriesForAsLongAsItIsReported) {
+  PrometheusMetrics metrics({.name = "g", .role = RoleKind::kGateway});
+  wire::NodeStatus status;
+  *status.add_lines() = slow_line();
+  metrics.scrape(status);
+  const std::string text = metrics.scrape(status);
+  EXPECT_THAT(text, ContainsRegex("comove_line_lag_seconds[^\n]*nyse[^\n]* 12.5\n"));
+  EXPECT_THAT(text, ContainsRegex("comove_line_late_quotes_total[^\n]*nyse[^\n]* 390\n"));
+  EXPECT_THAT(text, ContainsRegex("comove_line_silent[^\n]*nyse[^\n]* 1\n"));
+  EXPECT_THAT(metrics.scrape({}), Not(HasSubstr("comove_line_")));
 }
 
 TEST(PrometheusMetrics, ExportsCountersGaugesAndStages) {

@@ -36,11 +36,15 @@ wire::LineReport report_of(const wire::LineState& line, UnixNanos clock, Version
                            const wire::Settings& settings) {
   wire::LineReport report;
   report.set_name(line.name());
-  // A missing line may have stopped, and then it falls further behind than when it last moved.
   const bool is_missing = line.misses() > 0;
-  const Duration lag =
-      is_missing && line.reached_ns() != 0 ? clock - to_time(line.reached_ns()) : 0s;
-  report.set_lag_ms(std::max(lag, lag_of(line)) / 1ms);
+  Duration lag = lag_of(line);
+  // A line that has stopped falls further behind than it was when it last moved. One that is only
+  // quiet does not, since versions go on being sealed with it.
+  if (line.reached_ns() != 0) {
+    const Version next = is_missing ? Version{} : sealed + wire::step_of(settings);
+    lag = std::max(lag, clock - std::max<UnixNanos>(to_time(line.reached_ns()), next));
+  }
+  report.set_lag_ms(lag / 1ms);
   report.set_silent(!is_missing && !line.ended() && line.quoted_ns() != 0 &&
                     to_time(line.quoted_ns()) <
                         sealed - settings.max_gap() * wire::step_of(settings));
