@@ -23,10 +23,11 @@ groups:
       - alert: ComoveSlow
         expr: >
           histogram_quantile(0.99, sum by (le)
-            (rate(comove_stage_seconds_bucket{stage="close_to_screens"}[5m]))) > 0.5
+            (rate(comove_stage_seconds_bucket{stage="close_to_screens"}[5m])))
+            > 0.5 + scalar(max(max_over_time(comove_line_lag_seconds[5m])) or vector(0))
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "One version in a hundred takes over half a second."}
+        annotations: {summary: "One version in a hundred takes half a second longer than the slowest line."}
 
       - alert: ComoveNodeDown
         expr: up{job="comove"} == 0

@@ -13,6 +13,9 @@ tests:
       - {series: 'comove_line_silent{node="gateway-1",line="a"}', values: 0x60}
       - {series: 'comove_line_lag_seconds{node="gateway-1",line="a"}', values: 0.9x60}
       - {series: 'comove_line_late_quotes_total{node="gateway-1",line="a"}', values: 7x60}
+      - {series: 'comove_stage_seconds_bucket{stage="close_to_screens",le="0.5"}', values: 0x60}
+      - {series: 'comove_stage_seconds_bucket{stage="close_to_screens",le="1"}', values: 0+60x60}
+      - {series: 'comove_stage_seconds_bucket{stage="close_to_screens",le="+Inf"}', values: 0+60x60}
       - {series: 'comove_ready{node="publisher-1",role="publisher"}', values: 1x60}
       - {series: 'comove_ready{node="publisher-2",role="publisher"}', values: 0x60}
       - {series: 'comove_disk_free_bytes{node="gateway-1",role="gateway"}', values: 1e12-1e8x60}

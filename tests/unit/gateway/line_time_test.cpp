@@ -91,13 +91,14 @@ TEST_F(LineTime, ASoleLineThatFallsQuietLetsWindowsCloseAndIsThenCalledSilent) {
   EXPECT_TRUE(step(16).lines(0).silent());
 }
 
-TEST_F(LineTime, ALineThatFallsQuietMakesNoResultLateAndIsNotMissing) {
+TEST_F(LineTime, ALineThatFallsQuietMakesNoResultLateAndIsNamedOnlyWhileItMayHaveStalled) {
   play({.line = "a"});
   play({.line = "b", .until = 5500ms});
   run_until(29s);
   EXPECT_LE(worst_delay_ms(0, 9), 1500);
   EXPECT_LE(worst_delay_ms(10, 28), 10);
-  EXPECT_TRUE(names_no_line());
+  EXPECT_THAT(step(6).missing_lines(), ElementsAre("b"));
+  EXPECT_THAT(step(9).missing_lines(), IsEmpty());
   EXPECT_FALSE(step(28).lines(0).silent());
   EXPECT_TRUE(step(28).lines(1).silent());
 }

@@ -34,6 +34,29 @@ TEST_F(SealerTest, ADeadLineIsWaitedForTwiceAndNamedUntilItIsBack) {
   EXPECT_THAT(seals, ElementsAre("1 at 1505 b", "2 at 2255 b", "3 at 3005 b", "4 at 4006"));
 }
 
+TEST_F(SealerTest, ALineWhoseConnectionHasClosedIsGivenHalfASecondToReturn) {
+  start_two_lines();
+  beat_at(900ms, "b", 900ms);
+  sealer.note_closed("b", instant());
+  beat_at(1005ms, "a", 1005ms);
+  run_until(2s);
+  EXPECT_THAT(seals, ElementsAre("1 at 1400 b"));
+}
+
+TEST_F(SealerTest, ALineWhoseQuotesAreAllRefusedMakesNoProgress) {
+  play({.line = "a"});
+  play({.line = "b", .until = 5100ms});
+  for (Duration time = 5100ms; time < 8s; time += 100ms) {
+    run_until(time);
+    wire::QuotesRecord record = batch("b");
+    record.set_through(record.through() + 1);
+    record.add_refusals()->set_first(record.through());
+    record.mutable_refusals(0)->set_last(record.through());
+    store(record);
+  }
+  EXPECT_EQ(seals.back(), "7 at 7255 b");
+}
+
 TEST_F(SealerTest, ALineThatKeepsLaggingIsWaitedForEveryTime) {
   start_two_lines();
   for (const Duration time : {1005ms, 2005ms, 3005ms, 4005ms}) {
@@ -75,6 +98,7 @@ TEST_F(SealerTest, ANewLeaderWaitsAfresh) {
   start_two_lines();
   beat_at(1005ms, "a", 1005ms);
   change_leader(1400ms);
+  beat_at(1800ms, "b", 500ms);
   beat_at(2005ms, "a", 2005ms);
   beat_at(2400ms, "b", 1005ms);
   EXPECT_THAT(seals, ElementsAre("1 at 2400"));

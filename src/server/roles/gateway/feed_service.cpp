@@ -31,7 +31,11 @@ void FeedService::accept(std::unique_ptr<Link>&& link) {
             receive(*producer, message);
             regulate(*producer);
           },
-      .on_close = [this, producer](std::string_view) { producers_.erase(producer); },
+      .on_close =
+          [this, producer](std::string_view) {
+            if (producer->session) leader_->close(*producer->session);
+            producers_.erase(producer);
+          },
   });
   announce(*producer);
 }

@@ -136,6 +136,11 @@ std::optional<std::string> Leader::store(Session& session, const wire::LineState
   return notice;
 }
 
+void Leader::close(const Session& session) {
+  const wire::LineState* line = ledger_.find_line(session.line);
+  if (line != nullptr && line->run() == session.run) sealer_.note_closed(session.line, env_.now());
+}
+
 bool Leader::may_send(const Session& session) const {
   if (is_congested() || !clock_.latest()) return false;
   const PriceBook& book = ledger_.book();

@@ -46,6 +46,9 @@ class Leader {
   /// if the run is fenced or the batch is malformed. The clock must be known.
   std::optional<std::string> take(Session& session, const wire::Batch& batch);
 
+  /// The connection that held the session is gone.
+  void close(const Session& session);
+
   /// The quotes of the record that it appended at `index`, if it has kept them unpacked.
   std::optional<std::vector<Quote>> release_quotes(log::Index index) {
     return appender_.release_quotes(index);

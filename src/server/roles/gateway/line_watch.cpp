@@ -13,6 +13,10 @@ namespace {
 constexpr Duration kIdleLifetime = 500ms;
 /// Quotes that come later than usual may be the start of a burst, which is given this long to end.
 constexpr Duration kBurstTime = 50ms;
+/// A line that has had a quote refused within this time does not show that it works by being idle.
+constexpr Duration kRefusalMemory = 1s;
+
+std::uint64_t stored_quotes(const wire::LineState& line) { return line.through() - line.refused(); }
 
 }  // namespace
 
@@ -21,21 +25,33 @@ Duration lag_limit(const wire::Settings& settings) {
 }
 
 LineWatch::LineWatch(const wire::LineState& line, Instant now)
-    : run_(line.run()), through_(line.through()), reached_ns_(line.reached_ns()), moved_at_(now) {}
+    : run_(line.run()),
+      stored_(stored_quotes(line)),
+      refused_(line.refused()),
+      reached_ns_(line.reached_ns()),
+      moved_at_(now) {
+  // The run began under an earlier leader, and has yet to show that it is still there.
+  if (!is_untried(line)) lost_at_ = now;
+}
 
 void LineWatch::observe(const wire::LineState& line, const wire::Settings& settings, Instant now,
                         UnixNanos clock) {
   invariant(line.run() == run_, "a watch follows one run");
-  invariant(line.through() >= through_ && line.reached_ns() >= reached_ns_,
+  invariant(stored_quotes(line) >= stored_ && line.reached_ns() >= reached_ns_,
             "a run never goes back");
   invariant(line.ended() || state_ != State::kEnded, "a run that has ended stays so");
-  if (line.through() != through_) note_quotes(line, now, clock);
-  if (line.through() != through_ || line.reached_ns() != reached_ns_) {
+  if (line.refused() != std::exchange(refused_, line.refused())) {
+    refused_at_ = now;
+    lost_at_ = lost_at_.value_or(now);
+  }
+  if (stored_quotes(line) != stored_) note_quotes(line, now, clock);
+  if (stored_quotes(line) != stored_ || line.reached_ns() != reached_ns_) {
     if (reached_ns_ == 0 && lag_of(line) > kMaxLag) backlog_since_ = now;
-    through_ = line.through();
+    stored_ = stored_quotes(line);
     reached_ns_ = line.reached_ns();
     moved_at_ = now;
     idle_.reset();
+    lost_at_.reset();
   }
   state_ = classify(line, settings, now);
 
@@ -59,6 +75,11 @@ void LineWatch::note_quotes(const wire::LineState& line, Instant now, UnixNanos 
   if (now >= delay_grew_at_ + kBurstTime) {
     cleared_ = std::min(to_time(line.timing().newest_ns()), clock - delay);
   }
+}
+
+void LineWatch::note_idle(Instant now, UnixNanos clock) {
+  idle_ = {now, clock};
+  if (now > refused_at_ + kRefusalMemory) lost_at_.reset();
 }
 
 bool LineWatch::is_idle(Instant now) const { return idle_ && now <= idle_->at + kIdleLifetime; }

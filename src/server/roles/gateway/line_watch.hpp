@@ -28,7 +28,10 @@ class LineWatch {
                UnixNanos clock);
 
   /// The producer held no quote at `now`, when the cluster's clock showed `clock`.
-  void note_idle(Instant now, UnixNanos clock) { idle_ = {now, clock}; }
+  void note_idle(Instant now, UnixNanos clock);
+
+  /// The producer's connection has closed.
+  void note_closed(Instant now) { lost_at_ = lost_at_.value_or(now); }
 
   /// The gateway is not reading from the line, so the line is not to blame for standing still.
   void excuse(Instant now) { moved_at_ = now; }
@@ -45,6 +48,9 @@ class LineWatch {
   /// Whether its producer says, at present, that it has nothing to send.
   bool is_idle(Instant now) const;
 
+  /// Since when the run has had no connection to this leader, or has had all its quotes refused.
+  std::optional<Instant> lost_at() const { return lost_at_; }
+
   /// When the run's first batch came, if that was from the past: history, a backlog or a delay.
   std::optional<Instant> backlog_since() const { return backlog_since_; }
 
@@ -58,10 +64,13 @@ class LineWatch {
   State classify(const wire::LineState& line, const wire::Settings& settings, Instant now) const;
 
   std::uint64_t run_;
-  std::uint64_t through_;
+  std::uint64_t stored_;
+  std::uint64_t refused_;
   std::int64_t reached_ns_;
   Instant moved_at_;
   std::optional<Idle> idle_;  ///< Only if it came after the last move.
+  std::optional<Instant> lost_at_;
+  Instant refused_at_;
   std::optional<Instant> backlog_since_;
   /// The line's longest delay as of its last quotes, and when that last grew.
   Duration longest_delay_{};

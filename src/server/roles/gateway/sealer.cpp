@@ -33,11 +33,11 @@ std::optional<Version> next_version(const Ledger& ledger, Version frontier, Unix
 }
 
 /// Whether a version that is sealed before the line has passed it must name the line. It need not
-/// if it only cut short an allowance for quotes that the line may well not have.
+/// if the line has quotes beyond it, or is idle and has never had any.
 bool is_missing(const wire::LineState& line, const LineWatch& watch, const wire::Settings& settings,
                 Version version, Instant now) {
   if (line.ended() || reached_version(line, settings) >= version) return false;
-  return !watch.is_idle(now) || watch.state() == State::kBehind;
+  return !watch.is_idle(now) || line.reached_ns() != 0;
 }
 
 }  // namespace
@@ -85,6 +85,11 @@ Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clo
 void Sealer::note_idle(const wire::LineState& line, const wire::Settings& settings, Instant now,
                        UnixNanos clock) {
   watch(line, settings, now, clock).note_idle(now, clock);
+}
+
+void Sealer::note_closed(const std::string& line, Instant now) {
+  if (const auto found = watches_.find(line); found != watches_.end())
+    found->second.note_closed(now);
 }
 
 /// The up-to-date watch of the line's present run.
@@ -205,13 +210,17 @@ Instant Sealer::wait_for_progress(const wire::LineState& line, const wire::Setti
     case State::kEnded:
       invariant(false, "a line that has ended makes no progress");
   }
-  if (!timely_since_) return heard_at + patience;
+  Instant until = heard_at + patience;
+  if (const std::optional<Instant> lost_at = watch.lost_at(); lost_at && !window.is_old) {
+    until = std::min(until, *lost_at + kReconnectPatience);
+  }
+  if (!timely_since_) return until;
 
   // Another line is timely. If it has only just caught up, say after an outage, then this one gets
   // as long again as the window had waited by then.
   const Instant since = std::max(*timely_since_, afresh_);
   const Duration extra = std::min(since - window.closed_at, kHistoryPatience);
-  return std::min(heard_at + patience, std::max(window.closed_at + limit, since + extra));
+  return std::min(until, std::max(window.closed_at + limit, since + extra));
 }
 
 }  // namespace comove

@@ -26,6 +26,8 @@ class Sealer {
  public:
   /// How long a line that sends from the past may stand still before versions go on without it.
   static constexpr Duration kHistoryPatience = 5s;
+  /// How long a line whose connection has closed is given to come back.
+  static constexpr Duration kReconnectPatience = 500ms;
   /// A line that has missed this many seals in a row is not waited for until it is back.
   static constexpr std::uint32_t kMissesTolerated = 2;
   /// An empty window that closed longer ago than this is sealed as part of a range.
@@ -57,6 +59,9 @@ class Sealer {
   /// The line's producer holds no quote that it has not sent.
   void note_idle(const wire::LineState& line, const wire::Settings& settings, Instant now,
                  UnixNanos clock);
+
+  /// The connection of the line's present run has closed.
+  void note_closed(const std::string& line, Instant now);
 
   /// The gateway itself held the lines up until `now`, so every wait starts again.
   void start_afresh(Instant now) { afresh_ = now; }
