@@ -22,7 +22,7 @@ Producer::Producer(World& world, Env& env, const Cluster& cluster, History& hist
       run_(history.runs[history.runs.size()]),
       line_(line),
       lines_(lines),
-      client_(env, cluster, {.line = fmt::format("line-{}", line)},
+      client_(env, cluster, {.line = fmt::format("line-{}", line), .clock_stamped = true},
               {.on_acked = [this](std::uint64_t through) { run_.acked = through; },
                .on_refused = [this](const auto& quotes) { run_.refusals.push_back(quotes); }}),
       ticker_(env.every(world.between(40ms, 90ms), [this] { tick(); })) {
