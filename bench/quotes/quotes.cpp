@@ -25,7 +25,7 @@ std::vector<Quote> read_quotes(QuoteSource& source, std::size_t limit) {
 void measure(std::span<const Quote> quotes, std::span<const std::string> symbols,
              std::size_t batch_size) {
   PriceBook book(wire::default_settings());
-  for (const std::string& symbol : symbols) book.symbols().intern(symbol);
+  SymbolMap numbers;
   enum Stage { kEncode, kDecode, kPack, kUnpack, kBook, kStages };
   std::array<Duration, kStages> taken{};
   const auto time = [&](Stage stage, const auto& work) {
@@ -49,6 +49,7 @@ void measure(std::span<const Quote> quotes, std::span<const std::string> symbols
     time(kPack, [&] { bytes = pack_quotes(read); });
     stored_bytes += bytes.size();
     time(kUnpack, [&] { unpack_quotes(bytes, symbols.size(), read); });
+    numbers.renumber(read, symbols, book.symbols());
     time(kBook, [&] {
       book.add(read);
       while (book.first_open() <= read.back().time) book.seal(*book.first_open());

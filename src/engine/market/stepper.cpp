@@ -52,15 +52,8 @@ void SourceStepper::read_some() {
   if (unread_.empty()) unread_ = source_.next();
   const std::span<const Quote> quotes = unread_.first(std::min(unread_.size(), kQuotesAtOnce));
   unread_ = unread_.subspan(quotes.size());
-  const std::span<const std::string> names = source_.symbols();
-  numbers_.refresh(names, book_.symbols());
   renumbered_.assign(quotes.begin(), quotes.end());
-  for (Quote& quote : renumbered_) {
-    if (!numbers_[quote.symbol]) [[unlikely]] {
-      numbers_.set(quote.symbol, book_.symbols().intern(names[index(quote.symbol)]));
-    }
-    quote.symbol = *numbers_[quote.symbol];
-  }
+  numbers_.renumber(renumbered_, source_.symbols(), book_.symbols());
   book_.add(renumbered_);
   reached_ = quotes.empty() ? UnixNanos::max() : quotes.back().time;
 }

@@ -82,4 +82,16 @@ void SymbolMap::set(SymbolId own, SymbolId number) {
   mapped_.push_back(own);
 }
 
+void SymbolMap::renumber(std::span<Quote> quotes, std::span<const std::string> names,
+                         SymbolTable& table) {
+  refresh(names, table);
+  for (Quote& quote : quotes) {
+    const std::optional<SymbolId>& number = (*this)[quote.symbol];
+    if (!number) [[unlikely]] {
+      set(quote.symbol, table.intern(names[index(quote.symbol)]));
+    }
+    quote.symbol = *number;
+  }
+}
+
 }  // namespace comove

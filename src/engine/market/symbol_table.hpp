@@ -61,6 +61,9 @@ class SymbolMap {
   const std::optional<SymbolId>& operator[](SymbolId own) const { return numbers_[index(own)]; }
   void set(SymbolId own, SymbolId number);
 
+  /// All three at once: gives the quotes the numbers of `table`, which takes any symbol it lacks.
+  void renumber(std::span<Quote> quotes, std::span<const std::string> names, SymbolTable& table);
+
  private:
   std::vector<std::optional<SymbolId>> numbers_;
   std::vector<SymbolId> mapped_;  ///< Those that have a number.
