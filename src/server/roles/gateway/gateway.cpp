@@ -143,6 +143,8 @@ void Gateway::on_apply(log::Index index, std::string_view payload) {
   if (record.has_seal()) {
     const wire::Step& step = record.seal();
     env_.metrics().set("no_quotes", step.no_quotes() ? 1 : 0);
+    env_.metrics().set("slots", step.returns_size());
+    env_.metrics().set("instruments_left_out", step.left_out());
     const wire::Settings& settings = step.settings();
     const Version start = step.reaches_from() != 0
                               ? to_version(step.reaches_from())
