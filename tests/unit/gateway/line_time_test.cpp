@@ -167,6 +167,16 @@ TEST_F(LineTime, AStragglerCostsNoTime) {
   EXPECT_LE(worst_delay_ms(4, 19), 5);
 }
 
+TEST_F(LineTime, StragglersBehindAHeartbeatAreLateAndCostNoTime) {
+  play({.line = "a", .alive_until = 0s});
+  for (Duration time = 1005ms; time < 10s; time += 1s) {
+    beat_at(time, "a", time);
+    quote("a", time - 1s);
+  }
+  EXPECT_EQ(late("a"), 9U);
+  EXPECT_LE(worst_delay_ms(1, 9), 5);
+}
+
 TEST_F(LineTime, HeartbeatsThatRunAheadOfTheQuotesAreAllowedFor) {
   play({.line = "a", .lag = 400ms, .alive_until = 0s});
   for (Duration time = 1005ms; time < 3s; time += 1s) beat_at(time, "a", time);

@@ -88,8 +88,10 @@ void learn_from_quotes(wire::LineTiming& timing, const wire::QuotesRecord& recor
   timing.set_newest_ns(count(newest));
   timing.set_batches(std::min(timing.batches() + 1, kBatchesToKnow));
   note(*timing.mutable_disorder(), before - oldest, newest, kDisorderPeriod);
-  if (timing.caught_up()) {
-    note(*timing.mutable_breach(), to_time(timing.vouched_ns()) - oldest, newest, kDelayPeriod);
+  // Only a line's newest quotes show that its heartbeats run ahead of it. An older quote that comes
+  // behind a heartbeat is a straggler, which the producer chose not to wait for.
+  if (timing.caught_up() && newest > before) {
+    note(*timing.mutable_breach(), to_time(timing.vouched_ns()) - newest, newest, kDelayPeriod);
   }
   if (!record.held_up()) {
     note(*timing.mutable_delay(), to_time(record.arrived_ns()) - oldest, newest, kDelayPeriod);
