@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::size_t kPageBytes = 1 << 20;
 
+std::size_t page_bytes(const wire::Query& query) { return query.only_first() ? 1 : kPageBytes; }
+
 using Reply = std::function<void(wire::Page&)>;
 
 wire::Record parse(const log::Record& stored) {
@@ -87,7 +89,8 @@ Handle steps(const wire::Query& query, log::ReplicatedLog& log, const Ledger& le
     page.set_next(stored.key + 1);
   };
   const auto read = [&](const Reply& next) {
-    return log.read_marked(kStepStream, query.from(), query.to(), kPageBytes, paged(add, next));
+    return log.read_marked(kStepStream, query.from(), query.to(), page_bytes(query),
+                           paged(add, next));
   };
   if (!query.all_symbols()) return read(reply);
   return in_two_stages(read, [&log, &ledger, reply](wire::Page& page) {
@@ -146,7 +149,7 @@ Handle records(const wire::Query& query, log::ReplicatedLog& log, const Ledger& 
     page.set_next(stored.index + 1);
   };
   const auto read = [&](const Reply& next) {
-    return log.read(query.from(), query.to(), kPageBytes, paged(add, next));
+    return log.read(query.from(), query.to(), page_bytes(query), paged(add, next));
   };
   if (!query.all_symbols() || query.from() != 0) return read(reply);
   return in_two_stages(read, [start = log.status().first, &log, &ledger, reply](wire::Page& page) {
@@ -217,8 +220,8 @@ Handle read(const wire::Query& query, log::ReplicatedLog& log, const Ledger& led
     case wire::Query::STEPS:
       return steps(query, log, ledger, reply);
     case wire::Query::RESULTS:
-      return log.read_marked(result_stream(query.view()), query.from(), query.to(), kPageBytes,
-                             paged(add_result, reply));
+      return log.read_marked(result_stream(query.view()), query.from(), query.to(),
+                             page_bytes(query), paged(add_result, reply));
     case wire::Query::NEWEST_RESULT:
       return newest_result(query, log, ledger, reply);
     case wire::Query::RECORDS:
