@@ -7,10 +7,10 @@ include(cmake/Targets.cmake)
 
 # A library may link only those before it.
 comove_layer(foundation base wire runtime cluster system)
-comove_layer(engine universe market graph correlation search groups round)
+comove_layer(engine universe market graph correlation search groups round events)
 comove_layer(input files generator)
 comove_layer(clients client feeding screen crowd replay)
-comove_layer(server log farm
+comove_layer(server log farm documents
   roles/gateway roles/correlator roles/relay roles/searcher roles/judge roles/publisher
   roles/factory history http node monitoring supervisor)
 add_subdirectory(src/cli)

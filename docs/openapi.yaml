@@ -323,6 +323,7 @@ components:
         mean_correlation: { type: number }
         return_bp: { type: number }
         quiet: { $ref: "#/components/schemas/Names" }
+        rests_on: { $ref: "#/components/schemas/Version" }
     Result:
       type: object
       required: [type, version, view, step, threshold, warming_up, instruments, edges, digest,
@@ -340,6 +341,7 @@ components:
         searchers: { type: integer }
         missing_lines: { $ref: "#/components/schemas/Names" }
         window: { type: integer, description: Steps. }
+        too_few_moves: { type: integer }
         late_quotes: { type: object, additionalProperties: { type: integer } }
         lines:
           type: array
@@ -422,12 +424,15 @@ components:
           type: array
           items:
             type: object
-            required: [name, threshold, market_neutral, horizon]
+            required: [name, threshold, market_neutral, horizon, window, robust, emerging]
             properties:
               name: { type: string }
               threshold: { type: number }
               market_neutral: { type: boolean }
               horizon: { type: integer }
+              window: { type: integer, description: Steps. }
+              robust: { type: boolean }
+              emerging: { type: boolean }
     Range:
       type: object
       required: [view, from, to, gaps]
@@ -470,6 +475,7 @@ components:
         size_before: { type: integer }
         size: { type: integer }
         sample: { $ref: "#/components/schemas/Names" }
+        rests_on: { $ref: "#/components/schemas/Version" }
     GroupDetail:
       type: object
       required: [view, version, id, since, members, shown, times, paths_bp, mean_path_bp,

@@ -14,10 +14,10 @@
 #include <set>
 
 #include "base/error.hpp"
-#include "history/events.hpp"
+#include "events/detector.hpp"
 #include "wire/settings.hpp"
 
-namespace comove::history {
+namespace comove::events {
 namespace {
 
 namespace json = boost::json;
@@ -103,14 +103,14 @@ void score(const char* truth_path, const char* results_path) {
         if (plant->first_listed == 0) plant->first_listed = result.version();
       }
     }
-    outlines.push_back(outline_of(result));
+    outlines.push_back(outline_of(result, settings));
     results[result.version()] = result;
   });
   if (results.empty()) throw Error("{} holds no results", results_path);
 
   int unplanted = 0;
   int grew = 0;
-  for (const Event& event : find_events(outlines, Version{}, settings)) {
+  for (const Event& event : find_events(outlines, Version{}, wire::step_of(settings))) {
     const auto& groups = results.at(count(event.listed_at)).groups();
     const auto group = std::ranges::find(groups, event.group.id, &wire::Group::id);
     Plant* plant = plant_of(*group, count(event.listed_at), plants);
@@ -124,11 +124,11 @@ void score(const char* truth_path, const char* results_path) {
 }
 
 }  // namespace
-}  // namespace comove::history
+}  // namespace comove::events
 
 int main(int argc, char** argv) try {
   if (argc != 3) throw comove::Error("usage: events_score TRUTH RESULTS");
-  comove::history::score(argv[1], argv[2]);
+  comove::events::score(argv[1], argv[2]);
   return 0;
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());

@@ -11,6 +11,7 @@ target_link_libraries(comove PRIVATE
   comove::client
   comove::cluster
   comove::crowd
+  comove::documents
   comove::feeding
   comove::files
   comove::generator

@@ -7,8 +7,11 @@
 #include "cli/commands.hpp"
 #include "cli/past_flags.hpp"
 #include "cli/version_flag.hpp"
+#include "documents/documents.hpp"
+#include "events/detector.hpp"
+#include "events/recent.hpp"
 #include "replay/pipeline.hpp"
-#include "screen/encode.hpp"
+#include "screen/json.hpp"
 #include "screen/text.hpp"
 
 namespace comove::cli {
@@ -19,27 +22,53 @@ struct Options {
   std::int64_t from = count(Version::min());
   std::int64_t to = count(Version::max());
   bool json = false;
+  bool events = false;
   bool stored_returns = false;
   double effort = 1;
   // Beyond a few stripes, the search is the slowest stage.
   Pipeline::Options pipeline{.stripes = std::clamp(count_cores() / 2, 1U, 8U)};
 };
 
-void print(const wire::Result& result, bool as_json) {
-  const std::string json = screen::result_json(result);
-  std::cout << (as_json ? json + "\n" : screen::to_text(screen::decode(json)));
-  if (!std::cout.flush()) throw Error("cannot write to standard output");
-}
+/// Prints each result with its events, as a live stream would have them, or the events alone.
+class Printer {
+ public:
+  explicit Printer(const Options& options) : options_(options) {}
+
+  void print(const wire::Result& result) {
+    // A replayed result states its own `groups` and `min_size`, so only the step is needed here.
+    wire::Settings settings;
+    settings.set_step_s(result.step_s());
+    const documents::KnownEvents& events = recent_.add(result, settings).events;
+    if (!options_.events) {
+      const std::string json = documents::result_json(result, events);
+      std::cout << (options_.json ? json + "\n" : screen::to_text(screen::decode(json)));
+    } else if (events) {
+      for (const events::Event& event : *events) print(event, result.view());
+    }
+    if (!std::cout.flush()) throw Error("cannot write to standard output");
+  }
+
+ private:
+  void print(const events::Event& event, const std::string& view) const {
+    boost::json::object fields{{"type", "event"}, {"view", view}};
+    for (const auto& field : documents::event(event)) fields[field.key()] = field.value();
+    std::cout << (options_.json ? screen::compact(fields) + "\n" : screen::event_text(fields));
+  }
+
+  const Options& options_;
+  events::Recent recent_{events::kEventLookbackSteps + 1};
+};
 
 void run(Options options) {
   options.pipeline.budget = static_cast<Work>(options.effort * Round::kDefaultBudget);
   // A few stray rows can raise a notice too, so it is repeated only if most versions have one.
   std::string notice;
   std::int64_t majority = 0;
+  Printer printer(options);
   Pipeline pipeline(options.pipeline, [&](const wire::Result& result) {
     if (!result.notice().empty()) notice = result.notice();
     majority += result.notice().empty() ? -1 : 1;
-    print(result, options.json);
+    printer.print(result);
   });
   options.past.read(to_version(options.from), to_version(options.to),
                     options.stored_returns ? LogReturns::kStored : LogReturns::kRecomputed,
@@ -58,6 +87,8 @@ void add_replay(CLI::App& app) {
   command.add_option("--from", options->from, "The first version")->transform(second_or_time());
   command.add_option("--to", options->to, "The last version")->transform(second_or_time());
   command.add_flag("--json", options->json, "One JSON object a version");
+  command.add_flag("--events", options->events,
+                   "Print only the groups that form, grow and break up");
   command
       .add_flag("--stored-returns", options->stored_returns,
                 "Start from the returns in the log's seals, not from its quotes")

@@ -48,8 +48,8 @@ void run(Input& input) {
     check(std::move(response));
     ++answers;
   };
-  const auto stream = [&](const std::string& view, std::optional<Version> after) {
-    site.target.publisher().subscribe(view, after, [] {})->next();
+  const auto stream = [&](const http::StreamRequest& wanted) {
+    site.target.publisher().subscribe(wanted.view, wanted.after, [] {})->next();
     ++answers;
   };
   must_succeed([&] { site.api.handle(parser.get(), {respond, stream}); });

@@ -3,7 +3,7 @@
 from comove.cluster import Address, Cluster
 from comove.error import Error
 from comove.feed import Feed
-from comove.messages import Group, Message, Result, Skipped, Stale
+from comove.messages import Event, Group, LineLag, Message, Result, Skipped, Stale
 from comove.outbox import Totals
 from comove.quote_frames import replay, send_frame
 from comove.result_frames import fetch_events, fetch_groups
@@ -14,8 +14,10 @@ __all__ = [
     "Address",
     "Cluster",
     "Error",
+    "Event",
     "Feed",
     "Group",
+    "LineLag",
     "Message",
     "Price",
     "Result",

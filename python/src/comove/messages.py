@@ -1,6 +1,6 @@
 """What a subscriber receives. docs/api.md describes each field."""
 
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
 from typing import Any
 
 
@@ -12,6 +12,27 @@ class Group:
     mean_correlation: float
     return_bp: float
     quiet: list[str]
+    rests_on: int | None = None
+
+
+@dataclass(frozen=True)
+class Event:
+    """A group that has `formed`, `grew` or `broke_up`."""
+
+    kind: str
+    version: int
+    id: int
+    listed_at: int
+    size_before: int
+    size: int
+    sample: list[str]
+    rests_on: int | None = None
+
+
+@dataclass(frozen=True)
+class LineLag:
+    name: str
+    lag_ms: int
 
 
 @dataclass(frozen=True)
@@ -32,6 +53,12 @@ class Result:
     missing_lines: list[str]
     groups: list[Group]
     notice: str = ""
+    window: int = 0
+    too_few_moves: int = 0
+    late_quotes: dict[str, int] = field(default_factory=dict)
+    lines: list[LineLag] = field(default_factory=list)
+    silent_lines: list[str] = field(default_factory=list)
+    events: list[Event] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -54,12 +81,36 @@ class Stale:
 Message = Result | Skipped | Stale
 
 
+@dataclass(frozen=True)
+class Heartbeat:
+    """Any other message from a publisher. It is not passed on to the subscriber."""
+
+    time_ms: int | None = None
+    """The answer to a probe."""
+    view: str = ""
+    """The view that a `settings` message names."""
+
+
+def parse_message(document: dict[str, Any]) -> Message | Heartbeat:
+    match document["type"]:
+        case "result":
+            return parse_result(document)
+        case "skipped":
+            return Skipped(document["from"], document["to"], document["reason"])
+        case "stale":
+            return Stale(document["last_version"], document["reason"])
+        case "settings":
+            return Heartbeat(view=document["view"])
+    return Heartbeat(document.get("time_ms"))
+
+
 def parse_result(document: dict[str, Any]) -> Result:
-    groups = [Group(**_known(Group, group)) for group in document["groups"]]
-    values: dict[str, Any] = _known(Result, document) | {"groups": groups}
+    values = _known(Result, document)
+    for name, kind in (("groups", Group), ("lines", LineLag), ("events", Event)):
+        values[name] = [kind(**_known(kind, item)) for item in document.get(name, [])]
     return Result(**values)
 
 
 def _known(kind: type, document: dict[str, Any]) -> dict[str, Any]:
     """Leaves out the fields that a newer cluster has added."""
-    return {field.name: document[field.name] for field in fields(kind) if field.name in document}
+    return {each.name: document[each.name] for each in fields(kind) if each.name in document}

@@ -8,16 +8,17 @@ import random
 import ssl
 import time
 from collections import deque
-from collections.abc import AsyncGenerator, Generator
+from collections.abc import AsyncGenerator, Callable, Generator
+from functools import partial
 from urllib.parse import urlencode
 
-from websockets.exceptions import InvalidStatusCode, WebSocketException
-from websockets.legacy.client import WebSocketClientProtocol, connect
+from websockets.exceptions import WebSocketException
 
 from comove.cluster import Address, Cluster, as_cluster
 from comove.error import Error
-from comove.messages import Message, Result, Skipped, parse_result
+from comove.messages import Heartbeat, Message, Result, Stale, parse_message
 from comove.tracker import MAX_SILENCE_S, Tracker
+from comove.websocket import Declined, Socket, open_socket
 
 LINKS = 2
 """A paused publisher looks like a quiet second, so only a second link can hide the pause."""
@@ -31,6 +32,7 @@ MAX_MESSAGE_BYTES = 16 << 20
 REMEDIES = {
     401: "this needs the cluster's view token",
     404: "there is no such view; /v1/cluster lists them",
+    409: "it belongs to another cluster than the one in the cluster file",
 }
 
 log = logging.getLogger("comove")
@@ -42,8 +44,9 @@ def subscribe(
     """Yields results and skips that cover each version once and in order, and Stale when they stop.
 
     It listens to two publishers, replaces one that fails and never gives up, but raises Error if
-    all refuse it. `view` defaults to the cluster's first; `after` resumes after that version.
-    Inside a running event loop, such as a notebook's, use `subscribe_async`.
+    all refuse it. `view` defaults to the one that is the cluster's first at the start, and never
+    changes. `after` resumes after that version. Inside a running event loop, such as a notebook's,
+    use `subscribe_async`.
     """
     messages = subscribe_async(cluster, view, after)
 
@@ -61,7 +64,7 @@ async def subscribe_async(
     """As `subscribe`, for `async for`."""
     cluster = as_cluster(cluster)
     reader = _Reader(cluster, view, after)
-    links = [asyncio.create_task(reader.run()) for _ in cluster.publishers[:LINKS]]
+    links = [asyncio.create_task(reader.run(n)) for n in range(min(LINKS, len(cluster.publishers)))]
     try:
         while not (ended := [link for link in links if link.done()]):
             for message in await reader.receive():
@@ -81,51 +84,51 @@ class _Reader:
         if not cluster.publishers:
             raise Error("the cluster has no publisher")
         self._cluster = cluster
-        self._view = view
         self._tls = cluster.tls()
-        self._tracker = Tracker(cluster.step_s, time.monotonic(), after)
+        self._tracker = Tracker(cluster.step_s, time.monotonic(), after, view)
         self._spares = deque(random.sample(cluster.publishers, len(cluster.publishers)))
-        self._serving: set[Address] = set()
+        self._serving: set[int] = set()
         self._refusers: set[Address] = set()
         # While this is full the socket backs up, and the publisher skips versions and says so.
-        self._arrivals: asyncio.Queue[tuple[Result | Skipped, float]] = asyncio.Queue(maxsize=1)
+        self._news: asyncio.Queue[Callable[[], list[Message] | None]] = asyncio.Queue(maxsize=1)
 
     async def receive(self) -> list[Message]:
         try:
             async with asyncio.timeout(CHECK_PERIOD_S):
-                message, dialed = await self._arrivals.get()
+                tell_tracker = await self._news.get()
         except TimeoutError:
             return self._tracker.check(time.monotonic())
-        if isinstance(message, Skipped):
-            return self._tracker.take_skip(message)
-        return self._tracker.take_result(message, dialed, time.monotonic())
+        # Links that fail again and again can keep the queue from ever being idle.
+        return tell_tracker() or ([] if self._serving else self._tracker.check(time.monotonic()))
 
-    async def run(self) -> None:
+    async def run(self, link: int) -> None:
         """Keeps one link, to a publisher that no other link has."""
         while True:
             publisher = self._spares.popleft()
-            trouble = await self._visit(publisher)
+            await self._news.put(partial(self._tracker.dialing, link, time.monotonic()))
+            trouble = await self._visit(link, publisher)
             log.info("leaving publisher %s: %s", publisher, trouble)
             if self._refusers.issuperset(self._cluster.publishers):
                 raise Error(trouble)
-            if not self._serving:
-                self._tracker.trouble = trouble
             self._spares.append(publisher)
+            await self._news.put(partial(self._tracker.closed, link))
             await asyncio.sleep(RETRY_PAUSE_S)
 
-    async def _visit(self, publisher: Address) -> str:
-        """Follows a publisher for as long as it serves, and returns why it no longer does."""
-        query = {"view": self._view}
+    def _url(self, publisher: Address) -> str:
+        query = {"cluster": self._cluster.id}
+        query |= {"view": self._tracker.view} if self._tracker.view else {"settings": "true"}
         if self._tracker.covered is not None:
             query["after"] = str(self._tracker.covered)
-        url = f"{'wss' if self._tls else 'ws'}://{publisher}/v1/stream?{urlencode(query)}"
+        return f"{'wss' if self._tls else 'ws'}://{publisher}/v1/stream?{urlencode(query)}"
+
+    async def _visit(self, link: int, publisher: Address) -> str:
+        """Follows a publisher for as long as it serves, and returns why it no longer does."""
         headers = {"Authorization": f"Bearer {self._cluster.view_token}"} if self._tls else {}
-        dialed = time.monotonic()
         try:
-            async with connect(
-                url,
-                ssl=self._tls,
-                extra_headers=headers,
+            async with open_socket(
+                self._url(publisher),
+                self._tls,
+                headers,
                 compression=None,
                 open_timeout=MAX_SILENCE_S,
                 close_timeout=CHECK_PERIOD_S,
@@ -134,45 +137,49 @@ class _Reader:
                 max_queue=1,
             ) as socket:
                 self._refusers.discard(publisher)
-                self._serving.add(publisher)
-                return await self._follow(socket, dialed)
-        except InvalidStatusCode as error:
-            refused = 400 <= error.status_code < 500
-            trouble = REMEDIES.get(error.status_code, str(error))
+                self._serving.add(link)
+                return await self._follow(link, socket)
+        except Declined as error:
+            refused = 400 <= error.status < 500
+            trouble = REMEDIES.get(error.status, str(error))
         except (OSError, WebSocketException, ValueError, LookupError, TypeError) as error:
             refused = isinstance(error, ssl.SSLCertVerificationError)
             trouble = str(error) or "no answer"
         finally:
-            self._serving.discard(publisher)
+            self._serving.discard(link)
         if refused:
             self._refusers.add(publisher)
         else:
             self._refusers.discard(publisher)
         return f"{publisher}: {trouble}"
 
-    async def _follow(self, socket: WebSocketClientProtocol, dialed: float) -> str:
-        """Returns the publisher's reason, once it is stale and another is worth trying."""
+    async def _follow(self, link: int, socket: Socket) -> str:
+        """Returns why another publisher is worth trying."""
+        has_spare = len(self._cluster.publishers) > LINKS
+        patient_until = time.monotonic() + STALE_PATIENCE_S
         asked = -PROBE_PERIOD_S
         probing = False
         stale = ""
-        while not stale or time.monotonic() < dialed + STALE_PATIENCE_S:
+        while not (stale and has_spare and time.monotonic() >= patient_until):
             if not probing and time.monotonic() >= asked + PROBE_PERIOD_S:
                 asked, probing = time.monotonic(), True
                 await socket.send("time")
+                await self._news.put(partial(self._tracker.probing, link, asked))
             async with asyncio.timeout(MAX_SILENCE_S):
-                document = json.loads(await socket.recv())
-            match document["type"]:
-                case "result":
+                message = parse_message(json.loads(await socket.recv()))
+            if not self._tracker.admits(message):
+                return "another view is its first"
+            match message:
+                case Result():
                     stale = ""
-                    await self._arrivals.put((parse_result(document), dialed))
-                case "skipped":
-                    skip = Skipped(document["from"], document["to"], document["reason"])
-                    await self._arrivals.put((skip, dialed))
-                case "stale":
-                    stale = self._tracker.trouble = document["reason"] or "stale"
-                case "heartbeat" if probing and "time_ms" in document:
+                case Stale():
+                    stale = message.reason or "stale"
+                case Heartbeat() if message.time_ms is not None:
                     probing = False
-                    self._tracker.learn_time(document["time_ms"] / 1000, asked)
-            if not stale:
-                self._tracker.heard(time.monotonic())
+            await self._news.put(partial(self._deliver, link, message))
         return stale
+
+    def _deliver(self, link: int, message: Message | Heartbeat) -> list[Message]:
+        shown = self._tracker.receive(link, message, time.monotonic())
+        # The link may close next, and the publisher's reason would go with it.
+        return self._tracker.check(time.monotonic()) if isinstance(message, Stale) else shown

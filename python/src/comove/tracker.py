@@ -1,45 +1,109 @@
-"""A subscriber's checks of order, lateness and staleness, free of I/O."""
+"""A subscriber's checks of view, order, lateness and staleness, free of I/O."""
 
 import math
 from collections import deque
-from dataclasses import replace
+from dataclasses import dataclass, replace
 
-from comove.messages import Message, Result, Skipped, Stale
+from comove.messages import Heartbeat, Message, Result, Skipped, Stale
 
 LATE_AFTER_MS = 2000
 STALE_MARGIN_S = 1.0
 MAX_SILENCE_S = 3.0
 
 
+@dataclass
+class _Link:
+    dialed: float
+    heard: float = -math.inf
+    asked: float | None = None
+    """When the probe that awaits its answer was sent."""
+    stale: str = ""
+    """The publisher's reason, while it says that it is stale."""
+    astray: bool = False
+    """It carries another view."""
+
+
 class Tracker:
-    """Turns what any number of connections bring into one stream that covers each version once.
+    """Turns what numbered links to publishers bring into one stream that covers each version once.
 
     Times are seconds on a monotonic clock. No wall clock is read: a publisher states the time
     after we asked for it, so that time plus all that has passed since we asked is an upper bound
     on cluster time, however long any message lay in a buffer.
     """
 
-    def __init__(self, step_s: int, now: float, after: int | None = None) -> None:
+    def __init__(self, step_s: int, now: float, after: int | None = None, view: str = "") -> None:
         self.covered = after
         """What the next connection resumes after."""
-        self.trouble = ""
-        """Why results have stopped, if that is known."""
+        self.view = view
+        """What the next connection names. If empty, the first to name a view settles it."""
         self._step_s = step_s
+        self._links: dict[int, _Link] = {}
         self._last_version = 0
         self._offsets: deque[float] = deque(maxlen=4)
         self._fresh_until = now + step_s + STALE_MARGIN_S
+        self._trusted_until = now
         self._heard = now
-        self._stale = False
+        self._stale = ""
 
-    def heard(self, now: float) -> None:
-        """A publisher that is not stale has sent something."""
-        self._heard = now
-        self.trouble = ""
+    def dialing(self, link: int, now: float) -> None:
+        self._links[link] = _Link(now)
 
-    def learn_time(self, cluster_time: float, asked: float) -> None:
-        self._offsets.append(cluster_time - asked)
+    def probing(self, link: int, now: float) -> None:
+        self._links[link].asked = now
 
-    def take_result(self, result: Result, dialed: float, now: float) -> list[Message]:
+    def closed(self, link: int) -> None:
+        del self._links[link]
+
+    def admits(self, message: Message | Heartbeat) -> bool:
+        """False if the message names another view than ours."""
+        named = message.view if isinstance(message, Result | Heartbeat) else ""
+        self.view = self.view or named
+        return named in ("", self.view)
+
+    def receive(self, link: int, message: Message | Heartbeat, now: float) -> list[Message]:
+        """The results and skips to show now."""
+        state = self._links[link]
+        state.heard = self._heard = now
+        state.astray = state.astray or not self.admits(message)
+        if state.astray:
+            return []
+        match message:
+            case Result():
+                state.stale = ""
+                return self._take_result(message, state.dialed, now)
+            case Skipped():
+                gap = self._cover(message.first - self._step_s, "changed publisher")
+                return gap + self._cover(message.last, message.reason)
+            case Stale():
+                state.stale = message.reason or "stale"
+            case Heartbeat() if message.time_ms is not None and state.asked is not None:
+                self._offsets.append(message.time_ms / 1000 - state.asked)
+                state.asked = None
+        return []
+
+    def check(self, now: float) -> list[Message]:
+        """Gives a Stale when the stream stops being current, and when it learns another reason."""
+        reasons = [
+            link.stale for _, link in sorted(self._links.items())
+            if not link.astray and now - link.heard <= MAX_SILENCE_S
+        ]
+        # A publisher that has a quorum knows more than one that has none.
+        told = min(filter(None, reasons), key=lambda reason: reason == "no quorum", default="")
+        reason = told or ("no new version" if reasons else "no publisher")
+        unheard = now - self._heard > MAX_SILENCE_S
+        if self._stale:
+            # Links come and go while we are stale, so our own guess is not repeated.
+            is_news = reason != self._stale and (bool(told) or unheard)
+        else:
+            # One stale publisher says nothing about a result that another has only just delivered.
+            refused = bool(told) and all(reasons) and now >= self._trusted_until
+            is_news = refused or unheard or now > self._fresh_until
+        if not is_news:
+            return []
+        self._stale = reason
+        return [Stale(self._last_version, reason)]
+
+    def _take_result(self, result: Result, dialed: float, now: float) -> list[Message]:
         if self.covered is not None and result.version <= self.covered:
             return []
         stated_s = result.age_ms / 1000
@@ -50,21 +114,13 @@ class Tracker:
         self._step_s = result.step
         self._last_version = result.version
         self._fresh_until = now - (age_s - stated_s) + result.step + STALE_MARGIN_S
-        self._stale = False
+        self._trusted_until = now + LATE_AFTER_MS / 1000
+        self._stale = ""
         gap = self._cover(result.version - result.step, "changed publisher")
         self.covered = result.version
-        age_ms = math.ceil(age_s * 1000)
+        # A float of today's Unix time is exact only to a microsecond, so the rest is noise.
+        age_ms = math.ceil(round(age_s * 1000, 3))
         return [*gap, replace(result, age_ms=age_ms, late=result.late or age_ms > LATE_AFTER_MS)]
-
-    def take_skip(self, skip: Skipped) -> list[Message]:
-        return self._cover(skip.last, skip.reason)
-
-    def check(self, now: float) -> list[Message]:
-        """Gives one Stale each time the stream stops being current."""
-        if self._stale or now <= min(self._fresh_until, self._heard + MAX_SILENCE_S):
-            return []
-        self._stale = True
-        return [Stale(self._last_version, self.trouble or "no new version")]
 
     def _cover(self, last: int, reason: str) -> list[Message]:
         if self.covered is None:

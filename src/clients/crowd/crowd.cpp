@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <boost/json/parse.hpp>
 #include <future>
 #include <list>
 #include <optional>
@@ -11,6 +12,7 @@
 #include "crowd/record_file.hpp"
 #include "runtime/cluster_clock.hpp"
 #include "screen/client.hpp"
+#include "screen/json.hpp"
 #include "system/open_files.hpp"
 #include "wire/settings.hpp"
 
@@ -100,25 +102,28 @@ class Section {
                const Message& message) {
     const UnixNanos arrival = run_.time(env_);
     const bool is_result = message.type == Message::Type::kResult;
-    const std::uint64_t hash = is_result ? hash_groups(message.body) : 0;
+    const std::uint64_t hash = is_result ? hash_groups(message.groups) : 0;
     if (is_result) {
       tally_.add_groups(message.to, hash);
     }
     if (!run_.record) {
       return;
     }
-    auto out = std::back_inserter(unwritten_);
-    fmt::format_to(out, R"({{"screen":{},"link":{},"publisher":{},"arrival_ns":{},"type":"{}")",
-                   index, link, screen::json_string(to_string(publisher)), count(arrival),
-                   to_string(message.type));
+    boost::json::object line{{"screen", index},
+                             {"link", link},
+                             {"publisher", to_string(publisher)},
+                             {"arrival_ns", count(arrival)},
+                             {"type", to_string(message.type)}};
     if (is_result) {
-      fmt::format_to(out, R"(,"version":{},"late":{},"age_ms":{:.0f},"groups_hash":"{:016x}")",
-                     count(message.to), message.late, to_millis(message.age), hash);
+      line["version"] = count(message.to);
+      line["late"] = message.late;
+      line["age_ms"] = std::chrono::ceil<std::chrono::milliseconds>(message.age).count();
+      line["groups_hash"] = fmt::format("{:016x}", hash);
     }
     if (index == 0 || !is_result) {
-      fmt::format_to(out, R"(,"message":{})", text);
+      line["message"] = boost::json::parse(text);
     }
-    unwritten_ += "}\n";
+    unwritten_ += screen::compact(line) + "\n";
   }
 
   void flush_record() {

@@ -2,25 +2,16 @@
 
 #include <xxhash.h>
 
-#include <algorithm>
-#include <boost/json/parse.hpp>
-#include <boost/json/value.hpp>
+#include <fmt/format.h>
 
-#include "screen/encode.hpp"
+#include <algorithm>
+
+#include "screen/json.hpp"
 
 namespace comove::crowd {
-namespace {
 
-/// Where a result's body ends its small fields. A string cannot hold this: its quotes are escaped.
-std::size_t groups_offset(std::string_view body) {
-  return std::min(body.find(R"(,"groups":)"), body.size());
-}
-
-}  // namespace
-
-std::uint64_t hash_groups(std::string_view body) {
-  body.remove_prefix(groups_offset(body));
-  return XXH3_64bits(body.data(), body.size());
+std::uint64_t hash_groups(std::string_view groups) {
+  return XXH3_64bits(groups.data(), groups.size());
 }
 
 void Tally::add_shown(const screen::Message& message, UnixNanos arrival) {
@@ -43,9 +34,8 @@ void Tally::add_stages(const screen::Message& result, UnixNanos arrival) {
   if (!measures(result.to)) {
     return;
   }
-  const boost::json::value fields =
-      boost::json::parse(fmt::format("{{{}}}", result.body.substr(0, groups_offset(result.body))));
-  if (const boost::json::value* times = fields.as_object().if_contains("stages_ms")) {
+  const boost::json::object fields = screen::head_of(result);
+  if (const boost::json::value* times = fields.if_contains("stages_ms")) {
     for (std::size_t stage = 0; stage + 1 < kStages.size(); ++stage) {
       stages_[stage].add(times->at(kStages[stage]).to_number<double>());
     }
@@ -75,23 +65,33 @@ std::string Tally::to_json(std::uint64_t screens, Duration clock_error) const {
   const auto at = [](const Histogram& times, double share, std::uint64_t total) {
     return screen::rounded(times.quantile(share, total), 1);
   };
-  std::string stages;
+  boost::json::object stages;
   for (std::size_t stage = 0; stage < kStages.size(); ++stage) {
     const Histogram& times = stages_[stage];
-    stages += fmt::format(R"({}"{}":{{"p50":{},"p99":{}}})", stage > 0 ? "," : "", kStages[stage],
-                          at(times, 0.5, times.samples()), at(times, 0.99, times.samples()));
+    stages[kStages[stage]] = {{"p50", at(times, 0.5, times.samples())},
+                              {"p99", at(times, 0.99, times.samples())}};
   }
   const std::uint64_t expected = screens * span_.versions();
-  return fmt::format(
-      R"({{"screens":{},"from":{},"to":{},"windows":{},"expected":{},"results":{},"late":{},)"
-      R"("skipped":{},"missing":{},"stale":{},"disconnects":{},"disagreements":{},)"
-      R"("latency_ms":{{"p50":{},"p90":{},"p99":{},"p999":{},"worst":{}}},)"
-      R"("stages_ms":{{{}}},"clock_error_ms":{}}})",
-      screens, count(span_.first), count(span_.last), span_.versions(), expected, results(), late_,
-      skipped_, expected - results() - skipped_, stale_, disconnects_, disagreements(),
-      at(latency_, 0.5, expected), at(latency_, 0.9, expected), at(latency_, 0.99, expected),
-      at(latency_, 0.999, expected), at(latency_, 1, expected), stages,
-      screen::rounded(to_millis(clock_error), 2));
+  const boost::json::object latency{{"p50", at(latency_, 0.5, expected)},
+                                    {"p90", at(latency_, 0.9, expected)},
+                                    {"p99", at(latency_, 0.99, expected)},
+                                    {"p999", at(latency_, 0.999, expected)},
+                                    {"worst", at(latency_, 1, expected)}};
+  return screen::compact({{"screens", screens},
+                          {"from", count(span_.first)},
+                          {"to", count(span_.last)},
+                          {"windows", span_.versions()},
+                          {"expected", expected},
+                          {"results", results()},
+                          {"late", late_},
+                          {"skipped", skipped_},
+                          {"missing", expected - results() - skipped_},
+                          {"stale", stale_},
+                          {"disconnects", disconnects_},
+                          {"disagreements", disagreements()},
+                          {"latency_ms", latency},
+                          {"stages_ms", stages},
+                          {"clock_error_ms", screen::rounded(to_millis(clock_error), 2)}});
 }
 
 std::string Tally::to_text(std::uint64_t screens, Duration clock_error) const {

@@ -1,1 +1,1 @@
-comove_library(screen PUBLIC comove::system Boost::json)
+comove_library(screen PUBLIC comove::system Boost::json Boost::url)

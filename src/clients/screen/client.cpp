@@ -5,6 +5,7 @@
 
 #include <boost/asio/connect.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
+#include <boost/url/url.hpp>
 
 #include "base/error.hpp"
 #include "screen/transport.hpp"
@@ -152,7 +153,8 @@ Client::Client(SystemEnv& env, const Cluster& cluster, Options options, Handlers
       options_(checked(std::move(options))),
       handlers_(std::move(handlers)),
       slots_(options_.links),
-      merger_(wire::step_of(cluster.settings), options_.links, env.now(), options_.after),
+      merger_(wire::step_of(cluster.settings), options_.links, env.now(), options_.after,
+              options_.view),
       timer_(env.every(kCheckPeriod, [this] { check(); })) {
   for (std::size_t link = 0; link < slots_.size(); ++link) {
     slots_[link].publisher = (options_.first + link) % options_.publishers.size();
@@ -169,14 +171,20 @@ Client::~Client() {
 }
 
 void Client::dial(std::size_t link) {
-  std::string target = "/v1/stream?view=" + options_.view;
+  boost::urls::url target{"/v1/stream"};
+  target.params().append({"cluster", cluster_.id});
+  if (merger_.view().empty()) {
+    target.params().append({"settings", "true"});
+  } else {
+    target.params().append({"view", merger_.view()});
+  }
   if (const auto covered = merger_.covered()) {
-    target += fmt::format("&after={}", count(*covered));
+    target.params().append({"after", std::to_string(count(*covered))});
   }
   Slot& slot = slots_[link];
   merger_.dialing(link, env_.now());
   slot.connection = std::make_shared<Connection>(*this, link, options_.publishers[slot.publisher],
-                                                 std::move(target));
+                                                 std::string{target.buffer()});
   slot.connection->start();
 }
 
@@ -189,11 +197,17 @@ void Client::receive(std::size_t link, std::string_view text) {
   }
   Slot& slot = slots_[link];
   slot.failures = 0;
-  if (handlers_.on_arrival) {
+  failed_.clear();
+  refusal_.reset();
+  const bool is_settings = message.type != Message::Type::kResult && !message.view.empty();
+  if (handlers_.on_arrival && !is_settings) {
     handlers_.on_arrival(link, options_.publishers[slot.publisher], text, message);
   }
   for (const Message& shown : merger_.receive(link, std::move(message), env_.now())) {
     handlers_.on_message(shown);
+  }
+  if (merger_.is_astray(link)) {
+    drop(link, "another view is its first");
   }
 }
 
@@ -203,6 +217,10 @@ void Client::drop(std::size_t link, std::string_view reason, bool refused) {
   merger_.closed(link);
   const std::size_t publishers = options_.publishers.size();
   const Address& failed = options_.publishers[slot.publisher];
+  failed_.insert(slot.publisher);
+  if (refused) {
+    refusal_ = {failed, std::string{reason}};
+  }
   const auto shares_publisher = [&](const Slot& other) {
     return &other != &slot && other.publisher == slot.publisher;
   };
@@ -211,9 +229,14 @@ void Client::drop(std::size_t link, std::string_view reason, bool refused) {
   } while (std::ranges::any_of(slots_, shares_publisher));
   const bool all_tried = ++slot.failures > publishers - slots_.size();
   slot.retry = env_.after(all_tried ? kRetryPause : 0s, [this, link] { dial(link); });
-  if (handlers_.on_close) {
-    handlers_.on_close(failed, reason, refused);
+  if (!handlers_.on_close) {
+    return;
   }
+  if (refusal_ && failed_.size() == publishers) {
+    const auto [refuser, why] = *refusal_;
+    return handlers_.on_close(refuser, why, true);
+  }
+  handlers_.on_close(failed, reason, false);
 }
 
 void Client::probe(std::size_t link) {

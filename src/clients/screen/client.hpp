@@ -4,8 +4,10 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "cluster/cluster.hpp"
@@ -25,7 +27,7 @@ std::string url_authority(const Address& address);
 class Client {
  public:
   struct Options {
-    /// Empty for the cluster's first view.
+    /// Empty for the view that is the cluster's first when we first hear from it.
     std::string view;
     std::optional<Version> after;
     /// Tried in turn, starting with number `first`.
@@ -42,8 +44,9 @@ class Client {
     /// Each message as it came, before on_message.
     std::function<void(std::size_t link, const Address&, std::string_view text, const Message&)>
         on_arrival;
-    /// A connection or an attempt has ended, and another follows. `refused` means that the
-    /// publisher rejected the request itself (the token, the view), so trying again is futile.
+    /// A connection or an attempt has ended, and another follows. `refused` means that this
+    /// publisher rejected the request itself (the token, the view, the cluster) and that no other
+    /// serves it, so trying again is futile.
     std::function<void(const Address&, std::string_view reason, bool refused)> on_close;
   };
 
@@ -71,6 +74,9 @@ class Client {
   Options options_;
   Handlers handlers_;
   std::vector<Slot> slots_;
+  /// The publishers that have failed since any last sent a message, and the last to refuse us.
+  std::set<std::size_t> failed_;
+  std::optional<std::pair<Address, std::string>> refusal_;
   Merger merger_;
   Handle timer_;
 };

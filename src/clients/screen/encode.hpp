@@ -1,14 +1,12 @@
 #pragma once
 
-#include <fmt/format.h>
-
 #include <string>
 #include <string_view>
 
 #include "base/time.hpp"
-#include "comove/result.pb.h"
 
-/// The JSON messages that screens receive. Each is one object on one line, without the newline.
+/// What publishers and screens share: the stream's limits, and the messages that either may make.
+/// Each message is one JSON object on one line, without the newline.
 namespace comove::screen {
 
 /// No version in a request or a message may be later than the year 2100. The sum of two such times
@@ -26,16 +24,9 @@ inline constexpr Duration kStaleMargin = 1s;
 inline constexpr Duration kHeartbeatPeriod = 1500ms;
 
 /// A result message is its head followed by its body. The head is short and differs from one
-/// screen to the next; the body is encoded once for all. Readers in a hurry may rely on the order:
-/// "type", "version", "late" and "age_ms" come first, and "groups" last.
+/// screen to the next; documents::result_body is encoded once for all. Readers in a hurry may rely
+/// on the order: "type", "version", "late" and "age_ms" come first, and "groups" last.
 std::string result_head(Version version, Duration age);
-std::string result_body(const wire::Result& result);
-
-/// A whole result message with an age of 0, as a replay prints it.
-std::string result_json(const wire::Result& result);
-
-/// A result that was looked up. It has "history": true in place of "late" and "age_ms".
-std::string history_json(const wire::Result& result);
 
 /// Both ends are included.
 std::string skipped_json(Version from, Version to, std::string_view reason);
@@ -47,22 +38,5 @@ inline constexpr std::string_view kHeartbeatJson = R"({"type":"heartbeat"})";
 
 /// The heartbeat that answers a probe: cluster time is at most `latest`.
 std::string probe_answer_json(UnixNanos latest);
-
-/// `text` as a JSON string.
-std::string json_string(std::string_view text);
-
-/// A JSON array of what `encode` makes of each item.
-template <typename Items, typename Encode>
-std::string json_array(const Items& items, Encode encode) {
-  std::string out = "[";
-  for (const auto& item : items) {
-    out += out.size() > 1 ? "," : "";
-    out += encode(item);
-  }
-  return out + "]";
-}
-
-/// `value` rounded to `decimals`, in its shortest form. JSON has no NaN or infinity: they are null.
-std::string rounded(double value, int decimals);
 
 }  // namespace comove::screen

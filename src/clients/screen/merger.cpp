@@ -12,8 +12,9 @@ constexpr std::size_t kOffsetsKept = 4;
 }  // namespace
 
 Merger::Merger(std::chrono::seconds step, std::size_t links, Instant now,
-               std::optional<Version> after)
+               std::optional<Version> after, std::string view)
     : step_(step),
+      view_(std::move(view)),
       links_(links),
       fresh_until_(now + step + kStaleMargin),
       trusted_until_(now),
@@ -36,6 +37,14 @@ void Merger::closed(std::size_t link) { links_.at(link).open = false; }
 
 std::vector<Message> Merger::receive(std::size_t link, Message message, Instant now) {
   LinkState& state = links_.at(link);
+  if (view_.empty()) {
+    view_ = message.view;
+  }
+  state.astray = state.astray || (!message.view.empty() && message.view != view_);
+  if (state.astray) {
+    state.open = false;
+    return {};
+  }
   state.open = true;
   state.patience = kMaxSilence;
   state.heard = heard_ = now;
@@ -48,7 +57,7 @@ std::vector<Message> Merger::receive(std::size_t link, Message message, Instant 
       if (!covered_ || message.to > *covered_) {
         correct_age(state, message, now);
         last_result_ = message.to;
-        stale_ = false;
+        stale_.reset();
         shown = cover(std::move(message));
       }
       break;
@@ -115,27 +124,31 @@ std::vector<Message> Merger::cover(Message message) {
 }
 
 std::optional<Message> Merger::check(Instant now) {
-  if (stale_) {
-    return {};
-  }
   std::optional<std::string> told;
   bool any_current = false;
   for (const LinkState& state : links_) {
-    if (state.open && state.stale) {
+    if (!state.open || now - state.heard > kMaxSilence) {
+      continue;
+    }
+    // A publisher that has a quorum knows more than one that has none.
+    if (state.stale && (!told || told == "no quorum")) {
       told = state.stale;
     }
-    any_current = any_current || (state.open && !state.stale);
+    any_current = any_current || !state.stale;
   }
+  const bool unheard = now - heard_ > kMaxSilence;
   // One stale publisher says nothing about a result that another has only just delivered.
   const bool refused = told && !any_current && now >= trusted_until_;
-  if (!refused && now <= fresh_until_ && now - heard_ <= kMaxSilence) {
+  const std::string reason = told.value_or(any_current ? "no new version" : "no publisher");
+  // Links come and go while we are stale, so our own guess at the reason is not repeated.
+  const bool is_news =
+      stale_ ? reason != *stale_ && (told || unheard) : refused || unheard || now > fresh_until_;
+  if (!is_news) {
     return {};
   }
-  stale_ = true;
-  return Message{.type = Message::Type::kStale,
-                 .from = last_result_,
-                 .to = last_result_,
-                 .reason = told.value_or(any_current ? "no new version" : "no publisher")};
+  stale_ = reason;
+  return Message{
+      .type = Message::Type::kStale, .from = last_result_, .to = last_result_, .reason = reason};
 }
 
 bool Merger::take_probe(std::size_t link, Instant now) {

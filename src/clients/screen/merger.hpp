@@ -31,7 +31,11 @@ class Merger {
   static constexpr Duration kStalePatience = 5s;
 
   Merger(std::chrono::seconds step, std::size_t links, Instant now,
-         std::optional<Version> after = {});
+         std::optional<Version> after = {}, std::string view = {});
+
+  /// The view that every new connection must name. If none was given, it is empty until a publisher
+  /// has named one, and then never changes.
+  const std::string& view() const { return view_; }
 
   /// What a new connection passes as `after`.
   std::optional<Version> covered() const { return covered_; }
@@ -43,13 +47,17 @@ class Merger {
   /// What to show now: results and skips, and perhaps a stale message. Ages are corrected.
   std::vector<Message> receive(std::size_t link, Message message, Instant now);
 
-  /// Call several times a second. Gives a stale message once each time the screen goes stale.
+  /// Call several times a second. Gives a stale message when the screen goes stale, and again if
+  /// it learns of another reason.
   std::optional<Message> check(Instant now);
 
   /// Whether to send a probe on this link now. The caller must do so if it says yes.
   bool take_probe(std::size_t link, Instant now);
 
   bool is_silent(std::size_t link, Instant now) const;
+
+  /// Whether the link carries another view. It is not listened to, and must be dialled anew.
+  bool is_astray(std::size_t link) const { return links_.at(link).astray; }
 
   /// Whether the link's publisher is stale and another, if there is one, should be tried.
   bool should_move(std::size_t link, Instant now) const;
@@ -61,6 +69,7 @@ class Merger {
     Duration patience = kMaxSilence;
     bool open = false;
     bool had_result = false;
+    bool astray = false;
     /// The publisher's reason, while it says that it is stale.
     std::optional<std::string> stale;
     std::optional<Instant> probed;
@@ -72,6 +81,7 @@ class Merger {
   std::vector<Message> cover(Message message);
 
   std::chrono::seconds step_;
+  std::string view_;
   std::vector<LinkState> links_;
   std::optional<Version> covered_;
   Version last_result_{};
@@ -80,7 +90,8 @@ class Merger {
   Instant fresh_until_;
   Instant trusted_until_;
   Instant heard_;
-  bool stale_ = false;
+  /// The reason last shown, while the screen is stale.
+  std::optional<std::string> stale_;
 };
 
 }  // namespace comove::screen

@@ -1,10 +1,12 @@
 #include "screen/message.hpp"
 
+#include <boost/json/basic_parser_impl.hpp>
 #include <boost/json/parse.hpp>
 #include <boost/json/value.hpp>
 
 #include "base/error.hpp"
 #include "screen/encode.hpp"
+#include "screen/json.hpp"
 
 namespace comove::screen {
 namespace {
@@ -27,20 +29,73 @@ Duration millis_in(const json::object& fields, const char* name) {
   return std::chrono::milliseconds{bounded(fields, name, kMaxVersion * 1000)};
 }
 
-Message decode_result(std::string_view text) {
-  const std::size_t head_end = text.find(R"(,"view":)");
-  if (head_end == std::string_view::npos) {
-    throw Error("a result has no view");
+/// A handler for Boost's parser that stops it where a result's list of groups opens.
+struct GroupsFinder {
+  using Error = json::error_code;
+  using Text = json::string_view;
+  // NOLINTBEGIN(readability-identifier-naming): Boost names these.
+  static constexpr std::size_t max_object_size = kMaxMessageBytes;
+  static constexpr std::size_t max_array_size = kMaxMessageBytes;
+  static constexpr std::size_t max_key_size = kMaxMessageBytes;
+  static constexpr std::size_t max_string_size = kMaxMessageBytes;
+  // NOLINTEND(readability-identifier-naming)
+
+  bool on_key(Text key, std::size_t size, Error& /*error*/) {
+    at_groups = depth == 1 && size == key.size() && key == "groups";
+    return true;
   }
-  const json::value head = json::parse(std::string{text.substr(0, head_end)} + "}");
-  const json::object& fields = head.as_object();
+  bool on_array_begin(Error& error) {
+    found = at_groups;
+    if (found) error = json::error::incomplete;
+    return !found;
+  }
+  bool on_object_begin(Error& /*error*/) { return ++depth > 0; }
+  bool on_object_end(std::size_t /*size*/, Error& /*error*/) { return --depth >= 0; }
+
+  static bool on_document_begin(Error&) { return true; }
+  static bool on_document_end(Error&) { return true; }
+  static bool on_array_end(std::size_t, Error&) { return true; }
+  static bool on_key_part(Text, std::size_t, Error&) { return true; }
+  static bool on_string_part(Text, std::size_t, Error&) { return true; }
+  static bool on_string(Text, std::size_t, Error&) { return true; }
+  static bool on_number_part(Text, Error&) { return true; }
+  static bool on_int64(std::int64_t, Text, Error&) { return true; }
+  static bool on_uint64(std::uint64_t, Text, Error&) { return true; }
+  static bool on_double(double, Text, Error&) { return true; }
+  static bool on_bool(bool, Error&) { return true; }
+  static bool on_null(Error&) { return true; }
+  static bool on_comment_part(Text, Error&) { return true; }
+  static bool on_comment(Text, Error&) { return true; }
+
+  int depth = 0;
+  bool at_groups = false;
+  bool found = false;
+};
+
+/// The text from the list of groups on, or nothing if the message has none.
+std::string_view groups_in(std::string_view text) {
+  json::basic_parser<GroupsFinder> parser{json::parse_options{}};
+  json::error_code ignored;  // What is malformed is reported when the fields are read.
+  const std::size_t read = parser.write_some(false, text.data(), text.size(), ignored);
+  return text.substr(parser.handler().found ? read : text.size());
+}
+
+json::object fields_before(std::string_view text, std::string_view groups) {
+  std::string head{text.substr(0, text.size() - groups.size())};
+  return std::move(json::parse(groups.empty() ? head : head.append("null}")).as_object());
+}
+
+Message decode_result(const json::object& fields, std::string_view text, std::string_view groups) {
+  if (groups.empty()) throw Error("a result has no groups");
   const Version version = version_in(fields, "version");
   return {.type = Message::Type::kResult,
           .from = version,
           .to = version,
           .age = millis_in(fields, "age_ms"),
           .late = fields.at("late").as_bool(),
-          .body = text.substr(head_end + 1)};
+          .text = text,
+          .groups = groups,
+          .view = fields.at("view").as_string().c_str()};
 }
 
 Message decode_notice(const json::object& fields) {
@@ -56,6 +111,8 @@ Message decode_notice(const json::object& fields) {
     message.type = Message::Type::kStale;
     message.from = message.to = version_in(fields, "last_version");
     message.reason = fields.at("reason").as_string();
+  } else if (type == "settings") {
+    message.view = fields.at("view").as_string();
   } else if (fields.contains("time_ms")) {
     message.time = UnixNanos{millis_in(fields, "time_ms")};
   }
@@ -79,18 +136,26 @@ std::string_view to_string(Message::Type type) {
 }
 
 Message decode(std::string_view text) try {
-  if (text.starts_with(R"({"type":"result")")) {
-    return decode_result(text);
-  }
-  return decode_notice(json::parse({text.data(), text.size()}).as_object());
+  const std::string_view groups = groups_in(text);
+  const json::object fields = fields_before(text, groups);
+  return fields.at("type") == "result" ? decode_result(fields, text, groups)
+                                       : decode_notice(fields);
 } catch (const std::exception& error) {
   throw Error("malformed message from a publisher: {}", error.what());
 }
 
+json::object head_of(const Message& result) { return fields_before(result.text, result.groups); }
+
 std::string encode(const Message& message) {
   switch (message.type) {
-    case Message::Type::kResult:
-      return result_head(message.to, message.age).append(message.body);
+    case Message::Type::kResult: {
+      json::object head = head_of(message);
+      head["late"] = message.age > kLateAfter;
+      head["age_ms"] = std::chrono::ceil<std::chrono::milliseconds>(message.age).count();
+      // The groups, unread, take the place of the null that ends the head.
+      std::string text = compact(head);
+      return text.erase(text.size() - std::string_view{"null}"}.size()).append(message.groups);
+    }
     case Message::Type::kSkipped:
       return skipped_json(message.from, message.to, message.reason);
     case Message::Type::kStale:

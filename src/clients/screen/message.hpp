@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/json/object.hpp>
 #include <cstddef>
 #include <optional>
 #include <string>
@@ -22,8 +23,12 @@ struct Message {
   Version to;
   Duration age{};
   bool late = false;
-  /// A result's body (see result_body), unparsed. It points into the decoded text.
-  std::string_view body;
+  /// A result's text, and the part of it from its list of groups on. They point into what was
+  /// decoded.
+  std::string_view text;
+  std::string_view groups;
+  /// The view that a result or a `settings` message names.
+  std::string view;
   std::string reason;
   /// Set in the answer to a probe.
   std::optional<UnixNanos> time;
@@ -31,10 +36,14 @@ struct Message {
 
 std::string_view to_string(Message::Type type);
 
-/// Reads no more of a result than its head. An unknown type reads as a heartbeat, so that
-/// publishers can add types. Throws Error if the text is malformed.
+/// Does not read a result's groups, which are most of it. Any type but those above reads as a
+/// heartbeat, so that publishers can add types. Throws Error if the text is malformed.
 Message decode(std::string_view text);
 
+/// All of a result's fields but its groups, as the publisher sent them.
+boost::json::object head_of(const Message& result);
+
+/// A result gets the message's `late` and `age`.
 std::string encode(const Message& message);
 
 }  // namespace comove::screen

@@ -36,6 +36,10 @@ std::string list_names(const json::array& names) {
 
 double number(const json::value& value) { return value.is_null() ? 0 : value.to_number<double>(); }
 
+std::string_view one_step_mark(const json::object& group) {
+  return group.contains("rests_on") ? "  RESTS ON ONE STEP" : "";
+}
+
 std::string warnings(const Message& message, const json::object& result) {
   std::string out = message.late ? "  LATE" : "";
   if (result.at("warming_up").as_bool()) {
@@ -46,6 +50,18 @@ std::string warnings(const Message& message, const json::object& result) {
   }
   if (const json::array& missing = result.at("missing_lines").as_array(); !missing.empty()) {
     out += "  MISSING LINES:" + list_names(missing);
+  }
+  if (const json::value* silent = result.if_contains("silent_lines")) {
+    out += silent->as_array().empty() ? "" : "  SILENT LINES:" + list_names(silent->as_array());
+  }
+  if (const json::value* late = result.if_contains("late_quotes")) {
+    out += late->as_object().empty() ? "" : "  LATE QUOTES:";
+    for (const auto& line : late->as_object()) {
+      out += fmt::format(" {} {:.0f}", printable(line.key()), number(line.value()));
+    }
+  }
+  if (result.contains("no_quotes")) {
+    out += "  NO QUOTES";
   }
   if (const json::value* notice = result.if_contains("notice")) {
     out += "\n  " + printable(notice->as_string());
@@ -61,6 +77,9 @@ std::string result_text(const Message& message) {
       clock_time(message.to), count(message.to), printable(result.at("view").as_string()),
       to_millis(message.age), result.at("instruments").as_int64(), result.at("edges").as_int64(),
       result.at("searchers").as_int64(), warnings(message, result));
+  if (const json::value* events = result.if_contains("events")) {
+    for (const json::value& event : events->as_array()) out += "  " + event_text(event.as_object());
+  }
   const json::array& groups = result.at("groups").as_array();
   if (groups.empty()) {
     return out + "  no groups\n";
@@ -68,15 +87,26 @@ std::string result_text(const Message& message) {
   out += "      id  size  corr  move bp   age s  members\n";
   for (const json::value& group : groups) {
     const json::array& members = group.at("members").as_array();
-    out += fmt::format("  {:6} {:5} {:5.2f} {:+8.1f} {:7} {}\n", group.at("id").as_int64(),
-                       members.size(), number(group.at("mean_correlation")),
-                       number(group.at("return_bp")),
-                       count(message.to) - group.at("since").as_int64(), list_names(members));
+    out +=
+        fmt::format("  {:6} {:5} {:5.2f} {:+8.1f} {:7} {}{}\n", group.at("id").as_int64(),
+                    members.size(), number(group.at("mean_correlation")),
+                    number(group.at("return_bp")), count(message.to) - group.at("since").as_int64(),
+                    list_names(members), one_step_mark(group.as_object()));
   }
   return out;
 }
 
 }  // namespace
+
+std::string event_text(const json::object& event) {
+  const Version version = to_version(event.at("version").as_int64());
+  return fmt::format(
+      "EVENT {}  version {}  group {} {}: {} to {} members, such as{}{}\n", clock_time(version),
+      count(version), event.at("id").to_number<std::uint64_t>(),
+      event.at("kind") == "broke_up" ? "broke up" : printable(event.at("kind").as_string()),
+      number(event.at("size_before")), number(event.at("size")),
+      list_names(event.at("sample").as_array()), one_step_mark(event));
+}
 
 std::string to_text(const Message& message) {
   switch (message.type) {

@@ -1,2 +1,1 @@
-comove_library(history PUBLIC comove::client comove::correlation comove::screen
-  PRIVATE comove::files PkgConfig::xxhash)
+comove_library(history PUBLIC comove::correlation comove::publisher PRIVATE comove::files)

@@ -33,6 +33,7 @@ void add_rows(const wire::Result& result, const Names& names, std::string& out) 
 
 std::string results_csv(std::span<const wire::Result> results, const Names& names) {
   std::string out =
+      "\xEF\xBB\xBF"
       "version,time,view,rank,group,since,size,mean_correlation,return_bp,symbol,name,sector,"
       "quiet\r\n";
   for (const wire::Result& result : results) {

@@ -8,7 +8,8 @@
 
 namespace comove::history {
 
-/// A header, and a row for each member of each group. Text that a spreadsheet would run as a
+/// A byte-order mark, without which Excel misreads names; a header; and a row for each member of
+/// each group. Text that a spreadsheet would run as a
 /// formula gets an apostrophe in front.
 std::string results_csv(std::span<const wire::Result> results, const Names& names);
 

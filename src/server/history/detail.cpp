@@ -2,40 +2,43 @@
 
 #include <algorithm>
 #include <cmath>
-#include <functional>
 #include <unordered_set>
 #include <vector>
 
 #include "base/error.hpp"
 #include "correlation/statistics.hpp"
-#include "screen/encode.hpp"
+#include "screen/json.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::history {
 namespace {
 
-using screen::json_array;
-using screen::json_string;
+namespace json = boost::json;
+using screen::array_of;
 using screen::rounded;
 
 constexpr double kUnitsPerBp = 1000;
 
-/// The members with the smallest keys, in order of name. That is a fair sample, and it changes only
-/// as far as the members do, so a chart of it holds still.
-std::vector<Vertex> shown_members(const Window& window, const wire::Group& group,
-                                  std::size_t limit) {
+/// Slots change hands, so members are looked up by name in this very window.
+std::vector<Vertex> find_members(const Window& window, const wire::Group& group) {
   const Symbols& symbols = window.symbols();
   const std::unordered_set<std::string_view> members{group.members().begin(),
                                                      group.members().end()};
-  std::vector<Vertex> shown;
+  std::vector<Vertex> found;
   for (Vertex v = 0; v < window.instruments(); ++v) {
     if (members.contains(symbols.names[v])) {
-      shown.push_back(v);
+      found.push_back(v);
     }
   }
-  if (shown.size() < members.size()) {
+  if (found.size() < members.size()) {
     throw Error("the log has no returns for some members of group {}", group.id());
   }
+  return found;
+}
+
+/// The members with the smallest keys, in order of name. That is a fair sample, and it changes only
+/// as far as the members do, so a chart of it holds still.
+std::vector<Vertex> sample(const Symbols& symbols, std::vector<Vertex> shown, std::size_t limit) {
   std::ranges::sort(shown, {}, [&](Vertex v) { return symbols.keys[v]; });
   shown.resize(std::min(limit, shown.size()));
   std::ranges::sort(shown, {}, [&](Vertex v) -> std::string_view { return symbols.names[v]; });
@@ -43,15 +46,15 @@ std::vector<Vertex> shown_members(const Window& window, const wire::Group& group
 }
 
 /// The matrix is symmetric, so each pair is worked out once.
-std::string correlations_json(const Window& window, std::span<const Vertex> shown) {
-  std::vector<std::vector<std::string>> cells(shown.size(), std::vector<std::string>(shown.size()));
+json::array correlations(const Window& window, std::span<const Vertex> shown) {
+  std::vector<json::array> cells(shown.size(), json::array(shown.size()));
   for (std::size_t row = 0; row < shown.size(); ++row) {
     for (std::size_t column = 0; column <= row; ++column) {
       const double value = correlation(window, shown[row], shown[column]).value_or(NAN);
       cells[row][column] = cells[column][row] = rounded(value, 4);
     }
   }
-  return json_array(cells, [](const auto& row) { return json_array(row, std::identity{}); });
+  return array_of(cells);
 }
 
 /// How many steps into the window each point of a path lies, from 0 to the last.
@@ -65,35 +68,53 @@ std::vector<std::size_t> path_points(std::size_t steps) {
   return points;
 }
 
-std::string path_json(const Window& window, Vertex member, std::span<const std::size_t> points) {
+/// The start of the window, and the end of each of its places. In trading time these pass over a
+/// closed market, and places before the data began are counted back from the first that has a time.
+std::vector<Version> point_times(const Window& window) {
+  std::vector<Version> times(window.length() + 1);
+  Version later = window.version() + wire::step_of(window.settings());
+  for (std::size_t point = times.size(); point-- > 0;) {
+    const Version own = point > 0 ? window.places()[point - 1].version : Version{};
+    later = times[point] = own != Version{} ? own : later - wire::step_of(window.settings());
+  }
+  return times;
+}
+
+json::array mean_path(const Window& window, std::span<const Vertex> members,
+                      std::span<const std::size_t> points) {
   std::int64_t total = 0;
   std::size_t step = 0;
-  return json_array(points, [&](std::size_t point) {
+  return array_of(points, [&](std::size_t point) {
     for (; step < point; ++step) {
-      total += window.step_at(window.places()[step], member);
+      for (const Vertex member : members) total += window.step_at(window.places()[step], member);
     }
-    return rounded(static_cast<double>(total) / kUnitsPerBp, 2);
+    return rounded(static_cast<double>(total) / static_cast<double>(members.size()) / kUnitsPerBp,
+                   2);
   });
 }
 
 }  // namespace
 
 std::string detail_json(const Window& window, const wire::Group& group, std::size_t limit) {
-  const std::vector<Vertex> shown = shown_members(window, group, limit);
+  const std::vector<Vertex> members = find_members(window, group);
+  const std::vector<Vertex> shown = sample(window.symbols(), members, limit);
   const std::size_t steps = window.length();
   const std::vector<std::size_t> points = path_points(steps);
-  const auto name = [&](Vertex member) { return json_string(window.symbols().names[member]); };
-  const auto time = [&](std::size_t point) {
-    const auto ago = static_cast<std::int64_t>(steps - point) * wire::step_of(window.settings());
-    return std::to_string(count(window.version() - ago));
-  };
-  const auto path = [&](Vertex member) { return path_json(window, member, points); };
-  return fmt::format(R"({{"view":{},"version":{},"id":{},"since":{},"members":{},"shown":{},)"
-                     R"("times":{},"paths_bp":{},"correlations":{}}})",
-                     json_string(window.view().name()), count(window.version()), group.id(),
-                     group.since(), json_array(group.members(), json_string),
-                     json_array(shown, name), json_array(points, time), json_array(shown, path),
-                     correlations_json(window, shown));
+  const auto name = [&](Vertex member) { return window.symbols().names[member]; };
+  const std::vector<Version> times = point_times(window);
+  const auto time = [&](std::size_t point) { return count(times[point]); };
+  const auto path = [&](Vertex member) { return mean_path(window, {&member, 1}, points); };
+  json::object detail{{"view", window.view().name()},
+                      {"version", count(window.version())},
+                      {"id", group.id()},
+                      {"since", group.since()}};
+  detail["members"] = array_of(group.members());
+  detail["shown"] = array_of(shown, name);
+  detail["times"] = array_of(points, time);
+  detail["paths_bp"] = array_of(shown, path);
+  detail["mean_path_bp"] = mean_path(window, members, points);
+  detail["correlations"] = correlations(window, shown);
+  return screen::compact(detail);
 }
 
 }  // namespace comove::history

@@ -1,219 +1,52 @@
 #include "history/events.hpp"
 
 #include <algorithm>
-#include <optional>
-#include <ranges>
+#include <utility>
 
-#include "screen/encode.hpp"
-#include "wire/settings.hpp"
+#include "documents/documents.hpp"
+#include "events/detector.hpp"
+#include "screen/json.hpp"
 
 namespace comove::history {
 namespace {
 
-enum class Level { kAbsent, kMarginal, kFirm };
+using events::Event;
+using events::Gap;
 
-/// One group, followed back in time from a result. Age 0 is that result, 1 the one before it.
-class Trail {
- public:
-  Trail(std::span<const OutlinePtr> past, const GroupOutline& group, const wire::Settings& settings)
-      : past_(past), group_(group), settings_(settings) {}
-
-  /// Null where it is not listed.
-  const GroupOutline* listing(std::size_t age) const {
-    const auto& groups = at(age).groups;
-    auto found = std::ranges::find(groups, group_.id, &GroupOutline::id);
-    if (found == groups.end()) {
-      found = std::ranges::find_if(
-          groups, [this](const GroupOutline& other) { return is_same_group(group_, other); });
-    }
-    return found == groups.end() ? nullptr : &*found;
+/// The last version whose events lack results to be found from, or steps to be shown with.
+Version spoiled_until(const Range& range, std::span<const Event> found, const Extent& extent) {
+  if (!extent.first || !extent.whole_from) return range.last;
+  Version until = *extent.whole_from > *extent.first ? *extent.whole_from - range.step : Version{};
+  if (extent.deleted_before) {
+    until = std::max(until, *extent.first + (events::kEventLookbackSteps - 1) * range.step);
   }
-
-  std::uint32_t size(std::size_t age) const {
-    const GroupOutline* group = listing(age);
-    return group != nullptr ? group->size : 0;
+  for (const Event& event : found) {
+    if (event.listed_at < *extent.whole_from) until = std::max(until, event.version);
   }
-
-  /// The age at which it was largest, in the spell that ended at `from_age` and the one before.
-  std::size_t peak(std::size_t from_age) const {
-    const auto ages =
-        std::views::iota(from_age, std::min(from_age + 2 * kHoldResults, past_.size()));
-    return std::ranges::max(ages, {}, [this](std::size_t age) { return size(age); });
-  }
-
-  const Outline& at(std::size_t age) const { return *past_[past_.size() - 1 - age]; }
-
-  /// If the group has just completed a spell at level `now`, and its last one was at level
-  /// `before`, the age at which that one ended.
-  std::optional<std::size_t> turned(Level before, Level now) const {
-    if (level(0) != now || level(kHoldResults) == now || !holds(0, now)) {
-      return {};
-    }
-    for (std::size_t age = kHoldResults; age + kHoldResults <= past_.size(); ++age) {
-      if (holds(age, now)) {
-        return {};
-      }
-      if (holds(age, before)) {
-        return age;
-      }
-    }
-    return {};
-  }
-
-  /// Its size before, if it has just grown and had not lately done so.
-  std::optional<std::uint32_t> grew() const {
-    const std::optional<std::uint32_t> before = grown_from(0);
-    for (std::size_t age = 1; before && age <= kGrowthSpan; ++age) {
-      if (grown_from(age)) {
-        return {};
-      }
-    }
-    return before;
-  }
-
- private:
-  /// Growth compares the last spell with the older half of this many results.
-  static constexpr std::size_t kGrowthSpan = 4 * kHoldResults;
-
-  Level level(std::size_t age) const {
-    const std::uint32_t members = size(age);
-    if (members == 0) {
-      return Level::kAbsent;
-    }
-    const auto& groups = at(age).groups;
-    const std::uint32_t cut = groups.size() >= std::max(2U, settings_.groups())
-                                  ? groups.back().size
-                                  : settings_.min_size();
-    return members >= cut + std::max(3U, cut / 3) ? Level::kFirm : Level::kMarginal;
-  }
-
-  bool holds(std::size_t from_age, Level wanted) const {
-    for (std::size_t age = from_age; age < from_age + kHoldResults; ++age) {
-      if (level(age) != wanted) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /// Its largest earlier size, if the spell ending at `from_age` is throughout a quarter larger.
-  std::optional<std::uint32_t> grown_from(std::size_t from_age) const {
-    if (from_age + kGrowthSpan > past_.size()) {
-      return {};
-    }
-    const auto has_outgrown = [](std::uint32_t now, std::uint32_t before) {
-      return before != 0 && now >= before + std::max(3U, before / 4);
-    };
-    // Nearly every group fails on the first comparison, so the spell is looked at last.
-    const std::uint32_t newest = size(from_age);
-    std::uint32_t largest = 0;
-    for (std::size_t age = kGrowthSpan / 2; age < kGrowthSpan; ++age) {
-      const std::uint32_t members = size(from_age + age);
-      if (!has_outgrown(newest, members)) {
-        return {};
-      }
-      largest = std::max(largest, members);
-    }
-    for (std::size_t age = 1; age < kHoldResults; ++age) {
-      if (!has_outgrown(size(from_age + age), largest)) {
-        return {};
-      }
-    }
-    return largest;
-  }
-
-  std::span<const OutlinePtr> past_;
-  const GroupOutline& group_;
-  const wire::Settings& settings_;
-};
-
-/// A dissolving group leaves the list in pieces. The event is the whole group's, and comes when
-/// the last piece has gone.
-std::optional<Event> break_up(std::span<const OutlinePtr> past, const GroupOutline& piece,
-                              const wire::Settings& settings) {
-  const Trail trail{past, piece, settings};
-  const std::optional<std::size_t> last_firm = trail.turned(Level::kFirm, Level::kAbsent);
-  if (!last_firm) {
-    return {};
-  }
-  const std::size_t peak = trail.peak(*last_firm);
-  const GroupOutline& whole = *trail.listing(peak);
-  if (!Trail{past, whole, settings}.turned(Level::kFirm, Level::kAbsent)) {
-    return {};
-  }
-  return Event{
-      Event::Kind::kBrokeUp, past.back()->version, trail.at(peak).version, whole, whole.size, 0};
-}
-
-/// Appends the events of the last result in `past`.
-void add_events(std::span<const OutlinePtr> past, const wire::Settings& settings,
-                std::vector<Event>& events) {
-  const Outline& now = *past.back();
-  for (const GroupOutline& group : now.groups) {
-    const Trail trail{past, group, settings};
-    if (trail.turned(Level::kAbsent, Level::kFirm)) {
-      events.push_back({Event::Kind::kFormed, now.version, now.version, group, 0, group.size});
-    } else if (const auto before = trail.grew()) {
-      events.push_back({Event::Kind::kGrew, now.version, now.version, group, *before, group.size});
-    }
-  }
-  for (const GroupOutline& group : past[past.size() - 1 - kHoldResults]->groups) {
-    const std::optional<Event> event = break_up(past, group, settings);
-    const auto is_repeat = [&](const Event& other) {
-      return other.kind == event->kind && other.version == event->version &&
-             is_same_group(other.group, event->group);
-    };
-    if (event && std::ranges::none_of(events, is_repeat)) {
-      events.push_back(*event);
-    }
-  }
-}
-
-std::string_view to_string(Event::Kind kind) {
-  switch (kind) {
-    case Event::Kind::kFormed:
-      return "formed";
-    case Event::Kind::kGrew:
-      return "grew";
-    case Event::Kind::kBrokeUp:
-      break;
-  }
-  return "broke_up";
+  return std::min(until, range.last);
 }
 
 }  // namespace
 
-std::vector<Event> find_events(std::span<const OutlinePtr> outlines, Version from,
-                               const wire::Settings& settings) {
-  const auto lookback = kEventLookbackSteps * wire::step_of(settings);
-  std::vector<Event> events;
-  std::size_t first = 0;
-  for (std::size_t last = 0; last < outlines.size(); ++last) {
-    const Outline& now = *outlines[last];
-    while (outlines[first]->version < now.version - lookback) {
-      ++first;
-    }
-    if (now.warming_up) {
-      // Groups come and go as a window fills, which says nothing about the market.
-      first = last + 1;
-    } else if (now.version >= from && now.events) {
-      events.insert(events.end(), now.events->begin(), now.events->end());
-    } else if (now.version >= from && last - first >= kHoldResults) {
-      add_events(outlines.subspan(first, last + 1 - first), settings, events);
+std::string events_json(const Range& range, std::span<const events::OutlinePtr> outlines,
+                        std::vector<Gap> gaps, const Extent& extent) {
+  std::vector<Event> found = events::find_events(outlines, range.from, range.step);
+  for (const events::OutlinePtr& outline : outlines) {
+    if (outline->version >= range.from && (outline->no_quotes || outline->warming_up)) {
+      gaps.push_back({outline->version, outline->version,
+                      outline->no_quotes ? Gap::Cause::kNoQuotes : Gap::Cause::kWarmingUp});
     }
   }
-  return events;
-}
-
-std::string events_json(std::span<const Event> events) {
-  return screen::json_array(events, [](const Event& event) {
-    return fmt::format(
-        R"({{"kind":"{}","version":{},"id":{},"listed_at":{},"size_before":{},"size":{},)"
-        R"("sample":{}}})",
-        to_string(event.kind), count(event.version), event.group.id, count(event.listed_at),
-        event.size_before, event.size,
-        screen::json_array(event.group.members->sample, screen::json_string));
-  });
+  const Version first = range.floor(range.from + range.step - 1s);
+  const Version spoiled = std::min(spoiled_until(range, found, extent), range.floor(range.to));
+  if (spoiled != Version{} && first <= spoiled) {
+    std::erase_if(found, [&](const Event& event) { return event.version <= spoiled; });
+    std::erase_if(gaps, [&](const Gap& gap) { return gap.to <= spoiled; });
+    for (Gap& gap : gaps) gap.from = std::max(gap.from, spoiled + range.step);
+    gaps.push_back({first, spoiled, Gap::Cause::kNotKept});
+  }
+  return range_json(range, join_gaps(std::move(gaps), range.step), "events",
+                    screen::array_of(found, documents::event));
 }
 
 }  // namespace comove::history

@@ -3,91 +3,138 @@
 #include <algorithm>
 #include <utility>
 
-#include "correlation/tape.hpp"
+#include "documents/documents.hpp"
+#include "events/detector.hpp"
 #include "history/csv.hpp"
 #include "history/detail.hpp"
 #include "history/events.hpp"
-#include "screen/encode.hpp"
-#include "wire/settings.hpp"
+#include "screen/json.hpp"
 
 namespace comove::history {
 namespace {
 
-constexpr std::size_t kKeptOutlines = History::kMaxOutlineSteps + 2 * kEventLookbackSteps;
+namespace json = boost::json;
+using events::OutlinePtr;
+using screen::array_of;
 
-std::string range_json(const Range& range, std::string_view key, std::string_view list) {
-  return fmt::format(R"({{"view":{},"from":{},"to":{},"{}":{}}})", screen::json_string(range.view),
-                     count(range.from), count(range.to), key, list);
+json::value version_or_null(std::optional<Version> version) {
+  return version ? json::value(count(*version)) : json::value();
 }
 
-Answer no_result(std::string_view view, Version version) {
-  return {Answer::Status::kNotFound,
-          fmt::format("view {} has no result for version {}", view, count(version))};
+json::array sorted_names(std::vector<std::string> names) {
+  std::erase(names, "");
+  std::ranges::sort(names);
+  names.erase(std::ranges::unique(names).begin(), names.end());
+  return array_of(names);
 }
-
-/// Builds a window on the lane, a step at a time.
-struct WindowJob {
-  Tape tape;
-  std::optional<Error> failure;
-
-  void push(const wire::Step& step) {
-    try {
-      tape.push(step);
-    } catch (const Error& error) {
-      failure = error;
-    }
-  }
-};
 
 }  // namespace
 
-History::History(Env& env, const Cluster& cluster, std::string_view name)
-    : names_(parse_names(cluster.names_csv)),
+History::History(Env& env, const Cluster& cluster, std::string_view name, Publisher& publisher)
+    : publisher_(publisher),
+      names_(parse_names(cluster.names_csv)),
       archive_(env, cluster, name),
+      extents_(env, archive_),
       lane_(env.make_lane("history")) {}
 
-void History::note(const wire::Result& result, const wire::Settings& settings) {
-  Recent& recent = recent_of(result.view());
-  recent.use(settings);
-  recent.add(result);
-  for (auto& [view, each] : recent_) {
-    if (wire::find_view(settings, view) == nullptr) {
-      each.clear();
-    }
+void History::extent(const std::string& view, std::function<void(const Extent&)> found,
+                     Reply failed) {
+  const auto extent = std::make_shared<Extent>();
+  const auto begun = begin(
+      [extent, found = std::move(found), failed = std::move(failed)](Answer answer) {
+        answer.status == Answer::Status::kOk ? found(*extent) : failed(std::move(answer));
+      },
+      false);
+  if (!begun) {
+    return;
   }
+  read_extent(*begun, view, [=, this, query = *begun] {
+    *extent = query->extent;
+    finish(query, {});
+  });
 }
 
-Recent& History::recent_of(const std::string& view) {
-  return recent_.try_emplace(view, kKeptOutlines).first->second;
+void History::range(const Subject& subject, Reply reply) {
+  const auto describe = [=, this](const Extent& extent) {
+    std::optional<Version> last;
+    std::optional<Version> first_detail;
+    if (extent.first) {
+      last = std::max(subject.last, extent.last);
+      if (extent.whole_from && extent.whole_from <= last) {
+        first_detail = std::max(extent.first, extent.whole_from);
+      }
+    }
+    reply({.text = screen::compact({{"view", subject.view},
+                                    {"first", version_or_null(extent.first)},
+                                    {"first_detail", version_or_null(first_detail)},
+                                    {"last", version_or_null(last)},
+                                    {"deleted_before", extent.deleted_before},
+                                    {"in_force", subject.in_force},
+                                    {"live", publisher_.is_live(subject.view)}})});
+  };
+  extent(subject.view, describe, reply);
 }
 
-void History::result(const std::string& view, Version version, Fallback fallback, Format format,
+void History::symbols(Version version, Reply reply) {
+  const auto begun = begin(std::move(reply), true);
+  if (!begun) {
+    return;
+  }
+  const auto query = *begun;
+  struct Lists {
+    std::vector<std::string> known;
+    std::vector<std::string> active;
+  };
+  const auto lists = std::make_shared<Lists>();
+  const auto take_step = [=](wire::Step& step) {
+    lists->active.assign(step.new_symbols().begin(), step.new_symbols().end());
+    lists->known = lists->active;
+    std::ranges::copy(step.unslotted_symbols(), std::back_inserter(lists->known));
+  };
+  const auto take_summary = [=](wire::Summary& summary) {
+    std::ranges::move(*summary.mutable_symbols(), std::back_inserter(lists->known));
+  };
+  const auto make = [=] {
+    json::object answer;
+    answer["version"] = count(version);
+    answer["symbols"] = sorted_names(std::move(lists->known));
+    answer["active"] = sorted_names(std::move(lists->active));
+    return screen::compact(answer);
+  };
+  const auto read_summary = [=, this] {
+    query->reading =
+        archive_.summary(take_summary, then(query, [=, this] { compute(query, make); }));
+  };
+  query->reading = archive_.steps(version, version, take_step, then(query, read_summary));
+}
+
+void History::result(const Subject& subject, Version version, Fallback fallback, Format format,
                      Reply reply) {
   const auto begun = begin(std::move(reply), false);
   if (!begun) {
     return;
   }
   const auto query = *begun;
-  const auto answer = [=, this] {
+  const auto take = [=](wire::Result& result) { query->results.push_back(std::move(result)); };
+  const Archive::Done done = then(query, [=, this] {
     if (query->results.empty()) {
-      return finish(query, no_result(view, version));
+      const auto rounding = fallback == Fallback::kLater ? subject.step - 1s : 0s;
+      return explain(query, subject,
+                     fallback == Fallback::kNone ? version : subject.floor(version + rounding));
     }
     compute(query, [=, this] {
-      return format == Format::kCsv ? results_csv(query->results, names_)
-                                    : screen::history_json(query->results.front());
+      return format == Format::kCsv
+                 ? results_csv(query->results, names_)
+                 : screen::compact(documents::past_result(query->results.front()));
     });
-  };
-  const auto take = [=](wire::Result& result) {
-    if (fallback != Fallback::kNone || result.version() == count(version)) {
-      query->results.push_back(std::move(result));
-    }
-    query->reading.reset();
-    answer();
-  };
-  const Version end = to_version(screen::kMaxVersion);
-  query->reading = fallback == Fallback::kLater
-                       ? archive_.results(view, version, end, take, then(query, answer))
-                       : archive_.newest_result(view, version, take, then(query, answer));
+  });
+  if (fallback == Fallback::kNone) {
+    query->reading = archive_.results(subject.view, version, version, take, done);
+  } else if (fallback == Fallback::kLater) {
+    query->reading = archive_.first_result(subject.view, version, take, done);
+  } else {
+    query->reading = archive_.newest_result(subject.view, version, take, done);
+  }
 }
 
 void History::results(const Range& range, Format format, Reply reply) {
@@ -96,11 +143,14 @@ void History::results(const Range& range, Format format, Reply reply) {
     return;
   }
   read_results(*begun, range, [=, this, query = *begun] {
-    compute(query, [=, this] {
-      return format == Format::kCsv
-                 ? results_csv(query->results, names_)
-                 : range_json(range, "results",
-                              screen::json_array(query->results, screen::history_json));
+    if (format == Format::kCsv) {
+      return compute(query, [=, this] { return results_csv(query->results, names_); });
+    }
+    read_gaps(query, range, [=, this] {
+      compute(query, [=] {
+        return range_json(range, query->gaps, "results",
+                          array_of(query->results, documents::past_result));
+      });
     });
   });
 }
@@ -110,36 +160,39 @@ void History::sizes(const Range& range, Reply reply) {
   if (!begun) {
     return;
   }
-  read_outlines(*begun, range, [=, this, query = *begun] {
-    compute(query, [=] { return range_json(range, "sizes", sizes_json(query->outlines)); });
-  });
+  const auto query = *begun;
+  const auto make = [=] {
+    const auto sizes = [](const OutlinePtr& outline) { return documents::sizes(*outline); };
+    return range_json(range, query->gaps, "sizes", array_of(query->outlines, sizes));
+  };
+  read_outlines(query, range,
+                [=, this] { read_gaps(query, range, [=, this] { compute(query, make); }); });
 }
 
-void History::events(const Range& range, const wire::Settings& settings, Reply reply) {
+void History::events(const Range& range, Reply reply) {
   const auto begun = begin(std::move(reply), false);
   if (!begun) {
     return;
   }
-  recent_of(range.view).use(settings);
-  const Version start =
-      std::max(Version{}, range.from - kEventLookbackSteps * wire::step_of(settings));
-  read_outlines(*begun, {range.view, start, range.to}, [=, this, query = *begun] {
-    compute(query, [=] {
-      return range_json(range, "events",
-                        events_json(find_events(query->outlines, range.from, settings)));
-    });
+  const auto query = *begun;
+  Range longer = range;
+  longer.from = std::max(Version{}, range.from - events::kEventLookbackSteps * range.step);
+  const auto make = [=] { return events_json(range, query->outlines, query->gaps, query->extent); };
+  read_outlines(query, longer, [=, this] {
+    read_gaps(query, range,
+              [=, this] { read_extent(query, range.view, [=, this] { compute(query, make); }); });
   });
 }
 
-void History::group(const std::string& view, Version version, std::uint64_t id, std::size_t limit,
+void History::group(const Subject& subject, Version version, std::uint64_t id, std::size_t limit,
                     Reply reply) {
   const auto begun = begin(std::move(reply), true);
   if (!begun) {
     return;
   }
-  read_results(*begun, {view, version, version}, [=, this, query = *begun] {
+  read_results(*begun, {subject, version, version}, [=, this, query = *begun] {
     if (query->results.empty()) {
-      return finish(query, no_result(view, version));
+      return explain(query, subject, version);
     }
     const auto& groups = query->results.front().groups();
     const auto found = std::ranges::find(groups, id, &wire::Group::id);
@@ -148,9 +201,9 @@ void History::group(const std::string& view, Version version, std::uint64_t id, 
                             fmt::format("version {} has no group {}", count(version), id)});
     }
     read_window(query, version, [=, this, group = *found] {
-      compute(query, [=, window = query->tape->window(view)] {
+      compute(query, [=, window = query->tape->window(subject.view)] {
         if (!window) {
-          throw Error("the window of version {} has no view {}", count(version), view);
+          throw Error("the window of version {} has no view {}", count(version), subject.view);
         }
         return detail_json(*window, group, limit);
       });
@@ -158,40 +211,43 @@ void History::group(const std::string& view, Version version, std::uint64_t id, 
   });
 }
 
-void History::read_window(QueryRef query, Version version, const std::function<void()>& next) {
-  query->tape = tapes_.newest(version, version);
-  if (query->tape) {
-    return next();
+void History::explain(QueryRef query, const Subject& subject, Version version) {
+  if (subject.floor(version) != version) {
+    return finish(query, {Answer::Status::kNotFound,
+                          fmt::format("there is no result for {}: versions are multiples of {}",
+                                      count(version), subject.step.count())});
   }
-  // How far the window reaches depends on the settings of that time, which its step holds.
-  const auto start = std::make_shared<Version>(version);
-  query->reading = archive_.steps(
-      version, version, [=](wire::Step& step) { *start = window_start(version, step.settings()); },
-      then(query, [=, this] { read_steps(query, *start, version, next); }), false);
+  read_gaps(query, {subject, version, version}, [=, this] {
+    const events::Gap& gap = query->gaps.at(0);
+    finish(query, {Answer::Status::kNotFound, describe_gap(gap, subject.view), gap.cause});
+  });
 }
 
-void History::read_steps(QueryRef query, Version start, Version version,
-                         const std::function<void()>& next) {
-  const std::shared_ptr<const Tape> base = tapes_.newest(start, version - 1s);
-  const Version from = base ? version_of(*base) + 1s : start;
-  const auto job = std::make_shared<WindowJob>(WindowJob{base ? *base : Tape{}});
-  const auto push = [=, this, first = true](wire::Step& step) mutable {
-    if (std::exchange(first, false) && to_version(step.previous()) >= from) {
-      throw Error("retention has dropped part of the window of version {}", count(version));
-    }
-    lane_->post([job, step = std::move(step)] { job->push(step); }, [] {});
-  };
-  const auto keep = [=, this] {
-    if (job->failure || version_of(job->tape) != version) {
-      const Error gone("the log no longer holds the window of version {}", count(version));
-      return finish(query, {Answer::Status::kNotFound, job->failure.value_or(gone).what()});
-    }
-    query->tape = std::make_shared<const Tape>(std::move(job->tape));
-    tapes_.keep(query->tape);
+void History::read_extent(QueryRef query, const std::string& view, std::function<void()> next) {
+  if (const std::optional<Extent> extent = extents_.remembered(view)) {
+    query->extent = *extent;
+    return next();
+  }
+  query->reading = extents_.read(
+      view, [query](Extent& extent) { query->extent = extent; }, then(query, std::move(next)));
+}
+
+void History::read_gaps(QueryRef query, const Range& range, const std::function<void()>& next) {
+  const auto lineages = std::make_shared<std::vector<events::Lineage>>();
+  std::ranges::transform(query->results, std::back_inserter(*lineages), events::Lineage::of);
+  for (const OutlinePtr& outline : query->outlines) {
+    lineages->push_back(*outline);
+  }
+  const auto find = [=] {
+    query->gaps = find_gaps(range, *lineages);
     next();
   };
-  query->reading = archive_.steps(from, version, push,
-                                  then(query, [=, this] { lane_->post([] {}, keep); }), !base);
+  if (range.to >= range.last ||
+      (!lineages->empty() && lineages->back().version == range.floor(range.to))) {
+    return find();
+  }
+  const auto take = [=](wire::Result& result) { lineages->push_back(events::Lineage::of(result)); };
+  query->reading = archive_.first_result(range.view, range.to + 1s, take, then(query, find));
 }
 
 void History::read_results(QueryRef query, const Range& range, std::function<void()> next) {
@@ -202,10 +258,12 @@ void History::read_results(QueryRef query, const Range& range, std::function<voi
 }
 
 void History::read_outlines(QueryRef query, const Range& range, const std::function<void()>& next) {
-  const std::deque<OutlinePtr>& recent = recent_of(range.view).outlines();
   std::vector<OutlinePtr> known;
   Version unknown_to = range.to;
-  if (!recent.empty() && range.to <= recent.back()->version) {
+  const events::Recent* kept = publisher_.recent(range.view);
+  if (kept != nullptr && !kept->outlines().empty() &&
+      range.to <= kept->outlines().back()->version) {
+    const std::deque<OutlinePtr>& recent = kept->outlines();
     std::ranges::copy_if(recent, std::back_inserter(known), [&](const OutlinePtr& outline) {
       return range.from <= outline->version && outline->version <= range.to;
     });
@@ -216,13 +274,18 @@ void History::read_outlines(QueryRef query, const Range& range, const std::funct
     return next();
   }
   const auto join = [=, this] {
-    recent_of(range.view).extend_back(query->outlines);
+    events::Recent* recent = publisher_.recent(range.view);
+    if (recent != nullptr && query->rewinds == publisher_.rewinds()) {
+      recent->extend_back(query->outlines);
+    }
     query->outlines.insert(query->outlines.end(), known.begin(), known.end());
     next();
   };
   query->reading = archive_.results(
       range.view, range.from, unknown_to,
-      [query](wire::Result& result) { query->outlines.push_back(outline_of(result)); },
+      [query, settings = publisher_.settings().value()](wire::Result& result) {
+        query->outlines.push_back(events::outline_of(result, settings));
+      },
       then(query, join));
 }
 
@@ -232,7 +295,11 @@ std::optional<History::QueryRef> History::begin(Reply reply, bool heavy) {
     reply({Answer::Status::kUnavailable, "too many history queries at once; try again"});
     return {};
   }
-  return queries_.insert(queries_.end(), {std::move(reply), heavy});
+  if (std::exchange(rewinds_, publisher_.rewinds()) != publisher_.rewinds()) {
+    tapes_.clear();
+    extents_.forget();
+  }
+  return queries_.insert(queries_.end(), {std::move(reply), heavy, rewinds_});
 }
 
 Archive::Done History::then(QueryRef query, std::function<void()> next) {

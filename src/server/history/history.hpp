@@ -3,16 +3,17 @@
 #include <cstddef>
 #include <functional>
 #include <list>
-#include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "client/archive.hpp"
+#include "events/outline.hpp"
+#include "history/extent.hpp"
 #include "history/names.hpp"
-#include "history/outline.hpp"
-#include "history/recent.hpp"
+#include "history/range.hpp"
 #include "history/tapes.hpp"
+#include "roles/publisher/publisher.hpp"
 #include "runtime/env.hpp"
 
 namespace comove::history {
@@ -28,20 +29,16 @@ struct Answer {
   Status status = Status::kOk;
   /// The document, or the reason why there is none.
   std::string text;
+  /// Why what was asked for is missing, if it lies in a gap.
+  std::optional<events::Gap::Cause> cause;
 };
 
 /// Called once, perhaps before the query returns, unless the History is destroyed first.
 using Reply = std::function<void(Answer)>;
 
-/// The versions of one view from `from` to `to`, both included.
-struct Range {
-  std::string view;
-  Version from;
-  Version to;
-};
-
 /// Answers questions about the past from the log. Documents are built on a lane, so that they do
-/// not delay the screens.
+/// not delay the screens. Sizes and events of the recent past come from the publisher's outlines.
+/// It may be asked only while the publisher knows the settings.
 class History {
  public:
   /// More are answered as unavailable.
@@ -50,31 +47,37 @@ class History {
   static constexpr std::size_t kMaxHeavyQueries = 8;
   /// The longest ranges, in steps, that callers may ask for.
   static constexpr int kMaxResultSteps = 120;
-  static constexpr int kMaxOutlineSteps = 3600;
+  static constexpr int kMaxOutlineSteps = Publisher::kOutlineSteps;
 
   /// Throws Error if the cluster's names are malformed.
-  History(Env& env, const Cluster& cluster, std::string_view name);
+  History(Env& env, const Cluster& cluster, std::string_view name, Publisher& publisher);
 
   const Names& names() const { return names_; }
 
-  /// Takes each live result. Sizes and events of the recent past then need no gateway.
-  void note(const wire::Result& result, const wire::Settings& settings);
+  /// Calls `found`, or else `failed` if the log cannot be read. The view may be unknown.
+  void extent(const std::string& view, std::function<void(const Extent&)> found, Reply failed);
 
-  void result(const std::string& view, Version version, Fallback fallback, Format format,
+  void range(const Subject& subject, Reply reply);
+  void symbols(Version version, Reply reply);
+  void result(const Subject& subject, Version version, Fallback fallback, Format format,
               Reply reply);
   void results(const Range& range, Format format, Reply reply);
   void sizes(const Range& range, Reply reply);
-  void events(const Range& range, const wire::Settings& settings, Reply reply);
-  void group(const std::string& view, Version version, std::uint64_t id, std::size_t limit,
+  void events(const Range& range, Reply reply);
+  void group(const Subject& subject, Version version, std::uint64_t id, std::size_t limit,
              Reply reply);
 
  private:
   struct Query {
     Reply reply;
     bool heavy = false;
+    /// The publisher's count when the query began.
+    std::uint64_t rewinds = 0;
     Handle reading;
+    Extent extent;
     std::vector<wire::Result> results;
-    std::vector<OutlinePtr> outlines;
+    std::vector<events::OutlinePtr> outlines;
+    std::vector<events::Gap> gaps;
     std::shared_ptr<const Tape> tape;
   };
   using QueryRef = std::list<Query>::iterator;
@@ -87,7 +90,11 @@ class History {
   void compute(QueryRef query, std::function<std::string()> make);
   void finish(QueryRef query, Answer answer);
 
-  Recent& recent_of(const std::string& view);
+  /// Ends the query with the reason why `version` has no result.
+  void explain(QueryRef query, const Subject& subject, Version version);
+  void read_extent(QueryRef query, const std::string& view, std::function<void()> next);
+  /// Finds the gaps between the results or outlines that the query has read for the range.
+  void read_gaps(QueryRef query, const Range& range, const std::function<void()>& next);
   void read_results(QueryRef query, const Range& range, std::function<void()> next);
   void read_outlines(QueryRef query, const Range& range, const std::function<void()>& next);
   /// Puts the window of `version` on the query's tape, reading only the steps that no kept tape
@@ -96,10 +103,13 @@ class History {
   void read_steps(QueryRef query, Version start, Version version,
                   const std::function<void()>& next);
 
+  Publisher& publisher_;
+  /// The publisher's count when the tapes and extents were read.
+  std::uint64_t rewinds_ = 0;
   Names names_;
-  std::map<std::string, Recent> recent_;
   Tapes tapes_;
   Archive archive_;
+  Extents extents_;
   std::list<Query> queries_;
   std::unique_ptr<Lane> lane_;
 };

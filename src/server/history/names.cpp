@@ -1,7 +1,7 @@
 #include "history/names.hpp"
 
 #include "files/table.hpp"
-#include "screen/encode.hpp"
+#include "screen/json.hpp"
 
 namespace comove::history {
 
@@ -21,12 +21,12 @@ Names parse_names(std::string_view csv) {
 }
 
 std::string names_json(const Names& names) {
-  using screen::json_string;
-  return fmt::format(R"({{"instruments":{}}})", screen::json_array(names, [](const auto& entry) {
-                       return fmt::format(R"({{"symbol":{},"name":{},"sector":{}}})",
-                                          json_string(entry.first), json_string(entry.second.name),
-                                          json_string(entry.second.sector));
-                     }));
+  boost::json::object document;
+  document["instruments"] = screen::array_of(names, [](const auto& entry) {
+    return boost::json::object{
+        {"symbol", entry.first}, {"name", entry.second.name}, {"sector", entry.second.sector}};
+  });
+  return screen::compact(document);
 }
 
 }  // namespace comove::history

@@ -20,6 +20,8 @@ class Tapes {
 
   void keep(std::shared_ptr<const Tape> tape);
 
+  void clear() { tapes_.clear(); }
+
   /// Of those that end from `from` to `to`. Null if none does.
   std::shared_ptr<const Tape> newest(Version from, Version to) const;
 

@@ -4,9 +4,11 @@
 #include <boost/beast/websocket/rfc6455.hpp>
 #include <limits>
 
+#include "documents/documents.hpp"
 #include "history/detail.hpp"
 #include "http/assets.hpp"
 #include "screen/encode.hpp"
+#include "screen/json.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::http {
@@ -14,8 +16,7 @@ namespace {
 
 using history::Format;
 using history::History;
-using screen::json_array;
-using screen::json_string;
+using history::Subject;
 using screen::kMaxVersion;
 
 std::string_view content_type(std::string_view path) {
@@ -73,8 +74,9 @@ history::Reply reply_to(const Api::Caller& caller, Format format = Format::kJson
     using Outcome = history::Answer::Status;
     if (answer.status != Outcome::kOk) {
       const bool missing = answer.status == Outcome::kNotFound;
-      return respond(
-          error_response(missing ? Status::not_found : Status::service_unavailable, answer.text));
+      return respond(error_response(missing ? Status::not_found : Status::service_unavailable,
+                                    answer.text,
+                                    answer.cause ? documents::history_cause(*answer.cause) : ""));
     }
     if (format == Format::kJson) {
       return respond(json_response(std::move(answer.text)));
@@ -86,10 +88,46 @@ history::Reply reply_to(const Api::Caller& caller, Format format = Format::kJson
   };
 }
 
-std::string view_json(const wire::View& view) {
-  return fmt::format(R"({{"name":{},"threshold":{},"market_neutral":{},"horizon":{}}})",
-                     json_string(view.name()), screen::rounded(view.threshold_e4() / 1e4, 4),
-                     view.market_neutral(), view.horizon());
+/// Runs `work`, and answers with the error that it throws, if any.
+void refuse_errors(const Api::Caller& caller, const auto& work) {
+  try {
+    work();
+  } catch (const Refusal& refusal) {
+    caller.respond(error_response(refusal.status(), refusal.what()));
+  } catch (const Error& error) {
+    caller.respond(error_response(Status::bad_request, error.what()));
+  }
+}
+
+Response starting() {
+  return error_response(Status::service_unavailable,
+                        "this publisher has yet to read the settings from the log; try again",
+                        "starting");
+}
+
+Response no_such_view(std::string_view view) {
+  return error_response(Status::not_found,
+                        fmt::format("there is no view {}; /v1/cluster lists the views", view),
+                        "no such view");
+}
+
+bool is_live(const Target& target) {
+  return target.path() == "/v1/stream" || target.path() == "/v1/latest";
+}
+
+history::Range range_of(const Target& target, const Subject& subject, int usual_steps,
+                        int most_steps) {
+  const Version to = version_parameter(target, "to").value_or(subject.last);
+  const std::optional<Version> given = version_parameter(target, "from");
+  const Version from = given.value_or(std::max(Version{}, to - (usual_steps - 1) * subject.step));
+  if (from > to && !target.text("to").empty()) {
+    throw Error("from={} is after to={}", count(from), count(to));
+  }
+  if (to - from >= most_steps * subject.step) {
+    throw Error("{} covers at most {} steps; ask for {} to {} in parts", target.path(), most_steps,
+                count(from), count(to));
+  }
+  return {subject, from, to};
 }
 
 }  // namespace
@@ -100,11 +138,8 @@ Api::Api(Env& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publ
       spec_(spec),
       publisher_(publisher),
       access_(cluster),
-      history_(env, cluster, spec.name),
-      names_json_(history::names_json(history_.names())) {
-  publisher.observe(
-      [this](const wire::Result& result) { history_.note(result, publisher_.settings()); });
-}
+      history_(env, cluster, spec.name, publisher),
+      names_json_(history::names_json(history_.names())) {}
 
 void Api::handle(const Request& request, Caller caller) {
   const auto respond_to = [this, to = caller](std::string_view origin) {
@@ -119,15 +154,11 @@ void Api::handle(const Request& request, Caller caller) {
     };
   };
   caller.respond = respond_to({});
-  try {
+  refuse_errors(caller, [&] {
     access_.check_source(request);
     caller.respond = respond_to(request[Field::origin]);
     route(request, caller);
-  } catch (const Refusal& refusal) {
-    caller.respond(error_response(refusal.status(), refusal.what()));
-  } catch (const Error& error) {
-    caller.respond(error_response(Status::bad_request, error.what()));
-  }
+  });
 }
 
 void Api::route(const Request& request, const Caller& caller) {
@@ -146,43 +177,90 @@ void Api::route(const Request& request, const Caller& caller) {
     return caller.respond(asset(path));
   }
 
-  const auto expiry = access_.authenticate(request, env_.wall_clock());
-  if (path == "/v1/cluster") {
-    return caller.respond(describe_cluster(expiry));
+  // This comes before the token, because another cluster has another token too.
+  if (const auto meant = target.text("cluster"); !meant.empty() && meant != cluster_.id) {
+    return caller.respond(error_response(
+        Status::conflict, fmt::format("this publisher belongs to another cluster than {}", meant),
+        "other cluster"));
   }
+  const auto expiry = access_.authenticate(request, env_.wall_clock());
   if (path == "/v1/instruments") {
     return caller.respond(json_response(names_json_));
   }
-  const std::optional<std::string> view = publisher_.resolve_view(target.text("view"));
-  if (!view) {
-    throw Refusal(Status::not_found, "there is no view {}; /v1/cluster lists the views",
-                  target.text("view"));
+  if (path == "/v1/stream" && !boost::beast::websocket::is_upgrade(request)) {
+    throw Refusal(Status::upgrade_required, "/v1/stream is a WebSocket; for GET see /v1/latest");
   }
-  if (path == "/v1/latest") {
-    auto [stale, json] = publisher_.latest(*view);
-    return caller.respond(
-        json_response(std::move(json), stale ? Status::service_unavailable : Status::ok));
+  std::string view{target.text("view")};
+  if (!view.empty() && !wire::is_name(view)) {
+    return caller.respond(no_such_view(view));
   }
-  if (path == "/v1/stream") {
-    const std::optional<Version> after = version_parameter(target, "after");
-    if (!boost::beast::websocket::is_upgrade(request)) {
-      throw Refusal(Status::upgrade_required, "/v1/stream is a WebSocket; for GET see /v1/latest");
-    }
-    return caller.stream(*view, after);
+  const std::optional<wire::Settings>& settings = publisher_.settings();
+  if (!settings) {
+    return is_live(target) ? route_live(target, view, caller) : caller.respond(starting());
   }
-  route_history(target, *view, caller);
+  if (path == "/v1/cluster") {
+    return caller.respond(describe_cluster(expiry));
+  }
+  if (view.empty()) {
+    view = settings->views(0).name();
+  }
+  if (is_live(target) && wire::find_view(*settings, view) != nullptr) {
+    return route_live(target, view, caller);
+  }
+  if (const Version last = publisher_.newest(view); last != Version{}) {
+    return route_history(target, {view, wire::step_of(*settings), true, last}, caller);
+  }
+  route_after_lookup(target, view, caller);
 }
 
-void Api::route_history(const Target& target, const std::string& view, const Caller& caller) {
+void Api::route_after_lookup(const Target& target, const std::string& view, const Caller& caller) {
+  // Our settings may be out of date, so we cannot deny the view.
+  if (!publisher_.has_quorum() && publisher_.recent(view) == nullptr) {
+    return caller.respond(starting());
+  }
+  const auto go_on = [=, this](const history::Extent& extent) {
+    const std::optional<wire::Settings>& settings = publisher_.settings();
+    if (!settings) {
+      return caller.respond(starting());
+    }
+    const Subject subject{view, wire::step_of(*settings),
+                          wire::find_view(*settings, view) != nullptr, extent.last};
+    if (!subject.in_force && subject.last == Version{}) {
+      return caller.respond(no_such_view(view));
+    }
+    refuse_errors(caller, [&] {
+      is_live(target) ? route_live(target, view, caller) : route_history(target, subject, caller);
+    });
+  };
+  history_.extent(view, go_on, reply_to(caller));
+}
+
+void Api::route_live(const Target& target, const std::string& view, const Caller& caller) {
+  if (target.path() == "/v1/stream") {
+    return caller.stream(
+        {view, version_parameter(target, "after"), target.choice("settings", "false", "true")});
+  }
+  auto [stale, json] = publisher_.latest(view);
+  caller.respond(json_response(std::move(json), stale ? Status::service_unavailable : Status::ok));
+}
+
+void Api::route_history(const Target& target, const Subject& subject, const Caller& caller) {
   constexpr int kUsualResultSteps = 10;
   constexpr int kUsualOutlineSteps = 300;
+  if (target.path() == "/v1/range") {
+    return history_.range(subject, reply_to(caller));
+  }
+  if (target.path() == "/v1/symbols") {
+    return history_.symbols(version_parameter(target, "version").value_or(subject.last),
+                            reply_to(caller));
+  }
   if (target.path() == "/v1/sizes") {
-    return history_.sizes(range_of(target, view, kUsualOutlineSteps, History::kMaxOutlineSteps),
+    return history_.sizes(range_of(target, subject, kUsualOutlineSteps, History::kMaxOutlineSteps),
                           reply_to(caller));
   }
   if (target.path() == "/v1/events") {
-    return history_.events(range_of(target, view, kUsualOutlineSteps, History::kMaxOutlineSteps),
-                           publisher_.settings(), reply_to(caller));
+    return history_.events(range_of(target, subject, kUsualOutlineSteps, History::kMaxOutlineSteps),
+                           reply_to(caller));
   }
 
   // What is left is /v1/results[/VERSION[/groups/ID]].
@@ -193,36 +271,21 @@ void Api::route_history(const Target& target, const std::string& view, const Cal
   }
   const Format format = target.choice("format", "json", "csv") ? Format::kCsv : Format::kJson;
   if (parts.size() == 2) {
-    const auto range = range_of(target, view, kUsualResultSteps, History::kMaxResultSteps);
-    const auto name = fmt::format("comove-{}-{}-{}", view, count(range.from), count(range.to));
+    const auto range = range_of(target, subject, kUsualResultSteps, History::kMaxResultSteps);
+    const auto name =
+        fmt::format("comove-{}-{}-{}", subject.view, count(range.from), count(range.to));
     return history_.results(range, format, reply_to(caller, format, name));
   }
   const Version version = to_version(parse_number("the version", parts[2], 0, kMaxVersion));
   if (!is_group) {
-    const auto name = fmt::format("comove-{}-{}", view, count(version));
-    return history_.result(view, version, fallback_of(target), format,
+    const auto name = fmt::format("comove-{}-{}", subject.view, count(version));
+    return history_.result(subject, version, fallback_of(target), format,
                            reply_to(caller, format, name));
   }
   const auto id = parse_number("the group", parts[4], 0, std::numeric_limits<std::int64_t>::max());
   const auto limit = target.number("limit", 1, history::kMaxShownMembers);
-  history_.group(view, version, id, limit.value_or(history::kDefaultShownMembers),
+  history_.group(subject, version, id, limit.value_or(history::kDefaultShownMembers),
                  reply_to(caller));
-}
-
-history::Range Api::range_of(const Target& target, const std::string& view, int usual_steps,
-                             int most_steps) const {
-  const std::chrono::seconds step = wire::step_of(publisher_.settings());
-  const Version to = version_parameter(target, "to").value_or(publisher_.newest(view));
-  const std::optional<Version> given = version_parameter(target, "from");
-  const Version from = given.value_or(std::max(Version{}, to - (usual_steps - 1) * step));
-  if (from > to && !target.text("to").empty()) {
-    throw Error("from={} is after to={}", count(from), count(to));
-  }
-  if (to - from >= most_steps * step) {
-    throw Error("{} covers at most {} steps; ask for {} to {} in parts", target.path(), most_steps,
-                count(from), count(to));
-  }
-  return {view, from, to};
 }
 
 Response Api::session(const Request& request) const {
@@ -241,15 +304,15 @@ Response Api::session(const Request& request) const {
 }
 
 Response Api::describe_cluster(std::chrono::sys_seconds expiry) const {
-  const wire::Settings& settings = publisher_.settings();
+  boost::json::object fields{{"id", cluster_.id},
+                             {"publisher", access_.publishers()[cluster_.rank(spec_)]},
+                             {"publishers", screen::array_of(access_.publishers())},
+                             {"ticket", nullptr}};
+  if (cluster_.credentials.secured()) {
+    fields["ticket"] = access_.ticket(expiry);
+  }
   return json_response(
-      fmt::format(R"({{"id":{},"publisher":{},"publishers":{},"ticket":{},"step":{},"window":{},)"
-                  R"("groups":{},"min_size":{},"views":{}}})",
-                  json_string(cluster_.id), json_string(access_.publishers()[cluster_.rank(spec_)]),
-                  json_array(access_.publishers(), json_string),
-                  cluster_.credentials.secured() ? json_string(access_.ticket(expiry)) : "null",
-                  settings.step_s(), settings.window(), settings.groups(), settings.min_size(),
-                  json_array(settings.views(), view_json)));
+      screen::compact(documents::with_settings(std::move(fields), publisher_.settings().value())));
 }
 
 void Api::add_headers(Response& response, std::string_view origin) const {

@@ -11,6 +11,13 @@
 
 namespace comove::http {
 
+struct StreamRequest {
+  /// Empty for the first.
+  std::string view;
+  std::optional<Version> after;
+  bool settings = false;
+};
+
 /// What each request means, apart from sockets. See docs/api.md.
 class Api {
  public:
@@ -19,7 +26,7 @@ class Api {
     std::function<void(Response)> respond;
     /// Turns the connection into a WebSocket. It subscribes before it answers, and lets an Error
     /// from that pass.
-    std::function<void(const std::string& view, std::optional<Version> after)> stream;
+    std::function<void(const StreamRequest&)> stream;
     /// Whether there is room to hold an answer of this size until it is read. Empty means always.
     std::function<bool(std::size_t bytes)> has_room;
   };
@@ -27,17 +34,18 @@ class Api {
   Api(Env& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publisher);
   Api(const Api&) = delete;
   Api& operator=(const Api&) = delete;
-  ~Api() { publisher_.observe({}); }
+  ~Api() = default;
 
   void handle(const Request& request, Caller caller);
 
  private:
   void route(const Request& request, const Caller& caller);
-  void route_history(const Target& target, const std::string& view, const Caller& caller);
+  /// Asks the log about a view that the publisher has no result of, and routes the request then.
+  void route_after_lookup(const Target& target, const std::string& view, const Caller& caller);
+  void route_live(const Target& target, const std::string& view, const Caller& caller);
+  void route_history(const Target& target, const history::Subject& subject, const Caller& caller);
   Response session(const Request& request) const;
   Response describe_cluster(std::chrono::sys_seconds expiry) const;
-  history::Range range_of(const Target& target, const std::string& view, int usual_steps,
-                          int most_steps) const;
   void add_headers(Response& response, std::string_view origin) const;
 
   Env& env_;

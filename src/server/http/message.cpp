@@ -1,9 +1,10 @@
 #include "http/message.hpp"
 
 #include <algorithm>
+#include <boost/url/parse.hpp>
 #include <charconv>
 
-#include "screen/encode.hpp"
+#include "screen/json.hpp"
 
 namespace comove::http {
 
@@ -18,9 +19,12 @@ Response json_response(std::string body, Status status) {
   return make_response(status, "application/json", std::move(body));
 }
 
-Response error_response(Status status, std::string_view reason) {
-  Response response = json_response(
-      fmt::format(R"({{"type":"error","reason":{}}})", screen::json_string(reason)), status);
+Response error_response(Status status, std::string_view reason, std::string_view cause) {
+  boost::json::object error{{"type", "error"}, {"reason", reason}};
+  if (!cause.empty()) {
+    error["cause"] = cause;
+  }
+  Response response = json_response(screen::compact(error), status);
   if (status == Status::unauthorized) {
     response.set(Field::www_authenticate, "Bearer");
   } else if (status == Status::upgrade_required) {
@@ -62,21 +66,27 @@ std::int64_t parse_number(std::string_view what, std::string_view text, std::int
   return value;
 }
 
-Target::Target(std::string_view text) : path_(text.substr(0, text.find('?'))) {
-  if (std::ranges::any_of(text, [](unsigned char byte) { return byte <= ' ' || byte > '~'; })) {
-    throw Error("the address has a character that is not printable ASCII");
+Target::Target(std::string_view text) {
+  const auto url = boost::urls::parse_origin_form(text);
+  if (!url) {
+    throw Error("the address is malformed, or has a character that is not printable ASCII");
   }
-  for (const std::string_view pair :
-       split(text.substr(std::min(path_.size() + 1, text.size())), '&')) {
-    if (const std::size_t equals = pair.find('='); equals != std::string_view::npos) {
-      parameters_[pair.substr(0, equals)] = pair.substr(equals + 1);
+  // Errors quote these, and bytes that are not text would spoil their JSON.
+  const auto checked = [](std::string decoded) {
+    if (std::ranges::any_of(decoded, [](unsigned char byte) { return byte < ' ' || byte > '~'; })) {
+      throw Error("the address has a character that is not printable ASCII");
     }
+    return decoded;
+  };
+  path_ = checked(url->path());
+  for (const auto& parameter : url->params()) {
+    parameters_[parameter.key] = checked(parameter.value);
   }
 }
 
 std::string_view Target::text(std::string_view name) const {
   const auto found = parameters_.find(name);
-  return found != parameters_.end() ? found->second : std::string_view{};
+  return found != parameters_.end() ? std::string_view{found->second} : std::string_view{};
 }
 
 std::optional<std::int64_t> Target::number(std::string_view name, std::int64_t low,

@@ -37,7 +37,8 @@ class Refusal : public Error {
 
 Response make_response(Status status, std::string_view content_type, std::string body);
 Response json_response(std::string body, Status status = Status::ok);
-Response error_response(Status status, std::string_view reason);
+/// `cause` is for programs to act on, and may be empty.
+Response error_response(Status status, std::string_view reason, std::string_view cause = {});
 
 /// The parts of `text` between separators, without the spaces around them and without empty ones.
 std::vector<std::string_view> split(std::string_view text, char separator);
@@ -48,11 +49,10 @@ std::vector<std::string_view> split(const Request& request, Field field, char se
 std::int64_t parse_number(std::string_view what, std::string_view text, std::int64_t low,
                           std::int64_t high);
 
-/// A request's path and parameters, pointing into the request. Nothing is percent-decoded, as no
-/// valid value needs it. A parameter without a value counts as absent.
+/// A request's path and parameters, percent-decoded. A parameter without a value counts as absent.
 class Target {
  public:
-  /// Throws Error unless `text` is printable ASCII.
+  /// Throws Error unless `text` is a well-formed address, which decodes to printable ASCII.
   explicit Target(std::string_view text);
 
   std::string_view path() const { return path_; }
@@ -64,8 +64,8 @@ class Target {
   bool choice(std::string_view name, std::string_view no, std::string_view yes) const;
 
  private:
-  std::string_view path_;
-  std::map<std::string_view, std::string_view> parameters_;
+  std::string path_;
+  std::map<std::string, std::string, std::less<>> parameters_;
 };
 
 }  // namespace comove::http

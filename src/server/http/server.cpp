@@ -65,19 +65,19 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   void handle() {
     const auto self = shared_from_this();
     const Request& request = parser_->get();
-    api_.handle(request, {.respond =
-                              [self, keep_alive = request.keep_alive()](Response response) {
-                                self->write(std::move(response), keep_alive);
-                              },
-                          .stream =
-                              [&](const std::string& view, std::optional<Version> after) {
-                                start_stream(peer_, request, publisher_, view, after);
-                              },
-                          .has_room =
-                              [self](std::size_t bytes) {
-                                return bytes <= kShortAnswerBytes ||
-                                       *self->unread_bytes_ <= self->limits_.unread_bytes;
-                              }});
+    api_.handle(
+        request,
+        {.respond = [self, keep_alive = request.keep_alive()](
+                        Response response) { self->write(std::move(response), keep_alive); },
+         .stream =
+             [self](const StreamRequest& wanted) {
+               start_stream(self->peer_, self->parser_->get(), self->publisher_, wanted);
+             },
+         .has_room =
+             [self](std::size_t bytes) {
+               return bytes <= kShortAnswerBytes ||
+                      *self->unread_bytes_ <= self->limits_.unread_bytes;
+             }});
   }
 
   void write(Response response, bool keep_alive) {

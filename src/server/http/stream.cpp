@@ -31,9 +31,11 @@ class Stream : public std::enable_shared_from_this<Stream> {
  public:
   explicit Stream(std::shared_ptr<Peer> peer) : peer_(std::move(peer)) {}
 
-  void start(const Request& request, Publisher& publisher, const std::string& view,
-             std::optional<Version> after) {
-    subscription_ = publisher.subscribe(view, after, [this] { pump(); });
+  void start(const Request& request, Publisher& publisher, const StreamRequest& wanted) {
+    subscription_ = publisher.subscribe(wanted.view, wanted.after, [this] { pump(); });
+    if (wanted.settings) {
+      subscription_->tell_settings();
+    }
     // With this mark the socket is writable only when it holds nothing unsent, so a message is
     // never given an age and then left to grow old behind others in our kernel.
     set_tcp_option(peer_->transport().socket(), TCP_NOTSENT_LOWAT, 1);
@@ -79,6 +81,9 @@ class Stream : public std::enable_shared_from_this<Stream> {
     if (busy_ || !open_) {
       return;
     }
+    if (subscription_->is_unfounded()) {
+      return peer_->close();
+    }
     outgoing_ = subscription_->next();
     if (!outgoing_) {
       return;
@@ -112,8 +117,8 @@ class Stream : public std::enable_shared_from_this<Stream> {
 }  // namespace
 
 void start_stream(std::shared_ptr<Peer> peer, const Request& request, Publisher& publisher,
-                  const std::string& view, std::optional<Version> after) {
-  std::make_shared<Stream>(std::move(peer))->start(request, publisher, view, after);
+                  const StreamRequest& wanted) {
+  std::make_shared<Stream>(std::move(peer))->start(request, publisher, wanted);
 }
 
 }  // namespace comove::http

@@ -40,10 +40,15 @@ TEST(Tally, WindowsThatNeverCameAreInfinitelyLate) {
 TEST(Tally, CountsVersionsWhoseGroupsDifferBetweenThreads) {
   Tally first{kSpan};
   Tally second{kSpan};
-  first.add_groups(to_version(100), hash_groups(R"("edges":1,"groups":["A"]})"));
-  second.add_groups(to_version(100), hash_groups(R"("edges":2,"groups":["A"]})"));
-  first.add_groups(to_version(101), hash_groups(R"("edges":1,"groups":["A"]})"));
-  second.add_groups(to_version(101), hash_groups(R"("edges":1,"groups":["B"]})"));
+  const auto hash_of = [](const std::string& rest) {
+    const std::string text =
+        R"({"type":"result","version":1,"late":false,"age_ms":0,"view":"a",)" + rest;
+    return hash_groups(screen::decode(text).groups);
+  };
+  first.add_groups(to_version(100), hash_of(R"("edges":1,"groups":["A"]})"));
+  second.add_groups(to_version(100), hash_of(R"("edges":2,"groups":["A"]})"));
+  first.add_groups(to_version(101), hash_of(R"("edges":1,"groups":["A"]})"));
+  second.add_groups(to_version(101), hash_of(R"("edges":1,"groups":["B"]})"));
   first.merge(second);
   EXPECT_EQ(boost::json::parse(first.to_json(2, 0s)).at("disagreements"), 1);
 }

@@ -26,6 +26,7 @@ TEST(Csv, TextThatASpreadsheetWouldRunIsDefused) {
   const std::string csv =
       results_csv({&result, 1}, parse_names("Ticker;Name;GICS Sector\nXOM;-Exxon, Inc.;Energy\n"));
 
+  EXPECT_TRUE(csv.starts_with("\xEF\xBB\xBFversion,"));
   EXPECT_THAT(csv,
               HasSubstr("1644438600,2022-02-09T20:30:00Z,raw,1,7,0,3,0.0000,-1.50,\"'=1+1\","));
   EXPECT_THAT(csv, HasSubstr(R"(,"A,""B""",,,false)"));
@@ -68,6 +69,15 @@ TEST(Detail, GivesPathsAndCorrelations) {
   EXPECT_EQ(detail.at("paths_bp").at(1).at(0), 0);
   EXPECT_EQ(detail.at("paths_bp").at(1).at(1), 2);
   EXPECT_EQ(detail.at("paths_bp").at(1).at(20), 20);
+}
+
+TEST(Detail, TheMeanPathIsOfAllMembersAndNotOfTheSample) {
+  wire::Group group;
+  const WindowPtr window = zigzag(4, 20, group);
+  const auto detail = boost::json::parse(detail_json(*window, group, 1));
+  EXPECT_NE(detail.at("paths_bp").at(0).at(1), 1);
+  EXPECT_EQ(detail.at("mean_path_bp").at(1), 1);
+  EXPECT_EQ(detail.at("mean_path_bp").at(20), 20);
 }
 
 TEST(Detail, IsBoundedForALargeGroupAndALongWindow) {

@@ -54,6 +54,8 @@ TEST_F(ApiTest, BadRequestsAreToldWhatIsWrong) {
       {"/v1/results/1000/groups/1", 404, "no longer holds"},
       {"/v1/", 404, "nothing at"},
       {"/../CMakeLists.txt", 404, "nothing at"},
+      {"/v1/latest?cluster=another", 409, R"("cause":"other cluster")"},
+      {"/v1/latest?view=%ff", 400, "ASCII"},
       {"/v1/latest?view=\xff", 400, "ASCII"}};
   for (const auto& [target, status, reason] : cases) {
     const Response response = site.get(target, kUpgrade);
@@ -97,6 +99,7 @@ TEST_F(ApiTest, LooksUpResultsByVersionAndRange) {
 }
 
 TEST_F(ApiTest, APublisherThatStartedLaterGivesTheSameHistory) {
+  site.log.seal(1000);
   for (int version = 1000; version < 1300; ++version) {
     site.log.decide(to_version(version), "default", version < 1100 ? 10 : 20);
     if (version == 1000) site.publish(to_version(++version), 10);
@@ -107,18 +110,15 @@ TEST_F(ApiTest, APublisherThatStartedLaterGivesTheSameHistory) {
 
   const auto events = json("/v1/events?from=1050");
   EXPECT_EQ(events.at("events").at(0).at("kind"), "grew");
-  EXPECT_EQ(site.log.queries, 0);
   EXPECT_EQ(json("/v1/events?from=1050", 1), events);
+  site.log.queries = 0;
   EXPECT_EQ(json("/v1/sizes?from=1000", 1), json("/v1/sizes?from=1000"));
-  EXPECT_EQ(site.log.queries, 1) << "what was read from the log is kept";
+  EXPECT_EQ(site.log.queries, 0) << "what was read from the log is kept";
 }
 
 TEST_F(ApiTest, DescribesAGroupFromTheLoggedSteps) {
   for (int version = 1000; version <= 1010; ++version) {
-    wire::Step& step = site.log.steps.emplace_back();
-    step.set_version(version);
-    step.set_previous(version > 1000 ? version - 1 : 0);
-    *step.mutable_settings() = site.cluster.settings;
+    wire::Step& step = site.log.seal(version);
     for (int index = 0; index < 3; ++index) {
       step.add_returns(1000 * (index + 1));
       if (version == 1000) step.add_new_symbols(fmt::format("S{}", index));

@@ -27,11 +27,16 @@ class Site {
         log(env, cluster, cluster.nodes[0]) {
     start(0);
     start(1);
+    run_until([this] { return has_heard(0) && has_heard(1); });
   }
 
   void start(std::size_t number) { nodes_[number].emplace(*this, cluster.nodes[1 + number]); }
   void stop(std::size_t number) { nodes_[number].reset(); }
   std::uint16_t port(std::size_t number = 0) const { return cluster.nodes[1 + number].http_port; }
+
+  bool has_heard(std::size_t number) const {
+    return nodes_[number]->publisher.settings() && nodes_[number]->publisher.has_quorum();
+  }
 
   Version now() const { return std::chrono::floor<std::chrono::seconds>(env.wall_clock()); }
 
@@ -45,8 +50,8 @@ class Site {
   }
 
   /// Decides a result, and waits until the running publishers can serve it.
-  void publish(Version version, int members = 3) {
-    log.decide(version, "default", members);
+  void publish(Version version, int members = 3, const wire::Result& extras = {}) {
+    log.decide(version, "default", members, extras);
     run_until([&] {
       return std::ranges::all_of(nodes_, [&](auto& node) {
         return !node || (node->publisher.newest("default") == version &&

@@ -15,12 +15,16 @@ using screen::Message;
 class ChannelTest : public testing::Test {
  protected:
   void add(std::int64_t version, std::int64_t empty_until = 0, std::int64_t empty_after = 0) {
-    latest = to_version(version) + 40ms;
     wire::Result result;
-    result.set_version(version);
-    result.set_follows(count(channel.newest()));
     result.set_empty_after(empty_after);
     result.set_empty_until(empty_until);
+    add(version, result);
+  }
+
+  void add(std::int64_t version, wire::Result result) {
+    latest = to_version(version) + 40ms;
+    result.set_version(version);
+    result.set_follows(count(channel.newest()));
     result.set_decided_at_ns(count(latest));
     channel.add(result, {Instant{}, latest});
   }
@@ -64,6 +68,44 @@ TEST_F(ChannelTest, GapsAreAnnouncedWithTheirCause) {
   EXPECT_EQ(drain(cursor), "110-170 no quotes; 180-190 pipeline behind; 200; ");
   add(300, 290, 220);
   EXPECT_EQ(drain(cursor), "210-220 pipeline behind; 230-290 no quotes; 300; ");
+}
+
+TEST_F(ChannelTest, EverySilenceAndAbsenceInAGapIsNamed) {
+  add(100);
+  auto cursor = channel.join(to_version(100));
+  wire::Result result;
+  for (const auto& [after, until, view] :
+       {std::tuple{110, 130, ""}, {150, 190, ""}, {170, 220, "default"}}) {
+    wire::Gap& gap = *result.add_gaps();
+    gap.set_after(after);
+    gap.set_until(until);
+    gap.set_absent_view(view);
+  }
+  add(240, result);
+  EXPECT_EQ(drain(cursor),
+            "110-110 pipeline behind; 120-130 no quotes; 140-150 pipeline behind; 160-170 no "
+            "quotes; 180-220 view not in force; 230-230 pipeline behind; 240; ");
+}
+
+TEST_F(ChannelTest, ResultsWithoutQuotesAreStaleAndThenOneSkipHoweverManyTheyAre) {
+  add(100);
+  auto cursor = channel.join(to_version(100));
+  wire::Result silent;
+  silent.set_no_quotes(true);
+  for (int version = 110; version < 2000; version += 10) add(version, silent);
+  EXPECT_TRUE(channel.is_flowing({Instant{}, latest}));
+  EXPECT_FALSE(channel.is_current({Instant{}, latest}));
+  add(2000);
+  EXPECT_EQ(drain(cursor), "110-1990 no quotes; 2000; ");
+}
+
+TEST_F(ChannelTest, ASlowReaderIsNotBlamedForASilence) {
+  add(100);
+  auto cursor = channel.join(to_version(100));
+  add(110);
+  add(200, 190);
+  for (int version = 210; version <= 400; version += 10) add(version);
+  EXPECT_EQ(drain(cursor), "110-110 slow reader; 120-190 no quotes; 200-390 slow reader; 400; ");
 }
 
 TEST_F(ChannelTest, ResumingFromBeforeTheKeptResultsSkipsOnlyThose) {

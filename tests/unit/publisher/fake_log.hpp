@@ -13,17 +13,17 @@ namespace comove {
 class FakeLog final : public Role {
  public:
   FakeLog(Env& env, const Cluster& cluster, const NodeSpec& spec)
-      : env_(env), cluster_(cluster), reception_(env, cluster, spec, *this) {}
+      : env_(env), settings_(cluster.settings), reception_(env, cluster, spec, *this) {}
 
   /// Decides, now, a result with one group of `members` instruments named S0, S1 and so on.
+  /// `extras` has any other fields.
   void decide(Version version, const std::string& view = "default", int members = 3,
-              Version empty_until = {}) {
+              const wire::Result& extras = {}) {
     wire::Message message;
-    wire::Result& result = *message.mutable_archive()->mutable_result();
+    wire::Result& result = *message.mutable_archive()->mutable_result() = extras;
     result.set_view(view);
     result.set_version(count(version));
     result.set_follows(std::exchange(newest_[view], count(version)));
-    result.set_empty_until(count(empty_until));
     result.set_decided_at_ns(count(env_.wall_clock()));
     result.set_sealed_at_ns(result.decided_at_ns());
     result.set_graph_at_ns(result.decided_at_ns());
@@ -34,6 +34,33 @@ class FakeLog final : public Role {
     }
     results_.push_back(message);
     for (Link* follower : followers_) follower->send(message);
+  }
+
+  /// Puts these views in force.
+  void set_views(const std::vector<std::string>& names) {
+    const wire::View model = settings_.views(0);
+    settings_.clear_views();
+    for (const std::string& name : names) (*settings_.add_views() = model).set_name(name);
+    ++settings_serial_;
+    for (Link* follower : followers_) follower->send(head());
+  }
+
+  /// Logs a step with no instruments after the last one.
+  wire::Step& seal(std::int64_t version) {
+    const std::int64_t previous = steps.empty() ? 0 : steps.back().version();
+    wire::Step& step = steps.emplace_back();
+    step.set_version(version);
+    step.set_previous(previous);
+    *step.mutable_settings() = settings_;
+    return step;
+  }
+
+  /// Does what retention would.
+  void delete_before(std::int64_t version) {
+    std::erase_if(steps, [&](const wire::Step& step) { return step.version() < version; });
+    std::erase_if(results_, [&](const wire::Message& stored) {
+      return stored.archive().result().version() < version;
+    });
   }
 
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& /*hello*/) override {
@@ -54,15 +81,21 @@ class FakeLog final : public Role {
   int steps_sent = 0;
   /// Queries are counted and not answered.
   bool mute = false;
+  bool greets = true;
   /// A new follower is greeted with at most this many results.
   std::size_t remembered = 64;
 
  private:
+  wire::Message head() const {
+    wire::Message message;
+    *message.mutable_archive()->mutable_head()->mutable_settings() = settings_;
+    message.mutable_archive()->mutable_head()->set_settings_serial(settings_serial_);
+    return message;
+  }
+
   void follow(Link& caller, const wire::Follow& request) {
-    wire::Message head;
-    *head.mutable_archive()->mutable_head()->mutable_settings() = cluster_.settings;
-    head.mutable_archive()->mutable_head()->set_settings_serial(1);
-    caller.send(head);
+    if (!greets) return;
+    caller.send(head());
     const std::size_t recent =
         std::min<std::size_t>({request.results(), results_.size(), remembered});
     for (const wire::Message& result : std::span{results_}.last(recent)) caller.send(result);
@@ -90,11 +123,19 @@ class FakeLog final : public Role {
         *page.add_results() = result;
       }
     }
+    if (query.only_first() && page.steps_size() > 1) {
+      page.mutable_steps()->DeleteSubrange(1, page.steps_size() - 1);
+    }
+    if (query.only_first() && page.results_size() > 1) {
+      page.mutable_results()->DeleteSubrange(1, page.results_size() - 1);
+    }
+    if (query.kind() == wire::Query::SUMMARY) page.mutable_summary()->add_symbols("IDLE");
     caller.send(message);
   }
 
   Env& env_;
-  const Cluster& cluster_;
+  wire::Settings settings_;
+  std::uint64_t settings_serial_ = 1;
   std::map<std::string, std::int64_t> newest_;
   std::vector<wire::Message> results_;
   std::list<std::unique_ptr<Link>> links_;

@@ -3,6 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <boost/json/serialize.hpp>
+#include <deque>
+
 #include "screen/message.hpp"
 #include "sim/world/world.hpp"
 #include "unit/publisher/fake_log.hpp"
@@ -20,8 +23,7 @@ struct Screen {
     while (!blocked) {
       const auto next = subscription->next();
       if (!next) return;
-      Message message = screen::decode(next->text());
-      message.body = {};
+      Message message = screen::decode(texts.emplace_back(next->text()));
       (message.type == Type::kHeartbeat ? heartbeats : messages).push_back(message);
     }
   }
@@ -39,6 +41,7 @@ struct Screen {
   }
 
   std::shared_ptr<Publisher::Subscription> subscription;
+  std::deque<std::string> texts;
   std::vector<Message> messages;
   std::vector<Message> heartbeats;
   bool blocked = false;
@@ -196,8 +199,93 @@ TEST_F(PublisherTest, ViewsAreSeparate) {
   log->decide(sim::World::kStart + 1s, "other");
   run_to(2500ms);
   EXPECT_EQ(screen.take(), "no result yet; 1; ");
-  EXPECT_EQ(publisher->resolve_view(""), "default");
-  EXPECT_EQ(publisher->resolve_view("nope"), std::nullopt);
+}
+
+TEST_F(PublisherTest, IsReadyOnlyWhileEveryViewInForceGivesResults) {
+  const auto status = [this] {
+    wire::NodeStatus described;
+    publisher->describe(described);
+    return fmt::format("{}: {}", described.ready(), described.detail());
+  };
+  run_to(500ms);
+  EXPECT_EQ(status(), "false: 0 screens; no result yet");
+  run_to(1500ms);
+  EXPECT_EQ(status(), "false: 0 screens; no result yet for other");
+  log->set_views({"default"});
+  run_to(1600ms);
+  EXPECT_EQ(status(), "true: 0 screens");
+}
+
+TEST_F(PublisherTest, AnUnnamedViewIsTheLogsFirstAndNotTheClusterFiles) {
+  run_to(500ms);
+  log->set_views({"other", "default"});
+  boot();
+  attach({}, "");
+  run_to(1500ms);
+  log->decide(sim::World::kStart + 1s, "other");
+  run_to(1600ms);
+  log->set_views({"default", "other"});
+  run_to(2500ms);
+  EXPECT_THAT(screen.take(), testing::EndsWith("no result yet; 1; "));
+  EXPECT_THAT(screen.texts, testing::Each(testing::Not(HasSubstr(R"("view":"default")"))));
+}
+
+TEST_F(PublisherTest, AViewsAbsenceIsAnnouncedAndItsStateIsDropped) {
+  run_to(1500ms);
+  attach();
+  screen.subscription->tell_settings();
+  feeding = false;
+  log->set_views({"other"});
+  run_to(5500ms);
+  EXPECT_EQ(publisher->recent("default"), nullptr);
+  EXPECT_THAT(
+      screen.texts,
+      testing::Contains(testing::ContainsRegex(R"("view":"default".*"views":\[\{"name":"other")")));
+  log->set_views({"other", "default"});
+  wire::Result extras;
+  extras.add_gaps()->set_until(count(sim::World::kStart + 4s));
+  extras.mutable_gaps(0)->set_absent_view("default");
+  log->decide(sim::World::kStart + 5s, "default", 3, extras);
+  run_to(5600ms);
+  EXPECT_THAT(screen.take(), testing::MatchesRegex(
+                                 "1; view not in force; (no result yet; )?view not in force; 5; "));
+}
+
+TEST_F(PublisherTest, AFeedWithoutQuotesIsStaleAndADelayedOneIsLate) {
+  feeding = false;
+  run_to(500ms);
+  attach();
+  wire::Result extras;
+  for (int second = 1; second <= 5; ++second) {
+    extras.set_no_quotes(second == 3 || second == 4);
+    log->decide(sim::World::kStart - 15min + second * 1s, "default", 3, extras);
+    world.run_for(1s);
+    EXPECT_EQ(publisher->latest("default").stale, extras.no_quotes());
+  }
+  EXPECT_EQ(screen.take(),
+            "no result yet; -899 late; -898 late; no quotes; no quotes; -895 late; ");
+}
+
+TEST_F(PublisherTest, OneThatHasJustStartedStreamsTheSameEvents) {
+  feeding = false;
+  const auto events_after_boot = [this] {
+    attach(sim::World::kStart + 290s);
+    world.run_for(500ms);
+    std::string events;
+    for (const Message& message : std::exchange(screen.messages, {})) {
+      if (message.type != Type::kResult) continue;
+      events += boost::json::serialize(screen::head_of(message).at("events"));
+    }
+    return events;
+  };
+  for (int second = 1; second <= 300; ++second) {
+    run_to(second * 1s);
+    log->decide(sim::World::kStart + second * 1s, "default", second < 280 ? 10 : 20);
+  }
+  const std::string events = events_after_boot();
+  EXPECT_THAT(events, testing::StartsWith(R"([][][][{"kind":"grew")"));
+  boot();
+  EXPECT_EQ(events_after_boot(), events);
 }
 
 TEST_F(PublisherTest, AnswersAProbeWithAnUpperBoundOnTheTime) {

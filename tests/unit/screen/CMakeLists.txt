@@ -1,1 +1,2 @@
-comove_test(screen comove::screen)
+comove_test(screen comove::documents)
+target_compile_definitions(screen_test PRIVATE COMOVE_TRACES="${PROJECT_SOURCE_DIR}/tests/traces")

@@ -1,5 +1,6 @@
 #include "screen/merger.hpp"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "base/random.hpp"
@@ -115,7 +116,7 @@ TEST(Merger, WithALongStepSilenceOrARefusalIsNoticedWithinSeconds) {
     merger.receive(0, result(120), at(120, 40ms));
     EXPECT_EQ(
         refusal ? merger.receive(0, stale(), at(123)).at(0).reason : merger.check(at(124))->reason,
-        refusal ? "no quorum" : "no new version");
+        refusal ? "no quorum" : "no publisher");
   }
 }
 

@@ -7,12 +7,15 @@
 #include <cmath>
 
 #include "base/error.hpp"
+#include "documents/documents.hpp"
 #include "screen/encode.hpp"
 #include "screen/text.hpp"
 
 namespace comove::screen {
 namespace {
 
+using documents::result_body;
+using documents::result_json;
 using testing::HasSubstr;
 using testing::Not;
 
@@ -39,9 +42,32 @@ TEST(Encode, AResultHasTheDocumentedForm) {
   EXPECT_EQ(result_head(to_version(1773153301), 40'100us) + result_body(example()),
             R"({"type":"result","version":1773153301,"late":false,"age_ms":41,"view":"default",)"
             R"("step":1,"threshold":0.4,"warming_up":false,"instruments":4000,"edges":1087654,)"
-            R"("digest":"0f2c41d07be8a355","searchers":500,"missing_lines":[],"groups":[{"id":17,)"
+            R"("digest":"0f2c41d07be8a355","searchers":500,"missing_lines":[],"late_quotes":{},)"
+            R"("lines":[],"silent_lines":[],"groups":[{"id":17,)"
             R"("since":1773153120,"members":["APA","COP","CVX"],"mean_correlation":0.63,)"
             R"("return_bp":-41.2,"quiet":[]}]})");
+}
+
+TEST(Encode, AResultNamesLateQuotesLagsAndSilentLines) {
+  wire::Result result = example();
+  wire::LineReport& arca = *result.add_lines();
+  arca.set_name("arca");
+  arca.set_lag_ms(1900);
+  arca.set_late_quotes(12);
+  result.add_lines()->set_name("nyse");
+  result.mutable_lines(1)->set_silent(true);
+  const std::string text = result_json(result);
+  EXPECT_THAT(text, HasSubstr(R"("late_quotes":{"arca":12},"lines":[{"name":"arca","lag_ms":1900},)"
+                              R"({"name":"nyse","lag_ms":0}],"silent_lines":["nyse"])"));
+  EXPECT_THAT(to_text(decode(text)), HasSubstr("SILENT LINES: nyse  LATE QUOTES: arca 12"));
+}
+
+TEST(Decode, ReadsAResultHoweverItIsSpacedAndWhateverPrecedesItsGroups) {
+  const Message message = decode(R"( { "view": "a", "x": {"groups": [1]}, "y": "groups", "z": [],
+    "type": "result", "version": 5, "late": false, "age_ms": 7, "groups": [2] })");
+  EXPECT_EQ(message.to, to_version(5));
+  EXPECT_EQ(message.view, "a");
+  EXPECT_EQ(message.groups, "[2] }");
 }
 
 TEST(Encode, LateBeginsJustAfterTwoSeconds) {

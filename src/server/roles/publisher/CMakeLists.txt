@@ -1,1 +1,1 @@
-comove_library(publisher PUBLIC comove::client comove::screen)
+comove_library(publisher PUBLIC comove::client comove::documents)

@@ -1,37 +1,48 @@
 #include "roles/publisher/channel.hpp"
 
 #include <algorithm>
+#include <iterator>
+#include <utility>
 
+#include "base/error.hpp"
 #include "screen/encode.hpp"
 
 namespace comove::publisher {
+namespace {
 
-void Channel::add(const wire::Result& result, const Moment& moment) {
-  const Version version = to_version(result.version());
-  if (version <= newest()) {
+constexpr std::string_view kSlowReader = "slow reader";
+
+}  // namespace
+
+void Channel::add(const wire::Result& result, const Moment& moment,
+                  const documents::KnownEvents& events) {
+  events::Lineage lineage = events::Lineage::of(result);
+  if (lineage.version <= newest_) {
     return;
   }
-  entries_.push_back({.version = version,
-                      .follows = to_version(result.follows()),
-                      .empty_after = to_version(result.empty_after()),
-                      .empty_until = to_version(result.empty_until()),
-                      .decided_at = to_time(result.decided_at_ns()),
-                      .arrived = moment.now,
-                      .body = std::make_shared<const std::string>(screen::result_body(result))});
+  newest_ = lineage.version;
+  decided_at_ = to_time(result.decided_at_ns());
+  arrived_ = moment.now;
+  if (const auto silent = std::exchange(silent_, {});
+      silent && silent->version == lineage.follows) {
+    lineage.absorb(*silent, step_);
+  }
+  if (result.no_quotes()) {
+    silent_ = std::move(lineage);
+    return;
+  }
   timely_ += is_current(moment) ? 1 : 0;
-  entries_.back().number = timely_;
+  entries_.push_back({std::move(lineage), timely_,
+                      std::make_shared<const std::string>(documents::result_body(result, events))});
   if (entries_.size() > kKeptResults) {
     entries_.pop_front();
   }
 }
 
-bool Channel::is_current(const Moment& moment) const {
-  if (entries_.empty() || !moment.latest) {
-    return false;
-  }
-  const Entry& entry = entries_.back();
+bool Channel::is_flowing(const Moment& moment) const {
   const Duration limit = step_ + screen::kStaleMargin;
-  return moment.now - entry.arrived <= limit && *moment.latest - entry.decided_at <= limit;
+  return newest_ != Version{} && moment.latest && moment.now - arrived_ <= limit &&
+         *moment.latest - decided_at_ <= limit;
 }
 
 Channel::Cursor Channel::join(std::optional<Version> after) const {
@@ -42,30 +53,42 @@ Channel::Cursor Channel::join(std::optional<Version> after) const {
 }
 
 std::optional<Outgoing> Channel::next(Cursor& cursor, UnixNanos latest) const {
-  const Version covered = cursor.covered.value_or(newest() - step_);
+  if (!cursor.covered) {
+    cursor.covered = newest() - step_;
+  }
+  const Version covered = *cursor.covered;
   const auto entry = std::ranges::upper_bound(entries_, covered, {}, &Entry::version);
   if (entry == entries_.end()) {
     return {};
   }
   if (timely_ - std::max(entry->number, cursor.joined) >= kMaxUnread) {
-    return skip(cursor, newest() - step_, "slow reader");
+    cursor.jumps_to = newest();
   }
-  const Version before = entry->version - step_;
-  if (covered < before) {
-    if (covered < entry->follows) {
-      return skip(cursor, std::min(entry->follows, before), "not kept");
+  const bool jumps = entry->version < cursor.jumps_to;
+  if (covered + step_ < entry->version) {
+    const events::Gap gap = entry->gap_from(covered + step_, step_);
+    // Results that we have dropped since are ones that a slow reader left unread.
+    if (!jumps || gap.cause != events::Gap::Cause::kNotKept) {
+      return skip(cursor, gap.to, documents::skip_reason(gap.cause));
     }
-    if (covered < entry->empty_after) {
-      return skip(cursor, std::min(entry->empty_after, before), "pipeline behind");
+    if (gap.to + step_ < entry->version) {
+      return skip(cursor, gap.to, kSlowReader);
     }
-    if (covered < entry->empty_until) {
-      return skip(cursor, std::min(entry->empty_until, before), "no quotes");
-    }
-    return skip(cursor, before, "pipeline behind");
+  }
+  if (jumps) {
+    return jump(cursor, entry);
   }
   cursor.covered = entry->version;
   const Duration age = std::max(Duration::zero(), latest - entry->version);
   return Outgoing{screen::result_head(entry->version, age), entry->body, age > screen::kLateAfter};
+}
+
+Outgoing Channel::jump(Cursor& cursor, std::deque<Entry>::const_iterator entry) const {
+  const auto last = std::adjacent_find(entry, entries_.end(), [&](const Entry& a, const Entry& b) {
+    return b.version >= cursor.jumps_to || b.version != a.version + step_;
+  });
+  invariant(last != entries_.end(), "a screen jumps to a result that is kept");
+  return skip(cursor, last->version, kSlowReader);
 }
 
 Outgoing Channel::skip(Cursor& cursor, Version to, std::string_view reason) const {

@@ -11,6 +11,8 @@
 
 #include "base/time.hpp"
 #include "comove/result.pb.h"
+#include "documents/documents.hpp"
+#include "events/lineage.hpp"
 
 namespace comove::publisher {
 
@@ -33,6 +35,9 @@ struct Moment {
 
 /// The newest results of one view, each encoded once. Screens share it, and each keeps only a
 /// Cursor, so a slow screen costs no memory.
+///
+/// A result that says `no_quotes` is never shown. It makes the channel stale, and becomes part of
+/// the gap before the next result that is shown.
 class Channel {
  public:
   /// The results kept for screens that resume. Older ones are announced as skipped.
@@ -46,19 +51,26 @@ class Channel {
     std::optional<Version> covered;
     /// The count of timely results when it joined. It is not blamed for those.
     std::uint64_t joined = 0;
+    /// It was too slow, and gets no result before this one.
+    Version jumps_to;
   };
 
   explicit Channel(std::chrono::seconds step) : step_(step) {}
 
   /// Ignores a result that is not the newest.
-  void add(const wire::Result& result, const Moment& moment);
+  void add(const wire::Result& result, const Moment& moment,
+           const documents::KnownEvents& events = {});
 
-  /// 0 if there is none.
-  Version newest() const { return entries_.empty() ? Version{} : entries_.back().version; }
+  /// The newest result, and the newest that may be shown. 0 if there is none.
+  Version newest() const { return newest_; }
+  Version newest_shown() const { return entries_.empty() ? Version{} : entries_.back().version; }
 
   /// Whether the newest result both reached us, and was decided, within a step and a margin. The
   /// first test needs no wall clock; the second sees through a pause and a start from the log.
-  bool is_current(const Moment& moment) const;
+  bool is_flowing(const Moment& moment) const;
+
+  /// Whether results are flowing and the feed has quotes.
+  bool is_current(const Moment& moment) const { return is_flowing(moment) && !silent_; }
 
   /// Starts after `after`, rounded down to a version, or else at the newest result.
   Cursor join(std::optional<Version> after) const;
@@ -67,22 +79,23 @@ class Channel {
   std::optional<Outgoing> next(Cursor& cursor, UnixNanos latest) const;
 
  private:
-  struct Entry {
-    Version version;
-    Version follows;
-    Version empty_after;
-    Version empty_until;
-    UnixNanos decided_at;
-    Instant arrived;
+  struct Entry : events::Lineage {
     /// The count of timely results when this one had been added.
     std::uint64_t number = 0;
     std::shared_ptr<const std::string> body;
   };
 
+  /// Skips `entry` and the results that follow it with no gap, as far as the cursor jumps.
+  Outgoing jump(Cursor& cursor, std::deque<Entry>::const_iterator entry) const;
   Outgoing skip(Cursor& cursor, Version to, std::string_view reason) const;
 
   std::chrono::seconds step_;
   std::deque<Entry> entries_;
+  Version newest_;
+  UnixNanos decided_at_;
+  Instant arrived_;
+  /// The newest result's, if it had no quotes.
+  std::optional<events::Lineage> silent_;
   /// Results that were current when they came. A screen could not have read the others in time.
   std::uint64_t timely_ = 0;
 };

@@ -1,10 +1,13 @@
 #include "roles/publisher/publisher.hpp"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/error.hpp"
+#include "events/detector.hpp"
 #include "screen/encode.hpp"
 #include "wire/settings.hpp"
 
@@ -13,81 +16,32 @@ namespace {
 
 using publisher::Channel;
 using publisher::Moment;
-using publisher::Outgoing;
 
 /// How soon screens hear that we have gone stale.
 constexpr Duration kTickPeriod = 100ms;
 /// How far `after` may lead cluster time. Clocks that jump stay well within it.
 constexpr Duration kMaxAfterLead = 1h;
+/// A publisher that starts reads the results that it keeps, and those that their events depend on.
+constexpr std::uint32_t kResultsAtStart = Channel::kKeptResults + events::kEventLookbackSteps;
+constexpr std::size_t kKeptOutlines = Publisher::kOutlineSteps + 2 * events::kEventLookbackSteps;
 
 }  // namespace
 
-Publisher::Subscription::Subscription(Publisher& publisher, const Topic& topic,
-                                      std::optional<Version> after, std::function<void()> wake)
-    : publisher_(publisher),
-      topic_(topic),
-      cursor_(topic.channel.join(after)),
-      wake_(std::move(wake)),
-      last_sent_(publisher.env_.now()) {}
-
-std::optional<Outgoing> Publisher::Subscription::next() {
-  const Moment moment = publisher_.moment();
-  std::optional<Outgoing> message = news(moment);
-  if (!message && probed_ && moment.latest) {
-    probed_ = false;
-    message = Outgoing{screen::probe_answer_json(*moment.latest)};
-  }
-  if (!message && moment.now - last_sent_ >= screen::kHeartbeatPeriod) {
-    message = Outgoing{std::string{screen::kHeartbeatJson}};
-  }
-  if (message) {
-    last_sent_ = moment.now;
-  }
-  return message;
-}
-
-std::optional<Outgoing> Publisher::Subscription::news(const Moment& moment) {
-  if (!topic_.channel.is_current(moment)) {
-    const std::string_view reason = publisher_.stale_reason(topic_);
-    if (std::exchange(told_stale_, reason) == reason) {
-      return {};
-    }
-    return Outgoing{screen::stale_json(topic_.channel.newest(), reason)};
-  }
-  told_stale_.reset();
-  std::optional<Outgoing> message = topic_.channel.next(cursor_, *moment.latest);
-  if (message && message->late) {
-    publisher_.env_.metrics().add("late_results", 1);
-  } else if (message && message->skip) {
-    publisher_.env_.metrics().add("skip_notices", 1);
-  }
-  return message;
-}
-
 Publisher::Publisher(Env& env, const Cluster& cluster, const NodeSpec& spec)
     : env_(env),
-      settings_(cluster.settings),
+      cluster_id_(cluster.id),
       clock_(env, cluster.addresses(RoleKind::kGateway),
              cluster.hello(spec.name, wire::Hello::CLOCK)),
       follower_(env, cluster, spec.name,
                 {.on_result = [this](const wire::Result& result) { publish(result); },
-                 .on_settings = [this](const wire::Settings& settings) { settings_ = settings; }},
-                Channel::kKeptResults),
-      timer_(env.every(kTickPeriod, [this] { tick(); })) {
-  topic(settings_.views(0).name());
-}
+                 .on_settings = [this](const wire::Settings& settings) { apply(settings); },
+                 .on_rewind = [this] { rewind(); }},
+                kResultsAtStart),
+      timer_(env.every(kTickPeriod, [this] { tick(); })) {}
 
-std::optional<std::string> Publisher::resolve_view(std::string_view name) const {
-  const wire::View* view = name.empty() ? &settings_.views(0) : wire::find_view(settings_, name);
-  return view != nullptr ? std::optional{view->name()} : std::nullopt;
-}
-
-Publisher::Topic& Publisher::topic(const std::string& view) {
-  auto found = topics_.find(view);
-  if (found == topics_.end()) {
-    found = topics_.emplace(view, Topic{Channel{wire::step_of(settings_)}}).first;
-  }
-  return found->second;
+std::shared_ptr<Publisher::Topic> Publisher::find(const std::string& view) const {
+  const auto found = topics_.find(view);
+  return found != topics_.end() ? found->second : nullptr;
 }
 
 std::shared_ptr<Publisher::Subscription> Publisher::subscribe(const std::string& view,
@@ -98,68 +52,135 @@ std::shared_ptr<Publisher::Subscription> Publisher::subscribe(const std::string&
       *after > std::chrono::ceil<std::chrono::seconds>(*latest + kMaxAfterLead)) {
     throw Error("after={} is in the future; a version is a Unix time in seconds", count(*after));
   }
-  Topic& chosen = topic(view);
-  auto subscription = std::make_shared<Subscription>(*this, chosen, after, std::move(wake));
-  chosen.screens.push_back(subscription);
+  auto subscription = std::make_shared<Subscription>(*this, view, after, std::move(wake));
+  screens_.push_back(subscription);
   return subscription;
 }
 
-Publisher::Latest Publisher::latest(const std::string& view) {
-  const Topic& chosen = topic(view);
+Publisher::Latest Publisher::latest(const std::string& view) const {
+  const std::shared_ptr<const Topic> topic = find(view);
   const Moment now = moment();
-  if (!chosen.channel.is_current(now)) {
-    return {.stale = true,
-            .json = screen::stale_json(chosen.channel.newest(), stale_reason(chosen))};
+  if (!topic || !topic->channel.is_current(now)) {
+    const Version last = topic ? topic->channel.newest_shown() : Version{};
+    return {.stale = true, .json = screen::stale_json(last, stale_reason(topic.get()))};
   }
-  Channel::Cursor cursor = chosen.channel.join({});
-  return {.json = chosen.channel.next(cursor, *now.latest)->text()};
+  Channel::Cursor cursor = topic->channel.join({});
+  return {.json = topic->channel.next(cursor, *now.latest)->text()};
 }
 
-std::string_view Publisher::stale_reason(const Topic& topic) const {
-  if (!follower_.is_connected() || !clock_.latest()) {
+Version Publisher::newest(const std::string& view) const {
+  const auto topic = find(view);
+  return topic ? topic->channel.newest() : Version{};
+}
+
+bool Publisher::is_current(const std::string& view) const {
+  const auto topic = find(view);
+  return topic && topic->channel.is_current(moment());
+}
+
+bool Publisher::is_live(const std::string& view) const {
+  const std::optional<UnixNanos> latest = clock_.latest();
+  return latest && is_current(view) &&
+         *latest - newest(view) <= wire::step_of(*settings_) + screen::kLateAfter;
+}
+
+events::Recent* Publisher::recent(const std::string& view) {
+  const auto topic = find(view);
+  return topic ? &topic->recent : nullptr;
+}
+
+std::string_view Publisher::stale_reason(const Topic* topic) const {
+  if (!has_quorum()) {
     return "no quorum";
   }
-  return topic.channel.newest() == Version{} ? "no result yet" : "no new version";
+  if (topic == nullptr && settings_) {
+    return "view not in force";
+  }
+  if (topic == nullptr || topic->channel.newest() == Version{}) {
+    return "no result yet";
+  }
+  return topic->channel.is_flowing(moment()) ? "no quotes" : "no new version";
+}
+
+std::string Publisher::trouble() const {
+  if (!settings_) {
+    return std::string{stale_reason(nullptr)};
+  }
+  std::map<std::string_view, std::vector<std::string_view>> views_by_reason;
+  for (const auto& [view, topic] : topics_) {
+    if (!topic->channel.is_current(moment())) {
+      views_by_reason[stale_reason(topic.get())].push_back(view);
+    }
+  }
+  std::vector<std::string> parts;
+  for (const auto& [reason, views] : views_by_reason) {
+    parts.push_back(views.size() == topics_.size()
+                        ? std::string{reason}
+                        : fmt::format("{} for {}", reason, fmt::join(views, ", ")));
+  }
+  return fmt::format("{}", fmt::join(parts, "; "));
+}
+
+void Publisher::apply(const wire::Settings& settings) {
+  const bool is_first = settings_changes_++ == 0;
+  settings_ = settings;
+  std::erase_if(topics_, [&](const auto& entry) {
+    return wire::find_view(settings, entry.first) == nullptr;
+  });
+  for (const wire::View& view : settings.views()) {
+    if (!topics_.contains(view.name())) {
+      topics_[view.name()] = std::make_shared<Topic>(
+          Topic{Channel{wire::step_of(settings)}, events::Recent{kKeptOutlines}});
+    }
+  }
+  for (const auto& each : screens_) {
+    if (const auto screen = each.lock()) {
+      screen->unfounded_ = !screen->attach() && is_first;
+    }
+  }
+  wake();
+}
+
+/// Screens keep their places, so none is shown a version twice, whatever the log now makes of it.
+void Publisher::rewind() {
+  ++rewinds_;
+  settings_.reset();
+  topics_.clear();
+  wake();
 }
 
 void Publisher::publish(const wire::Result& result) {
-  Topic& chosen = topic(result.view());
-  chosen.channel.add(result, moment());
-  wake(chosen);
-  if (const Moment now = moment(); chosen.channel.is_current(now)) {
+  const std::shared_ptr<Topic> topic = find(result.view());
+  if (!topic || to_version(result.version()) <= topic->channel.newest()) {
+    return;
+  }
+  topic->channel.add(result, moment(), topic->recent.add(result, *settings_).events);
+  wake(result.view());
+  if (const Moment now = moment(); topic->channel.is_current(now)) {
     env_.metrics().time("publish", *now.latest - to_time(result.decided_at_ns()));
     env_.metrics().time("close_to_screens", *now.latest - to_version(result.version()));
   }
-  if (observer_) {
-    observer_(result);
-  }
 }
 
-void Publisher::wake(Topic& topic) {
+void Publisher::wake(std::string_view view) {
   // By index, because a screen that is woken may subscribe anew.
-  for (std::size_t index = 0; index < topic.screens.size(); ++index) {
-    if (const auto screen = topic.screens[index].lock()) {
+  for (std::size_t index = 0; index < screens_.size(); ++index) {
+    const auto screen = screens_[index].lock();
+    if (screen && (view.empty() || screen->view_ == view)) {
       screen->wake_();
     }
   }
 }
 
 void Publisher::tick() {
-  std::size_t screens = 0;
-  for (auto& [view, each] : topics_) {
-    std::erase_if(each.screens, [](const auto& screen) { return screen.expired(); });
-    screens += each.screens.size();
-    wake(each);
+  std::erase_if(screens_, [](const auto& screen) { return screen.expired(); });
+  wake();
+  const std::string now = trouble();
+  if (std::exchange(logged_trouble_, now) != now) {
+    now.empty() ? spdlog::info("serving results") : spdlog::warn("stale: {}", now);
   }
-  const Topic& first = topic(settings_.views(0).name());
-  const bool current = first.channel.is_current(moment());
-  if (std::exchange(was_current_, current) != current) {
-    current ? spdlog::info("serving results from version {}", count(first.channel.newest()))
-            : spdlog::warn("stale after version {}: {}", count(first.channel.newest()),
-                           stale_reason(first));
-  }
-  env_.metrics().set("screens", static_cast<double>(screens));
-  env_.metrics().set("stale", current ? 0 : 1);
+  env_.metrics().set("screens", static_cast<double>(screens_.size()));
+  env_.metrics().set("stale", now.empty() ? 0 : 1);
 }
 
 void Publisher::accept(std::unique_ptr<Link>&& /*link*/, const wire::Hello& /*hello*/) {
@@ -167,19 +188,11 @@ void Publisher::accept(std::unique_ptr<Link>&& /*link*/, const wire::Hello& /*he
 }
 
 void Publisher::describe(wire::NodeStatus& status) const {
-  const auto first = topics_.find(settings_.views(0).name());
-  const bool known = first != topics_.end();
-  const bool current = known && first->second.channel.is_current(moment());
-  status.set_ready(current);
-  status.set_state(current ? "ready" : "stale");
-  status.set_version(known ? count(first->second.channel.newest()) : 0);
-  std::size_t screens = 0;
-  for (const auto& [view, each] : topics_) {
-    screens += each.screens.size();
-  }
-  status.set_detail(known && !current
-                        ? fmt::format("{} screens; {}", screens, stale_reason(first->second))
-                        : fmt::format("{} screens", screens));
+  const std::string now = trouble();
+  status.set_ready(now.empty());
+  status.set_state(now.empty() ? "ready" : "stale");
+  status.set_version(settings_ ? count(newest(settings_->views(0).name())) : 0);
+  status.set_detail(fmt::format("{} screens{}{}", screens_.size(), now.empty() ? "" : "; ", now));
 }
 
 }  // namespace comove

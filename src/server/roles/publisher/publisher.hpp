@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <map>
 #include <memory>
@@ -10,6 +11,7 @@
 
 #include "client/log_follower.hpp"
 #include "cluster/cluster.hpp"
+#include "events/recent.hpp"
 #include "roles/publisher/channel.hpp"
 #include "runtime/cluster_clock.hpp"
 #include "runtime/env.hpp"
@@ -22,14 +24,20 @@ namespace comove {
 /// Screens pull. Nothing is queued for one: its next message is made when it can be written, so the
 /// age in it is the age at that moment, and a publisher that has gone stale meanwhile says so
 /// instead.
+///
+/// The settings come from the log alone, never from the cluster file, which may be older. They
+/// create and destroy each view's state. A screen's subscription outlasts that state.
 class Publisher final : public Role {
   struct Topic;
 
  public:
+  /// How many steps of each view's outlines are kept for history.
+  static constexpr int kOutlineSteps = 3600;
+
   /// One screen's stream. Drop it to leave. It may outlive the publisher, but not be used then.
   class Subscription {
    public:
-    Subscription(Publisher& publisher, const Topic& topic, std::optional<Version> after,
+    Subscription(Publisher& publisher, std::string view, std::optional<Version> after,
                  std::function<void()> wake);
 
     /// The message to write now, if any. Call it at the start, when woken, and after each write,
@@ -39,19 +47,37 @@ class Publisher final : public Role {
     /// The screen has asked for the time. A later next() answers.
     void probe() { probed_ = true; }
 
+    /// Adds `settings` and `rewound` messages to the stream. Call it before the first next().
+    void tell_settings() { tells_settings_ = true; }
+
+    /// Whether it began before the settings were known, and they turned out to lack its view. The
+    /// screen should be made to ask again, so that it can be refused if there never was such a
+    /// view.
+    bool is_unfounded() const { return unfounded_; }
+
    private:
     friend class Publisher;
 
+    /// Follows the view's state as it is created and destroyed. Null while there is none.
+    std::shared_ptr<const Topic> attach();
+    std::optional<publisher::Outgoing> notice();
     std::optional<publisher::Outgoing> news(const publisher::Moment& moment);
 
     Publisher& publisher_;
-    const Topic& topic_;
+    /// If it was not named, it is empty until the settings are known. Then it never changes.
+    std::string view_;
+    std::weak_ptr<const Topic> topic_;
     publisher::Channel::Cursor cursor_;
     std::function<void()> wake_;
     Instant last_sent_;
     /// The reason that the screen was given, for as long as we are stale.
     std::optional<std::string_view> told_stale_;
+    /// The publisher's counts of these, as far as the screen has been told.
+    std::uint64_t settings_told_ = 0;
+    std::uint64_t rewinds_told_ = 0;
+    bool tells_settings_ = false;
     bool probed_ = false;
+    bool unfounded_ = false;
   };
 
   struct Latest {
@@ -62,51 +88,66 @@ class Publisher final : public Role {
 
   Publisher(Env& env, const Cluster& cluster, const NodeSpec& spec);
 
-  /// The settings in force, or the cluster file's until the log has been heard.
-  const wire::Settings& settings() const { return settings_; }
+  /// The settings in force. Empty until the log has been heard.
+  const std::optional<wire::Settings>& settings() const { return settings_; }
 
-  /// The name of view `name`, or of the first view if that is empty. Empty if there is no such
-  /// view. The calls below take only what this returns.
-  std::optional<std::string> resolve_view(std::string_view name) const;
+  /// Whether it is linked to the log and has heard the time from a majority.
+  bool has_quorum() const { return follower_.is_connected() && clock_.latest(); }
 
-  /// `wake` is called whenever next() may have something new, and may drop the subscription.
+  /// How often the log has lost what it had delivered. Whatever was read before then may be wrong.
+  std::uint64_t rewinds() const { return rewinds_; }
+
+  /// An empty `view` means the first, now or when the settings become known. A view that is not in
+  /// force gives a stale stream until it is. `wake` is called whenever next() may have something
+  /// new, and may drop the subscription.
   /// Throws Error if `after` lies in the future, where the screen would wait in vain.
   std::shared_ptr<Subscription> subscribe(const std::string& view, std::optional<Version> after,
                                           std::function<void()> wake);
 
-  Latest latest(const std::string& view);
+  Latest latest(const std::string& view) const;
 
-  /// The newest version of the view that has been heard of, or 0, and whether it is current.
-  Version newest(const std::string& view) { return topic(view).channel.newest(); }
-  bool is_current(const std::string& view) { return topic(view).channel.is_current(moment()); }
+  /// The newest version of the view that has been heard of, or 0; whether it is current; and
+  /// whether it is also recent enough not to be late for that reason alone.
+  Version newest(const std::string& view) const;
+  bool is_current(const std::string& view) const;
+  bool is_live(const std::string& view) const;
 
-  /// `observer` sees each result after the screens have had their turn. It replaces the last one.
-  void observe(std::function<void(const wire::Result&)> observer) {
-    observer_ = std::move(observer);
-  }
+  /// The outlines of the view's newest results. Null unless the view is in force.
+  events::Recent* recent(const std::string& view);
 
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override;
+
+  /// It is ready only while every view in force is current. So a new cluster's publishers are not
+  /// ready until quotes come.
   void describe(wire::NodeStatus& status) const override;
 
  private:
   struct Topic {
     publisher::Channel channel;
-    std::vector<std::weak_ptr<Subscription>> screens;
+    events::Recent recent;
   };
 
-  Topic& topic(const std::string& view);
+  std::shared_ptr<Topic> find(const std::string& view) const;
   publisher::Moment moment() const { return {env_.now(), clock_.latest()}; }
-  std::string_view stale_reason(const Topic& topic) const;
+  std::string_view stale_reason(const Topic* topic) const;
+  /// Which views are stale and why. Empty if none is.
+  std::string trouble() const;
+  void apply(const wire::Settings& settings);
+  void rewind();
   void publish(const wire::Result& result);
   void tick();
-  static void wake(Topic& topic);
+  /// Wakes the screens of `view`, or all if it is empty.
+  void wake(std::string_view view = {});
 
   Env& env_;
-  wire::Settings settings_;
-  /// One for each view that the log has had.
-  std::map<std::string, Topic> topics_;
-  std::function<void(const wire::Result&)> observer_;
-  bool was_current_ = false;
+  std::string cluster_id_;
+  std::optional<wire::Settings> settings_;
+  std::uint64_t settings_changes_ = 0;
+  std::uint64_t rewinds_ = 0;
+  /// One for each view in force.
+  std::map<std::string, std::shared_ptr<Topic>> topics_;
+  std::vector<std::weak_ptr<Subscription>> screens_;
+  std::string logged_trouble_;
   ClusterClock clock_;
   LogFollower follower_;
   Handle timer_;

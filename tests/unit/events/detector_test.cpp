@@ -1,4 +1,4 @@
-#include "history/events.hpp"
+#include "events/detector.hpp"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -8,7 +8,7 @@
 #include "base/random.hpp"
 #include "wire/settings.hpp"
 
-namespace comove::history {
+namespace comove::events {
 namespace {
 
 struct Listed {
@@ -35,10 +35,10 @@ std::string events_of(const std::function<std::vector<Listed>(int version)>& scr
         group.add_members(fmt::format("{}{}", listed.family, listed.first + member));
       }
     }
-    outlines.push_back(outline_of(result));
+    outlines.push_back(outline_of(result, settings));
   }
   std::string out;
-  for (const Event& event : find_events(outlines, to_version(from), settings)) {
+  for (const Event& event : find_events(outlines, to_version(from), 1s)) {
     out += fmt::format("{}: #{} {}>{}; ", count(event.version), event.group.id, event.size_before,
                        event.size);
   }
@@ -123,4 +123,4 @@ TEST(Events, NoneComeOfAWindowFillingUp) {
 }
 
 }  // namespace
-}  // namespace comove::history
+}  // namespace comove::events

@@ -1,12 +1,12 @@
-#include "history/recent.hpp"
+#include "events/recent.hpp"
 
 #include <algorithm>
 #include <ranges>
 
-#include "history/events.hpp"
+#include "events/detector.hpp"
 #include "wire/settings.hpp"
 
-namespace comove::history {
+namespace comove::events {
 namespace {
 
 OutlinePtr changed(const OutlinePtr& outline, const auto& change) {
@@ -24,36 +24,32 @@ void drop_members(Outline& outline) {
 
 }  // namespace
 
-void Recent::use(const wire::Settings& settings) {
-  if (settings.groups() != settings_.groups() || settings.min_size() != settings_.min_size()) {
-    clear();
-  }
-  settings_ = settings;
-}
-
-void Recent::add(const wire::Result& result) {
+const Outline& Recent::add(const wire::Result& result, const wire::Settings& settings) {
   if (!outlines_.empty() && count(outlines_.back()->version) != result.follows()) {
-    clear();
+    outlines_.clear();
   }
-  outlines_.push_back(outline_of(result));
+  outlines_.push_back(outline_of(result, settings));
   if (outlines_.size() > capacity_) {
     outlines_.pop_front();
   }
 
   const Version version = outlines_.back()->version;
-  const Version start = version - kEventLookbackSteps * wire::step_of(settings_);
-  if (outlines_.front()->follows >= std::max(start, Version{1s})) {
-    return;
+  const std::chrono::seconds step = wire::step_of(settings);
+  const Version start = version - kEventLookbackSteps * step;
+  const Outline& oldest = *outlines_.front();
+  if (oldest.follows >= std::max(start, Version{1s}) && oldest.absences.empty()) {
+    return *outlines_.back();
   }
   const auto past = std::ranges::lower_bound(outlines_, start, {}, &Outline::version);
   outlines_.back() = changed(outlines_.back(), [&](Outline& outline) {
-    outline.events = find_events(std::vector(past, outlines_.end()), version, settings_);
+    outline.events = find_events(std::vector(past, outlines_.end()), version, step);
   });
   // One that has its events is followed only by others that have.
   for (auto old = std::reverse_iterator(past);
        old != outlines_.rend() && (*old)->events && (*old)->has_members; ++old) {
     *old = changed(*old, drop_members);
   }
+  return *outlines_.back();
 }
 
 void Recent::extend_back(std::span<const OutlinePtr> older) {
@@ -65,4 +61,4 @@ void Recent::extend_back(std::span<const OutlinePtr> older) {
   }
 }
 
-}  // namespace comove::history
+}  // namespace comove::events

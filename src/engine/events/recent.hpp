@@ -5,9 +5,9 @@
 #include <span>
 
 #include "comove/settings.pb.h"
-#include "history/outline.hpp"
+#include "events/outline.hpp"
 
-namespace comove::history {
+namespace comove::events {
 
 /// The outlines of one view's newest results, with none left out between the first and the last.
 ///
@@ -18,23 +18,18 @@ class Recent {
   /// Beyond `capacity` the oldest is dropped.
   explicit Recent(std::size_t capacity) : capacity_(capacity) {}
 
-  /// Forgets everything if these settings give other events than the last ones did.
-  void use(const wire::Settings& settings);
-
-  /// Forgets the others unless it follows the last of them. Needs an earlier use().
-  void add(const wire::Result& result);
+  /// Forgets the others unless it follows the last of them. The outline that it returns has its
+  /// events if every result that they depend on has been added.
+  const Outline& add(const wire::Result& result, const wire::Settings& settings);
 
   /// Puts as many of `older` in front as fit, if they lead up to the first.
   void extend_back(std::span<const OutlinePtr> older);
-
-  void clear() { outlines_.clear(); }
 
   const std::deque<OutlinePtr>& outlines() const { return outlines_; }
 
  private:
   std::size_t capacity_;
-  wire::Settings settings_;
   std::deque<OutlinePtr> outlines_;
 };
 
-}  // namespace comove::history
+}  // namespace comove::events

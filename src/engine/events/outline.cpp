@@ -1,14 +1,14 @@
-#include "history/outline.hpp"
+#include "events/outline.hpp"
 
 #include <xxhash.h>
 
 #include <algorithm>
 #include <array>
+#include <span>
 #include <tuple>
+#include <utility>
 
-#include "screen/encode.hpp"
-
-namespace comove::history {
+namespace comove::events {
 namespace {
 
 GroupOutline group_outline(const wire::Group& group) {
@@ -27,13 +27,20 @@ GroupOutline group_outline(const wire::Group& group) {
           .mean_correlation = group.mean_correlation(),
           .return_bp = group.return_bp(),
           .members = std::make_shared<const GroupOutline::Members>(
-              GroupOutline::Members{std::move(sketch), std::move(sample)})};
+              GroupOutline::Members{std::move(sketch), std::move(sample)}),
+          .rests_on = to_version(group.rests_on())};
 }
 
 }  // namespace
 
-OutlinePtr outline_of(const wire::Result& result) {
-  Outline outline{to_version(result.version()), to_version(result.follows()), result.warming_up()};
+OutlinePtr outline_of(const wire::Result& result, const wire::Settings& settings) {
+  const bool states_settings = result.max_groups() != 0;
+  const std::uint32_t max_groups = states_settings ? result.max_groups() : settings.groups();
+  Outline outline{Lineage::of(result), result.warming_up(), result.no_quotes(),
+                  states_settings ? result.min_size() : settings.min_size()};
+  if (std::cmp_greater_equal(result.groups_size(), std::max(2U, max_groups))) {
+    outline.entry_size = result.groups().rbegin()->members_size();
+  }
   std::ranges::transform(result.groups(), std::back_inserter(outline.groups), group_outline);
   return std::make_shared<const Outline>(std::move(outline));
 }
@@ -57,16 +64,4 @@ bool is_same_group(const GroupOutline& a, const GroupOutline& b) {
   return 2 * shared > std::ssize(sample);
 }
 
-std::string sizes_json(std::span<const OutlinePtr> outlines) {
-  const auto group_json = [](const GroupOutline& group) {
-    return fmt::format(R"({{"id":{},"size":{},"mean_correlation":{},"return_bp":{}}})", group.id,
-                       group.size, screen::rounded(group.mean_correlation, 4),
-                       screen::rounded(group.return_bp, 2));
-  };
-  return screen::json_array(outlines, [&](const OutlinePtr& outline) {
-    return fmt::format(R"({{"version":{},"groups":{}}})", count(outline->version),
-                       screen::json_array(outline->groups, group_json));
-  });
-}
-
-}  // namespace comove::history
+}  // namespace comove::events

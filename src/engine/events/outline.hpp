@@ -4,14 +4,15 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
 #include "base/time.hpp"
 #include "comove/result.pb.h"
+#include "comove/settings.pb.h"
+#include "events/lineage.hpp"
 
-namespace comove::history {
+namespace comove::events {
 
 /// A group in a few hundred bytes, however many members it has.
 struct GroupOutline {
@@ -32,6 +33,8 @@ struct GroupOutline {
   double return_bp = 0;
   /// Null unless its outline has members.
   std::shared_ptr<const Members> members;
+  /// As in wire::Group.
+  Version rests_on;
 };
 
 struct Event {
@@ -48,10 +51,13 @@ struct Event {
 };
 
 /// What charts and events need of a result.
-struct Outline {
-  Version version;
-  Version follows;
+struct Outline : Lineage {
+  /// Whether its window is filling or its feed is silent. Groups then come and go for reasons that
+  /// say nothing about the market.
   bool warming_up = false;
+  bool no_quotes = false;
+  /// The size that a group needed to be listed: the last one's on a full list, or else min_size.
+  std::uint32_t entry_size = 0;
   bool has_members = true;
   std::vector<GroupOutline> groups;
   /// The events of this version, once they have been found.
@@ -59,13 +65,11 @@ struct Outline {
 };
 using OutlinePtr = std::shared_ptr<const Outline>;
 
-OutlinePtr outline_of(const wire::Result& result);
+/// `settings` stand in for those that a result of release 0.2.0 or earlier does not state.
+OutlinePtr outline_of(const wire::Result& result, const wire::Settings& settings);
 
 /// Whether the two have the same id, or most of the smaller one is in the larger. A group may
 /// drop off the list and return under a new id, or merge with another, and has not broken up.
 bool is_same_group(const GroupOutline& a, const GroupOutline& b);
 
-/// A JSON array with each result's version, and its groups' ids, sizes and figures.
-std::string sizes_json(std::span<const OutlinePtr> outlines);
-
-}  // namespace comove::history
+}  // namespace comove::events

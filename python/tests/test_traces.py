@@ -1,0 +1,50 @@
+"""The traces that every subscriber passes. See tests/traces/README.md."""
+
+import json
+from dataclasses import asdict
+from pathlib import Path
+
+import pytest
+
+from comove.messages import parse_message
+from comove.tracker import Tracker
+
+TRACES = sorted((Path(__file__).parents[2] / "tests" / "traces").glob("*.json"))
+UNREAD = dict(threshold=0.5, warming_up=False, instruments=0, edges=0, digest="", searchers=1,
+              missing_lines=[])
+WIRE_NAMES = {"first": "from", "last": "to"}
+
+
+def as_document(message):
+    fields = asdict(message, dict_factory=lambda pairs: {
+        WIRE_NAMES.get(name, name): value for name, value in pairs if value is not None})
+    return fields | {"type": type(message).__name__.lower()}
+
+
+def take(tracker, step):
+    now = step["at"] / 1000
+    match step["do"]:
+        case "dial":
+            tracker.dialing(step["link"], now)
+        case "close":
+            tracker.closed(step["link"])
+        case "probe":
+            tracker.probing(step["link"], now)
+        case "receive":
+            message = parse_message(UNREAD | step["message"])
+            return tracker.receive(step["link"], message, now) + tracker.check(now)
+        case "check":
+            return tracker.check(now)
+    return []
+
+
+@pytest.mark.parametrize("path", TRACES, ids=lambda path: path.stem)
+def test_trace(path):
+    trace = json.loads(path.read_text())
+    tracker = Tracker(trace["step"], 0, trace.get("after"), trace["view"])
+    for step in trace["steps"]:
+        shown = [as_document(message) for message in take(tracker, step)]
+        expected = step.get("show", [])
+        assert len(shown) == len(expected), (step, shown)
+        for got, wanted in zip(shown, expected):
+            assert {name: got[name] for name in wanted} == wanted, step

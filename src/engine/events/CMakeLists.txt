@@ -1,0 +1,1 @@
+comove_library(events PUBLIC comove::wire PRIVATE PkgConfig::xxhash)

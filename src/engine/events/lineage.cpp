@@ -1,0 +1,54 @@
+#include "events/lineage.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.hpp"
+
+namespace comove::events {
+
+Lineage Lineage::of(const wire::Result& result) {
+  Lineage lineage{to_version(result.version()), to_version(result.follows())};
+  for (const wire::Gap& gap : result.gaps()) {
+    (gap.absent_view().empty() ? lineage.silences : lineage.absences)
+        .push_back({to_version(gap.after()), to_version(gap.until())});
+  }
+  if (lineage.silences.empty() && result.empty_until() != 0) {
+    lineage.silences.push_back(
+        {to_version(result.empty_after()), to_version(result.empty_until())});
+  }
+  return lineage;
+}
+
+Gap Lineage::gap_from(Version from, std::chrono::seconds step) const {
+  invariant(from < version, "a gap lies before the result that explains it");
+  if (from <= follows) return {from, follows, Gap::Cause::kNotKept};
+  Version to = std::max(from, version - step);
+  // An absence is looked for first, because it holds whether or not there were quotes.
+  for (const auto& [runs, cause] :
+       {std::pair{&absences, Gap::Cause::kViewAbsent}, {&silences, Gap::Cause::kNoQuotes}}) {
+    for (const Run& run : *runs) {
+      if (run.after < from && from <= run.until) return {from, std::min(to, run.until), cause};
+      if (from <= run.after) to = std::min(to, run.after);
+    }
+  }
+  return {from, to, Gap::Cause::kJumpedOver};
+}
+
+void Lineage::absorb(const Lineage& silent, std::chrono::seconds step) {
+  invariant(follows == silent.version, "only the result just before can be absorbed");
+  follows = silent.follows;
+  absences.insert(absences.begin(), silent.absences.begin(), silent.absences.end());
+  const std::vector<Run> later = std::exchange(silences, silent.silences);
+  const auto append = [this](const Run& run) {
+    if (!silences.empty() && silences.back().until >= run.after) {
+      silences.back().until = std::max(silences.back().until, run.until);
+    } else {
+      silences.push_back(run);
+    }
+  };
+  append({silent.version - step, silent.version});
+  std::ranges::for_each(later, append);
+}
+
+}  // namespace comove::events

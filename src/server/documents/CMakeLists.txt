@@ -1,0 +1,1 @@
+comove_library(documents PUBLIC comove::events comove::screen)

@@ -1,0 +1,172 @@
+#include "documents/documents.hpp"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "screen/encode.hpp"
+#include "screen/json.hpp"
+#include "wire/view.hpp"
+
+namespace comove::documents {
+namespace {
+
+namespace json = boost::json;
+using events::Event;
+using events::Gap;
+using screen::array_of;
+using screen::rounded;
+
+json::object group(const wire::Group& group) {
+  json::object fields{{"id", group.id()}, {"since", group.since()}};
+  fields["members"] = array_of(group.members());
+  fields["mean_correlation"] = rounded(group.mean_correlation(), 4);
+  fields["return_bp"] = rounded(group.return_bp(), 2);
+  fields["quiet"] = array_of(group.quiet());
+  if (group.rests_on() != 0) fields["rests_on"] = group.rests_on();
+  return fields;
+}
+
+void add_lines(const wire::Result& result, json::object& fields) {
+  json::object late_quotes;
+  json::array lines;
+  json::array silent;
+  for (const wire::LineReport& line : result.lines()) {
+    lines.emplace_back(json::object{{"name", line.name()}, {"lag_ms", line.lag_ms()}});
+    if (line.late_quotes() != 0) late_quotes[line.name()] = line.late_quotes();
+    if (line.silent()) silent.emplace_back(line.name());
+  }
+  fields["missing_lines"] = array_of(result.missing_lines());
+  fields["late_quotes"] = std::move(late_quotes);
+  fields["lines"] = std::move(lines);
+  fields["silent_lines"] = std::move(silent);
+  if (result.no_quotes()) fields["no_quotes"] = true;
+}
+
+json::object stages(const wire::Result& result) {
+  const auto since_close = [&](std::int64_t nanos) {
+    return rounded(static_cast<double>(nanos) / 1e6 - static_cast<double>(result.version()) * 1e3,
+                   2);
+  };
+  return {{"sealed", since_close(result.sealed_at_ns())},
+          {"graph", since_close(result.graph_at_ns())},
+          {"chosen", since_close(result.chosen_at_ns())},
+          {"decided", since_close(result.decided_at_ns())}};
+}
+
+/// `fields`, followed by all that every screen is told of the result alike.
+json::object with_result(json::object fields, const wire::Result& result,
+                         const KnownEvents& events) {
+  fields["view"] = result.view();
+  fields["step"] = result.step_s();
+  fields["threshold"] = rounded(result.threshold_e4() / 1e4, 4);
+  fields["warming_up"] = result.warming_up();
+  fields["instruments"] = result.instruments();
+  fields["edges"] = result.edges();
+  fields["digest"] = fmt::format("{:016x}", result.digest());
+  fields["searchers"] = result.searchers();
+  add_lines(result, fields);
+  if (result.window() != 0) {
+    fields["window"] = result.window();
+    fields["too_few_moves"] = result.too_few_moves();
+  }
+  if (!result.notice().empty()) fields["notice"] = result.notice();
+  if (result.decided_at_ns() != 0) fields["stages_ms"] = stages(result);
+  if (events) fields["events"] = array_of(*events, event);
+  fields["groups"] = array_of(result.groups(), group);
+  return fields;
+}
+
+std::string_view to_string(Event::Kind kind) {
+  switch (kind) {
+    case Event::Kind::kFormed:
+      return "formed";
+    case Event::Kind::kGrew:
+      return "grew";
+    case Event::Kind::kBrokeUp:
+      break;
+  }
+  return "broke_up";
+}
+
+}  // namespace
+
+std::string result_body(const wire::Result& result, const KnownEvents& events) {
+  // The head opens the object.
+  return screen::compact(with_result({}, result, events)).erase(0, 1);
+}
+
+std::string result_json(const wire::Result& result, const KnownEvents& events) {
+  return screen::result_head(to_version(result.version()), 0s) + result_body(result, events);
+}
+
+json::object past_result(const wire::Result& result) {
+  return with_result({{"type", "result"}, {"version", result.version()}, {"history", true}}, result,
+                     {});
+}
+
+json::object event(const Event& event) {
+  json::object fields{{"kind", to_string(event.kind)},
+                      {"version", count(event.version)},
+                      {"id", event.group.id},
+                      {"listed_at", count(event.listed_at)},
+                      {"size_before", event.size_before},
+                      {"size", event.size},
+                      {"sample", array_of(event.group.members->sample)}};
+  if (event.group.rests_on != Version{}) fields["rests_on"] = count(event.group.rests_on);
+  return fields;
+}
+
+json::object sizes(const events::Outline& outline) {
+  json::object fields;
+  fields["version"] = count(outline.version);
+  fields["groups"] = array_of(outline.groups, [](const events::GroupOutline& group) {
+    return json::object{{"id", group.id},
+                        {"size", group.size},
+                        {"mean_correlation", rounded(group.mean_correlation, 4)},
+                        {"return_bp", rounded(group.return_bp, 2)}};
+  });
+  return fields;
+}
+
+json::object with_settings(json::object fields, const wire::Settings& settings) {
+  fields["step"] = settings.step_s();
+  fields["window"] = settings.window();
+  fields["groups"] = settings.groups();
+  fields["min_size"] = settings.min_size();
+  fields["views"] = array_of(settings.views(), [&](const wire::View& view) {
+    return json::object{{"name", view.name()},
+                        {"threshold", rounded(view.threshold_e4() / 1e4, 4)},
+                        {"market_neutral", view.market_neutral()},
+                        {"horizon", view.horizon()},
+                        {"window", wire::window_of(view, settings)},
+                        {"robust", view.robust()},
+                        {"emerging", view.emerging()}};
+  });
+  return fields;
+}
+
+std::string_view history_cause(Gap::Cause cause) {
+  switch (cause) {
+    case Gap::Cause::kNoQuotes:
+      return "no quotes";
+    case Gap::Cause::kViewAbsent:
+      return "view not in force";
+    case Gap::Cause::kJumpedOver:
+      return "never computed";
+    case Gap::Cause::kNotKept:
+      return "deleted";
+    case Gap::Cause::kNotYet:
+      return "not yet";
+    case Gap::Cause::kWarmingUp:
+      break;
+  }
+  return "warming up";
+}
+
+std::string_view skip_reason(Gap::Cause cause) {
+  if (cause == Gap::Cause::kJumpedOver) return "pipeline behind";
+  return cause == Gap::Cause::kNotKept ? "not kept" : history_cause(cause);
+}
+
+}  // namespace comove::documents

@@ -1,0 +1,108 @@
+#include "history/extent.hpp"
+
+#include <utility>
+
+#include "wire/settings.hpp"
+
+namespace comove::history {
+
+Version oldest_needed(const wire::Step& step) {
+  return step.reaches_from() != 0 ? to_version(step.reaches_from())
+                                  : wire::window_start(to_version(step.version()), step.settings());
+}
+
+/// One extent's queries, made one after the other.
+class Extents::Reading {
+ public:
+  Reading(Archive& archive, std::string view, Archive::Each<Extent> each, Archive::Done done)
+      : archive_(archive), view_(std::move(view)), each_(std::move(each)), done_(std::move(done)) {
+    const auto take = [this](wire::Result& last) { extent_.last = to_version(last.version()); };
+    query_ = archive_.newest_result(view_, Version::max(), take, then([this] { read_first(); }));
+  }
+
+ private:
+  Archive::Done then(std::function<void()> next) {
+    return [done = done_, next = std::move(next)](const std::optional<Error>& error) {
+      error ? done(error) : next();
+    };
+  }
+
+  void read_first() {
+    if (extent_.last == Version{}) return finish();
+    extent_.deleted_before = true;
+    const auto take = [this](wire::Result& first) {
+      extent_.first = to_version(first.version());
+      extent_.deleted_before = first.follows() != 0;
+    };
+    query_ = archive_.first_result(view_, {}, take, then([this] { read_first_step(); }));
+  }
+
+  void read_first_step() {
+    read_step({}, [this] {
+      if (!step_) return finish();
+      deleted_until_ = to_version(step_->previous());
+      if (deleted_until_ == Version{}) {
+        extent_.whole_from = Version{};
+        return finish();
+      }
+      // No earlier version can be whole. This one is, unless windows pass over a closed market.
+      const std::chrono::seconds step = wire::step_of(step_->settings());
+      const Version earliest = deleted_until_ + wire::reach(step_->settings()) * step;
+      bisect(earliest, earliest, extent_.last);
+    });
+  }
+
+  /// Looks for the oldest whole version from `low` to `high`, beginning at `probe`.
+  void bisect(Version low, Version probe, Version high) {
+    if (low > high) return finish();
+    read_step(probe, [=, this]() mutable {
+      if (!step_) {
+        high = probe - 1s;
+      } else if (oldest_needed(*step_) > deleted_until_) {
+        extent_.whole_from = to_version(step_->version());
+        high = probe - wire::step_of(step_->settings());
+      } else {
+        low = to_version(step_->version()) + 1s;
+      }
+      bisect(low, low + (high - low) / 2, high);
+    });
+  }
+
+  void read_step(Version from, std::function<void()> next) {
+    step_.reset();
+    const auto take = [this](wire::Step& step) { step_ = std::move(step); };
+    query_ = archive_.first_step(from, take, then(std::move(next)));
+  }
+
+  void finish() {
+    each_(extent_);
+    // It may destroy us.
+    std::exchange(done_, {})(std::nullopt);
+  }
+
+  Archive& archive_;
+  std::string view_;
+  Archive::Each<Extent> each_;
+  Archive::Done done_;
+  Extent extent_;
+  std::optional<wire::Step> step_;
+  Version deleted_until_;
+  Handle query_;
+};
+
+std::optional<Extent> Extents::remembered(const std::string& view) const {
+  const auto found = known_.find(view);
+  if (found == known_.end() || env_.now() - found->second.read_at > kLifetime) return {};
+  return found->second.extent;
+}
+
+Handle Extents::read(const std::string& view, Archive::Each<Extent> each, Archive::Done done) {
+  const auto keep = [this, view, each = std::move(each)](Extent& extent) {
+    std::erase_if(known_, [this](const auto& entry) { return !remembered(entry.first); });
+    if (extent.last != Version{}) known_[view] = {extent, env_.now()};
+    each(extent);
+  };
+  return std::make_shared<Reading>(archive_, view, keep, std::move(done));
+}
+
+}  // namespace comove::history

@@ -1,0 +1,82 @@
+#include "history/range.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "documents/documents.hpp"
+#include "screen/json.hpp"
+
+namespace comove::history {
+
+using events::Gap;
+
+std::vector<Gap> find_gaps(const Range& range, std::span<const events::Lineage> results) {
+  std::vector<Gap> gaps;
+  const Version end = range.floor(range.to);
+  Version next = range.floor(range.from + range.step - 1s);
+  const auto cover = [&](Version to, Gap::Cause cause) {
+    if (next <= std::min(to, end)) {
+      gaps.push_back({next, std::min(to, end), cause});
+      next = gaps.back().to + range.step;
+    }
+  };
+  for (const events::Lineage& result : results) {
+    while (next < result.version && next <= end) {
+      const Gap gap = result.gap_from(next, range.step);
+      cover(gap.to, gap.cause);
+    }
+    next = std::max(next, result.version + range.step);
+  }
+  cover(range.last, Gap::Cause::kNotKept);
+  cover(end, range.in_force ? Gap::Cause::kNotYet : Gap::Cause::kViewAbsent);
+  return gaps;
+}
+
+std::vector<Gap> join_gaps(std::vector<Gap> gaps, std::chrono::seconds step) {
+  std::ranges::sort(gaps, {}, &Gap::from);
+  std::vector<Gap> joined;
+  for (const Gap& gap : gaps) {
+    if (!joined.empty() && joined.back().cause == gap.cause &&
+        joined.back().to + step == gap.from) {
+      joined.back().to = gap.to;
+    } else {
+      joined.push_back(gap);
+    }
+  }
+  return joined;
+}
+
+std::string describe_gap(const Gap& gap, const std::string& view) {
+  const auto because = [&](std::string_view why) {
+    return fmt::format("view {} has no result for version {}: {}", view, count(gap.from), why);
+  };
+  switch (gap.cause) {
+    case Gap::Cause::kNoQuotes:
+      return because("there were no quotes");
+    case Gap::Cause::kViewAbsent:
+      return because("the view was not in force");
+    case Gap::Cause::kJumpedOver:
+      return because("it was never computed; comove replay --cluster can compute it");
+    case Gap::Cause::kNotKept:
+      return because("retention has deleted that part of the log; /v1/range says what is left");
+    default:
+      return because("the results have not reached it yet");
+  }
+}
+
+std::string range_json(const Range& range, std::span<const Gap> gaps, const char* key,
+                       boost::json::array items) {
+  boost::json::object answer{
+      {"view", range.view}, {"from", count(range.from)}, {"to", count(range.to)}};
+  answer["gaps"] = screen::array_of(gaps, [](const Gap& gap) {
+    return boost::json::object{{"from", count(gap.from)},
+                               {"to", count(gap.to)},
+                               {"cause", documents::history_cause(gap.cause)}};
+  });
+  answer[key] = std::move(items);
+  return screen::compact(answer);
+}
+
+}  // namespace comove::history

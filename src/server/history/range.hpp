@@ -1,0 +1,45 @@
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <chrono>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "events/lineage.hpp"
+
+namespace comove::history {
+
+/// The view that a question is about, as it stands now.
+struct Subject {
+  std::string view;
+  std::chrono::seconds step{};
+  bool in_force = false;
+  /// Its newest result, or 0.
+  Version last;
+
+  /// The newest version at or before a time.
+  Version floor(Version time) const { return time - time.time_since_epoch() % step; }
+};
+
+/// The versions of one view from `from` to `to`, both included.
+struct Range : Subject {
+  Version from;
+  Version to;
+};
+
+/// The versions of the range that have no result, in order. `results` are in order, and hold all
+/// that are kept of the range and, if the range ends in a gap, the first after it.
+std::vector<events::Gap> find_gaps(const Range& range, std::span<const events::Lineage> results);
+
+/// Sorts gaps that do not overlap, and joins neighbours that have one cause.
+std::vector<events::Gap> join_gaps(std::vector<events::Gap> gaps, std::chrono::seconds step);
+
+/// The sentence that says why a version has no result.
+std::string describe_gap(const events::Gap& gap, const std::string& view);
+
+/// The answer for a range, with `items` under `key`.
+std::string range_json(const Range& range, std::span<const events::Gap> gaps, const char* key,
+                       boost::json::array items);
+
+}  // namespace comove::history

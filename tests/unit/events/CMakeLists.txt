@@ -1,0 +1,1 @@
+comove_test(events comove::events comove::documents)

@@ -1,0 +1,140 @@
+// History never shows what it lacks as "nothing happened".
+#include <gmock/gmock.h>
+
+#include <boost/json.hpp>
+
+#include "unit/http/site.hpp"
+
+namespace comove::http {
+namespace {
+
+using boost::json::parse;
+using testing::HasSubstr;
+
+class BrowsingTest : public testing::Test {
+ protected:
+  boost::json::value get(std::string_view target, unsigned status = 200) {
+    const Response response = site.get(target);
+    EXPECT_EQ(response.result_int(), status) << target << ": " << response.body();
+    return parse(response.body());
+  }
+
+  std::string gaps(std::string_view target) {
+    std::string out;
+    for (const boost::json::value answer = get(target);
+         const auto& gap : answer.at("gaps").as_array()) {
+      out += fmt::format("{}-{} {}; ", gap.at("from").as_int64(), gap.at("to").as_int64(),
+                         gap.at("cause").as_string().c_str());
+    }
+    return out;
+  }
+
+  /// Steps and results from 1000 to 1699, with a group that grows at 1300 and again at 1600.
+  void fill_log() {
+    for (int version = 1000; version < 1700; ++version) {
+      site.log.seal(version);
+      const int members = 10 << ((version - 1000) / 300);
+      version < 1699 ? site.log.decide(to_version(version), "default", members)
+                     : site.publish(to_version(version), members);
+    }
+  }
+
+  Site site{false};
+};
+
+TEST_F(BrowsingTest, EveryKindOfGapIsToldApart) {
+  site.log.seal(1000);
+  site.publish(to_version(1000));
+  wire::Result extras;
+  for (const auto& [after, until, view] : {std::tuple{1002, 1005, ""}, {1005, 1008, "default"}}) {
+    wire::Gap& gap = *extras.add_gaps();
+    gap.set_after(after);
+    gap.set_until(until);
+    gap.set_absent_view(view);
+  }
+  site.publish(to_version(1009), 3, extras);
+  for (const std::string path : {"/v1/results", "/v1/sizes", "/v1/events"}) {
+    EXPECT_EQ(gaps(path + "?from=1000&to=1012"),
+              "1001-1002 never computed; 1003-1005 no quotes; 1006-1008 view not in force; "
+              "1010-1012 not yet; ");
+    EXPECT_EQ(gaps(path + "?from=1002&to=1003"), "1002-1002 never computed; 1003-1003 no quotes; ");
+  }
+  EXPECT_EQ(get("/v1/results/1001", 404).at("cause"), "never computed");
+  EXPECT_EQ(get("/v1/results/1004/groups/1", 404).at("cause"), "no quotes");
+  EXPECT_EQ(get("/v1/results/1010?or_later=true", 404).at("cause"), "not yet");
+}
+
+TEST_F(BrowsingTest, AWindowThatIsFillingIsAGapForEventsOnly) {
+  site.log.seal(1000);
+  wire::Result filling;
+  filling.set_warming_up(true);
+  for (const int version : {1000, 1001}) site.publish(to_version(version), 3, filling);
+  site.publish(to_version(1002));
+  EXPECT_EQ(gaps("/v1/events?from=1000"), "1000-1001 warming up; ");
+  EXPECT_EQ(gaps("/v1/sizes?from=1000"), "");
+}
+
+TEST_F(BrowsingTest, AWholeLogCanBeBrowsedFromItsFirstResult) {
+  EXPECT_TRUE(get("/v1/range").at("first").is_null());
+  fill_log();
+  EXPECT_EQ(get("/v1/range"), parse(R"({"view":"default","first":1000,"first_detail":1000,
+      "last":1699,"deleted_before":false,"in_force":true,"live":false})"));
+  EXPECT_EQ(get("/v1/events?from=1000").at("events").as_array().size(), 2);
+}
+
+TEST_F(BrowsingTest, WhatRetentionDeletedSaysSoAndRaisesNoEvent) {
+  fill_log();
+  site.log.delete_before(1100);
+  EXPECT_EQ(get("/v1/range"), parse(R"({"view":"default","first":1100,"first_detail":1399,
+      "last":1699,"deleted_before":true,"in_force":true,"live":false})"));
+  EXPECT_EQ(gaps("/v1/results?from=1090&to=1110"), "1090-1099 deleted; ");
+  EXPECT_EQ(gaps("/v1/events?from=1000"), "1000-1398 deleted; ");
+  const auto events = get("/v1/events?from=1000").at("events").as_array();
+  ASSERT_EQ(events.size(), 1);
+  EXPECT_EQ(events[0].at("version"), 1614);
+  for (const char* target :
+       {"/v1/results/1050", "/v1/results/1050?or_earlier=true", "/v1/results/1398/groups/1"}) {
+    const auto error = get(target, 404);
+    EXPECT_EQ(error.at("cause"), "deleted");
+    EXPECT_THAT(error.at("reason").as_string().c_str(), HasSubstr("retention"));
+  }
+}
+
+TEST_F(BrowsingTest, DetailsBeginLaterIfWindowsReachOverAClosedMarket) {
+  fill_log();
+  for (wire::Step& step : site.log.steps) step.set_reaches_from(step.version() - 450);
+  site.log.delete_before(1100);
+  EXPECT_EQ(get("/v1/range").at("first_detail"), 1550);
+}
+
+TEST_F(BrowsingTest, ARemovedViewKeepsItsHistoryAndIsStale) {
+  site.publish(to_version(1000));
+  site.log.set_views({"other"});
+  while (get("/v1/cluster").at("views").at(0).at("name") != "other") continue;
+  EXPECT_EQ(get("/v1/results/1000?view=default").at("version"), 1000);
+  EXPECT_EQ(get("/v1/sizes?view=default").at("to"), 1000);
+  EXPECT_EQ(get("/v1/range?view=default").at("in_force"), false);
+  EXPECT_EQ(get("/v1/results/1001?view=default", 404).at("cause"), "view not in force");
+  EXPECT_EQ(get("/v1/latest?view=default", 503).at("reason"), "view not in force");
+  EXPECT_EQ(get("/v1/latest?view=never", 404).at("cause"), "no such view");
+}
+
+TEST_F(BrowsingTest, APublisherThatHasNotHeardTheLogDeniesNoView) {
+  site.stop(0);
+  site.log.greets = false;
+  site.start(0);
+  EXPECT_EQ(get("/v1/cluster", 503).at("cause"), "starting");
+  EXPECT_EQ(get("/v1/results/1000?view=added", 503).at("cause"), "starting");
+  EXPECT_EQ(get("/v1/latest?view=added", 503).at("type"), "stale");
+}
+
+TEST_F(BrowsingTest, ListsTheSymbolsThatAreKnownAndThoseThatAreActive) {
+  wire::Step& step = site.log.seal(1000);
+  for (const char* holder : {"S1", "", "S0"}) step.add_new_symbols(holder);
+  site.publish(to_version(1000));
+  EXPECT_EQ(get("/v1/symbols"),
+            parse(R"({"version":1000,"symbols":["IDLE","S0","S1"],"active":["S0","S1"]})"));
+}
+
+}  // namespace
+}  // namespace comove::http
