@@ -1,1 +1,1 @@
-comove_test(files comove::files absl::time LibArchive::LibArchive)
+comove_test(files comove::files absl::time LibArchive::LibArchive PkgConfig::zstd)
