@@ -7,7 +7,6 @@ import numpy as np
 import pandas as pd
 
 SECOND = 10**9
-CLAMP = 10**6
 NEVER = -(2**62)
 
 
@@ -38,7 +37,7 @@ class Returns:
 
 def one_step(a, b):
     size = (4 * 10**7 * abs(b - a) + (b + a)) // (2 * (b + a))
-    return min(size, CLAMP) * (1 if b > a else -1)
+    return size * (1 if b > a else -1)
 
 
 def _nanos(column):

@@ -4,7 +4,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from reference.returns import CLAMP, SECOND
+from reference.returns import SECOND
+
+CLAMP = 10**6
+COARSER = 20
 
 
 @dataclass(frozen=True)
@@ -35,18 +38,24 @@ class Window:
         reach = rules.window + view.horizon - 1
         steps = np.array([returns.at(version - k * rules.step) for k in reversed(range(reach))])
         self.steps = steps[-rules.window:]
+        limit = CLAMP if rules.step <= 3600 else CLAMP * COARSER
+        steps = np.clip(steps, -limit, limit)
         sums = sum(steps[k:k + rules.window] for k in range(view.horizon))
-        self.series = np.clip(sums, -CLAMP, CLAMP)
+        self.series = np.clip(sums, -limit, limit)
         self._find_edges()
 
     def _find_edges(self):
-        x, size = self.series, self.rules.window
+        size, sizes = self.rules.window, np.abs(self.series)
+        coarse = np.sign(self.series) * ((sizes + COARSER // 2) // COARSER)
+        x = np.where(sizes.max(0, initial=0) > CLAMP, coarse, self.series)
         # Sums of products stay below 2^53, so this product of doubles is exact.
         products = (x.T.astype(float) @ x.astype(float)).astype(np.int64)
         covariance = size * products - np.outer(x.sum(0), x.sum(0))
-        with_market = np.array([sum(row) for row in covariance.tolist()], object) \
-            if self.view.market_neutral else np.zeros(len(covariance), object)
-        market = with_market.sum() or 1
+        with_market, market = np.zeros(len(covariance), object), 1
+        if self.view.market_neutral:
+            m = self.series.sum(1).astype(object)
+            with_market = size * (m @ x.astype(object)) - m.sum() * x.sum(0).astype(object)
+            market = size * (m @ m) - m.sum() ** 2 or 1
 
         def exact(i, j):
             return int(covariance[i, j]) * market - with_market[i] * with_market[j]

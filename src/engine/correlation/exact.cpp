@@ -7,7 +7,7 @@
 namespace comove {
 namespace {
 
-/// A residual is below 2^160, so the two sides of the comparison are below 2^347.
+/// A residual is below 2^175, so the two sides of the comparison are below 2^377.
 using Wide = boost::multiprecision::int512_t;
 
 /// The covariance of two series, times the square of the window's length.

@@ -17,8 +17,8 @@ std::int32_t SizeCounts::median() const {
   return std::int32_t{1} << rung;
 }
 
-std::int32_t robust_cap(const SizeCounts& sizes) {
-  return std::min(kCapInMedians * sizes.median(), kReturnLimit);
+std::int32_t robust_cap(const SizeCounts& sizes, std::int32_t limit) {
+  return std::min(kCapInMedians * sizes.median(), limit);
 }
 
 std::int64_t robust_market(const Slice& slice) {

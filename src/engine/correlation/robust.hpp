@@ -25,12 +25,12 @@ class SizeCounts {
   std::int32_t median() const;
 
  private:
-  std::array<std::uint32_t, std::bit_width<std::uint32_t>(kReturnLimit) + 1> counts_{};
+  std::array<std::uint32_t, std::bit_width<std::uint32_t>(kWholeReturnLimit) + 1> counts_{};
   std::uint32_t total_ = 0;
 };
 
-/// The bound on one instrument's returns, from their sizes over the window.
-std::int32_t robust_cap(const SizeCounts& sizes);
+/// The bound on one instrument's returns, from their sizes over the window. It is at most `limit`.
+std::int32_t robust_cap(const SizeCounts& sizes, std::int32_t limit);
 
 /// The market's return in a robust view: the sum of one version's returns, each capped by the
 /// median size in that version. It depends on that version alone, so it is computed once.

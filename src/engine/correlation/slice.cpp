@@ -42,6 +42,7 @@ SlicePtr Slice::make(std::span<const std::int32_t> returns, std::span<const std:
   if (slice->is_zero()) return zero();
   for (std::size_t i = 0; i < returns.size(); ++i) {
     slice->market_ += returns[i];
+    slice->largest_ = std::max(slice->largest_, std::abs(returns[i]));
     slice->hash_ ^= mix(keys[i] + returns[i]) * static_cast<std::uint64_t>(returns[i] != 0);
   }
   return slice;

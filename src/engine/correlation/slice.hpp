@@ -8,8 +8,12 @@
 
 namespace comove {
 
-/// The bound on a return, over one step or several, in the units of its step.
+/// The bound on the numbers that are correlated, which keeps their sums of products exact. As a
+/// return it is 10%.
 inline constexpr std::int32_t kReturnLimit = 1'000'000;
+
+/// The bound on any one-step return: a change is under 200% of the mean of its two prices.
+inline constexpr std::int32_t kWholeReturnLimit = 20'000'000;
 
 /// An instrument's place in the slices of one Tape. Unlike a slot, it means nothing to another
 /// node.
@@ -51,6 +55,9 @@ class Slice {
   /// The sum of the returns.
   std::int64_t market() const { return market_; }
 
+  /// The greatest size of a return.
+  std::int32_t largest() const { return largest_; }
+
   /// As in digest.hpp.
   std::uint64_t hash() const { return hash_; }
 
@@ -60,6 +67,7 @@ class Slice {
   std::vector<std::int32_t> dense_;
   std::vector<std::pair<Column, std::int32_t>> sparse_;
   std::int64_t market_ = 0;
+  std::int32_t largest_ = 0;
   std::uint64_t hash_ = 0;
 };
 

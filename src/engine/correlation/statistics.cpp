@@ -23,7 +23,7 @@ std::optional<double> correlation(const Window& window, Vertex a, Vertex b) {
 
 void GroupStatistics::gather(std::span<const Clique> groups) {
   const auto places = window_->places();
-  const bool plain = window_->view().horizon() == 1 && !window_->view().robust();
+  const bool plain = window_->view().horizon() == 1 && window_->clamped() == 0;
   std::vector<Vertex> absent;
   for (const Clique& group : groups) {
     std::ranges::copy_if(group, std::back_inserter(absent),
@@ -37,7 +37,7 @@ void GroupStatistics::gather(std::span<const Clique> groups) {
     member.returns.resize(padded(places.size()));
     std::ranges::transform(places, member.returns.begin(),
                            [&](const Place& place) { return window_->at(place, v); });
-    if (plain) {
+    if (plain && window_->cap(v) == kReturnLimit) {
       member.step_sum = window_->moments(v).sum;
     } else {
       for (const Place& place : places) member.step_sum += window_->step_at(place, v);

@@ -21,6 +21,13 @@ constexpr std::size_t kMaxArrivals = 16;
 /// Far beyond any date, and small enough that no difference of versions overflows.
 constexpr std::int64_t kMaxVersion = std::int64_t{1} << 40;
 
+/// Within an hour, a move of over 10% is more often a bad price than a real one, and would outweigh
+/// the rest of a window. Over longer steps such moves are ordinary.
+std::int32_t clamp_of(const wire::Settings& settings) {
+  return settings.whole_returns() && wire::step_of(settings) > 1h ? kWholeReturnLimit
+                                                                  : kReturnLimit;
+}
+
 std::shared_ptr<const wire::Step> without_returns(const wire::Step& step) {
   auto head = std::make_shared<wire::Step>();
   head->set_version(step.version());
@@ -101,7 +108,8 @@ void Tape::check(const wire::Step& step) const {
       step.unslotted_symbols_size() != step.unslotted_returns_size()) {
     throw Error("step {} has {} returns, which do not fit its symbols", version, slots);
   }
-  const auto in_range = [](std::int32_t x) { return -kReturnLimit <= x && x <= kReturnLimit; };
+  const std::int32_t limit = step.settings().whole_returns() ? kWholeReturnLimit : kReturnLimit;
+  const auto in_range = [limit](std::int32_t x) { return -limit <= x && x <= limit; };
   if (!std::ranges::all_of(step.returns(), in_range) ||
       !std::ranges::all_of(step.unslotted_returns(), in_range)) {
     throw Error("step {} has a return beyond the limit", version);
@@ -220,7 +228,8 @@ void Tape::apply_settings() {
     const Track::Shape shape{.length = window_of(definition, settings),
                              .horizon = definition.horizon(),
                              .market_neutral = definition.market_neutral(),
-                             .robust = definition.robust()};
+                             .robust = definition.robust(),
+                             .limit = clamp_of(settings)};
     auto kept = before.extract(definition.name());
     View view = kept ? std::move(kept.mapped()) : View{.recent = make_track(shape)};
     if (view.recent.shape() != shape) view.recent = make_track(shape);

@@ -15,6 +15,7 @@ void Track::set_symbols(std::shared_ptr<const Symbols> symbols) {
   const std::vector<Column>& columns = window_.symbols_->columns;
   window_.series_.resize(columns.size());
   if (shape_.robust) sizes_.resize(columns.size());
+  if (shape_.limit > kReturnLimit) large_.resize(columns.size());
   for (Vertex v = 0; v < columns.size(); ++v) {
     if (v >= before->columns.size() || before->columns[v] != columns[v]) recount(v, kReturnLimit);
   }
@@ -31,31 +32,51 @@ void Track::slide(const std::deque<TapeEntry>& entries, std::size_t newest,
 }
 
 Window Track::window() {
-  for (Vertex v = 0; v < sizes_.size(); ++v) {
-    if (const std::int32_t cap = robust_cap(sizes_[v]); cap != window_.cap(v)) recount(v, cap);
+  for (Vertex v = 0; v < std::max(sizes_.size(), large_.size()); ++v) {
+    if (const std::int32_t cap = wanted_cap(v); cap != window_.cap(v)) recount(v, cap);
   }
   return window_;
+}
+
+std::int32_t Track::wanted_cap(Vertex v) const {
+  const std::int32_t limit = !large_.empty() && large_[v] > 0 ? shape_.limit : kReturnLimit;
+  return shape_.robust ? robust_cap(sizes_[v], limit) : limit;
 }
 
 Place Track::make_place(const std::deque<TapeEntry>& entries, std::size_t at,
                         std::span<const std::uint64_t> keys) {
   const TapeEntry& entry = entries[at];
   Place place{entry.version, entry.returns, entry.returns};
-  if (shape_.horizon > 1) {
+  if (shape_.horizon > 1 || entry.returns->largest() > shape_.limit) {
+    const auto add = [&](const Slice& slice, int sign) {
+      slice.for_each_move([&](Column c, std::int32_t x) {
+        totals_[index(c)] += sign * std::clamp(x, -shape_.limit, shape_.limit);
+      });
+    };
+    if (shape_.horizon == 1) totals_.clear();
     totals_.resize(keys.size());
-    entry.returns->for_each_move([&](Column c, std::int32_t x) { totals_[index(c)] += x; });
-    if (at >= shape_.horizon) {
-      const Slice& expired = *entries[at - shape_.horizon].returns;
-      expired.for_each_move([&](Column c, std::int32_t x) { totals_[index(c)] -= x; });
-    }
-    std::vector<std::int32_t> clamped = totals_;
-    for (std::int32_t& x : clamped) x = std::clamp(x, -kReturnLimit, kReturnLimit);
-    place.returns = Slice::make(clamped, keys);
+    add(*entry.returns, 1);
+    if (shape_.horizon > 1 && at >= shape_.horizon) add(*entries[at - shape_.horizon].returns, -1);
+    clamp_returns(place, keys);
   }
   if (shape_.market_neutral) {
     place.market = shape_.robust ? robust_market(*place.returns) : place.returns->market();
   }
   return place;
+}
+
+/// Makes the place's returns from the totals over the horizon.
+void Track::clamp_returns(Place& place, std::span<const std::uint64_t> keys) {
+  std::vector<std::int32_t> returns(totals_.size());
+  for (std::uint32_t i = 0; i < totals_.size(); ++i) {
+    returns[i] = static_cast<std::int32_t>(
+        std::clamp<std::int64_t>(totals_[i], -shape_.limit, shape_.limit));
+    place.clamped += returns[i] != totals_[i] ? 1 : 0;
+  }
+  place.step_returns->for_each_move([&](Column c, std::int32_t x) {
+    place.clamped += std::abs(x) > shape_.limit && returns[index(c)] == totals_[index(c)] ? 1 : 0;
+  });
+  place.returns = Slice::make(returns, keys);
 }
 
 void Track::accumulate(const Place& place, int sign) {
@@ -72,13 +93,17 @@ void Track::accumulate(const Place& place, int sign) {
   series.moments.squares += sign * x * x;
   series.moments.with_market += static_cast<__int128_t>(sign * x) * place.market;
   series.moves += window_.step_at(place, v) != 0 ? sign : 0;
-  if (shape_.robust) sizes_[v].add((*place.returns)[window_.symbols_->columns[v]], sign);
+  if (!shape_.robust && large_.empty()) return;
+  const std::int32_t uncapped = (*place.returns)[window_.symbols_->columns[v]];
+  if (shape_.robust) sizes_[v].add(uncapped, sign);
+  if (std::abs(uncapped) > kReturnLimit) large_[v] += sign;
 }
 
 /// Works out one slot's sums afresh, for a new holder or a new cap.
 void Track::recount(Vertex v, std::int32_t cap) {
   window_.series_[v] = {.cap = cap};
   if (shape_.robust) sizes_[v] = {};
+  if (!large_.empty()) large_[v] = 0;
   for (const Place& place : window_.places_) {
     if (!place.returns->is_zero() || !place.step_returns->is_zero()) accumulate(place, v, 1);
   }

@@ -32,6 +32,8 @@ class Track {
     std::uint32_t horizon = 1;
     bool market_neutral = false;
     bool robust = false;
+    /// Where returns are clamped.
+    std::int32_t limit = kReturnLimit;
     bool operator==(const Shape&) const = default;
   };
 
@@ -54,6 +56,8 @@ class Track {
  private:
   Place make_place(const std::deque<TapeEntry>& entries, std::size_t at,
                    std::span<const std::uint64_t> keys);
+  void clamp_returns(Place& place, std::span<const std::uint64_t> keys);
+  std::int32_t wanted_cap(Vertex v) const;
   void accumulate(const Place& place, int sign);
   void accumulate(const Place& place, Vertex v, int sign);
   void recount(Vertex v, std::int32_t cap);
@@ -61,9 +65,11 @@ class Track {
   Shape shape_;
   Window window_;
   /// By column: the returns over the horizon, before the clamp.
-  std::vector<std::int32_t> totals_;
+  std::vector<std::int64_t> totals_;
   /// By slot, in a robust view: the sizes of the returns before their cap.
   std::vector<SizeCounts> sizes_;
+  /// By slot, if the limit lets there be any: how many returns are beyond kReturnLimit.
+  std::vector<std::uint32_t> large_;
 };
 
 }  // namespace comove

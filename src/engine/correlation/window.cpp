@@ -21,12 +21,31 @@ bool Window::warming_up() const {
   return is_thin(*this) || (earlier_ && is_thin(*earlier_));
 }
 
+std::uint64_t Window::clamped() const {
+  std::uint64_t total = earlier_ ? earlier_->clamped() : 0;
+  for (const Place& place : places_) total += place.clamped;
+  return total;
+}
+
 std::string Window::notice() const {
-  if (spacing_ <= wire::step_of(settings()) || !warming_up()) return {};
+  const std::chrono::seconds step = wire::step_of(settings());
+  if (spacing_ <= step || !warming_up()) return {};
+  std::string advice = fmt::format("use a step of {} s", spacing_.count());
+  if (spacing_ > 24h) {
+    // No step is that long. In trading time the days between two bars take no place, so it is
+    // enough that a return may span them. Months differ in length, and holidays delay a bar.
+    const std::int64_t days = std::chrono::ceil<std::chrono::days>(spacing_).count();
+    const std::int64_t max_gap = days + days / 8 + 7;
+    if (step == 24h && settings().trading_time() && settings().max_gap() >= max_gap) return {};
+    advice = fmt::format("use --step 86400 --max-gap {}, in trading time", max_gap);
+  } else if (settings().trading_time() && spacing_ < settings().max_gap() * step) {
+    return {};
+  }
   return fmt::format(
-      "prices arrive at most every {0} s, which cannot fill a window at a step of {1} s; "
-      "use a step of {0} s",
-      spacing_.count(), settings().step_s());
+      "prices have so far arrived at most every {} s, which cannot fill a window at a step of {} "
+      "s; "
+      "if they are bars, {}",
+      spacing_.count(), step.count(), advice);
 }
 
 }  // namespace comove

@@ -48,6 +48,8 @@ struct Place {
   SlicePtr step_returns = Slice::zero();
   /// The market's return. 0 unless the view is market-neutral.
   std::int64_t market = 0;
+  /// How many of `returns` were clamped.
+  std::uint32_t clamped = 0;
 };
 
 class Window;
@@ -77,18 +79,22 @@ class Window {
   /// How many places its tape had been given when it made this window.
   std::uint64_t position() const { return position_; }
 
-  /// The instrument's return in this view at one of this window's places.
+  /// The instrument's return in this view at one of this window's places. A series that would pass
+  /// kReturnLimit is given in a coarser unit, to which no correlation is sensitive.
   std::int32_t at(const Place& place, Vertex v) const {
     const std::int32_t cap = series_[v].cap;
-    return std::clamp((*place.returns)[symbols_->columns[v]], -cap, cap);
+    const std::int32_t x = std::clamp((*place.returns)[symbols_->columns[v]], -cap, cap);
+    constexpr std::int32_t kCoarser = kWholeReturnLimit / kReturnLimit;
+    return cap <= kReturnLimit ? x : (x + (x < 0 ? -kCoarser : kCoarser) / 2) / kCoarser;
   }
 
-  /// Its one-step return there, never capped.
+  /// Its one-step return there, never capped or clamped.
   std::int32_t step_at(const Place& place, Vertex v) const {
     return (*place.step_returns)[symbols_->columns[v]];
   }
 
-  /// The bound on the size of at(). Below kReturnLimit only in a robust view.
+  /// The bound on the size of its returns. Below kReturnLimit only in a robust view, and above it
+  /// only if at() gives the coarser unit.
   std::int32_t cap(Vertex v) const { return series_[v].cap; }
   const Moments& moments(Vertex v) const { return series_[v].moments; }
   const MarketMoments& market() const { return market_; }
@@ -110,6 +116,9 @@ class Window {
 
   /// Whether under 90% of the places, here or in earlier(), hold a price move.
   bool warming_up() const;
+
+  /// How many returns were clamped, here and in earlier().
+  std::uint64_t clamped() const;
 
   /// Advice for the user if the data is too sparse for the step, and otherwise empty.
   std::string notice() const;

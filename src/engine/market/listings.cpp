@@ -7,6 +7,12 @@
 #include "wire/settings.hpp"
 
 namespace comove {
+namespace {
+
+/// Release 0.2.0 stored no return beyond 10%, and its logs replay as they were sealed.
+constexpr std::int32_t kEarlierClamp = 1'000'000;
+
+}  // namespace
 
 bool is_recent(const Tick& tick, Version version, const wire::Settings& settings) {
   return std::chrono::floor<std::chrono::seconds>(to_time(tick.time_ns)) >=
@@ -44,7 +50,8 @@ std::vector<Move> Listings::update(std::span<const Tick> ticks, Version version,
   std::vector<Move> moves;
   for (const Tick& start : starts) {
     const std::int64_t price = listings_[position(start.symbol)].tick.price;
-    const std::int32_t value = price == start.price ? 0 : step_return(start.price, price);
+    std::int32_t value = price == start.price ? 0 : step_return(start.price, price);
+    if (!settings.whole_returns()) value = std::clamp(value, -kEarlierClamp, kEarlierClamp);
     if (value != 0) moves.push_back({start.symbol, value});
   }
   return moves;

@@ -5,10 +5,9 @@
 namespace comove {
 
 std::int32_t step_return(std::int64_t a, std::int64_t b) {
-  constexpr __int128_t kLimit = 1'000'000;
   const __int128_t sum = __int128_t{a} + b;
   const __int128_t scaled = __int128_t{std::abs(b - a)} * 20'000'000;
-  const auto size = static_cast<std::int32_t>(std::min((2 * scaled + sum) / (2 * sum), kLimit));
+  const auto size = static_cast<std::int32_t>((2 * scaled + sum) / (2 * sum));
   return b < a ? -size : size;
 }
 

@@ -17,7 +17,7 @@ inline bool is_usable(const Quote& quote, std::uint32_t max_spread_e4) {
 }
 
 /// The return from price `a` to price `b`, both positive, in ten-millionths: their difference over
-/// their mean, rounded half away from zero and clamped to 10%.
+/// their mean, rounded half away from zero.
 std::int32_t step_return(std::int64_t a, std::int64_t b);
 
 /// The first version that a quote stamped `time` counts for, when `sealed` is the newest sealed.

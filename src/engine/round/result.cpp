@@ -53,6 +53,7 @@ wire::Result draft_result(GroupStatistics& statistics, const Graph& graph, std::
   result.set_window(window.length());
   result.set_instruments(step.instruments());
   result.set_too_few_moves(count_too_few_moves(window));
+  result.set_clamped(window.clamped());
   result.set_edges(graph.edges());
   result.set_digest(digest(window, graph_hash));
   *result.mutable_missing_lines() = step.missing_lines();

@@ -33,14 +33,14 @@ class PriceBookTest : public testing::Test {
   PriceBook book{one_move_settings()};
 };
 
-TEST(StepReturn, RoundsHalfAwayFromZeroAndClamps) {
+TEST(StepReturn, RoundsHalfAwayFromZeroAndStaysUnder200Percent) {
   EXPECT_EQ(step_return(10'000 * kCent, 10'001 * kCent), 1000);
   EXPECT_EQ(step_return(19'999'999, 20'000'001), 1);
   EXPECT_EQ(step_return(39'999'999, 40'000'001), 1);  // Exactly a half.
   EXPECT_EQ(step_return(40'000'001, 39'999'999), -1);
   EXPECT_EQ(step_return(40'000'000, 40'000'002), 0);
-  EXPECT_EQ(step_return(2, 1'999'999'999'999'999'998), 1'000'000);
-  EXPECT_EQ(step_return(1'999'999'999'999'999'998, 2), -1'000'000);
+  EXPECT_EQ(step_return(2, 1'999'999'999'999'999'998), 20'000'000);
+  EXPECT_EQ(step_return(1'999'999'999'999'999'998, 2), -20'000'000);
 }
 
 TEST(Usable, NeedsAPositiveUncrossedNarrowQuote) {
@@ -52,6 +52,18 @@ TEST(Usable, NeedsAPositiveUncrossedNarrowQuote) {
   EXPECT_TRUE(is_usable(spread(kLimit - 1, kLimit - 1), 1000));
   EXPECT_FALSE(is_usable(spread(kLimit - 1, kLimit), 1000));
   EXPECT_FALSE(is_usable(spread(INT64_MIN, INT64_MAX), 1000));
+}
+
+TEST_F(PriceBookTest, ReturnsAreClampedOnlyUnderTheSettingsOfAnEarlierRelease) {
+  add("A", kT - 1s, 100);
+  add("A", kT, 300);
+  add("A", kT + 1s, 100);
+  book.seal(kT);
+  EXPECT_THAT(book.seal(kT + 1s).returns(), ElementsAre(10'000'000));
+  wire::Settings earlier = book.settings();
+  earlier.clear_whole_returns();
+  book.set_settings(earlier);
+  EXPECT_THAT(book.seal(kT + 2s).returns(), ElementsAre(-1'000'000));
 }
 
 TEST_F(PriceBookTest, AQuoteAtTheCloseBelongsToTheNextWindow) {
