@@ -37,7 +37,8 @@ def append(file, text):
 
 def test_each_row_of_a_pipe_is_sent_as_it_comes_and_windows_close_in_between(cluster):
     command = [BINARY, "feed", "-", "--follow", "--json", "--cluster", cluster.file]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as feed:
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    with subprocess.Popen(command, **pipes) as feed:
         feed.stdin.write((HEADER + row(10)).encode())
         await_bids(cluster, [10])
         feed.stdin.write((row(11) + row(12, lag_ms=30)).encode())

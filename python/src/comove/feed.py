@@ -144,7 +144,7 @@ class Feed:
                 self._add_batch(names[rows], times, bid_nanos[rows], ask_nanos[rows], place)
 
     def heartbeat(self, time_ns: int) -> None:
-        """Vouches that no quote stamped earlier is to come, so that windows up to it close at once."""
+        """Vouches that no quote stamped earlier is to come, so windows up to it close at once."""
         time_ns = to_time(time_ns)
         with self._line.changed:
             self._require_open()

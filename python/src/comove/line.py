@@ -150,7 +150,7 @@ class Line:
     async def _beat(self) -> None:
         while True:
             await asyncio.sleep(self.pulse.until_beat_s(time.time_ns()))
-            # Quotes are stamped under this lock too, so none can be older than a heartbeat before it.
+            # Quotes are stamped under this lock too, so none is older than an earlier heartbeat.
             with self.changed:
                 now, clock_ns = time.monotonic(), time.time_ns()
                 self.pulse.beat(now)

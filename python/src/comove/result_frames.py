@@ -130,7 +130,8 @@ def _fetch(
             answer = publishers.get(kind, {"view": view, "from": page[0], "to": page[-1]})
             yield from answer[kind]
             for gap in answer["gaps"]:
-                if gaps and (gaps[-1]["cause"], gaps[-1]["to"] + step) == (gap["cause"], gap["from"]):
+                adjoins = gaps and gaps[-1]["to"] + step == gap["from"]
+                if adjoins and gaps[-1]["cause"] == gap["cause"]:
                     gaps[-1]["to"] = gap["to"]
                 else:
                     gaps.append(gap)

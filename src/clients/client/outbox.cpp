@@ -12,8 +12,9 @@ namespace {
 /// A batch is cut at this size, unless a cursor covers more.
 constexpr std::size_t kBatchQuotes = 8192;
 constexpr std::size_t kBatchSymbols = 8192;
-/// The most symbols that a gateway keeps for one connection.
+/// A table is full at this size, which keeps it small on both sides of a connection.
 constexpr std::size_t kTableSymbols = 65'536;
+static_assert(kTableSymbols <= kMaxLineSymbols, "a gateway takes a full table");
 static_assert(kMaxBatchQuotes <= kTableSymbols, "any batch fits in an empty table");
 
 }  // namespace

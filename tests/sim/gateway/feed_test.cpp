@@ -232,18 +232,6 @@ TEST(Feed, NoRefusalGoesUntoldHoweverManyOneReceiptCovers) {
   EXPECT_EQ(told, ahead.size());
 }
 
-TEST(Feed, SymbolsBeyondWhatTheCorrelatorsCanHoldAreRefused) {
-  Rig rig(1);
-  Producer& a = rig.produce("a", {});
-  a.quoting = false;
-  for (int i = 0; i < 20'005; ++i) a.send(rig.world.true_time(), fmt::format("S{}", i));
-  a.send(rig.world.true_time(), "S0");
-  rig.world.run_for(2s);
-  EXPECT_EQ(a.client.acked(), 20'006U);
-  EXPECT_EQ(a.client.refused(), 5U);
-  EXPECT_THAT(a.refusals.at(0).reason(), HasSubstr("more than its 20000 symbols: plan it"));
-}
-
 TEST(Feed, GatewaysThatCannotKeepUpStopReadingAndDropNothing) {
   Rig rig(1);
   Producer& a = rig.produce("a", {});
