@@ -14,7 +14,7 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-import pandas as pd  # type: ignore[import]
+import pandas as pd
 
 QUOTES = 30_000_000
 

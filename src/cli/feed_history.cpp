@@ -92,14 +92,15 @@ void feed_history(const SendFlags& flags, const Cluster& cluster, const wire::He
   feeding::Pacer pacer{cluster, flags.line_name(), source, schedule, ledger};
   const auto run = [&](const std::stop_token& stop) {
     ProgressLine progress{span, last};
+    Version last_result;
     {
       feeding::ResultWatch results{cluster, [&](Version reached) { progress.show(reached); }};
       pacer.run(stop);
-      results.wait_for(span.last(), stop);
+      last_result = results.wait_for(span.last(), stop);
     }
     progress.clear();
-    if (stop.stop_requested() || span.last() == Version{}) return;
-    fmt::print(stderr, "every view has its results up to {}\n", to_text(span.last()));
+    if (last_result == Version{}) return;
+    fmt::print(stderr, "the newest result is of {}\n", to_text(last_result));
   };
   const Sender sender{ledger, run};
   run_senders({&sender, 1}, flags.json);

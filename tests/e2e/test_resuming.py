@@ -46,7 +46,7 @@ def feed_and_kill(cluster, file, flags, delay_s):
     """Kills a feed soon after it has learnt where to resume, and returns that place."""
     command = [BINARY, "feed", file, "--cluster", cluster.file, *map(str, flags)]
     with subprocess.Popen(command, stderr=subprocess.PIPE, stdout=subprocess.DEVNULL) as process:
-        said = next(line for line in process.stderr if re.search(b"resuming|live,|every v", line))
+        said = next(line for line in process.stderr if re.search(b"resuming|live,|newest", line))
         time.sleep(delay_s)
         process.kill()
     place = re.search(rb"after the ([\d,]+) quotes", said)
@@ -100,10 +100,17 @@ def test_a_file_is_known_by_its_quotes(cluster, tmp_path):
     assert feed(cluster, file)["acked"] == 25_000
 
 
+def test_a_file_of_ever_new_symbols_is_stored_whole(cluster, tmp_path):
+    text = "".join(f"{START + n // 5000},N{n},1,1\n" for n in range(150_000))
+    (file := tmp_path / "quotes.csv").write_text(HEADER + text)
+    feed(cluster, file)
+    assert [row[1] for row in stored(cluster)] == [f"N{n}" for n in range(150_000)]
+
+
 def test_an_unpaced_file_ends_with_a_result_for_every_version(cluster, tmp_path):
     (file := tmp_path / "quotes.csv").write_text(HEADER + rows(0, 6000, per_second=10))
     done = cluster.run("feed", file)
-    assert f"results up to version {START + 600} " in done.stderr
+    assert f"the newest result is of version {START + 600} " in done.stderr
     live = []
     for first in range(START + 1, START + 600, 120):
         _, body = cluster.get(f"/v1/results?from={first}&to={first + 119}")

@@ -4,15 +4,9 @@
 #include "market/quote_codec.hpp"
 
 namespace comove {
-namespace {
-
-/// 26 April 1970. Any time up to the year 2286 is less than this in microseconds.
-constexpr UnixNanos kEarliestTime = to_time(10'000'000'000'000'000);
-
-}  // namespace
 
 void check_time(const FeedOptions& options, UnixNanos time) {
-  if (time < kEarliestTime && !options.any_time) [[unlikely]] {
+  if (time < kEarliestStamp && !options.any_time) [[unlikely]] {
     throw Error(
         "the time {} is before May 1970: times are nanoseconds since 1970, not seconds, "
         "milliseconds or microseconds",

@@ -25,7 +25,8 @@ struct FeedOptions {
   /// The caller stamps each quote from this machine's clock as it sends it, so the line may vouch
   /// for the time on that clock. Never set it for times that come from a source.
   bool clock_stamped = false;
-  /// Take times before May 1970, which are otherwise refused as being in the wrong unit.
+  /// Send times before May 1970 for the gateways to refuse one by one, and do not throw. It is for
+  /// a source whose unit is certain, such as a file of daily bars that starts in the 1960s.
   bool any_time = false;
 };
 

@@ -84,11 +84,20 @@ bool Pacer::keep_waiting() {
   return !stop_.stop_requested() && !feed_.has_ended();
 }
 
+std::span<const Quote> Pacer::read() try {
+  const std::span<const Quote> quotes = source_.next();
+  is_source_dry_ = false;
+  return quotes;
+} catch (const Error&) {
+  // A pipe cannot be read again, so what came before its bad row must not be dropped.
+  feed_.flush();
+  throw;
+}
+
 std::span<const Quote> Pacer::peek() {
   if (stop_.stop_requested()) return {};
   while (taken_ == block_.size() && !has_source_ended_) {
-    const std::span<const Quote> quotes = source_.next();
-    is_source_dry_ = false;
+    const std::span<const Quote> quotes = read();
     has_source_ended_ = quotes.empty();
     block_.assign(quotes.begin(), quotes.end());
     std::erase_if(block_, [&](const Quote& quote) { return quote.time < schedule_.not_before; });

@@ -67,6 +67,7 @@ class Pacer {
 
  private:
   FeedClient::Handlers handlers();
+  std::span<const Quote> read();
   /// The quotes that are next, as the source stamps them. Empty at the end, or after a stop.
   std::span<const Quote> peek();
   /// The first of those quotes' time, shifted.

@@ -54,17 +54,18 @@ void ResultWatch::receive(const wire::ArchiveMessage& message) {
   changed_.notify_all();
 }
 
-void ResultWatch::wait_for(Version version, const std::stop_token& stop, Duration patience) {
+Version ResultWatch::wait_for(Version version, const std::stop_token& stop, Duration patience) {
   std::unique_lock lock(mutex_);
   while (reached_ < version) {
     const Version before = reached_;
     if (changed_.wait_for(lock, stop, patience, [&] { return reached_ > before; })) continue;
-    if (stop.stop_requested()) return;
+    if (stop.stop_requested()) break;
     throw Error(
         "the quotes are stored, but results have stood still for {:.0f} s, short of version {}; "
         "`comove status` says why",
         to_millis(patience) / 1000, count(version));
   }
+  return reached_;
 }
 
 }  // namespace comove::feeding

@@ -24,9 +24,9 @@ class ResultWatch {
   /// Whether a client of this cluster holds a token that may read results.
   static bool is_allowed(const Cluster& cluster);
 
-  /// Returns once the results have reached `version`, or a stop is requested. Throws Error if they
-  /// stand still for `patience`.
-  void wait_for(Version version, const std::stop_token& stop, Duration patience = 30s);
+  /// Waits until the results have reached `version` or a stop is requested, and returns how far
+  /// they are. Throws Error if they stand still for `patience`.
+  Version wait_for(Version version, const std::stop_token& stop, Duration patience = 30s);
 
  private:
   void ask_to_follow();

@@ -15,6 +15,10 @@ inline constexpr std::size_t kMaxBatchQuotes = 65'536;
 /// The longest cursor that a batch may carry.
 inline constexpr std::size_t kMaxCursorBytes = 4096;
 
+/// A day in April 1970. A count of seconds, milliseconds or microseconds since 1970 that is taken
+/// for nanoseconds falls before it.
+inline constexpr UnixNanos kEarliestStamp = to_time(10'000'000'000'000'000);
+
 /// The form in which producers send quotes. Both forms hold any 64-bit time and price exactly.
 wire::QuoteColumns to_columns(std::span<const Quote> quotes);
 
