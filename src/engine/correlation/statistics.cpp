@@ -4,6 +4,8 @@
 #include <iterator>
 #include <numeric>
 
+#include "correlation/single_step.hpp"
+
 namespace comove {
 namespace {
 
@@ -45,8 +47,8 @@ void GroupStatistics::gather(std::span<const Clique> groups) {
   }
 }
 
-double GroupStatistics::mean_correlation(const Clique& members) {
-  if (members.size() < 2) return 0;
+GroupStatistics::Cohesion GroupStatistics::cohesion(const Clique& members) {
+  if (members.size() < 2) return {};
   gather({&members, 1});
   // The variance of the sum of the standardised members is the sum of all their correlations,
   // each member's own 1 included.
@@ -54,8 +56,10 @@ double GroupStatistics::mean_correlation(const Clique& members) {
   double mean = 0;
   double market = 0;
   double varying = 0;
+  std::vector<std::span<const std::int32_t>> series;
   for (const Vertex v : members) {
     const Member& member = members_[places_[v]];
+    series.emplace_back(member.returns);
     if (member.loading.spread == 0) continue;
     const double weight = 1 / member.loading.spread;
     mean += member.loading.mean * weight;
@@ -67,7 +71,8 @@ double GroupStatistics::mean_correlation(const Clique& members) {
   }
   const double squares = std::inner_product(sums.begin(), sums.end(), sums.begin(), 0.0);
   const auto pairs = static_cast<double>(members.size() * (members.size() - 1));
-  return std::clamp((squares - mean * mean - market * market - varying) / pairs, -1.0, 1.0);
+  const double value = std::clamp((squares - mean * mean - market * market - varying) / pairs, -1.0, 1.0);
+  return {value, find_single_step(*window_, series, sums, value)};
 }
 
 double GroupStatistics::return_bp(const Clique& members) {

@@ -30,9 +30,15 @@ class GroupStatistics {
   /// Copies the returns of those members that it does not hold yet.
   void gather(std::span<const Clique> groups);
 
-  /// The mean correlation over all pairs of `members`, in time proportional to members times
-  /// window. A member without variance counts as uncorrelated. 0 if there is no pair.
-  double mean_correlation(const Clique& members);
+  struct Cohesion {
+    /// Over all pairs. A member without variance counts as uncorrelated. 0 if there is no pair.
+    double mean_correlation = 0;
+    /// As in single_step.hpp.
+    std::optional<Version> rests_on;
+  };
+
+  /// In time proportional to members times window.
+  Cohesion cohesion(const Clique& members);
 
   /// The members' mean sum of one-step returns over the window, in basis points.
   double return_bp(const Clique& members);

@@ -15,7 +15,9 @@ constexpr const char* kUnprovenNotice =
 
 void describe_group(GroupStatistics& statistics, Clique members, wire::Group& group) {
   const Window& window = statistics.window();
-  group.set_mean_correlation(statistics.mean_correlation(members));
+  const auto [mean_correlation, rests_on] = statistics.cohesion(members);
+  group.set_mean_correlation(mean_correlation);
+  group.set_rests_on(count(rests_on.value_or(Version{})));
   group.set_return_bp(statistics.return_bp(members));
   const auto& names = window.symbols().names;
   std::ranges::sort(members, {}, [&](Vertex v) -> const std::string& { return names[v]; });

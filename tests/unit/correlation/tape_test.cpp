@@ -153,8 +153,29 @@ TEST(Statistics, MeanCorrelationIsTheMeanOverPairs) {
     for (const Vertex a : members) {
       for (const Vertex b : members) sum += a < b ? correlation(window, a, b).value() : 0;
     }
-    EXPECT_NEAR(GroupStatistics(window).mean_correlation({members.begin(), members.end()}),
+    EXPECT_NEAR(GroupStatistics(window).cohesion(members).mean_correlation,
                 sum / 10, 1e-12);
+  }
+}
+
+TEST(Statistics, NameTheSingleStepThatAGroupRestsOn) {
+  for (const Kind kind : kKinds) {
+    Random random(7);
+    Steps steps{settings_for(kind, 200, 3000)};
+    Tape tape;
+    for (int version = 1; version <= 220; ++version) {
+      // The first three share one jump and nothing else. The next three are a sector, and share a
+      // smaller one.
+      Returns returns = random_returns(random, 300, 1000);
+      for (const int v : {0, 1, 2}) returns[v] = random.below(1000) - 500 + (version == 90 ? 20'000 : 0);
+      for (const int v : {3, 6, 9}) returns[v] += version == 150 ? 3000 : 0;
+      tape.push(steps.next(returns));
+    }
+    GroupStatistics statistics(*tape.windows().front());
+    EXPECT_GT(statistics.cohesion({0, 1, 2}).mean_correlation, 0.8);
+    EXPECT_EQ(statistics.cohesion({0, 1, 2}).rests_on, to_version(90));
+    EXPECT_GT(statistics.cohesion({3, 6, 9}).mean_correlation, 0.3);
+    EXPECT_EQ(statistics.cohesion({3, 6, 9}).rests_on, std::nullopt);
   }
 }
 

@@ -1,0 +1,95 @@
+#include "correlation/single_step.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace comove {
+namespace {
+
+using Series = std::vector<double>;
+
+/// A step with less than this share of a group's common variance cannot be what holds it up.
+constexpr double kLeastShare = 0.1;
+constexpr double kKeptShare = 2.0 / 3;
+
+double dot(const Series& a, const Series& b) {
+  return std::inner_product(a.begin(), a.end(), b.begin(), 0.0);
+}
+
+void add_scaled(Series& to, const Series& from, double scale) {
+  for (std::size_t t = 0; t < to.size(); ++t) to[t] += scale * from[t];
+}
+
+/// Takes from series of a window what a constant and the market explain, leaving some places out.
+class Fit {
+ public:
+  Fit(const Window& window, std::size_t first_left_out, std::size_t left_out)
+      : length_(window.length()), first_left_out_(first_left_out), left_out_(left_out) {
+    Series market;
+    for (const Place& place : window.places()) market.push_back(static_cast<double>(place.market));
+    market_ = centred(market);
+    market_squares_ = dot(market_, market_);
+  }
+
+  Series residual(const auto& values) const {
+    Series series = centred(values);
+    if (market_squares_ > 0) add_scaled(series, market_, -dot(series, market_) / market_squares_);
+    return series;
+  }
+
+ private:
+  Series centred(const auto& values) const {
+    Series series(values.begin(), values.begin() + length_);
+    series.erase(series.begin() + first_left_out_, series.begin() + first_left_out_ + left_out_);
+    const double mean = std::reduce(series.begin(), series.end()) / std::ssize(series);
+    for (double& value : series) value -= mean;
+    return series;
+  }
+
+  std::size_t length_;
+  std::size_t first_left_out_;
+  std::size_t left_out_;
+  Series market_;
+  double market_squares_ = 0;
+};
+
+}  // namespace
+
+std::optional<Version> find_single_step(const Window& window,
+                                        std::span<const std::span<const std::int32_t>> members,
+                                        std::span<const double> together, double mean_correlation) {
+  // With a horizon, one step is part of that many neighbouring returns.
+  const std::size_t width = window.view().horizon();
+  if (2 * width >= window.length() || members.size() < 2) return std::nullopt;
+  const Series common = Fit(window, 0, 0).residual(together);
+  std::size_t loudest = 0;
+  double most = 0;
+  double running = 0;
+  for (std::size_t t = 0; t < common.size(); ++t) {
+    running += common[t] * common[t] - (t >= width ? common[t - width] * common[t - width] : 0);
+    if (running > most) {
+      most = running;
+      loudest = t;
+    }
+  }
+  if (most < kLeastShare * dot(common, common)) return std::nullopt;
+
+  const std::size_t first = loudest - std::min(loudest, width - 1);
+  const Fit without(window, first, loudest + 1 - first);
+  Series sum(window.length() - (loudest + 1 - first));
+  double varying = 0;
+  for (const auto member : members) {
+    const Series series = without.residual(member);
+    // Returns are whole numbers, so less than this is rounding.
+    if (const double squares = dot(series, series); squares > 1e-3) {
+      add_scaled(sum, series, 1 / std::sqrt(squares));
+      ++varying;
+    }
+  }
+  const double left = (dot(sum, sum) - varying) / (std::ssize(members) * (std::ssize(members) - 1));
+  const bool rests = left < window.threshold_e4() / 1e4 && left < kKeptShare * mean_correlation;
+  return rests ? std::optional(window.places()[first].version) : std::nullopt;
+}
+
+}  // namespace comove
