@@ -43,6 +43,7 @@ void add_window_exports(CLI::App& parent) {
                [options](const WindowPtr& window) {
                  export_correlations(std::cout, *window, options->symbols, options->least);
                });
+  correlations.parse_complete_callback([options] { options->past.include_every_mover(); });
   correlations.add_option("--among", options->symbols, "Only the pairs among these symbols")
       ->type_name("A,B,...")
       ->delimiter(',')

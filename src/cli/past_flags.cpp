@@ -4,6 +4,7 @@
 #include "cli/read_flags.hpp"
 #include "cluster/cluster_file.hpp"
 #include "wire/settings.hpp"
+#include "wire/view.hpp"
 
 namespace comove::cli {
 namespace {
@@ -25,11 +26,16 @@ void PastFlags::add_to(CLI::App& command) {
     return command.add_option(flag, value, help)->group(kSettingsGroup);
   };
   setting("--threshold", threshold_, "The correlation that makes an edge [0.5]")->type_name("X");
-  command
-      .add_flag_callback(
-          "--market-neutral", [this] { selection_.market_neutral = true; },
-          "Remove the common market move")
-      ->group(kSettingsGroup);
+  const auto switch_on = [&](const std::string& flag, std::optional<bool>& value, const std::string& help) {
+    command.add_flag_function(flag, [&value](std::int64_t given) { value = given > 0; }, help)->group(kSettingsGroup);
+  };
+  switch_on("--market-neutral", selection_.market_neutral, "Remove the common market move");
+  switch_on("--robust", selection_.robust, "Cap each instrument's returns at a few typical moves");
+  switch_on("--emerging", selection_.emerging,
+            fmt::format("Only new links; brings --window {} and --threshold {}", wire::kEmergingWindow,
+                        wire::kEmergingThresholdE4 / 1e4));
+  switch_on("--trading-time,!--no-trading-time", selection_.trading_time,
+            "Leave steps in which no price moved out of the window [on if the step is a day]");
   setting("--horizon", selection_.horizon, "Steps in one overlapping return [1]");
   setting("--window", selection_.window, "Steps in a window [300]");
   setting("--min-moves", selection_.min_moves, "Price moves needed in a window [20]");
@@ -66,6 +72,7 @@ void PastFlags::read(Version from, Version to, LogReturns returns, const EachWin
 wire::Settings PastFlags::file_settings() const {
   wire::Settings settings = wire::default_settings();
   if (step_s_) settings.set_step_s(*step_s_);
+  settings.set_trading_time(settings.step_s() == wire::kDailyStepS);
   if (max_gap_) settings.set_max_gap(*max_gap_);
   if (max_spread_) settings.set_max_spread_e4(wire::parse_fraction("--max-spread", *max_spread_));
   return settings;

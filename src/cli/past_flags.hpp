@@ -16,6 +16,9 @@ class PastFlags {
   /// This must outlive `command`.
   void add_to(CLI::App& command);
 
+  /// Puts every instrument that has moved at all in the windows, whatever its edges would need.
+  void include_every_mover() { selection_.min_moves = 1; }
+
   /// As read_windows(). What was read from a file is reported on standard error.
   void read(Version from, Version to, LogReturns returns, const EachWindow& each) const;
 

@@ -1,16 +1,24 @@
 #include "replay/selection.hpp"
 
 #include "wire/settings.hpp"
+#include "wire/view.hpp"
 
 namespace comove {
 
 wire::Settings Selection::applied_to(wire::Settings settings) const {
-  settings.set_window(window.value_or(settings.window()));
+  settings.set_trading_time(trading_time.value_or(settings.trading_time()));
   settings.set_min_moves(min_moves.value_or(settings.min_moves()));
   settings.set_groups(groups.value_or(settings.groups()));
   settings.set_min_size(min_size.value_or(settings.min_size()));
   for (wire::View& chosen : *settings.mutable_views()) {
     if (!view.empty() && chosen.name() != view) continue;
+    if (emerging.value_or(false) && !chosen.emerging()) wire::make_emerging(chosen);
+    if (window && chosen.window() != 0) {
+      chosen.set_window(*window);
+    } else if (window) {
+      settings.set_window(*window);
+    }
+    chosen.set_robust(robust.value_or(chosen.robust()));
     chosen.set_threshold_e4(threshold_e4.value_or(chosen.threshold_e4()));
     chosen.set_market_neutral(market_neutral.value_or(chosen.market_neutral()));
     chosen.set_horizon(horizon.value_or(chosen.horizon()));

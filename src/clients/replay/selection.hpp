@@ -21,10 +21,17 @@ struct Selection {
   std::optional<std::uint32_t> threshold_e4;
   std::optional<bool> market_neutral;
   std::optional<std::uint32_t> horizon;
+  std::optional<bool> robust;
+  std::optional<bool> emerging;
+  /// The view's own window if it has one, and otherwise the cluster's.
   std::optional<std::uint32_t> window;
+  std::optional<bool> trading_time;
   std::optional<std::uint32_t> min_moves;
   std::optional<std::uint32_t> groups;
   std::optional<std::uint32_t> min_size;
+
+  /// Whether a recorded step's slots, and how far back it reaches, may not suit these settings.
+  bool changes_reach() const { return horizon || emerging || window || trading_time || min_moves; }
 
   /// Throws Error if the result is invalid.
   wire::Settings applied_to(wire::Settings settings) const;

@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "base/error.hpp"
 #include "client/blocking.hpp"
 #include "correlation/tape.hpp"
+#include "market/reslotter.hpp"
 #include "market/stepper.hpp"
 #include "system/system_env.hpp"
 #include "wire/settings.hpp"
@@ -21,6 +23,9 @@ class Selector {
   Selector(const Selection& selection, const EachWindow& each)
       : selection_(selection), each_(each) {}
 
+  /// For recorded steps, whose slots were given out under the recorded settings.
+  void reslot() { reslotter_.emplace(); }
+
   /// Whether later steps are wanted.
   bool take(wire::Step& step) {
     const Version version = to_version(step.version());
@@ -28,10 +33,17 @@ class Selector {
       after_ = version;
       return false;
     }
-    *step.mutable_settings() = selection_.applied_to(step.settings());
+    const wire::Settings settings = selection_.applied_to(step.settings());
+    if (reslotter_) step = reslotter_->apply(step, settings);
+    *step.mutable_settings() = settings;
     tape_.push(step);
-    cut_ = !tape_.is_whole();
+    const bool was_cut = std::exchange(cut_, !tape_.is_whole());
+    left_out_ += cut_ && version >= selection_.from ? 1 : 0;
     if (cut_) return true;
+    if (was_cut && left_out_ > 0) {
+      spdlog::warn("{} versions before {} are left out: the log no longer has their whole windows",
+                   std::exchange(left_out_, 0), count(version));
+    }
     if (version < selection_.from) {
       before_ = version;
       return true;
@@ -46,6 +58,9 @@ class Selector {
   }
 
   void require_found() const {
+    if (found_ && left_out_ > 0) {
+      throw Error("the last {} versions are left out: the log has lost part of their windows", left_out_);
+    }
     if (found_) return;
     if (cut_) throw Error("retention has dropped part of the window of every version asked for");
     if (in_range_) throw Error("there is no view named \"{}\" at that time", selection_.view);
@@ -58,22 +73,21 @@ class Selector {
  private:
   const Selection& selection_;
   const EachWindow& each_;
+  std::optional<Reslotter> reslotter_;
   Tape tape_;
   /// Whether the latest window depends on steps that were not given.
   bool cut_ = false;
+  /// How many selected versions that has been so for.
+  std::size_t left_out_ = 0;
   bool in_range_ = false;
   bool found_ = false;
   std::optional<Version> before_;
   std::optional<Version> after_;
 };
 
-/// As LogStepper::apply(), and checks the step against what the cluster sealed.
+/// As LogStepper::apply(), with advice for when it fails.
 std::optional<wire::Step> recompute(LogStepper& stepper, const wire::Record& record) try {
-  std::optional<wire::Step> step = stepper.apply(record);
-  if (step && !std::ranges::equal(step->returns(), record.seal().returns())) {
-    throw Error("the log's quotes do not give the returns sealed as version {}", step->version());
-  }
-  return step;
+  return stepper.apply(record);
 } catch (const Error& error) {
   throw Error("{}; --stored-returns replays from the seals alone", error.what());
 }
@@ -120,7 +134,13 @@ class LogReader {
         std::clamp(selection.from, Version{}, to_version(summary_.head().version()));
     std::optional<Version> start;
     read_steps(from, [&](const wire::Step& step) {
-      start = std::max(Version{}, window_start(from, selection.applied_to(step.settings())));
+      const wire::Settings settings = selection.applied_to(step.settings());
+      if (step.reaches_from() != 0 && !selection.changes_reach()) {
+        start = to_version(step.reaches_from());
+      } else {
+        // In trading time, only the steps themselves can tell how many take a place.
+        start = settings.trading_time() ? Version{} : std::max(Version{}, window_start(from, settings));
+      }
       return false;
     });
     if (start) read_steps(*start, [&](wire::Step& step) { return selector.take(step); });
@@ -152,6 +172,7 @@ void read_windows(QuoteSource& source, const wire::Settings& settings, const Sel
 void read_windows(const Cluster& cluster, LogReturns returns, const Selection& selection,
                   const EachWindow& each) {
   Selector selector(selection, each);
+  if (selection.changes_reach()) selector.reslot();
   LogReader log(cluster);
   if (returns == LogReturns::kRecomputed && !log.has_dropped_quotes()) {
     log.read_recomputed(selector);

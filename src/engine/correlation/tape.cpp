@@ -39,6 +39,8 @@ std::shared_ptr<const wire::Step> without_returns(const wire::Step& step) {
   head->set_instruments(step.has_instruments() ? step.instruments() : step.returns_size());
   head->set_no_quotes(step.no_quotes());
   *head->mutable_lines() = step.lines();
+  head->set_slot_limit(step.slot_limit());
+  head->set_left_out(step.left_out());
   head->set_in_turn(step.in_turn());
   return head;
 }

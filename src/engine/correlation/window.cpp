@@ -28,6 +28,7 @@ std::uint64_t Window::clamped() const {
 }
 
 std::string Window::notice() const {
+  if (step_->left_out() > 0) return wire::crowding_notice(*step_);
   const std::chrono::seconds step = wire::step_of(settings());
   if (spacing_ <= step || !warming_up()) return {};
   std::string advice = fmt::format("use a step of {} s", spacing_.count());

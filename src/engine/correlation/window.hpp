@@ -120,7 +120,7 @@ class Window {
   /// How many returns were clamped, here and in earlier().
   std::uint64_t clamped() const;
 
-  /// Advice for the user if the data is too sparse for the step, and otherwise empty.
+  /// Advice for the user if the data is too sparse for the step or too wide for the cluster.
   std::string notice() const;
 
   /// The step's lines, each with the late quotes that affect this window.
