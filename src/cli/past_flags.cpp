@@ -26,14 +26,18 @@ void PastFlags::add_to(CLI::App& command) {
     return command.add_option(flag, value, help)->group(kSettingsGroup);
   };
   setting("--threshold", threshold_, "The correlation that makes an edge [0.5]")->type_name("X");
-  const auto switch_on = [&](const std::string& flag, std::optional<bool>& value, const std::string& help) {
-    command.add_flag_function(flag, [&value](std::int64_t given) { value = given > 0; }, help)->group(kSettingsGroup);
+  const auto switch_on = [&](const std::string& flag, std::optional<bool>& value,
+                             const std::string& help) {
+    command
+        .add_flag_function(
+            flag, [&value](std::int64_t given) { value = given > 0; }, help)
+        ->group(kSettingsGroup);
   };
   switch_on("--market-neutral", selection_.market_neutral, "Remove the common market move");
   switch_on("--robust", selection_.robust, "Cap each instrument's returns at a few typical moves");
   switch_on("--emerging", selection_.emerging,
-            fmt::format("Only new links; brings --window {} and --threshold {}", wire::kEmergingWindow,
-                        wire::kEmergingThresholdE4 / 1e4));
+            fmt::format("Only new links; brings --window {} and --threshold {}",
+                        wire::kEmergingWindow, wire::kEmergingThresholdE4 / 1e4));
   switch_on("--trading-time,!--no-trading-time", selection_.trading_time,
             "Leave steps in which no price moved out of the window [on if the step is a day]");
   setting("--horizon", selection_.horizon, "Steps in one overlapping return [1]");

@@ -32,7 +32,8 @@ std::vector<Vertex> find_instruments(const Window& window, std::span<const std::
   const std::vector<std::string>& names = window.symbols().names;
   for (const std::string& symbol : symbols) {
     if (std::ranges::find(names, symbol) == names.end()) {
-      throw Error("there is no instrument \"{}\" that moved in the window of version {}", symbol, count(window.version()));
+      throw Error("there is no instrument \"{}\" that moved in the window of version {}", symbol,
+                  count(window.version()));
     }
   }
   std::vector<Vertex> found;
@@ -55,8 +56,7 @@ void export_graph(std::ostream& out, const WindowPtr& window) {
   }
   const Symbols& symbols = window->symbols();
   out << fmt::format("c version {}\nc view {}\nc threshold {}\nc digest {:016x}\n",
-                     count(window->version()), window->view().name(),
-                     window->threshold_e4() / 1e4,
+                     count(window->version()), window->view().name(), window->threshold_e4() / 1e4,
                      digest(*window, hash_graph(graph, symbols)));
   for (Vertex v = 0; v < graph.size(); ++v) {
     if (!symbols.names[v].empty()) out << fmt::format("c v {} {}\n", v + 1, symbols.names[v]);

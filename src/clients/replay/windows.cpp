@@ -59,7 +59,8 @@ class Selector {
 
   void require_found() const {
     if (found_ && left_out_ > 0) {
-      throw Error("the last {} versions are left out: the log has lost part of their windows", left_out_);
+      throw Error("the last {} versions are left out: the log has lost part of their windows",
+                  left_out_);
     }
     if (found_) return;
     if (cut_) throw Error("retention has dropped part of the window of every version asked for");
@@ -139,7 +140,8 @@ class LogReader {
         start = to_version(step.reaches_from());
       } else {
         // In trading time, only the steps themselves can tell how many take a place.
-        start = settings.trading_time() ? Version{} : std::max(Version{}, window_start(from, settings));
+        start =
+            settings.trading_time() ? Version{} : std::max(Version{}, window_start(from, settings));
       }
       return false;
     });

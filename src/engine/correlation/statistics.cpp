@@ -71,7 +71,8 @@ GroupStatistics::Cohesion GroupStatistics::cohesion(const Clique& members) {
   }
   const double squares = std::inner_product(sums.begin(), sums.end(), sums.begin(), 0.0);
   const auto pairs = static_cast<double>(members.size() * (members.size() - 1));
-  const double value = std::clamp((squares - mean * mean - market * market - varying) / pairs, -1.0, 1.0);
+  const double value =
+      std::clamp((squares - mean * mean - market * market - varying) / pairs, -1.0, 1.0);
   return {value, find_single_step(*window_, series, sums, value)};
 }
 

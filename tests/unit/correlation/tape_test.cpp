@@ -153,8 +153,7 @@ TEST(Statistics, MeanCorrelationIsTheMeanOverPairs) {
     for (const Vertex a : members) {
       for (const Vertex b : members) sum += a < b ? correlation(window, a, b).value() : 0;
     }
-    EXPECT_NEAR(GroupStatistics(window).cohesion(members).mean_correlation,
-                sum / 10, 1e-12);
+    EXPECT_NEAR(GroupStatistics(window).cohesion(members).mean_correlation, sum / 10, 1e-12);
   }
 }
 
@@ -167,7 +166,8 @@ TEST(Statistics, NameTheSingleStepThatAGroupRestsOn) {
       // The first three share one jump and nothing else. The next three are a sector, and share a
       // smaller one.
       Returns returns = random_returns(random, 300, 1000);
-      for (const int v : {0, 1, 2}) returns[v] = random.below(1000) - 500 + (version == 90 ? 20'000 : 0);
+      for (const int v : {0, 1, 2})
+        returns[v] = random.below(1000) - 500 + (version == 90 ? 20'000 : 0);
       for (const int v : {3, 6, 9}) returns[v] += version == 150 ? 3000 : 0;
       tape.push(steps.next(returns));
     }
