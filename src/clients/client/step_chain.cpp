@@ -14,6 +14,7 @@ constexpr std::size_t kMaxWaitingSteps = 256;
 constexpr Duration kRefetchPause = 100ms;
 /// A backlog that no gateway had whole is asked for again after this.
 constexpr Duration kHolePause = 2s;
+constexpr std::chrono::seconds kHistoryAge = 60s;
 
 /// The oldest version that the windows of a step, or of a head's version, depend on.
 Version reaches_from(const auto& message) {
@@ -27,6 +28,7 @@ void StepChain::note_newest(const auto& head_or_step) {
   if (to_version(head_or_step.version()) <= newest_) return;
   newest_ = to_version(head_or_step.version());
   newest_reaches_from_ = reaches_from(head_or_step);
+  stride_ = wire::step_of(head_or_step.settings());
 }
 
 void StepChain::add(const wire::Head& head) {
@@ -61,7 +63,11 @@ void StepChain::advance() {
   }
   if (delivered() < newest_) {
     const bool restarts = delivered() == Version{} || delivered() < newest_reaches_from_;
-    fetch(restarts ? newest_reaches_from_ : delivered(), restarts);
+    // In history, the steps just before the newest may still await their results.
+    const bool is_history =
+        newest_ + kHistoryAge < std::chrono::floor<std::chrono::seconds>(env_.wall_clock());
+    const Version start = newest_reaches_from_ - (is_history ? wire::kMaxInTurnAhead : 0) * stride_;
+    fetch(restarts ? start : delivered(), restarts);
   } else if (!is_whole()) {
     // The newest settings have a shorter window than the newest step has, or the backlog was cut.
     fetch(needed_from_, true);

@@ -58,6 +58,7 @@ class StepChain {
   Version newest_;
   /// The oldest version that the windows of `newest_` depend on.
   Version newest_reaches_from_;
+  std::chrono::seconds stride_{};  ///< The time between versions.
   /// The last step delivered. Its version is 0 before a restart.
   LogWitness::Mark delivered_;
   Version filled_from_;  ///< Every step from this version on has been delivered.

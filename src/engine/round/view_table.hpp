@@ -5,6 +5,7 @@
 #include <string>
 #include <utility>
 
+#include "base/memory.hpp"
 #include "base/time.hpp"
 
 namespace comove {
@@ -29,9 +30,10 @@ class ViewTable {
 
   /// Destroys the state of every view that is not among `names`.
   void keep_only(const auto& names) {
-    std::erase_if(entries_, [&](const auto& entry) {
+    const auto dropped = std::erase_if(entries_, [&](const auto& entry) {
       return std::ranges::find(names, entry.first) == std::ranges::end(names);
     });
+    if (dropped > 0) release_free_memory();
   }
 
   void erase(const std::string& name) { entries_.erase(name); }

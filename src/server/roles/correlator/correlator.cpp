@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "base/memory.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -12,6 +13,8 @@ namespace {
 
 /// How soon a slow caller is looked at again.
 constexpr Duration kDrainCheck = 20ms;
+/// By then the lane has let go of the sums of a view that has gone or shrunk.
+constexpr Duration kReleaseDelay = 500ms;
 
 StripeId stripe_of(const Cluster& cluster, const NodeSpec& node) {
   const std::uint32_t stripes = cluster.tuning.stripes;
@@ -74,6 +77,10 @@ void Correlator::take_step(const wire::Step& step, bool more) {
     view.newest = window->version();
     view.backlog.push(window);
   }
+  if (views.size() < views_.size() || step.returns_size() < slots_) {
+    release_ = env_.after(kReleaseDelay, [this] { lane_->post(release_free_memory, [] {}); });
+  }
+  slots_ = step.returns_size();
   views_ = std::move(views);
   work();
 }

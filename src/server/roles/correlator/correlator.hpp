@@ -67,6 +67,9 @@ class Correlator : public Role {
   std::map<CallerId, std::unique_ptr<Link>> callers_;
   CallerId next_caller_ = 0;
   Handle retry_;
+  /// Of the last step.
+  int slots_ = 0;
+  Handle release_;
   LogFollower follower_;
   std::unique_ptr<Lane> lane_;
 };
