@@ -63,6 +63,10 @@ class LogFollower {
   /// view that is later than `result.follows()`. It replaces the view's earlier proposal.
   void propose(const wire::Result& result);
 
+  /// Delivers the view's recent results once more, with its next one. For a caller that dropped
+  /// them while the view was not in force. Do not call it from on_result.
+  void repeat_results(const std::string& view) { chains_.erase(view); }
+
   /// Stops offering the proposals of every other view.
   void withdraw_all_but(std::span<const std::string> views);
 

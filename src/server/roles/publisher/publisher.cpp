@@ -131,6 +131,8 @@ void Publisher::apply(const wire::Settings& settings) {
     if (!topics_.contains(view.name())) {
       topics_[view.name()] = std::make_shared<Topic>(
           Topic{Channel{wire::step_of(settings)}, events::Recent{kKeptOutlines}});
+      // If the view was in force before, a screen may still be owed its last results.
+      follower_.repeat_results(view.name());
     }
   }
   for (const auto& each : screens_) {
