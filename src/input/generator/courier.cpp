@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "generator/draws.hpp"
+
 namespace comove::generator {
 namespace {
 
@@ -17,8 +19,6 @@ Duration lag_of(const Options& options) {
   const auto& lags = delivery.lags;
   return delivery.delay + (lags.empty() ? 0s : lags[options.part % lags.size()]);
 }
-
-Duration up_to(Random& random, Duration most) { return Duration{random.below(most.count() + 1)}; }
 
 }  // namespace
 

@@ -6,12 +6,18 @@
 #include <vector>
 
 #include "base/random.hpp"
+#include "base/time.hpp"
 
 /// Distributions on Random. The standard library's own differ from one implementation to the next.
 namespace comove::generator {
 
 inline double uniform(Random& random, double low, double high) {
   return low + (high - low) * random.unit();
+}
+
+/// Uniform from 0 to `most`, both included.
+inline Duration up_to(Random& random, Duration most) {
+  return Duration{random.below(most.count() + 1)};
 }
 
 /// Box and Muller's method.

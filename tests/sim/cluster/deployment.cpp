@@ -9,17 +9,8 @@
 namespace comove::sim {
 namespace {
 
-Cluster make_cluster(int gateways) {
-  Cluster cluster{.id = "simulated", .settings = wire::default_settings()};
-  cluster.settings.set_window(12);
-  cluster.settings.set_min_moves(4);
-  cluster.settings.set_max_gap(4);
-  cluster.settings.set_groups(3);
-  wire::View& neutral = *cluster.settings.add_views();
-  neutral.set_name("neutral");
-  neutral.set_threshold_e4(4000);
-  neutral.set_market_neutral(true);
-  neutral.set_horizon(2);
+Cluster make_cluster(int gateways, const wire::Settings& settings) {
+  Cluster cluster{.id = "simulated", .settings = settings};
   cluster.tuning.stripes = 2;
   cluster.tuning.fan_out = 4;
 
@@ -40,6 +31,20 @@ Cluster make_cluster(int gateways) {
 
 }  // namespace
 
+wire::Settings usual_settings() {
+  wire::Settings settings = wire::default_settings();
+  settings.set_window(12);
+  settings.set_min_moves(4);
+  settings.set_max_gap(4);
+  settings.set_groups(3);
+  wire::View& neutral = *settings.add_views();
+  neutral.set_name("neutral");
+  neutral.set_threshold_e4(4000);
+  neutral.set_market_neutral(true);
+  neutral.set_horizon(2);
+  return settings;
+}
+
 struct Deployment::Node {
   Node(Env& env, const Cluster& cluster, const NodeSpec& spec)
       : role(make_role(env, cluster, spec)), reception(env, cluster, spec, *role) {}
@@ -49,8 +54,8 @@ struct Deployment::Node {
   std::optional<ScreenPort> screens;
 };
 
-Deployment::Deployment(World& world, History& history, int gateways)
-    : world_(world), cluster_(make_cluster(gateways)) {
+Deployment::Deployment(World& world, History& history, int gateways, const wire::Settings& settings)
+    : world_(world), cluster_(make_cluster(gateways, settings)) {
   for (const NodeSpec& spec : cluster_.nodes) {
     Machine& machine = world.machine(spec.name);
     machine.conditions.slice = spec.role == RoleKind::kSearcher ? 5ms : 100us;

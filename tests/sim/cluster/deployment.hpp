@@ -10,11 +10,13 @@
 
 namespace comove::sim {
 
-/// Every role, each node on a machine of its own name, with three or five gateways. The cluster
-/// has a plain view and a market-neutral one with a horizon, over a short window.
+/// A plain view and a market-neutral one with a horizon, over a short window.
+wire::Settings usual_settings();
+
+/// Every role, each node on a machine of its own name.
 class Deployment {
  public:
-  Deployment(World& world, History& history, int gateways);
+  Deployment(World& world, History& history, int gateways, const wire::Settings& settings);
   ~Deployment();
 
   const Cluster& cluster() const { return cluster_; }

@@ -26,6 +26,30 @@ struct Run {
   std::vector<wire::RefusedQuotes> refusals;
 };
 
+/// What reaches a line's producer from outside, whether or not the producer is running. Its runs
+/// resume from their cursors, so the log must hold the start of it with no gap and no repeat.
+struct Source {
+  struct Arrival {
+    UnixNanos at;
+    SentQuote quote;
+  };
+
+  std::vector<Arrival> arrivals;
+  /// How many of them the present log has acknowledged.
+  std::size_t acked = 0;
+};
+
+/// The log as a client reads it back: all records, and each result by looking up its version.
+struct LogCopy {
+  std::vector<wire::Record> records;
+  std::vector<wire::Result> results;
+  /// What each Source had had acknowledged before the copy was made.
+  std::map<std::string, std::size_t> acked;
+  UnixNanos read_at;
+  /// How many positions of the log hold no record.
+  std::int64_t blanks = 0;
+};
+
 /// A JSON message, and the true time at which it was written or shown.
 struct Sighting {
   UnixNanos at;
@@ -43,13 +67,14 @@ struct Stream {
 /// What clients did and saw in one simulation. The promises are judged on this alone.
 struct History {
   std::map<std::uint64_t, Run> runs;
+  /// By line.
+  std::map<std::string, Source> sources;
   std::map<std::uint64_t, Stream> written;
   std::map<std::string, Stream> shown;
   /// Answers to /v1/latest.
   std::vector<Sighting> polled;
-  /// Read back at the end: the whole log, and each result by looking up its version.
-  std::vector<wire::Record> log;
-  std::vector<wire::Result> looked_up;
+  /// One from just before each time that the log was made to lose its tail, and one from the end.
+  std::vector<LogCopy> logs;
   UnixNanos ended_at;
 };
 

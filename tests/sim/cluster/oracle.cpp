@@ -6,7 +6,6 @@
 
 #include "base/random.hpp"
 #include "market/quote_codec.hpp"
-#include "wire/settings.hpp"
 
 namespace comove::sim {
 namespace {
@@ -29,6 +28,27 @@ std::uint64_t fold(const auto& numbers) {
   return hash;
 }
 
+bool is_usable(const SentQuote& quote, const wire::Settings& settings) {
+  return 0 < quote.bid && quote.bid <= quote.ask &&
+         (quote.ask - quote.bid) * 20'000 <= (quote.ask + quote.bid) * settings.max_spread_e4();
+}
+
+/// The return at `version`, from the quotes behind its price and the one before. A missing quote
+/// has the time 0.
+std::int64_t return_between(const SentQuote& old, const SentQuote& now, std::int64_t version,
+                            const wire::Settings& settings) {
+  if (old.time_ns < (version - settings.max_gap()) * kSecond) return 0;
+  const std::int64_t a = old.bid + old.ask;
+  const std::int64_t b = now.bid + now.ask;
+  const Wide size = (Wide{40'000'000} * std::abs(b - a) + a + b) / (2 * (a + b));
+  return static_cast<std::int64_t>(size) * (b > a ? 1 : -1);
+}
+
+std::size_t reach_of(const wire::Settings& settings) {
+  return settings.window() - 1 +
+         std::ranges::max(settings.views(), {}, &wire::View::horizon).horizon();
+}
+
 }  // namespace
 
 Oracle::Oracle(const std::vector<wire::Record>& log) {
@@ -37,62 +57,130 @@ Oracle::Oracle(const std::vector<wire::Record>& log) {
   for (const wire::Record& record : log) {
     if (record.has_seal()) seal(record.seal());
     if (!record.has_quotes()) continue;
-    for (const std::string& symbol : record.quotes().new_symbols()) symbols.push_back(symbol);
+    for (int i = 0; i < record.quotes().new_symbols_size(); ++i) {
+      const std::size_t id = record.quotes().new_ids(i);
+      symbols.resize(std::max(symbols.size(), id + 1));
+      symbols[id] = record.quotes().new_symbols(i);
+    }
     unpack_quotes(record.quotes().packed(), symbols.size(), batch);
     for (const Quote& quote : batch) {
+      const std::string& symbol = symbols[index(quote.symbol)];
+      uncounted_.push_back(quotes_.size());
+      by_symbol_[symbol].push_back(quotes_.size());
       quotes_.push_back(
-          {count(quote.time), symbols[index(quote.symbol)], quote.bid.nanos, quote.ask.nanos});
-      uncounted_.push_back(quotes_.back());
+          {{count(quote.time), symbol, quote.bid.nanos, quote.ask.nanos}, record.quotes().line()});
     }
   }
 }
 
 void Oracle::seal(const wire::Step& step) {
-  const std::map<std::string, SentQuote> before = prices_;
-  std::erase_if(uncounted_, [&](const SentQuote& quote) {
-    if (quote.time_ns >= step.version() * kSecond) return false;
+  const std::int64_t version = step.version();
+  Sealed sealed{.settings = step.settings(), .stored = quotes_.size()};
+  std::int64_t previous = 0;
+  if (!sealed_.empty()) {
+    previous = sealed_.rbegin()->first;
+    sealed.newest_usable_ns = sealed_.rbegin()->second.newest_usable_ns;
+    sealed.last_usable_version = sealed_.rbegin()->second.last_usable_version;
+  }
+
+  std::map<std::string, SentQuote> before;
+  std::erase_if(uncounted_, [&](std::size_t place) {
+    const auto& [quote, line] = quotes_[place];
+    if (quote.time_ns >= version * kSecond) return false;
+    ++sealed.counted;
+    if (quote.time_ns < previous * kSecond) {
+      ++sealed.late[line];
+      ever_late_.insert(quote.symbol);
+    }
+    if (!is_usable(quote, sealed.settings)) return true;
+    sealed.newest_usable_ns = std::max(sealed.newest_usable_ns, quote.time_ns);
+    sealed.last_usable_version = version;
     SentQuote& price = prices_[quote.symbol];
-    const bool usable = 0 < quote.bid && quote.bid <= quote.ask &&
-                        (quote.ask - quote.bid) * 20'000 <=
-                            (quote.ask + quote.bid) * step.settings().max_spread_e4();
-    if (usable && quote.time_ns >= price.time_ns) price = quote;
+    before.emplace(quote.symbol, price);
+    if (quote.time_ns >= price.time_ns) price = quote;
     return true;
   });
-
-  Sealed& sealed = sealed_[step.version()] = {step.settings(), {}};
-  for (const auto& [symbol, now] : prices_) {
-    std::int64_t& result = sealed.returns[symbol];
-    const auto old = before.find(symbol);
-    const std::int64_t oldest = (step.version() - step.settings().max_gap()) * kSecond;
-    if (old == before.end() || old->second.time_ns < oldest) continue;
-    const Wide a = old->second.bid + old->second.ask;
-    const Wide b = now.bid + now.ask;
-    const auto size = static_cast<std::int64_t>((40'000'000 * abs(b - a) + a + b) / (2 * (a + b)));
-    result = std::min(size, kClamp) * (b > a ? 1 : -1);
+  for (const auto& [symbol, old] : before) {
+    const std::int64_t value = return_between(old, prices_[symbol], version, sealed.settings);
+    if (value != 0) sealed.returns[symbol] = value;
   }
+  sealed.remembered = remember(version, sealed);
+  sealed_[version] = std::move(sealed);
+}
+
+/// A version is forgotten once it is beyond the reach of the settings, and a longer reach does not
+/// bring it back.
+std::vector<std::int64_t> Oracle::remember(std::int64_t version, const Sealed& sealed) const {
+  const bool trading_time = sealed.settings.trading_time();
+  std::vector<std::int64_t> versions;
+  if (!trading_time || !sealed.returns.empty()) versions.push_back(version);
+  if (sealed_.empty()) return versions;
+  const auto& [previous, last] = *sealed_.rbegin();
+  const std::size_t reach = std::min(reach_of(last.settings), reach_of(sealed.settings));
+  for (auto empty = version - 1; !trading_time && empty > previous && versions.size() < reach;) {
+    versions.push_back(empty--);
+  }
+  versions.insert(versions.end(), last.remembered.begin(), last.remembered.end());
+  versions.resize(std::min(versions.size(), reach));
+  return versions;
 }
 
 std::int64_t Oracle::one_step(const std::string& symbol, std::int64_t version) const {
-  return is_sealed(version) && returns(version).contains(symbol) ? returns(version).at(symbol) : 0;
+  const auto sealed = sealed_.find(version);
+  if (sealed == sealed_.end() || !sealed->second.returns.contains(symbol)) return 0;
+  return sealed->second.returns.at(symbol);
 }
 
-Oracle::Graph Oracle::graph(std::int64_t version, const std::string& view_name) const {
-  const wire::Settings& settings = sealed_.at(version).settings;
-  const wire::View& view = *wire::find_view(settings, view_name);
+std::set<std::string> Oracle::unfaithful_lines(std::int64_t version, const wire::View& view) const {
+  const Sealed& sealed = sealed_.at(version);
+  std::set<std::string> lines;
+  if (sealed.remembered.empty()) return lines;
+  const std::size_t reach = sealed.settings.window() + view.horizon() - 1;
+  const std::int64_t oldest = sealed.remembered[std::min(reach, sealed.remembered.size()) - 1];
+  for (const std::string& symbol : ever_late_) {
+    const std::vector<std::size_t>& places = by_symbol_.at(symbol);
+    // The quote behind the price at each version in the file, from the one before `oldest` on.
+    std::map<std::int64_t, SentQuote> prices;
+    for (const std::size_t place : places) {
+      const SentQuote& quote = quotes_[place].quote;
+      if (place >= sealed.stored || !is_usable(quote, sealed.settings)) continue;
+      SentQuote& price = prices[std::max(oldest - 1, quote.time_ns / kSecond + 1)];
+      if (quote.time_ns >= price.time_ns) price = quote;
+    }
+    for (std::int64_t at = oldest; at <= version; ++at) {
+      prices.emplace(at, prices[at - 1]);
+      if (return_between(prices[at - 1], prices[at], at, sealed.settings) != one_step(symbol, at)) {
+        lines.insert(quotes_[places.front()].line);
+      }
+    }
+  }
+  return lines;
+}
+
+Oracle::Graph Oracle::graph(std::int64_t version, const wire::View& view) const {
+  const Sealed& sealed = sealed_.at(version);
+  const wire::Settings& settings = sealed.settings;
   const std::int64_t window = settings.window();
-  Graph graph{.threshold_e4 = view.threshold_e4()};
+  Graph graph;
+  for (const std::int64_t at : sealed.remembered) {
+    if (!sealed_.contains(at)) continue;
+    for (const auto& [symbol, unused] : sealed_.at(at).returns) graph.symbols.insert(symbol);
+  }
   Series market(window);
   std::vector<std::uint64_t> hashes(window + 1);
   std::map<std::string, Series> active;
-  for (const auto& [symbol, unused] : returns(version)) {
-    graph.symbols.insert(symbol);
+  for (const std::string& symbol : graph.symbols) {
+    const auto steps_ago = [&](std::int64_t age) {
+      return age < std::ssize(sealed.remembered) ? one_step(symbol, sealed.remembered[age]) : 0;
+    };
     Series x(window);
     std::uint32_t moves = 0;
     for (std::int64_t i = 0; i < window; ++i) {
-      const std::int64_t at = version - window + 1 + i;
-      for (std::int64_t k = 0; k < view.horizon(); ++k) x[i] += one_step(symbol, at - k);
+      const std::int64_t age = window - 1 - i;
+      for (std::int64_t k = 0; k < view.horizon(); ++k)
+        x[i] += std::clamp(steps_ago(age + k), -kClamp, kClamp);
       x[i] = std::clamp(x[i], -kClamp, kClamp);
-      moves += one_step(symbol, at) != 0 ? 1 : 0;
+      moves += steps_ago(age) != 0 ? 1 : 0;
       market[i] += x[i];
       hashes[i] ^= x[i] != 0 ? mix(fold(symbol) + x[i]) : 0;
     }

@@ -12,40 +12,65 @@
 namespace comove::sim {
 
 /// Recomputes every window from a log's quotes, naively and with none of the system's arithmetic.
-/// The step is one second.
+/// It knows instruments by their symbols alone. From a seal it takes only the version, the settings
+/// and the place among the quotes. The step is one second.
 class Oracle {
  public:
+  /// By symbol. Returns of 0 are left out.
   using Returns = std::map<std::string, std::int64_t>;
 
+  struct StoredQuote {
+    SentQuote quote;
+    std::string line;
+  };
+
   struct Graph {
+    /// All that have an edge, and perhaps others.
     std::set<std::string> symbols;
     /// Each edge in both orders.
     std::set<std::pair<std::string, std::string>> edges;
     std::uint64_t digest = 0;
-    std::uint32_t threshold_e4 = 0;
+  };
+
+  struct Sealed {
+    wire::Settings settings;
+    Returns returns;
+    /// How many quotes count from this version on, and by line how many of those came late.
+    std::size_t counted = 0;
+    std::map<std::string, std::int64_t> late;
+    /// The greatest time among the usable quotes so far, and the last version that one counted for.
+    std::int64_t newest_usable_ns = 0;
+    std::int64_t last_usable_version = 0;
+    /// How many quotes the log had before the seal.
+    std::size_t stored = 0;
+    /// The versions whose returns are remembered, newest first. Older ones count as 0.
+    std::vector<std::int64_t> remembered;
   };
 
   explicit Oracle(const std::vector<wire::Record>& log);
 
   /// In log order.
-  const std::vector<SentQuote>& quotes() const { return quotes_; }
+  const std::vector<StoredQuote>& quotes() const { return quotes_; }
+  /// The versions that have a seal of their own. Those between them were empty.
+  const std::map<std::int64_t, Sealed>& sealed() const { return sealed_; }
 
-  bool is_sealed(std::int64_t version) const { return sealed_.contains(version); }
-  /// For every instrument of a sealed version.
-  const Returns& returns(std::int64_t version) const { return sealed_.at(version).returns; }
-  Graph graph(std::int64_t version, const std::string& view) const;
+  Graph graph(std::int64_t version, const wire::View& view) const;
+
+  /// The lines that carry a symbol whose returns, in the view's window at `version`, are not those
+  /// that a file of all quotes stored until then would give.
+  std::set<std::string> unfaithful_lines(std::int64_t version, const wire::View& view) const;
 
  private:
-  struct Sealed {
-    wire::Settings settings;
-    Returns returns;
-  };
-
   void seal(const wire::Step& step);
+  std::vector<std::int64_t> remember(std::int64_t version, const Sealed& sealed) const;
   std::int64_t one_step(const std::string& symbol, std::int64_t version) const;
 
-  std::vector<SentQuote> quotes_;
-  std::vector<SentQuote> uncounted_;
+  std::vector<StoredQuote> quotes_;
+  /// Places in `quotes_`.
+  std::vector<std::size_t> uncounted_;
+  std::map<std::string, std::vector<std::size_t>> by_symbol_;
+  /// The symbols that have ever had a late quote. No other can differ from the file.
+  std::set<std::string> ever_late_;
   std::map<std::string, SentQuote> prices_;
   std::map<std::int64_t, Sealed> sealed_;
 };

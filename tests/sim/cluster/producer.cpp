@@ -2,18 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "sim/cluster/market.hpp"
+
 namespace comove::sim {
-namespace {
-
-constexpr std::int64_t kCent = Price::kOne / 100;
-
-/// The same for every producer, so that instruments on different lines move together.
-std::int64_t level(std::uint64_t factor, UnixNanos time, std::int64_t cents) {
-  const auto second = std::chrono::floor<std::chrono::seconds>(time);
-  return static_cast<std::int64_t>(mix(mix(factor) + count(second)) % cents) * kCent;
-}
-
-}  // namespace
 
 Producer::Producer(World& world, Env& env, const Cluster& cluster, History& history, int line,
                    int lines)
@@ -44,16 +35,9 @@ void Producer::tick() {
 }
 
 void Producer::send(int instrument, UnixNanos time) {
-  Random& random = world_.random();
-  const std::string symbol = fmt::format("S{}", instrument);
-  // The last digits are the quote's own, so that the checker can tell any two apart.
-  const auto serial = static_cast<std::int64_t>(random.below(kCent));
-  const std::int64_t bid = 100 * Price::kOne + level(99, time, 10) +
-                           level(instrument % 4, time, 20) +
-                           static_cast<std::int64_t>(random.below(12)) * kCent + serial;
-  const std::int64_t spread = random.chance(0.97) ? kCent : random.chance(0.5) ? -kCent : bid;
-  run_.quotes.push_back({count(time), symbol, bid, bid + spread});
-  const Quote quote{time, client_.symbol(symbol), {bid}, {bid + spread}};
+  const SentQuote& sent = run_.quotes.emplace_back(
+      draw_quote(world_.random(), instrument, fmt::format("S{}", instrument), time));
+  const Quote quote{time, client_.symbol(sent.symbol), {sent.bid}, {sent.ask}};
   client_.send({&quote, 1});
 }
 

@@ -8,12 +8,10 @@
 
 namespace comove::sim {
 
-/// One run of one of `lines` feed lines, which share a market of 40 instruments in four sectors.
+/// One run of one of `lines` feed lines, which share the market and stamp quotes from their clocks.
 /// Some of its quotes are unusable, late, far ahead or tied in time.
 class Producer {
  public:
-  static constexpr int kInstruments = 40;
-
   Producer(World& world, Env& env, const Cluster& cluster, History& history, int line, int lines);
 
  private:

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <boost/json.hpp>
+#include <deque>
 #include <optional>
+#include <set>
 
-#include "sim/cluster/oracle.hpp"
+#include "sim/cluster/log_audit.hpp"
 
 namespace comove::sim {
 namespace {
@@ -17,6 +19,8 @@ constexpr Duration kLateAfter = 2s;
 constexpr Duration kStaleAfter = 2s;
 /// A publisher keeps this many results for screens that resume.
 constexpr int kKeptResults = 64;
+/// A screen that leaves more results than this unread is moved to the newest.
+constexpr int kMaxUnread = 16;
 /// A screen looks at its own timer this often.
 constexpr Duration kScreenTick = 100ms;
 
@@ -31,6 +35,10 @@ struct Message {
 
   std::int64_t number(const char* key) const { return fields.at(key).to_number<std::int64_t>(); }
   bool is_result() const { return type == "result"; }
+  bool is_skip() const { return type == "skipped"; }
+  /// The versions that a result or a skip covers.
+  std::int64_t from() const { return number(is_result() ? "version" : "from"); }
+  std::int64_t to() const { return number(is_result() ? "version" : "to"); }
 
   UnixNanos at;
   std::int64_t newest;
@@ -46,106 +54,134 @@ std::vector<Message> parse(const Stream& stream) {
   return messages;
 }
 
-std::vector<std::vector<std::string>> groups_of(const Message& result) {
-  std::vector<std::vector<std::string>> groups;
-  for (const json::value& group : result.fields.at("groups").as_array()) {
-    groups.push_back(json::value_to<std::vector<std::string>>(group.at("members")));
+/// Whether a screen's result says what the stored one does.
+bool is_copy_of(const Message& shown, const wire::Result* stored) {
+  if (stored == nullptr) return false;
+  json::array groups;
+  for (const wire::Group& group : stored->groups()) {
+    groups.emplace_back(json::array(group.members().begin(), group.members().end()));
   }
-  return groups;
+  json::array shown_groups;
+  for (const json::value& group : shown.fields.at("groups").as_array()) {
+    shown_groups.push_back(group.at("members"));
+  }
+  const double decided_ms =
+      to_millis(to_time(stored->decided_at_ns()) - to_version(stored->version()));
+  return shown_groups == groups &&
+         std::abs(shown.fields.at("stages_ms").at("decided").to_number<double>() - decided_ms) <
+             0.1 &&
+         shown.fields.at("digest").as_string() == fmt::format("{:016x}", stored->digest()) &&
+         std::cmp_equal(shown.number("edges"), stored->edges()) &&
+         shown.fields.at("threshold").to_number<double>() == stored->threshold_e4() / 1e4;
 }
 
-class Checker {
+json::value late_quotes_of(const wire::Result& result) {
+  json::object counts;
+  for (const wire::LineReport& line : result.lines()) {
+    if (line.late_quotes() > 0) counts[line.name()] = line.late_quotes();
+  }
+  return counts;
+}
+
+/// Judges what publishers wrote and screens showed, against the audited log.
+class Checker : Breaches {
  public:
-  explicit Checker(const History& history) : history_(history), oracle_(history.log) {
-    for (const wire::Result& result : history.looked_up) {
-      stored_[{result.view(), result.version()}] = &result;
-    }
+  explicit Checker(const History& history) : history_(history) {
+    for (const LogCopy& log : history.logs) audits_.emplace_back(log);
   }
 
   std::vector<std::string> run() {
-    check_durable();
-    check_returns();
-    for (const auto& [id, stream] : history_.written) check_publisher(parse(stream), true);
-    check_publisher(parse({"default", history_.polled}), false);
+    for (const LogAudit& audit : audits_) audit.check(history_, *this);
+    for (const auto& [id, stream] : history_.written) {
+      const std::vector<Message> messages = parse(stream);
+      check_ordered(messages);
+      check_publisher(messages);
+      check_written_skips(messages);
+    }
+    check_publisher(parse({"default", history_.polled}));
     for (const auto& [name, stream] : history_.shown) {
       const std::vector<Message> messages = parse(stream);
       check_ordered(messages);
       check_goes_stale(messages);
-      for (const Message& message : messages) check_result(message);
+      for (const Message& message : messages) {
+        check_result(message);
+        if (message.is_skip()) check_shown_skip(message);
+      }
     }
-    return breaches_;
+    return found;
   }
 
  private:
-  using Key = std::pair<std::string, std::int64_t>;
-
-  template <typename... Args>
-  void require(bool holds, fmt::format_string<Args...> format, Args&&... args) {
-    if (!holds) breaches_.push_back(fmt::format(format, std::forward<Args>(args)...));
+  /// The log of the time of `message`, and then the ones before it, whose results a publisher may
+  /// still be passing on.
+  std::vector<const LogAudit*> logs_until(const Message& message) const {
+    std::vector<const LogAudit*> logs;
+    for (std::size_t i = 0; i < audits_.size(); ++i) {
+      if (i == 0 || history_.logs[i - 1].read_at <= message.at)
+        logs.insert(logs.begin(), &audits_[i]);
+    }
+    return logs;
   }
 
-  /// Each run's quotes are in the log once and in order, at least as far as was acknowledged.
-  void check_durable() {
-    std::map<SentQuote, std::size_t> places;
-    for (const SentQuote& quote : oracle_.quotes()) {
-      require(places.emplace(quote, places.size()).second, "durable: a quote is stored twice");
-    }
-    for (const auto& [id, run] : history_.runs) {
-      std::size_t last_place = 0;
-      for (std::uint64_t number = 1; number <= run.quotes.size(); ++number) {
-        const auto place = places.extract(run.quotes[number - 1]);
-        const bool refused = std::ranges::any_of(run.refusals, [&](const auto& range) {
-          return range.first() <= number && number <= range.last();
-        });
-        require(number > run.acked || place.empty() == refused, "durable: quote {} of {} is {}",
-                number, run.line, refused ? "refused but stored" : "acknowledged but lost");
-        if (place.empty()) continue;
-        require(std::exchange(last_place, place.mapped()) <= place.mapped(),
-                "durable: quote {} of {} is out of order", number, run.line);
-      }
-    }
-    require(places.empty(), "durable: {} stored quotes were never sent", places.size());
-  }
-
-  void check_returns() {
-    std::vector<std::string> symbols;
-    for (const wire::Record& record : history_.log) {
-      if (!record.has_seal()) continue;
-      const wire::Step& step = record.seal();
-      symbols.insert(symbols.end(), step.new_symbols().begin(), step.new_symbols().end());
-      Oracle::Returns logged;
-      for (int i = 0; i < step.returns_size(); ++i) logged[symbols.at(i)] = step.returns(i);
-      require(logged == oracle_.returns(step.version()), "replayable: the returns of {} differ",
-              step.version());
-    }
-  }
-
-  void check_publisher(const std::vector<Message>& messages, bool is_stream) {
-    if (is_stream) check_ordered(messages);
+  void check_publisher(const std::vector<Message>& messages) {
     for (const Message& message : messages) {
+      if (!message.is_result()) continue;
       check_result(message);
-      const auto newest = stored_.find({message.view, message.newest});
-      if (!message.is_result() || newest == stored_.end()) continue;
-      const Duration idle = message.at - to_time(newest->second->decided_at_ns());
-      require(idle <= kStaleAfter, "stale: {} was served {:.0f} ms after the last new version",
-              message.number("version"), to_millis(idle));
-      require(newest->second->decided_at_ns() <= count(message.at),
-              "stale: {} claims to be decided in the future", message.newest);
+      // After a loss, two logs may each have decided the publisher's newest version.
+      std::vector<Duration> idle;
+      for (const LogAudit* log : logs_until(message)) {
+        const wire::Result* newest = log->result(message.view, message.newest);
+        if (newest != nullptr) idle.push_back(message.at - to_time(newest->decided_at_ns()));
+      }
+      const auto is_recent = [](Duration time) { return 0s <= time && time <= kStaleAfter; };
+      require(idle.empty() || std::ranges::any_of(idle, is_recent),
+              "stale: {} was served {:.0f} ms after the last new version", message.from(),
+              idle.empty() ? 0 : to_millis(idle.front()));
     }
   }
 
   void check_ordered(const std::vector<Message>& messages) {
     std::optional<std::int64_t> covered;
     for (const Message& message : messages) {
-      if (!message.is_result() && message.type != "skipped") continue;
-      const std::int64_t from = message.number(message.is_result() ? "version" : "from");
-      const std::int64_t to = message.number(message.is_result() ? "version" : "to");
-      require(from <= to && from == covered.value_or(from - 1) + 1,
-              "ordered: {} to {} came after {}", from, to, covered.value_or(0));
-      covered = to;
-      if (message.is_result() || message.fields.at("reason") != "not kept") continue;
-      require(message.at - to_version(to) >= kKeptResults * 1s,
-              "ordered: {} was not kept, though it is recent", to);
+      if (!message.is_result() && !message.is_skip()) continue;
+      const std::int64_t from = message.from();
+      require(from <= message.to() && from == covered.value_or(from - 1) + 1,
+              "ordered: {} to {} came after {}", from, message.to(), covered.value_or(0));
+      covered = message.to();
+    }
+  }
+
+  void check_written_skips(const std::vector<Message>& messages) {
+    bool has_begun = false;
+    for (const Message& message : messages) {
+      if (!message.is_result() && !message.is_skip()) continue;
+      if (!std::exchange(has_begun, true)) beginnings_.emplace(message.view, message.from());
+      if (!message.is_skip()) continue;
+      const std::string reason{message.fields.at("reason").as_string()};
+      for (std::int64_t version = message.from(); version <= message.to(); ++version) {
+        written_skips_.emplace(message.view, version, reason);
+        const auto is_true_of = [&](const LogAudit* log) {
+          const auto results_from = [&](auto from) {
+            return log->results_from(message.view, from, message.at);
+          };
+          if (reason == "not kept") return results_from(version + 1) >= kKeptResults;
+          if (reason == "slow reader") return results_from(message.from()) > kMaxUnread;
+          return log->explains(reason, message.view, version);
+        };
+        require(std::ranges::any_of(logs_until(message), is_true_of),
+                "ordered: {} in {} was skipped as \"{}\", which is not so", version, message.view,
+                reason);
+      }
+    }
+  }
+
+  /// A screen passes on a publisher's reason. Its own one is that two began at different versions.
+  void check_shown_skip(const Message& skip) {
+    const std::string reason{skip.fields.at("reason").as_string()};
+    for (std::int64_t version = skip.from(); version <= skip.to(); ++version) {
+      require(reason == "changed publisher" ? beginnings_.contains({skip.view, skip.to() + 1})
+                                            : written_skips_.contains({skip.view, version, reason}),
+              "ordered: a screen made up \"{}\" for {} in {}", reason, version, skip.view);
     }
   }
 
@@ -175,66 +211,33 @@ class Checker {
             "timely: {} was {:.0f} ms old, not {}", version, to_millis(age),
             message.number("age_ms"));
 
+    const std::vector<const LogAudit*> logs = logs_until(message);
+    const auto holder = std::ranges::find_if(logs, [&](const LogAudit* log) {
+      return is_copy_of(message, log->result(message.view, version));
+    });
+    require(holder != logs.end(), "one-answer: looking up {} in {} gives something else", version,
+            message.view);
+    if (holder == logs.end()) return;
+    const wire::Result& stored = *(*holder)->result(message.view, version);
+    const json::value* told = message.fields.if_contains("late_quotes");
+    require(told != nullptr && *told == late_quotes_of(stored),
+            "faithful: a screen was not told the late quotes of {}", version);
+    require(!(*holder)->is_dead(version), "stale: {} was served, though the quotes had stopped",
+            version);
+
     json::object answer = message.fields;
-    answer.erase("late");
-    answer.erase("age_ms");
-    const Key key{message.view, version};
-    const auto [first, is_new] = answers_.emplace(key, answer);
+    // A publisher that has not read the results before this one leaves its events out.
+    for (const char* key : {"late", "age_ms", "events"}) answer.erase(key);
+    const auto first = answers_.emplace(stored.SerializeAsString(), answer).first;
     require(first->second == answer, "one-answer: screens disagree on {}", version);
-    if (!is_new) return;
-
-    std::vector<std::vector<std::string>> stored;
-    if (stored_.contains(key)) {
-      for (const wire::Group& group : stored_.at(key)->groups()) {
-        stored.emplace_back(group.members().begin(), group.members().end());
-      }
-    }
-    require(stored_.contains(key) && stored == groups_of(message),
-            "one-answer: looking up {} gives something else", version);
-    require(oracle_.is_sealed(version), "replayable: {} is not in the log", version);
-    if (oracle_.is_sealed(version)) check_true(message, oracle_.graph(version, message.view));
-  }
-
-  void check_true(const Message& result, const Oracle::Graph& graph) {
-    const std::int64_t version = result.number("version");
-    require(result.fields.at("digest").as_string() == fmt::format("{:016x}", graph.digest) &&
-                2 * result.number("edges") == std::ssize(graph.edges),
-            "replayable: the graph of {} in {} differs", version, result.view);
-    require(result.fields.at("threshold").to_number<double>() == graph.threshold_e4 / 1e4,
-            "true: {} has the wrong threshold", version);
-
-    std::set<std::string> left = graph.symbols;
-    const auto joins = [&](const std::string& symbol, const std::vector<std::string>& members) {
-      return std::ranges::all_of(members, [&](const std::string& member) {
-        return member == symbol || graph.edges.contains({symbol, member});
-      });
-    };
-    std::size_t largest = left.size();
-    const auto groups = groups_of(result);
-    for (const auto& members : groups) {
-      require(members.size() >= 3 && std::exchange(largest, members.size()) >= members.size(),
-              "true: the groups of {} have the wrong sizes", version);
-      for (const std::string& member : members) {
-        require(left.erase(member) == 1 && joins(member, members),
-                "true: {} is no member of its clique in {}", member, version);
-      }
-      for (const std::string& other : left) {
-        require(!joins(other, members), "true: {} extends a group of {}", other, version);
-      }
-    }
-    if (groups.size() == 3) return;
-    for (const auto& [a, b] : graph.edges) {
-      const auto completes = [&](const auto& c) { return c != a && c != b && joins(c, {a, b}); };
-      require(!left.contains(a) || !left.contains(b) || std::ranges::none_of(left, completes),
-              "true: {} leaves out a clique", version);
-    }
   }
 
   const History& history_;
-  Oracle oracle_;
-  std::map<Key, const wire::Result*> stored_;
-  std::map<Key, json::object> answers_;
-  std::vector<std::string> breaches_;
+  std::deque<LogAudit> audits_;
+  std::map<std::string, json::object> answers_;
+  /// The view and the first version of each connection to a publisher.
+  std::set<std::pair<std::string, std::int64_t>> beginnings_;
+  std::set<std::tuple<std::string, std::int64_t, std::string>> written_skips_;
 };
 
 }  // namespace

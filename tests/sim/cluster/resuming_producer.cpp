@@ -1,0 +1,51 @@
+#include "sim/cluster/resuming_producer.hpp"
+
+#include <vector>
+
+namespace comove::sim {
+
+ResumingProducer::ResumingProducer(World& world, Machine& machine, const Cluster& cluster,
+                                   History& history, const std::string& name, const RoughLine& line)
+    : world_(world),
+      history_(history),
+      source_(history.sources.at(name)),
+      losses_(history.logs.size()),
+      most_at_once_(line.every_version ? 500 : 20),
+      live_(!line.history),
+      client_(machine, cluster,
+              {.line = name, .history = line.history, .every_version = line.every_version},
+              {.on_acked = [this](std::uint64_t through) { on_acked(through); },
+               .on_end =
+                   [&](const std::optional<std::string>& error) {
+                     if (error) world.after(0s, [&machine] { machine.kill(); });
+                   }}),
+      ticker_(machine.every(5ms, [this] { tick(); })) {}
+
+void ResumingProducer::on_acked(std::uint64_t through) {
+  if (!first_) {
+    const std::string cursor = client_.stored_cursor().value();
+    first_ = cursor.empty() ? 0 : std::stoul(cursor);
+  }
+  if (losses_ == history_.logs.size()) source_.acked = std::max(source_.acked, *first_ + through);
+}
+
+void ResumingProducer::tick() {
+  if (!first_) return;
+  const auto& arrivals = source_.arrivals;
+  std::size_t next = *first_ + client_.sent();
+  if (next == arrivals.size()) {
+    ticker_.reset();
+    return client_.end();
+  }
+  const std::size_t end = std::min(next + most_at_once_, arrivals.size());
+  std::vector<Quote> quotes;
+  for (; next < end && arrivals[next].at <= world_.true_time(); ++next) {
+    const SentQuote& quote = arrivals[next].quote;
+    quotes.push_back(
+        {to_time(quote.time_ns), client_.symbol(quote.symbol), {quote.bid}, {quote.ask}});
+  }
+  if (!quotes.empty()) client_.send(quotes, std::to_string(next));
+  if (next < end && !std::exchange(live_, true)) client_.go_live();
+}
+
+}  // namespace comove::sim

@@ -1,0 +1,236 @@
+#include <gmock/gmock.h>
+
+#include "sim/cluster/harness.hpp"
+#include "sim/cluster/promises.hpp"
+#include "sim/cluster/scenario.hpp"
+
+namespace comove::sim {
+namespace {
+
+using testing::Contains;
+using testing::EndsWith;
+using testing::StartsWith;
+
+void replace_in(auto& streams, const std::string& text, const std::string& replacement) {
+  for (auto& [name, stream] : streams) {
+    for (Sighting& sighting : stream.messages) {
+      const std::size_t at = sighting.text.find(text);
+      if (at != std::string::npos) sighting.text.replace(at, text.size(), replacement);
+    }
+  }
+}
+
+/// Breaks each promise on purpose, to show that its checker can fail.
+class Sabotage : public testing::Test {
+ protected:
+  explicit Sabotage(Plan plan = {}) : scenario(3, std::move(plan)) {}
+
+  using Edit = std::function<bool(const std::string& to, wire::Message&)>;
+
+  /// `edit` sees every message from now on.
+  void intercept(const Edit& edit) {
+    scenario.world.network().inspector = [edit](auto&, const std::string& to, auto& message) {
+      return edit(to, message);
+    };
+  }
+
+  /// `edit` sees every result on its way to a host whose name starts with `prefix`.
+  void edit_results(const std::string& prefix, const std::function<void(wire::Result&)>& edit) {
+    intercept([=](const std::string& to, wire::Message& message) {
+      if (!to.starts_with(prefix) || !message.has_archive()) return true;
+      wire::ArchiveMessage& archive = *message.mutable_archive();
+      if (archive.has_result()) edit(*archive.mutable_result());
+      if (archive.has_page())
+        std::ranges::for_each(*archive.mutable_page()->mutable_results(), edit);
+      return true;
+    });
+  }
+
+  /// Hosts whose names start with one of `prefixes` get steps with a wrong return.
+  void change_returns_for(const std::vector<std::string>& prefixes) {
+    intercept([=](const std::string& to, wire::Message& message) {
+      const auto matches = [&](const std::string& prefix) { return to.starts_with(prefix); };
+      if (std::ranges::any_of(prefixes, matches) && message.archive().has_step()) {
+        message.mutable_archive()->mutable_step()->set_returns(0, 0);
+      }
+      return true;
+    });
+  }
+
+  void on_all(RoleKind role, Fault fault, Duration duration) {
+    for (const NodeSpec* spec : scenario.deployment.cluster().with_role(role)) {
+      scenario.faults.inject(fault, spec->name, duration);
+    }
+  }
+
+  void expect_breach(const std::string& promise) {
+    scenario.world.run_for(8s);
+    ASSERT_TRUE(scenario.read_back());
+    EXPECT_THAT(find_breaches(scenario.history), Contains(StartsWith(promise)));
+  }
+
+  void SetUp() override { scenario.world.run_for(15s); }
+
+  Scenario scenario;
+};
+
+TEST_F(Sabotage, DisksThatSkipTheSync) {
+  for (const NodeSpec* spec : scenario.deployment.cluster().with_role(RoleKind::kGateway)) {
+    scenario.world.machine(spec->name).sim_disk().faults.syncs_lie = true;
+  }
+  scenario.world.run_for(2s);
+  on_all(RoleKind::kGateway, Fault::kPowerLoss, 100ms);
+  scenario.world.run_for(50ms);
+  for (const auto& [id, run] : scenario.history.runs) {
+    scenario.faults.inject(Fault::kKill, fmt::format("producer-{}", id), 100ms);
+  }
+  expect_breach("durable");
+}
+
+TEST_F(Sabotage, AFarmWithOtherReturns) {
+  change_returns_for({"correlator", "judge"});
+  expect_breach("replayable");
+}
+
+// The next two are not enough to break a promise: a judge joins only stripes of its own window.
+
+TEST_F(Sabotage, OneCorrelatorWithOtherReturnsCostsNothing) {
+  change_returns_for({"correlator-1"});
+  const Version from = scenario.now();
+  scenario.world.run_for(8s);
+  EXPECT_LT(worst_latency(scenario.history.shown["screen-default"], from, scenario.now() - 1s), 1s);
+  expect_promises(scenario);
+}
+
+TEST_F(Sabotage, AllCorrelatorsWithOtherReturnsCostOnlyTime) {
+  change_returns_for({"correlator"});
+  scenario.world.run_for(8s);
+  expect_promises(scenario);
+}
+
+TEST_F(Sabotage, AnUncheckedClique) {
+  edit_results("gateway", [](wire::Result& result) {
+    if (result.groups_size() > 1)
+      result.mutable_groups(0)->add_members(result.groups(1).members(0));
+  });
+  expect_breach("true");
+}
+
+TEST_F(Sabotage, ADroppedSkipNotice) {
+  on_all(RoleKind::kJudge, Fault::kKill, 4s);
+  scenario.world.run_for(6s);
+  for (auto& [name, screen] : scenario.history.shown) {
+    std::erase_if(screen.messages, [](const Sighting& sighting) {
+      return sighting.text.find("skipped") != std::string::npos;
+    });
+  }
+  expect_breach("ordered");
+}
+
+TEST_F(Sabotage, ARecentResultThatPublishersNeverGet) {
+  const std::int64_t lost =
+      count(std::chrono::ceil<std::chrono::seconds>(scenario.world.true_time())) + 1;
+  intercept([&](const std::string& to, wire::Message& message) {
+    if (!to.starts_with("publisher") || !message.has_archive()) return true;
+    if (message.archive().has_page()) message.mutable_archive()->mutable_page()->clear_results();
+    if (message.archive().result().version() == lost) message.mutable_archive()->clear_result();
+    return true;
+  });
+  scenario.world.run_for(4s);
+  expect_breach("ordered");
+}
+
+TEST_F(Sabotage, PublishersWhoseTimeStandsBack) {
+  intercept([](const std::string& to, wire::Message& message) {
+    if (to.starts_with("publisher") && message.has_clock_probe()) {
+      message.mutable_clock_probe()->set_wall_ns(message.clock_probe().wall_ns() - 5'000'000'000);
+    }
+    return true;
+  });
+  expect_breach("timely");
+}
+
+TEST_F(Sabotage, OldResultsPassedOffAsNew) {
+  on_all(RoleKind::kJudge, Fault::kKill, 5s);
+  scenario.world.run_for(3s);
+  edit_results("publisher", [now = scenario.world.true_time()](wire::Result& result) {
+    result.set_decided_at_ns(count(now));
+  });
+  on_all(RoleKind::kPublisher, Fault::kKill, 1ms);
+  expect_breach("stale");
+}
+
+TEST_F(Sabotage, OnePublisherWithItsOwnGroups) {
+  edit_results("publisher-1", [](wire::Result& result) { result.clear_groups(); });
+  expect_breach("one-answer");
+}
+
+TEST_F(Sabotage, AJudgeThatHidesLateQuotes) {
+  edit_results("gateway", [](wire::Result& result) { result.clear_lines(); });
+  expect_breach("faithful");
+}
+
+TEST_F(Sabotage, AJudgeThatInventsLateQuotes) {
+  edit_results("gateway", [](wire::Result& result) {
+    for (wire::LineReport& line : *result.mutable_lines()) line.set_late_quotes(1000);
+  });
+  expect_breach("faithful");
+}
+
+TEST_F(Sabotage, PublishersThatHideLateQuotes) {
+  edit_results("publisher", [](wire::Result& result) { result.clear_lines(); });
+  expect_breach("faithful");
+}
+
+/// The judges are away for a while, and the skip is then given each reason that is not its own.
+TEST_F(Sabotage, SkipsWithTheWrongReason) {
+  on_all(RoleKind::kJudge, Fault::kKill, 4s);
+  scenario.world.run_for(8s);
+  ASSERT_TRUE(scenario.read_back());
+  ASSERT_THAT(find_breaches(scenario.history), testing::IsEmpty());
+  for (const std::string reason :
+       {"no quotes", "view not in force", "slow reader", "not kept", "changed publisher"}) {
+    History history = scenario.history;
+    replace_in(history.shown, "pipeline behind", reason);
+    EXPECT_THAT(find_breaches(history), Contains(StartsWith("ordered: a screen made up")))
+        << reason;
+    replace_in(history.written, "pipeline behind", reason);
+    EXPECT_THAT(find_breaches(history), Contains(EndsWith("which is not so"))) << reason;
+  }
+}
+
+TEST_F(Sabotage, AnOutageBlamedOnThePipeline) {
+  for (const auto& [id, run] : scenario.history.runs) {
+    scenario.faults.inject(Fault::kPause, fmt::format("producer-{}", id), 20s);
+  }
+  scenario.world.run_for(25s);
+  replace_in(scenario.history.written, "no quotes", "pipeline behind");
+  replace_in(scenario.history.shown, "no quotes", "pipeline behind");
+  expect_breach("ordered");
+}
+
+/// A line that resumes from its cursor, and whose source falls silent after 16 s.
+class RoughSabotage : public Sabotage {
+ protected:
+  RoughSabotage()
+      : Sabotage({.lines = {{.opens = World::kStart,
+                             .silences = {{World::kStart + 16s, World::kStart + 40s}},
+                             .churns = true}}}) {}
+};
+
+TEST_F(RoughSabotage, GroupsThatOutliveTheirQuotes) {
+  edit_results("gateway", [](wire::Result& result) { result.clear_no_quotes(); });
+  expect_breach("stale");
+}
+
+TEST_F(RoughSabotage, AForgottenCursor) {
+  intercept([](const std::string& /*to*/, wire::Message& message) {
+    if (message.feed().has_receipt()) message.mutable_feed()->mutable_receipt()->clear_cursor();
+    return true;
+  });
+  scenario.faults.inject(Fault::kKill, "producer-0", 10ms);
+  expect_breach("durable");
+}
+
+}  // namespace
+}  // namespace comove::sim
