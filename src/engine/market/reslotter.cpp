@@ -35,8 +35,7 @@ wire::Step Reslotter::apply(const wire::Step& stored, const wire::Settings& sett
   step.clear_unslotted_symbols();
   step.clear_unslotted_returns();
   step.clear_left_out();
-  // The limit was the cluster's, and matters only where it shaped the graphs that were published.
-  if (stored.left_out() == 0) step.clear_slot_limit();
+  step.clear_slot_limit();
   if (!stored.has_instruments()) {
     step.set_instruments(stored.returns_size());
     step.set_no_quotes(std::ranges::all_of(std::views::iota(0, stored.returns_size()),
@@ -44,9 +43,26 @@ wire::Step Reslotter::apply(const wire::Step& stored, const wire::Settings& sett
   }
   const std::vector<Move> moves = read_moves(stored);
   universe_.advance(step, moves, symbols_.names());
-  step.clear_reaches_from();
   write_quiet(stored, step);
+  if (stored.left_out() > 0 &&
+      settings.SerializeAsString() == stored.settings().SerializeAsString()) {
+    step = keep_slots(stored);
+  }
+  step.clear_reaches_from();
   release_unneeded();
+  return step;
+}
+
+/// Where the cluster had no room for every instrument, its choice shaped the graphs that it
+/// published, and a replay must give the same.
+wire::Step Reslotter::keep_slots(const wire::Step& stored) {
+  universe_.set_slots(stored_slots_);
+  wire::Step step = stored;
+  step.clear_reassigned();
+  step.clear_new_symbols();
+  for (const SymbolId holder : stored_slots_) {
+    step.add_new_symbols(holder == kVacant ? std::string() : symbols_.name(holder));
+  }
   return step;
 }
 

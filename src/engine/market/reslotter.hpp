@@ -23,6 +23,7 @@ class Reslotter {
   wire::Step apply(const wire::Step& stored, const wire::Settings& settings);
 
  private:
+  wire::Step keep_slots(const wire::Step& stored);
   void follow_slots(const wire::Step& stored);
   std::vector<Move> read_moves(const wire::Step& stored);
   void write_quiet(const wire::Step& stored, wire::Step& step);

@@ -33,7 +33,12 @@ Universe::Universe(Version last, const wire::Settings& settings, std::span<const
                    std::span<const SymbolId> busy) {
   if (last != Version{}) activity_.start_after(last, settings);
   for (const SymbolId symbol : busy) activity_.assume_busy(symbol);
-  for (const SymbolId symbol : slots) assign(slots_.size(), symbol);
+  set_slots(slots);
+}
+
+void Universe::set_slots(std::span<const SymbolId> holders) {
+  shrink_to(0);
+  for (const SymbolId symbol : holders) assign(slots_.size(), symbol);
 }
 
 wire::UniverseState Universe::save() const {

@@ -43,6 +43,7 @@ class Universe {
 
   /// The holder of each slot, or kVacant.
   std::span<const SymbolId> slots() const { return slots_; }
+  void set_slots(std::span<const SymbolId> holders);
   bool has_slot(SymbolId symbol) const { return slot_of(symbol) != kNoSlot; }
 
   /// How many instruments have at least `moves` moves within reach, by Activity's count.

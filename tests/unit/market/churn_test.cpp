@@ -234,6 +234,25 @@ TEST(Slots, BeyondTheLimitAreLeftOutAndSaidToBe) {
   EXPECT_THAT(step.unslotted_symbols(), IsEmpty());
 }
 
+TEST(Slots, ThatWereTooFewStayAsTheyWereInAReplayWithTheSameSettings) {
+  PriceBook book(settings_of(10, 4));
+  Reslotter same;
+  Reslotter other;
+  Follower follower;
+  int crowded = 0;
+  for (int day = 0; day < 60; ++day) {
+    const wire::Step step = move_all(book, day, std::min(day + 30, 70), 20);
+    const wire::Step again = same.apply(step, book.settings());
+    ASSERT_EQ(follower.take(again).size(), day == 0 ? 0 : std::min(29, 70 - day));
+    EXPECT_EQ(again.left_out(), step.left_out());
+    EXPECT_EQ(other.apply(step, settings_of(10, 3)).left_out(), 0U);
+    if (step.left_out() == 0) continue;
+    ++crowded;
+    EXPECT_EQ(follower.names, book.slot_names());
+  }
+  EXPECT_GT(crowded, 30);
+}
+
 TEST(Format1, GivesEveryInstrumentASlotAndThenLetsTheJunkGo) {
   PriceBook book(settings_of(10, 4));
   add(book, "junk", kT, 0);
