@@ -251,6 +251,25 @@ TEST_F(PublisherTest, AViewsAbsenceIsAnnouncedAndItsStateIsDropped) {
                                  "1; view not in force; (no result yet; )?view not in force; 5; "));
 }
 
+TEST_F(PublisherTest, WhatTheLogHasLostIsDroppedAndNoVersionIsShownTwice) {
+  run_to(1500ms);
+  attach();
+  screen.subscription->tell_settings();
+  run_to(3500ms);
+  feeding = false;
+  world.machine("g").boot(
+      [this](Env& env) { return log = std::make_shared<FakeLog>(env, cluster, cluster.nodes[0]); });
+  run_to(6500ms);
+  EXPECT_EQ(publisher->rewinds(), 1);
+  EXPECT_EQ(publisher->newest("default"), Version{});
+  EXPECT_THAT(screen.texts, testing::Contains(R"({"type":"rewound"})"));
+  screen.take();
+  for (const int second : {3, 4}) log->decide(sim::World::kStart + second * 1s, "default", 7);
+  run_to(6600ms);
+  EXPECT_EQ(screen.take(), "4 late; ");
+  EXPECT_EQ(publisher->recent("default")->outlines().front()->groups.at(0).size, 7);
+}
+
 TEST_F(PublisherTest, AFeedWithoutQuotesIsStaleAndADelayedOneIsLate) {
   feeding = false;
   run_to(500ms);

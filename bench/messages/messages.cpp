@@ -1,0 +1,61 @@
+// What a result's JSON costs a publisher and a screen, and what it would cost done the plain way.
+#include <benchmark/benchmark.h>
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+
+#include "documents/documents.hpp"
+#include "screen/encode.hpp"
+#include "screen/message.hpp"
+
+namespace comove {
+namespace {
+
+/// Ten groups of 250 members, which make about 20 KB.
+wire::Result large_result() {
+  wire::Result result;
+  result.set_view("default");
+  result.set_version(1'800'000'000);
+  for (int member = 0; member < 2500; ++member) {
+    if (member % 250 == 0) result.add_groups()->set_mean_correlation(0.63);
+    result.mutable_groups()->rbegin()->add_members(fmt::format("S{:04}", member));
+  }
+  return result;
+}
+
+void repeat(benchmark::State& state, const auto& work) {
+  while (state.KeepRunning()) benchmark::DoNotOptimize(work());
+}
+
+void head_by_format(benchmark::State& state) {
+  repeat(state, [] { return screen::result_head(to_version(1'800'000'000), 41ms); });
+}
+
+void head_by_document(benchmark::State& state) {
+  repeat(state, [] {
+    return boost::json::serialize(boost::json::object{
+        {"type", "result"}, {"version", 1'800'000'000}, {"late", false}, {"age_ms", 41}});
+  });
+}
+
+void body(benchmark::State& state) {
+  repeat(state, [result = large_result()] { return documents::result_body(result); });
+}
+
+void decode_up_to_groups(benchmark::State& state) {
+  repeat(state, [text = documents::result_json(large_result())] { return screen::decode(text); });
+}
+
+void decode_whole(benchmark::State& state) {
+  repeat(state,
+         [text = documents::result_json(large_result())] { return boost::json::parse(text); });
+}
+
+BENCHMARK(head_by_format);
+BENCHMARK(head_by_document);
+BENCHMARK(body);
+BENCHMARK(decode_up_to_groups);
+BENCHMARK(decode_whole);
+
+}  // namespace
+}  // namespace comove
