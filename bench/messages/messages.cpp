@@ -1,4 +1,5 @@
-// What a result's JSON costs a publisher and a screen, and what it would cost done the plain way.
+// What a result's JSON costs a publisher and a screen, and what a screen saves by not reading
+// groups.
 #include <benchmark/benchmark.h>
 #include <fmt/format.h>
 
@@ -27,15 +28,8 @@ void repeat(benchmark::State& state, const auto& work) {
   while (state.KeepRunning()) benchmark::DoNotOptimize(work());
 }
 
-void head_by_format(benchmark::State& state) {
+void head(benchmark::State& state) {
   repeat(state, [] { return screen::result_head(to_version(1'800'000'000), 41ms); });
-}
-
-void head_by_document(benchmark::State& state) {
-  repeat(state, [] {
-    return boost::json::serialize(boost::json::object{
-        {"type", "result"}, {"version", 1'800'000'000}, {"late", false}, {"age_ms", 41}});
-  });
 }
 
 void body(benchmark::State& state) {
@@ -51,8 +45,7 @@ void decode_whole(benchmark::State& state) {
          [text = documents::result_json(large_result())] { return boost::json::parse(text); });
 }
 
-BENCHMARK(head_by_format);
-BENCHMARK(head_by_document);
+BENCHMARK(head);
 BENCHMARK(body);
 BENCHMARK(decode_up_to_groups);
 BENCHMARK(decode_whole);

@@ -1,15 +1,19 @@
 #include "screen/encode.hpp"
 
-#include <fmt/format.h>
+#include <boost/json/serialize.hpp>
 
 #include "screen/json.hpp"
 
 namespace comove::screen {
 
-/// This one is made for each screen and each version, and so without a document in between.
 std::string result_head(Version version, Duration age) {
-  return fmt::format(R"({{"type":"result","version":{},"late":{},"age_ms":{},)", count(version),
-                     age > kLateAfter, std::chrono::ceil<std::chrono::milliseconds>(age).count());
+  std::string head = boost::json::serialize(
+      boost::json::object{{"type", "result"},
+                          {"version", count(version)},
+                          {"late", age > kLateAfter},
+                          {"age_ms", std::chrono::ceil<std::chrono::milliseconds>(age).count()}});
+  head.back() = ',';  // The body closes the object.
+  return head;
 }
 
 std::string skipped_json(Version from, Version to, std::string_view reason) {

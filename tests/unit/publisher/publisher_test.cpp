@@ -257,6 +257,7 @@ TEST_F(PublisherTest, WhatTheLogHasLostIsDroppedAndNoVersionIsShownTwice) {
   screen.subscription->tell_settings();
   run_to(3500ms);
   feeding = false;
+  log.reset();
   world.machine("g").boot(
       [this](Env& env) { return log = std::make_shared<FakeLog>(env, cluster, cluster.nodes[0]); });
   run_to(6500ms);
