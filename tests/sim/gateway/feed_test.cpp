@@ -81,6 +81,32 @@ TEST_P(LeaderLoss, SkipsNoVersionAndSealsOutNoQuote) {
   EXPECT_LT(to_millis(worst), GetParam() == Loss::kLeave ? 100 : 800);
 }
 
+TEST_P(LeaderLoss, SealsOutNoQuoteOfLinesThatLagWithJitter) {
+  for (std::uint64_t seed = 0; seed < 4; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Rig rig(seed);
+    std::vector<Producer*> producers;
+    for (const Duration lag : {20ms, 150ms, 900ms}) {
+      const std::string name = fmt::format("lag{}", lag / 1ms);
+      Producer& producer = *producers.emplace_back(&rig.produce(name, {.line = name}));
+      producer.ticker = producer.env.every(10ms, [&rig, &producer, lag] {
+        if (producer.quoting)
+          producer.send(rig.world.true_time() - rig.world.between(lag, lag + 50ms));
+      });
+    }
+    rig.world.run_for(rig.world.between(5s, 6s));
+    lose_leader(rig, GetParam());
+    rig.world.run_for(4500ms);
+
+    const Rig::Stored stored = rig.finish(producers);
+    EXPECT_EQ(stored.late, 0);
+    for (const wire::Step& step : stored.steps) {
+      EXPECT_THAT(step.missing_lines(), IsEmpty());
+      EXPECT_LE(to_time(step.sealed_at_ns()) - to_version(step.version()), 1510ms);
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Feed, LeaderLoss,
                          testing::Values(Loss::kKill, Loss::kPowerLoss, Loss::kPause, Loss::kCutOff,
                                          Loss::kMute, Loss::kStalledDisk, Loss::kLeave));
