@@ -23,6 +23,8 @@ the committed copy. The price is one more pass over each quote, 10 to 30 ns (`be
 
 ## Where the plain rule goes wrong
 
+These were the rules up to release 0.2.0. [line-time.md](line-time.md) tells what real feeds added to them.
+
 The plain rule: seal when every line has passed, or `max_wait` after the first did. These cases came
 from working through the faults on paper, not from failures. Each has a test in
 `tests/unit/gateway/sealer_test.cpp` or `tests/sim/gateway`, except the last.

@@ -135,15 +135,40 @@ TEST_F(LineTime, WhenAllLinesAreBehindWindowsFollowTheSlowest) {
   EXPECT_LE(worst_delay_ms(-874, -870), 905'000);
 }
 
-TEST_F(LineTime, ADelayedFeedThatRestartsIsNotBroughtUpToThePresent) {
+/// Line a is open and idle for a while before its source, which is 15 minutes behind, begins.
+class DelayedStart : public SealBench {
+ protected:
+  void expect_none_late() {
+    open("a");
+    for (const Duration until = now + 10s; now < until; run_until(now + 10ms)) {
+      sealer.note_idle(*ledger.find_line("a"), ledger.settings(), instant(), kT + now);
+    }
+    for (const Duration until = now + 10s; now < until; run_until(now + 10ms))
+      quote("a", now - 900s);
+    EXPECT_EQ(late("a"), 0U);
+    EXPECT_GE(ledger.book().sealed(), kT + now - 902s);
+  }
+};
+
+TEST_F(DelayedStart, OnANewCluster) { expect_none_late(); }
+
+TEST_F(DelayedStart, AfterAnEarlierRunOfTheSameFeed) {
   play({.line = "a", .lag = 900s, .from = -900s, .until = -895s, .alive_until = 5s});
   run_until(6s);
-  open("a");
-  for (; now < 20s; run_until(now + 10ms)) {
-    sealer.note_idle(*ledger.find_line("a"), ledger.settings(), instant(), kT + now);
-  }
-  quote("a", -880s);
-  EXPECT_EQ(late("a"), 0U);
+  expect_none_late();
+}
+
+TEST_F(DelayedStart, LongAfterALiveFeed) {
+  play({.line = "a", .until = 5s, .alive_until = 5s});
+  run_until(1000s);
+  expect_none_late();
+}
+
+TEST_F(LineTime, AQuietProducerThatRestartsKeepsWindowsClosing) {
+  play({.line = "a", .until = 5s, .alive_until = 5s});
+  play({.line = "a", .from = 6s, .until = 0s});
+  run_until(20s);
+  EXPECT_LE(worst_delay_ms(14, 19), 10);
 }
 
 TEST_F(LineTime, ALineThatWasCutOffIsWaitedForAgainOnceItHasCaughtUp) {

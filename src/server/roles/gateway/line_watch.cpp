@@ -61,10 +61,9 @@ void LineWatch::observe(const wire::LineState& line, const wire::Settings& setti
   if (now >= moved_at_ + kStallPatience) {
     passed_ = std::max(passed_, reached_version(line, settings));
   }
-  if (idle_ && state_ != State::kStarting && state_ != State::kEnded) {
-    passed_ =
-        std::max(passed_, version_at(idle_time(line, settings, idle_->clock, cleared_), settings));
-  }
+  const bool idles = idle_ && state_ != State::kStarting && state_ != State::kEnded;
+  passed_idle_ =
+      idles ? version_at(idle_time(line, settings, idle_->clock, cleared_), settings) : Version{};
 }
 
 /// While a line flows as usual, a quote that is older than its longest delay is not coming. On a

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -38,8 +39,9 @@ class LineWatch {
 
   std::uint64_t run() const { return run_; }
   State state() const { return state_; }
-  /// The newest version that the run has passed, or 0. It never falls.
-  Version passed() const { return passed_; }
+  /// The newest version that the run has passed, or 0. What it passed only by being idle is taken
+  /// back when it moves, since it may have been a source that was late.
+  Version passed() const { return std::max(passed_, passed_idle_); }
 
   /// When the run last stored a quote or a newer heartbeat, or else when it was first seen.
   Instant moved_at() const { return moved_at_; }
@@ -77,7 +79,8 @@ class LineWatch {
   Instant delay_grew_at_;
   UnixNanos cleared_;  ///< Quotes have flowed at their usual pace since all before this were due.
   State state_ = State::kAwaited;
-  Version passed_;
+  Version passed_;  ///< By its quotes and heartbeats. It never falls.
+  Version passed_idle_;
 };
 
 /// How far behind the clock a line may be and still be waited for: kMaxLag, or `max_wait_ms` if

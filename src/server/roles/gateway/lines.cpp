@@ -11,8 +11,6 @@ namespace {
 
 constexpr int kFencedRunsKept = 16;
 constexpr int kRefusalsKept = 64;
-/// A version that is sealed within this time of its close is live.
-constexpr Duration kLiveDelay = 3s;
 /// A line that has missed this many seals may lose its place to a new one.
 constexpr std::uint32_t kMissesWhenDead = 60;
 
@@ -77,6 +75,7 @@ void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes
   line.set_ended(record.ends());
   if (!record.cursor().empty()) line.set_cursor(record.cursor());
   learn(*line.mutable_timing(), record, quotes);
+  if (record.reached_ns() != 0) live_ = lag_of(line) <= kMaxLag;
 
   const auto late =
       std::ranges::count_if(quotes, [&](const Quote& quote) { return quote.time < sealed; });
@@ -109,7 +108,6 @@ void Lines::seal(wire::Step& step) {
     report.set_late_quotes(line.unreported_late_quotes());
     line.clear_unreported_late_quotes();
   }
-  live_ = sealed_at - version <= kLiveDelay;
 }
 
 std::vector<wire::LineReport> Lines::reports(UnixNanos clock, Version sealed,

@@ -38,7 +38,7 @@ class Lines {
   std::vector<wire::LineReport> reports(UnixNanos clock, Version sealed,
                                         const wire::Settings& settings) const;
 
-  /// Whether the newest version was sealed within a few seconds of its close.
+  /// Whether the last quotes or heartbeat to arrive, on any line, were timely.
   bool is_live() const { return live_; }
 
   const wire::LineState* find(std::string_view name) const;

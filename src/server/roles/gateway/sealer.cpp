@@ -13,6 +13,8 @@ using State = LineWatch::State;
 
 /// Beyond this many, a passage takes the time of the one before.
 constexpr std::size_t kMaxPassages = 4096;
+/// A cluster whose next version is overdue by more than this is no longer taken to be live.
+constexpr Duration kLiveMemory = 1min;
 constexpr Instant kNoWait = Instant::min();
 
 Duration max_wait(const wire::Settings& settings) {
@@ -120,6 +122,8 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
   // The runs that filled a full book passed its first window, though they may since have gone.
   Front front{.passed = is_full ? *book.first_open() : Version{}};
   const Version overdue = version_at(clock - lag_limit(settings), settings);
+  const bool is_live =
+      ledger.lines().is_live() && clock < book.sealed() + wire::step_of(settings) + kLiveMemory;
   bool any_timely = false;
   for (const auto& [name, line] : ledger.lines()) {
     LineWatch& seen = watch(line, settings, now, clock);
@@ -127,7 +131,7 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
     backlog_since_ = std::max(backlog_since_, seen.backlog_since());
     // A run that has sent nothing may turn out to be a delayed feed. It keeps live windows closing,
     // but must not bring those of the past up to the present.
-    if (line.reached_ns() == 0 && !ledger.lines().is_live()) continue;
+    if (line.reached_ns() == 0 && !is_live) continue;
     front.passed = std::max(front.passed, seen.passed());
     if (seen.is_idle(now)) {
       front.passed_idle = std::min(front.passed_idle.value_or(Version::max()), seen.passed());
