@@ -335,6 +335,7 @@ components:
         step: { type: integer, description: Seconds. }
         threshold: { type: number }
         warming_up: { type: boolean }
+        clamped: { type: integer, description: Returns in the window that were clamped. Absent if none. }
         instruments: { type: integer }
         edges: { type: integer }
         digest: { type: string, pattern: "^[0-9a-f]{16}$" }

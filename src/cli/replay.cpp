@@ -61,12 +61,13 @@ class Printer {
 
 void run(Options options) {
   options.pipeline.budget = static_cast<Work>(options.effort * Round::kDefaultBudget);
-  // A few stray rows can raise a notice too, so it is repeated only if most versions have one.
+  // A few stray rows can raise a notice too, and so can a thin start. So it is repeated only if
+  // most versions have one, the last among them.
   std::string notice;
   std::int64_t majority = 0;
   Printer printer(options);
   Pipeline pipeline(options.pipeline, [&](const wire::Result& result) {
-    if (!result.notice().empty()) notice = result.notice();
+    notice = result.notice();
     majority += result.notice().empty() ? -1 : 1;
     printer.print(result);
   });
@@ -74,7 +75,7 @@ void run(Options options) {
                     options.stored_returns ? LogReturns::kStored : LogReturns::kRecomputed,
                     [&](const WindowPtr& window) { pipeline.push(window); });
   pipeline.finish();
-  if (majority > 0) fmt::print(stderr, "comove: {}\n", notice);
+  if (majority > 0 && !notice.empty()) fmt::print(stderr, "comove: {}\n", notice);
 }
 
 }  // namespace

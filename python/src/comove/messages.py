@@ -55,6 +55,7 @@ class Result:
     notice: str = ""
     window: int = 0
     too_few_moves: int = 0
+    clamped: int = 0
     late_quotes: dict[str, int] = field(default_factory=dict)
     lines: list[LineLag] = field(default_factory=list)
     silent_lines: list[str] = field(default_factory=list)

@@ -45,6 +45,9 @@ std::string warnings(const Message& message, const json::object& result) {
   if (result.at("warming_up").as_bool()) {
     out += "  WARMING UP";
   }
+  if (const json::value* clamped = result.if_contains("clamped")) {
+    out += fmt::format("  {} CLAMPED", number(*clamped));
+  }
   if (number(result.at("searchers")) == 0) {
     out += "  NO SEARCHERS";
   }

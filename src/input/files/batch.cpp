@@ -181,6 +181,7 @@ class BatchParser {
       // Each symbol goes by its first listing.
       std::map<std::string_view, SymbolId> firsts;
       std::vector<SymbolId> first_of;
+      first_of.reserve(batch_.listings.size());
       for (const Batch::Listing& listing : batch_.listings) {
         first_of.push_back(
             firsts.try_emplace(listing.symbol(), static_cast<SymbolId>(first_of.size()))

@@ -88,6 +88,15 @@ SampleTimes read_sample(const Layout& layout, const Header& header) {
   return sample;
 }
 
+/// 0 if there are not two rows.
+Duration least_gap(std::span<const Stamp> stamps) {
+  Duration least = stamps.size() > 1 ? Duration::max() : 0s;
+  for (std::size_t i = 1; i < stamps.size(); ++i) {
+    least = std::min(least, std::chrono::abs(stamps[i].time - stamps[i - 1].time));
+  }
+  return least;
+}
+
 /// A file that is grouped by symbol steps the other way once for each symbol.
 bool runs_backwards(std::span<const Stamp> stamps) {
   std::size_t back = 0;
@@ -132,6 +141,9 @@ void choose_times(Layout& layout, const Header& header, const ReadOptions& optio
     style.zone = zone;
   }
 
+  // A wide table does not say what its prices are. Rows this far apart are nearly always closes,
+  // and if they are not, counting them late at least uses no price before it was known.
+  layout.holds_closes |= layout.series.size() > 1 && least_gap(sample.stamps) >= 15min;
   const bool is_stamped_at_end = header.keys[layout.time] == "closetime";
   layout.holds_closes = options.bar_seconds || (layout.holds_closes && !is_stamped_at_end);
   layout.newest_first = options.row_order == RowOrder::kDetect

@@ -78,9 +78,10 @@ bool hold_a_bar(std::span<const Layout::Series> four, const Header& header) {
     std::array<double, 4> prices{};
     std::ranges::transform(four, prices.begin(),
                            [&](const auto& series) { return rough_price(row[series.bid]); });
-    const auto [low, high] = std::ranges::minmax(prices);
-    std::erase_if(highs, [&, high = high](std::size_t i) { return prices[i] < high; });
-    std::erase_if(lows, [&, low = low](std::size_t i) { return prices[i] > low; });
+    const double low = std::ranges::min(prices);
+    const double high = std::ranges::max(prices);
+    std::erase_if(highs, [&](std::size_t i) { return prices[i] < high; });
+    std::erase_if(lows, [&](std::size_t i) { return prices[i] > low; });
     if (highs.empty() || lows.empty() || high > 1.5 * low) return false;
   }
   // Every bar has its high and its low side by side, as four symbols seldom would.

@@ -63,6 +63,7 @@ json::object with_result(json::object fields, const wire::Result& result,
   fields["warming_up"] = result.warming_up();
   fields["instruments"] = result.instruments();
   fields["edges"] = result.edges();
+  if (result.clamped() != 0) fields["clamped"] = result.clamped();
   fields["digest"] = fmt::format("{:016x}", result.digest());
   fields["searchers"] = result.searchers();
   add_lines(result, fields);
