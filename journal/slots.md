@@ -88,5 +88,5 @@ now keeps the cluster's choice for such steps.
 | 100,000 junk symbols, replay | 0.94 | 1.16 |
 | The same, a cluster | 0.99 | 1.11 |
 
-I had expected about 1.23 for the year, from the number of pairs alone; reading and searching do not grow with it.
+I had expected about 1.23 for the year, from the number of pairs alone. I did not profile the difference.
 With daily bars no scheme can meet the target, since a delisted instrument really can have edges for 280 days.
