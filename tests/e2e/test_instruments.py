@@ -59,6 +59,11 @@ def test_settings_that_do_not_fit_are_refused_with_a_remedy(tmp_path):
         assert done.returncode != 0
         assert re.search("not in force: retention_bytes = 5000.*restart", done.stderr)
 
+        cluster.stop()
+        cluster.file.write_text(text.replace("stripes = 1", "stripes = 2") + views)
+        cluster.start()
+        assert "v6" in cluster.run("settings", "--apply").stdout
+
 
 def test_plan_refuses_too_few_stripes_and_defaults_to_trading_time_for_days(tmp_path):
     hosts = tmp_path / "hosts"
