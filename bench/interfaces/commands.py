@@ -91,7 +91,7 @@ def measure(size: Size, folder: Path) -> dict[str, float]:
         with timed("`up`, until it takes quotes"):
             file = stack.enter_context(running_cluster(folder / "data"))
         cluster = "--cluster", file
-        command("`feed`, on the C++ client", "feed", quotes, *cluster)
+        command("`feed`, to the last version's result", "feed", quotes, *cluster)
         command("`status`", "status", *cluster)
         command("`settings`", "settings", *cluster)
         command("`replay --cluster`", "replay", *cluster, "--json")

@@ -77,7 +77,7 @@ void feed(FeedFlags& flags) {
     send_to_cluster(flags.send, cluster, *file, schedule);
   } else {
     feed_history(flags.send, cluster, head, *file, schedule,
-                 has_report ? std::optional{file->report().last} : std::nullopt);
+                 has_report ? file->report().quotes : 0);
   }
   if (!has_report) fmt::print(stderr, "{}", to_string(file->report()));
 }

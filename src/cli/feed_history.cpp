@@ -5,7 +5,8 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <atomic>
+#include <map>
+#include <mutex>
 #include <ranges>
 
 #include "feeding/result_watch.hpp"
@@ -19,10 +20,10 @@ std::string to_text(Version version) {
   return fmt::format("version {} ({:%F %T} UTC)", count(version), fmt::gmtime(count(version)));
 }
 
-/// The versions that the quotes read so far will give results for.
-class Span {
+/// Relates versions to the quotes that have been read. Any thread may use it.
+class Milestones {
  public:
-  explicit Span(const wire::Settings& settings)
+  explicit Milestones(const wire::Settings& settings)
       : step_(wire::step_of(settings)), max_spread_e4_(settings.max_spread_e4()) {}
 
   /// A window that has yet to close is left out, since that may take a whole step.
@@ -32,36 +33,46 @@ class Span {
     const auto last = std::ranges::find_if(backwards, [&](const Quote& quote) {
       return quote.time < open_from && is_usable(quote, max_spread_e4_);
     });
-    if (last == backwards.end()) return;
-    if (first_.load() == Version{}) first_ = first_version(quotes.front().time, {}, step_);
-    last_ = first_version(last->time, {}, step_);
+    const std::lock_guard lock(mutex_);
+    quotes_ += quotes.size();
+    if (last != backwards.end()) quotes_through_[first_version(last->time, {}, step_)] = quotes_;
   }
 
-  /// Both are 0 while there are none. Any thread may ask.
-  Version first() const { return first_; }
-  Version last() const { return last_; }
+  /// The last version that is to have a result, or 0.
+  Version last() const {
+    const std::lock_guard lock(mutex_);
+    return quotes_through_.empty() ? Version{} : quotes_through_.rbegin()->first;
+  }
+
+  /// How many quotes, to within a block, count for `version` or earlier.
+  std::uint64_t quotes_through(Version version) const {
+    const std::lock_guard lock(mutex_);
+    const auto after = quotes_through_.upper_bound(version);
+    return after == quotes_through_.begin() ? 0 : std::prev(after)->second;
+  }
 
  private:
   std::chrono::seconds step_;
   std::uint32_t max_spread_e4_;
-  std::atomic<Version> first_;
-  std::atomic<Version> last_;
+  mutable std::mutex mutex_;
+  std::uint64_t quotes_ = 0;
+  std::map<Version, std::uint64_t> quotes_through_;
 };
 
 /// On a terminal each report overwrites the last. Elsewhere there is a line every few seconds.
 class ProgressLine {
  public:
-  ProgressLine(const Span& span, std::optional<UnixNanos> last) : span_(span), last_(last) {}
+  ProgressLine(const Milestones& milestones, std::uint64_t quotes)
+      : milestones_(milestones), quotes_(quotes) {}
 
   void show(Version reached) {
     const Instant now = std::chrono::steady_clock::now();
-    const Version first = span_.first();
-    if (first == Version{} || reached < first || now < next_line_) return;
+    if (now < next_line_) return;
     next_line_ = now + (is_terminal_ ? 100ms : 5s);
     std::string text = "results have reached " + to_text(reached);
-    if (last_ && reached < *last_) {
-      const std::chrono::duration<double> whole = *last_ - first;
-      text += fmt::format(", {:.0f}% of the way", 100 * ((reached - first) / whole));
+    if (quotes_ > 0) {
+      text +=
+          fmt::format(", {}% of the quotes", 100 * milestones_.quotes_through(reached) / quotes_);
     }
     fmt::print(stderr, "{}{}", text, is_terminal_ ? "\x1b[K\r" : "\n");
   }
@@ -71,8 +82,8 @@ class ProgressLine {
   }
 
  private:
-  const Span& span_;
-  std::optional<UnixNanos> last_;
+  const Milestones& milestones_;
+  std::uint64_t quotes_;
   bool is_terminal_ = isatty(STDERR_FILENO) != 0;
   Instant next_line_;
 };
@@ -80,23 +91,23 @@ class ProgressLine {
 }  // namespace
 
 void feed_history(const SendFlags& flags, const Cluster& cluster, const wire::Head& head,
-                  QuoteSource& source, feeding::Schedule schedule, std::optional<UnixNanos> last) {
+                  QuoteSource& source, feeding::Schedule schedule, std::uint64_t quotes) {
   schedule.pace = feeding::Pace::kResults;
   if (!feeding::ResultWatch::is_allowed(cluster)) {
     spdlog::info("without the view token this cannot see results, and ends once all is stored");
     return send_to_cluster(flags, cluster, source, schedule);
   }
-  Span span{head.settings()};
-  schedule.on_read = [&](std::span<const Quote> quotes) { span.add(quotes); };
+  Milestones milestones{head.settings()};
+  schedule.on_read = [&](std::span<const Quote> block) { milestones.add(block); };
   feeding::Ledger ledger;
   feeding::Pacer pacer{cluster, flags.line_name(), source, schedule, ledger};
   const auto run = [&](const std::stop_token& stop) {
-    ProgressLine progress{span, last};
+    ProgressLine progress{milestones, quotes};
     Version last_result;
     {
       feeding::ResultWatch results{cluster, [&](Version reached) { progress.show(reached); }};
       pacer.run(stop);
-      last_result = results.wait_for(span.last(), stop);
+      last_result = results.wait_for(milestones.last(), stop);
     }
     progress.clear();
     if (last_result == Version{}) return;

@@ -34,8 +34,8 @@ class Outbox {
 
  public:
   /// What one connection has been sent. A connection that has just opened the line starts anew.
-  class Position {
-    friend Outbox;
+  /// Only next() changes it.
+  struct Position {
     std::uint64_t through = 0;
     std::shared_ptr<const Table> table;
     std::size_t symbols = 0;  ///< Of `table`.
