@@ -64,7 +64,8 @@ def test_judges_restart_with_eight_views_and_a_removed_one(tmp_path):
 
 def test_removed_views_give_their_memory_back(tmp_path):
     def resident_mb(role):
-        pages = [Path(f"/proc/{n['pid']}/statm").read_text().split()[1] for n in cluster.nodes(role)]
+        pids = [node["pid"] for node in cluster.nodes(role)]
+        pages = [Path(f"/proc/{pid}/statm").read_text().split()[1] for pid in pids]
         return max(map(int, pages)) * os.sysconf("SC_PAGESIZE") / 2**20
 
     flags = ["--searchers", 1, "--window", 6, "--min-moves", 4, "--threshold", 0.99]
