@@ -164,7 +164,7 @@ The same reading tried some of what the checker leaves out:
 ## The audit repeated at `a3e5a87`
 
 A fifth model, which had written none of this, ran the suite once and made six records on real machines, with no
-breach and no miss. `docs/guarantees.md` has the figures. No record was discarded or made again.
+breach and no miss. `fault-runs-0.2.0.md` has the figures. No record was discarded or made again.
 
 **The cure holds.** 160 screens resumed after a rolling restart, a loss of all power, a replaced machine or random faults. Those
 from 20 to 50 s back lost nothing, and those from 80 s back were skipped up to exactly the newest 64 results. The commit eased no test.

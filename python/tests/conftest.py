@@ -2,7 +2,6 @@
 
 import os
 import shutil
-import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -10,24 +9,15 @@ from pathlib import Path
 import pytest
 
 from support.planned import PlannedCluster
-
-ROOT = Path(__file__).parents[2]
+from support.python_client import install_python_client
 
 
 def pytest_configure(config):
     work = Path(tempfile.mkdtemp(prefix="comove-python-"))
     config.add_cleanup(lambda: shutil.rmtree(work))
-    leftovers = shutil.ignore_patterns("build", "*_pb2.*", "*.egg-info")
-    for folder in ("python", "proto"):
-        shutil.copytree(ROOT / folder, work / folder, ignore=leftovers)
-    pip = [sys.executable, "-m", "pip", "install", "--no-index", "--no-deps"]
-    subprocess.run(
-        [*pip, "--no-build-isolation", "--target", work / "site", work / "python"],
-        check=True,
-        capture_output=True,
-    )
-    sys.path.insert(0, str(work / "site"))
-    os.environ["PYTHONPATH"] = str(work / "site")
+    site = str(install_python_client(work))
+    sys.path.insert(0, site)
+    os.environ["PYTHONPATH"] = site
 
 
 @pytest.fixture

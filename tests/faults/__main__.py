@@ -7,6 +7,7 @@ import sys
 import threading
 
 from faults import report
+from faults.loads import Generated
 from faults.record import Record, read_timeline
 from faults.recorder import Recorder
 from faults.target import Target
@@ -16,7 +17,8 @@ def record(options):
     stop = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
     target = Target(options.cluster)
-    with Recorder(target, options.folder, options.profile, options.seed, options.screens) as run:
+    load = Generated(options.profile, options.seed)
+    with Recorder(target, options.folder, load, options.screens) as run:
         print("recording: start the faults", flush=True)
         stop.wait(options.seconds)
         print("collecting: the whole cluster must be up", flush=True)

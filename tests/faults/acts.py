@@ -48,7 +48,7 @@ def machine_of(pick):
     return beside
 
 
-def _units(rig, nodes):
+def units_of(rig, nodes):
     return [rig.units[node["name"]] for node in nodes]
 
 
@@ -61,7 +61,7 @@ def _machine(rig, pick):
 
 def kill(pick, phase_s=AT_CLOSE_S):
     def act(rig, _):
-        units = _units(rig, pick(rig))
+        units = units_of(rig, pick(rig))
         wait_until(phase_s)
         stop(units)
         time.sleep(HOLD_S)
@@ -71,7 +71,7 @@ def kill(pick, phase_s=AT_CLOSE_S):
 
 
 @contextlib.contextmanager
-def _paused(processes):
+def paused(processes):
     for process in processes:
         process.send_signal(signal.SIGSTOP)
     try:
@@ -83,9 +83,9 @@ def _paused(processes):
 
 def pause(pick, phase_s=AT_CLOSE_S, hold_s=HOLD_S):
     def act(rig, _):
-        processes = [unit.process for unit in _units(rig, pick(rig))]
+        processes = [unit.process for unit in units_of(rig, pick(rig))]
         wait_until(phase_s)
-        with _paused(processes):
+        with paused(processes):
             time.sleep(hold_s)
 
     return act
@@ -93,9 +93,9 @@ def pause(pick, phase_s=AT_CLOSE_S, hold_s=HOLD_S):
 
 def slow_tenfold(pick):
     def act(rig, _):
-        processes = [unit.process for unit in _units(rig, pick(rig))]
+        processes = [unit.process for unit in units_of(rig, pick(rig))]
         for _ in range(HOLD_S * 40):
-            with _paused(processes):
+            with paused(processes):
                 time.sleep(0.027)
             time.sleep(0.003)
 
@@ -103,7 +103,7 @@ def slow_tenfold(pick):
 
 
 def restart_while_another_is_down(rig, _):
-    down, restarted = _units(rig, rig.gateways()[1:3])
+    down, restarted = units_of(rig, rig.gateways()[1:3])
     stop([down])
     time.sleep(1)
     stop([restarted])
@@ -153,15 +153,15 @@ def storm(seed, seconds):
     """Kills, pauses and cuts at random, several at once, with the gateways hit the most."""
     def act(rig, _):
         dice, until = random.Random(seed), time.monotonic() + seconds
-        gateways = _units(rig, rig.nodes("gateway"))
+        gateways = units_of(rig, rig.nodes("gateway"))
         while time.monotonic() < until:
             hit = [dice.choice(gateways), *dice.sample(list(rig.units.values()), 2)]
-            killed, *paused = dice.sample(hit, len(hit))
+            killed, *held = dice.sample(hit, len(hit))
             rules = dice.choice([EVERYTHING, INWARD, OUTWARD, ALL_BUT_CLIENTS])
             with dice.choice(gateways).machine.dropping(**rules):
                 time.sleep(dice.uniform(0, 0.3))
                 stop([killed])
-                with _paused([unit.process for unit in paused if unit.process]):
+                with paused([unit.process for unit in held if unit.process]):
                     time.sleep(dice.uniform(0, 0.6))
                 killed.start()
             time.sleep(dice.uniform(0, 0.8))
@@ -187,7 +187,7 @@ def fill_disks(pick):
     return act
 
 
-def _segments(folder):
+def segments(folder):
     return sorted(folder.glob("segment-*"))
 
 
@@ -202,7 +202,7 @@ def put_back(folder, old_copy):
 
 def tear_tail(folder, _):
     """Loses about a second of synced entries, and leaves rubbish in their place."""
-    newest = _segments(folder)[-1]
+    newest = segments(folder)[-1]
     size = newest.stat().st_size
     os.truncate(newest, size - min(3_000_001, size // 4))
     with newest.open("ab") as file:
@@ -211,26 +211,26 @@ def tear_tail(folder, _):
 
 def ruin_header(folder, _):
     """Leaves only rubbish of the newest segment."""
-    _segments(folder)[-1].write_bytes(os.urandom(777))
+    segments(folder)[-1].write_bytes(os.urandom(777))
 
 
 def flip_header_bit(folder, _):
-    _flip_bit(_segments(folder)[-1], 0)
+    flip_bit(segments(folder)[-1], 0)
 
 
-def _flip_bit(path, offset):
+def flip_bit(path, offset):
     with path.open("r+b") as file:
         [byte] = os.pread(file.fileno(), 1, offset)
         os.pwrite(file.fileno(), bytes([byte ^ 4]), offset)
 
 
 def flip_recent_bit(folder, _):
-    newest = _segments(folder)[-1]
+    newest = segments(folder)[-1]
     size = newest.stat().st_size
-    _flip_bit(newest, size - 1 - min(1_000_000, size // 4))
+    flip_bit(newest, size - 1 - min(1_000_000, size // 4))
 
 
-def _copy_of(rig, node):
+def copy_of(rig, node):
     """What the gateway's disk holds now. It must be stopped or paused."""
     copy = rig.machines[node["host"]].disk / "copy"
     shutil.rmtree(copy, ignore_errors=True)
@@ -240,9 +240,9 @@ def _copy_of(rig, node):
 def _old_copy_for(damage, rig, node):
     if damage is not put_back:
         return None
-    units = _units(rig, [node])
+    units = units_of(rig, [node])
     stop(units, signal.SIGTERM)
-    copy = _copy_of(rig, node)
+    copy = copy_of(rig, node)
     start(units)
     rig.wait("ready")
     time.sleep(1)
@@ -252,7 +252,7 @@ def _old_copy_for(damage, rig, node):
 def return_damaged(pick, damage):
     def act(rig, _):
         [node] = pick(rig)
-        copy, units = _old_copy_for(damage, rig, node), _units(rig, [node])
+        copy, units = _old_copy_for(damage, rig, node), units_of(rig, [node])
         stop(units)
         damage(rig.data(node), copy)
         start(units)
@@ -269,11 +269,11 @@ def return_damaged_while_the_other_holder_is_down(damage):
         holder, behind = others
         with rig.machines[behind["host"]].dropping(**EVERYTHING):
             time.sleep(2)
-            stop(_units(rig, [holder, damaged]))
+            stop(units_of(rig, [holder, damaged]))
             damage(rig.data(damaged), copy)
-            start(_units(rig, [damaged]))
+            start(units_of(rig, [damaged]))
         time.sleep(HOLD_S + 1)
-        start(_units(rig, [holder]))
+        start(units_of(rig, [holder]))
 
     return act
 
@@ -281,16 +281,16 @@ def return_damaged_while_the_other_holder_is_down(damage):
 def flip_old_bit(while_down):
     def act(rig, _):
         [node] = follower(rig)
-        folder, units = rig.data(node), _units(rig, [node])
-        wait_for(lambda: len(_segments(folder)) > 1)
-        oldest = _segments(folder)[0]
+        folder, units = rig.data(node), units_of(rig, [node])
+        wait_for(lambda: len(segments(folder)) > 1)
+        oldest = segments(folder)[0]
         offset = oldest.stat().st_size // 10
         sound = _bytes_at(oldest, offset)
         if while_down:
             stop(units)
-        _flip_bit(oldest, offset)
+        flip_bit(oldest, offset)
         start(units)
-        wait_for(lambda: _bytes_at(_segments(folder)[0], offset) == sound, 120)
+        wait_for(lambda: _bytes_at(segments(folder)[0], offset) == sound, 120)
 
     return act
 
@@ -347,7 +347,7 @@ def be_replaced(recorder, line):
 def fall_silent(seconds):
     def act(_, recorder):
         recorder.probe.muted = True
-        with _paused([recorder.load]):
+        with paused([recorder.load.process]):
             time.sleep(seconds)
             recorder.probe.muted = False
             time.sleep(1)
@@ -409,7 +409,7 @@ def back_up_a_follower(rig, _):
     [node] = follower(rig)
     unit = rig.units[node["host"]]
     stop([unit], signal.SIGTERM)
-    _copy_of(rig, node)
+    copy_of(rig, node)
     unit.start()
 
 
@@ -420,7 +420,7 @@ def restore_from_backup(rig, _):
     stop([unit for unit in rig.units.values() if unit is not last])
     time.sleep(0.5)
     stop([last], signal.SIGTERM)
-    backup = _copy_of(rig, gateways[0])
+    backup = copy_of(rig, gateways[0])
     for node in gateways[1:]:
         wipe(rig.data(node), None)
     put_back(rig.data(gateways[0]), backup)

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from faults import acts, report
 from faults.campaigns import CAMPAIGNS
+from faults.loads import Generated
 from faults.record import Fault, Record
 from faults.recorder import Recorder
 from faults.rig import Rig, stop
@@ -19,7 +20,7 @@ from support import wait_for
 CORES = len(os.sched_getaffinity(0))
 CORES_FOR_FULL_LOAD = 6
 FULL_LOAD = CORES >= CORES_FOR_FULL_LOAD
-LOAD = {} if FULL_LOAD else {"profile": "small", "crowd": 20}
+SMALL_CROWD = 20
 TIME_LIMIT_S = 900
 
 
@@ -42,8 +43,8 @@ def _play(scenario, rig, recorder):
         scenario.act(rig, recorder)
         assert not rig.crashed(), f"{rig.crashed()} ended by themselves"
         rig.wait("ready")
-        wait_for(lambda: recorder.load.poll() is not None or acts.is_current(rig.target))
-        assert recorder.load.poll() is None, "the generator gave up"
+        wait_for(lambda: recorder.load.has_given_up() or acts.is_current(rig.target))
+        assert not recorder.load.has_given_up(), "a producer gave up"
     except (AssertionError, OSError):
         trouble = traceback.format_exc()
         rig.restore()
@@ -51,10 +52,23 @@ def _play(scenario, rig, recorder):
     return None
 
 
+def _prepare(campaign, folder):
+    """Returns a running rig, and a recorder for it that has yet to start."""
+    if campaign.light_load:
+        load = campaign.light_load()
+        declared = [word for line in load.lines for word in ("--line", line)]
+        rig = Rig(folder, campaign.machines, campaign.supervised, [*campaign.flags, *declared])
+        return rig, Recorder(rig.target, folder, load, SMALL_CROWD, uses_python_client=True)
+    rig = Rig(folder, campaign.machines, campaign.supervised, campaign.flags)
+    if FULL_LOAD:
+        return rig, Recorder(rig.target, folder, Generated())
+    return rig, Recorder(rig.target, folder, Generated("small"), SMALL_CROWD)
+
+
 def _run(campaign, folder, only):
-    rig = Rig(folder, campaign.machines, campaign.supervised)
+    rig, recorder = _prepare(campaign, folder)
     faults, troubles = [], {}
-    with Recorder(rig.target, folder, **LOAD) as recorder, open(folder / "timeline", "w") as file:
+    with recorder, open(folder / "timeline", "w") as file:
         for scenario in campaign.scenarios:
             if only not in scenario.name or scenario.needs_full_load and not FULL_LOAD:
                 continue
@@ -63,9 +77,8 @@ def _run(campaign, folder, only):
             print(f"{start:.3f} {scenario.name}", flush=True)
             troubles[scenario.name] = _play(scenario, rig, recorder)
             time.sleep(1)
-            faults.append(
-                Fault(scenario.name, start, time.time(), scenario.single, scenario.holds_messages)
-            )
+            faults.append(Fault(scenario.name, start, time.time(), scenario.single,
+                                scenario.holds_messages, scenario.lag_ms))
             print(json.dumps(dataclasses.asdict(faults[-1])), file=file, flush=True)
             time.sleep(0.5)
         os.nice(19)  # Other campaigns are still being timed.

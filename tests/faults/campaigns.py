@@ -3,12 +3,16 @@
 from dataclasses import dataclass, field
 from typing import Callable
 
-from faults import acts
+from faults import acts, feed_acts, settings_acts, tail_acts
 from faults.acts import (
     AT_RESULT_S, cut, fill_disks, follower, kill, leader, machine_of, pause, return_damaged, shim,
     slow_tenfold, some, with_line,
 )
+from faults.exchange import Exchange
+from faults.feed_acts import wait
 from faults.garbage import send_garbage
+from faults.loads import RoughlyGenerated
+from faults.settings_acts import add, change, in_turn, remove, restart, view
 
 
 @dataclass(frozen=True)
@@ -17,6 +21,7 @@ class Scenario:
     act: Callable
     single: bool = True
     holds_messages: bool = False
+    lag_ms: int = 0
     needs_full_load: bool = False  # A small one takes minutes to fill a segment or a socket.
     shows: dict = field(default_factory=dict)  # Fields of its row in the report, and their tests.
 
@@ -26,6 +31,8 @@ class Campaign:
     scenarios: list
     machines: int = 5  # Eight get five gateways.
     supervised: bool = False
+    light_load: Callable = None  # Makes a load to use in place of the `busy` market.
+    flags: tuple = ()  # For `comove plan`.
 
 
 def outage(name, act, **options):
@@ -157,7 +164,8 @@ MIXED = [
 INPUTS = [
     Scenario("a screen stops reading", acts.stop_reading, needs_full_load=True),
     Scenario("a line dies and restarts", with_line("dying", acts.die), shows=misses("dying")),
-    Scenario("a line lags 1.5 s", with_line("slow", acts.stamp_off_by(-1.5)), shows=misses("slow")),
+    Scenario("a line lags 1.5 s", with_line("slow", acts.stamp_off_by(-1.5)), lag_ms=1500,
+             shows=misses("slow")),
     Scenario("a line reconnects and resends", with_line("echo", acts.resend)),
     Scenario("a line restarts beside its old run", with_line("twin", acts.be_replaced)),
     Scenario("a line stamps an hour ahead", with_line("early", acts.stamp_off_by(3600)),
@@ -185,7 +193,90 @@ PROCEDURES = [
     Scenario("screens resume from before a rolling restart", acts.resume_from_before_a_restart),
 ]
 
-# The longest first.
+
+def none(names):
+    return not names
+
+
+def faithful(name, act, single=True, **shows):
+    """No line falls far enough behind to be left out, so every window must equal the file's."""
+    return Scenario(name, act, single, shows={"late_lines": none, **shows})
+
+
+def on_rough_lines(client):
+    return [
+        faithful(f"{client}: lines lag 20, 150 and 900 ms", wait(6), missing_lines=none),
+        faithful(f"{client}: leader killed while the slowest line is awaited", kill(leader, 0.5)),
+        faithful(f"{client}: leader paused as the slowest line passes", pause(leader, 0.9)),
+        faithful(f"{client}: leader's machine cut off", cut(leader, acts.EVERYTHING, 0.1)),
+        faithful(f"{client}: all gateways killed", kill(some("gateway"), 0.5), single=False),
+    ]
+
+
+FEEDS = [
+    *on_rough_lines("Python"),
+    faithful("a producer is paused for half a second", feed_acts.pause_producer("near", 0.5)),
+    faithful("the slowest source is silent", feed_acts.silence("far"),
+             silent_lines=lambda lines: lines == ["far"]),
+    faithful("every source is silent", feed_acts.silence_all, single=False,
+             stale_reasons=lambda reasons: "no quotes" in reasons),
+    faithful("lines backfill, half a second apart", feed_acts.backfill, single=False),
+    Scenario("a line falls 3 s behind", feed_acts.lag_by("mid", 3000), lag_ms=1500,
+             shows={"late_lines": lambda lines: lines == ["mid"], **misses("mid")}),
+    Scenario("producers are killed, and resume from their cursors",
+             feed_acts.kill_producers_at_random(seed=1, times=25), single=False),
+]
+
+VIEWS = [
+    faithful("junk, and then new listings", feed_acts.churn_after_junk("one", junk=20_000)),
+    Scenario("a view is added", add(view("extra"))),
+    Scenario("a view is removed", remove("neutral")),
+    Scenario("a view is added again", add(view("neutral", market_neutral=True)),
+             shows={"skip_reasons": lambda reasons: reasons == ["view not in force"]}),
+    Scenario("a view gives way to eight others in turn, and returns",
+             settings_acts.replace_in_turn_and_add_again("extra", 8)),
+    Scenario("another view comes first, and a publisher restarts",
+             in_turn(add(view("front", horizon=3), first=True), restart(some("publisher", 1)))),
+    Scenario("the window is shortened", change(window=15)),
+    Scenario("the window is lengthened", change(window=45)),
+    Scenario("both judges restart with eight views",
+             in_turn(add(*(view(f"more-{n}") for n in range(4))), restart(some("judge"))),
+             single=False),
+    outage("the cluster restarts with one gateway late", restart(some(), late=follower)),
+]
+
+RESTART_JUDGES = restart(some("judge"))
+
+LONE_GATEWAY = [
+    outage("a lone gateway loses its tail, and lines backfill",
+           tail_acts.flip_a_lone_gateways_bit(backfills=True)),
+    Scenario("judges restart after a lost tail", RESTART_JUDGES, single=False),
+    outage("a lone gateway loses its tail, and lines come late",
+           tail_acts.flip_a_lone_gateways_bit(backfills=False)),
+    Scenario("judges restart after another lost tail", RESTART_JUDGES, single=False),
+]
+
+RESTORES = [
+    outage("a correlator runs on through a restore",
+           tail_acts.restore(some("correlator", 1), backfills=True)),
+    outage("all but the gateways run on through a restore",
+           tail_acts.restore(tail_acts.all_but_gateways, backfills=False)),
+    Scenario("judges restart after a restore", RESTART_JUDGES, single=False),
+]
+
+# Short enough for late quotes and old symbols to leave it within a campaign.
+SHORT_WINDOW = "--window", 30, "--min-moves", 8
+
+
+def light(scenarios, load, *flags):
+    return Campaign(scenarios, light_load=load, flags=(*SHORT_WINDOW, *flags))
+
+
+def prompt_exchange():
+    return Exchange(one=5, two=20)
+
+
+# The longest first, among those with the full load and among the light ones.
 CAMPAIGNS = {
     "five": Campaign(FIVE, machines=8),
     "roles": Campaign(ROLES),
@@ -195,4 +286,9 @@ CAMPAIGNS = {
     "mixed": Campaign(MIXED),
     "inputs": Campaign(INPUTS),
     "procedures": Campaign(PROCEDURES, machines=3, supervised=True),
+    "feeds": light(FEEDS, lambda: Exchange(["piped"], near=20, mid=150, far=900, piped=60)),
+    "views": light(VIEWS, prompt_exchange),
+    "lone": light(LONE_GATEWAY, prompt_exchange, "--gateways", 1),
+    "restores": light(RESTORES, prompt_exchange),
+    "rough": light(on_rough_lines("C++"), lambda: RoughlyGenerated([20, 150, 900])),
 }

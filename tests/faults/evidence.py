@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import functools
 import io
 import itertools
 import json
@@ -9,17 +10,17 @@ import multiprocessing
 import os
 import re
 import subprocess
+import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from decimal import Decimal
 
 import numpy as np
 import pandas as pd
 
+from faults.eras import rules_of
 from faults.line import SECOND, SYMBOL_PREFIX
-from faults.record import rules_of
 from faults.target import label
 from reference.returns import read_closing_quotes
-from support import BINARY
 
 BLOCK_BYTES = 16 << 20
 HISTORY_PAGE_STEPS = 100
@@ -32,12 +33,13 @@ def workers():
     return ProcessPoolExecutor(WORKERS, multiprocessing.get_context("spawn"), os.nice, [19])
 
 
-def collect(target, folder, note, settings, market, span):
+def collect(target, folder, note, settings, views, load):
+    span = load.live_from, int(time.time())
     with ThreadPoolExecutor() as threads:
-        jobs = [threads.submit(_export, target, folder, note, rules_of(settings), market, span)]
-        for view in settings["views"]:
-            jobs.append(threads.submit(_replay, target, note, view["name"], span))
-            jobs.append(threads.submit(_history, target, note, view["name"], span, settings))
+        jobs = [threads.submit(_export, target, folder, note, rules_of(settings), load, span[1])]
+        for view in views:
+            jobs.append(threads.submit(_replay, target, note, view, span))
+            jobs.append(threads.submit(_history, target, note, view, span, settings))
         for job in jobs:
             job.result()
 
@@ -70,55 +72,53 @@ def _history(target, note, view, span, settings):
                     note("history", publisher=label(address), view=view, message=result)
 
 
-def _export(target, folder, note, rules, market, span):
-    again = [BINARY, "gen", *market, "--seconds", span[1] - span[0] + 2, "--out", "-"]
-    pipe = {"stdout": subprocess.PIPE, "bufsize": BLOCK_BYTES}
+def _export(target, folder, note, rules, load, until):
+    command = target.command("export", "quotes")
     with (
-        subprocess.Popen(target.command("export", "quotes"), **pipe) as export,
-        subprocess.Popen(list(map(str, again)), stderr=subprocess.DEVNULL, **pipe) as generator,
+        subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=BLOCK_BYTES) as export,
+        load.comparison(until) as comparison,
     ):
-        closing_quotes = read_export(export.stdout, generator.stdout, rules, note)
-        generator.kill()
+        live, as_file = read_export(export.stdout, comparison, rules, note)
     assert export.returncode == 0, "comove export quotes failed"
-    closing_quotes.to_csv(folder / "closing.csv", index=False)
+    live.to_csv(folder / "closing.csv", index=False)
+    as_file.to_csv(folder / "closing-as-file.csv", index=False)
 
 
-def read_export(exported, generated, rules, note):
-    """Notes the probes' rows, and how the others compare with `generated`. Returns closing quotes.
+def read_export(exported, comparison, rules, note):
+    """Notes the probes' rows, where windows were cut, and what `comparison` makes of the load's.
 
+    Returns the closing quotes of each version: as they counted, and as they would in a file.
     An export is 20 MB for each second of a busy market, so it is digested as it streams.
     """
-    header = exported.readline()
-    generated.readline()
-    tables, stored, difference = [], 0, None
-    for table, probes, load, cuts in _map_blocks(exported, header, rules):
-        tables.append(table)
-        for is_load, due, version in cuts:
-            note("cut", is_load=bool(is_load), due=due, version=version)
+    lines = {"lines_by_symbol": comparison.lines_by_symbol, "usual_line": comparison.usual_line}
+    digest = functools.partial(_digest_block, exported.readline(), rules, lines)
+    tables, stored = [], 0
+    for pair, probes, load, cuts in _map_blocks(exported, digest):
+        tables.append(pair)
+        for line, due, version, count in cuts:
+            note("cut", line=line, due=due, version=version, count=count)
         for row in probes:
             ts, symbol, bid, ask, version = row.decode().split(",")
             note("stored", symbol=symbol, ts=int(ts), bid=int(Decimal(bid) * SECOND),
                  ask=int(Decimal(ask) * SECOND), version=int(version or 0))
-        if difference is None and load != (expected := generated.read(len(load))):
-            pairs = enumerate(zip(load.split(b"\n"), expected.split(b"\n")), stored + 1)
-            difference = next(f"quote {n} is {a}, not {b}" for n, (a, b) in pairs if a != b)
+        comparison.take(load)
         stored += load.count(b"\n")
-    note("load stored", count=stored, difference=difference)
-    return pd.concat(tables)
+    note("load stored", count=stored, difference=comparison.difference(), **lines)
+    return [pd.concat(some) for some in zip(*tables)]
 
 
-def _map_blocks(exported, header, rules):
+def _map_blocks(exported, digest):
     pending = collections.deque()
     with workers() as pool:
         while block := exported.read(BLOCK_BYTES) + exported.readline():
-            pending.append(pool.submit(_digest_block, header, block, rules))
+            pending.append(pool.submit(digest, block))
             if len(pending) > 2 * WORKERS:
                 yield pending.popleft().result()
         while pending:
             yield pending.popleft().result()
 
 
-def _digest_block(header, block, rules):
+def _digest_block(header, rules, lines, block):
     probes, load, at = [], [], 0
     while (found := block.find(b"," + SYMBOL_PREFIX.encode(), at)) >= 0:
         first, last = block.rfind(b"\n", 0, found) + 1, block.index(b"\n", found)
@@ -126,16 +126,32 @@ def _digest_block(header, block, rules):
         probes.append(block[first:last])
         at = last + 1
     rows = VERSION_CELL.sub(b"\n", b"".join([*load, block[at:]]))
-    closing_quotes = read_closing_quotes(io.BytesIO(header + block), rules)
-    return closing_quotes, probes, rows, _cuts(header + block, rules.step)
+    cuts = _cuts(header + block, rules.step, **lines)
+    live = as_file = read_closing_quotes(io.BytesIO(header + block), rules)
+    if any(version != due for _, due, version, _ in cuts):
+        unversioned = header.replace(b",version", b"") + VERSION_CELL.sub(b"\n", block)
+        as_file = read_closing_quotes(io.BytesIO(unversioned), rules)
+    return (live, as_file), probes, rows, cuts
 
 
-def _cuts(text, step):
-    """Each run of rows that are alike in being the load's, and in their due and actual versions."""
+def _cuts(text, step, lines_by_symbol, usual_line):
+    """The line, the due and the actual version and the length of each run of rows alike in those.
+
+    The line of a probe's rows is None.
+    """
     table = pd.read_csv(io.BytesIO(text), usecols=["ts", "symbol", "version"],
                         dtype={"symbol": "category"}, keep_default_na=False,
                         na_values={"version": [""]})
-    is_load = ~table.symbol.cat.categories.str.startswith(SYMBOL_PREFIX)[table.symbol.cat.codes]
+    codes, lines = pd.factorize([
+        "" if symbol.startswith(SYMBOL_PREFIX) else lines_by_symbol.get(symbol, usual_line)
+        for symbol in table.symbol.cat.categories
+    ])
     due = (table.ts // (step * SECOND) + 1) * step
-    rows = np.column_stack([is_load, due, table.version.fillna(0).astype(np.int64)])
-    return rows[np.diff(rows, axis=0, prepend=-1).any(1)].tolist()
+    version = table.version.fillna(0).astype(np.int64)
+    rows = np.column_stack([codes[table.symbol.cat.codes], due, version])
+    starts = np.flatnonzero(np.diff(rows, axis=0, prepend=-1).any(1))
+    counts = np.diff(starts, append=len(rows)).tolist()
+    return [
+        (lines[code] or None, *versions, count)
+        for (code, *versions), count in zip(rows[starts].tolist(), counts)
+    ]

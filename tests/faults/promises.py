@@ -5,9 +5,12 @@ import random
 from collections import Counter, defaultdict
 
 from faults import evidence, naming
+from faults.instruments import count_instruments
 from faults.line import SECOND
+from faults.quoting import Faithfulness, Quoting
 from faults.sealing import Sealing
 from faults.sketch import Sketch
+from faults.skips import Skips
 from reference import Window
 from reference.returns import returns_from
 
@@ -17,8 +20,6 @@ REFUSED_AHEAD_S = 1
 READING_S = 0.1
 # How long after its deadline a `stale` message may take to be written and read.
 STALE_NOTICE_S = 0.25
-MOST_UNREAD = 16
-KEPT_RESULTS = 64
 
 
 class Checker:
@@ -28,8 +29,14 @@ class Checker:
         self._record, self._faults, self._samples = record, faults, samples
         self._tolerance_s, self._step = tolerance_s, record.rules.step
         self._returns = returns_from(record.closing_quotes, record.rules)
+        self._quoting = Quoting(record)
+        # Streams never go back, so only history has the results that replaced lost ones.
+        replacements = [
+            event for event in record.results("history")
+            if record.is_lost(event["message"]["version"], event["message"]["version"])
+        ]
         self._live = defaultdict(set)
-        for event in record.results("message", "latest"):
+        for event in record.results("message", "latest") + replacements:
             self._live[event["view"], event["message"]["version"]].add(event["message"]["answer"])
 
     def breaches(self):
@@ -37,15 +44,21 @@ class Checker:
         checks = {
             "durable": (self._load_is_stored, self._probes_are_stored),
             "replayable": (self._replay_agrees,),
-            "true": (self._results_are_right, self._groups_keep_their_names),
+            "true": (
+                self._results_are_right, self._instruments_are_counted,
+                self._groups_keep_their_names,
+            ),
             "sealed by the rules": (Sealing(self._record, self._tolerance_s).breaches,),
             "ordered": (self._screens_are_ordered, self._crowd_is_ordered, self._skips_are_true),
             "timely or marked": (self._ages_are_honest, self._ages_cover_the_wait),
-            "never stale in disguise": (self._latest_is_current, self._screens_are_told),
+            "never stale in disguise": (
+                self._latest_is_current, self._screens_are_told, self._quoting.silence_is_told,
+            ),
             "one answer": (
                 self._screens_agree, self._history_agrees, self._look_ups_agree,
-                self._summaries_agree,
+                self._summaries_agree, self._subscribers_agree,
             ),
+            "faithful to the feed": (Faithfulness(self._record, self._returns).breaches,),
         }
         return {name: [b for check in some for b in check()] for name, some in checks.items()}
 
@@ -54,7 +67,7 @@ class Checker:
         if stored["difference"]:
             yield f"load: {stored['difference']}"
         if totals is None:
-            yield "load: the generator gave up"
+            yield "load: a producer gave up"
         elif not 0 < totals["acked"] <= stored["count"] <= totals["sent"]:
             yield f"load: {stored['count']} quotes are stored, of {totals}"
 
@@ -75,7 +88,8 @@ class Checker:
         stored = Counter(map(content, events["stored"]))
         for quote in events["sent"]:
             key, copies = (quote["symbol"], quote["number"]), stored.pop(content(quote), 0)
-            allowed = [0] if key in refused else [1] if key in acked_at else [0, 1]
+            is_owed = key in acked_at and not self._record.is_lost(acked_at[key], quote["at"])
+            allowed = [0] if key in refused else [1] if is_owed else [0, 1]
             if copies not in allowed:
                 yield f"{quote['at']:.3f}: quote {key} is stored {copies} times, not {allowed}"
             stamp = quote["ts"] / SECOND
@@ -100,14 +114,24 @@ class Checker:
         """Every result by its own groups' edges, and some by the whole graph."""
         results, exact, jobs = list(self._live_results()), self._chosen_for_exactness(), []
         for i, (name, version, result) in enumerate(results):
+            era = self._record.era(version)
             if (result["view"], result["step"]) != (name, self._step):
                 yield f"{version} {name}: the result is for another view"
-            is_short = len(result["groups"]) < self._record.rules.groups
-            jobs.append((self._record.views[name], result, is_short or i in exact))
+            if name in era.views:
+                is_short = len(result["groups"]) < era.rules.groups
+                jobs.append((era, name, result, is_short or i in exact))
+            else:
+                yield f"{version} {name}: the view was not in force"
         shares = [jobs[k::evidence.WORKERS] for k in range(min(len(jobs), evidence.WORKERS))]
         with evidence.workers() as pool:
             for breaches in pool.map(_check_results, itertools.repeat(self._returns), shares):
                 yield from breaches
+
+    def _instruments_are_counted(self):
+        counts = count_instruments(self._record, self._returns)
+        for view, version, result in self._live_results():
+            if (stated := result["instruments"]) != (count := counts.get(version)):
+                yield f"{version} {view}: the result says {stated} instruments, the log {count}"
 
     def _chosen_for_exactness(self):
         """The places of the first result after each fault's start, and of random others."""
@@ -124,6 +148,8 @@ class Checker:
             yield from naming.breaches(results, self._step)
 
     def _screens_are_ordered(self):
+        for event in self._record.events["client quit"]:
+            yield f"{event['at']:.3f}: {event['screen']} quit"
         for name, events in self._record.screens().items():
             covered = None
             for event in events:
@@ -132,7 +158,9 @@ class Checker:
                     if span[1] < span[0] or covered and span[0] != covered + self._step:
                         yield f"{event['at']:.3f}: {name} got {span} after {covered}"
                     covered = span[1]
-            if (covered or 0) < self._record.versions()[-1]:
+            view = events[0]["view"]
+            owed = [v for v in self._record.versions() if view in self._record.era(v).views]
+            if (covered or 0) < max(owed, default=0):
                 yield f"{name} heard of nothing after {covered}"
 
     def _crowd_is_ordered(self):
@@ -150,26 +178,9 @@ class Checker:
                 yield f"crowd screen {screen} heard nothing of {unheard}"
 
     def _skips_are_true(self):
-        decided = {(result["view"], result["version"]) for result in self._record.answers.values()}
-        for event in [*self._record.events["message"], *self._crowd_events("skipped")]:
-            skip = event["message"].get("message", event["message"])
-            if skip["type"] != "skipped":
-                continue
-            versions = range(skip["from"], skip["to"] + 1, self._step)
-            has_result = any((event["view"], version) in decided for version in versions)
-            has_quotes = any(version in self._returns.by_version for version in versions)
-            first_age, last_age = (
-                (event["at"] + self._tolerance_s - skip[end]) / self._step for end in ("from", "to")
-            )
-            holds = {
-                "no quotes": not has_result and not has_quotes,
-                "pipeline behind": not has_result,
-                "slow reader": first_age >= MOST_UNREAD or event["publisher"] is None,
-                "not kept": last_age >= KEPT_RESULTS or event["publisher"] is None,
-                "changed publisher": event["publisher"] is None,
-            }
-            if not holds.get(skip["reason"]):
-                yield f"{event['at']:.3f}: {event['publisher']} gave a false reason in {skip}"
+        events = self._record.events["message"] + self._record.events["subscribed"]
+        skips = Skips(self._record, self._quoting, self._tolerance_s)
+        return skips.breaches([*events, *self._crowd_events("skipped")])
 
     def _may_be_held(self, event):
         """A bare client cannot blame the publisher for time spent on the way. Ours must notice."""
@@ -178,19 +189,22 @@ class Checker:
             for fault in self._faults
         )
 
-    def _crowd_events(self, kind):
+    def _crowd_events(self, kind, lost=False):
         """Its screens share threads, so after an outage their handshakes delay their reads."""
         outages = [fault for fault in self._faults if not fault.single]
-        view = next(iter(self._record.views))
+        view = self._record.views[0]
         for line in self._record.crowd:
             if line["type"] == kind:
                 at = line["arrival_ns"] / SECOND
                 held = any(fault.start <= at <= fault.end for fault in outages)
+                if self._record.is_lost(line.get("version", 0), at) and not lost:
+                    continue
                 yield {"at": at, "publisher": line["publisher"], "view": view, "message": line,
                        "held": held}
 
     def _ages_are_honest(self):
-        for event in [*self._record.results("message", "latest"), *self._crowd_events("result")]:
+        events = self._record.results("message", "latest", "subscribed", lost=True)
+        for event in [*events, *self._crowd_events("result", lost=True)]:
             message = event["message"]
             version, late = message["version"], message["late"]
             who = f"{event['at']:.3f}: {version} from {event['publisher'] or event['screen']}"
@@ -212,7 +226,8 @@ class Checker:
             stated = result["stages_ms"]["decided"]
             decided_ms[view, version] = min(stated, decided_ms.get((view, version), stated))
         lacked_at = self._last_seen_lacking()
-        for event in [*self._record.results("message", "latest"), *self._crowd_events("result")]:
+        events = self._record.results("message", "latest", "subscribed")
+        for event in [*events, *self._crowd_events("result")]:
             version, age_ms = event["message"]["version"], event["message"]["age_ms"]
             key = event["view"], version
             moments = {
@@ -229,11 +244,18 @@ class Checker:
         """By publisher, view and version, the last poll that got an older version.
 
         Only a process that ran before the close counts: an earlier one may have sent the result.
+        A publisher also forgets its results when their view is removed, or the log loses its tail.
         """
         lacked_at = {}
         for poll in self._record.events["latest"]:
             newest = poll["message"].get("version") or poll["message"].get("last_version") or 0
-            after = max(newest, int(poll["since"] + self._tolerance_s)) // self._step * self._step
+            resets = [era.after for era in self._record.eras if poll["view"] not in era.views]
+            resets += [int(loss["at"]) for loss in self._record.events["tail lost"]]
+            known = max(
+                newest, int(poll["since"] + self._tolerance_s),
+                *(reset for reset in resets if reset < poll["at"]),
+            )
+            after = known // self._step * self._step
             for version in range(after + self._step, int(poll["asked"]) + 1, self._step):
                 lacked_at[poll["publisher"], poll["view"], version] = poll["asked"]
         return lacked_at
@@ -270,14 +292,23 @@ class Checker:
             if len(names) > 1:
                 yield f"{version} {view}: screens got {len(names)} different answers"
         hashes = defaultdict(set)
-        for line in self._record.crowd:
-            if line["type"] == "result":
-                hashes[line["version"]].add(line["groups_hash"])
-                names = self._live.get((line.get("message", {}).get("view"), line["version"]), ())
-                others = [self._record.answers[name]["groups"] for name in names]
-                if any(groups != line["message"]["groups"] for groups in others):
-                    yield f"{line['version']}: the crowd got other groups than the rest"
+        for event in self._crowd_events("result"):
+            line = event["message"]
+            hashes[line["version"]].add(line["groups_hash"])
+            if "message" in line and self._differs(event["view"], line["message"], ["groups"]):
+                yield f"{line['version']}: the crowd got other groups than the rest"
         yield from (f"{v}: the crowd disagrees" for v, seen in hashes.items() if len(seen) > 1)
+
+    def _differs(self, view, message, fields):
+        answers = map(self._record.answers.get, self._live.get((view, message["version"]), ()))
+        return any(answer[field] != message[field] for answer in answers for field in fields)
+
+    def _subscribers_agree(self):
+        """The Python client passes on most of a result's fields, and not the message itself."""
+        fields = "view", "digest", "edges", "groups", "missing_lines", "late_quotes", "silent_lines"
+        for event in self._record.results("subscribed"):
+            if self._differs(event["view"], event["message"], fields):
+                yield f"{event['message']['version']}: {event['screen']} got another answer"
 
     def _history_agrees(self):
         kept = {
@@ -293,6 +324,8 @@ class Checker:
         """A publisher may be unable to say, but may not deny a result or give another."""
         for event in self._record.events["look-up"]:
             names = self._live.get((event["view"], event["version"]), ())
+            if self._record.is_lost(event["version"], event["known"]):
+                continue
             if event["status"] < 500 and event["message"].get("answer") not in names:
                 yield (f"{event['at']:.3f}: {event['publisher']} answered {event['message']} "
                        f"for {event['version']} {event['view']}")
@@ -315,12 +348,14 @@ def _span(message):
 
 def _check_results(returns, jobs):
     breaches = []
-    for view, result, is_exact in jobs:
+    for era, name, result, is_exact in jobs:
+        narrowed, view = era.narrowed(returns, name, result), era.views[name]
+        result = result | {"instruments": len(narrowed.symbols)}  # The true count is judged apart.
         try:
             if is_exact:
-                Window(returns, result["version"], view).check(result)
+                Window(narrowed, result["version"], view).check(result)
             else:
-                Sketch(returns, view, result).check(result)
+                Sketch(narrowed, view, result).check(result)
         except (AssertionError, KeyError) as error:
             breaches.append(f"{result['version']} {result['view']}: {error}")
     return breaches

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import math
 import threading
 import time
 from collections import Counter, defaultdict
@@ -10,10 +11,12 @@ from pathlib import Path
 
 import pandas as pd
 
-from reference import Rules, View
+from faults.eras import eras_of
 
 # What may differ between two messages that give the same answer.
-DELIVERY_FIELDS = ("late", "age_ms", "history")
+DELIVERY_FIELDS = ("late", "age_ms", "history", "events")
+# A version that closed this shortly before a lost part of the log may have had its result in it.
+LOSS_MARGIN_S = 2
 
 
 class Journal:
@@ -28,7 +31,7 @@ class Journal:
     def note(self, kind, **fields):
         event = {"kind": kind, "at": time.time(), **fields}
         with self._lock:
-            if fields.get("message", {}).get("type") == "result":
+            if kind != "subscribed" and fields.get("message", {}).get("type") == "result":
                 event["message"] = self._shorten(fields["message"])
             self._file.write(json.dumps(event) + "\n")
 
@@ -55,6 +58,7 @@ class Fault:
     end: float
     single: bool = True  # One machine at most, so no version may be skipped or slow.
     holds_messages: bool = False  # It can hold a message between a publisher and a screen.
+    lag_ms: int = 0  # It makes a line lag by this much, which windows must wait for.
 
 
 def read_lines(path):
@@ -66,10 +70,8 @@ def read_timeline(path):
     return [Fault(**line) for line in read_lines(path)]
 
 
-def rules_of(settings):
-    same = ("step", "window", "min_moves", "max_gap", "groups", "min_size")
-    spread = round(settings["max_spread"] * 10**4)
-    return Rules(max_spread_e4=spread, **{key: settings[key] for key in same})
+def _read_quotes(path):
+    return pd.read_csv(path, dtype={"symbol": str}, keep_default_na=False)
 
 
 class Record:
@@ -79,26 +81,66 @@ class Record:
         for event in read_lines(folder / "events.jsonl"):
             self.events[event["kind"]].append(event)
         self.crowd = read_lines(folder / "crowd.jsonl")
-        self.closing_quotes = pd.read_csv(
-            folder / "closing.csv", dtype={"symbol": str}, keep_default_na=False
-        )
+        self.closing_quotes = _read_quotes(folder / "closing.csv")
+        self.closing_quotes_as_file = _read_quotes(folder / "closing-as-file.csv")
         self.answers = {event["name"]: event["result"] for event in self.events["answer"]}
-        [self.run] = self.events["run"]
-        self.rules = rules_of(self.run["settings"])
-        self.views = {
-            view["name"]: View(view["threshold"], view["horizon"], view["market_neutral"])
-            for view in self.run["settings"]["views"]
-        }
+        [self.run], [self._load] = self.events["run"], self.events["load stored"]
+        self.eras = eras_of(event["settings"] for event in self.events["settings"])
+        self.rules = self.eras[0].rules  # For what no campaign changes, such as the step.
+        self.views = list(dict.fromkeys(name for era in self.eras for name in era.views))
+        self._probe_lines = {event["symbol"]: event["line"] for event in self.events["opened"]}
+
+    def era(self, version):
+        return next(era for era in reversed(self.eras) if era.after < version)
 
     def versions(self):
         """Those that closed while every client was running."""
         step = self.rules.step
         return range((int(self.run["from"]) // step + 1) * step, int(self.run["to"]) + 1, step)
 
-    def results(self, *kinds):
+    def is_lost(self, version, at):
+        """Whether the log may have lost this version after the time `at`."""
+        return any(
+            loss["since"] - LOSS_MARGIN_S < version and at < loss["at"]
+            for loss in self.events["tail lost"]
+        )
+
+    def results(self, *kinds, lost=False):
+        """The events that brought a result. Only with `lost`, those that the log then lost too."""
         return [
             event for kind in kinds for event in self.events[kind]
             if event["message"]["type"] == "result"
+            if lost or not self.is_lost(event["message"]["version"], event["at"])
+        ]
+
+    def standing_answers(self):
+        """Each distinct result that a client had, and that the log did not lose."""
+        events = self.results("message", "latest", "look-up", "history")
+        return [self.answers[name] for name in {e["message"]["answer"]: 0 for e in events}]
+
+    def line_of(self, symbol):
+        return (
+            self._probe_lines.get(symbol)
+            or self._load["lines_by_symbol"].get(symbol, self._load["usual_line"])
+        )
+
+    def late_quotes(self):
+        """Each (line, version when due, version when counted, how many) of quotes that came late.
+
+        The second version is infinite for those that no sealed window has taken in.
+        """
+        step = self.rules.step
+        runs = [
+            (cut["line"], cut["due"], cut["version"], cut["count"])
+            for cut in self.events["cut"] if cut["line"]
+        ] + [
+            (self.line_of(row["symbol"]), (row["ts"] // (step * 10**9) + 1) * step,
+             row["version"], 1)
+            for row in self.events["stored"]
+        ]
+        return [
+            (line, due, version or math.inf, count)
+            for line, due, version, count in runs if (version or math.inf) > due
         ]
 
     def acknowledgements(self):
@@ -114,7 +156,8 @@ class Record:
     def screens(self):
         """Each screen's connections and messages, in order."""
         screens = defaultdict(list)
-        for event in sorted(self.events["connected"] + self.events["message"], key=_time):
+        events = self.events["connected"] + self.events["message"] + self.events["subscribed"]
+        for event in sorted(events, key=_time):
             screens[event["screen"]].append(event)
         return screens
 

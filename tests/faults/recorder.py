@@ -7,6 +7,7 @@ import json
 import re
 import signal
 import subprocess
+import sys
 import threading
 import time
 from pathlib import Path
@@ -14,9 +15,9 @@ from pathlib import Path
 from faults import evidence, screens
 from faults.line import Line
 from faults.record import Journal
-from faults.sealing import LOAD_LINE
 from faults.target import label
 from support import wait_for
+from support.python_client import install_python_client
 
 ROAMING_STAY_S = 2.3
 DRAIN_S = 3
@@ -25,23 +26,26 @@ DRAIN_S = 3
 class Recorder:
     """Inside its `with`, all clients run. `finish` ends them, and needs the cluster up."""
 
-    def __init__(self, target, folder, profile="busy", seed=1, crowd=200):
-        self.target, self._folder = target, Path(folder)
-        self._market, self._crowd_size = ["--profile", profile, "--seed", seed], crowd
+    def __init__(self, target, folder, load, crowd=200, uses_python_client=False):
+        self.target, self.folder, self.load = target, Path(folder), load
+        self._crowd_size, self._uses_python_client = crowd, uses_python_client
         self._cleanup = contextlib.ExitStack()
         self._stop_polling = threading.Event()
-        self._clients = []
+        self._readers = []
         self.screens = {}  # By name.
         self.lines = {}  # Each running Line's future.
 
     def __enter__(self):
-        self._folder.mkdir(parents=True, exist_ok=True)
-        [self._settings] = self.target.json_lines("settings")
-        assert not self._settings["after_version"], "recording needs a cluster with an empty log"
-        self.views = [view["name"] for view in self._settings["views"]]
+        self.folder.mkdir(parents=True, exist_ok=True)
+        [self._first_settings] = self.target.json_lines("settings")
+        assert not self._first_settings["after_version"], "recording needs an empty log"
+        self.views = [view["name"] for view in self._first_settings["views"]]  # Removed ones stay.
+        if self._uses_python_client:
+            self._site = install_python_client(self.folder / "client")
         with self._cleanup:
-            self._journal = self._cleanup.enter_context(contextlib.closing(Journal(self._folder)))
+            self._journal = self._cleanup.enter_context(contextlib.closing(Journal(self.folder)))
             self.note = self._journal.note
+            self.note("settings", settings=self._first_settings)
             self._start_loop()
             self._start_load()
             self._start_readers()
@@ -68,43 +72,80 @@ class Recorder:
         self._cleanup.callback(thread.join)
         self._cleanup.callback(self._loop.call_soon_threadsafe, self._stopping.set)
 
-    def _launch(self, *arguments):
-        process = subprocess.Popen(self.target.command(*arguments), stdout=subprocess.PIPE)
+    def launch(self, *arguments):
+        return self._spawn(self.target.command(*arguments))
+
+    def launch_python(self, *arguments):
+        return self._spawn(self._python_command(*arguments))
+
+    def _python_command(self, *arguments):
+        program = Path(__file__).with_name("python_client.py")
+        words = "env", f"PYTHONPATH={self._site}", sys.executable, "-P", program, *arguments
+        return [*map(str, words), str(self.target.file)]
+
+    def _spawn(self, command):
+        process = subprocess.Popen(command, stdout=subprocess.PIPE)
         self._cleanup.enter_context(process)
         self._cleanup.callback(process.kill)
         return process
 
     def _start_load(self):
-        self._market += ["--start", int(time.time())]
-        self.load = self._launch("gen", *self._market, "--line", LOAD_LINE, "--json")
+        self.load.start(self)
         for view in self.views:
             wait_for(lambda: self._is_live(view), 120)
 
     def _is_live(self, view):
         with contextlib.closing(self.target.http(self.target.publishers[0], 10)) as connection:
             status, body = self.target.get(connection, f"/v1/latest?view={view}")
-        return status == 200 and json.loads(body)["version"] > self._market[-1]
+        return status == 200 and json.loads(body)["version"] > self.load.live_from
 
     def _start_readers(self):
         publishers = self.target.publishers
         for view in self.views:
-            self._run(screens.watch(self.target, view, self.note))
-            self.open_screen(f"roaming/{view}", view, publishers, stay_s=ROAMING_STAY_S)
-            for address in publishers:
-                self.open_screen(f"{label(address)}/{view}", view, [address])
+            self._read_view(view)
+        if self._uses_python_client:
+            # Clients that name no view must keep to the one that was first when they started.
+            first = self.views[0]
+            self._listen(self._python_command("subscribe", ""), "subscribed", "python", first)
+            self._listen(self.target.command("watch", "--json"), "message", "watch", first)
         for address, questions in itertools.product(publishers, [self._latest, self._look_ups]):
             arguments = self.target, address, questions, self.note, self._stop_polling
             poller = threading.Thread(target=screens.poll, args=arguments)
             poller.start()
             self._cleanup.callback(poller.join)
         self._cleanup.callback(self._stop_polling.set)
-        self._crowd = self._launch(
+        self._crowd = self.launch(
             "screens", "--screens", self._crowd_size, "--links", 2, "--seconds", 86_400,
-            "--threads", 4, "--local-clock", "--record", self._folder / "crowd.jsonl", "--json",
+            "--threads", 4, "--local-clock", "--record", self.folder / "crowd.jsonl", "--json",
         )
 
+    def _read_view(self, view, after=None):
+        publishers = self.target.publishers
+        watch = self.target.command("watch", "--view", view, "--json")
+        self._listen(watch, "message", f"watch/{view}", view)
+        self.open_screen(f"roaming/{view}", view, publishers, stay_s=ROAMING_STAY_S, after=after)
+        for address in publishers:
+            self.open_screen(f"{label(address)}/{view}", view, [address], after=after)
+
+    def _listen(self, command, kind, name, view):
+        self._readers.append(self.run(screens.listen(command, kind, name, view, self.note)))
+
+    def apply(self, **changes):
+        """Changes the settings, and from then on also records the views that are new."""
+        applied = self.target.apply(**changes)
+        self.note("settings", settings=applied)
+        for view in applied["views"]:
+            if view["name"] not in self.views:
+                self.views.append(view["name"])
+                self._read_view(view["name"], applied["after_version"])
+
+    def note_lost_tail(self, since):
+        """The gateways are down, and may have lost whatever they took after the time `since`."""
+        self._journal.newest.clear()
+        self.note("tail lost", since=since)
+
     def _has_crowd_joined(self):
-        file = self._folder / "crowd.jsonl"
+        file = self.folder / "crowd.jsonl"
         links = re.findall(r'"screen":\d+,"link":\d', file.read_text() if file.exists() else "")
         return len(set(links)) == self._crowd_size * min(2, len(self.target.publishers))
 
@@ -113,25 +154,27 @@ class Recorder:
 
     def _look_ups(self):
         """The newest result that any screen has had, which no publisher may deny."""
+        known = time.time()
         return [
-            (f"/v1/results/{version}?view={view}", "look-up", {"view": view, "version": version})
+            (f"/v1/results/{version}?view={view}", "look-up",
+             {"view": view, "version": version, "known": known})
             for view, version in list(self._journal.newest.items())
         ]
 
-    def _run(self, coroutine):
-        self._clients.append(asyncio.run_coroutine_threadsafe(coroutine, self._loop))
-        return self._clients[-1]
+    def run(self, coroutine):
+        """Returns its future."""
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop)
 
     def open_screen(self, name, view, publishers, **options):
         screen = self.screens[name] = screens.Screen(
             self.target, name, view, publishers, self.note, **options
         )
-        self._run(screen.run())
+        self._readers.append(self.run(screen.run()))
         return screen
 
     def open_line(self, name):
         line = Line(self.target, name, self.note)
-        self.lines[line] = self._run(line.run())
+        self.lines[line] = self.run(line.run())
         return line
 
     def end_line(self, line):
@@ -148,16 +191,17 @@ class Recorder:
         self._stop_polling.set()
         for line in list(self.lines):
             self.end_line(line)
-        for client in self._clients:
+        for client in self._readers:
             if not client.cancel() and not client.cancelled():
                 client.result()
-        for process in self._crowd, self.load:
-            process.send_signal(signal.SIGINT)
+        self._crowd.send_signal(signal.SIGINT)
+        totals = self.load.stop()
         self._crowd.communicate(timeout=60)
-        totals = self.load.communicate(timeout=180)[0]
-        self.note("run", settings=self._settings, load=json.loads(totals or "null"),
-                  crowd=self._crowd_size, **{"from": self._from, "to": until})
-        span = self._market[-1], int(time.time())
-        evidence.collect(self.target, self._folder, self.note, self._settings, self._market, span)
+        self.note("run", load=totals, lines=self.load.lines, lag_ms=self.load.lag_ms,
+                  has_disorder=self.load.has_disorder, crowd=self._crowd_size,
+                  **{"from": self._from, "to": until})
+        evidence.collect(
+            self.target, self.folder, self.note, self._first_settings, self.views, self.load
+        )
         for view, newest in list(self._journal.newest.items()):
             evidence.collect_summaries(self.target, self.note, view, newest)

@@ -5,6 +5,7 @@ from collections import defaultdict
 
 from faults.line import SECOND
 from faults.promises import Checker
+from faults.record import Fault
 
 LIMIT_MS = 1000
 SETTLE_S = 3
@@ -20,9 +21,9 @@ def judge(record, faults, **options):
         until = min(fault.end + SETTLE_S, following.start - 1 if following else math.inf)
         versions = {v for v in record.versions() if fault.start - 1 < v <= max(until, fault.end)}
         quiet -= versions
-        rows.append(_row(record, fault.name, fault.single, versions, delays, acknowledgements))
+        rows.append(_row(record, fault, versions, delays, acknowledgements))
     if quiet:
-        rows.append(_row(record, "no fault", True, quiet, delays, acknowledgements))
+        rows.append(_row(record, Fault("no fault", 0, 0), quiet, delays, acknowledgements))
     breaches = Checker(record, faults, **options).breaches()
     return {
         "passed": not any(breaches.values()) and all(row["within_limits"] for row in rows),
@@ -39,18 +40,19 @@ def _delays(record):
     The screens are the crowd's, and for each view one that listens to every publisher.
     """
     arrivals = defaultdict(dict)
-    seen = [(e["view"], e["message"]["version"], e["at"]) for e in record.results("message")]
+    delivered = record.results("message", lost=True)
+    seen = [(e["view"], e["message"]["version"], e["at"]) for e in delivered]
     seen += [
         (line["screen"], line["version"], line["arrival_ns"] / SECOND)
         for line in record.crowd if line["type"] == "result"
     ]
     for screen, version, at in seen:
         arrivals[version][screen] = min(at, arrivals[version].get(screen, at))
-    screens = len(record.views) + record.run["crowd"]
-    return {
-        v: max(arrivals[v].values()) - v if len(arrivals[v]) == screens else math.inf
-        for v in record.versions()
-    }
+    delays = {}
+    for v in record.versions():
+        screens = [*record.era(v).views, *range(record.run["crowd"])]
+        delays[v] = max(arrivals[v].get(screen, math.inf) for screen in screens) - v
+    return delays
 
 
 def _acknowledgements(record):
@@ -63,13 +65,14 @@ def _acknowledgements(record):
     return waits
 
 
-def _row(record, name, single, versions, delays, acknowledgements):
+def _row(record, fault, versions, delays, acknowledgements):
     results = [result for result in record.answers.values() if result["version"] in versions]
     arrived = [delays[v] for v in versions if delays[v] < math.inf]
     worst_ms, skipped = round(1000 * max(arrived, default=0)), len(versions) - len(arrived)
+    limit_ms = LIMIT_MS + max(record.run["lag_ms"], fault.lag_ms)
     return {
-        "name": name,
-        "single": single,
+        "name": fault.name,
+        "single": fault.single,
         "versions": len(versions),
         "skipped": skipped,
         "worst_ms": worst_ms,
@@ -82,9 +85,15 @@ def _row(record, name, single, versions, delays, acknowledgements):
             event["message"]["reason"] for event in record.events["message"]
             if event["message"]["type"] == "skipped" and math.ceil(event["at"]) in versions
         }),
+        "stale_reasons": sorted({
+            event["message"]["reason"] for event in record.events["message"]
+            if event["message"]["type"] == "stale" and math.ceil(event["at"]) in versions
+        }),
         "missing_lines": sorted({line for result in results for line in result["missing_lines"]}),
+        "silent_lines": sorted({line for result in results for line in result["silent_lines"]}),
+        "late_lines": sorted({line for line, due, *_ in record.late_quotes() if due in versions}),
         "fewest_searchers": min((result["searchers"] for result in results), default=0),
-        "within_limits": not single or (skipped == 0 and worst_ms <= LIMIT_MS),
+        "within_limits": not fault.single or (skipped == 0 and worst_ms <= limit_ms),
     }
 
 

@@ -123,7 +123,7 @@ def start(units):
 class Rig:
     """`units` are by node name or, if `supervised`, by host."""
 
-    def __init__(self, folder, machines, supervised):
+    def __init__(self, folder, machines, supervised, plan_flags):
         self.folder = Path(folder)
         run("mount", "-t", "tmpfs", "run", "/run")
         run("ip", "-batch", "-", input=(
@@ -137,7 +137,7 @@ class Rig:
 
         hosts, file = self.folder / "hosts", self.folder / "cluster.toml"
         hosts.write_text("".join(f"{host} 4\n" for host in self.machines))
-        comove("plan", "--hosts", hosts, "--out", file, "--searchers", 4, *VIEWS)
+        comove("plan", "--hosts", hosts, "--out", file, "--searchers", 4, *VIEWS, *plan_flags)
         self.target = Target(file)
         self.units = self._machine_units() if supervised else self._node_units()
         self.restore()

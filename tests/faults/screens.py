@@ -1,6 +1,7 @@
 """Readers of the screen API. They note what arrives and when, and correct nothing."""
 
 import asyncio
+import contextlib
 import http.client
 import itertools
 import json
@@ -73,19 +74,18 @@ class Screen:
             socket.transport.abort()
 
 
-async def watch(target, view, note):
-    """`comove watch`, which must check ages and go stale by itself."""
+async def listen(command, kind, name, view, note):
+    """One of our own clients, which must check ages and go stale by itself."""
     process = await asyncio.create_subprocess_exec(
-        *target.command("watch", "--view", view, "--json"),
-        stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.DEVNULL, limit=1 << 24,
+        *command, stdout=asyncio.subprocess.PIPE, limit=1 << 24
     )
     try:
         async for text in process.stdout:
-            note("message", screen=f"watch/{view}", view=view, publisher=None,
-                 message=json.loads(text), held=False)
-        raise RuntimeError("comove watch ended by itself")
+            note(kind, screen=name, view=view, publisher=None, message=json.loads(text), held=False)
+        note("client quit", screen=name)
     finally:
-        process.kill()
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
         await process.wait()
 
 

@@ -6,7 +6,10 @@ from dataclasses import dataclass, field
 
 from faults.line import SECOND
 
-LOAD_LINE = "load"
+# A window waits this long after its close for a line that is making progress.
+LONGEST_WAIT_S = 1.5
+# A line is surely making progress if it had a quote acknowledged this recently.
+PROGRESS_S = 0.2
 
 
 @dataclass
@@ -40,7 +43,7 @@ class Quote:
 class Sealing:
     def __init__(self, record, tolerance_s):
         self._record, self._tolerance_s, self._step = record, tolerance_s, record.rules.step
-        settings = record.run["settings"]
+        settings = record.events["settings"][0]["settings"]
         self._grace_ns = settings["grace_ms"] * 10**6
         self._max_wait_s = settings["max_wait_ms"] / 1000
         self._seals, self._runs = _seals(record), _runs(record)
@@ -51,6 +54,7 @@ class Sealing:
         yield from self._late_load_is_named()
         for symbol, run in self._runs.items():
             yield from self._quotes_count_when_due(symbol, run)
+            yield from self._progress_is_waited_for(run)
         for version, seal in self._seals.items():
             yield from self._lines_are_named(version, seal)
 
@@ -79,18 +83,35 @@ class Sealing:
             if not earliest - self._tolerance_s <= seal.at <= seal.known_at + self._tolerance_s:
                 yield (f"{version} was sealed at {seal.at:.3f}, not between {earliest:.3f} "
                        f"and its result at {seal.known_at:.3f}")
-        for result in self._record.answers.values():
+        for result in self._record.standing_answers():
             seal = self._seals.get(result["version"])
             if seal and set(result["missing_lines"]) != seal.missing:
                 yield f"{result['version']}: the results differ in their missing lines"
 
+    def _progress_is_waited_for(self, run):
+        for version, seal in self._seals.items():
+            was_missing = run.line in self._seals.get(version - self._step, seal).missing
+            if run.line not in seal.missing or was_missing:
+                continue
+            before = seal.at - self._tolerance_s
+            moves = any(
+                before - PROGRESS_S < quote.sent and quote.acked < before
+                and quote.acked - quote.stamp_ns / SECOND < LONGEST_WAIT_S
+                for quote in run.quotes
+            )
+            if moves and seal.at < version + LONGEST_WAIT_S - self._tolerance_s:
+                yield f"{version} did not wait for {run.line}, which was making progress"
+
     def _late_load_is_named(self):
-        """The generator sends in order of time, so it had passed no version that it missed."""
+        """A line that sends in order of time had passed no version that it missed."""
+        passed = defaultdict(int)
         for cut in self._record.events["cut"]:
-            if cut["is_load"]:
+            if line := cut["line"]:
                 for version, seal in self._missed(cut["due"], cut["version"] or math.inf):
-                    if LOAD_LINE not in seal.missing:
-                        yield f"{version} lacks quotes of the load, and does not name it"
+                    if line not in seal.missing and passed[line] < version:
+                        yield f"{version} lacks quotes of {line}, and does not name it"
+                if self._record.run["has_disorder"]:
+                    passed[line] = max(passed[line], cut["due"] - self._step)
 
     def _quotes_count_when_due(self, symbol, run):
         reached_ns = 0
@@ -118,7 +139,7 @@ class Sealing:
         for run in self._runs.values():
             if run.opened < seal.known_at:
                 lines[run.line].append(run)
-        for line in seal.missing - {LOAD_LINE, *lines, *self._record.run["settings"]["lines"]}:
+        for line in seal.missing - {*lines, *self._record.run["lines"]}:
             yield f"{version} names {line}, which had never opened"
         for line, runs in lines.items():
             if line in seal.missing and self._had_passed(runs[-1], version, seal):

@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import re
 import ssl
 import subprocess
 import tomllib
@@ -15,6 +16,7 @@ class Target:
         self.file = Path(file)
         self._document = tomllib.loads(self.file.read_text())
         self.id = self._document["id"]
+        self.views = self._document["views"]
         self.gateways = self.addresses("port", "gateway")
         self.publishers = self.addresses("http_port", "publisher")
         self._credentials = self._document.get("credentials")
@@ -45,6 +47,21 @@ class Target:
             self.command(*arguments, "--json"), stdout=subprocess.PIPE, check=check, timeout=1800
         )
         return [json.loads(line) for line in done.stdout.splitlines()]
+
+    def apply(self, views=None, **settings):
+        """Edits an operator's copy of the file and applies it. Returns what is then in force."""
+        self.views = views or self.views
+        self._document["settings"] |= settings
+        tables = [("[settings]", self._document["settings"])]
+        tables += [("[[views]]", view) for view in self.views]
+        others = re.sub(r"(?ms)^\[(settings|\[views\])\].*?(?=^\[)", "", self.file.read_text())
+        copy = self.file.with_name("operator.toml")
+        copy.write_text(others + "".join(
+            f"{heading}\n" + "".join(f"{key} = {json.dumps(table[key])}\n" for key in table)
+            for heading, table in tables
+        ))
+        [applied] = Target(copy).json_lines("settings", "--apply")
+        return applied
 
     def http(self, address, timeout_s):
         if self.tls:

@@ -7,6 +7,8 @@ import io
 import pytest
 
 from faults import evidence, report
+from faults.comparisons import StreamComparison
+from faults.loads import Generated
 from faults.promises import Checker
 from faults.record import Fault, Record
 from faults.recorder import Recorder
@@ -21,7 +23,7 @@ ROAMING = "roaming/default"
 def true_record(tmp_path_factory):
     folder = tmp_path_factory.mktemp("record")
     with LocalCluster(folder, "--threshold", 0.4, "--searchers", 1) as cluster:
-        with Recorder(Target(cluster.file), folder, profile="small", crowd=2) as recorder:
+        with Recorder(Target(cluster.file), folder, Generated("small"), crowd=2) as recorder:
             first = wait_for(cluster.latest)["version"]
             wait_for(lambda: (cluster.latest() or {}).get("version", 0) >= first + 6)
             recorder.finish()
@@ -209,7 +211,7 @@ def call_a_busy_member_quiet(record):
 
 def raise_min_size_above_a_group(record):
     size = len(answer(record)["groups"][-1]["members"])
-    record.rules = dataclasses.replace(record.rules, min_size=size + 1)
+    record.eras[0].rules = dataclasses.replace(record.rules, min_size=size + 1)
 
 
 def list_a_group_twice(record):
@@ -264,7 +266,7 @@ def count_a_quote_before_its_time(record):
 
 
 def reopen_a_sealed_window(record):
-    record.events["cut"][:0] = [{"is_load": False, "due": 1, "version": middle(record)}]
+    record.events["cut"][:0] = [{"line": None, "due": 1, "version": middle(record), "count": 1}]
 
 
 def seal_before_the_close(record):
@@ -280,9 +282,14 @@ def give_up_on_a_line_at_once(record):
     change_the_seal(record, middle(record), ["load"], sealed_ms=100)
 
 
+def give_up_on_a_line_that_is_moving(record):
+    change_the_seal(record, middle(record) - 1)
+    change_the_seal(record, middle(record), ["probe"], sealed_ms=1000)
+
+
 def leave_out_the_load_unannounced(record):
     change_the_seal(record, middle(record))
-    late = {"is_load": True, "due": middle(record), "version": middle(record) + 1}
+    late = {"line": "load", "due": middle(record), "version": middle(record) + 1, "count": 1}
     record.events["cut"].append(late)
 
 
@@ -359,7 +366,8 @@ DETAILS = [
     (seal_before_the_close, "was sealed at"),
     (seal_after_the_result, "was sealed at"),
     (give_up_on_a_line_at_once, "was sealed at"),
-    (leave_out_the_load_unannounced, "lacks quotes of the load"),
+    (give_up_on_a_line_that_is_moving, "was making progress"),
+    (leave_out_the_load_unannounced, "lacks quotes of load"),
     (leave_out_an_acknowledged_quote, "a seal that left it out"),
     (leave_out_the_probe_unannounced, "and does not name probe"),
     (count_a_quote_that_came_after_the_result, "before it was sent"),
@@ -466,7 +474,8 @@ def test_an_export_is_compared_with_what_was_sent(order):
 
     notes = []
     evidence.read_export(
-        table(order, ",1"), table("ABCD", ""), Rules(), lambda _, **fields: notes.append(fields)
+        table(order, ",1"), StreamComparison(table("ABCD", ""), "load"), Rules(),
+        lambda _, **fields: notes.append(fields),
     )
     assert notes[-1]["count"] == len(order)
     assert (notes[-1]["difference"] is None) == (order == "ABC")
@@ -477,8 +486,9 @@ def test_an_export_shows_where_the_windows_were_cut():
     text = "".join(f"{ts},{symbol},1.5,1.6,{version}\n" for ts, symbol, version in rows)
     notes = []
     evidence.read_export(
-        io.BytesIO(f"ts,symbol,bid,ask,version\n{text}".encode()), io.BytesIO(b"\n"), Rules(),
+        io.BytesIO(f"ts,symbol,bid,ask,version\n{text}".encode()),
+        StreamComparison(io.BytesIO(b"\n"), "load"), Rules(),
         lambda kind, **fields: notes.append((kind, *fields.values())),
     )
     cuts = [note[1:] for note in notes if note[0] == "cut"]
-    assert cuts == [(True, 1, 1), (False, 1, 1), (True, 1, 2), (True, 3, 0)]
+    assert cuts == [("load", 1, 1, 2), (None, 1, 1, 1), ("load", 1, 2, 1), ("load", 3, 0, 1)]

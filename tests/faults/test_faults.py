@@ -23,11 +23,17 @@ def reports(request, tmp_path_factory):
         give_up("making network namespaces takes root")
     selected = [item for item in request.session.items if item.module is request.module]
     names = dict.fromkeys(item.callspec.params["name"] for item in selected)
-    with ThreadPoolExecutor(max(1, campaign.CORES // campaign.CORES_FOR_FULL_LOAD)) as pool:
-        yield {
-            name: pool.submit(campaign.launch, name, tmp_path_factory.mktemp(name))
-            for name in names
-        }
+    places = max(1, campaign.CORES // campaign.CORES_FOR_FULL_LOAD)
+    heavy = ThreadPoolExecutor(places)
+    # A light campaign takes under a core, which a large machine has to spare beside the others.
+    light = ThreadPoolExecutor(places // 2) if places > 1 else heavy
+    yield {
+        name: (light if CAMPAIGNS[name].light_load else heavy).submit(
+            campaign.launch, name, tmp_path_factory.mktemp(name)
+        )
+        for name in names
+    }
+    for pool in heavy, light:
         pool.shutdown(cancel_futures=True)
 
 

@@ -1,0 +1,69 @@
+"""Which settings were in force at each version, as docs/concepts.md defines a change."""
+
+import itertools
+from dataclasses import dataclass
+
+import numpy as np
+
+from reference import Rules, View
+from reference.returns import Returns
+
+
+@dataclass
+class Era:
+    """The versions under one set of settings."""
+
+    after: int  # The last version of the era before.
+    rules: Rules
+    views: dict  # By name.
+    oldest: int = 0  # Returns of earlier versions count as 0, since no node remembered them.
+
+    def reach(self, name=None):
+        """How many versions decide a result of this view, or of any view."""
+        views = [self.views[name]] if name else self.views.values()
+        return max(self.rules.window + view.horizon - 1 for view in views)
+
+    def deciding(self, name, version):
+        """The versions whose returns decide this result."""
+        step = self.rules.step
+        first = max(self.oldest, version - (self.reach(name) - 1) * step)
+        return range(first, version + 1, step)
+
+    def narrowed(self, returns, name, result):
+        """Only what bears on one result: its versions, its members and whatever else moved.
+
+        The reference takes the square of the symbols' number, which junk would make too large.
+        """
+        versions = [v for v in self.deciding(name, result["version"]) if v in returns.by_version]
+        members = {symbol for group in result["groups"] for symbol in group["members"]}
+        kept = np.array([symbol in members for symbol in returns.symbols])
+        for version in versions:
+            kept |= returns.by_version[version] != 0
+        newest = max(v for v in returns.quoted_at if v <= result["version"])
+        return Returns(
+            self.rules, list(itertools.compress(returns.symbols, kept)), returns.joined[kept],
+            {version: returns.by_version[version][kept] for version in versions},
+            {newest: returns.quoted_at[newest][kept]},
+        )
+
+
+def rules_of(settings):
+    same = ("step", "window", "min_moves", "max_gap", "groups", "min_size")
+    spread = round(settings["max_spread"] * 10**4)
+    return Rules(max_spread_e4=spread, **{key: settings[key] for key in same})
+
+
+def eras_of(changes):
+    """`changes` are what `comove settings --json` printed at the start, and at each change."""
+    eras = []
+    for settings in changes:
+        views = {
+            view["name"]: View(view["threshold"], view["horizon"], view["market_neutral"])
+            for view in settings["views"]
+        }
+        era = Era(settings["after_version"], rules_of(settings), views)
+        if eras:
+            first = era.after + era.rules.step
+            era.oldest = max(eras[-1].oldest, first - (eras[-1].reach() - 1) * era.rules.step)
+        eras.append(era)
+    return eras

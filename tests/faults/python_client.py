@@ -1,0 +1,54 @@
+"""Programs that use the installed Python client, as docs/clients.md tells a user to.
+
+    python_client.py produce LINE TAPE live|history CLUSTER
+    python_client.py subscribe VIEW CLUSTER
+"""
+
+import dataclasses
+import json
+import signal
+import sys
+import time
+
+import comove
+
+READ_BYTES = 1 << 20
+
+
+def produce(line, path, mode, cluster):
+    """Relays a growing file from the stored cursor. SIGTERM means that the file is complete."""
+    signals = []
+    signal.signal(signal.SIGTERM, lambda number, _: signals.append(number))
+    with comove.Feed(cluster, line, history=mode == "history") as feed, open(path, "rb") as tape:
+        place, has_sent = int(feed.stored_cursor() or len(tape.readline())), False
+        while True:
+            is_complete = bool(signals)
+            tape.seek(place)
+            text = tape.read(READ_BYTES)
+            if text := text[:text.rfind(b"\n") + 1]:
+                place, has_sent = place + len(text), True
+                rows = (row.split(",") for row in text.decode().splitlines())
+                times, symbols, bids, asks = zip(*rows)
+                feed.send_many(symbols, bids, asks, times_ns=map(int, times), cursor=str(place))
+            elif is_complete:
+                return
+            else:
+                if has_sent:
+                    feed.go_live()
+                time.sleep(0.003)
+
+
+def subscribe(view, cluster):
+    """Prints each message with the API's names for its fields."""
+    for message in comove.subscribe(cluster, view):
+        fields = {"type": type(message).__name__.lower(), **dataclasses.asdict(message)}
+        for group in fields.get("groups", []):
+            if not group["rests_on"]:
+                del group["rests_on"]
+        if isinstance(message, comove.Skipped):
+            fields |= {"from": message.first, "to": message.last}
+        print(json.dumps(fields), flush=True)
+
+
+if __name__ == "__main__":
+    {"produce": produce, "subscribe": subscribe}[sys.argv[1]](*sys.argv[2:])

@@ -1,0 +1,60 @@
+"""Whether each notice of skipped versions gave their true reason, as docs/api.md defines them."""
+
+from collections import defaultdict
+
+MOST_UNREAD = 16
+KEPT_RESULTS = 64
+# Our clients give up on a connection that has brought nothing for this long.
+CONNECTING_S = 3
+
+
+class Skips:
+    def __init__(self, record, quoting, tolerance_s):
+        self._record, self._quoting, self._tolerance_s = record, quoting, tolerance_s
+        self._decided_at = defaultdict(dict)  # By view and version, for results that screens get.
+        for result in record.standing_answers():
+            if not result.get("no_quotes"):
+                at = result["version"] + result["stages_ms"]["decided"] / 1000
+                self._decided_at[result["view"]][result["version"]] = at
+        self._began_at = {}  # By screen, when it first had a version, and so one to resume after.
+        for event in [*record.results("message", "subscribed", lost=True)]:
+            screen = event["screen"]
+            self._began_at[screen] = min(event["at"], self._began_at.get(screen, event["at"]))
+
+    def breaches(self, events):
+        for event in events:
+            skip = event["message"].get("message", event["message"])
+            if skip["type"] == "skipped" and not self._holds(event, skip):
+                who = event["publisher"] or event["screen"]
+                yield f"{event['at']:.3f}: {who} gave a false reason in {skip}"
+
+    def _holds(self, event, skip):
+        view, quoting = event["view"], self._quoting
+        versions = range(skip["from"], skip["to"] + 1, self._record.rules.step)
+        in_force = [view in self._record.era(version).views for version in versions]
+        has_result = any(version in self._decided_at[view] for version in versions)
+        lack_quotes = [quoting.is_empty(v) or quoting.is_silent(v) for v in versions]
+        match skip["reason"]:
+            case "no quotes":
+                return not has_result and all(lack_quotes)
+            case "pipeline behind":
+                return not has_result and all(in_force) and not any(lack_quotes)
+            case "view not in force":
+                return not has_result and not any(in_force)
+            case "slow reader":
+                return self._results_after(event, skip["from"] - 1) > MOST_UNREAD
+            case "not kept":
+                return self._results_after(event, skip["to"]) >= KEPT_RESULTS
+            case "changed publisher":
+                return event["publisher"] is None and self._may_have_two_beginnings(event)
+        return False
+
+    def _results_after(self, event, version):
+        """How many newer results there were when the notice arrived."""
+        decided_at = self._decided_at[event["view"]]
+        by = event["at"] + self._tolerance_s
+        return sum(other > version and at <= by for other, at in decided_at.items())
+
+    def _may_have_two_beginnings(self, event):
+        """Only a connection that was dialed before the client had a version begins on its own."""
+        return event["at"] <= self._began_at.get(event["screen"], 0) + CONNECTING_S
