@@ -20,6 +20,8 @@ REFUSED_AHEAD_S = 1
 READING_S = 0.1
 # How long after its deadline a `stale` message may take to be written and read.
 STALE_NOTICE_S = 0.25
+# Fewer are checked sooner than worker processes start.
+SYMBOLS_FOR_WORKERS = 500
 
 
 class Checker:
@@ -122,6 +124,9 @@ class Checker:
                 jobs.append((era, name, result, is_short or i in exact))
             else:
                 yield f"{version} {name}: the view was not in force"
+        if len(self._returns.symbols) < SYMBOLS_FOR_WORKERS:
+            yield from _check_results(self._returns, jobs)
+            return
         shares = [jobs[k::evidence.WORKERS] for k in range(min(len(jobs), evidence.WORKERS))]
         with evidence.workers() as pool:
             for breaches in pool.map(_check_results, itertools.repeat(self._returns), shares):

@@ -191,7 +191,7 @@ def hide_from_the_crowd_that_the_publisher_was_behind(record, since_s=-1):
     record.events["latest"].append(record.events["latest"][0] | {
         "publisher": line["publisher"], "view": "default", "since": middle(record) + since_s,
         "asked": asked, "at": asked, "status": 503,
-        "message": {"type": "stale", "last_version": middle(record) - 1},
+        "message": {"type": "stale", "last_version": middle(record) - 1, "reason": "no quorum"},
     })
 
 
