@@ -1,11 +1,14 @@
 """The package against running clusters."""
 
+import contextlib
 import csv
 import os
 import signal
 import subprocess
 import sys
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from decimal import Decimal
 from itertools import islice
@@ -30,6 +33,24 @@ def results(messages, count, seen):
         if len(found) == count:
             return found
     raise AssertionError(f"too few results in {seen}")
+
+
+@contextlib.contextmanager
+def quoting(cluster):
+    """A line that keeps quoting, since screens are stale once it has been silent for max_gap."""
+    done = threading.Event()
+
+    def keep_quoting(feed):
+        while not done.wait(0.2):
+            feed.send("A", 1)
+
+    with comove.Feed(cluster.file) as feed, ThreadPoolExecutor(1) as pool:
+        sending = pool.submit(keep_quoting, feed)
+        try:
+            yield
+        finally:
+            done.set()
+            sending.result()
 
 
 def test_the_examples_find_the_two_sectors(tmp_path):
@@ -113,8 +134,7 @@ def test_columns_are_stored_in_order_and_a_bad_one_queues_nothing(tmp_path):
 def test_a_subscriber_resumes_in_order_and_notices_lateness_and_silence(secured):
     seen = []
     messages = comove.subscribe(secured.file)
-    with comove.Feed(secured.file) as feed:
-        feed.send("A", 1)
+    with quoting(secured):
         results(messages, 2, seen)
         for publisher in secured.nodes("publisher"):
             os.kill(publisher["pid"], signal.SIGKILL)
@@ -134,8 +154,7 @@ def test_a_subscriber_resumes_in_order_and_notices_lateness_and_silence(secured)
 
 
 def test_a_subscriber_does_not_notice_a_paused_publisher(tmp_path):
-    with LocalCluster(tmp_path, "--searchers", 1) as cluster, comove.Feed(cluster.file) as feed:
-        feed.send("A", 1)
+    with LocalCluster(tmp_path, "--searchers", 1) as cluster, quoting(cluster):
         messages = comove.subscribe(cluster.file)
         results(messages, 3, [])
         seen = []

@@ -87,6 +87,19 @@ def test_a_view_that_only_the_log_knows_outlasts_a_restart_and_its_own_absence(l
     assert (status, json.loads(body)["cause"]) == (404, "view not in force")
 
 
+def test_a_producer_whose_source_has_died_makes_screens_stale(cluster):
+    with comove.Feed(cluster.file) as feed:
+        feed.send("A", 1)
+        messages = comove.subscribe(cluster.file)
+        last = until(messages, is_result)[-1]
+        seen = until(messages, lambda message: getattr(message, "reason", "") == "no quotes")
+        assert isinstance(seen[-1], comove.Stale) and seen[-1].last_version >= last.version
+        assert not any(node["ready"] for node in cluster.nodes("publisher"))
+        feed.send("A", 2)
+        *_, skip, _ = until(messages, is_result)
+    assert (skip.first, skip.reason) == (seen[-1].last_version + 1, "no quotes")
+
+
 def test_another_clusters_file_is_refused(cluster):
     mine = comove.Cluster.load(cluster.file)
     with pytest.raises(comove.Error, match="another cluster"):

@@ -54,7 +54,7 @@ void History::extent(const std::string& view, std::function<void(const Extent&)>
   });
 }
 
-void History::range(const Subject& subject, Reply reply) {
+void History::range(const Subject& subject, const Reply& reply) {
   const auto describe = [=, this](const Extent& extent) {
     std::optional<Version> last;
     std::optional<Version> first_detail;

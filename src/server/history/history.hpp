@@ -57,7 +57,7 @@ class History {
   /// Calls `found`, or else `failed` if the log cannot be read. The view may be unknown.
   void extent(const std::string& view, std::function<void(const Extent&)> found, Reply failed);
 
-  void range(const Subject& subject, Reply reply);
+  void range(const Subject& subject, const Reply& reply);
   void symbols(Version version, Reply reply);
   void result(const Subject& subject, Version version, Fallback fallback, Format format,
               Reply reply);

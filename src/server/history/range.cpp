@@ -29,7 +29,7 @@ std::vector<Gap> find_gaps(const Range& range, std::span<const events::Lineage> 
     }
     next = std::max(next, result.version + range.step);
   }
-  cover(range.last, Gap::Cause::kNotKept);
+  if (range.last != Version{}) cover(range.last, Gap::Cause::kNotKept);
   cover(end, range.in_force ? Gap::Cause::kNotYet : Gap::Cause::kViewAbsent);
   return gaps;
 }

@@ -76,6 +76,7 @@ TEST_F(BrowsingTest, AWindowThatIsFillingIsAGapForEventsOnly) {
 
 TEST_F(BrowsingTest, AWholeLogCanBeBrowsedFromItsFirstResult) {
   EXPECT_TRUE(get("/v1/range").at("first").is_null());
+  EXPECT_EQ(gaps("/v1/events"), "0-0 not yet; ");
   fill_log();
   EXPECT_EQ(get("/v1/range"), parse(R"({"view":"default","first":1000,"first_detail":1000,
       "last":1699,"deleted_before":false,"in_force":true,"live":false})"));

@@ -247,8 +247,8 @@ TEST_F(PublisherTest, AViewsAbsenceIsAnnouncedAndItsStateIsDropped) {
   extras.mutable_gaps(0)->set_absent_view("default");
   log->decide(sim::World::kStart + 5s, "default", 3, extras);
   run_to(5600ms);
-  EXPECT_THAT(screen.take(), testing::MatchesRegex(
-                                 "1; view not in force; (no result yet; )?view not in force; 5; "));
+  EXPECT_THAT(screen.take(),
+              testing::MatchesRegex("1; view not in force; (no [a-z ]+; )*view not in force; 5; "));
 }
 
 TEST_F(PublisherTest, WhatTheLogHasLostIsDroppedAndNoVersionIsShownTwice) {

@@ -83,7 +83,7 @@ std::optional<Outgoing> Channel::next(Cursor& cursor, UnixNanos latest) const {
   return Outgoing{screen::result_head(entry->version, age), entry->body, age > screen::kLateAfter};
 }
 
-Outgoing Channel::jump(Cursor& cursor, std::deque<Entry>::const_iterator entry) const {
+Outgoing Channel::jump(Cursor& cursor, const std::deque<Entry>::const_iterator& entry) const {
   const auto last = std::adjacent_find(entry, entries_.end(), [&](const Entry& a, const Entry& b) {
     return b.version >= cursor.jumps_to || b.version != a.version + step_;
   });

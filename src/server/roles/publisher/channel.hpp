@@ -86,7 +86,7 @@ class Channel {
   };
 
   /// Skips `entry` and the results that follow it with no gap, as far as the cursor jumps.
-  Outgoing jump(Cursor& cursor, std::deque<Entry>::const_iterator entry) const;
+  Outgoing jump(Cursor& cursor, const std::deque<Entry>::const_iterator& entry) const;
   Outgoing skip(Cursor& cursor, Version to, std::string_view reason) const;
 
   std::chrono::seconds step_;

@@ -113,6 +113,7 @@ std::string Publisher::trouble() const {
     }
   }
   std::vector<std::string> parts;
+  parts.reserve(views_by_reason.size());
   for (const auto& [reason, views] : views_by_reason) {
     parts.push_back(views.size() == topics_.size()
                         ? std::string{reason}
