@@ -5,6 +5,7 @@ const markup = ["innerHTML", "outerHTML", "insertAdjacentHTML"];
 const network = ["fetch", "WebSocket", "XMLHttpRequest", "EventSource"];
 
 export default [
+  { ignores: ["public/vendor"] },
   js.configs.recommended,
   { files: ["test/**"], languageOptions: { globals: globals.node } },
   {

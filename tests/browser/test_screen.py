@@ -1,13 +1,15 @@
 """What a user does with the screen while all is well."""
 
+import codecs
 import csv
 import functools
 import http.server
 import json
 import re
 import threading
-from urllib.parse import parse_qs, urlsplit
 
+import pytest
+from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.keys import Keys
 
 from support import LocalCluster, wait_for
@@ -16,6 +18,22 @@ from support.small_market import ENERGY, FORMULA, HOSTILE, MARKUP, start_feed
 LAYOUT = """
 return [...document.querySelectorAll("#top > *, .panel, #groups th, #group figure")]
   .map((element) => element.getBoundingClientRect().toJSON());
+"""
+
+CUT_LABELS = """
+return [...document.querySelectorAll("#heat .labels span")].filter((label) => {
+  const text = document.createRange();
+  text.selectNodeContents(label);
+  return text.getBoundingClientRect().left < label.getBoundingClientRect().left - 0.5;
+}).map((label) => label.textContent);
+"""
+
+# Where the bold path ends and how much the axis spans, in basis points, and the heading.
+MEAN_END = """
+const levels = [...document.querySelectorAll("#paths .levels span")].map((l) => +l.dataset.key);
+const down = document.querySelector("#paths .mean").getAttribute("d").split(",").at(-1) / 1000;
+const span = levels[0] - levels.at(-1);
+return [levels[0] - down * span, span, document.querySelector("#group .summary").textContent];
 """
 
 
@@ -41,11 +59,19 @@ def test_groups_update_in_place_and_open_by_keyboard(market, page):
 def test_search_and_views(market, page):
     page.open(market)
     page.press("/", "cola")
-    assert page.texts("#matches li > *") == ["KO", "Cola", "in no group"]
+    assert page.texts("#matches li:first-child > *") == ["KO", "Cola", "in no group"]
     page.press(Keys.ESCAPE, "/", "jp", Keys.ENTER)
     page.await_text("#members [aria-current=true]", "JPM")
     page.await_text("#paths .readout", "JPM")
     assert page.texts("#group-rows .found") == ["", "JPM", ""]
+
+    # PG is in no group and not in the names file.
+    page.press("/", "pg", Keys.ENTER)
+    page.await_text("#watched li:first-child", "PG in no group")
+    assert not page.element("#group").is_displayed()
+    page.press("/", "nope", Keys.ENTER)
+    page.await_text("#watched li:first-child", "NOPE not seen in the feed")
+    page.element("#watched [data-key=JPM] .find").click()
 
     page.press("v")
     page.await_text("#facts", "0.99")
@@ -60,9 +86,8 @@ def test_hostile_symbols_names_and_sectors_stay_text(market, page, tmp_path):
     wait_for(lambda: page.texts("#members .symbol") == sorted(HOSTILE))
     assert "<script>alert(2)</script>" in page.text("#members .name")
     assert page.texts("#group-rows .sector-name")[2] == MARKUP
-    (tmp_path / "book.csv").write_text(f"Symbol,Value\nXOM,{MARKUP}\n")
-    page.element("#positions-file").send_keys(str(tmp_path / "book.csv"))
-    page.await_text("#positions .error", f"Line 2: “{MARKUP}” is not a number")
+    page.offer_positions(f"Symbol,Value,{MARKUP}\nXOM,{MARKUP}\n")
+    page.await_text("#columns .error", f"Line 2: “{MARKUP}” is not a number")
     assert page.texts("body img, body script") == []
 
 
@@ -86,6 +111,7 @@ def test_history_is_marked_holds_still_links_and_downloads(market, page, tmp_pat
     page.press("d")
     download = tmp_path / f"comove-default-{at}.csv"
     wait_for(lambda: download.exists() and download.stat().st_size)
+    assert download.read_bytes().startswith(codecs.BOM_UTF8)
     symbols = [row["symbol"] for row in csv.DictReader(download.read_text().splitlines())]
     assert symbols[:6] == ENERGY and f"'{FORMULA}" in symbols
 
@@ -95,36 +121,57 @@ def test_history_is_marked_holds_still_links_and_downloads(market, page, tmp_pat
     page.element("#time").send_keys("01012020", Keys.ENTER)
     page.await_text("#notices", "there is no result for 1 Jan 2020")
     assert page.state() == "history" and page.version() <= at
+    page.await_text("#events .remarks", "Not known")
+    assert not page.element("#earlier-events").is_displayed()
 
 
-def test_positions_give_exposure_and_cause_no_request(market, page, tmp_path):
-    book = "\ufeffMy book\n\nTicker;Value\nxom;1.250.000,00\nCVX;(500.000)\nXOM;250.000\nKO;7,5\n"
-    (tmp_path / "book.csv").write_text(book)
-    # In history the page asks for nothing by itself, so any request would be the file's doing.
-    page.open(market, f"?at={wait_for(market.latest)['version']}", "history")
-    page.await_text("#members", "XOM")
-    page.await_text("#events .note", "since")
-    loading = [p["request"]["url"] for m, p in page.traffic() if m == "Network.requestWillBeSent"]
-    assert {urlsplit(url).hostname for url in loading if "//" in url[:8]} == {"127.0.0.1"}
+@pytest.mark.parametrize(
+    "query, words",
+    [
+        ("?view=typo", "no view “typo”"),
+        ("?view=typo&at=1700000000", "no view “typo”"),
+        ("?at=15:30", "time, “15:30”, is not a version"),
+        ("?at=1700000000000", "is not a version"),
+        ("?group=x", "group, “x”, is not a number"),
+        ("?cluster=0&group=1", "another cluster"),
+        ("?at=1700000000&group=1", "there were no quotes"),
+        ("?at=4000000000", "after the newest version"),
+    ],
+)
+def test_a_link_that_cannot_be_followed_opens_nothing_else(market, page, query, words):
+    wait_for(market.latest)
+    page.visit(market, query)
+    page.await_text("#notices", words)
+    assert (page.text("#state"), page.texts("#group-rows tr")) == ("NO RESULT", [])
+    page.press("/", "xom")
+    page.await_text("#matches li:first-child .where", "no result to look in")
+    page.press(Keys.ESCAPE, "l")
+    if "typo" in query:
+        page.element("#views button").click()
+    wait_for(lambda: page.state() == "live")
 
-    page.element("#positions-file").send_keys(str(tmp_path / "book.csv"))
-    page.await_text("#positions .reading", "read as money, not shares")
-    assert page.texts("#group-rows .net") == ["+1.00M", "–", "–"]
-    assert page.texts("#group-rows .gross") == ["2.00M", "–", "–"]
-    assert page.texts("#members .symbol")[:2] == ["XOM", "CVX"]
-    assert [p for m, p in page.traffic() if m == "Network.requestWillBeSent"] == []
 
-    page.press("l", Keys.DOWN)
-    page.await_versions(6)
-    for method, parameters in page.traffic():
-        if method == "Network.webSocketFrameSent":
-            assert parameters["response"]["payloadData"] == "time"
-        if method == "Network.requestWillBeSent":
-            request = parameters["request"]
-            asked = set(parse_qs(urlsplit(request["url"]).query))
-            assert request["method"] == "GET"
-            assert asked <= {"view", "from", "to", "limit", "or_earlier"}
-    assert page.run("return localStorage.length + sessionStorage.length + document.cookie") == "0"
+def test_everything_fits_in_1280_pixels(market, page):
+    page.driver.set_window_size(1280, 800)
+    page.open(market)
+    page.offer_positions("Symbol,Value\nXOM,1\n")
+    page.use_positions()
+    page.press("/", MARKUP, Keys.ENTER)
+    page.await_text("#heat .labels", "__proto__")
+    page.run("document.getElementById('sign-out').hidden = false")
+    assert page.element("#top").size["height"] < 50
+    assert page.element("#groups .col-members").size["width"] > 200
+    assert page.run(CUT_LABELS) == []
+
+
+def test_the_heat_maps_readout_is_of_the_pair_under_the_pointer(market, page):
+    page.open(market)
+    page.await_text("#heat .labels", "XOM")
+    ActionChains(page.driver).move_to_element(page.element("#heat .cells")).perform()
+    assert wait_for(lambda: page.text("#heat .readout")).split()[0] in ENERGY
+    page.press(Keys.DOWN)
+    page.await_text("#heat .labels", "JPM")
+    assert not set(page.text("#heat .readout").split()) & set(ENERGY)
 
 
 def test_a_page_from_another_origin_cannot_read(market, page, tmp_path):
@@ -154,6 +201,8 @@ def test_a_group_of_2000_keeps_a_small_page_and_its_scroll(page, tmp_path):
         start_feed(cluster, [[f"S{number:04}" for number in range(2000)]], seconds=420)
         page.open(cluster)
         page.await_text("#group .summary", "2,000 members")
+        end, span, heading = page.run(MEAN_END)
+        assert abs(end - float(heading.split()[-2].replace("−", "-"))) < 0.1 + span / 1000
         page.press("/", "s1500", Keys.ENTER)
         page.await_text("#members [aria-current=true]", "S1500")
         page.run("document.getElementById('members').scrollTop -= 2000")
@@ -161,4 +210,4 @@ def test_a_group_of_2000_keeps_a_small_page_and_its_scroll(page, tmp_path):
         in_sight, as_of = page.texts("#members .symbol"), page.text("#group .as-of")
         wait_for(lambda: page.text("#group .as-of") != as_of)
         assert page.texts("#members .symbol") == in_sight
-        assert len(page.texts("body *")) < 1000
+        assert len(page.texts("main *")) < 1000

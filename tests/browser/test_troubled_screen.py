@@ -1,7 +1,10 @@
 """What the screen says when something is wrong."""
 
 import contextlib
+import json
 import os
+import re
+import shutil
 import signal
 import time
 
@@ -28,6 +31,13 @@ def paused(*pids):
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
+
+
+def change_settings(cluster, old, new):
+    text, count = re.subn(old, new, cluster.file.read_text(), count=1)
+    assert count == 1
+    cluster.file.write_text(text)
+    cluster.run("settings", "--apply")
 
 
 def pids(cluster, role):
@@ -76,12 +86,12 @@ def test_a_stopped_feed_is_stale_and_its_gap_is_announced(cluster, page):
     assert float(page.element("#groups table").value_of_css_property("opacity")) < 0.5
 
     page.driver.refresh()
-    page.await_text("#notices", "Stale")
-    assert page.texts("#group-rows tr") == [], "a new screen is given no old groups"
-    page.press(Keys.LEFT)
-    wait_for(lambda: page.state() == "history" and page.texts("#group-rows tr"))
+    page.await_text("#notices", "This is the newest version")
+    newest = json.loads(cluster.get("/v1/range")[1])["last"]
+    wait_for(lambda: page.version() == newest)
+    assert page.state() == "history" and len(page.texts("#group-rows tr")) == 3
+    assert "History from" in page.text("#range") and "at=" not in page.driver.current_url
 
-    page.press("l")
     feed = start_feed(cluster, history_s=0)
     wait_for(lambda: page.state() == "live")
     feed.kill()
@@ -99,6 +109,100 @@ def test_a_thin_window_no_searchers_and_a_missing_line_are_all_announced(page, t
         assert page.texts("#notices .label") == ["No searchers", "Warming up"]
         second.kill()
         page.await_text("#notices", "Sealed without banks")
+        assert page.texts("#lines li:first-child :is(.name, .trouble)") == ["banks", "missing"]
+
+
+def test_each_lines_lag_and_late_quotes_are_shown(cluster, page):
+    start_feed(cluster)
+    page.open(cluster)
+    assert re.fullmatch(r"-?[\d.]+ m?s behind", page.text("#lines [data-key=prices] .lag"))
+    cluster.spawn("gen", "--profile", "small", "--line", "slow", "--history", 0, "--lag", 6000)
+    page.await_text("#lines [data-key=slow] .trouble", "late quote")
+    page.await_text("#notices [data-key='Late quotes']", "on slow")
+    assert float(page.text("#lines [data-key=slow] .lag").removesuffix(" s behind")) >= 5
+
+
+def test_a_silent_source_is_named_and_then_stale(page, tmp_path):
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        change_settings(cluster, r"max_gap = \d+", "max_gap = 3")
+        feed = start_feed(cluster)
+        page.open(cluster)
+        (tmp_path / "mute.csv").write_text(f"time,symbol,price\n{time.time():.3f},KO,60\n")
+        cluster.spawn("feed", tmp_path / "mute.csv", "--follow", "--line", "mute")
+        page.await_text("#lines [data-key=mute] .trouble", "silent")
+        page.await_text("#notices", "No usable quotes from mute")
+        feed.kill()
+        page.await_text("#notices", "No quotes: the producers run")
+        assert page.state() == "stale"
+
+
+def test_a_paused_publisher_leaves_nothing_old_under_a_new_selection(cluster, page):
+    start_feed(cluster)
+    page.open(cluster)
+    page.await_versions(3)
+    page.await_text("#members", "XOM")
+    with paused(*pids(cluster, "publisher")):
+        page.press(Keys.DOWN)
+        assert page.texts("#group :is(.title, .summary)") == ["Group #2", "Reading…"]
+        assert not page.element("#members").is_displayed()
+        page.await_text("#notices", "No publisher")
+        asked = page.version() - 2
+        page.press(Keys.LEFT, Keys.LEFT)
+        wait_for(lambda: page.texts("#group-rows tr") == [])
+        assert "Reading" in page.text("#notices") and f"at={asked}&" in page.copy_link()
+    wait_for(lambda: page.version() == asked)
+
+    # With one of them paused, the other is asked long before the first request gives up.
+    for publisher in pids(cluster, "publisher"):
+        with paused(publisher):
+            asked = page.version() - 1
+            page.press(Keys.LEFT)
+            wait_for(lambda: page.version() == asked, seconds=9)
+
+
+def test_a_symbol_is_found_and_announced_once_it_joins(page, tmp_path):
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        start_feed(cluster, [ENERGY])
+        page.open(cluster)
+        page.press("/", "gs", Keys.ENTER)
+        page.await_versions(1)
+        page.press("/", "jp")
+        assert page.texts("#matches .symbol") == ["JP"]
+        start_feed(cluster, [BANKS], history_s=0, line="banks")
+        page.await_text("#matches [data-key=JPM]", "in #")
+        page.await_text("#alerts", "GS joined #")
+        assert page.texts("#group-rows .found") == ["", "GS"]
+        page.element("#alerts .visit").click()
+        page.await_text("#members", "JPM")
+
+
+def test_changed_settings_reach_an_open_screen(page, tmp_path):
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1, "--view", "extra") as cluster:
+        start_feed(cluster)
+        page.open(cluster, "?view=extra")
+        change_settings(cluster, "window = 300", "window = 120")
+        page.await_text("#facts", "over 2 min")
+        change_settings(cluster, 'name = "extra"', 'name = "other"')
+        page.await_text("#notices", "This view has been removed")
+        assert page.texts("#views button") == ["default", "other"]
+
+
+def test_a_new_cluster_at_the_same_address_is_not_mixed_with_the_old(cluster, page):
+    start_feed(cluster)
+    page.open(cluster)
+    link = page.copy_link()
+    page.offer_positions("Symbol,Value\nJPM,5\n")
+    page.use_positions()
+    cluster.stop()
+    shutil.rmtree(cluster.folder)
+    cluster.start()
+    page.await_text("#toast", "Another cluster now answers")
+    assert page.texts("#group-rows tr, #events li, #lines li") == []
+    start_feed(cluster, [BANKS], history_s=30)
+    wait_for(lambda: page.state() == "live" and page.texts("#group-rows .net") == ["+5"])
+    assert page.element("#group-rows .spark-area").get_attribute("d").startswith("M0.0,1000")
+    page.driver.get(link)
+    page.await_text("#notices", "This link is to another cluster")
 
 
 def test_a_secured_cluster_asks_for_the_token_and_survives_the_pages_host(page, tmp_path):
@@ -115,3 +219,27 @@ def test_a_secured_cluster_asks_for_the_token_and_survives_the_pages_host(page, 
         page.await_versions(3)
         page.press(Keys.DOWN)
         page.await_text("#members", "JPM")
+
+
+def test_a_changed_token_is_asked_for_and_signing_out_ends_the_session(page, tmp_path):
+    with PlannedCluster(tmp_path / "cluster") as cluster:
+        start_feed(cluster)
+        page.driver.get(f"https://{cluster.HOSTS[1]}:{cluster.port}/")
+        wait_for(page.element("#token").is_displayed)
+        page.press(cluster.credential("view.token"), Keys.ENTER)
+        page.await_text("#members", "XOM")
+
+        token = "a^b%20c{|}" * 4
+        cluster.stop()
+        (cluster.folder / "credentials" / "view.token").write_text(token)
+        cluster.start()
+        page.await_text("#sign-in-error", "token has changed")
+        page.await_text("#notices", "token is no longer accepted")
+        start_feed(cluster, history_s=0)
+        useless = page.driver.get_cookies()
+        page.press(token, Keys.ENTER)
+        wait_for(lambda: page.state() == "live")
+
+        page.element("#sign-out").click()
+        wait_for(lambda: page.texts("#sign-in[open]"))
+        assert page.texts("#group-rows tr") == [] and page.driver.get_cookies() == useless

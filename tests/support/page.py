@@ -8,6 +8,7 @@ from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common import utils
 from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.by import By
+from selenium.webdriver.support.select import Select
 
 from support.cluster import wait_for
 
@@ -66,14 +67,18 @@ class Page:
         service = LoopbackService(program("chromedriver"))
         self.driver = webdriver.Chrome(service=service, options=options)
         self.run = self.driver.execute_script
+        self._folder = downloads
 
     def open(self, cluster, query="", state="live"):
         """Waits out the feed's history first, since a page that sees it shows its skips."""
         wait_for(cluster.latest)
         serving = time.time()
         wait_for(lambda: (result := cluster.latest()) and result["version"] > serving)
-        self.driver.get(f"http://127.0.0.1:{cluster.port}/{query}")
+        self.visit(cluster, query)
         wait_for(lambda: self.state() == state and self.version())
+
+    def visit(self, cluster, query=""):
+        self.driver.get(f"http://127.0.0.1:{cluster.port}/{query}")
 
     def state(self):
         return self.run("return document.body.dataset.state")
@@ -93,13 +98,35 @@ class Page:
         return " ".join(self.texts(selector))
 
     def await_text(self, selector, part):
-        wait_for(lambda: part in self.text(selector))
+        try:
+            wait_for(lambda: part in self.text(selector))
+        except AssertionError:
+            raise AssertionError(f"{selector} lacks {part!r}: {self.text(selector)!r}") from None
 
     def element(self, selector):
         return self.driver.find_element(By.CSS_SELECTOR, selector)
 
     def press(self, *keys):
         ActionChains(self.driver).send_keys(*keys).perform()
+
+    def choose(self, role, text):
+        """Answers a question of the dialog that shows how positions are read."""
+        Select(self.element(f"#choose-{role}")).select_by_visible_text(text)
+
+    def offer_positions(self, text, encoding="utf-8"):
+        """Loads a file, as far as that dialog."""
+        path = self._folder / "book.csv"
+        path.write_text(text, encoding)
+        self.element("#positions-file").send_keys(str(path))
+        wait_for(self.element("#columns").is_displayed)
+
+    def use_positions(self):
+        self.element("#use-positions").click()
+
+    def copy_link(self):
+        self.run("navigator.clipboard.writeText = async (text) => { window.copied = text; }")
+        self.press("c")
+        return self.run("return window.copied")
 
     def record_frames(self):
         """Returns a function that gives every state and version shown from now on."""

@@ -1,6 +1,7 @@
-// Signs in if need be, starts the screen, and keeps its list of views and its ticket current.
+// Signs in if need be, starts the screen, and keeps its ticket current. If another cluster takes
+// this one's address, it starts the screen again on that one.
 
-import { Api, isRefusal, reasonOf, signIn } from "./data/api.js";
+import { Api, OTHER_CLUSTER, SIGNED_OUT, reasonOf, signIn } from "./data/api.js";
 import { Paced } from "./data/paced.js";
 import { Directory } from "./model/members.js";
 import { Screen } from "./screen.js";
@@ -12,30 +13,49 @@ import { restoreTheme } from "./ui/theme.js";
 const RETRY_MS = 2000;
 const REFRESH_MS = 60_000;
 
-const api = new Api();
 const signInDialog = /** @type {HTMLDialogElement} */ (byId("sign-in"));
 const refreshing = new Paced(refresh, RETRY_MS);
-/** @type {Cluster | undefined} Shared with the running screen, and updated in place. */
-let cluster;
+/** @type {{api: Api, cluster: Cluster, screen: Screen} | undefined} The cluster is updated in place. */
+let running;
+let isReplaced = false;
 
 async function refresh() {
   try {
-    const described = await api.cluster();
-    if (cluster) {
-      Object.assign(cluster, { views: described.views, ticket: described.ticket });
-    } else {
-      const directory = new Directory(await api.instruments());
-      cluster = described;
-      new Screen(api, cluster, directory);
-    }
+    if (running && !isReplaced) running.cluster.ticket = (await running.api.cluster()).ticket;
+    else await start();
+    running?.screen.setSignedOut(false);
   } catch (error) {
-    if (isRefusal(error, 401)) {
-      if (!signInDialog.open) signInDialog.showModal();
-    } else if (!cluster) {
+    if (!running && !signInDialog.open) {
       setText(byId("facts"), `Cannot start: ${reasonOf(error)}. Trying again.`);
-      refreshing.soon();
     }
+    if (!signInDialog.open) refreshing.soon();
   }
+}
+
+/** Starts on whichever cluster answers at the page's own address. */
+async function start() {
+  /** @type {Api} */
+  const api = new Api((status) => {
+    if (status === SIGNED_OUT) askForToken();
+    if (status !== OTHER_CLUSTER || api !== running?.api) return;
+    isReplaced = true;
+    refreshing.soon();
+  });
+  const cluster = await api.cluster();
+  const directory = new Directory(await api.instruments());
+  isReplaced = false;
+  if (cluster.id === running?.cluster.id) return;
+  running?.screen.moveTo(api, cluster, directory);
+  running = { api, cluster, screen: running?.screen ?? new Screen(api, cluster, directory) };
+}
+
+function askForToken() {
+  if (signInDialog.open) return;
+  const again =
+    "The cluster no longer accepts this sign-in: its token has changed, or a week is up.";
+  setText(byId("sign-in-error"), running ? again : "");
+  signInDialog.showModal();
+  running?.screen.setSignedOut(true);
 }
 
 byId("sign-in").onsubmit = async (event) => {

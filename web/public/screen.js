@@ -1,47 +1,55 @@
 // Joins the panels to the data. Any change redraws all of them, and each touches only what differs.
 
-import { reasonOf } from "./data/api.js";
+import { reasonOf, signOut } from "./data/api.js";
 import { Navigation } from "./data/navigation.js";
+import { Study } from "./data/study.js";
+import { FeedSymbols } from "./data/symbols.js";
+import { holds, whereIs } from "./model/members.js";
 import { formatPlace } from "./model/place.js";
-import { byId, onItem, setText } from "./ui/dom.js";
+import { isOffLive } from "./model/status.js";
+import { AlertsPanel } from "./ui/alerts-panel.js";
+import { byId, onItem, setAttributes, setText } from "./ui/dom.js";
 import { EventList } from "./ui/event-list.js";
+import { showFooter } from "./ui/footer.js";
 import { GroupPanel } from "./ui/group-panel.js";
 import { GroupTable } from "./ui/group-table.js";
 import { bindKeys } from "./ui/keys.js";
+import { forget, recall, remember } from "./ui/memory.js";
 import { PositionsPanel } from "./ui/positions-panel.js";
 import { SearchBox } from "./ui/search-box.js";
 import { showStatus } from "./ui/status-bar.js";
 import { toggleTheme } from "./ui/theme.js";
 import { TimeControls } from "./ui/time-controls.js";
+import { showWatched } from "./ui/watch-list.js";
 
 /** @import { Api } from "./data/api.js" */
 /** @import { Cluster } from "./data/types.js" */
+/** @import { Alert } from "./model/alerts.js" */
 /** @import { Directory } from "./model/members.js" */
 /** @import { Context } from "./ui/context.js" */
 
 const LONG_STEP = 60;
-const TOAST_MS = 5000;
+const TOAST_MS = 8000;
 
 export class Screen {
-  #api;
-  #cluster;
-  #navigation;
-  #group;
-  #search;
+  /** Everything that was read from the cluster, so that all of it can be dropped at once. */
+  #source;
   /** @type {Context} */
   #context;
   /** The largest group of a view opens by itself, once. */
   #opensLargest = true;
+  #isSignedOut = false;
+  #positions;
+  #alerts;
+  #group = new GroupPanel(() => this.draw());
+  #search = new SearchBox((symbol) => this.#find(symbol));
   #table = new GroupTable((id) => this.#open(id));
   #events = new EventList(({ listed_at, id }) => this.#navigation.go({ at: listed_at, group: id }));
-  #positions = new PositionsPanel(
-    (book) => this.#learn({ book }),
-    (id) => this.#open(id),
-  );
   #time = new TimeControls({
     step: (steps) => this.#navigation.step(steps),
-    jump: (at) => this.#navigation.go({ at }),
+    jump: (at) => this.#navigation.go({ at }, "earlier"),
     goLive: () => this.#navigation.go({ at: undefined }),
+    rezoned: () => this.#learn({}),
   });
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #toastTimer;
@@ -52,40 +60,103 @@ export class Screen {
    * @param {Directory} directory
    */
   constructor(api, cluster, directory) {
-    const draw = () => this.draw();
-    this.#api = api;
-    this.#cluster = cluster;
-    this.#context = { directory, book: null, symbol: "" };
-    this.#navigation = new Navigation(api, cluster, draw);
-    this.#group = new GroupPanel(api, cluster.step, draw);
-    this.#search = new SearchBox(directory, (symbol, id) => {
-      this.#learn({ symbol });
-      if (id !== undefined) this.#open(id);
-    });
-    document.body.dataset.sectors = String(directory.hasSectors);
-    document.addEventListener("visibilitychange", draw);
+    const kept = recall();
+    this.#positions = new PositionsPanel(
+      kept?.holdings ?? null,
+      (book) => this.#learn({ book }),
+      (id) => this.#open(id),
+    );
+    this.#alerts = new AlertsPanel(
+      { share: kept?.share ?? null, desktop: kept?.desktop ?? false, remembers: kept !== null },
+      () => (this.#alerts.preferences.remembers ? this.#remember() : forget()),
+      (alert) => this.#visit(alert),
+    );
+    const book = this.#positions.books[0] ?? null;
+    this.#context = { directory, carried: null, book, symbol: "", watched: kept?.watched ?? [] };
+    this.#source = this.#connect(api, cluster);
+    document.addEventListener("visibilitychange", () => this.draw());
     this.#bindButtons();
     this.#bindKeys();
-    draw();
+    this.draw();
+  }
+
+  /**
+   * Drops all that was of the last cluster. The user's positions and watched symbols stay.
+   * @param {Api} api
+   * @param {Cluster} cluster
+   * @param {Directory} directory
+   */
+  moveTo(api, cluster, directory) {
+    this.#navigation.close();
+    history.replaceState(null, "", location.pathname);
+    this.#source = this.#connect(api, cluster);
+    this.#opensLargest = true;
+    this.#alerts.clear();
+    this.#learn({ directory });
+    this.#toast("Another cluster now answers at this address. The screen has started again on it.");
+  }
+
+  /** @param {boolean} isSignedOut */
+  setSignedOut(isSignedOut) {
+    this.#isSignedOut = isSignedOut;
+    this.draw();
   }
 
   draw() {
-    const { scene, place, events } = this.#navigation;
+    const { cluster, study, symbols } = this.#source;
+    const { place, events, live } = this.#navigation;
+    const scene = this.#scene;
     const { result } = scene;
-    const groups = result?.groups ?? [];
-    if (this.#opensLargest && groups.length > 0) {
-      this.#open(place.group ?? groups[0].id);
+    if (this.#opensLargest && result && result.groups.length > 0) {
+      this.#open(place.group ?? result.groups[0].id);
       return;
     }
-    if (result) events.follow(result.version);
-    showStatus(scene, this.#cluster, place.view);
-    this.#time.show(result?.version);
-    this.#table.show(scene, place.group, this.#context);
-    this.#group.show(scene, place.group, this.#context);
-    this.#events.show(events, result?.version ?? Infinity);
-    this.#search.show(groups);
-    const ordered = this.#table.order.flatMap((id) => groups.filter((group) => group.id === id));
-    this.#positions.show(ordered, this.#context.book);
+    if (result) symbols.follow(result);
+    if (result && live.range) events.follow(result.version, live.range);
+    if (symbols.known !== this.#context.carried) {
+      this.#context = { ...this.#context, carried: symbols.known };
+    }
+    const context = this.#context;
+    setAttributes(document.body, { "data-sectors": context.directory.hasSectors });
+    showStatus(scene, cluster, place.view);
+    showFooter(result, live.range);
+    showWatched(scene, context, {
+      find: (symbol) => this.#find(symbol),
+      forget: (symbol) => this.#stopWatching(symbol),
+    });
+    this.#time.show(place.at ?? result?.version);
+    this.#table.show(scene, place.group, context);
+    this.#group.show(study, scene, place.group, context);
+    this.#events.show(events, scene, cluster.step);
+    this.#search.show(scene, context);
+    const groups = this.#table.order.flatMap((id) => result?.groups.find((g) => g.id === id) ?? []);
+    this.#positions.show(result && groups, context);
+    if (live.scene.result && !isOffLive(live.scene)) {
+      const { books } = this.#positions;
+      this.#alerts.follow(live.scene.result, { books, watched: context.watched });
+    }
+  }
+
+  get #navigation() {
+    return this.#source.navigation;
+  }
+
+  /** The stream cannot tell a publisher that refuses it from one that is down. */
+  get #scene() {
+    const { scene } = this.#navigation;
+    if (!this.#isSignedOut || !scene.stale) return scene;
+    return { ...scene, stale: { ...scene.stale, reason: "signed out" } };
+  }
+
+  /**
+   * @param {Api} api
+   * @param {Cluster} cluster
+   */
+  #connect(api, cluster) {
+    const draw = () => this.draw();
+    const navigation = new Navigation(api, cluster, draw);
+    const [study, symbols] = [new Study(api, draw), new FeedSymbols(api, draw)];
+    return { api, cluster, navigation, study, symbols };
   }
 
   #bindButtons() {
@@ -93,6 +164,7 @@ export class Screen {
     byId("close-group").onclick = () => this.#open(undefined);
     byId("download").onclick = () => this.#download();
     byId("copy-link").onclick = () => this.#copyLink();
+    byId("sign-out").onclick = () => this.#signOut();
     byId("theme").onclick = toggleTheme;
     byId("show-help").onclick = () => /** @type {HTMLDialogElement} */ (byId("help")).showModal();
   }
@@ -107,6 +179,7 @@ export class Screen {
       Escape: press("close-group"),
       "/": () => this.#search.focus(),
       "?": press("show-help"),
+      a: press("show-preferences"),
       c: press("copy-link"),
       d: press("download"),
       g: () => this.#time.focus(),
@@ -114,7 +187,7 @@ export class Screen {
       p: press("load-positions"),
       t: press("theme"),
       v: () => {
-        const names = this.#cluster.views.map(({ name }) => name);
+        const names = this.#source.cluster.views.map(({ name }) => name);
         this.#showView(names[(names.indexOf(this.#navigation.place.view) + 1) % names.length]);
       },
     });
@@ -123,7 +196,56 @@ export class Screen {
   /** @param {Partial<Context>} change */
   #learn(change) {
     this.#context = { ...this.#context, ...change };
+    const isKept = "book" in change || "watched" in change;
+    if (isKept && this.#alerts.preferences.remembers) this.#remember();
     this.draw();
+  }
+
+  #remember() {
+    const { share, desktop } = this.#alerts.preferences;
+    const kept = { watched: this.#context.watched, share, desktop };
+    if (remember({ ...kept, holdings: this.#positions.holdings })) return;
+    remember({ ...kept, holdings: null });
+    this.#toast("The browser has no room to remember so many positions.");
+  }
+
+  /**
+   * Watches the symbol, and opens its group. If it has none, no other group stays open as if it
+   * were the answer.
+   * @param {string} symbol
+   */
+  #find(symbol) {
+    if (!symbol) return this.#learn({ symbol });
+    const { watched, carried } = this.#context;
+    this.#learn({ symbol, watched: holds(watched, symbol) ? watched : [symbol, ...watched] });
+    this.#open(whereIs(symbol, this.#scene, carried).id);
+  }
+
+  /** @param {string} symbol */
+  #stopWatching(symbol) {
+    const { watched, symbol: found } = this.#context;
+    const others = watched.filter((other) => other !== symbol);
+    this.#learn({ watched: others, symbol: found === symbol ? "" : found });
+  }
+
+  /**
+   * Opens the alert's group: live if it is still listed, and otherwise as it was.
+   * @param {Alert} alert
+   */
+  #visit({ view, version, id }) {
+    const { result } = this.#navigation.live.scene;
+    const isListed = result?.view === view && result.groups.some((group) => group.id === id);
+    this.#navigation.go({ view, at: isListed ? undefined : version, group: id });
+  }
+
+  async #signOut() {
+    try {
+      await signOut();
+      forget();
+      location.reload();
+    } catch {
+      this.#toast("You are still signed in: this page's publisher does not answer.");
+    }
   }
 
   /** @param {number | undefined} id */
@@ -144,18 +266,18 @@ export class Screen {
 
   /** @param {string} view */
   #showView(view) {
-    const { place } = this.#navigation;
-    if (view === place.view) return;
+    const { place, scene } = this.#navigation;
+    if (view === place.view && !scene.problem) return;
     this.#opensLargest ||= place.group !== undefined;
     this.#navigation.go({ view, group: undefined });
   }
 
   async #download() {
-    const { result } = this.#navigation.scene;
-    if (!result) return;
+    const { result, pending } = this.#navigation.scene;
+    if (!result || pending !== undefined) return this.#toast("There is no result to download yet.");
     try {
       const link = document.createElement("a");
-      link.href = URL.createObjectURL(await this.#api.csv(result.view, result.version));
+      link.href = URL.createObjectURL(await this.#source.api.csv(result.view, result.version));
       link.download = `comove-${result.view}-${result.version}.csv`;
       link.click();
       setTimeout(() => URL.revokeObjectURL(link.href), TOAST_MS);
@@ -166,7 +288,10 @@ export class Screen {
 
   async #copyLink() {
     const { scene, place } = this.#navigation;
-    const url = new URL(formatPlace({ ...place, at: scene.result?.version }), location.href).href;
+    const at = scene.pending ?? scene.result?.version;
+    if (at === undefined) return this.#toast("There is no version to link to.");
+    const link = formatPlace({ ...place, at, cluster: this.#source.cluster.id });
+    const url = new URL(link, location.href).href;
     try {
       await navigator.clipboard.writeText(url);
       this.#toast("Copied a link to this version.");

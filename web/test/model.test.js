@@ -1,14 +1,24 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { duration, inputTime, money, signed } from "../public/model/format.js";
-import { Directory, turnover } from "../public/model/members.js";
+import { Alerts, REARM_RESULTS } from "../public/model/alerts.js";
+import {
+  duration,
+  inputTime,
+  money,
+  parseInputTime,
+  setZone,
+  signed,
+} from "../public/model/format.js";
+import { eventRemarks } from "../public/model/gaps.js";
+import { Directory, turnover, whereIs } from "../public/model/members.js";
 import { formatPlace, parsePlace } from "../public/model/place.js";
-import { line, meanPath, ticks } from "../public/model/plot.js";
+import { line, ticks } from "../public/model/plot.js";
 import { seriate, steadySeriation } from "../public/model/seriation.js";
 import { SIZE_STEPS, Sizes } from "../public/model/sizes.js";
-import { noticesOf, stateOf } from "../public/model/status.js";
+import { isOffLive, noticesOf, stateOf } from "../public/model/status.js";
 import { keepPlaces, steadyOrder } from "../public/model/steady.js";
+import { booksOf } from "../public/positions/book.js";
 
 test("newcomers take the places of those who left", () => {
   assert.deepEqual(keepPlaces([..."abc"], [..."xcay"]), [..."axcy"]);
@@ -56,10 +66,10 @@ test("search ranks the exact symbol, then prefixes with members first, then name
   const directory = new Directory(
     Object.entries(names).map(([symbol, name]) => ({ symbol, name, sector: "Industrials" })),
   );
-  const found = directory.search(" cat", [{ id: 4, members: ["CATZ", "BOB"] }], 8);
+  const found = directory.search(" cat", [{ id: 4, members: ["CATZ", "BOB"] }], ["CATX"], 8);
   assert.deepEqual(
     found.map(({ symbol, group }) => `${symbol} ${group?.id ?? "-"}`),
-    ["CAT -", "CATZ 4", "CATY -", "BOB 4"],
+    ["CAT -", "CATZ 4", "CATX -", "CATY -", "BOB 4"],
   );
   assert.deepEqual([...directory.sectors(["CAT", "DE", "__proto__"])], [["Industrials", 2]]);
 });
@@ -68,7 +78,8 @@ test("turnover names who joined and who left", () => {
   assert.deepEqual(turnover([..."abc"], [..."bcd"]), { joined: ["d"], left: ["a"] });
 });
 
-const calm = { version: 6000, step: 60, late: false, searchers: 8, missing_lines: [], groups: [] };
+const timely = { missing_lines: [], silent_lines: [], late_quotes: {} };
+const calm = { version: 6000, step: 60, late: false, searchers: 8, groups: [], ...timely };
 const labels = (scene) => [stateOf(scene), ...noticesOf(scene).map(({ label }) => label)].join();
 
 test("every fault has its notice, and stale hides the rest", () => {
@@ -80,37 +91,85 @@ test("every fault has its notice, and stale hides the rest", () => {
   assert.equal(labels(scene), "late,Late,Missing feed,No searchers,Warming up,Skipped");
   assert.match(noticesOf(scene).at(-1).text, /^3 versions/);
   assert.equal(labels({ ...scene, stale: { reason: "no quorum" } }), "stale,Stale");
+  const rough = { ...calm, late_quotes: { a: 1200 }, silent_lines: ["b"] };
+  assert.equal(labels({ result: rough }), "live,Late quotes,Silent feed");
+  assert.match(noticesOf({ result: rough })[0].text, /1,200 on a/);
   assert.equal(labels({ result, history: true }), "history,History,Missing feed,No searchers");
 });
 
-test("history says when it is not the time that was asked for", () => {
-  const text = (asked) => noticesOf({ history: true, result: calm, asked })[0].text;
-  assert.doesNotMatch(text(6059), /no result/);
-  assert.match(text(6060), /no result/);
-  assert.match(text(10), /no result/);
+test("history says why the version that was asked for is not on show", () => {
+  const missing = { version: 6060, cause: "deleted" };
+  const text = (scene) => noticesOf({ history: true, ...scene })[0].text;
+  assert.doesNotMatch(text({ result: calm }), /no result/);
+  assert.match(text({ result: calm, missing }), /no result for .*deleted by retention/);
+  assert.match(text({ missing }), /deleted by retention/);
+  assert.equal(stateOf({ history: true, missing }), "no result");
 });
 
-test("a place survives the address bar, and nonsense in it is ignored", () => {
+test("a delayed feed is live, and history being fed is not", () => {
+  const aged = (age_ms) => ({ ...calm, late: true, age_ms });
+  assert.ok(!isOffLive({}));
+  assert.ok(!isOffLive({ result: aged(59_000), joined: true }));
+  assert.ok(!isOffLive({ result: aged(900_000) }));
+  assert.ok(!isOffLive({ result: calm, stale: {} }));
+  assert.ok(isOffLive({ stale: {} }));
+  assert.ok(isOffLive({ result: aged(900_000), joined: true }));
+  assert.ok(isOffLive({ result: aged(86_400_000) }));
+});
+
+test("nothing is said of a symbol that is not known", () => {
+  const result = { groups: [{ id: 4, members: ["Xom"] }] };
+  const carried = new Map([["KO", "KO"]]);
+  const where = (...given) => whereIs(...given).text;
+  assert.equal(where("XOM", { result }, null), "in #4");
+  assert.equal(where("XOM", { result, stale: {} }, null), "was in #4");
+  assert.equal(where("KO", { result }, carried), "in no group");
+  assert.equal(where("PG", { result }, carried), "not seen in the feed");
+  assert.equal(where("KO", {}, carried), "no result to look in");
+  assert.equal(where("XOM", { result, pending: 60 }, carried), "no result to look in");
+});
+
+test("an empty list of events speaks only for the versions outside its gaps", () => {
+  const remarks = (...gaps) => eventRemarks({ from: 60, to: 600, events: [], gaps }, 60).join(" ");
+  const gap = (from, to, cause) => ({ from, to, cause });
+  assert.equal(remarks(gap(60, 120, "no quotes")), "No group has formed, grown or broken up.");
+  assert.match(remarks(gap(60, 120, "deleted")), /deleted by retention\. No .* other versions/);
+  assert.match(remarks(gap(60, 120, "never computed"), gap(240, 240, "never computed")), /3 vers/);
+  for (const cause of ["never computed", "no quotes"]) {
+    assert.doesNotMatch(remarks(gap(60, 600, cause)), /No group/);
+  }
+});
+
+test("an alert comes when its cause begins, and not again while that flickers", () => {
+  const rows = Object.entries({ A: 60, B: -10, C: 30 });
+  const books = booksOf(rows.map(([symbol, value]) => ({ symbol, value, book: "", currency: "" })));
+  const alerts = new Alerts();
+  const next = (...members) =>
+    alerts
+      .next({ groups: [{ id: 7, members }] }, { books, share: 0.65, watched: ["a", "B"] })
+      .map(({ text }) => text);
+  assert.deepEqual(next("A"), []);
+  assert.deepEqual(next("A", "B"), ["B joined #7", "#7 holds 70% of the book"]);
+  assert.deepEqual([next("A", "B"), next("A"), next("A", "B")], [[], [], []]);
+  for (let result = 0; result < REARM_RESULTS; ++result) next("C");
+  assert.deepEqual(next("A", "C"), ["a joined #7", "#7 holds 90% of the book"]);
+});
+
+test("a place survives the address bar, and nonsense in it is named", () => {
+  const cluster = { id: "c1", views: [{ name: "a" }] };
   const place = { view: "b", at: 1644611400, group: 17 };
-  assert.deepEqual(parsePlace(formatPlace(place), ["a", "b"]), place);
-  assert.equal(formatPlace(parsePlace("?view=z&at=1644611400000&group=-1", ["a"])), "?view=a");
+  assert.deepEqual(parsePlace(formatPlace({ ...place, cluster: "c1" }), cluster), place);
+  assert.deepEqual(parsePlace("", cluster), { view: "a" });
+  for (const query of ["at=1644611400000", "at=15:30", "at=", "group=-1", "cluster=c2"]) {
+    assert.match(parsePlace(query, cluster).problem, /^This link/, query);
+  }
 });
 
 test("axes are round and include 0, even for flat data", () => {
   assert.deepEqual(ticks(-30, 260), [-50, 0, 50, 100, 150, 200, 250, 300]);
   assert.deepEqual(ticks(0.1, 0.5), [0, 0.2, 0.4, 0.6]);
   assert.deepEqual(ticks(0, 0), [0, 0.2]);
-  assert.equal(
-    line(
-      meanPath([
-        [0, 4],
-        [0, 0],
-      ]),
-      0,
-      4,
-    ),
-    "M0.0,1000L1000.0,500",
-  );
+  assert.equal(line([0, 2], 0, 4), "M0.0,1000L1000.0,500");
 });
 
 test("figures are short, and zero has no sign", () => {
@@ -119,5 +178,16 @@ test("figures are short, and zero has no sign", () => {
     [signed(-0.04), signed(-1.26), signed(2_200_000, money)],
     ["0.0", "−1.3", "+2.20M"],
   );
-  assert.equal(new Date(inputTime(1644611400)).getTime(), 1644611400_000);
+});
+
+test("a time is typed in the chosen zone, also on the day that its clocks change", () => {
+  setZone("America/New_York");
+  for (const [text, version] of [
+    ["2022-02-11T15:30:00", 1644611400],
+    ["2022-03-13T03:30:00", 1647156600],
+  ]) {
+    assert.deepEqual([inputTime(version), parseInputTime(text)], [text, version]);
+  }
+  assert.ok(Number.isNaN(parseInputTime("")));
+  setZone("");
 });

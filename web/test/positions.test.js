@@ -1,24 +1,45 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { Book } from "../public/positions/book.js";
+import { booksOf } from "../public/positions/book.js";
+import { BY_SIGNS, COMMA, NONE, hasUnreadableSigns, propose } from "../public/positions/choices.js";
 import { parseNumber } from "../public/positions/numbers.js";
+import { readPositions } from "../public/positions/reading.js";
+import { readSheet } from "../public/positions/sheet.js";
 
-const read = (content) => new Book(Buffer.from(content));
-const values = (content) => Object.fromEntries(read(content).values);
+const asked = (text, picked = {}) => [...propose(readSheet(text), picked).questions.keys()];
+
+function read(text, picked = {}) {
+  const sheet = readSheet(text);
+  const { choices, questions } = propose(sheet, picked);
+  assert.deepEqual([...questions.values()], []);
+  return readPositions(sheet, choices);
+}
+
+const books = (text, picked) => booksOf(read(text, picked).positions);
+const totals = (text, picked) =>
+  books(text, picked).map((b) => [b.name, b.total.net, b.total.gross]);
+
+function values(text, picked) {
+  const [book] = books(text, picked);
+  return Object.fromEntries(book.symbols.map((symbol) => [symbol, book.exposure([symbol]).net]));
+}
 
 const CLEAN = "symbol,value\nXOM,1250000.5\nBRK.B,-3000\nNA,40\n";
 const SAME_AS_CLEAN = {
-  "a byte order mark and CRLF": `\ufeff${CLEAN.replaceAll("\n", "\r\n")}`,
+  CRLF: CLEAN.replaceAll("\n", "\r\n"),
   "CR alone, and no last one": CLEAN.trim().replaceAll("\n", "\r"),
-  "UTF-16 and tabs": Buffer.from(`\ufeff${CLEAN.replaceAll(",", "\t")}`, "utf16le"),
-  "Windows-1252": Buffer.from("Symbol;Value\nXOM;£1250000.5\nBRK.B;-£3000\nNA;£40", "latin1"),
+  tabs: CLEAN.replaceAll(",", "\t"),
+  "signs that are not UTF-8":
+    "Symbol;Value\nXOM;\ufffd1\ufffd250\ufffd000.5\nBRK.B;-\ufffd3000\nNA;\ufffd40",
   "semicolons and decimal commas": "Ticker;Value\nXOM;1.250.000,50\nBRK.B;-3.000\nNA;40,00",
   "quoted decimal commas": 'Ticker,Value\nXOM,"1250000,50"\nBRK.B,"-3.000"\nNA,40',
   "spaces in thousands": "sep=;\nCode;Exposure\nXOM;1\u202f250\u00a0000,5 €\nBRK.B;−3 000\nNA;40",
   apostrophes: "Symbol;Value CHF\nXOM;1'250'000.50\nBRK.B;3'000-\nNA;40",
   "brackets and currency": 'Symbol,MV\nXOM,"$1,250,000.50"\nBRK.B,"($3,000)"\nNA," $40 "',
   "letter case and spaces": ' SYMBOL , Market Value (USD)\n xom ,1250000.5\nbrk.b,-3e3\n="na",+40',
+  "loose quotes":
+    'Name,Symbol,Value\n"Big" Oil, "XOM" , "1,250,000.5" \n12" Pipe,BRK.B,-3000\n"",NA,40',
   "titles, blanks, totals and notes":
     'Positions, close of 4 Jan\n\nDesk:,"Risk"\n,,\nName,Ticker,Value\n"Exxon, ""X""\nCorp",XOM,1250000.5\n' +
     ",,\nB,BRK.B,-3000\nN,NA,40,,\nTotal,,1247040.5\nPrices are indicative only\n",
@@ -35,20 +56,142 @@ for (const [name, content] of Object.entries(SAME_AS_CLEAN)) {
   });
 }
 
+// Each of these sheets is long 80,000 and short 65,000.
+const RIGHT = [["", 15_000, 145_000]];
+const sheet = (...lines) => lines.join("\n");
+const PLAIN = ["Symbol,Value", "AC,80000", "AD,-65000"];
+
+const CLEAR = [
+  ["Ticker,Market Value,Exposure (%)", "AC,80000,4", "AD,-65000,-3"],
+  ["Ticker,% Market Value,Market Value", "AC,4,80000", "AD,-3,-65000"],
+  ["Ticker,Exposure pct,Cost Value,Value Date,MV", "AC,4,1,1,80000", "AD,-3,1,1,-65000"],
+  ["Symbol,Value,Exposure", "AC,80000,80000", "AD,-65000,-65000"],
+  ["Symbol,Position,Value", "AC,Long,80000", "AD,Short,65000"],
+  ["Symbol,Buy/Sell,Value", "AC,Buy,80000", "AD,Sell,65000"],
+  ["Symbol,B/S,Value", "AC,B,80000", "AD,S,65000"],
+  ["Symbol,Quantity,Value", "AC,800,80000", "AD,-650,65000"],
+  ["Symbol,Side,Quantity,Value", "AC,L,800,80000", "AD,S,-650,65000"],
+  ["Symbol,Quantity,Value,P&L", "AC,800,80000,-5", "AD,-650,-65000,7"],
+  ["Symbol,Side,Qty,Price", "AC,Buy,800,100", "AD,Sell,650,100"],
+  ["Symbol,Price,Amount (USD)", "AC,100,80000", "AD,130,-65000"],
+  ["Symbol,Price,Amount", "AC,100,$80000", "AD,130,-$65000"],
+  ["Symbol,Position", "AC,80000", "AD,-65000"],
+  ["Symbol,Value ($000)", "AC,80", "AD,-65"],
+  ["Symbol,Value USD '000s", "AC,80", "AD,-65"],
+  ["Symbol,MarketValue (in millions)", "AC,0.08", "AD,-0.065"],
+  ["Symbol,Ccy,Market Value (Base)", "AC,USD,80000", "AD,JPY,-65000"],
+  ["Account,Symbol,Value", "1,AC,80000", "1,AD,-65000"],
+  ["Symbol,Value", "AC,80000", "AC Total,80000", "AD,-65000", "AD Total,-65000", "Grand Total,1"],
+  [...PLAIN, "Total Long,80000", "Total Short,-65000", "Net exposure,15000", "Gross,145000"],
+  [...PLAIN, "Total equities,15000", ",145000"],
+  ["Symbol,Value", ",15000", "AC,80000", "AD,-65000"],
+  ["Symbol,Value", "AC,50000", "AE,30000", ",80001", "AD,-65000", ",65000", ",15000"],
+  ["Symbol,Qty,Price", "AC,800,100", "AD,-650,100", ",150"],
+  ["Symbol,Value", "Total SA,50000", "NET,30000", "AD,-65000"],
+];
+for (const lines of CLEAR) {
+  test(`${lines.join(" / ")} needs no question`, () =>
+    assert.deepEqual(totals(sheet(...lines)), RIGHT));
+}
+
+const UNCLEAR = [
+  [
+    { amount: 2 },
+    "Symbol,Market Value (Local),Market Value (USD)",
+    "AC,80000,80000",
+    "AD,-9750000,-65000",
+  ],
+  [{ amount: 1 }, "Symbol,Market Value,Exposure", "AC,80000,40000", "AD,-65000,-30000"],
+  [{ amount: 2 }, "Symbol,Value,Delta-adjusted value", "AC,9,80000", "AD,-9,-65000"],
+  [{ amount: 2 }, "Symbol,Weight,Wert", "AC,0.5,80000", "AD,0.5,-65000"],
+  [{ symbol: 1, amount: 0 }, "Wert;Kürzel", "80000;AC", "-65000;AD"],
+  [{ symbol: 0, amount: 2 }, "AC,1,80000", "AD,1,-65000"],
+  [{ price: NONE }, "Symbol,Price,Amount", "AC,100,80000", "AD,130,-65000"],
+  [{ price: 2 }, "Symbol,Position,Price", "AC,800,100", "AD,-650,100"],
+  [{ price: 2 }, "Symbol,Shares,Kurs", "AC,800,100", "AD,-650,100"],
+  [{ scale: 1000 }, "Symbol,Value (M)", "AC,80", "AD,-65"],
+  [{ scale: 1000 }, "Symbol,Value USDm", "AC,80", "AD,-65"],
+  [{ scale: 1000 }, "Symbol,Value (TEUR)", "AC,80", "AD,-65"],
+  [{ scale: 1000 }, "All figures in thousands", "Symbol,Value", "AC,80", "AD,-65"],
+  [{ scale: 1000 }, "Positions ($000)", "Symbol,Value", "AC,80", "AD,-65"],
+  [{ scale: 0.01 }, "Symbol,Qty,Price (GBp)", "AC,800,10000", "AD,-650,10000"],
+  [{ side: 1 }, "Symbol,Long/Short,Buy/Sell,Value", "AC,Long,Sell,80000", "AD,Short,Buy,65000"],
+  [{ side: 1 }, "Symbol,Type,Value", "AC,Long,80000", "AD,Short,65000"],
+  [{ side: NONE }, "Symbol,Rating,Value", "AC,Sell,80000", "AD,Buy,-65000"],
+  [{ side: NONE }, "Symbol,Qty,Exposure", "AC,-8,80000", "AD,6,-65000"],
+  [{ side: 2 }, "Symbol,Value,Weight", "AC,80000,4%", "AD,65000,-3%"],
+  [{ currency: NONE }, "Symbol,Currency,Value", "AC,USD,80000", "AD,JPY,-65000"],
+  [{ currency: NONE }, "Symbol,Value (Local)", "AC,80000", "AD,-65000"],
+  [{ book: NONE }, "Fund,Desk,Symbol,Value", "A,X,AC,40000", "A,Y,AC,40000", "B,Y,AD,-65000"],
+  [{ decimals: COMMA }, "Symbol;Qty;Price", "AC;80;1.000", "AD;-65;1.000"],
+];
+for (const [picked, ...lines] of UNCLEAR) {
+  test(`${lines.join(" / ")} needs a choice`, () => {
+    assert.deepEqual(asked(sheet(...lines)), Object.keys(picked));
+    assert.deepEqual(totals(sheet(...lines), picked), RIGHT);
+  });
+}
+
+test("a total or a flag of shorts beside unsigned values is not passed over", () => {
+  const text = sheet(
+    "Symbol,Value",
+    "AC,80000",
+    "Total Long,80000",
+    "AD,65000",
+    "Total Short,65000",
+  );
+  assert.deepEqual(asked(text), ["side"]);
+  assert.deepEqual(asked(sheet("Symbol,Short?,Value", "AC,N,80000", "AD,Y,65000")), ["side"]);
+});
+
+test("books are never netted against each other", () => {
+  const text = sheet("Book,Symbol,Value", "A,AC,80000", "B,AC,-80000", "B,AC,15000", "Total,AC,1");
+  assert.deepEqual(totals(text), [
+    ["All books", 15_000, 145_000],
+    ["A", 80_000, 80_000],
+    ["B", -65_000, 65_000],
+  ]);
+});
+
+test("currencies are never added to each other", () => {
+  const local = sheet("Symbol,Ccy,Local Value", "AC,USD,80000", "AD,JPY,-9750000");
+  assert.deepEqual(totals(local), [
+    ["USD", 80_000, 80_000],
+    ["JPY", -9_750_000, 9_750_000],
+  ]);
+  const signs = sheet("Symbol,Value", "AC,$80", "AD,-¥97");
+  assert.deepEqual(asked(signs), ["currency"]);
+  assert.deepEqual(totals(signs, { currency: BY_SIGNS }), [
+    ["$", 80, 80],
+    ["¥", -97, 97],
+  ]);
+});
+
+test("an undecoded character that could be a minus sign is noticed", () => {
+  const isUnclear = (text) => hasUnreadableSigns(readSheet(text), { symbol: 0, amount: 1 });
+  assert.ok(isUnclear("Symbol,Value\nAC,80\nAD,\ufffd65"));
+  assert.ok(isUnclear("Symbol,Value\nAC,\ufffd80\nAD,\ufffd\ufffd65"));
+  assert.ok(!isUnclear("Symbol,Value\nAC,\ufffd80\nAD,-\ufffd6\ufffd500"));
+});
+
+test("positions in no instrument are named, largest first, and totalled", () => {
+  const [book] = books(sheet("Symbol,Value", "BRK B,-5", "AC US Equity,80", "AD,7", "ZERO,0"));
+  const { symbols, net, gross } = book.unmatched(new Set(["AC", "AD", "BRK.B"]));
+  assert.deepEqual([symbols, net, gross], [["AC US EQUITY", "BRK B"], 75, 85]);
+});
+
 const REFUSED = [
-  ["", /^Line 1: expected headings/],
-  ["\nfoo,bar\nXOM,1", /^Line 2: expected headings/],
+  ["", /at least two columns/],
   ["Symbol,Value\n", /^Line 1: no positions/],
-  ["Title\nSymbol,Shares\nXOM,100", /^Line 2: “Shares” counts shares/],
-  ["Symbol,Weight\nXOM,0.1", /^Line 1: no column is headed Value/],
   ["Symbol,Value\nXOM,1\n\nCVX,#N/A", /^Line 4: “#N\/A” is not a number/],
   ['Name,Symbol,Value\n"a\nb",XOM,1\nc,CVX,5%', /^Line 4: “5%” is not a number/],
+  ['Symbol,Value,Name\nXOM,1,"Exxon\nCVX,2,Chevron', /^Line 2: a quotation mark is not closed/],
   ["Symbol,Value\nXOM,1\nCVX", /^Line 3: “Value” is empty/],
   ["Symbol,Value\nXOM,1,250,000", /^Line 2: 4 cells, but 2 columns/],
-  ["Symbol,Value\n,100", /^Line 2: there is an amount but no symbol/],
+  ["Symbol,Value\nXOM,700\n,100", /^Line 3: 100 has no symbol/],
   ["Symbol;Value\nXOM;1,5\nCVX;2.5", /^Line 3: “2.5” does not use “,”/],
-  ["Symbol;Qty;Price\nXOM;10;1.250", /^Line 2: the price 1.250 could/],
   ["Symbol,Side,Value\nXOM,Long,-5", /^Line 2: the side “Long” does not fit -5/],
+  ["Symbol,Side,Value\nXOM,Kauf,5", /^Line 2: the side “Kauf” is neither/],
   ["Symbol,Qty,Price\nXOM,-1,-5", /^Line 2: the price is negative/],
   ["PK\x03\x04", /workbook/],
 ];
@@ -63,11 +206,6 @@ test("amounts with three digits after every mark are in thousands", () => {
   assert.deepEqual(values("Symbol;Value\nXOM;250,000\nCVX;0,5"), { XOM: 250, CVX: 0.5 });
 });
 
-test("a position is money, unless there is a price", () => {
-  assert.match(read("Symbol,Position\nXOM,10").meaning, /money, not shares/);
-  assert.deepEqual(values("Symbol,Position,Price\nXOM,10,3"), { XOM: 30 });
-});
-
 test("misplaced separators are no number", () => {
   assert.equal(parseNumber("12,34,567.5", "."), 1234567.5);
   for (const text of ["1,23", "1,2345", "1.2.3", "0x10", "--1", "1e999", ".", "", "(-1)", "1M"]) {
@@ -76,13 +214,9 @@ test("misplaced separators are no number", () => {
 });
 
 test("exposure nets a symbol's rows first, and ignores the feed's letter case", () => {
-  const book = read("Symbol,Value\nA,100\nA,-40\nB,-25\nC,7\nTotal,42");
-  assert.deepEqual(book.exposure(["a", "B", "Z"]), {
-    long: 60,
-    short: 25,
-    net: 35,
-    gross: 85,
-    held: 2,
-  });
-  assert.deepEqual([book.total.gross, book.repeats, book.ignored], [92, 1, [6]]);
+  const text = "Symbol,Value\nA,100\nA,-40\nB,-25\nC,7\nTotal,42";
+  const [book] = books(text);
+  const exposure = { long: 60, short: 25, net: 35, gross: 85, held: 2 };
+  assert.deepEqual(book.exposure(["a", "B", "Z"]), exposure);
+  assert.deepEqual([book.total.gross, read(text).leftOut[0].line], [92, 6]);
 });

@@ -1,24 +1,34 @@
 // The publishers' HTTP interface. Every request that the page makes starts here or in stream.js.
 
-/** @import { Cluster, GroupDetail, GroupEvent, Instrument, Result, SizesAt } from "./types.js" */
+/** @import { Cluster, Gap, GroupDetail, GroupEvent, Instrument } from "./types.js" */
+/** @import { Range, Result, SizesAt } from "./types.js" */
+
+/** @typedef {Record<string, string | number>} Query */
 
 const PATIENCE_MS = 10_000;
+/** A publisher that takes this long may be paused, so the next is asked too. It doubles each time. */
+const HEDGE_MS = 500;
 
-/** A publisher's answer that another would give too. */
+export const [SIGNED_OUT, NOT_FOUND, OTHER_CLUSTER] = [401, 404, 409];
+
+/** A publisher's answer that is not the one wanted. */
 export class Refusal extends Error {
   /**
    * @param {number} status
-   * @param {string} reason
+   * @param {{reason?: string, cause?: string}} body
    */
-  constructor(status, reason) {
+  constructor(status, { reason = `status ${status}`, cause = "" }) {
     super(reason);
     this.status = status;
+    /** What a program can act on, such as "deleted". */
+    this.code = cause;
   }
 }
 
 /**
  * @param {unknown} error
  * @param {number} status
+ * @returns {error is Refusal}
  */
 export function isRefusal(error, status) {
   return error instanceof Refusal && error.status === status;
@@ -43,24 +53,40 @@ export function originsOf(cluster) {
  * @returns {Promise<boolean>} Whether the token was right.
  */
 export async function signIn(token) {
-  const headers = { Authorization: `Bearer ${encodeURI(token.trim())}` };
+  // A header holds bytes, one for each character.
+  const bytes = String.fromCharCode(...new TextEncoder().encode(token.trim()));
+  const headers = { Authorization: `Bearer ${bytes}` };
   return (await fetch("/v1/session", { method: "POST", headers })).ok;
 }
 
-/** Asks the publisher that answered last, and the others in turn if it fails. */
+export async function signOut() {
+  const signal = AbortSignal.timeout(PATIENCE_MS);
+  const response = await fetch("/v1/session", { method: "DELETE", signal });
+  if (!response.ok) throw new Refusal(response.status, {});
+}
+
+/**
+ * Talks to one cluster: the first that answers. It asks the publisher that answered last, and the
+ * others too if that one fails or is slow.
+ */
 export class Api {
   #origins = [location.origin];
-  #current = 0;
-  /** @type {string | null} */
-  #ticket = null;
+  #current = location.origin;
+  /** @type {Cluster | undefined} */
+  #cluster;
+  #shutOut;
+
+  /** @param {(status: number) => void} shutOut Told when the token or the cluster has changed. */
+  constructor(shutOut) {
+    this.#shutOut = shutOut;
+  }
 
   /** @returns {Promise<Cluster>} */
   async cluster() {
     /** @type {Cluster} */
     const cluster = await this.#json("/v1/cluster");
-    if (this.#origins.length === 1) this.#origins = originsOf(cluster);
-    this.#ticket = cluster.ticket;
-    return cluster;
+    if (!this.#cluster) this.#origins = originsOf(cluster);
+    return (this.#cluster = cluster);
   }
 
   /** @returns {Promise<Instrument[]>} */
@@ -68,17 +94,31 @@ export class Api {
     return (await this.#json("/v1/instruments")).instruments;
   }
 
+  /** @returns {Promise<string[]>} */
+  async symbols() {
+    return (await this.#json("/v1/symbols")).symbols;
+  }
+
+  /**
+   * @param {string} view
+   * @returns {Promise<Range>}
+   */
+  range(view) {
+    return this.#json("/v1/range", { view });
+  }
+
   /**
    * @param {string} view
    * @param {number} version
-   * @param {"earlier" | "later"} side Where to look if that version has no result.
-   * @returns {Promise<Result | null>} Null if there is none on that side.
+   * @param {"earlier" | "later"} [side] Where to look if that version has no result.
+   * @returns {Promise<{result?: Result, cause?: string}>} The result, or why there is none.
    */
   async result(view, version, side) {
+    const query = { view, ...(side && { [`or_${side}`]: "true" }) };
     try {
-      return await this.#json(`/v1/results/${version}`, { view, [`or_${side}`]: "true" });
+      return { result: await this.#json(`/v1/results/${version}`, query) };
     } catch (error) {
-      if (isRefusal(error, 404)) return null;
+      if (isRefusal(error, NOT_FOUND)) return { cause: error.code };
       throw error;
     }
   }
@@ -87,8 +127,8 @@ export class Api {
    * @param {string} view
    * @param {number} version
    */
-  async csv(view, version) {
-    return (await this.#get(`/v1/results/${version}`, { view, format: "csv" })).blob();
+  csv(view, version) {
+    return this.#get(`/v1/results/${version}`, { view, format: "csv" });
   }
 
   /**
@@ -115,43 +155,88 @@ export class Api {
    * @param {string} view
    * @param {number} from
    * @param {number} to
-   * @returns {Promise<GroupEvent[]>}
+   * @returns {Promise<{events: GroupEvent[], gaps: Gap[]}>}
    */
-  async events(view, from, to) {
-    return (await this.#json("/v1/events", { view, from, to })).events;
+  events(view, from, to) {
+    return this.#json("/v1/events", { view, from, to });
   }
 
   /**
    * @param {string} path
-   * @param {Record<string, string | number>} query
+   * @param {Query} query
    */
   async #json(path, query = {}) {
-    return (await this.#get(path, query)).json();
+    return JSON.parse(await (await this.#get(path, query)).text());
   }
 
   /**
    * @param {string} path
-   * @param {Record<string, string | number>} query
+   * @param {Query} query
+   * @returns {Promise<Blob>}
    */
-  async #get(path, query) {
-    let failure = "no publisher answers";
-    const first = this.#current;
-    for (let attempt = 0; attempt < this.#origins.length; ++attempt) {
-      const index = (first + attempt) % this.#origins.length;
-      const url = new URL(path, this.#origins[index]);
-      for (const [name, value] of Object.entries(query)) url.searchParams.set(name, String(value));
-      const response = await fetch(url, {
-        headers: this.#ticket ? { Authorization: `Bearer ${this.#ticket}` } : {},
-        signal: AbortSignal.timeout(PATIENCE_MS),
-      }).catch(() => null);
-      if (response?.ok) {
-        this.#current = index;
-        return response;
-      }
-      if (!response) continue;
-      failure = (await response.json().catch(() => null))?.reason ?? response.statusText;
-      if (response.status < 500) throw new Refusal(response.status, failure);
-    }
-    throw new Error(failure);
+  #get(path, query) {
+    const waiting = [...new Set([this.#current, ...this.#origins])];
+    const done = new AbortController();
+    let [asking, hedgeMs] = [0, HEDGE_MS];
+    /** @type {Error} */
+    let failure = new Error("no publisher answers");
+    /** @type {ReturnType<typeof setTimeout> | undefined} */
+    let timer;
+    /** @type {Promise<Blob>} */
+    const answer = new Promise((resolve, reject) => {
+      const askNext = async () => {
+        clearTimeout(timer);
+        const origin = waiting.shift();
+        if (!origin) return;
+        timer = setTimeout(askNext, hedgeMs);
+        [asking, hedgeMs] = [asking + 1, 2 * hedgeMs];
+        const outcome = await this.#ask(new URL(path, origin), query, done.signal);
+        asking -= 1;
+        if (done.signal.aborted) return;
+        if (outcome instanceof Blob) {
+          this.#current = origin;
+          return resolve(outcome);
+        }
+        if (outcome && outcome.status < 500 && !shutsOut(outcome)) return reject(outcome);
+        // Another publisher's address may have passed to another cluster while ours lives on.
+        if (outcome && (origin === location.origin || !shutsOut(failure))) failure = outcome;
+        if (waiting.length > 0) return askNext();
+        if (asking > 0) return;
+        if (shutsOut(failure)) this.#shutOut(/** @type {Refusal} */ (failure).status);
+        reject(failure);
+      };
+      askNext();
+    });
+    return answer.finally(() => {
+      clearTimeout(timer);
+      done.abort();
+    });
   }
+
+  /**
+   * @param {URL} url
+   * @param {Query} query
+   * @param {AbortSignal} done
+   * @returns {Promise<Blob | Refusal | null>} Null if there is no answer.
+   */
+  async #ask(url, query, done) {
+    const { id, ticket } = this.#cluster ?? {};
+    for (const [name, value] of Object.entries(query)) url.searchParams.set(name, String(value));
+    if (id) url.searchParams.set("cluster", id);
+    try {
+      const response = await fetch(url, {
+        headers: ticket ? { Authorization: `Bearer ${ticket}` } : {},
+        signal: AbortSignal.any([done, AbortSignal.timeout(PATIENCE_MS)]),
+      });
+      if (response.ok) return await response.blob();
+      return new Refusal(response.status, await response.json().catch(() => ({})));
+    } catch {
+      return null;
+    }
+  }
+}
+
+/** @param {Error} error */
+function shutsOut(error) {
+  return error instanceof Refusal && [SIGNED_OUT, OTHER_CLUSTER].includes(error.status);
 }

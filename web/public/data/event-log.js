@@ -2,7 +2,7 @@ import { reasonOf } from "./api.js";
 import { Paced } from "./paced.js";
 
 /** @import { Api } from "./api.js" */
-/** @import { GroupEvent } from "./types.js" */
+/** @import { Gap, GroupEvent, Range } from "./types.js" */
 
 /** The longest range that a publisher answers. */
 const PAGE_STEPS = 3600;
@@ -14,15 +14,19 @@ const PAUSE_MS = 3000;
 export class EventLog {
   /** @type {GroupEvent[]} Newest first. */
   events = [];
+  /** @type {Gap[]} The versions of the range of which nothing can be said, oldest first. */
+  gaps = [];
   /** Both are 0 until something has been read. */
   from = 0;
   to = 0;
   problem = "";
   #api;
   #view;
-  #pageSeconds;
+  #step;
   #changed;
   #version = 0;
+  /** The view's oldest result. */
+  #first = 0;
   #wantsEarlier = false;
   #loading = new Paced(() => this.#load(), PAUSE_MS);
 
@@ -35,15 +39,31 @@ export class EventLog {
   constructor(api, view, step, changed) {
     this.#api = api;
     this.#view = view;
-    this.#pageSeconds = (PAGE_STEPS - 1) * step;
+    this.#step = step;
     this.#changed = changed;
   }
 
-  /** @param {number} version */
-  follow(version) {
-    if (version === this.#version) return;
+  /** Whether older events could be read. */
+  get hasEarlier() {
+    return this.from > this.#first && this.events.length < MAX_EVENTS;
+  }
+
+  /** Whether what has been read is of the time on show. */
+  get isCurrent() {
+    return !this.#isAway();
+  }
+
+  /**
+   * @param {number} version
+   * @param {Range} range
+   */
+  follow(version, range) {
+    this.#first = Math.min(range.first ?? 0, version);
+    if (range.deleted_before) this.#forgetBefore(range.first_detail ?? this.#first);
+    if (version === this.#version && version <= this.to) return;
+    const jumps = version !== this.#version;
     this.#version = version;
-    if (this.#isAway()) this.#loading.now();
+    if (jumps && this.#isAway()) this.#loading.now();
     else if (version > this.to) this.#loading.soon();
   }
 
@@ -52,8 +72,25 @@ export class EventLog {
     this.#loading.now();
   }
 
+  get #pageSeconds() {
+    return (PAGE_STEPS - 1) * this.#step;
+  }
+
   #isAway() {
-    return this.#version < this.from || this.#version > this.to + this.#pageSeconds;
+    return !this.to || this.#version < this.from || this.#version > this.to + this.#pageSeconds;
+  }
+
+  /**
+   * Drops the events whose groups retention no longer lets us open.
+   * @param {number} kept
+   */
+  #forgetBefore(kept) {
+    const lost = this.events.find(({ listed_at }) => listed_at < kept);
+    const to = Math.min(Math.max(kept - this.#step, lost?.version ?? 0), this.to);
+    if (!this.to || to < this.from) return;
+    if (lost) this.events = this.events.filter(({ version }) => version > to);
+    const later = clip(this.gaps, to + this.#step);
+    this.gaps = join([{ from: this.from, to, cause: "deleted" }], later, this.#step);
   }
 
   async #load() {
@@ -62,11 +99,13 @@ export class EventLog {
       this.problem = "";
     } catch (error) {
       this.problem = reasonOf(error);
+      this.#loading.soon();
     }
     if (this.events.length > MAX_EVENTS) {
       const dropped = this.events[MAX_EVENTS].version;
       this.events = this.events.filter(({ version }) => version > dropped);
-      this.from = dropped + 1;
+      this.from = dropped + this.#step;
+      this.gaps = clip(this.gaps, this.from);
     }
     this.#changed();
   }
@@ -74,26 +113,51 @@ export class EventLog {
   /** @param {number} version */
   async #extend(version) {
     if (this.#isAway()) {
-      const from = Math.max(0, version - this.#pageSeconds);
-      this.events = await this.#read(from, version);
-      [this.from, this.to] = [from, version];
+      Object.assign(this, await this.#read(version - this.#pageSeconds, version));
     } else if (version > this.to) {
-      this.events = [...(await this.#read(this.to + 1, version)), ...this.events];
-      this.to = version;
+      const { events, gaps, to } = await this.#read(this.to + this.#step, version);
+      this.events = [...events, ...this.events];
+      [this.gaps, this.to] = [join(this.gaps, gaps, this.#step), to];
     }
-    if (this.#wantsEarlier) {
-      this.#wantsEarlier = false;
-      const from = Math.max(0, this.from - 1 - this.#pageSeconds);
-      this.events = [...this.events, ...(await this.#read(from, this.from - 1))];
-      this.from = from;
+    if (this.#wantsEarlier && this.hasEarlier) {
+      const last = this.from - this.#step;
+      const { events, gaps, from } = await this.#read(last - this.#pageSeconds, last);
+      this.events = [...this.events, ...events];
+      [this.gaps, this.from] = [join(gaps, this.gaps, this.#step), from];
     }
+    this.#wantsEarlier = false;
   }
 
   /**
-   * @param {number} from
+   * What a publisher has yet to hear of is left for the next time.
+   * @param {number} earliest
    * @param {number} to
    */
-  async #read(from, to) {
-    return (await this.#api.events(this.#view, from, to)).reverse();
+  async #read(earliest, to) {
+    const from = Math.min(Math.max(earliest, this.#first), to);
+    const { events, gaps } = await this.#api.events(this.#view, from, to);
+    const unheard = gaps.at(-1)?.cause === "not yet" ? gaps.pop() : undefined;
+    return { events: events.reverse(), gaps, from, to: unheard ? unheard.from - this.#step : to };
   }
+}
+
+/**
+ * @param {Gap[]} gaps
+ * @param {number} from
+ */
+function clip(gaps, from) {
+  return gaps.filter(({ to }) => to >= from).map((g) => ({ ...g, from: Math.max(g.from, from) }));
+}
+
+/**
+ * @param {Gap[]} earlier
+ * @param {Gap[]} later
+ * @param {number} step
+ */
+function join(earlier, later, step) {
+  const [last, next] = [earlier.at(-1), later[0]];
+  if (!last || last.cause !== next?.cause || last.to + step < next.from) {
+    return [...earlier, ...later];
+  }
+  return [...earlier.slice(0, -1), { ...last, to: next.to }, ...later.slice(1)];
 }

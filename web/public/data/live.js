@@ -1,45 +1,59 @@
 import { Sizes } from "../model/sizes.js";
+import { NOT_FOUND, isRefusal } from "./api.js";
 import { Paced } from "./paced.js";
 import { Stream } from "./stream.js";
 
 /** @import { Api } from "./api.js" */
-/** @import { Cluster, Result, Skipped, Stale } from "./types.js" */
+/** @import { Cluster, Range, Settings, StreamMessage } from "./types.js" */
 /** @import { Scene } from "../model/status.js" */
 
 /** A notice outlasts its cause by this long, so that it can be read and does not blink. */
 const NOTICE_MS = 30_000;
 const BACKFILL_PAUSE_MS = 5000;
+const RANGE_PAUSE_MS = 3000;
 
-/** One view as it is now. */
+/** One view as it is now, and how much of its past can be browsed. */
 export class Live {
   /** @type {Scene} */
   scene = { sizes: new Sizes() };
+  /** @type {Range | undefined} */
+  range;
   #api;
+  #cluster;
   #changed;
+  #rewound;
   #stream;
   #backfill = new Paced(() => this.#loadSizes(), BACKFILL_PAUSE_MS);
+  #ranging = new Paced(() => this.#loadRange(), RANGE_PAUSE_MS);
   #sizesHaveGap = true;
   #skippedAt = 0;
   #unsearchedAt = -Infinity;
+  #resettledAt = -Infinity;
 
   /**
    * @param {Api} api
-   * @param {Cluster} cluster
+   * @param {Cluster} cluster Its settings are kept current.
    * @param {string} view
    * @param {() => void} changed
+   * @param {() => void} rewound Told when history that was read may no longer be in the log.
    */
-  constructor(api, cluster, view, changed) {
+  constructor(api, cluster, view, changed, rewound) {
     this.view = view;
     this.#api = api;
+    this.#cluster = cluster;
     this.#changed = changed;
+    this.#rewound = rewound;
     this.#stream = new Stream(cluster, view, (message) => this.#take(message));
+    this.#ranging.now();
   }
 
   close() {
     this.#stream.close();
+    this.#backfill.stop();
+    this.#ranging.stop();
   }
 
-  /** @param {Result | Skipped | Stale} message */
+  /** @param {StreamMessage} message */
   #take(message) {
     const { scene } = this;
     const now = performance.now();
@@ -56,10 +70,32 @@ export class Live {
       scene.skipped = message;
       this.#skippedAt = now;
       this.#sizesHaveGap = true;
-    } else {
+    } else if (message.type === "stale") {
       scene.stale = message;
+    } else if (message.type === "settings") {
+      this.#adopt(message, now);
+    } else {
+      scene.sizes = new Sizes();
+      this.#sizesHaveGap = true;
+      this.#ranging.now();
+      this.#rewound();
     }
+    scene.resettled = now - this.#resettledAt <= NOTICE_MS;
     this.#changed();
+  }
+
+  /**
+   * @param {Settings} settings
+   * @param {number} now
+   */
+  #adopt({ window, views }, now) {
+    const own = () => {
+      const view = this.#cluster.views.find(({ name }) => name === this.view);
+      return JSON.stringify([this.#cluster.window, view]);
+    };
+    const before = own();
+    Object.assign(this.#cluster, { window, views });
+    if (own() !== before) this.#resettledAt = now;
   }
 
   async #loadSizes() {
@@ -72,5 +108,18 @@ export class Live {
     } catch {
       this.#sizesHaveGap = true; // The next result tries again.
     }
+  }
+
+  /** A WebSocket does not say why it was refused, so this is also how the page learns that. */
+  async #loadRange() {
+    this.#ranging.soon();
+    try {
+      this.range = await this.#api.range(this.view);
+      this.scene.problem = undefined;
+    } catch (error) {
+      if (!isRefusal(error, NOT_FOUND)) return;
+      this.scene.problem = `This cluster has no view “${this.view}”. Choose one above.`;
+    }
+    this.#changed();
   }
 }

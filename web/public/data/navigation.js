@@ -1,24 +1,40 @@
 import { formatPlace, parsePlace } from "../model/place.js";
+import { Sizes } from "../model/sizes.js";
+import { isOffLive } from "../model/status.js";
 import { EventLog } from "./event-log.js";
 import { Live } from "./live.js";
 import { Past } from "./past.js";
 
 /** @import { Place } from "../model/place.js" */
+/** @import { Scene } from "../model/status.js" */
 /** @import { Api } from "./api.js" */
+/** @import { Side } from "./past.js" */
 /** @import { Cluster } from "./types.js" */
 
 /** Browsers refuse a page that rewrites its address many times a second. */
 const ADDRESS_DELAY_MS = 300;
 
-/** Keeps the user's place, the page's address and the sources of data in step. */
+/**
+ * Keeps the user's place, the page's address and the sources of data in step. Its mode says what
+ * is on show:
+ * - "live": the stream.
+ * - "newest": the user has asked for live, but there is no live feed, so the newest version is
+ *   shown as history. The stream takes over as soon as it can.
+ * - "past": the version that the user chose.
+ * - "bad link": nothing, as the address cannot be understood.
+ */
 export class Navigation {
+  /** @type {"live" | "newest" | "past" | "bad link"} */
+  #mode = "live";
   #api;
   #cluster;
   #changed;
-  /** It runs during history too, so that coming back is instant. */
-  #live;
-  /** @type {Past | undefined} */
+  /** It runs during history too, so that coming back is instant and alerts go on. */
+  live;
+  /** @type {Past | undefined} In the mode "past", and in "newest" if the stream lacks it. */
   #past;
+  #linkProblem = "";
+  /** @type {number | undefined} */
   #group;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #addressTimer;
@@ -31,34 +47,52 @@ export class Navigation {
   constructor(api, cluster, changed) {
     this.#api = api;
     this.#cluster = cluster;
+    this.#changed = () => {};
+    const { view } = parsePlace(location.search, cluster);
+    this.live = this.#listen(view);
+    this.events = this.#newEvents();
+    this.#followAddress();
     this.#changed = changed;
-    const { view, at, group } = this.#addressed();
-    this.#group = group;
-    this.#live = new Live(api, cluster, view, changed);
-    this.events = new EventLog(api, view, cluster.step, changed);
-    if (at !== undefined) this.#seek(at, "earlier");
-    addEventListener("popstate", () => this.#enter(this.#addressed()));
+    onpopstate = () => this.#followAddress();
   }
 
+  close() {
+    this.#changed = () => {};
+    this.live.close();
+    this.#past?.close();
+    clearTimeout(this.#addressTimer);
+  }
+
+  /** @returns {Scene} */
   get scene() {
-    return (this.#past ?? this.#live).scene;
+    const { result, sizes, stale, problem } = this.live.scene;
+    const refusal = this.#mode === "bad link" ? this.#linkProblem : problem;
+    if (refusal) return { sizes: new Sizes(), problem: refusal };
+    if (this.#mode !== "newest") return (this.#past ?? this.live).scene;
+    const newest = this.#past?.scene ?? { history: true, result, sizes };
+    return { ...newest, offLive: stale?.reason ?? "old quotes" };
   }
 
   /** @returns {Place} */
   get place() {
-    return { view: this.#live.view, at: this.#past?.version, group: this.#group };
+    const at = this.#mode === "past" ? this.#past?.version : undefined;
+    return { view: this.live.view, at, group: this.#group };
   }
 
   /**
    * A move that the browser's Back button undoes.
    * @param {Partial<Place>} change
+   * @param {Side} [side] Where to look if the version has no result.
+   * @param {Scene} [meanwhile]
    */
-  go(change) {
+  go(change, side, meanwhile) {
     const [from, to] = [this.place, { ...this.place, ...change }];
-    if (formatPlace(from) === formatPlace(to)) return;
-    history.replaceState(null, "", formatPlace(from));
+    if (this.#mode !== "bad link") {
+      if (formatPlace(from) === formatPlace(to)) return;
+      history.replaceState(null, "", formatPlace(from));
+    }
     history.pushState(null, "", formatPlace(to));
-    this.#enter(to);
+    this.#enter(to, side, meanwhile);
   }
 
   /** @param {number | undefined} group */
@@ -69,48 +103,94 @@ export class Navigation {
 
   /** @param {number} steps Negative for back. Empty stretches, such as nights, are jumped. */
   step(steps) {
-    const { result, stale } = this.#live.scene;
-    const from = this.#past?.version ?? result?.version ?? stale?.last_version;
-    if (!from || (steps > 0 && !this.#past)) return;
+    const from = this.#past?.version ?? this.live.scene.result?.version;
+    if (!from || (steps > 0 && this.#mode !== "past")) return;
     const at = Math.max(0, from + steps * this.#cluster.step);
-    if (this.#past) this.#seek(at, steps > 0 ? "later" : "earlier");
-    else this.go({ at });
+    const side = steps > 0 ? "later" : "earlier";
+    if (this.#mode !== "past") return this.go({ at }, side, this.scene);
+    this.#seek(at, side, this.scene);
+    this.#moved();
   }
 
-  #addressed() {
-    const views = this.#cluster.views.map(({ name }) => name);
-    return parsePlace(location.search, views);
-  }
-
-  /** @param {Place} place */
-  #enter({ view, at, group }) {
-    if (at === undefined || view !== this.#live.view) {
-      this.#past?.close();
-      this.#past = undefined;
-    }
-    if (view !== this.#live.view) {
-      this.#live.close();
-      this.#live = new Live(this.#api, this.#cluster, view, this.#changed);
-      this.events = new EventLog(this.#api, view, this.#cluster.step, this.#changed);
-    }
-    if (at !== undefined && at !== this.#past?.version) this.#seek(at, "earlier");
-    this.open(group);
+  #followAddress() {
+    const { problem, ...place } = parsePlace(location.search, this.#cluster);
+    this.#enter(problem ? { view: place.view } : place);
+    if (!problem) return;
+    this.#leavePast("bad link");
+    this.#linkProblem = problem;
+    this.#moved();
   }
 
   /**
-   * @param {number} version
-   * @param {"earlier" | "later"} side
+   * @param {Place} place
+   * @param {Side} [side]
+   * @param {Scene} [meanwhile]
    */
-  #seek(version, side) {
-    this.#past ??= new Past(this.#api, this.#live.view, this.#live.scene, () => this.#moved());
-    this.#past.seek(version, side);
+  #enter({ view, at, group }, side, meanwhile) {
+    if (at === undefined || view !== this.live.view) this.#leavePast("live");
+    if (view !== this.live.view) {
+      this.live.close();
+      this.live = this.#listen(view);
+      this.events = this.#newEvents();
+    }
+    if (at !== undefined) {
+      this.#mode = "past";
+      if (at !== this.#past?.version) this.#seek(at, side, meanwhile);
+    }
+    this.#followLive();
+    this.open(group);
+  }
+
+  /** Moves between the modes "live" and "newest", and keeps the second at the newest version. */
+  #followLive() {
+    if (this.#mode !== "live" && this.#mode !== "newest") return;
+    const { result, stale } = this.live.scene;
+    const last = this.live.range?.last ?? 0;
+    if (!isOffLive(this.live.scene) || (!result && !last)) return this.#leavePast("live");
+    if (result && (!stale || result.version === last || !last)) return this.#leavePast("newest");
+    this.#mode = "newest";
+    if (last !== this.#past?.version) this.#seek(last, undefined, this.#past?.scene);
+  }
+
+  /** @param {"live" | "newest" | "bad link"} mode */
+  #leavePast(mode) {
+    this.#past?.close();
+    this.#past = undefined;
+    this.#mode = mode;
+  }
+
+  /**
+   * @param {number} at Any time. The version is the last that had closed by then.
+   * @param {Side} side
+   * @param {Scene} [meanwhile]
+   */
+  #seek(at, side, meanwhile) {
+    this.#past ??= new Past(this.#api, this.live.view, () => this.#moved());
+    this.#past.seek(at - (at % this.#cluster.step), side, meanwhile);
+  }
+
+  /** @param {string} view */
+  #listen(view) {
+    const changed = () => {
+      this.#followLive();
+      this.#changed();
+    };
+    return new Live(this.#api, this.#cluster, view, changed, () => {
+      this.events = this.#newEvents();
+      this.#past?.seek(this.#past.version, undefined);
+    });
+  }
+
+  #newEvents() {
+    return new EventLog(this.#api, this.live.view, this.#cluster.step, () => this.#changed());
   }
 
   #moved() {
     clearTimeout(this.#addressTimer);
-    this.#addressTimer = setTimeout(() => {
-      history.replaceState(null, "", formatPlace(this.place));
-    }, ADDRESS_DELAY_MS);
+    if (this.#mode !== "bad link") {
+      const rewrite = () => history.replaceState(null, "", formatPlace(this.place));
+      this.#addressTimer = setTimeout(rewrite, ADDRESS_DELAY_MS);
+    }
     this.#changed();
   }
 }

@@ -8,6 +8,7 @@ export class Paced {
   #running = false;
   #wanted = false;
   #urgent = false;
+  #stopped = false;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #pause;
 
@@ -32,7 +33,13 @@ export class Paced {
     this.soon();
   }
 
+  /** No run starts after this. */
+  stop() {
+    this.#stopped = true;
+  }
+
   async #proceed() {
+    if (this.#stopped) return;
     if (!this.#wanted || this.#running || (this.#pause && !this.#urgent)) return;
     clearTimeout(this.#pause);
     this.#wanted = this.#urgent = false;

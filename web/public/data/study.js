@@ -1,5 +1,5 @@
 import { turnover } from "../model/members.js";
-import { reasonOf } from "./api.js";
+import { NOT_FOUND, isRefusal, reasonOf } from "./api.js";
 import { Paced } from "./paced.js";
 
 /** @import { Api } from "./api.js" */
@@ -15,9 +15,10 @@ import { Paced } from "./paced.js";
  * @typedef {object} Findings All of one version.
  * @property {Result} result
  * @property {Group} group
- * @property {GroupDetail} detail
+ * @property {GroupDetail | null} detail Null if retention has deleted part of the window.
  * @property {number} compared The version that the members are compared with.
  * @property {{joined: string[], left: string[]} | null} turnover Null if it was not listed then.
+ * @property {string} [uncompared] The cause, if there is no result to compare with.
  */
 
 /** Charts that move every second cannot be read. */
@@ -32,6 +33,8 @@ export class Study {
   #changed;
   /** @type {{result: Result, group: Group, options: Options} | null} */
   #wanted = null;
+  /** Findings of one subject are never kept for another. */
+  #subject = "";
   /** Findings that were asked for under another key are no longer wanted. */
   #key = "";
   #loading = new Paced(() => this.#load(), PAUSE_MS);
@@ -54,10 +57,12 @@ export class Study {
    */
   follow(result, id, history, options) {
     const group = result?.groups.find((other) => other.id === id);
-    const key = [result?.view, id, history && result?.version, options.limit, options.steps].join();
+    const subject = [result?.view, id, history].join();
+    const key = [subject, history && result?.version, options.limit, options.steps].join();
     const isNew = key !== this.#key;
-    this.#key = key;
-    if (isNew && !group) this.findings = this.#wanted = null;
+    if (isNew) this.problem = "";
+    if (subject !== this.#subject || (isNew && !group)) this.findings = this.#wanted = null;
+    [this.#subject, this.#key] = [subject, key];
     if (!result || !group || (!isNew && result === this.#wanted?.result)) return;
     this.#wanted = { result, group, options };
     if (isNew) this.#loading.now();
@@ -70,22 +75,27 @@ export class Study {
     const { result, group, options } = this.#wanted;
     const before = Math.max(group.since, result.version - options.steps * result.step);
     try {
-      const [detail, earlier] = await Promise.all([
-        this.#api.group(result.view, result.version, group.id, options.limit),
+      const [detail, { result: earlier, cause }] = await Promise.all([
+        this.#api.group(result.view, result.version, group.id, options.limit).catch(nullIfDeleted),
         this.#api.result(result.view, before, "earlier"),
       ]);
       if (key !== this.#key) return;
       const was = earlier?.groups.find((other) => other.id === group.id);
       const changes = was ? turnover(was.members, group.members) : null;
       const compared = earlier?.version ?? before;
-      this.findings = { result, group, detail, compared, turnover: changes };
+      this.findings = { result, group, detail, compared, turnover: changes, uncompared: cause };
       this.problem = "";
     } catch (error) {
       if (key !== this.#key) return;
-      if (this.findings?.group.id !== group.id) this.findings = null;
       this.problem = reasonOf(error);
       this.#loading.soon();
     }
     this.#changed();
   }
+}
+
+/** @param {unknown} error */
+function nullIfDeleted(error) {
+  if (isRefusal(error, NOT_FOUND) && error.code === "deleted") return null;
+  throw error;
 }

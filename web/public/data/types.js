@@ -2,6 +2,7 @@
 
 /**
  * @typedef {object} Cluster
+ * @property {string} id
  * @property {string} publisher The one that answered.
  * @property {string[]} publishers
  * @property {string | null} ticket What to show to the other publishers, if they ask for one.
@@ -10,7 +11,16 @@
  * @property {View[]} views
  */
 
-/** @typedef {{name: string, threshold: number, market_neutral: boolean, horizon: number}} View */
+/**
+ * @typedef {object} View
+ * @property {string} name
+ * @property {number} threshold
+ * @property {number} horizon
+ * @property {boolean} market_neutral
+ * @property {boolean} robust
+ * @property {boolean} emerging
+ */
+
 /** @typedef {{symbol: string, name: string, sector: string}} Instrument */
 
 /**
@@ -21,6 +31,7 @@
  * @property {number} mean_correlation
  * @property {number} return_bp
  * @property {string[]} quiet
+ * @property {number} [rests_on] The version of one step without which it would not hold.
  */
 
 /**
@@ -34,9 +45,15 @@
  * @property {number} threshold
  * @property {boolean} warming_up
  * @property {number} instruments
+ * @property {number} [too_few_moves]
  * @property {number} edges
  * @property {number} searchers
  * @property {string[]} missing_lines
+ * @property {number} [window] Absent if release 0.2.0 stored it.
+ * @property {Record<string, number>} late_quotes By line.
+ * @property {{name: string, lag_ms: number}[]} lines
+ * @property {string[]} silent_lines
+ * @property {boolean} [no_quotes]
  * @property {string} [notice]
  * @property {Group[]} groups
  */
@@ -44,7 +61,18 @@
 /** @typedef {{type: "skipped", from: number, to: number, reason: string}} Skipped */
 /** @typedef {{type: "stale", last_version: number, reason: string}} Stale */
 /** @typedef {{type: "heartbeat", time_ms?: number}} Heartbeat */
+/** @typedef {{type: "settings", window: number, views: View[]}} Settings */
+/** @typedef {Result | Skipped | Stale | Settings | {type: "rewound"}} StreamMessage */
 
+/**
+ * @typedef {object} Range What can be browsed of a view.
+ * @property {number | null} first
+ * @property {number | null} first_detail
+ * @property {number | null} last
+ * @property {boolean} deleted_before
+ */
+
+/** @typedef {{from: number, to: number, cause: string}} Gap */
 /** @typedef {{version: number, groups: {id: number, size: number}[]}} SizesAt */
 
 /**
@@ -56,6 +84,7 @@
  * @property {number} size_before
  * @property {number} size
  * @property {string[]} sample
+ * @property {number} [rests_on]
  */
 
 /**
@@ -63,6 +92,7 @@
  * @property {string[]} shown
  * @property {number[]} times
  * @property {number[][]} paths_bp
+ * @property {number[]} mean_path_bp Of all members, shown or not.
  * @property {number[][]} correlations
  */
 

@@ -1,8 +1,5 @@
-// Numbers and times as people read them. Times are in the computer's zone.
+// Numbers and times as people read them.
 
-const CLOCK = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
-const DAY = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium" });
-const ZONE = new Intl.DateTimeFormat("en-US", { timeZoneName: "short" });
 const WHOLE = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
 const COMPACT = new Intl.NumberFormat("en-US", {
   notation: "compact",
@@ -10,14 +7,29 @@ const COMPACT = new Intl.NumberFormat("en-US", {
   maximumSignificantDigits: 3,
 });
 
-/** @param {number} version */
-export const clock = (version) => CLOCK.format(version * 1000);
+/** @param {string} [timeZone] The computer's, if not given. */
+const formatsOf = (timeZone) => ({
+  clock: new Intl.DateTimeFormat("en-GB", { timeStyle: "medium", timeZone }),
+  day: new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeZone }),
+  zone: new Intl.DateTimeFormat("en-US", { timeZoneName: "short", timeZone }),
+  // Sweden writes dates as ISO 8601 does.
+  iso: new Intl.DateTimeFormat("sv-SE", { dateStyle: "short", timeStyle: "medium", timeZone }),
+});
+let formats = formatsOf();
+
+/** @param {string} name The zone of all times from now on, or "" for the computer's. */
+export function setZone(name) {
+  formats = formatsOf(name || undefined);
+}
 
 /** @param {number} version */
-export const day = (version) => DAY.format(version * 1000);
+export const clock = (version) => formats.clock.format(version * 1000);
 
 /** @param {number} version */
-export const zone = (version) => ZONE.formatToParts(version * 1000).at(-1)?.value ?? "";
+export const day = (version) => formats.day.format(version * 1000);
+
+/** @param {number} version */
+export const zone = (version) => formats.zone.formatToParts(version * 1000).at(-1)?.value ?? "";
 
 /**
  * The time, with the date if it is not that of `now`.
@@ -32,9 +44,20 @@ export function moment(version, now) {
  * The value of a datetime-local input.
  * @param {number} version
  */
-export function inputTime(version) {
-  const offsetS = new Date(version * 1000).getTimezoneOffset() * 60;
-  return new Date((version - offsetS) * 1000).toISOString().slice(0, 19);
+export const inputTime = (version) => formats.iso.format(version * 1000).replace(" ", "T");
+
+/**
+ * The inverse of inputTime.
+ * @param {string} text
+ * @returns {number} NaN if it is not a time.
+ */
+export function parseInputTime(text) {
+  const asUtc = (/** @type {string} */ time) => Date.parse(`${time}Z`) / 1000;
+  const wanted = asUtc(text);
+  const correct = (/** @type {number} */ guess) =>
+    Number.isNaN(guess) ? NaN : guess + wanted - asUtc(inputTime(guess));
+  // Twice, as the clocks may change between the first guess and the answer.
+  return correct(correct(wanted));
 }
 
 /** @param {number} seconds */
@@ -43,8 +66,14 @@ export function duration(seconds) {
   const hours = Math.floor(minutes / 60);
   if (minutes < 1) return `${seconds} s`;
   if (hours < 1) return `${minutes} min`;
-  if (hours >= 48) return `${Math.floor(hours / 24)} days`;
+  if (hours >= 48) return `${whole(Math.floor(hours / 24))} days`;
   return minutes % 60 === 0 ? `${hours} h` : `${hours} h ${String(minutes % 60).padStart(2, "0")}`;
+}
+
+/** @param {number} ms */
+export function lag(ms) {
+  if (Math.abs(ms) < 1000) return `${ms} ms`;
+  return ms < 60_000 ? `${(ms / 1000).toFixed(1)} s` : duration(Math.round(ms / 1000));
 }
 
 /** @param {number} value */

@@ -1,6 +1,7 @@
 // Names, sectors, and questions about who is in a group.
 
 /** @import { Group, Instrument } from "../data/types.js" */
+/** @import { Scene } from "./status.js" */
 
 /** @typedef {Instrument & {group?: Group}} Match */
 
@@ -50,16 +51,17 @@ export class Directory {
    * of a group come first within each.
    * @param {string} text
    * @param {Group[]} groups
+   * @param {Iterable<string>} carried The feed's symbols.
    * @param {number} limit
    * @returns {Match[]}
    */
-  search(text, groups, limit) {
+  search(text, groups, carried, limit) {
     const wanted = text.trim().toUpperCase();
     if (!wanted) return [];
     const groupOf = new Map(groups.flatMap((group) => group.members.map((one) => [one, group])));
     /** @type {Match[][]} */
     const [exact, starting, named] = [[], [], []];
-    for (const symbol of new Set([...groupOf.keys(), ...this.#instruments.keys()])) {
+    for (const symbol of new Set([...groupOf.keys(), ...carried, ...this.#instruments.keys()])) {
       const instrument = this.get(symbol);
       const upper = symbol.toUpperCase();
       let tier = upper === wanted ? exact : starting;
@@ -82,4 +84,29 @@ export function turnover(before, after) {
     joined: after.filter((member) => !was.has(member)),
     left: before.filter((member) => !is.has(member)),
   };
+}
+
+/**
+ * Where a symbol is, in words that claim no more than is known.
+ * @param {string} symbol In any letter case.
+ * @param {Scene} scene
+ * @param {Map<string, string> | null} carried The feed's symbols by their upper case, if known.
+ * @returns {{id?: number, text: string}}
+ */
+export function whereIs(symbol, { result, stale, pending }, carried) {
+  if (!result || pending !== undefined) return { text: "no result to look in" };
+  const id = result.groups.find(({ members }) => holds(members, symbol))?.id;
+  const was = stale ? "was " : "";
+  if (id !== undefined) return { id, text: `${was}in #${id}` };
+  const isAbsent = carried && !carried.has(symbol.toUpperCase());
+  return { text: isAbsent ? "not seen in the feed" : `${was}in no group` };
+}
+
+/**
+ * @param {string[]} members
+ * @param {string} symbol In any letter case.
+ */
+export function holds(members, symbol) {
+  const upper = symbol.toUpperCase();
+  return members.some((member) => member.toUpperCase() === upper);
 }

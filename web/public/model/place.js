@@ -5,31 +5,36 @@
  * @property {string} view
  * @property {number} [at] The version, in history.
  * @property {number} [group] The id of the open group.
+ * @property {string} [cluster] The cluster's id, in a link that was copied.
  */
 
 /** The year 2100, beyond which publishers refuse a version. */
 export const MAX_VERSION = 4_102_444_800;
 
 /**
- * What cannot be understood is left out.
+ * Any view is taken, since one that has been removed still has its history.
  * @param {string} query
- * @param {string[]} views
- * @returns {Place}
+ * @param {{id: string, views: {name: string}[]}} cluster
+ * @returns {Place & {problem?: string}} With a problem if the address cannot be followed.
  */
-export function parsePlace(query, views) {
-  const parameters = new URLSearchParams(query);
-  const number = (/** @type {string} */ name) => {
-    const text = parameters.get(name) ?? "";
-    return /^\d+$/.test(text) && Number(text) <= MAX_VERSION ? Number(text) : undefined;
-  };
-  const view = views.find((name) => name === parameters.get("view"));
-  return { view: view ?? views[0], at: number("at"), group: number("group") };
+export function parsePlace(query, { id, views }) {
+  const { view, at, group, cluster = id } = Object.fromEntries(new URLSearchParams(query));
+  const place = { view: view || views[0].name };
+  const isNumber = (/** @type {string} */ text) => /^\d{1,15}$/.test(text);
+  let problem;
+  if (cluster !== id) {
+    problem = "This link is to another cluster than the one at this address.";
+  } else if (at !== undefined && !(isNumber(at) && Number(at) <= MAX_VERSION)) {
+    problem = `This link's time, “${at}”, is not a version: a Unix time in whole seconds.`;
+  } else if (group !== undefined && !isNumber(group)) {
+    problem = `This link's group, “${group}”, is not a number.`;
+  }
+  if (problem) return { ...place, problem };
+  return { ...place, ...(at && { at: Number(at) }), ...(group && { group: Number(group) }) };
 }
 
 /** @param {Place} place */
-export function formatPlace({ view, at, group }) {
-  const parameters = new URLSearchParams({ view });
-  if (at !== undefined) parameters.set("at", String(at));
-  if (group !== undefined) parameters.set("group", String(group));
-  return `?${parameters}`;
+export function formatPlace({ view, at, group, cluster }) {
+  const given = Object.entries({ view, at, group, cluster }).filter(([, v]) => v !== undefined);
+  return `?${new URLSearchParams(given.map(([name, value]) => [name, String(value)]))}`;
 }

@@ -41,8 +41,3 @@ export function line(values, low, high) {
 export function area(values) {
   return `${line(values, 0, Math.max(1, ...values))}V${SIDE}H0Z`;
 }
-
-/** @param {number[][]} paths */
-export function meanPath(paths) {
-  return paths[0].map((_, at) => paths.reduce((sum, path) => sum + path[at], 0) / paths.length);
-}

@@ -1,6 +1,7 @@
 // How far what is on the screen can be trusted, in words.
 
-import { clock, counted, day, moment, zone } from "./format.js";
+import { clock, counted, day, lag, moment, whole, zone } from "./format.js";
+import { causeText } from "./gaps.js";
 
 /** @import { Result, Skipped, Stale } from "../data/types.js" */
 /** @import { Sizes } from "./sizes.js" */
@@ -13,12 +14,15 @@ import { clock, counted, day, moment, zone } from "./format.js";
  * @property {Stale} [stale]
  * @property {Skipped} [skipped]
  * @property {boolean} [unsearched] No searcher reported for this result or a recent one.
+ * @property {boolean} [resettled] The view's settings have just changed.
  * @property {boolean} [history]
- * @property {number} [asked] In history, the version that was asked for.
- * @property {string} [problem] In history, why there is no result.
+ * @property {string} [offLive] Why the newest version is shown as history, though live was wanted.
+ * @property {number} [pending] The version that is being read. Any result is of another.
+ * @property {{version: number, cause: string}} [missing] A version that was asked for in vain.
+ * @property {string} [problem] Why there is nothing to show.
  */
 
-/** @typedef {"connecting" | "live" | "late" | "stale" | "history"} State */
+/** @typedef {"connecting" | "live" | "late" | "stale" | "history" | "no result"} State */
 /** @typedef {{label: string, text: string}} Notice */
 
 const STALE_CAUSES = new Map([
@@ -26,13 +30,31 @@ const STALE_CAUSES = new Map([
   ["no quorum", "The publishers have lost the log"],
   ["no new version", "No new version: the feed or the pipeline has stopped"],
   ["no result yet", "No result yet: is a feed running?"],
+  ["no quotes", "No quotes: the producers run, but their sources send nothing usable"],
+  ["view not in force", "This view has been removed from the settings"],
+  ["signed out", "The view token is no longer accepted"],
+  ["old quotes", "No live feed"],
 ]);
+
+/** Results that arrive this long after their time are history being fed, and not a delayed feed. */
+const HISTORY_AGE_MS = 3_600_000;
+
+/**
+ * Whether the stream has nothing live to show, nor groups that were live before it went stale.
+ * @param {Scene} scene
+ */
+export function isOffLive({ result, stale, joined }) {
+  if (!result) return stale !== undefined;
+  const wasOverdue = joined && result.late && result.age_ms > 2 * result.step * 1000;
+  return wasOverdue || result.age_ms > HISTORY_AGE_MS;
+}
 
 /**
  * @param {Scene} scene
  * @returns {State}
  */
-export function stateOf({ history, stale, result }) {
+export function stateOf({ history, stale, result, missing, problem }) {
+  if (problem || (missing && !result)) return "no result";
   if (history) return "history";
   if (stale) return "stale";
   if (!result) return "connecting";
@@ -44,39 +66,66 @@ export function stateOf({ history, stale, result }) {
  * @returns {Notice[]} The gravest first.
  */
 export function noticesOf(scene) {
-  const { result, stale, skipped, problem } = scene;
+  const { result, stale, skipped, problem, missing, pending } = scene;
+  if (problem) return [{ label: "No result", text: problem }];
+  if (pending !== undefined) return [{ label: "History", text: `Reading ${fullTime(pending)}…` }];
   if (stale) {
-    const cause = STALE_CAUSES.get(stale.reason) ?? stale.reason;
     const last = result && `The groups below are from ${fullTime(result.version)}.`;
-    return [{ label: "Stale", text: last ? `${cause}. ${last}` : cause }];
+    return [
+      {
+        label: "Stale",
+        text: last ? `${staleText(stale.reason)}. ${last}` : staleText(stale.reason),
+      },
+    ];
   }
-  if (!result) return problem ? [{ label: "History", text: problem }] : [];
-  const missing = result.missing_lines;
+  if (!result) {
+    if (!missing) return [];
+    const text = `${fullTime(missing.version)}: ${causeText(missing.cause)}.`;
+    return [{ label: "No result", text: `${text} ← and → go to the nearest result.` }];
+  }
+  const lateQuotes = Object.entries(result.late_quotes).map(
+    ([line, n]) => `${whole(n)} on ${line}`,
+  );
   const unsearched = scene.unsearched || result.searchers === 0;
   return Object.entries({
-    History: scene.history && historyText(result, scene.asked ?? result.version),
+    History: scene.history && historyText(result, scene),
     Late: !scene.history && result.late && lateText(result, scene.joined),
-    "Missing feed": missing.length > 0 && `Sealed without ${missing.join(", ")}.`,
+    "No quotes": result.no_quotes && "No line had a usable quote at this time.",
+    "Missing feed": sentence("Sealed without", result.missing_lines),
+    "Late quotes": sentence("This window is affected by", lateQuotes),
+    "Silent feed": sentence("No usable quotes from", result.silent_lines),
     "No searchers": unsearched && "New groups may have been missed.",
     "Warming up": result.warming_up && "Much of the window has no price moves.",
+    Settings: scene.resettled && "This view's settings have just changed.",
     Skipped: skipped && skippedText(skipped, result),
     Note: result.notice,
   }).flatMap(([label, text]) => (text ? [{ label, text }] : []));
 }
 
 /** @param {number} version */
-function fullTime(version) {
+export function fullTime(version) {
   return `${day(version)} ${clock(version)} ${zone(version)}`;
 }
 
+/** @param {string} reason */
+const staleText = (reason) => STALE_CAUSES.get(reason) ?? reason;
+
+/**
+ * @param {string} start
+ * @param {string[]} items
+ */
+const sentence = (start, items) => items.length > 0 && `${start} ${items.join(", ")}.`;
+
 /**
  * @param {Result} result
- * @param {number} asked
+ * @param {Scene} scene
  */
-function historyText({ version, step }, asked) {
-  const text = `Not live. This is ${fullTime(version)}`;
-  if (asked >= version && asked < version + step) return `${text}.`;
-  return `${text}; there is no result for ${moment(asked, version)}.`;
+function historyText({ version }, { missing, offLive }) {
+  const time = fullTime(version);
+  if (offLive) return `Not live. This is the newest version, ${time}. ${staleText(offLive)}.`;
+  if (!missing) return `Not live. This is ${time}.`;
+  const asked = `${moment(missing.version, version)}: ${causeText(missing.cause)}`;
+  return `Not live. This is ${time}; there is no result for ${asked}.`;
 }
 
 /**
@@ -84,7 +133,7 @@ function historyText({ version, step }, asked) {
  * @param {boolean} [joined]
  */
 function lateText({ age_ms, step, version }, joined) {
-  const text = `Arrived ${(age_ms / 1000).toFixed(1)} s after its window closed`;
+  const text = `Arrived ${lag(age_ms)} after its window closed`;
   if (!joined || age_ms > step * 1000) return `${text}.`;
   return `${text}, as this screen joined between versions. The next is due at ${clock(version + step)}.`;
 }

@@ -1,63 +1,33 @@
-// A positions file, read into signed values. Nothing under positions/ can make a request.
+// Books of positions, and their exposure to a group. Nothing under positions/ can make a request.
 
-import { findLayout } from "./columns.js";
-import { isAmbiguous, markOf, parseNumber } from "./numbers.js";
-import { FileError, decode, rowsOf } from "./table.js";
-
-/** @import { Layout } from "./columns.js" */
-/** @import { Mark } from "./numbers.js" */
-/** @import { Row } from "./table.js" */
+/** @import { Position } from "./reading.js" */
 
 /** @typedef {{long: number, short: number, net: number, gross: number, held: number}} Exposure */
 
-export const MAX_FILE_BYTES = 20_000_000;
+const ALL_BOOKS = "All books";
 
-const TOTAL = /^(?:(?:grand|sub|account|portfolio)[ -]?)?totals?:?$/i;
-const SIDES = { long: /^(?:l|long|b|buy)$/i, short: /^(?:s|short|sell|ss|sell short)$/i };
-
+/** The positions of one book, or of several side by side. */
 export class Book {
-  /** @type {Map<string, number>} By symbol in upper case. Repeated symbols are netted. */
-  values = new Map();
-  /** How many rows repeated a symbol. */
-  repeats = 0;
-  /** @type {number[]} The lines of totals and notes. */
-  ignored = [];
+  /** @type {Map<string, {long: number, short: number}>} By symbol in upper case. */
+  #holdings = new Map();
 
   /**
-   * Throws FileError rather than guess at a number.
-   * @param {Uint8Array} bytes
+   * A symbol's rows are netted within a book, and never across books.
+   * @param {string} name
+   * @param {Position[]} positions All in one currency.
+   * @param {boolean} isWhole It has all the positions in that currency.
    */
-  constructor(bytes) {
-    const text = decode(bytes);
-    const layout = findLayout(text);
-    const { headings, amount, price } = layout;
-    const rows = [];
-    for (const row of rowsOf(text, layout.separator)) {
-      if (row.line <= headings.line) continue;
-      if (isAside(row, layout)) this.ignored.push(row.line);
-      else rows.push(row);
+  constructor(name, positions, isWhole) {
+    this.name = name;
+    this.isWhole = isWhole;
+    for (const rows of groupBy(positions, ({ book, symbol }) => `${book}\n${symbol}`).values()) {
+      const value = rows.reduce((sum, row) => sum + row.value, 0);
+      const holding = this.#holdings.get(rows[0].symbol) ?? { long: 0, short: 0 };
+      holding[value < 0 ? "short" : "long"] += Math.abs(value);
+      this.#holdings.set(rows[0].symbol, holding);
     }
-    if (rows.length === 0) throw new FileError("no positions follow the headings.", headings.line);
-
-    /** The decimal mark. */
-    this.mark = findMark(rows, layout);
-    /** What the numbers were taken to mean. */
-    this.meaning =
-      price < 0
-        ? `“${headings.cells[amount]}” is read as money, not shares`
-        : `Value is “${headings.cells[amount]}” × “${headings.cells[price]}”`;
-    for (const row of rows) {
-      const value = valueOf(row, layout, this.mark);
-      const symbol = row.cells[layout.symbol].toUpperCase();
-      if (this.values.has(symbol)) this.repeats += 1;
-      this.values.set(symbol, value + (this.values.get(symbol) ?? 0));
-    }
-    this.total = this.exposure([...this.values.keys()]);
-  }
-
-  /** @param {string} symbol */
-  value(symbol) {
-    return this.values.get(symbol.toUpperCase()) ?? 0;
+    this.symbols = [...this.#holdings.keys()];
+    this.total = this.exposure(this.symbols);
   }
 
   /**
@@ -67,77 +37,52 @@ export class Book {
   exposure(members) {
     let [long, short, held] = [0, 0, 0];
     for (const member of members) {
-      const value = this.value(member);
-      long += Math.max(value, 0);
-      short += Math.max(-value, 0);
-      if (value !== 0) held += 1;
+      const holding = this.#holdings.get(member.toUpperCase());
+      if (!holding || holding.long + holding.short === 0) continue;
+      long += holding.long;
+      short += holding.short;
+      held += 1;
     }
     return { long, short, net: long - short, gross: long + short, held };
   }
+
+  /**
+   * @param {{has: (symbol: string) => boolean}} instruments In upper case.
+   * @returns {Exposure & {symbols: string[]}} What is held in anything else, largest first.
+   */
+  unmatched(instruments) {
+    const gross = (/** @type {string} */ symbol) => this.exposure([symbol]).gross;
+    const symbols = this.symbols
+      .filter((symbol) => !instruments.has(symbol) && gross(symbol) > 0)
+      .sort((a, b) => gross(b) - gross(a));
+    return { ...this.exposure(symbols), symbols };
+  }
 }
 
 /**
- * Whether the row is a total, a sentence, or the headings again.
- * @param {Row} row
- * @param {Layout} layout
+ * @param {Position[]} positions
+ * @returns {Book[]} For each currency, its books side by side if it has several, and then each.
  */
-function isAside({ cells }, { symbol, amount, headings }) {
-  if (!cells[symbol]) return !cells[amount] || cells.some((cell) => TOTAL.test(cell));
-  const isSentence = cells.length === 1 && /\S\s+\S+\s+\S/.test(cells[0]);
-  return isSentence || TOTAL.test(cells[symbol]) || cells[symbol] === headings.cells[symbol];
+export function booksOf(positions) {
+  return [...groupBy(positions, ({ currency }) => currency)].flatMap(([currency, held]) => {
+    const books = [...groupBy(held, ({ book }) => book)];
+    if (books.length > 1) books.unshift([ALL_BOOKS, held]);
+    return books.map(([book, rows], index) => {
+      return new Book([book, currency].filter(Boolean).join(" · "), rows, index === 0);
+    });
+  });
 }
 
 /**
- * The first number that allows only one decimal mark decides for the whole file.
- * @param {Row[]} rows
- * @param {Layout} layout
- * @returns {Mark}
+ * @param {Position[]} positions
+ * @param {(position: Position) => string} keyOf
  */
-function findMark(rows, { amount, price, separator }) {
-  for (const { cells } of rows) {
-    const mark = markOf(cells[amount] ?? "") ?? markOf(cells[price] ?? "");
-    if (mark) return mark;
+function groupBy(positions, keyOf) {
+  /** @type {Map<string, Position[]>} */
+  const groups = new Map();
+  for (const position of positions) {
+    const key = keyOf(position);
+    if (!groups.get(key)?.push(position)) groups.set(key, [position]);
   }
-  if (separator === ",") return ".";
-  const unclear = rows.find(({ cells }) => isAmbiguous(cells[price] ?? ""));
-  if (unclear) {
-    const cause = `the price ${unclear.cells[price]} could hold thousands or decimals.`;
-    throw new FileError(`${cause} Write it with two or four decimals.`, unclear.line);
-  }
-  // Amounts with exactly three digits after every mark are in thousands.
-  return rows.some(({ cells }) => cells[amount]?.includes(".")) ? "," : ".";
-}
-
-/**
- * @param {Row} row
- * @param {Layout} layout
- * @param {Mark} mark
- */
-function valueOf({ cells, line }, { headings, symbol, amount, price, side }, mark) {
-  if (cells.length > headings.cells.length) {
-    const cause = `${cells.length} cells, but ${headings.cells.length} columns.`;
-    throw new FileError(`${cause} Put quotes around a cell that holds the separator.`, line);
-  }
-  if (!cells[symbol]) throw new FileError("there is an amount but no symbol.", line);
-  const number = (/** @type {number} */ column) => {
-    const text = cells[column];
-    if (!text) throw new FileError(`“${headings.cells[column]}” is empty.`, line);
-    const value = parseNumber(text, mark);
-    if (value !== null) return value;
-    const why = markOf(text)
-      ? `does not use “${mark}” for decimals, as others do`
-      : "is not a number";
-    throw new FileError(`“${text}” ${why}.`, line);
-  };
-  const unit = price < 0 ? 1 : number(price);
-  if (unit < 0) throw new FileError("the price is negative; put the sign on the shares.", line);
-  const value = number(amount) * unit;
-  const direction = cells[side];
-  if (!direction) return value;
-  if (SIDES.short.test(direction)) return -Math.abs(value);
-  if (SIDES.long.test(direction) && value >= 0) return value;
-  throw new FileError(
-    `the side “${direction}” does not fit ${cells[amount]}; use Long or Short.`,
-    line,
-  );
+  return groups;
 }

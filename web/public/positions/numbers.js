@@ -1,8 +1,14 @@
 // Numbers as spreadsheets and brokers write them.
 
+import { CURRENCY_CODES } from "./headings.js";
+
 /** @typedef {"." | ","} Mark The decimal mark. */
 
-const CURRENCY = /\p{Sc}|\b(?:USD|EUR|GBP|JPY|CHF|CAD|AUD|HKD|CNY|INR|SEK|NOK|DKK)\b/gu;
+/** What a byte that is not UTF-8 is decoded to. Between digits it can only separate thousands. */
+export const UNREADABLE = "\ufffd";
+
+const CODE = `\\b(?:${CURRENCY_CODES.replaceAll(" ", "|")})\\b`;
+const CURRENCY = new RegExp(`\\p{Sc}|${CODE}|(?<!\\d)${UNREADABLE}|${UNREADABLE}(?!\\d)`, "gu");
 const GROUPED = /^[1-9]\d{0,2}[.,]\d{3}$/;
 
 /**
@@ -12,11 +18,29 @@ const GROUPED = /^[1-9]\d{0,2}[.,]\d{3}$/;
 function strip(text) {
   const bare = text
     .replace(CURRENCY, "")
-    .replace(/[\s'’]/g, "")
+    .replace(/[\s'’\ufffd]/g, "")
     .replace(/[−–]/g, "-");
   const short = /^\((.*)\)$|^-(.*)$|^(.*)-$/.exec(bare);
   return { negative: !!short, digits: short ? short.slice(1).join("") : bare.replace(/^\+/, "") };
 }
+
+/**
+ * The currency sign or code in an amount, or "".
+ * @param {string} text
+ */
+export const currencyOf = (text) => text.match(CURRENCY)?.join("") ?? "";
+
+/**
+ * @param {string} text
+ * @returns {number | null} Its sign under either decimal mark, or null if it is not a number.
+ */
+export function signOf(text) {
+  const value = parseNumber(text, ".") ?? parseNumber(text, ",");
+  return value === null ? null : Math.sign(value);
+}
+
+/** @param {string} text */
+export const isNumber = (text) => signOf(text) !== null;
 
 /**
  * Whether the two decimal marks give different numbers, as in 1,250.

@@ -1,4 +1,6 @@
-// From a file's bytes to rows of cells.
+// From a file's text to rows of cells.
+
+import dsvFormat from "../vendor/dsv.js";
 
 /** @typedef {{line: number, cells: string[]}} Row */
 
@@ -13,45 +15,38 @@ export class FileError extends Error {
   }
 }
 
-export const SEPARATORS = ["\t", ";", "|", ","];
-
 /**
- * UTF-8, UTF-16 with a byte order mark, or else the Windows code page that spreadsheets save.
- * @param {Uint8Array} bytes
+ * Cells are trimmed, and empty rows and empty last cells left out.
+ * @param {string} text With "\n" at the end of each line.
+ * @param {string} separator
+ * @returns {Row[]}
  */
-export function decode(bytes) {
-  const startsWith = (/** @type {number[]} */ ...mark) => mark.every((b, i) => bytes[i] === b);
-  if (startsWith(0x50, 0x4b, 3, 4) || startsWith(0xd0, 0xcf, 0x11, 0xe0)) {
-    throw new FileError("This is a workbook. Save the sheet as CSV and load that.");
+export function rowsOf(text, separator) {
+  // The library takes a quote only as a cell's first and last character. People type spaces around
+  // them and quote a name's first word, and spreadsheets write ="007" to keep text as text.
+  const tidy = text
+    .replace(new RegExp(`(^|[${separator}]) *=?"`, "gm"), '$1"')
+    .replace(new RegExp(`" +(?=[${separator}]|$)`, "gm"), '"')
+    .replace(new RegExp(`(^|[${separator}])"([^"${separator}\n]+)"(?= )`, "gm"), "$1$2");
+  const rows = [];
+  let line = 1;
+  for (const parsed of dsvFormat(separator).parseRows(tidy)) {
+    const cells = parsed.map((cell) => cell.trim());
+    while (cells.at(-1) === "") cells.pop();
+    if (cells.length > 0) rows.push({ line, cells });
+    line += parsed.join("").split("\n").length;
   }
-  if (startsWith(0xff, 0xfe)) return new TextDecoder("utf-16le").decode(bytes);
-  if (startsWith(0xfe, 0xff)) return new TextDecoder("utf-16be").decode(bytes);
-  try {
-    return new TextDecoder("utf-8", { fatal: true }).decode(bytes);
-  } catch {
-    return new TextDecoder("windows-1252").decode(bytes);
-  }
+  return rows;
 }
 
 /**
- * Cells are trimmed, and empty rows and empty last cells left out. A quote that does not enclose
- * a whole cell is an ordinary character.
+ * A quote that is never closed would hide the lines after it inside one cell.
  * @param {string} text
- * @param {string} separator
- * @returns {Generator<Row>}
+ * @param {Row[]} rows
  */
-export function* rowsOf(text, separator) {
-  const quoted = `"((?:[^"]|"")*)"`;
-  const cell = new RegExp(`(?: *=?${quoted} *|([^${separator}\n]*))([${separator}\n]|$)`, "g");
-  /** @type {Row} */
-  let row = { line: 1, cells: [] };
-  let line = 1;
-  for (const [all, inQuotes, bare, end] of text.replace(/\r\n?/g, "\n").matchAll(cell)) {
-    row.cells.push((bare ?? inQuotes.replaceAll('""', '"')).trim());
-    line += all.split("\n").length - 1;
-    if (end === separator) continue;
-    while (row.cells.at(-1) === "") row.cells.pop();
-    if (row.cells.length > 0) yield row;
-    row = { line, cells: [] };
+export function checkQuotes(text, rows) {
+  const long = rows.find(({ cells }) => cells.some((cell) => cell.includes("\n")));
+  if (long && text.split('"').length % 2 === 0) {
+    throw new FileError("a quotation mark is not closed.", long.line);
   }
 }

@@ -4,8 +4,10 @@
 /**
  * @typedef {object} Context What the panels know of symbols. It is replaced, and never changed.
  * @property {Directory} directory
- * @property {Book | null} book
- * @property {string} symbol The one that was searched for, or "".
+ * @property {Map<string, string> | null} carried The feed's symbols by their upper case, if known.
+ * @property {Book | null} book The one on show.
+ * @property {string} symbol The one that was searched for last, or "".
+ * @property {string[]} watched
  */
 
 export {};

@@ -1,9 +1,11 @@
-import { MAX_EVENTS } from "../data/event-log.js";
 import { clock, counted, day, moment, whole } from "../model/format.js";
+import { eventRemarks } from "../model/gaps.js";
 import { byId, onItem, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
+import { showRestsOn } from "./rests-on.js";
 
 /** @import { EventLog } from "../data/event-log.js" */
 /** @import { GroupEvent } from "../data/types.js" */
+/** @import { Scene } from "../model/status.js" */
 
 const KINDS = { formed: "formed", grew: "grew", broke_up: "broke up" };
 
@@ -17,6 +19,7 @@ export class EventList {
   /** @type {EventLog | undefined} */
   #log;
   #drawn = "";
+  #ahead = 0;
 
   /** @param {(event: GroupEvent) => void} visit */
   constructor(visit) {
@@ -29,17 +32,20 @@ export class EventList {
 
   /**
    * @param {EventLog} log
-   * @param {number} version The one on show.
+   * @param {Scene} scene
+   * @param {number} step
    */
-  show(log, version) {
-    const { events, from, to, problem } = log;
-    const range = to ? `since ${moment(from, to)}` : "";
+  show(log, { result, history }, step) {
+    const { from, to, problem, isCurrent } = log;
+    const events = isCurrent ? log.events : [];
+    const range = isCurrent ? `${moment(from, to)} to ${moment(to, from)}` : "";
     setText(part(this.#root, "note"), problem ? `Not updating: ${problem}.` : range);
-    part(this.#root, "empty").hidden = !to || events.length > 0;
-    byId("earlier-events").hidden = !to || events.length >= MAX_EVENTS;
+    const remarks = isCurrent ? eventRemarks(log, step) : [];
+    reconcile(part(this.#root, "remarks"), remarks, (_, index) => index, setText);
+    byId("earlier-events").hidden = !isCurrent || !log.hasEarlier;
 
-    const ahead = events.filter((event) => event.version > version).length;
-    const state = [events.length, ahead, from, day(to)].join();
+    const ahead = events.filter((event) => event.version > (result?.version ?? to)).length;
+    const state = [events.length, events[0]?.version, ahead, from, day(to), clock(from)].join();
     if (log === this.#log && state === this.#drawn) return;
     [this.#log, this.#drawn] = [log, state];
     reconcile(this.#list, events, keyOf, (item, event, index) => {
@@ -49,6 +55,7 @@ export class EventList {
         "data-ahead": index < ahead,
         "data-day": newDay ? day(event.version) : "",
       });
+      showRestsOn(item, event.rests_on);
       setTexts(item, {
         time: clock(event.version),
         id: `#${event.id}`,
@@ -57,6 +64,13 @@ export class EventList {
         sample: `${event.sample.join(" ")} …`,
       });
     });
+    if (history && ahead !== this.#ahead && !this.#list.matches(":hover")) {
+      const above = /** @type {HTMLElement | undefined} */ (
+        this.#list.children[Math.max(ahead - 1, 0)]
+      );
+      this.#list.scrollTop = above?.offsetTop ?? 0;
+    }
+    this.#ahead = ahead;
   }
 }
 

@@ -1,12 +1,12 @@
-import { Study } from "../data/study.js";
 import { clock, counted, duration, moment, signed, whole } from "../model/format.js";
+import { causeText } from "../model/gaps.js";
 import { byId, part, setAttributes, setText, setTexts } from "./dom.js";
 import { HeatMap } from "./heat-map.js";
 import { MemberList } from "./member-list.js";
 import { PathsChart } from "./paths-chart.js";
+import { showRestsOn } from "./rests-on.js";
 
-/** @import { Api } from "../data/api.js" */
-/** @import { Findings } from "../data/study.js" */
+/** @import { Findings, Study } from "../data/study.js" */
 /** @import { Scene } from "../model/status.js" */
 /** @import { Context } from "./context.js" */
 
@@ -18,46 +18,51 @@ export class GroupPanel {
   #paths = new PathsChart((symbol) => this.#point(symbol));
   #members = new MemberList((symbol) => this.#point(symbol));
   #heat = new HeatMap();
-  #study;
   /** @type {{findings?: Findings, context?: Context}} */
   #drawn = {};
   #pointed = "";
 
-  /**
-   * @param {Api} api
-   * @param {number} step
-   * @param {() => void} changed
-   */
-  constructor(api, step, changed) {
-    this.#study = new Study(api, changed);
+  /** @param {() => void} changed */
+  constructor(changed) {
     this.#limit.onchange = this.#steps.onchange = changed;
-    for (const option of this.#steps.options) {
-      option.text = `last ${duration(Number(option.value) * step)}`;
-    }
   }
 
   /**
+   * @param {Study} study
    * @param {Scene} scene
    * @param {number | undefined} id
    * @param {Context} context
    */
-  show({ result, history = false }, id, context) {
+  show(study, { result, history = false, pending }, id, context) {
     const options = { limit: Number(this.#limit.value), steps: Number(this.#steps.value) };
-    if (!document.hidden) this.#study.follow(result, id, history, options);
+    // What lingers while another version is read is not worth studying.
+    const lingers = result && pending !== undefined;
+    if (!document.hidden && !(lingers && id === study.findings?.group.id)) {
+      study.follow(lingers ? undefined : result, id, history, options);
+    }
     this.#root.hidden = id === undefined;
     if (id === undefined) return;
 
-    const { findings, problem } = this.#study;
+    const { problem } = study;
+    const findings = study.findings?.group.id === id ? study.findings : null;
     const listed = result?.groups.some((group) => group.id === id);
-    let warning = problem && `Not updating: ${problem}.`;
-    if (result && !listed) warning = findings ? "No longer listed." : "Not listed in this version.";
+    let warning = problem && `${findings ? "Not updating" : "Not read"}: ${problem}.`;
+    if (result && !lingers && !listed) {
+      warning = findings ? "No longer listed." : "Not listed in this version.";
+    }
+    const awaited = pending !== undefined || result ? "Reading…" : "No result to show.";
     setTexts(this.#root, {
-      title: `Group #${findings?.group.id ?? id}`,
-      summary: findings ? summary(findings) : "",
+      title: `Group #${id}`,
+      summary: findings ? summary(findings) : warning ? "" : awaited,
       "as-of": findings ? `as of ${clock(findings.result.version)}` : "",
       warning,
     });
-    setAttributes(this.#root, { "data-empty": !findings, "data-old": warning !== "" });
+    showRestsOn(this.#root, findings?.group.rests_on);
+    setAttributes(this.#root, {
+      "data-empty": !findings,
+      "data-old": warning !== "" || (history && findings?.result !== result),
+      "data-charted": findings?.detail !== null,
+    });
     if (findings && (findings !== this.#drawn.findings || context !== this.#drawn.context)) {
       this.#drawn = { findings, context };
       this.#draw(findings, context);
@@ -70,10 +75,16 @@ export class GroupPanel {
    */
   #draw(findings, context) {
     const { result, group, detail } = findings;
-    const [charted, size] = [detail.shown.length, group.members.length];
-    setText(byId("charted"), charted < size ? `a sample of ${charted} of ${whole(size)}` : "");
-    this.#paths.show(detail, context.directory);
-    this.#heat.show(detail, result.threshold, context.directory);
+    for (const option of this.#steps.options) {
+      setText(option, `last ${duration(Number(option.value) * result.step)}`);
+    }
+    if (detail) {
+      const [charted, size] = [detail.shown.length, group.members.length];
+      const sample = `${charted} of ${whole(size)}, and the mean of all`;
+      setText(byId("charted"), charted < size ? sample : "");
+      this.#paths.show(detail, context.directory);
+      this.#heat.show(detail, result.threshold, context.directory);
+    }
     this.#members.show(findings, context);
     showTurnover(findings);
     this.#point(this.#pointed);
@@ -94,15 +105,17 @@ function summary({ group }) {
     counted(group.members.length, "member"),
     `corr. ${group.mean_correlation.toFixed(2)}`,
     `${signed(group.return_bp)} bp`,
-  ].join("  ·  ");
+  ].join(" · ");
 }
 
 /** @param {Findings} findings */
-function showTurnover({ turnover, compared, result, group }) {
+function showTurnover({ turnover, compared, uncompared, result, group }) {
   const root = byId("turnover");
   const then = moment(compared, result.version);
   const against = `Against ${then}${compared === group.since ? ", when it appeared" : ""}`;
-  setText(part(root, "compared"), turnover ? against : `It was not listed at ${then}.`);
+  let text = turnover ? against : `It was not listed at ${then}.`;
+  if (uncompared !== undefined) text = `No result for ${then}: ${causeText(uncompared)}.`;
+  setText(part(root, "compared"), text);
   for (const kind of /** @type {const} */ (["joined", "left"])) {
     const symbols = turnover?.[kind] ?? [];
     setTexts(part(root, kind), {

@@ -1,8 +1,10 @@
 import { duration, money, percent, signed, whole } from "../model/format.js";
+import { holds } from "../model/members.js";
 import { area } from "../model/plot.js";
 import { SIZE_STEPS } from "../model/sizes.js";
 import { keepPlaces, steadyOrder } from "../model/steady.js";
 import { byId, onItem, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
+import { showRestsOn } from "./rests-on.js";
 
 /** @import { Group } from "../data/types.js" */
 /** @import { Scene } from "../model/status.js" */
@@ -76,7 +78,7 @@ export class GroupTable {
    * @param {Scene} scene
    * @param {Context} context
    */
-  #showMembers(row, { members }, { history }, { directory, symbol }) {
+  #showMembers(row, { members }, { history }, { directory, watched }) {
     const before = history ? undefined : this.#orders.get(row);
     const counts = directory.sectors(members);
     const sectors = steadyOrder(before?.sectors ?? [], counts);
@@ -84,12 +86,12 @@ export class GroupTable {
     this.#orders.set(row, { sectors, symbols });
 
     const share = (/** @type {string} */ sector) => (counts.get(sector) ?? 0) / members.length;
-    const found = members.includes(symbol) ? symbol : "";
+    const found = members.filter((member) => holds(watched, member));
     setTexts(row, {
       "sector-name": sectors[0] ?? "",
       "sector-share": sectors.length > 0 ? percent(share(sectors[0])) : "",
-      found,
-      sample: symbols.filter((other) => other !== found).join(" "),
+      found: found.join(" "),
+      sample: symbols.filter((other) => !found.includes(other)).join(" "),
     });
     setAttributes(part(row, "sector"), {
       title: sectors.map((sector) => `${sector} ${percent(share(sector))}`).join("\n"),
@@ -120,6 +122,7 @@ function showFigures(row, group, { result, sizes }, { book }) {
     gross: exposure?.held ? money(exposure.gross) : "–",
     quiet: group.quiet.length > 0 ? `${group.quiet.length} quiet` : "",
   });
+  showRestsOn(row, group.rests_on);
   setAttributes(part(row, "move"), { "data-sign": Math.sign(group.return_bp) });
   const series = sizes.of(group.id);
   setAttributes(part(row, "spark-area"), { d: area(series) });

@@ -22,18 +22,13 @@ export class HeatMap {
   #symbols = [];
   /** @type {number[][]} In the order of #symbols. */
   #matrix = [];
+  /** @type {number[] | null} How far across and down the pointer is, from 0 to 1. */
+  #pointer = null;
 
   constructor() {
-    const readout = part(this.#root, "readout");
-    this.#canvas.onpointerleave = () => setText(readout, "");
-    this.#canvas.onpointermove = ({ offsetX, offsetY }) => {
-      const [column, row] = [offsetX, offsetY].map((offset) =>
-        Math.floor((offset / this.#canvas.clientWidth) * this.#symbols.length),
-      );
-      const value = this.#matrix[row]?.[column];
-      const pair = `${this.#symbols[row]} · ${this.#symbols[column]}`;
-      setText(readout, value === undefined ? "" : `${pair} ${value.toFixed(2)}`);
-    };
+    this.#canvas.onpointerleave = () => this.#point(null);
+    this.#canvas.onpointermove = ({ offsetX, offsetY }) =>
+      this.#point([offsetX, offsetY].map((offset) => offset / this.#canvas.clientWidth));
     const stops = RAMP.map((colour) => `rgb(${colour})`);
     part(this.#root, "ramp").style.background = `linear-gradient(to right, ${stops})`;
   }
@@ -57,8 +52,21 @@ export class HeatMap {
     setAttributes(labels, { "data-crowded": shown.length > MAX_LABELLED });
     reconcile(labels, this.#symbols, String, (label, symbol) => {
       setText(label, symbol);
-      setAttributes(label, { "data-colour": directory.colour(directory.get(symbol).sector) });
+      const colour = directory.colour(directory.get(symbol).sector);
+      setAttributes(label, { title: symbol, "data-colour": colour });
     });
+    const longest = shown.length > MAX_LABELLED ? 0 : Math.max(...shown.map((s) => s.length));
+    this.#root.style.setProperty("--letters", String(longest));
+    this.#point(this.#pointer);
+  }
+
+  /** @param {number[] | null} pointer */
+  #point(pointer) {
+    this.#pointer = pointer;
+    const [column, row] = (pointer ?? []).map((part) => Math.floor(part * this.#symbols.length));
+    const value = this.#matrix[row]?.[column];
+    const pair = `${this.#symbols[row]} · ${this.#symbols[column]}`;
+    setText(part(this.#root, "readout"), value === undefined ? "" : `${pair} ${value.toFixed(2)}`);
   }
 
   /**

@@ -33,7 +33,7 @@ export class MemberList {
    * @param {Context} context
    */
   show({ result, group, turnover }, context) {
-    const stake = (/** @type {string} */ symbol) => Math.abs(context.book?.value(symbol) ?? 0);
+    const stake = (/** @type {string} */ symbol) => context.book?.exposure([symbol]).gross ?? 0;
     const members = [...group.members].sort((a, b) => stake(b) - stake(a));
     const subject = [result.view, group.id, context.symbol].join();
     let top = this.#anchor(members);
@@ -71,9 +71,10 @@ export class MemberList {
     const count = Math.ceil(this.#scroller.clientHeight / rowPixels()) + 2 * SPARE_ROWS;
     reconcile(this.#rows, this.#members.slice(first, first + count), String, (row, symbol, at) => {
       const { name, sector } = directory.get(symbol);
-      const value = book?.value(symbol);
+      const held = book?.exposure([symbol]);
+      const value = held?.gross ? signed(held.net, money) : "";
       const tag = this.#tags.get(symbol) ?? "";
-      setTexts(row, { symbol, name, sector, tag, value: value ? signed(value, money) : "" });
+      setTexts(row, { symbol, name, sector, tag, value });
       setAttributes(row, {
         "data-colour": directory.colour(sector),
         "data-tag": tag,

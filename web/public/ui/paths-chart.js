@@ -1,5 +1,5 @@
 import { clock, signed } from "../model/format.js";
-import { line, meanPath, ticks } from "../model/plot.js";
+import { line, ticks } from "../model/plot.js";
 import { byId, part, reconcile, setAttributes, setText } from "./dom.js";
 
 /** @import { GroupDetail } from "../data/types.js" */
@@ -30,10 +30,10 @@ export class PathsChart {
    * @param {Directory} directory
    */
   show(detail, directory) {
-    const { shown, paths_bp: paths, times } = detail;
+    const { shown, paths_bp: paths, mean_path_bp: mean, times } = detail;
     const axis = ticks(
-      Math.min(...paths.map((path) => Math.min(...path))),
-      Math.max(...paths.map((path) => Math.max(...path))),
+      Math.min(...mean, ...paths.map((path) => Math.min(...path))),
+      Math.max(...mean, ...paths.map((path) => Math.max(...path))),
     );
     this.#detail = detail;
     [this.#low, this.#high] = [axis[0], axis[axis.length - 1]];
@@ -41,7 +41,7 @@ export class PathsChart {
       const colour = directory.colour(directory.get(symbol).sector);
       setAttributes(path, { d: this.#line(paths[index]), "data-colour": colour });
     });
-    setAttributes(part(this.#root, "mean"), { d: this.#line(meanPath(paths)) });
+    setAttributes(part(this.#root, "mean"), { d: this.#line(mean) });
     reconcile(part(this.#root, "levels"), axis.reverse(), String, (level, value) => {
       setAttributes(level, { "data-label": signed(value, String) });
     });

@@ -1,26 +1,43 @@
 import { counted, money, percent, signed, whole } from "../model/format.js";
-import { Book, MAX_FILE_BYTES } from "../positions/book.js";
+import { fullTime } from "../model/status.js";
+import { booksOf } from "../positions/book.js";
 import { FileError } from "../positions/table.js";
 import { byId, onItem, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
+import { PositionsDialog } from "./positions-dialog.js";
+import { unmatchedText } from "./unmatched.js";
 
 /** @import { Group } from "../data/types.js" */
+/** @import { Book } from "../positions/book.js" */
+/** @import { Context } from "./context.js" */
+/** @import { Holdings } from "./positions-dialog.js" */
 
-const IGNORED_LINES_NAMED = 5;
-
-/** Loads a positions file, from the picker or dropped anywhere, and shows the exposure. */
+/** Loads a positions file, from the picker or dropped anywhere, and shows each book's exposure. */
 export class PositionsPanel {
+  /** @type {Holdings | null} */
+  holdings = null;
+  /** @type {Book[]} */
+  books = [];
   #root = byId("positions");
   #picker = /** @type {HTMLInputElement} */ (byId("positions-file"));
-  #loaded;
+  #dialog = new PositionsDialog((holdings) => this.#replace(holdings));
+  #chosen;
+  /** @type {Context | undefined} */
+  #drawn;
 
   /**
-   * @param {(book: Book | null) => void} loaded
+   * @param {Holdings | null} remembered
+   * @param {(book: Book | null) => void} chosen Told of each book that is to be shown.
    * @param {(id: number) => void} open
    */
-  constructor(loaded, open) {
-    this.#loaded = loaded;
+  constructor(remembered, chosen, open) {
+    this.#chosen = chosen;
+    this.#hold(remembered);
     byId("load-positions").onclick = () => this.#picker.click();
-    byId("clear-positions").onclick = () => this.#replace(null, "", "");
+    byId("change-columns").onclick = () => this.#dialog.open();
+    byId("clear-positions").onclick = () => {
+      this.#dialog.forget();
+      this.#replace(null);
+    };
     this.#picker.onchange = async () => {
       await this.#read(this.#picker.files?.[0]);
       this.#picker.value = ""; // Or choosing the same file after an edit would do nothing.
@@ -31,21 +48,49 @@ export class PositionsPanel {
       this.#read(event.dataTransfer?.files[0]);
     };
     onItem(part(this.#root, "bars"), "click", (key) => open(Number(key)));
+    onItem(part(this.#root, "books"), "click", (key) => chosen(this.books[Number(key)]));
   }
 
   /**
-   * @param {Group[]} groups In the table's order.
-   * @param {Book | null} book
+   * @param {Group[] | undefined} groups In the table's order. Undefined if there is no result.
+   * @param {Context} context
    */
-  show(groups, book) {
-    const bars = book ? groups.map(({ id, members }) => ({ id, ...book.exposure(members) })) : [];
-    const gross = book?.total.gross || 1;
+  show(groups, context) {
+    const { book, carried } = context;
+    this.#dialog.show(carried);
+    if (context !== this.#drawn) {
+      this.#drawn = context;
+      setTexts(this.#root, {
+        unmatched: unmatchedText(book ? [book] : [], carried),
+        reading: this.holdings ? readingText(this.holdings) : "",
+      });
+    }
+    const members = groups?.flatMap((group) => group.members);
+    reconcile(
+      part(this.#root, "books"),
+      this.books,
+      (_, index) => index,
+      (row, one) => {
+        const { net, gross } = one.total;
+        setTexts(row, {
+          "book-name": one.name || "The book",
+          "book-net": signed(net, money),
+          "book-gross": money(gross),
+          "book-grouped": members ? percent(one.exposure(members).gross / (gross || 1)) : "–",
+        });
+        setAttributes(part(row, "book"), { "aria-pressed": one === book && this.books.length > 1 });
+      },
+    );
+    if (book) this.#showBars(groups ?? [], book);
+  }
+
+  /**
+   * @param {Group[]} groups
+   * @param {Book} book
+   */
+  #showBars(groups, book) {
+    const bars = groups.map(({ id, members }) => ({ id, ...book.exposure(members) }));
     const widest = Math.max(1, ...bars.flatMap(({ long, short }) => [long, short]));
-    setTexts(this.#root, {
-      "book-net": book ? signed(book.total.net, money) : "",
-      "book-gross": book ? money(book.total.gross) : "",
-      "book-grouped": book ? percent(bars.reduce((sum, bar) => sum + bar.gross, 0) / gross) : "",
-    });
     reconcile(
       part(this.#root, "bars"),
       bars,
@@ -54,7 +99,7 @@ export class PositionsPanel {
         setTexts(row, {
           id: `#${bar.id}`,
           held: whole(bar.held),
-          share: percent(bar.gross / gross),
+          share: percent(bar.gross / (book.total.gross || 1)),
         });
         setAttributes(row, { title: `Long ${whole(bar.long)}, short ${whole(bar.short)}` });
         part(row, "long").style.width = `${(50 * bar.long) / widest}%`;
@@ -67,38 +112,33 @@ export class PositionsPanel {
   async #read(file) {
     if (!file) return;
     try {
-      if (file.size > MAX_FILE_BYTES) throw new FileError(`It is over ${MAX_FILE_BYTES / 1e6} MB.`);
-      const book = new Book(new Uint8Array(await file.arrayBuffer()));
-      this.#replace(book, file.name, "");
+      await this.#dialog.load(file);
+      setText(part(this.#root, "error"), "");
     } catch (error) {
       // The last file's figures go too, or they would be taken for this one's.
+      this.#replace(null);
       const cause = error instanceof FileError ? error.message : "It cannot be read.";
-      this.#replace(null, "", `${file.name} was not loaded. ${cause}`);
+      setText(part(this.#root, "error"), `${file.name} was not loaded. ${cause}`);
     }
   }
 
-  /**
-   * @param {Book | null} book
-   * @param {string} name
-   * @param {string} error
-   */
-  #replace(book, name, error) {
-    setAttributes(document.body, { "data-positions": book !== null });
-    setTexts(this.#root, { note: name, error });
-    setText(part(this.#root, "reading"), book ? reading(book) : "");
-    this.#loaded(book);
+  /** @param {Holdings | null} holdings */
+  #replace(holdings) {
+    this.#hold(holdings);
+    this.#chosen(this.books[0] ?? null);
+  }
+
+  /** @param {Holdings | null} holdings */
+  #hold(holdings) {
+    this.holdings = holdings;
+    this.books = booksOf(holdings?.positions ?? []);
+    setAttributes(document.body, { "data-positions": holdings !== null });
+    byId("change-columns").hidden = !this.#dialog.hasFile;
+    setTexts(this.#root, { note: holdings?.name ?? "", error: "" });
   }
 }
 
-/** @param {Book} book */
-function reading({ values, meaning, mark, repeats, ignored }) {
-  const lines = ignored.slice(0, IGNORED_LINES_NAMED).join(", ");
-  return [
-    `${counted(values.size, "symbol")}.`,
-    `${meaning}${mark === "," ? ", with decimal commas" : ""}.`,
-    repeats > 0 && `${counted(repeats, "repeated row")} netted.`,
-    ignored.length > 0 && `${counted(ignored.length, "total or note")} left out (line ${lines}).`,
-  ]
-    .filter(Boolean)
-    .join(" ");
+/** @param {Holdings} holdings */
+function readingText({ positions, loaded, meaning }) {
+  return `${counted(positions.length, "row")}, loaded ${fullTime(loaded)}. ${meaning}`;
 }

@@ -1,7 +1,8 @@
+import { whereIs } from "../model/members.js";
 import { byId, onItem, reconcile, setAttributes, setTexts } from "./dom.js";
 
-/** @import { Group } from "../data/types.js" */
-/** @import { Directory, Match } from "../model/members.js" */
+/** @import { Scene } from "../model/status.js" */
+/** @import { Context } from "./context.js" */
 
 const MAX_MATCHES = 8;
 
@@ -9,22 +10,21 @@ const MAX_MATCHES = 8;
 export class SearchBox {
   #input = /** @type {HTMLInputElement} */ (byId("search"));
   #list = byId("matches");
-  #directory;
   #choose;
-  /** @type {Group[]} */
-  #groups = [];
-  /** @type {Match[]} Fixed while the text is, so that none moves from under the user. */
+  /** @type {{scene: Scene, context: Context} | undefined} */
+  #shown;
+  /** @type {string[]} While the text stays, they only grow, so that none moves from under the user. */
   #matches = [];
   #active = 0;
 
-  /**
-   * @param {Directory} directory
-   * @param {(symbol: string, id?: number) => void} choose Given "" when the box is emptied.
-   */
-  constructor(directory, choose) {
-    this.#directory = directory;
+  /** @param {(symbol: string) => void} choose Given "" when the box is emptied. */
+  constructor(choose) {
     this.#choose = choose;
-    this.#input.oninput = this.#input.onfocus = () => this.#search();
+    this.#input.oninput = this.#input.onfocus = () => {
+      [this.#matches, this.#active] = [[], 0];
+      if (!this.#input.value) this.#choose("");
+      this.#draw();
+    };
     this.#input.onblur = () => this.#draw();
     this.#input.onkeydown = (event) => this.#press(event);
     this.#list.onpointerdown = (event) => event.preventDefault(); // The box keeps the focus.
@@ -36,26 +36,30 @@ export class SearchBox {
     this.#input.select();
   }
 
-  /** @param {Group[]} groups */
-  show(groups) {
-    this.#groups = groups;
+  /**
+   * @param {Scene} scene
+   * @param {Context} context
+   */
+  show(scene, context) {
+    this.#shown = { scene, context };
     this.#draw();
   }
 
-  #search() {
-    this.#matches = this.#directory.search(this.#input.value, this.#groups, MAX_MATCHES);
-    this.#active = 0;
-    if (!this.#input.value) this.#choose("");
-    this.#draw();
+  /** The matches, and then the text itself, so that a symbol can be watched before it is seen. */
+  #options() {
+    const typed = this.#input.value.trim().toUpperCase();
+    const isListed = this.#matches.some((symbol) => symbol.toUpperCase() === typed);
+    return isListed || !typed ? this.#matches : [...this.#matches, typed];
   }
 
   /** @param {KeyboardEvent} event */
   #press(event) {
-    const count = this.#matches.length;
+    const options = this.#options();
+    const count = options.length;
     if (event.key === "Escape") {
       this.#pick("");
     } else if (event.key === "Enter" && count > 0) {
-      this.#pick(this.#matches[this.#active].symbol);
+      this.#pick(options[this.#active]);
     } else if ((event.key === "ArrowDown" || event.key === "ArrowUp") && count > 0) {
       event.preventDefault();
       this.#active = (this.#active + (event.key === "ArrowDown" ? 1 : count - 1)) % count;
@@ -67,30 +71,30 @@ export class SearchBox {
   #pick(symbol) {
     this.#input.value = symbol;
     this.#input.blur();
-    this.#choose(symbol, this.#groupOf(symbol)?.id);
-  }
-
-  /** @param {string} symbol */
-  #groupOf(symbol) {
-    return this.#groups.find(({ members }) => members.includes(symbol));
+    this.#choose(symbol);
   }
 
   #draw() {
-    const open = document.activeElement === this.#input && this.#input.value.trim() !== "";
+    if (!this.#shown) return;
+    const { scene, context } = this.#shown;
+    const { directory, carried } = context;
+    const text = this.#input.value;
+    const open = document.activeElement === this.#input && text.trim() !== "";
+    if (open) {
+      const groups = scene.result?.groups ?? [];
+      const found = directory.search(text, groups, carried?.values() ?? [], MAX_MATCHES);
+      const symbols = new Set([...this.#matches, ...found.map(({ symbol }) => symbol)]);
+      this.#matches = [...symbols].slice(0, MAX_MATCHES);
+    }
     this.#list.hidden = !open;
     setAttributes(this.#input, {
       "aria-expanded": open,
       "aria-activedescendant": open ? `match-${this.#active}` : "",
     });
-    reconcile(
-      this.#list,
-      open ? this.#matches : [],
-      ({ symbol }) => symbol,
-      (item, { symbol, name }, index) => {
-        const group = this.#groupOf(symbol);
-        setTexts(item, { symbol, name, where: group ? `in #${group.id}` : "in no group" });
-        setAttributes(item, { id: `match-${index}`, "aria-selected": index === this.#active });
-      },
-    );
+    reconcile(this.#list, open ? this.#options() : [], String, (item, symbol, index) => {
+      const name = index < this.#matches.length ? directory.get(symbol).name : "Watch for it";
+      setTexts(item, { symbol, name, where: whereIs(symbol, scene, carried).text });
+      setAttributes(item, { id: `match-${index}`, "aria-selected": index === this.#active });
+    });
   }
 }

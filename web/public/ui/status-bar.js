@@ -27,7 +27,8 @@ export function showStatus(scene, cluster, view) {
 
   showNotices(scene);
   const settings = cluster.views.find(({ name }) => name === view);
-  setText(byId("facts"), result ? facts(result, cluster, settings) : "");
+  setText(byId("facts"), result ? facts(result, settings) : "");
+  byId("sign-out").hidden = !cluster.ticket;
   reconcile(
     byId("views"),
     cluster.views,
@@ -54,14 +55,23 @@ function showNotices(scene) {
 
 /**
  * @param {Result} result
- * @param {Cluster} cluster
- * @param {View | undefined} view
+ * @param {View | undefined} view Undefined once it has been removed.
  */
-function facts(result, cluster, view) {
+function facts(result, view) {
+  const kinds = [
+    view?.emerging && "emerging",
+    view?.robust && "robust",
+    view?.market_neutral && "market-neutral",
+  ];
+  const words = [...kinds.filter(Boolean), "correlation"].join(" ");
+  const measure = words[0].toUpperCase() + words.slice(1);
+  const still = result.too_few_moves ? `, ${whole(result.too_few_moves)} with too few moves` : "";
+  const returns = view ? `${duration(view.horizon * result.step)} returns` : "returns";
+  const window = result.window ? ` over ${duration(result.window * result.step)}` : "";
   return [
-    `${view?.market_neutral ? "Market-neutral correlation" : "Correlation"} ≥ ${result.threshold}`,
-    `${duration((view?.horizon ?? 1) * result.step)} returns over ${duration(cluster.window * result.step)}`,
-    counted(result.instruments, "instrument"),
+    `${view ? measure : "Threshold"} ≥ ${result.threshold}`,
+    returns + window,
+    counted(result.instruments, "instrument") + still,
     counted(result.searchers, "searcher"),
     `version ${result.version}`,
     counted(result.edges, "edge"),

@@ -1,4 +1,4 @@
-// Light or dark: the system's choice, until the user makes one. Nothing else is ever stored.
+// Light or dark: the system's choice, until the user makes one.
 
 const KEY = "comove-theme";
 

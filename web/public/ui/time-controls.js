@@ -1,4 +1,4 @@
-import { inputTime } from "../model/format.js";
+import { inputTime, parseInputTime, setZone } from "../model/format.js";
 import { MAX_VERSION } from "../model/place.js";
 import { byId } from "./dom.js";
 
@@ -7,22 +7,26 @@ import { byId } from "./dom.js";
  * @property {(steps: number) => void} step
  * @property {(version: number) => void} jump
  * @property {() => void} goLive
+ * @property {() => void} rezoned Told when the zone of all times has changed.
  */
 
-/** The buttons that step through history, and the box that takes a time. */
+const ZONE_KEY = "comove-zone";
+
+/** The buttons that step through history, the box that takes a time, and the choice of zone. */
 export class TimeControls {
   #input = /** @type {HTMLInputElement} */ (byId("time"));
   #edited = false;
 
   /** @param {Moves} moves */
-  constructor({ step, jump, goLive }) {
+  constructor({ step, jump, goLive, rezoned }) {
+    offerZones(rezoned);
     for (const button of byId("travel").querySelectorAll("button")) {
       const { steps } = button.dataset;
       if (steps) button.onclick = () => step(Number(steps));
     }
     byId("go-live").onclick = goLive;
     const go = () => {
-      const version = Math.floor(new Date(this.#input.value).getTime() / 1000);
+      const version = parseInputTime(this.#input.value);
       if (this.#edited && version >= 0) jump(Math.min(version, MAX_VERSION));
       this.#edited = false;
     };
@@ -41,6 +45,22 @@ export class TimeControls {
 
   /** @param {number | undefined} version */
   show(version) {
-    if (version && document.activeElement !== this.#input) this.#input.value = inputTime(version);
+    if (document.activeElement === this.#input) return;
+    this.#input.value = version === undefined ? "" : inputTime(version);
   }
+}
+
+/** @param {() => void} rezoned */
+function offerZones(rezoned) {
+  const select = /** @type {HTMLSelectElement} */ (byId("time-zone"));
+  for (const name of new Set(["UTC", ...Intl.supportedValuesOf("timeZone")])) {
+    select.add(new Option(name.replaceAll("_", " "), name));
+  }
+  select.value = localStorage.getItem(ZONE_KEY) ?? "";
+  setZone(select.value);
+  select.onchange = () => {
+    localStorage.setItem(ZONE_KEY, select.value);
+    setZone(select.value);
+    rezoned();
+  };
 }

@@ -1,0 +1,86 @@
+"""Browsing a cluster that has been fed a file, and one whose past is being deleted."""
+
+import json
+
+from selenium.webdriver.common.keys import Keys
+from selenium.webdriver.support.select import Select
+
+from support import LocalCluster, comove, wait_for
+from support.small_market import BANKS, ENERGY, START, write_prices
+
+FEBRUARY_11_AT_15_30 = 1644611400
+
+
+def browsable(cluster):
+    return json.loads(cluster.get("/v1/range")[1])
+
+
+def test_a_screen_that_waits_for_a_file_ends_on_its_newest_version(page, tmp_path):
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        page.visit(cluster)
+        page.await_text("#notices", "No result yet")
+        page.await_text("#range", "No history yet")
+        assert page.texts("#events .remarks span") == []
+        cluster.run("feed", write_prices(tmp_path / "prices.csv", [ENERGY, BANKS], seconds=400))
+        wait_for(lambda: page.version() >= START + 399)
+        assert page.state() == "history" and "newest version" in page.text("#notices")
+        page.await_text("#range", " Nov 2023")
+        page.await_text("#events .remarks", "warming up")
+        assert not page.element("#earlier-events").is_displayed()
+
+        newest = page.version()
+        page.press(Keys.LEFT)
+        wait_for(lambda: page.version() == newest - 1)
+        page.await_text("#members", "XOM")
+
+
+def test_what_retention_has_deleted_says_so(page, tmp_path):
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1, "--window", 60) as cluster:
+        cluster.stop()
+        text = cluster.file.read_text()
+        cluster.file.write_text(text.replace("retention_bytes = 0", "retention_bytes = 70_000_000"))
+        cluster.start()
+        market = ["--profile", "small", "--rate", 20_000, "--history", 0, "--seconds", 1200]
+        comove("gen", *market, "--start", START, "--out", tmp_path / "quotes.csv.zst")
+        cluster.run("feed", tmp_path / "quotes.csv.zst")
+        wait_for(lambda: (kept := browsable(cluster))["deleted_before"] and kept["last"])
+
+        page.visit(cluster, f"?at={START + 2}&group=1")
+        page.await_text("#notices", "deleted by retention")
+        assert (page.state(), page.texts("#group-rows tr")) == ("no result", [])
+        page.await_text("#range", "older versions are deleted")
+
+        page.press(Keys.RIGHT)
+        wait_for(lambda: page.version() == browsable(cluster)["first"])
+        page.press(Keys.ESCAPE, Keys.DOWN)
+        page.await_text("#turnover .compared", "deleted by retention")
+        assert page.element("#group .uncharted").is_displayed() and page.texts("#members li")
+
+        page.press("l")
+        page.await_text("#events .remarks", "deleted by retention")
+        assert not page.element("#earlier-events").is_displayed()
+        oldest = wait_for(lambda: page.texts("#events li .id"))[-1]
+        page.element("#events li:last-child button").click()
+        page.await_text("#group .summary", "member")
+        assert page.text("#group .title") == f"Group {oldest}"
+        assert page.element("#paths").is_displayed()
+
+
+def test_the_readmes_route_reaches_the_afternoon_of_11_february(market_data, page, tmp_path):
+    with LocalCluster(tmp_path / "data", "--step", 60, "--trading-time") as cluster:
+        cluster.run("feed", market_data / "us_1min_2022" / "close_wide.csv.gz")
+        page.visit(cluster)
+        page.await_text("#notices", "newest version")
+        Select(page.element("#time-zone")).select_by_value("America/New_York")
+        page.await_text("#notices", "newest version, 14 Feb 2022 16:00:00 EST")
+        assert "History from 8 Feb 2022" in page.text("#range")
+
+        page.press("g")
+        page.element("#time").send_keys("02112022033000P", Keys.ENTER)
+        wait_for(lambda: page.version() == FEBRUARY_11_AT_15_30)
+        assert page.text("#clock .time") == "15:30:00" and int(page.texts(".size")[0]) > 150
+        today = wait_for(lambda: page.texts("#events [data-ahead=false] .time"))
+        assert "13:00:00" < today[0] <= "15:30:00"
+        page.element("#events [data-ahead=false] button").click()
+        page.await_text("#group .summary", "members")
+        assert FEBRUARY_11_AT_15_30 - 3 * 3600 < page.version() <= FEBRUARY_11_AT_15_30

@@ -1,0 +1,134 @@
+"""Loading a book. web/test/positions.test.js has many more sheets than are tried here."""
+
+from urllib.parse import parse_qs, urlsplit
+
+import pytest
+from selenium.webdriver.common.keys import Keys
+
+from support import wait_for
+
+RIGHT = ["", "2", "80,000", "65,000", "+15,000", "145,000"]
+TOTALS = "#columns .totals tr:last-child td"
+IN_ENERGY = "#group-rows tr:first-child :is(.net, .gross)"
+
+# Each is long 80,000 and short 65,000: its text, its encoding and the answers that it needs.
+SHEETS = [
+    ("Ticker,Market Value,Exposure (%)\nXOM,80000,4\nCVX,-65000,-3", "utf-8", {}),
+    ("Ticker,% Market Value,Market Value\nXOM,4,80000\nCVX,-3,-65000", "utf-8-sig", {}),
+    ("Symbol\tPosition\tValue\nXOM\tLong\t80000\nCVX\tShort\t65000", "utf-16", {}),
+    ("Symbol,Buy/Sell,Value\nXOM,Buy,£80000\nCVX,Sell,£65000", "cp1252", {}),
+    ("Symbol;Qty;Value;Name\nXOM;8;80\xa0000 €;é\nCVX;-6;65\xa0000 €;ü", "cp1252", {}),
+    ("Symbol,Price,Amount (USD)\nXOM,100,80000\nCVX,130,-65000", "utf-8", {}),
+    ("Symbol,Value ($000)\nXOM,80\nXOM Total,80\nCVX,-65\nTotal Long,80\n,15", "utf-8", {}),
+    (
+        "Symbol,Market Value (Local),Market Value (USD)\nXOM,80000,80000\nCVX,-9750000,-65000",
+        "utf-8",
+        {"amount": "Market Value (USD)"},
+    ),
+    ("Symbol,Value (M)\nXOM,80\nCVX,-65", "utf-8", {"scale": "Thousands"}),
+    ("Symbol,Type,Value\nXOM,Long,80000\nCVX,Short,65000", "utf-8", {"side": "Type"}),
+    ("Symbol,Value\nXOM,80000\nCVX,–65000", "cp1252", {"encoding": "Windows, Western European"}),
+]
+
+
+@pytest.fixture
+def page(page, market):
+    page.open(market)
+    return page
+
+
+def test_sheets_give_the_right_money_or_wait_for_a_choice(page):
+    for text, encoding, answers in SHEETS:
+        page.offer_positions(text, encoding)
+        for role, answer in answers.items():
+            assert not page.element("#use-positions").is_enabled() and page.texts(TOTALS) == []
+            assert page.texts(f"[data-asked=true] #choose-{role}"), text
+            page.choose(role, answer)
+        wait_for(lambda: page.texts(TOTALS))
+        assert page.texts(TOTALS) == RIGHT, text
+        page.use_positions()
+        assert page.texts(IN_ENERGY) == ["+15.0K", "145K"]
+        page.element("#clear-positions").click()
+
+
+def test_the_preview_follows_a_change_of_column_and_cancel_changes_nothing(page):
+    page.offer_positions("Symbol,Value,Risk\nXOM,100,7\nTotal,100,7")
+    read_as = "#columns .preview td:nth-child(2)"
+    assert page.texts(read_as) == ["Read as", "+100", "left out"]
+    assert "line 3 (Total 100 7)" in page.text("#columns .left-out")
+    assert page.texts(IN_ENERGY) == ["–", "–"]
+    page.press(Keys.ENTER)
+    page.element("#change-columns").click()
+    page.choose("amount", "Risk")
+    assert page.texts(read_as) == ["Read as", "+7", "left out"]
+    page.press(Keys.ESCAPE)
+    assert page.texts(IN_ENERGY) == ["+100", "100"]
+
+
+def test_positions_in_no_instrument_are_named_and_totalled(page):
+    page.offer_positions("Symbol,Value\nXOM US Equity,80000\nBRK B,-65000\npg,5000\nCVX,50000")
+    words = "2 symbols, net +15,000, gross 145,000 (73%): XOM US EQUITY, BRK B."
+    page.await_text("#columns .unmatched", words)
+    page.use_positions()
+    assert words in page.text("#positions .unmatched")
+
+
+def test_books_are_kept_apart(page):
+    page.offer_positions("Book,Symbol,Value\nAlpha,XOM,80000\nBeta,XOM,-65000")
+    page.use_positions()
+    assert page.texts(".books .book-name") == ["All books", "Alpha", "Beta"]
+    assert page.texts(".books .book-net") == ["+15.0K", "+80.0K", "−65.0K"]
+    assert page.texts(IN_ENERGY) == ["+15.0K", "145K"]
+    page.element(".books li:last-child button").click()
+    assert page.texts(IN_ENERGY) == ["−65.0K", "65.0K"]
+
+
+def test_positions_are_neither_sent_nor_stored(page):
+    page.offer_positions("My book\n\nTicker;Value\nxom;1.250.000,00\nCVX;(500.000)\nXOM;250.000\n")
+    page.use_positions()
+    assert "read as money, not shares" in page.text("#positions .reading")
+    assert page.texts("#group-rows .net") == ["+1.00M", "–", "–"]
+    assert page.texts("#group-rows .gross") == ["2.00M", "–", "–"]
+    wait_for(lambda: page.texts("#members .symbol")[:2] == ["XOM", "CVX"])
+
+    page.press("/", "cvx", Keys.ENTER, Keys.DOWN)
+    page.await_versions(6)
+    for method, parameters in page.traffic():
+        if method == "Network.webSocketFrameSent":
+            assert parameters["response"]["payloadData"] == "time"
+        if method == "Network.requestWillBeSent" and "//" in parameters["request"]["url"][:8]:
+            request = parameters["request"]
+            url = urlsplit(request["url"])
+            assert (request["method"], url.hostname) == ("GET", "127.0.0.1")
+            assert not {"XOM", "CVX"} & set(url.path.upper().split("/"))
+            allowed = {"cluster", "view", "from", "to", "limit", "or_earlier"}
+            assert set(parse_qs(url.query)) <= allowed
+    assert page.run("return localStorage.length + sessionStorage.length + document.cookie") == "0"
+
+
+def test_a_crowded_book_alerts_and_is_remembered_only_on_request(page):
+    page.driver.execute_cdp_cmd("Browser.grantPermissions", {"permissions": ["notifications"]})
+    page.run(
+        "window.told = [];"
+        "window.Notification = class extends Notification {"
+        "  constructor(title, options) { super(title, options); told.push(title); } };"
+    )
+    page.offer_positions("Book,Symbol,Value\nAlpha,XOM,80\nAlpha,KO,20\nBeta,JPM,-5\nBeta,KO,95")
+    page.use_positions()
+    page.press("/", "ko", Keys.ENTER, "a")
+    page.element("#alert-desktop").click()
+    page.element("#alert-share").send_keys("50", Keys.TAB)
+    page.element("#remember").click()
+    page.press(Keys.ESCAPE)
+    page.await_versions(3)
+    assert page.texts("#alerts .text") == page.run("return told") == ["#1 holds 80% of Alpha"]
+    page.element("#alerts .dismiss").click()
+    page.await_versions(2)
+    assert page.texts("#alerts li") == []
+
+    page.driver.refresh()
+    page.await_text("#alerts", "#1 holds 80% of Alpha")
+    assert page.texts("#watched .symbol") == ["KO"] and page.texts(IN_ENERGY) == ["+80", "80"]
+    page.press("a")
+    page.element("#remember").click()
+    assert page.run("return localStorage.length") == 0

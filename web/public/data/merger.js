@@ -1,0 +1,186 @@
+// Turns the messages of several links to publishers into one stream that covers each version once,
+// in order. It has no sockets and no clock: every call is given the time, in milliseconds.
+//
+// The computer's wall clock plays no part. A publisher states the time after we ask for it, so
+// that time plus all that has passed since we asked bounds the cluster's time from above.
+
+/** @import { Heartbeat, Result, Skipped, Stale } from "./types.js" */
+
+/**
+ * @typedef {object} Link
+ * @property {boolean} open It has brought a message, and has not closed since.
+ * @property {number} dialed
+ * @property {number} heard
+ * @property {number} patience How long it may stay silent.
+ * @property {number} probed
+ * @property {boolean} probing
+ * @property {boolean} hadResult
+ * @property {string | null} stale The publisher's reason, while it says that it is stale.
+ */
+
+const LATE_MS = 2000;
+const STALE_MARGIN_MS = 1000;
+const MAX_SILENCE_MS = 3000;
+const MAX_DIAL_MS = 24_000;
+const PROBE_PERIOD_MS = 5000;
+const STALE_PATIENCE_MS = 5000;
+const OFFSETS_KEPT = 4;
+
+export class Merger {
+  /** The last version shown or skipped, which a new connection passes as `after`. */
+  covered = 0;
+  #step;
+  /** @type {Link[]} */
+  #links = [];
+  #lastResult = 0;
+  #staleReason = "";
+  #heard;
+  #trustedUntil;
+  #freshUntil;
+  /** @type {number[]} Recent upper bounds on the cluster's time less ours. */
+  #offsets = [];
+
+  /**
+   * @param {number} step
+   * @param {number} now
+   */
+  constructor(step, now) {
+    this.#step = step;
+    this.#heard = this.#trustedUntil = now;
+    this.#freshUntil = now + step * 1000 + STALE_MARGIN_MS;
+  }
+
+  /**
+   * @param {number} index
+   * @param {number} now
+   */
+  dialing(index, now) {
+    // A crowd whose handshakes queue for longer than the limit must not give up for ever.
+    const last = this.#links[index];
+    const timedOut = last && last.heard === last.dialed && this.isSilent(index, now);
+    this.#links[index] = {
+      open: false,
+      dialed: now,
+      heard: now,
+      patience: timedOut ? Math.min(2 * last.patience, MAX_DIAL_MS) : MAX_SILENCE_MS,
+      probed: -Infinity,
+      probing: false,
+      hadResult: false,
+      stale: null,
+    };
+  }
+
+  /** @param {number} index */
+  closed(index) {
+    this.#links[index].open = false;
+  }
+
+  /**
+   * @param {number} index
+   * @param {Result | Skipped | Stale | Heartbeat} message
+   * @param {number} now
+   * @returns {(Result | Skipped | Stale)[]} What to show now.
+   */
+  receive(index, message, now) {
+    const link = this.#links[index];
+    this.#heard = link.heard = now;
+    link.open = true;
+    link.patience = MAX_SILENCE_MS;
+    /** @type {(Result | Skipped)[]} */
+    let shown = [];
+    if (message.type === "result") {
+      link.hadResult = true;
+      link.stale = null;
+      if (message.version > this.covered) shown = this.#take(link, message, now);
+    } else if (message.type === "skipped") {
+      const before = this.#skipTo(message.from - this.#step, "changed publisher");
+      shown = [...before, ...this.#skipTo(message.to, message.reason)];
+    } else if (message.type === "stale") {
+      link.stale = message.reason;
+    } else if (message.time_ms && link.probing) {
+      link.probing = false;
+      this.#offsets = [message.time_ms - link.probed, ...this.#offsets].slice(0, OFFSETS_KEPT);
+    }
+    return [...shown, ...this.check(now)];
+  }
+
+  /**
+   * Call several times a second.
+   * @param {number} now
+   * @returns {Stale[]} One when the screen goes stale, and when the reason changes.
+   */
+  check(now) {
+    const alive = this.#links.filter((link) => link.open && now - link.heard <= MAX_SILENCE_MS);
+    const reasons = alive.flatMap((link) => link.stale ?? []);
+    // A publisher that has a quorum knows more than one that has none.
+    const told = reasons.find((reason) => reason !== "no quorum") ?? reasons[0];
+    const refused = told && reasons.length === alive.length && now >= this.#trustedUntil;
+    const silent = now - this.#heard > MAX_SILENCE_MS;
+    // Links come and go while we are stale, so our own guess at the reason is not repeated.
+    const isDue = this.#staleReason ? told || silent : refused || silent || now > this.#freshUntil;
+    const reason = told ?? (alive.length > 0 ? "no new version" : "no publisher");
+    if (!isDue || reason === this.#staleReason) return [];
+    this.#staleReason = reason;
+    return [{ type: "stale", last_version: this.#lastResult, reason }];
+  }
+
+  /**
+   * Whether to ask this link for the time. The caller must do so if it says yes.
+   * @param {number} index
+   * @param {number} now
+   */
+  takeProbe(index, now) {
+    const link = this.#links[index];
+    if (link.probing || now - link.probed < PROBE_PERIOD_MS) return false;
+    link.probed = now;
+    return (link.probing = true);
+  }
+
+  /**
+   * @param {number} index
+   * @param {number} now
+   */
+  isSilent(index, now) {
+    return now - this.#links[index].heard > this.#links[index].patience;
+  }
+
+  /**
+   * Whether the link's publisher is stale and another, if there is one, should be tried.
+   * @param {number} index
+   * @param {number} now
+   */
+  shouldMove(index, now) {
+    const { stale, hadResult, dialed } = this.#links[index];
+    return stale !== null && (hadResult || now - dialed > STALE_PATIENCE_MS);
+  }
+
+  /**
+   * @param {Link} link
+   * @param {Result} result
+   * @param {number} now
+   */
+  #take(link, result, now) {
+    const skipped = this.#skipTo(result.version - this.#step, "changed publisher");
+    const age = this.#offsets.length
+      ? Math.max(result.age_ms, now + Math.min(...this.#offsets) - result.version * 1000)
+      : result.age_ms + now - link.dialed;
+    const inTransit = age - result.age_ms;
+    this.#freshUntil = now - inTransit + this.#step * 1000 + STALE_MARGIN_MS;
+    this.#trustedUntil = now + LATE_MS;
+    this.covered = this.#lastResult = result.version;
+    this.#staleReason = "";
+    return [...skipped, { ...result, age_ms: Math.ceil(age), late: age > LATE_MS }];
+  }
+
+  /**
+   * @param {number} to
+   * @param {string} reason
+   * @returns {Skipped[]}
+   */
+  #skipTo(to, reason) {
+    if (!this.covered || to <= this.covered) return [];
+    const from = this.covered + this.#step;
+    this.covered = to;
+    return [{ type: "skipped", from, to, reason }];
+  }
+}

@@ -1,0 +1,56 @@
+import { Paced } from "./paced.js";
+
+/** @import { Api } from "./api.js" */
+/** @import { Result } from "./types.js" */
+
+const PAUSE_MS = 5000;
+const MAX_AGE_MS = 60_000;
+
+/**
+ * The symbols that the feed has carried. The whole list is always read, whatever the user holds
+ * or looks for, so that asking tells the publisher nothing.
+ */
+export class FeedSymbols {
+  /** @type {Map<string, string> | null} By their upper case. It is replaced, and never changed. */
+  known = null;
+  #api;
+  #changed;
+  #instruments = 0;
+  #readAt = -Infinity;
+  #loading = new Paced(() => this.#load(), PAUSE_MS);
+
+  /**
+   * @param {Pick<Api, "symbols">} api
+   * @param {() => void} changed
+   */
+  constructor(api, changed) {
+    this.#api = api;
+    this.#changed = changed;
+  }
+
+  /** @param {Result} result The one on show. */
+  follow({ instruments, groups }) {
+    const { known } = this;
+    const members = groups.flatMap((group) => group.members);
+    if (known && members.some((member) => !known.has(member.toUpperCase()))) {
+      this.known = byUpperCase([...known.values(), ...members]);
+    }
+    if (instruments === this.#instruments && performance.now() - this.#readAt < MAX_AGE_MS) return;
+    [this.#instruments, this.#readAt] = [instruments, performance.now()];
+    this.#loading.soon();
+  }
+
+  async #load() {
+    try {
+      this.known = byUpperCase(await this.#api.symbols());
+      this.#changed();
+    } catch {
+      this.#readAt = -Infinity;
+    }
+  }
+}
+
+/** @param {string[]} symbols */
+function byUpperCase(symbols) {
+  return new Map(symbols.map((symbol) => [symbol.toUpperCase(), symbol]));
+}

@@ -1,0 +1,278 @@
+// Proposes how to read a sheet. Where two readings would give different money, it asks instead.
+
+import { PRICES, SYMBOLS } from "./headings.js";
+import { UNREADABLE, currencyOf, isAmbiguous, isNumber, markOf, signOf } from "./numbers.js";
+import { isSideWord, sideOf } from "./sides.js";
+import { rowKind } from "./totals.js";
+
+/** @import { Kind } from "./headings.js" */
+/** @import { Sheet } from "./sheet.js" */
+
+/**
+ * @typedef {object} Choices Columns count from 0.
+ * @property {number} symbol
+ * @property {number} amount The column of money, or with a price, of shares.
+ * @property {number} price A column, or NONE.
+ * @property {number} scale What the amounts are multiplied by.
+ * @property {number} side A column of words or of signed numbers, or NONE for the amount's sign.
+ * @property {number} currency A column that keeps currencies apart, BY_SIGNS, or NONE.
+ * @property {number} book A column that keeps books apart, or NONE.
+ * @property {number} decimals POINT or COMMA.
+ */
+
+/** @typedef {keyof Choices} Role */
+/** @typedef {number | string} Proposal A choice, or the question that the user must answer. */
+
+export const NONE = -1;
+export const BY_SIGNS = -2;
+export const [POINT, COMMA] = [0, 1];
+
+/** @type {Role[]} Each choice may depend on those before it. */
+export const ROLES = ["symbol", "amount", "price", "scale", "side", "currency", "book", "decimals"];
+
+const SCALED =
+  /thousands|millions|billions|lakhs|crores|(?<![\d.,' ]{2})\b000s?\b|\p{Sc} ?(?:k|mm?|mn|bn)\b/iu;
+
+/**
+ * @param {Sheet} sheet
+ * @param {Partial<Choices>} picked What the user has chosen, which is never overruled.
+ * @returns {{choices: Partial<Choices>, questions: Map<Role, string>}} The choices are complete if
+ *   there is no question.
+ */
+export function propose(sheet, picked) {
+  const adviser = new Adviser(sheet);
+  /** @type {Map<Role, string>} */
+  const questions = new Map();
+  for (const role of ROLES) {
+    const proposal = picked[role] ?? adviser[role]();
+    if (typeof proposal === "number") adviser.choose(role, proposal);
+    else questions.set(role, proposal);
+    // Nothing else can be judged without these two.
+    if (role === "amount" && questions.size > 0) break;
+  }
+  return { choices: adviser.chosen, questions };
+}
+
+/**
+ * Whether characters that could not be decoded stand in some amounts and not in others. They may
+ * then be minus signs, where in every amount they are a currency's.
+ * @param {Sheet} sheet
+ * @param {{symbol: number, amount: number}} columns
+ */
+export function hasUnreadableSigns(sheet, columns) {
+  const rows = sheet.rows.filter((row) => rowKind(row, sheet, columns) === "position");
+  const signs = new Set(rows.map(({ cells }) => currencyOf(cells[columns.amount] ?? "")));
+  return signs.size > 1 && [...signs].some((sign) => sign.includes(UNREADABLE));
+}
+
+/** Has a method for each role, which gives a Proposal. */
+class Adviser {
+  /** @type {Partial<Choices>} */
+  chosen = {};
+  #sheet;
+  #headings;
+  /** Once the symbol and the amount are chosen, only the rows that are surely positions. */
+  #rows;
+
+  /** @param {Sheet} sheet */
+  constructor(sheet) {
+    this.#sheet = sheet;
+    this.#headings = sheet.headings;
+    this.#rows = sheet.rows;
+  }
+
+  /**
+   * @param {Role} role
+   * @param {number} choice
+   */
+  choose(role, choice) {
+    this.chosen[role] = choice;
+    const { symbol, amount } = this.chosen;
+    if (role !== "amount" || symbol === undefined || amount === undefined) return;
+    const columns = { symbol, amount };
+    this.#rows = this.#rows.filter((row) => rowKind(row, this.#sheet, columns) === "position");
+  }
+
+  symbol() {
+    return this.#preferred("symbol", SYMBOLS) ?? "Which column holds the symbols?";
+  }
+
+  amount() {
+    const headings = this.#headings;
+    const either = this.#numeric("value or shares");
+    const inMoney = either.filter((column) => headings[column].oneCurrency);
+    let columns = [...this.#of("value"), ...this.#numeric("loose value"), ...inMoney];
+    if (columns.length === 0) columns = [...this.#of("shares"), ...either];
+    columns = distinct(columns, (column) => this.#cells(column));
+    if (columns.length > 1) return `${this.#names(columns)} could each be the value. Which is?`;
+    const isSure = columns.length === 1 && headings[columns[0]].kind !== "loose value";
+    return isSure ? columns[0] : "Which column holds each position's value?";
+  }
+
+  price() {
+    const { kind, text, oneCurrency, local } = this.#headings[this.#amount];
+    const price = this.#preferred("price", PRICES);
+    if (kind === "shares") {
+      return price ?? `“${text}” counts shares, and exposure needs money. Choose a price column.`;
+    }
+    const isMoney = kind.endsWith("value") || oneCurrency || local;
+    if (isMoney || price === undefined || this.#cells(this.#amount).some(currencyOf)) return NONE;
+    return `Is “${text}” money, or shares to multiply by ${this.#names([price])}?`;
+  }
+
+  scale() {
+    const headings = this.#moneyColumns.map((column) => this.#headings[column]);
+    const unclear = headings.find(({ scale }) => scale === undefined);
+    if (unclear) return `In what unit is “${unclear.text}”?`;
+    const scale = headings.reduce((product, heading) => product * (heading.scale ?? 1), 1);
+    const note = this.#remarks().find(({ cells }) => cells.some((cell) => SCALED.test(cell)));
+    return note && scale === 1 ? `Line ${note.line} speaks of a unit. Which is it?` : scale;
+  }
+
+  side() {
+    const signs = this.#cells(this.#amount).map((cell) => signOf(cell) ?? 0);
+    const isSigned = signs.includes(-1);
+    const outcome = (/** @type {number} */ column) =>
+      this.#cells(column).map((cell, row) => signs[row] && (sideOf(cell) || signs[row]));
+    const columns = this.#headings
+      .map((_, column) => column)
+      .filter((column) => this.#couldBeSide(column, isSigned))
+      .sort((a, b) => Number(this.#isSurelySide(b)) - Number(this.#isSurelySide(a)));
+    const readings = distinct(columns, outcome);
+    if (readings.length > 1)
+      return `${this.#names(readings)} disagree on the side. Which gives it?`;
+    const [column] = readings;
+    if (column !== undefined) {
+      const isReadable = this.#cells(column).every((cell) => sideOf(cell) !== null);
+      const agrees = isReadable && outcome(column).join() === signs.join();
+      const inWords = this.#cells(column).some(isSideWord);
+      if (this.#isSurelySide(column) && (inWords || !isSigned)) return column;
+      return agrees ? NONE : `Does ${this.#names([column])} give the side, or the value's sign?`;
+    }
+    const note = this.#remarks().find(({ cells }) =>
+      cells.some((cell) => /\bshorts?\b/i.test(cell)),
+    );
+    if (!note || isSigned) return NONE;
+    return `Line ${note.line} speaks of shorts, but no value is negative. What gives the side?`;
+  }
+
+  currency() {
+    const money = this.#moneyColumns.slice(-1)[0];
+    const { text, local, oneCurrency } = this.#headings[money];
+    const signs = new Set(this.#cells(money).map(currencyOf).filter(Boolean));
+    if (signs.size > 1) return `“${text}” mixes ${[...signs].join(" and ")}. Is it one currency?`;
+    const columns = this.#of("currency");
+    const mixed = columns.find((column) => new Set(this.#cells(column).filter(Boolean)).size > 1);
+    if (local && mixed !== undefined) return mixed;
+    if (local && columns.length === 0) {
+      return `“${text}” may be in several currencies. If it is, choose another value.`;
+    }
+    if (mixed === undefined || oneCurrency) return NONE;
+    return `${this.#names([mixed])} has several currencies. Is “${text}” converted to one?`;
+  }
+
+  book() {
+    const split = (/** @type {number} */ column) => {
+      const cells = this.#cells(column);
+      const numbers = new Map([...new Set(cells)].map((cell, number) => [cell, number]));
+      return cells.map((cell) => numbers.get(cell));
+    };
+    const dividing = this.#of("book").filter((column) => split(column).includes(1));
+    const columns = distinct(dividing, split);
+    if (columns.length > 1) return `${this.#names(columns)} could each be the book. Which is?`;
+    return columns[0] ?? NONE;
+  }
+
+  /** The first number that allows only one decimal mark decides for the whole file. */
+  decimals() {
+    const cells = this.#moneyColumns.flatMap((column) => this.#cells(column));
+    const telling = cells.find(markOf);
+    if (telling) return markOf(telling) === "." ? POINT : COMMA;
+    if (this.#sheet.separator === ",") return POINT;
+    // Nobody gives whole amounts of money three decimals, but prices and millions may have them.
+    const unclear = cells.findLast(isAmbiguous);
+    const prices = this.#cells(this.chosen.price ?? NONE);
+    if (unclear && (this.chosen.scale !== 1 || prices.some(isAmbiguous))) {
+      return `Does ${unclear} hold thousands or decimals?`;
+    }
+    return unclear?.includes(".") ? COMMA : POINT;
+  }
+
+  get #amount() {
+    return this.chosen.amount ?? NONE;
+  }
+
+  /** The amount, and then the price if there is one. */
+  get #moneyColumns() {
+    return [this.#amount, this.chosen.price ?? NONE].filter((column) => column !== NONE);
+  }
+
+  /**
+   * @param {number} column
+   * @param {boolean} isSigned Whether some amounts are negative.
+   */
+  #couldBeSide(column, isSigned) {
+    const { kind, name } = this.#headings[column];
+    if (column === this.#amount || column === this.chosen.symbol) return false;
+    const cells = this.#cells(column).filter(Boolean);
+    if (kind === "side") return cells.length > 0;
+    const isFlag = cells.length > 0 && new Set(cells).size <= 2 && !cells.every(isSideWord);
+    if (!isSigned && isFlag && /^(is)?(short|long)(flag)?$|side$|^sign$/.test(name)) return true;
+    if (!cells.some((cell) => sideOf(cell) === -1)) return false;
+    if (2 * cells.filter(isSideWord).length >= cells.length) return true;
+    if (kind === "shares" || kind === "value or shares") return true;
+    return !isSigned && (kind === "share of book" || kind.endsWith("value"));
+  }
+
+  /** @param {number} column */
+  #isSurelySide(column) {
+    return ["side", "shares", "value or shares"].includes(this.#headings[column].kind);
+  }
+
+  /** The titles, notes and totals. */
+  #remarks() {
+    const positions = new Set(this.#rows);
+    return [...this.#sheet.titles, ...this.#sheet.rows.filter((row) => !positions.has(row))];
+  }
+
+  /** @param {number} column */
+  #cells(column) {
+    return this.#rows.map(({ cells }) => cells[column] ?? "");
+  }
+
+  /** @param {Kind} kind */
+  #of(kind) {
+    return this.#headings.flatMap((heading, column) => (heading.kind === kind ? [column] : []));
+  }
+
+  /** @param {Kind} kind */
+  #numeric(kind) {
+    return this.#of(kind).filter((column) => this.#cells(column).some(isNumber));
+  }
+
+  /**
+   * @param {Kind} kind
+   * @param {string[]} names
+   * @returns {number | undefined}
+   */
+  #preferred(kind, names) {
+    const rank = (/** @type {number} */ column) => names.indexOf(this.#headings[column].name);
+    return this.#of(kind).sort((a, b) => rank(a) - rank(b))[0];
+  }
+
+  /** @param {number[]} columns */
+  #names(columns) {
+    const names = columns.map((column) => `“${this.#headings[column].text}”`);
+    return new Intl.ListFormat("en-GB").format(names);
+  }
+}
+
+/**
+ * The first of each set of columns that come to the same.
+ * @param {number[]} columns
+ * @param {(column: number) => unknown[]} outcomeOf
+ */
+function distinct(columns, outcomeOf) {
+  const outcomes = columns.map((column) => outcomeOf(column).join("\n"));
+  return columns.filter((_, index) => outcomes.indexOf(outcomes[index]) === index);
+}

@@ -1,0 +1,95 @@
+// What a column's heading says: which part the column could play, and in what unit it is.
+
+/**
+ * A plain heading means one thing wherever it is seen. A loose one might mean it, so the user is
+ * asked before such a column is used or passed over.
+ * @typedef {"symbol" | "value" | "loose value" | "shares" | "value or shares" | "share of book"
+ *   | "price" | "side" | "book" | "currency" | "other"} Kind
+ */
+
+/**
+ * @typedef {object} Heading
+ * @property {string} text As in the file.
+ * @property {string} name In lower case, without spaces, punctuation and unit.
+ * @property {Kind} kind
+ * @property {boolean} oneCurrency It names a currency, or says "base".
+ * @property {boolean} local It says that each row is in its own currency.
+ * @property {number | undefined} scale What one unit is worth. Undefined if the unit is not known.
+ */
+
+/** Of two headings in one of these lists, the earlier is proposed. */
+export const SYMBOLS = "symbol ticker tickersymbol sym instrument code security stock".split(" ");
+export const PRICES =
+  "lastprice marketprice currentprice markprice price last mark closeprice close px".split(" ");
+
+/** @type {[Kind, RegExp][]} The first that fits a heading's name gives its kind. */
+const KINDS = [
+  ["symbol", new RegExp(`^(${SYMBOLS.join("|")})$`)],
+  ["price", new RegExp(`^(${PRICES.join("|")})$`)],
+  ["side", /^(side|longshort|shortlong|ls|direction|buysell|bs|positionside)$/],
+  ["other", /cost|bookval|change|chg|gain|loss|profit|pn?l$|^pn?l|prev|prior|date|return/],
+  ["value", /^((net)?exposure|(market|mkt|net|current|position)?value|mktval|mv|notional)$/],
+  ["loose value", /value|exposure|notional|mktval|^[gn]?mv|mv$/],
+  ["shares", /quantity|qty|shares|^units$/],
+  ["value or shares", /^(position|netposition|pos|net|holdings?|(net)?amount|size)$/],
+  ["book", /^(sub)?(book|portfolio|account|acct|fund|strategy|desk|trader)(name|id|no|number)?$/],
+  ["currency", /^(trade|trading|quote|price)?(currency|ccy|crncy|curr?)(code)?$/],
+];
+
+/** @type {[RegExp, number | undefined][]} "M" is a thousand to some, and a million to others. */
+const SCALES = [
+  [/^(000s?|k|thousands?)$/, 1e3],
+  [/^(mm|mn|mln|mio|millions?)$/, 1e6],
+  [/^(bn|billions?)$/, 1e9],
+  [/^(m|b|cents?|pence|gbx|lakhs?|crores?|cr)$/, undefined],
+];
+
+export const CURRENCY_CODES = "USD EUR GBP JPY CHF CAD AUD HKD CNY INR SEK NOK DKK SGD NZD";
+const CURRENCY = new RegExp(
+  `^(\\p{Sc}|\ufffd|us|base|${CURRENCY_CODES.replaceAll(" ", "|")})$`,
+  "iu",
+);
+const LOCAL = /^(local|lcl|lcy|native)$/;
+const FILLER = /^(in|of|s|net|currency|ccy)$/;
+
+/**
+ * @param {string} text
+ * @returns {Heading}
+ */
+export function readHeading(text) {
+  const bracketed = /\(.*\)|\[.*\]/g;
+  const words = wordsOf(text);
+  const isScale = (/** @type {string} */ word) => SCALES.some(([form]) => form.test(word));
+  const isUnit = (/** @type {string} */ word) =>
+    isScale(word) || CURRENCY.test(word) || LOCAL.test(word) || word === "in";
+  const outside = wordsOf(text.replace(bracketed, " "));
+  // "B/S" is a side, and its B is no unit.
+  const named = outside.join("") === "bs" ? outside : outside.filter((word) => !isUnit(word));
+  const name = named.join("").replace(/[^a-z]/g, "");
+  const isRatio = /%|percent|pct|weight|\bbps?\b/i.test(text);
+  const kind = KINDS.find(([, form]) => form.test(name))?.[0] ?? "other";
+
+  const scales = SCALES.filter(([form]) => words.some((word) => form.test(word)));
+  const inside = wordsOf(text.match(bracketed)?.join(" ") ?? "");
+  const strange = inside.some((word) => !isUnit(word) && !FILLER.test(word));
+  const isUnclear = strange || scales.length > 1 || /GBp|000\D000/.test(text);
+  return {
+    text,
+    name,
+    kind: isRatio && !/change|chg|gain|return|p&?n?l/i.test(text) ? "share of book" : kind,
+    oneCurrency: words.some((word) => CURRENCY.test(word)),
+    local: words.some((word) => LOCAL.test(word)),
+    scale: isUnclear ? undefined : scales.length > 0 ? scales[0][1] : 1,
+  };
+}
+
+/**
+ * "MarketValueUSD ($000s)" has the words market, value, usd, $ and 000s.
+ * @param {string} text
+ * @returns {string[]}
+ */
+function wordsOf(text) {
+  const parted = text.replace(/USD|EUR|GBP|CHF|JPY/g, " $& ");
+  const spaced = parted.replace(/(\p{Ll})(\p{Lu})|(\p{L})(\d)/gu, "$1$3 $2$4").toLowerCase();
+  return spaced.match(/[\p{L}\d]+|[\p{Sc}\ufffd]/gu) ?? [];
+}

@@ -1,0 +1,51 @@
+// The bar at the bottom: how each feed line is doing, and what can be browsed.
+
+import { counted, lag, moment } from "../model/format.js";
+import { fullTime } from "../model/status.js";
+import { byId, reconcile, setAttributes, setText, setTexts } from "./dom.js";
+
+/** @import { Range, Result } from "../data/types.js" */
+
+/**
+ * @param {Result | undefined} result
+ * @param {Range | undefined} range
+ */
+export function showFooter(result, range) {
+  const lines = result ? linesOf(result) : [];
+  reconcile(
+    byId("lines"),
+    lines,
+    ({ name }) => name,
+    (item, { name, behind, trouble }) => {
+      setTexts(item, { name, lag: behind, trouble });
+      setAttributes(item, { title: [name, behind, trouble].filter(Boolean).join(", ") });
+    },
+  );
+  setText(byId("range"), range ? rangeText(range) : "");
+}
+
+/**
+ * Those in trouble come first, in case there is no room for all.
+ * @param {Result} result
+ */
+function linesOf({ lines, late_quotes, silent_lines, missing_lines }) {
+  const lags = new Map(lines.map(({ name, lag_ms }) => [name, `${lag(lag_ms)} behind`]));
+  const late = new Map(Object.entries(late_quotes));
+  const names = new Set([...lags.keys(), ...late.keys(), ...silent_lines, ...missing_lines]);
+  const described = [...names].sort().map((name) => {
+    const troubles = [
+      missing_lines.includes(name) && "missing",
+      silent_lines.includes(name) && "silent",
+      late.has(name) && counted(late.get(name) ?? 0, "late quote"),
+    ];
+    return { name, behind: lags.get(name) ?? "", trouble: troubles.filter(Boolean).join(", ") };
+  });
+  return described.sort((a, b) => Number(!a.trouble) - Number(!b.trouble));
+}
+
+/** @param {Range} range */
+function rangeText({ first, last, deleted_before }) {
+  if (first === null || last === null) return "No history yet";
+  const deleted = deleted_before ? "; older versions are deleted" : "";
+  return `History from ${fullTime(first)} to ${moment(last, first)}${deleted}`;
+}
