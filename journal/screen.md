@@ -35,6 +35,32 @@ states how it read what it accepted. One guess remains: amounts that all have th
 mark are thousands. Positions are not even put in session storage, and the charted sample does not
 favour them, since asking for those members would tell the publisher what they are.
 
+That was not enough, as the guesses about columns remained: see [positions.md](positions.md).
+
+## Saying only what is known
+
+The page used to keep what it had until something better arrived, and to fall back to the nearest
+version when one was missing. Both avoid a blank, and both were wrong. With one publisher paused the
+last group stayed for 10 s under a new selection, and under retention a link opened another time.
+
+| Question | Choice | Its cost |
+|---|---|---|
+| What to show while reading | Nothing, at once, for a jump or another group. Stepping keeps the last version for 200 ms. | A blink on a slow link |
+| A paused publisher | Ask the next one too after 500 ms, doubling. A shorter timeout would have failed honest queries of a second and more. | A slow query is run twice |
+| A version with no result | A link or an event opens exactly it, or gives the cause. Only a typed time or a step moves to the nearest. | An old link is a dead end, one key from a result |
+| No live feed | A mode of its own, with no time in the address, so that the stream takes over by itself | An hour is an arbitrary line between a delayed feed and history |
+| A new cluster at the address | Every request names the cluster, and on a 409 all that was read is dropped as one object. A reload was simpler, but loses the positions. | |
+
+The mode for no live feed first waited for `/v1/range` to name the newest version. A browser test
+caught the gap: a screen that was open while a file was fed showed LATE until the next poll. It now
+uses the stream's own result when it has one.
+
+A browser is never told why a WebSocket was refused, so a changed token looked like a dead publisher.
+The poll of the range, every 3 s, is what finds out.
+
+Alerts have one piece of state. Members at a group's edge come and go every few seconds, so a cause
+must be absent for 30 results before it alerts again. That figure was not tuned.
+
 ## Group detail: the worst gap in the API
 
 Every screen asks for it every 3 s, and each request read 300 steps from a gateway and rebuilt the
