@@ -12,7 +12,7 @@ whose correlation is 0.9997, release 0.2.0 gave:
 | Newest row first, with equal times | -0.96 |
 
 Respelling samples in hundreds of ways had found none of these, as none is a matter of spelling.
-Figures below are from a shared 32-core virtual machine, at a load of 20 to 50.
+Figures below are from a shared 32-core virtual machine, at a load of 20 to 90.
 
 ## Stages
 
@@ -52,6 +52,12 @@ would merge futures contracts. The times check the result in both directions: pi
 instrument follow each other, and different instruments overlap. The cost is that `nvda-2014.txt` is
 now `nvda`, so its digests have changed.
 
+**Wide tables.** Our first check looked only for the words of fields. Trying two dozen more layouts showed
+five that still came out wrong with no word: `bid1,ask1,bid2,ask2`, a clock with no colons, row numbers,
+`date,code,value` and numeric ids beside a close. The last two are recognised by their shape: each time
+comes once with each id. That test at once took LEAN's bid size for a symbol, as it alternates between
+two values, so in a long file it applies only to bars.
+
 **Tiny prices.** Nine decimals made 0.00000000249 a constant. Scaling each symbol by itself would
 give the right returns, but would store prices that the file does not have. They are left out and
 named, and the message gives the flag that scales them all.
@@ -73,9 +79,12 @@ Nanoseconds for one item, best of five passes over 300,000 generated rows:
 We did not try Arrow's reader, which Debian 12 does not package. zstd moved from libarchive to
 libzstd, since libarchive gives no way to raise the limit that `zstd --long=28` passes.
 
-The speed of the whole reader is in `docs/performance/files.md`.
+Plain quotes cost a tenth more CPU than before (2.18 s against 1.98 s for 9 million), and files of
+venues two and a half times as much. Wide tables were first a quarter slower, until each column kept
+its symbol's number instead of looking it up for every cell.
 
-The reader grew. What went was small, and most of what came is about markets.
+The reader grew from 3,350 lines to about 5,500. Little could be handed to a library, and most of what
+came is about markets.
 
 ## Real files
 

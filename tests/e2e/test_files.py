@@ -7,7 +7,7 @@ import shlex
 
 import pytest
 
-from support import comove, json_lines
+from support import LocalCluster, comove, json_lines
 
 PRICES = {
     "AAA": [100.0, 100.4, 100.1, 100.7, 100.5, 101.0],
@@ -384,3 +384,13 @@ def test_ticks_with_a_thin_start_are_not_told_to_use_a_long_step(tmp_path):
     rows = [f"{time},AAA,{PRICES['AAA'][i % 6]}" for i, time in enumerate(times)]
     path = save(tmp_path, {"q.csv": text("ts,symbol,price", rows)})
     assert "use a step" not in comove("replay", path).stderr
+
+
+def test_a_cluster_gives_daily_bars_the_results_of_their_file(tmp_path):
+    path = save(tmp_path, crash(f"{day(i)} 00:00+09:00" for i in range(6)))
+    expected = results(path, *SHORT, *DAILY)[-1]
+    with LocalCluster(tmp_path / "data", *SHORT, *DAILY) as cluster:
+        comove("feed", path, "--cluster", cluster.file)
+        replayed = json_lines(comove("replay", "--cluster", cluster.file, "--json").stdout)[-1]
+    assert (replayed["version"], replayed["digest"]) == (expected["version"], expected["digest"])
+    assert round(replayed["groups"][0]["return_bp"]) == -870

@@ -11,7 +11,7 @@
 #include "files/best_quotes.hpp"
 #include "files/csv.hpp"
 #include "files/headings.hpp"
-#include "market/price_book.hpp"
+#include "market/prices.hpp"
 
 namespace comove {
 namespace {
@@ -40,6 +40,7 @@ class BatchParser {
         rows_(text, layout.separator),
         times_(layout.time_style) {
     constexpr std::size_t kShortRowBytes = 32;
+    column_listings_.resize(layout.series.size());
     batch_.quotes.reserve(text.size() / kShortRowBytes);
   }
 
@@ -87,10 +88,7 @@ class BatchParser {
       time = layout_.calendar->place({*time, times_.written_offset()});
     }
     if (layout_.series.size() == 1) {
-      const Layout::Series& series = layout_.series.front();
-      const PriceCell bid = price_in(cells, series.bid);
-      const PriceCell ask = series.ask == series.bid ? bid : price_in(cells, series.ask);
-      return take(cells, *time, layout_.symbol ? symbol_of(cells, *time) : series.symbol, bid, ask);
+      return parse_long_row(cells, *time);
     }
     // A row with one bad cell gives no quote at all, so all are read before any is taken.
     prices_.clear();
@@ -98,18 +96,30 @@ class BatchParser {
       prices_.push_back(price_in(cells, series.bid));
     }
     for (std::size_t i = 0; i < prices_.size(); ++i) {
-      take(cells, *time, layout_.series[i].symbol, prices_[i], prices_[i]);
+      if (prices_[i].status == PriceStatus::kMissing) {
+        skip(Skip::kNoPrice);
+        continue;
+      }
+      if (!column_listings_[i]) column_listings_[i] = listing_of(layout_.series[i].symbol, "");
+      take(cells, *time, *column_listings_[i], prices_[i], prices_[i]);
     }
   }
 
-  void take(Cells cells, UnixNanos time, std::string_view symbol, PriceCell bid, PriceCell ask) {
+  void parse_long_row(Cells cells, UnixNanos time) {
+    const Layout::Series& series = layout_.series.front();
+    PriceCell bid = price_in(cells, series.bid);
+    PriceCell ask = series.ask == series.bid ? bid : price_in(cells, series.ask);
     if ((bid.price.nanos == 0 || ask.price.nanos == 0) && !fill_sides(bid, ask)) {
       return skip(Skip::kNoPrice);
     }
+    const std::string_view symbol = layout_.symbol ? symbol_of(cells, time) : series.symbol;
     if (symbol.empty()) {
       return skip(Skip::kNoSymbol);
     }
-    const SymbolId listing = listing_of(symbol, layout_.venue ? cells[*layout_.venue] : "");
+    take(cells, time, listing_of(symbol, layout_.venue ? cells[*layout_.venue] : ""), bid, ask);
+  }
+
+  void take(Cells cells, UnixNanos time, SymbolId listing, PriceCell bid, PriceCell ask) {
     if (const PriceStatus status = std::max(bid.status, ask.status);
         status != PriceStatus::kPrice) {
       return count_fault(listing,
@@ -310,6 +320,8 @@ class BatchParser {
   absl::flat_hash_map<std::string, SymbolId> ids_;
   /// By listing.
   std::vector<Neighbour> neighbours_;
+  /// In a wide table, the listing of each series that has had a price.
+  std::vector<std::optional<SymbolId>> column_listings_;
   /// Storage that each row uses again.
   std::string joined_;
   std::string key_;

@@ -39,7 +39,8 @@ inline constexpr auto kTime = std::to_array<std::string_view>({"tsrecv",
                                                                "dt",
                                                                "t"});
 
-inline constexpr auto kDate = std::to_array<std::string_view>({"date", "tradedate", "day"});
+inline constexpr auto kDate =
+    std::to_array<std::string_view>({"date", "tradedate", "dtyyyymmdd", "day"});
 
 inline constexpr auto kSymbol = std::to_array<std::string_view>(
     {"symbol", "ticker", "sym", "symroot", "instrument", "ric", "security", "stock", "pair",
@@ -48,13 +49,14 @@ inline constexpr auto kSymbol = std::to_array<std::string_view>(
 inline constexpr auto kSuffix = std::to_array<std::string_view>({"symsuffix"});
 
 /// The national best comes before one venue's own.
-inline constexpr auto kBid =
-    std::to_array<std::string_view>({"bestbidprice", "bestbid", "bid", "bidprice", "bidpx00",
-                                     "bidpx", "bids0price", "bidclose", "closebid", "bp"});
+inline constexpr auto kBid = std::to_array<std::string_view>(
+    {"bestbidprice", "bestbid", "bid", "bidprice", "bidpx00", "bidpx", "bids0price", "bidprice1",
+     "bid1", "bidclose", "closebid", "bp"});
 
 inline constexpr auto kAsk = std::to_array<std::string_view>(
     {"bestofferprice", "bestaskprice", "bestask", "bestoffer", "ask", "askprice", "offerprice",
-     "offer", "askpx00", "askpx", "asks0price", "askclose", "closeask", "ofr", "ap"});
+     "offer", "askpx00", "askpx", "asks0price", "askprice1", "ask1", "askclose", "closeask", "ofr",
+     "ap"});
 
 /// A close that takes splits and dividends into account. It comes before any other single price.
 inline constexpr auto kAdjusted = std::to_array<std::string_view>(
@@ -78,9 +80,9 @@ inline constexpr auto kVenue =
 inline constexpr auto kSideVenue = std::to_array<std::string_view>(
     {"bestbidexchange", "bestbidex", "bidexchange", "bidex", "bidvenue", "bidpb00", "bx"});
 
-/// Columns of text that a wide table may have beside its prices.
+/// Remarks and row numbers, which a wide table may have beside its prices.
 inline constexpr auto kRemark = std::to_array<std::string_view>(
-    {"remark", "remarks", "note", "notes", "comment", "comments", "weekday"});
+    {"remark", "remarks", "note", "notes", "comment", "comments", "weekday", "id", "unnamed0"});
 
 /// The words of which the headings of one instrument's fields are made, as in "bidopen".
 inline constexpr auto kFieldWords = std::to_array<std::string_view>(

@@ -16,7 +16,7 @@ namespace comove {
 namespace {
 
 /// A column of changing words, in a file that seems to have no symbols, may well hold them.
-void refuse_unnamed_symbols(const Header& header) {
+Column find_changing_words(const Header& header) {
   for (std::size_t column = 0; column < header.keys.size() && !header.sample.empty(); ++column) {
     const auto differs = [&](const Row& row) {
       const std::string& cell = row[column];
@@ -24,10 +24,10 @@ void refuse_unnamed_symbols(const Header& header) {
              cell != header.sample.front()[column];
     };
     if (!is_known(header.keys[column]) && std::ranges::any_of(header.sample, differs)) {
-      throw Error("found no symbol column; give --symbol-column {}, or --symbol for the whole file",
-                  shown(header.headings[column]));
+      return column;
     }
   }
+  return std::nullopt;
 }
 
 Layout::Series choose_prices(const Header& header, const ReadOptions& options) {
@@ -52,7 +52,7 @@ Layout::Series choose_prices(const Header& header, const ReadOptions& options) {
   if (!price) {
     throw Error(
         "found no prices among the headings {}; give --bid-column and --ask-column, "
-        "--price-column, or --layout wide",
+        "--price-column, or --layout wide with --ignore-column for any that is no symbol",
         listed(header));
   }
   return {*price, *price};
@@ -129,8 +129,12 @@ void choose_symbol(Layout& layout, bool is_member, const Header& header,
                            header.keys[*layout.symbol] == "instrumentid";
     return;
   }
-  if (!is_member) {
-    refuse_unnamed_symbols(header);
+  Column column = is_member ? std::nullopt : find_changing_words(header);
+  // One instrument may have several ticks at one time, but it has only one bar.
+  if (!column && layout.holds_closes) column = find_ids(header, layout.time, layout.date);
+  if (column) {
+    throw Error("found no symbol column; give --symbol-column {}, or --symbol for the whole file",
+                shown(header.headings[*column]));
   }
   layout.series[0].symbol = symbol_in_name(layout.file);
   layout.is_named_for_symbol = true;
@@ -146,10 +150,10 @@ void choose_long_columns(Layout& layout, bool is_member, const Header& header,
   }
   const Layout::Series& series = layout.series.emplace_back(choose_prices(header, options));
   refuse_order_book(header, options, series.bid != series.ask);
-  choose_symbol(layout, is_member, header, options);
   const std::string& price = header.keys[series.bid];
   const bool is_adjusted = is_among(price, {headings::kAdjusted});
   layout.holds_closes = is_adjusted || price == "c" || price.find("close") != std::string::npos;
+  choose_symbol(layout, is_member, header, options);
   if (series.bid == series.ask && !is_adjusted && options.price_column.empty()) {
     layout.split = find_heading(header.keys, headings::kSplit);
   }

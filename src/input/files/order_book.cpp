@@ -36,7 +36,11 @@ Column sign_of_book(const Header& header) {
   if (has_key(header, "tradeid")) return std::nullopt;
   const Column side =
       column_with(header, {"side", "type", "bidask"}, {"bid", "bids", "ask", "asks", "offer"});
-  return side ? side : column_with(header, {"orderid", "orderref", "orderno"});
+  if (side) return side;
+  // Databento's trades have the sides A and B too, beside the action that says what they are.
+  const Column letters =
+      has_key(header, "action") ? std::nullopt : column_with(header, {"side"}, {"a"});
+  return letters ? letters : column_with(header, {"orderid", "orderref", "orderno"});
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ constexpr std::array<std::string_view, kSkipKinds> kReasons = {
     "with no price",
     "with no time",
     "with no symbol",
-    "dated 1970 or before (--time-unit keeps numbers that small)",
+    "dated 1970 or before (times of day need --date or --date-column)",
     "of comments, trailers or repeated headings",
     "that could not be read",
     "that held no table of quotes",

@@ -166,8 +166,11 @@ void TimeParser::refuse_small_number(UnixNanos time, std::string_view text, std:
   if (may_be_clock && std::chrono::abs(time - midnight(day_of(text, date))) > 48h) {
     throw Error(
         "the time {} does not fall on its date; give --clock-digits 4, 6 or 9 if it is HHMM, "
-        "HHMMSS or HHMMSSmmm, or --time-unit if it is a count from midnight",
-        shown(text));
+        "HHMMSS or HHMMSSmmm{}",
+        shown(text),
+        text.starts_with('0') && text.size() > 1
+            ? ""
+            : ", or --time-unit if it is a count from midnight");
   }
   if (!may_be_clock && style_.unit_ns == 0 && is_spreadsheet_day(text)) {
     throw Error(

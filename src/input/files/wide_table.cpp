@@ -17,8 +17,14 @@ namespace {
 /// No vendor's long file is wider, and among so many symbols some are spelled like headings.
 constexpr std::size_t kMaxLongColumns = 128;
 
+/// A table of so few columns may well be the fields of one instrument, or a long file.
+constexpr std::size_t kFewColumns = 8;
+
 bool holds_clock(const Header& header, std::size_t column) {
-  return !header.sample.empty() && header.sample.front()[column].find(':') != std::string::npos;
+  const std::string cell = header.sample.empty() ? "" : header.sample.front()[column];
+  const bool is_packed = cell.size() >= 4 && std::ranges::all_of(cell, absl::ascii_isdigit);
+  return cell.find(':') != std::string::npos || is_packed ||
+         !could_be_ticker(header.headings[column]);
 }
 
 void choose_wide_times(Layout& layout, const Header& header, const ReadOptions& options) {
@@ -44,7 +50,8 @@ void choose_wide_times(Layout& layout, const Header& header, const ReadOptions& 
 std::string field_in(const std::string& heading) {
   std::string field;
   for (const absl::string_view part : absl::StrSplit(heading, absl::ByAnyChar(" _.-/:()"))) {
-    const std::string key = heading_key({part.data(), part.size()});
+    std::string key = heading_key({part.data(), part.size()});
+    key.erase(key.find_last_not_of("0123456789") + 1);  // The level of a book, as in "bid2".
     const auto starts_field = [&](std::string_view word) {
       return key.starts_with(word) &&
              (key == word || is_among(key.substr(word.size()), {headings::kFieldWords}));
@@ -101,7 +108,7 @@ bool may_be_fields(const Layout& layout, bool is_member, const Header& header) {
     return is_member && has_lower_case(all[0]) &&
            heading_key(layout.file).find(heading_key(all[0].symbol)) == std::string::npos;
   }
-  if (all.size() <= 8 && std::ranges::all_of(all, has_lower_case)) {
+  if (all.size() <= kFewColumns && std::ranges::all_of(all, has_lower_case)) {
     for (std::size_t first = 0; first + 4 <= all.size(); ++first) {
       if (hold_a_bar(all.subspan(first, 4), header)) return true;
     }
@@ -196,7 +203,7 @@ void choose_wide_columns(Layout& layout, bool is_member, const Header& header,
     if (passed_over.contains(column) || symbol.empty()) continue;
     const bool is_text = header.fields.empty() && holds_text(header, column);
     if (is_among(header.keys[column], {headings::kRemark}) &&
-        (is_text || !could_be_ticker(symbol))) {
+        (is_text || (!could_be_ticker(symbol)))) {
       layout.notes.push_back(fmt::format("the column {} was passed over", shown(symbol)));
     } else if (is_text) {
       throw Error(
@@ -209,6 +216,14 @@ void choose_wide_columns(Layout& layout, bool is_member, const Header& header,
   }
   if (!header.fields.empty()) {
     choose_fields(layout, header, options);
+  } else if (const Column ids =
+                 options.shape == Shape::kDetect && layout.series.size() <= kFewColumns
+                     ? find_ids(header, layout.time, layout.date)
+                     : Column{}) {
+    throw Error(
+        "the column {0} tells rows with one time apart; give --symbol-column {0} and "
+        "--price-column if it holds the symbols, or --layout wide",
+        shown(header.headings[*ids]));
   } else if (options.shape == Shape::kDetect && may_be_fields(layout, is_member, header)) {
     throw Error(
         "the headings {} may be fields and not symbols; give --price-column if the file "

@@ -76,6 +76,7 @@ TEST_F(Market, AnOrderBookIsRefusedAndTradesAreNot) {
            "symbol,timestamp,is_snapshot,side,price,amount\nA,1739284200,false,bid,9,5\n",
            "ts_recv,action,side,price,size,order_id,symbol\n1739284200,A,B,9,5,77,A\n",
            "ts,symbol,side,price,size\n1739284200,A,ask,9,5\n",
+           "ts,symbol,side,price,size\n1739284200,A,A,9,0\n",
            "ts,symbol,order_id,side,price\n1739284200,A,77,buy,9\n",
            "ts,symbol,level,bid,ask\n1739284200,A,1,9,10\n1739284200,A,2,8,11\n",
        }) {
@@ -111,6 +112,26 @@ TEST_F(Market, SymbolsMayContainTheWordsOfFields) {
   for (const std::string header : {"A_close,B_close,C_close", "OPEN,LOW,AAPL",
                                    "Lowes,OpenText,Alaska", "MASKUSDT,HIGHUSDT,FLOW"}) {
     EXPECT_EQ(read_text("Date," + header + "\n2025-02-11,1,2,3\n").size(), 3) << header;
+  }
+}
+
+TEST_F(Market, ClocksRowNumbersAndLevelsAreNotSymbols) {
+  for (const std::string_view text :
+       {"Date,Time,A\n20250211,143000,1\n", "id,ts,A\n7,1739284200,1\n",
+        "Unnamed: 0,ts,A\n7,1739284200,1\n",
+        "ts,symbol,bid1,ask1,bid2,ask2\n1739284200,A,1,1,0.5,2\n"}) {
+    EXPECT_THAT(read_text(text), ElementsAre("1739284200 A 1 1")) << text;
+  }
+  EXPECT_THAT(error_in("ts,bid2,ask2\n1739284200,1,2\n"), HasSubstr("may be fields"));
+}
+
+TEST_F(Market, NumbersThatTellInstrumentsApartAreAskedAbout) {
+  const std::string rows = "\n2025-02-11,7,1\n2025-02-11,8,2\n2025-02-12,7,3\n2025-02-12,8,4\n";
+  for (const std::string header : {"date,code,close", "date,code,kurs"}) {
+    options = {};
+    EXPECT_THAT(error_in(header + rows), HasSubstr("--symbol-column \"code\"")) << header;
+    options = {.symbol_column = "code", .price_column = "3"};
+    EXPECT_EQ(read_text(header + rows).back(), "1739318400 8 4 4");
   }
 }
 
