@@ -7,7 +7,7 @@ include(cmake/Targets.cmake)
 
 # A library may link only those before it.
 comove_layer(foundation base wire runtime cluster system)
-comove_layer(engine universe market graph correlation search groups round events)
+comove_layer(engine universe market graph view measure search groups round events)
 comove_layer(input files generator)
 comove_layer(clients client feeding screen crowd replay)
 comove_layer(server log farm documents
@@ -21,5 +21,8 @@ include(CTest)
 if(BUILD_TESTING)
   add_subdirectory(tests)
   comove_add_subdirectories(bench)
-  comove_add_subdirectories(experiments)
+  option(COMOVE_EXPERIMENTS "Also build the designs that were not chosen" OFF)
+  if(COMOVE_EXPERIMENTS)
+    comove_add_subdirectories(experiments)
+  endif()
 endif()

@@ -11,9 +11,9 @@
 #include <vector>
 
 #include "base/random.hpp"
-#include "correlation/stripe.hpp"
-#include "correlation/tape.hpp"
 #include "graph/edge_set.hpp"
+#include "measure/stripe.hpp"
+#include "view/tape.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {

@@ -4,13 +4,13 @@
 
 #include <CLI/CLI.hpp>
 
-#include "correlation/stripe.hpp"
-#include "correlation/tape.hpp"
 #include "cpu_time.hpp"
 #include "farm/assembly.hpp"
 #include "generator/generator.hpp"
 #include "market/stepper.hpp"
+#include "measure/stripe.hpp"
 #include "round/graph_copy.hpp"
+#include "view/tape.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {

@@ -4,10 +4,10 @@
 #include <string_view>
 #include <vector>
 
-#include "correlation/stripe.hpp"
-#include "correlation/tape.hpp"
 #include "generator/generator.hpp"
 #include "market/stepper.hpp"
+#include "measure/stripe.hpp"
+#include "view/tape.hpp"
 
 namespace comove::bench {
 

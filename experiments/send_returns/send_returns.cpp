@@ -10,12 +10,12 @@
 
 #include "client/log_follower.hpp"
 #include "cluster/cluster_file.hpp"
-#include "correlation/stripe.hpp"
-#include "correlation/tape.hpp"
 #include "farm/uplink.hpp"
 #include "graph/edge_set.hpp"
+#include "measure/stripe.hpp"
 #include "round/graph_copy.hpp"
 #include "system/system_env.hpp"
+#include "view/tape.hpp"
 
 namespace comove {
 namespace {

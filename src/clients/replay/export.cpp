@@ -8,11 +8,11 @@
 
 #include "base/csv.hpp"
 #include "base/error.hpp"
-#include "correlation/digest.hpp"
-#include "correlation/exact.hpp"
-#include "correlation/stripe.hpp"
 #include "graph/dimacs.hpp"
 #include "graph/edge_set.hpp"
+#include "measure/stripe.hpp"
+#include "view/digest.hpp"
+#include "view/exact.hpp"
 
 namespace comove {
 namespace {

@@ -4,7 +4,7 @@
 #include <span>
 #include <string>
 
-#include "correlation/window.hpp"
+#include "view/window.hpp"
 
 namespace comove {
 

@@ -7,7 +7,7 @@
 #include <future>
 
 #include "comove/result.pb.h"
-#include "correlation/stripe.hpp"
+#include "measure/stripe.hpp"
 #include "round/round.hpp"
 
 namespace comove {

@@ -8,10 +8,10 @@
 
 #include "base/error.hpp"
 #include "client/blocking.hpp"
-#include "correlation/tape.hpp"
 #include "market/reslotter.hpp"
 #include "market/stepper.hpp"
 #include "system/system_env.hpp"
+#include "view/tape.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {

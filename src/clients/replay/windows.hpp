@@ -4,8 +4,8 @@
 
 #include "base/quote_source.hpp"
 #include "cluster/cluster.hpp"
-#include "correlation/window.hpp"
 #include "replay/selection.hpp"
+#include "view/window.hpp"
 
 /// Reads the past as windows. Each function calls `each` on the calling thread for every selected
 /// version that is not empty, in order, and reads nothing beyond the last. It throws Error if there

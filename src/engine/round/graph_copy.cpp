@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/error.hpp"
-#include "correlation/digest.hpp"
 #include "graph/edge_set.hpp"
+#include "view/digest.hpp"
 
 namespace comove {
 namespace {

@@ -4,10 +4,10 @@
 
 #include "base/time.hpp"
 #include "comove/farm.pb.h"
-#include "correlation/window.hpp"
 #include "graph/graph.hpp"
 #include "groups/rules.hpp"
 #include "round/graph_name.hpp"
+#include "view/window.hpp"
 
 namespace comove {
 
@@ -26,7 +26,7 @@ class GraphCopy {
   const Graph& graph() const { return graph_; }
   GroupRules rules() const { return {heading_.groups(), heading_.min_size()}; }
 
-  /// As in correlation/digest.hpp, if every update since the last snapshot came with symbols.
+  /// As in view/digest.hpp, if every update since the last snapshot came with symbols.
   std::uint64_t hash() const { return hash_; }
 
   /// Takes a snapshot, or an update whose base is name(). If it is malformed or has another base,

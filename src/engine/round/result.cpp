@@ -5,7 +5,7 @@
 #include <unordered_map>
 
 #include "base/error.hpp"
-#include "correlation/digest.hpp"
+#include "view/digest.hpp"
 
 namespace comove {
 namespace {

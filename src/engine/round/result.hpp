@@ -3,8 +3,8 @@
 #include <cstdint>
 
 #include "comove/result.pb.h"
-#include "correlation/statistics.hpp"
 #include "groups/ranked_search.hpp"
+#include "view/statistics.hpp"
 
 namespace comove {
 

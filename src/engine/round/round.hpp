@@ -6,9 +6,9 @@
 
 #include "comove/farm.pb.h"
 #include "comove/result.pb.h"
-#include "correlation/statistics.hpp"
 #include "groups/ranked_search.hpp"
 #include "round/graph_copy.hpp"
+#include "view/statistics.hpp"
 
 namespace comove {
 

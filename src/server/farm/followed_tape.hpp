@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "correlation/tape.hpp"
+#include "view/tape.hpp"
 
 namespace comove {
 

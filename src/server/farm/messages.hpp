@@ -8,7 +8,7 @@
 
 #include "base/time.hpp"
 #include "groups/rules.hpp"
-#include "round/view_table.hpp"
+#include "view/view_table.hpp"
 #include "wire/frame.hpp"
 
 namespace comove {

@@ -10,9 +10,9 @@
 
 #include "cluster/cluster.hpp"
 #include "farm/assembly.hpp"
-#include "round/view_table.hpp"
 #include "runtime/dialer.hpp"
 #include "runtime/env.hpp"
+#include "view/view_table.hpp"
 
 namespace comove {
 

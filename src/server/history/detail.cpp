@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/error.hpp"
-#include "correlation/statistics.hpp"
 #include "screen/json.hpp"
+#include "view/statistics.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::history {

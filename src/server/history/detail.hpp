@@ -4,7 +4,7 @@
 #include <string>
 
 #include "comove/result.pb.h"
-#include "correlation/window.hpp"
+#include "view/window.hpp"
 
 namespace comove::history {
 

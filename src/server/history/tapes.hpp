@@ -4,7 +4,7 @@
 #include <deque>
 #include <memory>
 
-#include "correlation/tape.hpp"
+#include "view/tape.hpp"
 
 namespace comove::history {
 

@@ -1,8 +1,8 @@
 // The part of History that rebuilds the window of a past version from the log's steps.
 #include <utility>
 
-#include "correlation/tape.hpp"
 #include "history/history.hpp"
+#include "view/tape.hpp"
 
 namespace comove::history {
 namespace {

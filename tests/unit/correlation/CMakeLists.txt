@@ -1,1 +1,1 @@
-comove_test(correlation comove::round Boost::headers)
+comove_test(correlation comove::measure comove::round Boost::headers)

@@ -6,11 +6,11 @@
 #include <numeric>
 
 #include "base/error.hpp"
-#include "correlation/statistics.hpp"
-#include "correlation/stripe.hpp"
-#include "correlation/tape.hpp"
+#include "measure/stripe.hpp"
 #include "round/graph_copy.hpp"
 #include "unit/correlation/steps.hpp"
+#include "view/statistics.hpp"
+#include "view/tape.hpp"
 
 namespace comove::test {
 namespace {

@@ -1,4 +1,4 @@
-#include "correlation/digest.hpp"
+#include "view/digest.hpp"
 
 #include <gtest/gtest.h>
 #include <hwy/targets.h>

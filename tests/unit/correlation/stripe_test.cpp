@@ -1,12 +1,12 @@
-#include "correlation/stripe.hpp"
+#include "measure/stripe.hpp"
 
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
-#include "correlation/digest.hpp"
-#include "correlation/tape.hpp"
 #include "unit/correlation/brute_force.hpp"
 #include "unit/correlation/steps.hpp"
+#include "view/digest.hpp"
+#include "view/tape.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::test {

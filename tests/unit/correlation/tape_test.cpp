@@ -1,12 +1,12 @@
-#include "correlation/tape.hpp"
+#include "view/tape.hpp"
 
 #include <gmock/gmock.h>
 
 #include "base/error.hpp"
-#include "correlation/digest.hpp"
-#include "correlation/statistics.hpp"
-#include "correlation/stripe.hpp"
+#include "measure/stripe.hpp"
 #include "unit/correlation/steps.hpp"
+#include "view/digest.hpp"
+#include "view/statistics.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::test {

@@ -6,12 +6,12 @@
 #include <map>
 #include <set>
 
-#include "correlation/digest.hpp"
-#include "correlation/stripe.hpp"
-#include "correlation/tape.hpp"
+#include "measure/stripe.hpp"
 #include "round/graph_copy.hpp"
 #include "unit/correlation/brute_force.hpp"
 #include "unit/correlation/steps.hpp"
+#include "view/digest.hpp"
+#include "view/tape.hpp"
 
 namespace comove::test {
 namespace {

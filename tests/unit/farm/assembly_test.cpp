@@ -3,9 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "base/error.hpp"
-#include "correlation/digest.hpp"
 #include "round/graph_copy.hpp"
 #include "unit/farm/history.hpp"
+#include "view/digest.hpp"
 
 namespace comove::testing {
 namespace {

@@ -4,9 +4,9 @@
 #include <boost/json.hpp>
 
 #include "base/error.hpp"
-#include "correlation/tape.hpp"
 #include "history/csv.hpp"
 #include "history/detail.hpp"
+#include "view/tape.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::history {

@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <deque>
 
-#include "correlation/window.hpp"
+#include "view/window.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {

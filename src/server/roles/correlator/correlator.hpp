@@ -8,8 +8,8 @@
 
 #include "client/log_follower.hpp"
 #include "cluster/cluster.hpp"
-#include "correlation/stripe.hpp"
 #include "farm/followed_tape.hpp"
+#include "measure/stripe.hpp"
 #include "roles/correlator/backlog.hpp"
 #include "runtime/env.hpp"
 #include "runtime/role.hpp"

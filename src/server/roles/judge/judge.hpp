@@ -14,8 +14,8 @@
 #include "farm/stripe_feed.hpp"
 #include "roles/judge/proposals.hpp"
 #include "round/round.hpp"
-#include "round/view_table.hpp"
 #include "runtime/role.hpp"
+#include "view/view_table.hpp"
 
 namespace comove {
 

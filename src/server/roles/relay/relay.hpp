@@ -12,8 +12,8 @@
 #include "farm/stripe_feed.hpp"
 #include "farm/uplink.hpp"
 #include "round/graph_copy.hpp"
-#include "round/view_table.hpp"
 #include "runtime/role.hpp"
+#include "view/view_table.hpp"
 
 namespace comove {
 

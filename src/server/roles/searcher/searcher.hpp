@@ -8,8 +8,8 @@
 #include "farm/uplink.hpp"
 #include "groups/ranked_search.hpp"
 #include "round/graph_copy.hpp"
-#include "round/view_table.hpp"
 #include "runtime/role.hpp"
+#include "view/view_table.hpp"
 
 namespace comove {
 

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <cstdlib>
 
-#include "correlation/slice.hpp"
+#include "view/slice.hpp"
 
 /// The caps of a robust view.
 namespace comove {

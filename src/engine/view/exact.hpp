@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "correlation/window.hpp"
+#include "view/window.hpp"
 
 /// The definition of an edge, in integers wide enough that nothing is rounded.
 namespace comove {

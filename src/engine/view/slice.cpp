@@ -1,4 +1,4 @@
-#include "correlation/slice.hpp"
+#include "view/slice.hpp"
 
 #include <algorithm>
 

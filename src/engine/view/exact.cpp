@@ -1,4 +1,4 @@
-#include "correlation/exact.hpp"
+#include "view/exact.hpp"
 
 #include <algorithm>
 #include <boost/multiprecision/cpp_int.hpp>

@@ -1,4 +1,4 @@
-#include "correlation/robust.hpp"
+#include "view/robust.hpp"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "correlation/pair_sums.hpp"
+#include "measure/pair_sums.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "correlation/exact.hpp"
+#include "view/exact.hpp"
 
 namespace comove {
 namespace {

@@ -1,4 +1,4 @@
-#include "correlation/window.hpp"
+#include "view/window.hpp"
 
 #include <fmt/format.h>
 

@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "comove/farm.pb.h"
-#include "correlation/pair_sums.hpp"
-#include "correlation/window.hpp"
 #include "graph/stripes.hpp"
+#include "measure/pair_sums.hpp"
+#include "view/window.hpp"
 
 namespace comove {
 

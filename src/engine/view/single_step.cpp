@@ -1,4 +1,4 @@
-#include "correlation/single_step.hpp"
+#include "view/single_step.hpp"
 
 #include <algorithm>
 #include <cmath>

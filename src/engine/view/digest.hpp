@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <string_view>
 
-#include "correlation/window.hpp"
 #include "graph/graph.hpp"
+#include "view/window.hpp"
 
 /// A digest identifies a window's returns and its graph. It depends on symbols, but not on their
 /// order, on how the graph was cut into stripes or on the version. It is not cryptographic.

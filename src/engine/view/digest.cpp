@@ -1,4 +1,4 @@
-#include "correlation/digest.hpp"
+#include "view/digest.hpp"
 
 #include <bit>
 
@@ -6,7 +6,7 @@
 #include "graph/edge_set.hpp"
 
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "correlation/digest.cpp"
+#define HWY_TARGET_INCLUDE "view/digest.cpp"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 

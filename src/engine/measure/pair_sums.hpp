@@ -6,9 +6,9 @@
 #include <span>
 #include <vector>
 
-#include "correlation/kernel.hpp"
-#include "correlation/window.hpp"
 #include "graph/stripes.hpp"
+#include "measure/kernel.hpp"
+#include "view/window.hpp"
 
 namespace comove {
 

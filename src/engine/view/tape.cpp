@@ -1,4 +1,4 @@
-#include "correlation/tape.hpp"
+#include "view/tape.hpp"
 
 #include <algorithm>
 #include <bit>
@@ -7,7 +7,7 @@
 #include "base/error.hpp"
 #include "base/quote.hpp"
 #include "base/random.hpp"
-#include "correlation/digest.hpp"
+#include "view/digest.hpp"
 #include "wire/settings.hpp"
 #include "wire/view.hpp"
 

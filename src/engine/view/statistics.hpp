@@ -5,8 +5,8 @@
 #include <span>
 #include <vector>
 
-#include "correlation/exact.hpp"
-#include "correlation/window.hpp"
+#include "view/exact.hpp"
+#include "view/window.hpp"
 
 /// Figures for people to read. They are in floating point, and never decide an edge.
 namespace comove {

@@ -1,10 +1,10 @@
-#include "correlation/statistics.hpp"
+#include "view/statistics.hpp"
 
 #include <algorithm>
 #include <iterator>
 #include <numeric>
 
-#include "correlation/single_step.hpp"
+#include "view/single_step.hpp"
 
 namespace comove {
 namespace {

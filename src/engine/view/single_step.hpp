@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "correlation/window.hpp"
+#include "view/window.hpp"
 
 namespace comove {
 

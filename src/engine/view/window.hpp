@@ -9,8 +9,8 @@
 
 #include "base/time.hpp"
 #include "comove/step.pb.h"
-#include "correlation/slice.hpp"
 #include "graph/graph.hpp"
+#include "view/slice.hpp"
 
 namespace comove {
 

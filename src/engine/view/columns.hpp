@@ -8,7 +8,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "correlation/slice.hpp"
+#include "view/slice.hpp"
 
 namespace comove {
 

@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "correlation/robust.hpp"
-#include "correlation/window.hpp"
+#include "view/robust.hpp"
+#include "view/window.hpp"
 
 namespace comove {
 

@@ -1,4 +1,4 @@
-#include "correlation/stripe.hpp"
+#include "measure/stripe.hpp"
 
 #include <algorithm>
 #include <functional>

@@ -9,9 +9,9 @@
 #include <string_view>
 #include <vector>
 
-#include "correlation/columns.hpp"
-#include "correlation/track.hpp"
-#include "correlation/window.hpp"
+#include "view/columns.hpp"
+#include "view/track.hpp"
+#include "view/window.hpp"
 
 namespace comove {
 

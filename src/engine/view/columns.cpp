@@ -1,7 +1,7 @@
-#include "correlation/columns.hpp"
+#include "view/columns.hpp"
 
 #include "base/error.hpp"
-#include "correlation/digest.hpp"
+#include "view/digest.hpp"
 
 namespace comove {
 

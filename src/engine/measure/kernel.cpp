@@ -1,9 +1,9 @@
-#include "correlation/kernel.hpp"
+#include "measure/kernel.hpp"
 
 #include <cmath>
 
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "correlation/kernel.cpp"
+#define HWY_TARGET_INCLUDE "measure/kernel.cpp"
 #include <hwy/cache_control.h>
 #include <hwy/foreach_target.h>  // Before highway.h.
 #include <hwy/highway.h>

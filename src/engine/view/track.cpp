@@ -1,4 +1,4 @@
-#include "correlation/track.hpp"
+#include "view/track.hpp"
 
 #include <algorithm>
 #include <utility>

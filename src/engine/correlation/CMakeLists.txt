@@ -1,1 +1,0 @@
-comove_library(correlation PUBLIC comove::graph comove::wire PRIVATE Boost::headers)

@@ -1,0 +1,1 @@
+comove_library(measure PUBLIC comove::view)

@@ -1,0 +1,1 @@
+comove_library(view PUBLIC comove::graph comove::wire PRIVATE Boost::headers)
