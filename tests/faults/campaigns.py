@@ -227,6 +227,8 @@ FEEDS = [
              feed_acts.kill_producers_at_random(seed=1, times=25), single=False),
 ]
 
+RESTART_JUDGES = restart(some("judge"))
+
 VIEWS = [
     faithful("junk, and then new listings", feed_acts.churn_after_junk("one", junk=20_000)),
     Scenario("a view is added", add(view("extra"))),
@@ -240,12 +242,10 @@ VIEWS = [
     Scenario("the window is shortened", change(window=15)),
     Scenario("the window is lengthened", change(window=45)),
     Scenario("both judges restart with eight views",
-             in_turn(add(*(view(f"more-{n}") for n in range(4))), restart(some("judge"))),
+             in_turn(add(*(view(f"own-{n}", window=n) for n in (6, 12, 24, 60))), RESTART_JUDGES),
              single=False),
     outage("the cluster restarts with one gateway late", restart(some(), late=follower)),
 ]
-
-RESTART_JUDGES = restart(some("judge"))
 
 LONE_GATEWAY = [
     outage("a lone gateway loses its tail, and lines backfill",

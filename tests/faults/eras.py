@@ -1,7 +1,7 @@
 """Which settings were in force at each version, as docs/concepts.md defines a change."""
 
 import itertools
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -16,12 +16,20 @@ class Era:
     after: int  # The last version of the era before.
     rules: Rules
     views: dict  # By name.
+    windows: dict  # By view.
     oldest: int = 0  # Returns of earlier versions count as 0, since no node remembered them.
 
     def reach(self, name=None):
         """How many versions decide a result of this view, or of any view."""
-        views = [self.views[name]] if name else self.views.values()
-        return max(self.rules.window + view.horizon - 1 for view in views)
+        names = [name] if name else self.views
+        return max(self.windows[each] + self.views[each].horizon - 1 for each in names)
+
+    def _rules_for(self, name):
+        window = self.windows[name]
+        if window == self.rules.window:
+            return self.rules
+        min_moves = min(self.rules.min_moves, 2 * window // 3)
+        return replace(self.rules, window=window, min_moves=min_moves)
 
     def deciding(self, name, version):
         """The versions whose returns decide this result."""
@@ -41,7 +49,8 @@ class Era:
             kept |= returns.by_version[version] != 0
         newest = max(v for v in returns.quoted_at if v <= result["version"])
         return Returns(
-            self.rules, list(itertools.compress(returns.symbols, kept)), returns.joined[kept],
+            self._rules_for(name), list(itertools.compress(returns.symbols, kept)),
+            returns.joined[kept],
             {version: returns.by_version[version][kept] for version in versions},
             {newest: returns.quoted_at[newest][kept]},
         )
@@ -61,7 +70,8 @@ def eras_of(changes):
             view["name"]: View(view["threshold"], view["horizon"], view["market_neutral"])
             for view in settings["views"]
         }
-        era = Era(settings["after_version"], rules_of(settings), views)
+        windows = {view["name"]: view["window"] for view in settings["views"]}
+        era = Era(settings["after_version"], rules_of(settings), views, windows)
         if eras:
             first = era.after + era.rules.step
             era.oldest = max(eras[-1].oldest, first - (eras[-1].reach() - 1) * era.rules.step)

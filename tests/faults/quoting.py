@@ -52,7 +52,9 @@ class Quoting:
             sealed_at = version + result["stages_ms"]["sealed"] / 1000
             later = range(version, int(sealed_at) + 2 * self._step, self._step)
             has_begun = min(self._usable.get(line, [math.inf])) < version
-            runs = line not in result["missing_lines"]
+            # A small line that has ended is still listed for as long as it has late quotes.
+            has_ended = line in result["late_quotes"] and line not in self._record.run["lines"]
+            runs = line not in result["missing_lines"] and not has_ended
             if has_begun and runs and all(self.is_silent(v, line) for v in later):
                 yield f"{version} does not say that {line} is silent"
 
