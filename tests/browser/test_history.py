@@ -2,6 +2,7 @@
 
 import json
 
+import pandas
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 
@@ -32,6 +33,19 @@ def test_a_screen_that_waits_for_a_file_ends_on_its_newest_version(page, tmp_pat
         page.press(Keys.LEFT)
         wait_for(lambda: page.version() == newest - 1)
         page.await_text("#members", "XOM")
+
+
+def test_a_group_that_rests_on_one_step_is_marked(page, tmp_path):
+    prices = write_prices(tmp_path / "prices.csv", [ENERGY], loners=BANKS, seconds=400)
+    table = pandas.read_csv(prices)
+    table.loc[350:, BANKS] *= 1.05
+    table.to_csv(prices, index=False, float_format="%.4f")
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        cluster.run("feed", prices)
+        page.visit(cluster, f"?at={START + 399}")
+        wait_for(lambda: page.texts("#group-rows .rests-on") == ["", "one step"])
+        page.press(Keys.DOWN)
+        page.await_text("#group .rests-on", "one step")
 
 
 def test_what_retention_has_deleted_says_so(page, tmp_path):

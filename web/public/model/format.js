@@ -67,7 +67,9 @@ export function duration(seconds) {
   if (minutes < 1) return `${seconds} s`;
   if (hours < 1) return `${minutes} min`;
   if (hours >= 48) return `${whole(Math.floor(hours / 24))} days`;
-  return minutes % 60 === 0 ? `${hours} h` : `${hours} h ${String(minutes % 60).padStart(2, "0")}`;
+  return minutes % 60 === 0 || hours >= 10
+    ? `${hours} h`
+    : `${hours} h ${String(minutes % 60).padStart(2, "0")}`;
 }
 
 /** @param {number} ms */
