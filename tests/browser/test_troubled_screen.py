@@ -96,8 +96,7 @@ def test_a_stopped_feed_is_stale_and_its_gap_is_announced(cluster, page):
     wait_for(lambda: page.state() == "live")
     feed.kill()
     wait_for(lambda: page.state() == "stale" and time.time() > page.version() + 4)
-    # Other quotes than the last run's, which would be resumed and so fill the gap.
-    start_feed(cluster, [ENERGY, BANKS], history_s=0)
+    start_feed(cluster, history_s=0)
     page.await_text("#notices", "Skipped")
 
 

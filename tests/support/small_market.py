@@ -38,4 +38,5 @@ def write_prices(path, groups, loners=(), seconds=900):
 
 def start_feed(cluster, groups=(ENERGY, BANKS, HOSTILE), history_s=300, line="prices", **options):
     prices = write_prices(cluster.folder / f"{line}.csv", groups, **options)
-    return cluster.spawn("feed", prices, "--line", line, "--live-from", START + history_s)
+    flags = ["--line", line, "--live-from", START + history_s, "--from-start"]
+    return cluster.spawn("feed", prices, *flags)
