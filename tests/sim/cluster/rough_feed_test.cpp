@@ -135,5 +135,35 @@ TEST(SilentSource, IsNamedAndThenMakesScreensStaleOnceAllAreSilent) {
   EXPECT_EQ(late_quotes(scenario.history), 0);
 }
 
+class BrowsableHistory : public Seeded {};
+
+TEST_P(BrowsableHistory, HasAResultForEveryVersion) {
+  const RoughLine line{.opens = kStart - 160s,
+                       .closes = kStart - 10s,
+                       .silences = {{kStart - 100s, kStart - 70s}},
+                       .churns = true,
+                       .history = true,
+                       .every_version = true};
+  Scenario scenario(GetParam(), declared({.lines = {line, line}}));
+  World& world = scenario.world;
+  // Nodes that fail meanwhile, even all of one role, may cost time but no version.
+  world.run_for(world.between(0s, 600ms));
+  const auto role = static_cast<RoleKind>(GetParam() % 6);
+  const bool all = world.random().chance(0.5);
+  for (const NodeSpec* node : scenario.deployment.cluster().with_role(role)) {
+    if (all || world.random().chance(0.4))
+      scenario.faults.inject(Fault::kKill, node->name, world.between(0s, 2s));
+  }
+  world.run_for(20s);
+  expect_promises(scenario);
+  if (HasFatalFailure()) return;
+
+  // Both views have each of the 150 versions, but for the 30 of the silence.
+  EXPECT_EQ(scenario.history.logs.back().results.size(), 2 * 120U) << scenario.faults.diary();
+  EXPECT_EQ(late_quotes(scenario.history), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, BrowsableHistory, seeds(12), testing::PrintToStringParamName());
+
 }  // namespace
 }  // namespace comove::sim
