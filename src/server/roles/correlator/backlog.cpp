@@ -14,6 +14,12 @@ int roundness(const WindowPtr& window) {
 }  // namespace
 
 void Backlog::push(WindowPtr window) {
+  if (window->step().in_turn()) {
+    history_.push_back(window);
+    if (std::ssize(history_) > wire::kMaxInTurnAhead) history_.pop_front();
+  } else {
+    history_.clear();
+  }
   windows_.push_back(std::move(window));
   if (windows_.size() > kMaxWindows) windows_.pop_front();
 }
@@ -26,6 +32,12 @@ WindowPtr Backlog::take() {
   WindowPtr window = std::move(*next);
   windows_.erase(windows_.begin(), next + 1);
   return window;
+}
+
+bool Backlog::rewind() {
+  if (history_.size() <= windows_.size()) return false;
+  windows_ = history_;
+  return true;
 }
 
 }  // namespace comove

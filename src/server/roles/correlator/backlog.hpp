@@ -27,10 +27,16 @@ class Backlog {
   /// The window to compute next. The older ones are dropped. Not for an empty backlog.
   WindowPtr take();
 
+  /// Takes back the newest windows of history that is to be browsed, whose results may not all be
+  /// in yet. Returns false, and does nothing, if there are none that have been taken.
+  bool rewind();
+
   std::size_t size() const { return windows_.size(); }
 
  private:
   std::deque<WindowPtr> windows_;
+  /// The last windows pushed, for as long as they are such history.
+  std::deque<WindowPtr> history_;
 };
 
 }  // namespace comove

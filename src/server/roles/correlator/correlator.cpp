@@ -45,6 +45,7 @@ void Correlator::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) 
   link->set_handlers({.on_message = [=, this](wire::Message& message) { receive(caller, message); },
                       .on_close = [=, this](std::string_view) { callers_.erase(caller); }});
   callers_.emplace(caller, std::move(link));
+  for (const auto& view : views_) view->has_new_caller = true;
   work();
 }
 
@@ -105,7 +106,14 @@ void Correlator::receive(CallerId caller, const wire::Message& message) {
 
 void Correlator::work() {
   if (computing_) return;
-  for (const auto& view : views_) send_snapshots(*view);
+  for (const auto& view : views_) {
+    // A judge that has just started needs every graph of history that still awaits its result, and
+    // a snapshot gives only the newest. The other callers ignore what they have already.
+    if (std::exchange(view->has_new_caller, false) && view->backlog.rewind()) {
+      view->stripe = Stripe(id_);
+    }
+    send_snapshots(*view);
+  }
   // The views take turns, so that none starves when the node is behind.
   for (std::size_t tried = 0; tried < views_.size(); ++tried) {
     const auto& view = views_[next_view_++ % views_.size()];

@@ -47,6 +47,8 @@ class Correlator : public Role {
     wire::Frame snapshot;
     /// The callers that have been sent the stripe as it is.
     std::vector<CallerId> current;
+    /// A caller has come since the last window was begun.
+    bool has_new_caller = false;
   };
 
   void take_step(const wire::Step& step, bool more);
