@@ -14,7 +14,6 @@ constexpr std::size_t kMaxWaitingSteps = 256;
 constexpr Duration kRefetchPause = 100ms;
 /// A backlog that no gateway had whole is asked for again after this.
 constexpr Duration kHolePause = 2s;
-constexpr std::chrono::seconds kHistoryAge = 60s;
 
 /// The oldest version that the windows of a step, or of a head's version, depend on.
 Version reaches_from(const auto& message) {
@@ -28,10 +27,12 @@ void StepChain::note_newest(const auto& head_or_step) {
   if (to_version(head_or_step.version()) <= newest_) return;
   newest_ = to_version(head_or_step.version());
   newest_reaches_from_ = reaches_from(head_or_step);
-  stride_ = wire::step_of(head_or_step.settings());
 }
 
 void StepChain::add(const wire::Head& head) {
+  if (head.history_from() != 0 && to_version(head.version()) > delivered()) {
+    history_from_ = to_version(head.history_from());
+  }
   note_newest(head);
   advance_after(0s);
 }
@@ -62,11 +63,8 @@ void StepChain::advance() {
     if (next.key() > delivered()) deliver(next.mapped());
   }
   if (delivered() < newest_) {
-    const bool restarts = delivered() == Version{} || delivered() < newest_reaches_from_;
-    // In history, the steps just before the newest may still await their results.
-    const bool is_history =
-        newest_ + kHistoryAge < std::chrono::floor<std::chrono::seconds>(env_.wall_clock());
-    const Version start = newest_reaches_from_ - (is_history ? wire::kMaxInTurnAhead : 0) * stride_;
+    const Version start = std::min(newest_reaches_from_, history_from_);
+    const bool restarts = delivered() == Version{} || delivered() < start;
     fetch(restarts ? start : delivered(), restarts);
   } else if (!is_whole()) {
     // The newest settings have a shorter window than the newest step has, or the backlog was cut.
@@ -109,6 +107,7 @@ void StepChain::deliver(const wire::Step& step) {
   }
   invariant(to_version(step.version()) > delivered(), "steps are delivered in rising order");
   delivered_ = LogWitness::mark_of(step);
+  if (delivered() >= newest_) history_from_ = Version::max();
   // A window that grows does not take in again what an earlier one had let go.
   needed_from_ = std::max(needed_from_, reaches_from(step));
   handlers_.on_step(step, delivered() < newest_ || !is_whole());

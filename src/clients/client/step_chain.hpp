@@ -58,7 +58,8 @@ class StepChain {
   Version newest_;
   /// The oldest version that the windows of `newest_` depend on.
   Version newest_reaches_from_;
-  std::chrono::seconds stride_{};  ///< The time between versions.
+  /// While it catches up with history: what the steps that may still await results depend on.
+  Version history_from_ = Version::max();
   /// The last step delivered. Its version is 0 before a restart.
   LogWitness::Mark delivered_;
   Version filled_from_;  ///< Every step from this version on has been delivered.

@@ -1,6 +1,7 @@
 #include "roles/gateway/ledger.hpp"
 
 #include "base/error.hpp"
+#include "wire/settings.hpp"
 
 namespace comove {
 
@@ -13,6 +14,7 @@ Ledger::Ledger(std::string_view checkpoint) {
   for (const wire::Result& result : state.results()) results_[result.view()] = result;
   settings_serial_ = state.settings_serial();
   gaps_ = GapBook{state.gaps()};
+  in_turn_reaches_.assign(state.in_turn_reaches().begin(), state.in_turn_reaches().end());
 }
 
 std::string Ledger::checkpoint() const {
@@ -23,6 +25,7 @@ std::string Ledger::checkpoint() const {
   for (const auto& [view, result] : results_) *state.add_results() = result;
   state.set_settings_serial(settings_serial_);
   *state.mutable_gaps() = gaps_.state();
+  state.mutable_in_turn_reaches()->Add(in_turn_reaches_.begin(), in_turn_reaches_.end());
   return state.SerializeAsString();
 }
 
@@ -63,6 +66,12 @@ wire::Step Ledger::seal(Version version, std::span<const std::string> missing_li
 }
 
 void Ledger::note_seal(wire::Step step) {
+  if (step.in_turn()) {
+    in_turn_reaches_.push_back(count(book().reaches_from()));
+    if (std::ssize(in_turn_reaches_) > wire::kMaxInTurnAhead) in_turn_reaches_.pop_front();
+  } else {
+    in_turn_reaches_.clear();
+  }
   gaps_.add(step);
   lines_.seal(step);
 }
@@ -71,6 +80,7 @@ wire::Head Ledger::head() const {
   wire::Head head;
   head.set_version(count(book().sealed()));
   head.set_reaches_from(count(book().reaches_from()));
+  if (!in_turn_reaches_.empty()) head.set_history_from(in_turn_reaches_.front());
   *head.mutable_settings() = settings();
   head.set_settings_serial(settings_serial_);
   return head;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <span>
 #include <string>
@@ -63,6 +64,8 @@ class Ledger {
   Lines lines_;
   Results results_;
   GapBook gaps_;
+  /// How far back each of the newest committed steps reaches, for as long as they are `in_turn`.
+  std::deque<std::int64_t> in_turn_reaches_;
   std::uint64_t settings_serial_ = 0;
 };
 
