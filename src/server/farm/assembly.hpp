@@ -9,6 +9,7 @@
 #include "base/time.hpp"
 #include "comove/farm.pb.h"
 #include "round/graph_name.hpp"
+#include "wire/settings.hpp"
 
 namespace comove {
 
@@ -20,8 +21,9 @@ namespace comove {
 /// apart by their windows too, so pieces of different windows are never joined.
 class Assembly {
  public:
-  /// The bounds on what is held for one stripe. Beyond them its oldest updates go.
-  static constexpr std::size_t kMaxUpdates = 32;
+  /// The bounds on what is held for one stripe. Beyond them its oldest updates go. A correlator may
+  /// repeat kMaxInTurnAhead versions of history, and then run as far ahead of another stripe.
+  static constexpr std::size_t kMaxUpdates = 2 * wire::kMaxInTurnAhead + 8;
   static constexpr std::size_t kMaxBytes = 256 << 20;
 
   explicit Assembly(std::uint32_t stripes) : stripes_(stripes) {}

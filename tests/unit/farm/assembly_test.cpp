@@ -45,7 +45,7 @@ TEST(Assembly, JoinsTheUpdatesOfDifferentCopiesInAnyOrder) {
 }
 
 TEST(Assembly, DropsTheOldestUpdatesOfAStripeThatIsFarAhead) {
-  const History history(1, 2, 40);
+  const History history(1, 2, Assembly::kMaxUpdates + 1);
   Assembly assembly(2);
   for (std::size_t v = 1; v <= Assembly::kMaxUpdates; ++v)
     assembly.add(history.update(0, v - 1, v));

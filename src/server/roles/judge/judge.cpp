@@ -15,6 +15,8 @@
 namespace comove {
 namespace {
 
+/// Of one view's windows that wait for their graphs. Beyond this the oldest is dropped.
+constexpr std::size_t kMaxWaiting = wire::kMaxInTurnAhead + 8;
 /// What a judge searches by itself while the searchers work, and then if none was heard.
 constexpr Work kWarmUpWork = 2'000'000;
 constexpr Work kSoloWork = 10'000'000;
@@ -86,7 +88,7 @@ void Judge::take_step(const wire::Step& step, bool more) {
     const std::string& name = window->view().name();
     View& view = views_.find_or_add(name, *this, name);
     view.waiting[window->version()] = window;
-    if (view.waiting.size() > Assembly::kMaxUpdates) view.waiting.erase(view.waiting.begin());
+    if (view.waiting.size() > kMaxWaiting) view.waiting.erase(view.waiting.begin());
     if (!view.waiting_since) view.waiting_since = env_.now();
     if (!more || step.in_turn()) advance(name);
   }
