@@ -43,6 +43,8 @@ struct NodeSpec {
   std::uint16_t http_port = 0;
   /// The port for metrics and health checks, or 0 for none.
   std::uint16_t metrics_port = 0;
+  /// How many searchers a searcher node runs, as threads that share one copy of each graph.
+  std::uint32_t searchers = 1;
 
   bool operator==(const NodeSpec&) const = default;
 };

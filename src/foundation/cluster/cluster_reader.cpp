@@ -125,6 +125,8 @@ class NodeReader {
     const std::int64_t port = first_port("port");
     const std::int64_t metrics_port = first_port("metrics_port");
     const std::int64_t http_port = role == RoleKind::kPublisher ? first_port("http_port") : 0;
+    const std::uint32_t searchers =
+        role == RoleKind::kSearcher ? section.integer("searchers", 1, 1024).value_or(1) : 1;
     section.refuse_unknown_keys();
     if (hosts.empty()) throw section.error("hosts", "hosts must name at least one host");
     if (port == 0) throw section.error("port", "port is missing");
@@ -139,7 +141,8 @@ class NodeReader {
                       .role = role,
                       .address = {host, nth(port)},
                       .http_port = nth(http_port),
-                      .metrics_port = nth(metrics_port)});
+                      .metrics_port = nth(metrics_port),
+                      .searchers = searchers});
       }
     }
   }

@@ -18,9 +18,10 @@ struct NodeRun {
   int per_host = 1;
 
   /// What the node at `index` on each host has, apart from its name and host.
-  std::tuple<RoleKind, int, int, int> shape(int index) const {
+  std::tuple<RoleKind, int, int, int, std::uint32_t> shape(int index) const {
     const auto nth = [index](int port) { return port == 0 ? 0 : port + index; };
-    return {first.role, nth(first.address.port), nth(first.http_port), nth(first.metrics_port)};
+    return {first.role, nth(first.address.port), nth(first.http_port), nth(first.metrics_port),
+            first.searchers};
   }
 };
 
@@ -66,6 +67,7 @@ std::string format_nodes(const NodeRun& run) {
   std::string text = fmt::format("\n[[nodes]]\nrole = \"{}\"\nhosts = {}\n", to_string(first.role),
                                  format_list(run.hosts));
   if (run.per_host > 1) text += fmt::format("per_host = {}\n", run.per_host);
+  if (first.searchers > 1) text += fmt::format("searchers = {}\n", first.searchers);
   text += fmt::format("port = {}\n", first.address.port);
   if (first.http_port != 0) text += fmt::format("http_port = {}\n", first.http_port);
   if (first.metrics_port != 0) text += fmt::format("metrics_port = {}\n", first.metrics_port);

@@ -29,7 +29,8 @@ class Lane {
 };
 
 /// All that a role knows of the world. src/foundation/system provides the real one and tests/sim a
-/// simulated one, so a role uses no other clock, socket, file, thread or randomness.
+/// simulated one, so a role uses no other clock, socket, file or randomness, and no thread but a
+/// lane's or those of a Crew of at most cores().
 ///
 /// Every callback runs on the node's one thread, and never from inside the call that set it up.
 class Env {
@@ -57,6 +58,9 @@ class Env {
                                       std::function<void(std::unique_ptr<Link>)> on_accept) = 0;
 
   virtual std::unique_ptr<Lane> make_lane(std::string_view name) = 0;
+
+  /// How many threads can work at once, for a Crew (base/crew.hpp). In a simulation it is one.
+  virtual unsigned cores() const { return 1; }
 
   /// The node's data folder.
   virtual Disk& disk() = 0;

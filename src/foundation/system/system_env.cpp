@@ -11,6 +11,7 @@
 #include <csignal>
 #include <optional>
 
+#include "base/cores.hpp"
 #include "base/error.hpp"
 #include "system/folder_disk.hpp"
 #include "system/tcp_link.hpp"
@@ -129,6 +130,8 @@ Handle SystemEnv::listen(const Address& address,
 std::unique_ptr<Lane> SystemEnv::make_lane(std::string_view name) {
   return make_thread_lane(name, [this](std::function<void()> done) { post(std::move(done)); });
 }
+
+unsigned SystemEnv::cores() const { return count_cores(); }
 
 Disk& SystemEnv::disk() {
   invariant(parts_->disk != nullptr, "only a node has a disk");

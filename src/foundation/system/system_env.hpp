@@ -47,6 +47,7 @@ class SystemEnv final : public Env {
   Handle listen(const Address& address,
                 std::function<void(std::unique_ptr<Link>)> on_accept) override;
   std::unique_ptr<Lane> make_lane(std::string_view name) override;
+  unsigned cores() const override;
   Disk& disk() override;
   Metrics& metrics() override;
 

@@ -1,0 +1,69 @@
+#include "base/crew.hpp"
+
+#include <exception>
+
+namespace comove {
+
+struct Crew::Job {
+  const std::function<void(std::size_t)>& task;
+  std::size_t count;
+  std::size_t begun = 0;
+  std::size_t ended = 0;
+  std::exception_ptr failure;
+  std::condition_variable is_done;
+};
+
+Crew::Crew(unsigned hands) {
+  while (this->hands() < hands) helpers_.emplace_back([this] { help(); });
+}
+
+Crew::~Crew() {
+  const std::scoped_lock lock(mutex_);
+  stopping_ = true;
+  has_work_.notify_all();
+}
+
+Crew& Crew::alone() {
+  static Crew crew;
+  return crew;
+}
+
+void Crew::for_each(std::size_t count, const std::function<void(std::size_t)>& task) {
+  if (helpers_.empty() || count <= 1) {
+    for (std::size_t i = 0; i < count; ++i) task(i);
+    return;
+  }
+  Job job{.task = task, .count = count};
+  std::unique_lock lock(mutex_);
+  jobs_.push_back(&job);
+  has_work_.notify_all();
+  while (job.begun < count) do_next_task(job, lock);
+  job.is_done.wait(lock, [&] { return job.ended == count; });
+  if (job.failure) std::rethrow_exception(job.failure);
+}
+
+void Crew::help() {
+  std::unique_lock lock(mutex_);
+  while (true) {
+    has_work_.wait(lock, [this] { return stopping_ || !jobs_.empty(); });
+    if (stopping_) return;
+    do_next_task(*jobs_.front(), lock);
+  }
+}
+
+void Crew::do_next_task(Job& job, std::unique_lock<std::mutex>& lock) {
+  const std::size_t index = job.begun++;
+  if (job.begun == job.count) std::erase(jobs_, &job);
+  lock.unlock();
+  std::exception_ptr failure;
+  try {
+    job.task(index);
+  } catch (...) {
+    failure = std::current_exception();
+  }
+  lock.lock();
+  if (failure) job.failure = failure;
+  if (++job.ended == job.count) job.is_done.notify_one();
+}
+
+}  // namespace comove

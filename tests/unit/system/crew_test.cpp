@@ -1,0 +1,42 @@
+#include "base/crew.hpp"
+
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <latch>
+
+#include "base/error.hpp"
+
+namespace comove {
+namespace {
+
+TEST(Crew, RunsTasksSideBySide) {
+  Crew crew(3);
+  std::latch all_here(3);
+  std::atomic<int> met = 0;
+  crew.for_each(3, [&](std::size_t) {
+    all_here.arrive_and_wait();
+    ++met;
+  });
+  EXPECT_EQ(met, 3);
+}
+
+TEST(Crew, DoesEachTaskOnceEvenIfTasksUseIt) {
+  Crew crew(4);
+  std::vector<int> calls(900);
+  crew.for_each(30, [&](std::size_t outer) {
+    crew.for_each(30, [&](std::size_t inner) { ++calls[30 * outer + inner]; });
+  });
+  EXPECT_THAT(calls, testing::Each(1));
+}
+
+TEST(Crew, PassesOnAFailureAndGoesOnWorking) {
+  Crew crew(2);
+  EXPECT_THROW(crew.for_each(8, [](std::size_t) { throw Error("no"); }), Error);
+  std::atomic<int> calls = 0;
+  crew.for_each(8, [&](std::size_t) { ++calls; });
+  EXPECT_EQ(calls, 8);
+}
+
+}  // namespace
+}  // namespace comove
