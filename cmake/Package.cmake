@@ -40,5 +40,6 @@ foreach(library libabsl libboost1.81 libcli11 libfmt libhwy libprotobuf libspdlo
   install(FILES /usr/share/doc/${library}-dev/copyright DESTINATION ${doc_dir}/notices
     RENAME ${library} COMPONENT runtime)
 endforeach()
+install(FILES ${DSV_NOTICE} DESTINATION ${doc_dir}/notices RENAME d3-dsv COMPONENT runtime)
 
 include(CPack)

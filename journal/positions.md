@@ -11,10 +11,14 @@ guess", but it applied that to numbers only, and the guesses were all about colu
 ## What was chosen
 
 A longer ranked list would have mended those sheets and failed on the next. So the reader now makes
-eight separate choices, and each is either proposed or a question. The rule for asking is about
+nine separate choices, and each is either proposed or a question. The rule for asking is about
 outcomes and not headings: two candidate columns that give the same values, signs or split into books
 are one candidate. That is why a Side column beside a signed quantity that agrees with it costs no
 question, and a Buy/Sell column that contradicts Long/Short does.
+
+A second batch of made-up sheets, written after all tests passed, still found four silent misreads: a
+contract multiplier, an exchange rate, a side given as 1 and -1, and two dates in one file. Each was a
+column that changes the money and that the reader had no name for. They are now questions or choices.
 
 The dialog appears even when there is no question. It costs one key, and it is the only defence
 against a heading that nobody foresaw.

@@ -7,7 +7,6 @@ file(READ ${DSV_MODULE} dsv_module)
 file(READ ${DSV_NOTICE} dsv_notice)
 file(CONFIGURE OUTPUT ${PROJECT_SOURCE_DIR}/web/public/vendor/dsv.js
      CONTENT "/*\n@dsv_notice@*/\n@dsv_module@" @ONLY)
-install(FILES ${DSV_NOTICE} DESTINATION share/doc/comove/notices RENAME d3-dsv COMPONENT runtime)
 
 # The trader screen is part of the binary.
 file(GLOB_RECURSE pages CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/web/public/*)

@@ -13,6 +13,7 @@ import { rowKind } from "./totals.js";
  * @property {number} symbol
  * @property {number} amount The column of money, or with a price, of shares.
  * @property {number} price A column, or NONE.
+ * @property {number} factor A column of contract sizes or exchange rates, or NONE.
  * @property {number} scale What the amounts are multiplied by.
  * @property {number} side A column of words or of signed numbers, or NONE for the amount's sign.
  * @property {number} currency A column that keeps currencies apart, BY_SIGNS, or NONE.
@@ -28,7 +29,17 @@ export const BY_SIGNS = -2;
 export const [POINT, COMMA] = [0, 1];
 
 /** @type {Role[]} Each choice may depend on those before it. */
-export const ROLES = ["symbol", "amount", "price", "scale", "side", "currency", "book", "decimals"];
+export const ROLES = [
+  "symbol",
+  "amount",
+  "price",
+  "factor",
+  "scale",
+  "side",
+  "currency",
+  "book",
+  "decimals",
+];
 
 const SCALED =
   /thousands|millions|billions|lakhs|crores|(?<![\d.,' ]{2})\b000s?\b|\p{Sc} ?(?:k|mm?|mn|bn)\b/iu;
@@ -120,6 +131,17 @@ class Adviser {
     return `Is “${text}” money, or shares to multiply by ${this.#names([price])}?`;
   }
 
+  factor() {
+    const { oneCurrency } = this.#headings[this.#amount];
+    const isMoney = this.chosen.price === NONE;
+    const columns = this.#of("factor").filter((column) => {
+      const isRate = /fx|rate/.test(this.#headings[column].name);
+      const matters = this.#cells(column).some((cell) => !/^(1([.,]0*)?)?$/.test(cell));
+      return matters && (!isMoney || (isRate && !oneCurrency));
+    });
+    return columns.length > 0 ? `Must each row be multiplied by ${this.#names(columns)}?` : NONE;
+  }
+
   scale() {
     const headings = this.#moneyColumns.map((column) => this.#headings[column]);
     const unclear = headings.find(({ scale }) => scale === undefined);
@@ -153,7 +175,8 @@ class Adviser {
       cells.some((cell) => /\bshorts?\b/i.test(cell)),
     );
     if (!note || isSigned) return NONE;
-    return `Line ${note.line} speaks of shorts, but no value is negative. What gives the side?`;
+    const doubt = `Line ${note.line} speaks of shorts, but no value is negative.`;
+    return `${doubt} If there are shorts, the file needs a Side column or minus signs.`;
   }
 
   currency() {
@@ -162,8 +185,8 @@ class Adviser {
     const signs = new Set(this.#cells(money).map(currencyOf).filter(Boolean));
     if (signs.size > 1) return `“${text}” mixes ${[...signs].join(" and ")}. Is it one currency?`;
     const columns = this.#of("currency");
-    const mixed = columns.find((column) => new Set(this.#cells(column).filter(Boolean)).size > 1);
-    if (local && mixed !== undefined) return mixed;
+    const mixed = columns.find((column) => this.#variety(column) > 1);
+    if (local && mixed !== undefined && this.chosen.factor === NONE) return mixed;
     if (local && columns.length === 0) {
       return `“${text}” may be in several currencies. If it is, choose another value.`;
     }
@@ -177,6 +200,11 @@ class Adviser {
       const numbers = new Map([...new Set(cells)].map((cell, number) => [cell, number]));
       return cells.map((cell) => numbers.get(cell));
     };
+    const symbol = this.chosen.symbol ?? NONE;
+    const dates = this.#of("date").filter((column) => this.#variety(column) > 1);
+    if (dates.length > 0 && this.#variety(symbol) < this.#rows.length) {
+      return `Symbols repeat, and ${this.#names(dates)} varies. Choose it to keep the days apart.`;
+    }
     const dividing = this.#of("book").filter((column) => split(column).includes(1));
     const columns = distinct(dividing, split);
     if (columns.length > 1) return `${this.#names(columns)} could each be the book. Which is?`;
@@ -185,13 +213,14 @@ class Adviser {
 
   /** The first number that allows only one decimal mark decides for the whole file. */
   decimals() {
-    const cells = this.#moneyColumns.flatMap((column) => this.#cells(column));
+    const columns = [...this.#moneyColumns, this.chosen.factor ?? NONE];
+    const cells = columns.flatMap((column) => this.#cells(column));
     const telling = cells.find(markOf);
     if (telling) return markOf(telling) === "." ? POINT : COMMA;
     if (this.#sheet.separator === ",") return POINT;
     // Nobody gives whole amounts of money three decimals, but prices and millions may have them.
     const unclear = cells.findLast(isAmbiguous);
-    const prices = this.#cells(this.chosen.price ?? NONE);
+    const prices = columns.slice(1).flatMap((column) => this.#cells(column));
     if (unclear && (this.chosen.scale !== 1 || prices.some(isAmbiguous))) {
       return `Does ${unclear} hold thousands or decimals?`;
     }
@@ -219,6 +248,7 @@ class Adviser {
     const isFlag = cells.length > 0 && new Set(cells).size <= 2 && !cells.every(isSideWord);
     if (!isSigned && isFlag && /^(is)?(short|long)(flag)?$|side$|^sign$/.test(name)) return true;
     if (!cells.some((cell) => sideOf(cell) === -1)) return false;
+    if (!isSigned && cells.every((cell) => /^[-+]?1$/.test(cell))) return true;
     if (2 * cells.filter(isSideWord).length >= cells.length) return true;
     if (kind === "shares" || kind === "value or shares") return true;
     return !isSigned && (kind === "share of book" || kind.endsWith("value"));
@@ -238,6 +268,14 @@ class Adviser {
   /** @param {number} column */
   #cells(column) {
     return this.#rows.map(({ cells }) => cells[column] ?? "");
+  }
+
+  /**
+   * How many different texts the column holds, in any letter case.
+   * @param {number} column
+   */
+  #variety(column) {
+    return new Set(this.#cells(column).flatMap((cell) => cell.toUpperCase() || [])).size;
   }
 
   /** @param {Kind} kind */

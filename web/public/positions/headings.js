@@ -4,7 +4,7 @@
  * A plain heading means one thing wherever it is seen. A loose one might mean it, so the user is
  * asked before such a column is used or passed over.
  * @typedef {"symbol" | "value" | "loose value" | "shares" | "value or shares" | "share of book"
- *   | "price" | "side" | "book" | "currency" | "other"} Kind
+ *   | "price" | "factor" | "date" | "side" | "book" | "currency" | "other"} Kind
  */
 
 /**
@@ -26,7 +26,9 @@ export const PRICES =
 const KINDS = [
   ["symbol", new RegExp(`^(${SYMBOLS.join("|")})$`)],
   ["price", new RegExp(`^(${PRICES.join("|")})$`)],
-  ["side", /^(side|longshort|shortlong|ls|direction|buysell|bs|positionside)$/],
+  ["side", /^(side|longshort|shortlong|ls|dir|direction|buysell|bs|positionside)$/],
+  ["factor", /multiplier|^mult$|^(contract|lot)size$|^(fx|exchange)rate|^fx$/],
+  ["date", /^(asof|(asof|position|report|business)?date)$/],
   ["other", /cost|bookval|change|chg|gain|loss|profit|pn?l$|^pn?l|prev|prior|date|return/],
   ["value", /^((net)?exposure|(market|mkt|net|current|position)?value|mktval|mv|notional)$/],
   ["loose value", /value|exposure|notional|mktval|^[gn]?mv|mv$/],
@@ -50,7 +52,7 @@ const CURRENCY = new RegExp(
   "iu",
 );
 const LOCAL = /^(local|lcl|lcy|native)$/;
-const FILLER = /^(in|of|s|net|currency|ccy)$/;
+const FILLER = /^(in|of|s|net|currency|ccy|market|value|quantity|shares|last|price)$/;
 
 /**
  * @param {string} text

@@ -72,19 +72,21 @@ function findTotals(sheet, choices) {
  */
 function positionOf(row, sheet, choices) {
   const { cells, line } = row;
-  const { symbol, amount, price, scale, book, currency } = choices;
+  const { symbol, amount, price, factor, scale, book, currency } = choices;
   if (!cells[symbol]) {
     const cause = `${cells[amount]} has no symbol, and is not the sum of other rows.`;
     throw new FileError(`${cause} Give it a symbol, or write Total there.`, line);
   }
-  const unit = price === NONE ? 1 : numberIn(row, price, sheet, choices);
+  const [unit, times] = [price, factor].map((column) =>
+    column === NONE ? 1 : numberIn(row, column, sheet, choices),
+  );
   if (unit < 0) throw new FileError("the price is negative; put the sign on the shares.", line);
   const money = cells[price === NONE ? amount : price];
-  const named = currency === BY_SIGNS ? currencyOf(money) : cells[currency];
+  const named = currency === BY_SIGNS ? currencyOf(money) : cells[currency]?.toUpperCase();
   return {
     line,
     symbol: cells[symbol].toUpperCase(),
-    value: amountOf(row, sheet, choices) * unit * scale,
+    value: amountOf(row, sheet, choices) * unit * times * scale,
     book: book === NONE ? "" : cells[book] || "No book",
     currency: currency === NONE ? "" : named || "No currency",
   };

@@ -5,7 +5,7 @@
 
 const ENDS_IN_TOTAL = /(?:^|\s)(?:(?:grand|sub)-?)?totals?:?$/i;
 const TOTAL_WORD =
-  "(?:(?:sub)?totals?|sum|grand|net|gross|longs?|shorts?|exposure|market|value|portfolio|positions)";
+  "(?:(?:sub)?totals?|sum|grand|net|gross|longs?|shorts?|exposure|market|value|portfolio|positions?)";
 const ONLY_TOTAL_WORDS = new RegExp(`^${TOTAL_WORD}(?:[ -]${TOTAL_WORD})+:?$`, "i");
 const SENTENCE = /\S\s+\S+\s+\S/;
 /** NET is a ticker and Total SA a company, so these are totals only if their amounts say so. */

@@ -29,6 +29,7 @@ const OPTIONS = {
   symbol: [],
   amount: [],
   price: [[NONE, "Nothing: the value is money"]],
+  factor: [[NONE, "Nothing"]],
   scale: [
     [1, "Whole units"],
     [1e3, "Thousands"],
@@ -169,8 +170,8 @@ export class PositionsDialog {
    * @param {Reading | undefined} reading
    */
   #showPreview({ headings, rows }, choices, reading) {
-    const { symbol, amount, price, side, currency, book } = choices;
-    const used = new Set([symbol, amount, price, side, currency, book]);
+    const { symbol, amount, price, factor, side, currency, book } = choices;
+    const used = new Set([symbol, amount, price, factor, side, currency, book]);
     const values = new Map(reading?.positions.slice(0, PREVIEW_ROWS).map((p) => [p.line, p.value]));
     const verdict = (/** @type {number} */ line) => {
       const value = values.get(line);
@@ -279,13 +280,18 @@ function showTable(body, table, isUsed) {
  * @param {Sheet} sheet
  * @param {Choices} choices
  */
-function meaningOf({ headings }, { amount, price, scale, side }) {
+function meaningOf({ headings }, { amount, price, factor, scale, side }) {
   const name = (/** @type {number} */ column) => `“${headings[column].text}”`;
   const value =
     price === NONE
       ? `${name(amount)} is read as money, not shares`
       : `Value is ${name(amount)} × ${name(price)}`;
   const unit = OPTIONS.scale.find(([factor]) => factor === scale)?.[1].toLowerCase();
-  const parts = [value, scale !== 1 && `in ${unit}`, side !== NONE && `signed by ${name(side)}`];
+  const parts = [
+    value,
+    factor !== NONE && `times ${name(factor)}`,
+    scale !== 1 && `in ${unit}`,
+    side !== NONE && `signed by ${name(side)}`,
+  ];
   return `${parts.filter(Boolean).join(", ")}.`;
 }
