@@ -41,7 +41,7 @@ void StepChain::add(wire::Step step) {
   const Version version = to_version(step.version());
   if (version <= delivered()) return;
   note_newest(step);
-  waiting_.try_emplace(version, std::move(step));
+  waiting_.emplace(version, std::move(step));
   if (waiting_.size() > kMaxWaitingSteps) waiting_.erase(waiting_.begin());
   // Input that is already waiting comes first, so that `more` knows of the steps in it.
   advance_after(0s);
