@@ -18,6 +18,14 @@ paths:
           in: query
           description: Also send settings and rewound messages.
           schema: { type: boolean, default: false }
+        - name: lean
+          in: query
+          description: Let results give their groups as edits of the connection's previous result.
+          schema: { type: boolean, default: false }
+        - name: spare
+          in: query
+          description: This is a screen's second connection, and may be written to last.
+          schema: { type: boolean, default: false }
         - name: after
           in: query
           description: Resume after this version.
@@ -208,6 +216,45 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/GroupDetail" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/results/{version}/followers:
+    get:
+      operationId: followers
+      summary: The names that follow or oppose each group of a result
+      parameters:
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/cluster"
+        - $ref: "#/components/parameters/view"
+      responses:
+        "200":
+          description: In the order of the result's groups. A name appears at most once.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Followers" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/related:
+    get:
+      operationId: related
+      summary: What moves with and against a symbol or a group
+      parameters:
+        - $ref: "#/components/parameters/cluster"
+        - $ref: "#/components/parameters/view"
+        - { name: symbol, in: query, description: Give this or group., schema: { type: string } }
+        - { name: group, in: query, description: A group's id., schema: { type: integer, minimum: 0 } }
+        - name: version
+          in: query
+          description: The newest by default.
+          schema: { $ref: "#/components/schemas/Version" }
+        - name: limit
+          in: query
+          description: The most names in each list.
+          schema: { type: integer, minimum: 1, maximum: 200, default: 20 }
+      responses:
+        "200":
+          description: Each list has the strongest first.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Related" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/sizes:
     get:
       operationId: sizes
@@ -302,7 +349,7 @@ components:
               reason: { type: string }
               cause:
                 anyOf:
-                  - enum: [other cluster, no such view, starting]
+                  - enum: [other cluster, no such view, starting, no moves]
                   - $ref: "#/components/schemas/GapCause"
   schemas:
     GapCause:
@@ -315,11 +362,18 @@ components:
     Names: { type: array, items: { type: string } }
     Group:
       type: object
-      required: [id, since, members, mean_correlation, return_bp, quiet]
+      required: [id, since, mean_correlation, return_bp, quiet]
+      oneOf:
+        - required: [members]
+        - required: [edits]
       properties:
         id: { type: integer }
         since: { $ref: "#/components/schemas/Version" }
         members: { $ref: "#/components/schemas/Names" }
+        edits:
+          type: array
+          description: Only on a lean stream. Members to keep (above 0), drop (below 0) or add.
+          items: { type: [integer, string] }
         mean_correlation: { type: number }
         return_bp: { type: number }
         quiet: { $ref: "#/components/schemas/Names" }
@@ -370,6 +424,7 @@ components:
       properties:
         late: { type: boolean }
         age_ms: { type: integer }
+        base: { $ref: "#/components/schemas/Version" }
     PastResult:
       $ref: "#/components/schemas/Result"
       required: [history]
@@ -492,3 +547,40 @@ components:
         paths_bp: { type: array, items: { type: array, items: { type: number } } }
         mean_path_bp: { type: array, items: { type: number } }
         correlations: { type: array, items: { type: array, items: { type: [number, "null"] } } }
+    Correlated:
+      type: array
+      items:
+        type: object
+        required: [symbol, correlation]
+        properties:
+          symbol: { type: string }
+          correlation: { type: number }
+          group: { type: integer, description: The listed group that it is a member of. }
+    Related:
+      type: object
+      required: [view, version, threshold, with, against]
+      properties:
+        view: { type: string }
+        version: { $ref: "#/components/schemas/Version" }
+        threshold: { type: number }
+        symbol: { type: string }
+        group: { type: integer }
+        moves: { type: integer }
+        with: { $ref: "#/components/schemas/Correlated" }
+        against: { $ref: "#/components/schemas/Correlated" }
+    Followers:
+      type: object
+      required: [view, version, threshold, groups]
+      properties:
+        view: { type: string }
+        version: { $ref: "#/components/schemas/Version" }
+        threshold: { type: number }
+        groups:
+          type: array
+          items:
+            type: object
+            required: [id, with, against]
+            properties:
+              id: { type: integer }
+              with: { $ref: "#/components/schemas/Names" }
+              against: { $ref: "#/components/schemas/Names" }
