@@ -54,10 +54,13 @@ def test_what_retention_has_deleted_says_so(page, tmp_path):
         text = cluster.file.read_text()
         cluster.file.write_text(text.replace("retention_bytes = 0", "retention_bytes = 70_000_000"))
         cluster.start()
-        market = ["--profile", "small", "--rate", 20_000, "--history", 0, "--seconds", 1200]
-        comove("gen", *market, "--start", START, "--out", tmp_path / "quotes.csv.zst")
-        cluster.run("feed", tmp_path / "quotes.csv.zst")
-        wait_for(lambda: (kept := browsable(cluster))["deleted_before"] and kept["last"])
+        # A file's quotes are stored well ahead of its results. Feeding it in two parts, of which
+        # the second resumes, puts the first part's results into the segment that is deleted.
+        market = ["--profile", "small", "--rate", 20_000, "--history", 0, "--start", START]
+        for seconds in (300, 1200):
+            comove("gen", *market, "--seconds", seconds, "--out", tmp_path / "quotes.csv.zst")
+            cluster.run("feed", tmp_path / "quotes.csv.zst")
+        wait_for(lambda: browsable(cluster)["deleted_before"])
 
         page.visit(cluster, f"?at={START + 2}&group=1")
         page.await_text("#notices", "deleted by retention")
