@@ -372,7 +372,8 @@ def is_current(target):
     """Whether every line and the pipeline have caught up with the clock."""
     with contextlib.closing(target.http(target.publishers[0], 10)) as connection:
         status, body = target.get(connection, "/v1/latest")
-    return status == 200 and not json.loads(body)["missing_lines"]
+    latest = json.loads(body)
+    return status == 200 and not latest["missing_lines"] and not latest["late"]
 
 
 # The procedures of docs/operations.md, for a rig whose units are machines.

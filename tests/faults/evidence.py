@@ -34,9 +34,10 @@ def workers():
 
 
 def collect(target, folder, note, settings, views, load):
-    span = load.live_from, int(time.time())
+    # A later version may be sealed after the export has been read.
+    span = load.live_from, target.json_lines("settings")[0]["after_version"]
     with ThreadPoolExecutor() as threads:
-        jobs = [threads.submit(_export, target, folder, note, rules_of(settings), load, span[1])]
+        jobs = [threads.submit(_export, target, folder, note, rules_of(settings), load)]
         for view in views:
             jobs.append(threads.submit(_replay, target, note, view, span))
             jobs.append(threads.submit(_history, target, note, view, span, settings))
@@ -65,18 +66,18 @@ def _history(target, note, view, span, settings):
     for address in target.publishers:
         with contextlib.closing(target.http(address, 60)) as connection:
             for first in range(span[0], span[1] + 1, page):
-                path = f"/v1/results?view={view}&from={first}&to={first + page - 1}"
+                path = f"/v1/results?view={view}&from={first}&to={min(first + page - 1, span[1])}"
                 status, body = target.get(connection, path)
                 note("history page", publisher=label(address), view=view, status=status)
                 for result in json.loads(body).get("results", []):
                     note("history", publisher=label(address), view=view, message=result)
 
 
-def _export(target, folder, note, rules, load, until):
+def _export(target, folder, note, rules, load):
     command = target.command("export", "quotes")
     with (
         subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=BLOCK_BYTES) as export,
-        load.comparison(until) as comparison,
+        load.comparison(int(time.time())) as comparison,
     ):
         live, as_file = read_export(export.stdout, comparison, rules, note)
     assert export.returncode == 0, "comove export quotes failed"

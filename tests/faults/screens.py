@@ -28,7 +28,10 @@ class Screen:
         self._buffer_bytes, self._after = buffer_bytes, after
 
     async def run(self):
+        # A cancellation that meets a timeout comes out as the timeout, so it is looked for here.
         for address in itertools.cycle(self._publishers):
+            if asyncio.current_task().cancelling():
+                return
             try:
                 await self._visit(address)
             except (OSError, EOFError, websockets.WebSocketException):

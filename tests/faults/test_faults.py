@@ -2,12 +2,16 @@
 
 import os
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from faults import campaign, report
 from faults.campaigns import CAMPAIGNS
+
+# The heavy campaigns need every core for this long, to send history and connect their screens.
+START_UP_S = 15
 
 SCENARIOS = [
     pytest.param(name, scenario, id=f"{name}: {scenario.name}")
@@ -27,6 +31,9 @@ def reports(request, tmp_path_factory):
     heavy = ThreadPoolExecutor(places)
     # A light campaign takes under a core, which a large machine has to spare beside the others.
     light = ThreadPoolExecutor(places // 2) if places > 1 else heavy
+    if light is not heavy and not all(CAMPAIGNS[name].light_load for name in names):
+        for _ in range(places // 2):
+            light.submit(time.sleep, START_UP_S)
     yield {
         name: (light if CAMPAIGNS[name].light_load else heavy).submit(
             campaign.launch, name, tmp_path_factory.mktemp(name)
