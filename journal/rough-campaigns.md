@@ -74,6 +74,7 @@ put it down to the machine, and changed no limit. Both were met in the next full
 a load of 35 to 64, 200 screens that were still connecting read their first result up to 2.4 s after
 its close, unmarked, although it had been written within 2 s. Seven clusters were starting at once, so
 the light campaigns now start 15 s after the others.
+That campaign then passed, at a load of about 30.
 
 ## Left open
 
