@@ -21,6 +21,10 @@ class Columns {
   void hold(Column column) { ++holds_[index(column)]; }
   void release(Column column);
 
+  /// Each column's symbol. A column that nothing holds may still name its last.
+  std::span<const std::string> symbols() const { return symbols_; }
+  bool is_held(Column column) const { return holds_[index(column)] > 0; }
+
   /// The symbol_key() of each column's symbol. Its size bounds the columns.
   std::span<const std::uint64_t> keys() const { return keys_; }
 

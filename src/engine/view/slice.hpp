@@ -44,6 +44,10 @@ class Slice {
     return index(column) < dense_.size() ? dense_[index(column)] : find_sparse(column);
   }
 
+  /// The returns of the lower columns, and those of the others that are not 0, in rising order.
+  std::span<const std::int32_t> dense() const { return dense_; }
+  std::span<const std::pair<Column, std::int32_t>> sparse() const { return sparse_; }
+
   /// Calls `visit(column, return)` for every return that is not 0.
   void for_each_move(auto&& visit) const {
     for (std::uint32_t i = 0; i < dense_.size(); ++i) {

@@ -56,6 +56,11 @@ bool is_all_quiet(const wire::Step& step) {
 }  // namespace
 
 void Tape::push(const wire::Step& step) {
+  absorb(step);
+  for (int i = 0; i < step.settings().views_size(); ++i) windows_.push_back(open(i));
+}
+
+void Tape::absorb(const wire::Step& step) {
   check(step);
   const bool follows = step_ && step.previous() == step_->version();
   if (!follows || step.settings().trading_time() != step_->settings().trading_time()) {
@@ -72,18 +77,30 @@ void Tape::push(const wire::Step& step) {
   if (to_version(step.reaches_from()) > unseen_until_) unseen_ = 0;
   step_ = without_returns(step);
   apply_settings();
-
   windows_.clear();
-  for (int i = 0; i < step.settings().views_size(); ++i) {
-    const wire::View& definition = step.settings().views(i);
-    View& view = views_.at(definition.name());
-    Window window = make_window(view.recent, i);
-    if (view.earlier) window.earlier_ = std::make_shared<Window>(make_window(*view.earlier, i));
-    window.spacing_ = spacing();
-    window.lines_ = lines_over(reach(definition, step.settings()));
-    window.id_ = identify(window);
-    windows_.push_back(std::make_shared<Window>(std::move(window)));
+}
+
+WindowPtr Tape::open(std::string_view view) {
+  for (int i = 0; step_ && i < step_->settings().views_size(); ++i) {
+    if (step_->settings().views(i).name() == view) return open(i);
   }
+  return nullptr;
+}
+
+WindowPtr Tape::open(int view_index) {
+  const wire::View& definition = step_->settings().views(view_index);
+  if (!views_.contains(definition.name())) {
+    views_.emplace(definition.name(), fit_view(definition, {}));
+  }
+  View& view = views_.at(definition.name());
+  Window window = make_window(view.recent, view_index);
+  if (view.earlier) {
+    window.earlier_ = std::make_shared<Window>(make_window(*view.earlier, view_index));
+  }
+  window.spacing_ = spacing();
+  window.lines_ = lines_over(reach(definition, step_->settings()));
+  window.id_ = identify(window);
+  return std::make_shared<Window>(std::move(window));
 }
 
 WindowPtr Tape::window(std::string_view view) const {
@@ -221,31 +238,38 @@ void Tape::fit_reach(const wire::Settings& settings) {
   }
 }
 
-/// Makes and drops the views' state, so that it is that of the newest settings.
+/// Drops the state of views that the newest settings lack, and fits that of the others to them.
 void Tape::apply_settings() {
   const wire::Settings& settings = step_->settings();
   fit_reach(settings);
   std::map<std::string, View> before = std::exchange(views_, {});
   for (const wire::View& definition : settings.views()) {
-    const Track::Shape shape{.length = window_of(definition, settings),
-                             .horizon = definition.horizon(),
-                             .market_neutral = definition.market_neutral(),
-                             .robust = definition.robust(),
-                             .limit = clamp_of(settings)};
-    auto kept = before.extract(definition.name());
-    View view = kept ? std::move(kept.mapped()) : View{.recent = make_track(shape)};
-    if (view.recent.shape() != shape) view.recent = make_track(shape);
-
-    Track::Shape earlier = shape;
-    earlier.length = settings.window();
-    earlier.lag = shape.length;
-    if (!definition.emerging()) {
-      view.earlier.reset();
-    } else if (!view.earlier || view.earlier->shape() != earlier) {
-      view.earlier = make_track(earlier);
+    if (auto kept = before.extract(definition.name())) {
+      views_.emplace(definition.name(), fit_view(definition, std::move(kept.mapped())));
     }
-    views_.emplace(definition.name(), std::move(view));
   }
+}
+
+/// A view's state under the newest settings, with as much of `kept` as still fits.
+Tape::View Tape::fit_view(const wire::View& definition, std::optional<View> kept) const {
+  const wire::Settings& settings = step_->settings();
+  const Track::Shape shape{.length = window_of(definition, settings),
+                           .horizon = definition.horizon(),
+                           .market_neutral = definition.market_neutral(),
+                           .robust = definition.robust(),
+                           .limit = clamp_of(settings)};
+  View view = kept ? std::move(*kept) : View{.recent = make_track(shape)};
+  if (view.recent.shape() != shape) view.recent = make_track(shape);
+
+  Track::Shape earlier = shape;
+  earlier.length = settings.window();
+  earlier.lag = shape.length;
+  if (!definition.emerging()) {
+    view.earlier.reset();
+  } else if (!view.earlier || view.earlier->shape() != earlier) {
+    view.earlier = make_track(earlier);
+  }
+  return view;
 }
 
 Track Tape::make_track(const Track::Shape& shape) const {

@@ -27,7 +27,23 @@ class Tape {
   /// Throws Error, and changes nothing, if the step is malformed.
   void push(const wire::Step& step);
 
-  /// The windows of the last step, in the order of its views. Empty before the first.
+  /// Takes a step as push() does, but makes no window, and does no work for a view until open() has
+  /// been asked for it. This is the quick way to reach a version, or to follow only some views.
+  void absorb(const wire::Step& step);
+
+  /// The last step's window in one view, or null if the step has no such view. The first call for
+  /// a view takes time in proportion to the size of its window.
+  WindowPtr open(std::string_view view);
+
+  /// Forgets the views' state, which costs time at every step, until they are next needed.
+  void close_views() { views_.clear(); }
+
+  /// The version of the last step, or 0 before the first.
+  Version version() const { return step_ ? to_version(step_->version()) : Version{}; }
+
+  const Columns& columns() const { return columns_; }
+
+  /// The windows that the last step's push() made, in the order of its views.
   std::span<const WindowPtr> windows() const { return windows_; }
 
   /// Null if the last step has no such view.
@@ -52,6 +68,8 @@ class Tape {
   void drop_oldest();
   void fit_reach(const wire::Settings& settings);
   void apply_settings();
+  View fit_view(const wire::View& definition, std::optional<View> kept) const;
+  WindowPtr open(int view_index);
   Track make_track(const Track::Shape& shape) const;
   Window make_window(Track& track, int view_index) const;
   std::vector<wire::LineReport> lines_over(std::size_t places) const;
@@ -68,6 +86,7 @@ class Tape {
   std::size_t unseen_ = 0;
   /// The newest of those versions.
   Version unseen_until_;
+  /// Those of the views in force that have been opened.
   std::map<std::string, View> views_;
   std::vector<WindowPtr> windows_;
   /// The last few versions at which prices arrived.
