@@ -59,6 +59,18 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The disk of {{ $labels.node }} is nearly full, or will be in six hours."}
 
+      - alert: ComoveLogDamaged
+        expr: comove_log_damaged_files > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "Part of the log on {{ $labels.node }} is damaged, and no gateway has repaired it."}
+
+      - alert: ComoveInstrumentsLeftOut
+        expr: max(comove_instruments_left_out) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} instruments have no edges, because the correlators are full."}
+
       - alert: ComoveCertificateExpiring
         expr: min(comove_certificate_expiry_time_seconds) - time() < 30 * 86400
         labels: {severity: ticket}

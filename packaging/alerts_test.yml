@@ -84,6 +84,30 @@ tests:
           - {labels: '{alertname="ComoveLateQuotes",line="a"}', value: 1}
           - {labels: '{alertname="ComoveLateQuotes",line="b"}', value: 1}
 
+  - name: instruments that stay left out are reported once, however many gateways say so
+    interval: 1m
+    input_series:
+      - {series: 'comove_instruments_left_out{node="gateway-1"}', values: 0x4 7x10 0x5}
+      - {series: 'comove_instruments_left_out{node="gateway-2"}', values: 0x4 7x10 0x5}
+    alert_rule_test:
+      - {alertname: ComoveInstrumentsLeftOut, eval_time: 7m, exp_alerts: []}
+      - alertname: ComoveInstrumentsLeftOut
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "7 instruments have no edges, because the correlators are full."}
+      - {alertname: ComoveInstrumentsLeftOut, eval_time: 18m, exp_alerts: []}
+
+  - name: damage is reported only if it lasts
+    interval: 1m
+    input_series:
+      - {series: 'comove_log_damaged_files{node="gateway-1"}', values: 1x5 0x40}
+      - {series: 'comove_log_damaged_files{node="gateway-2"}', values: 1x45}
+    promql_expr_test:
+      - expr: count by (node) (ALERTS{alertname="ComoveLogDamaged",alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{node="gateway-2"}', value: 1}]
+
   - name: the first late result is noticed, and forgotten
     interval: 1m
     input_series:

@@ -19,15 +19,16 @@ namespace {
 /// Prints the quotes of the log's records, which it takes in order.
 class QuotePrinter {
  public:
-  /// `sealed` is the last version that was sealed before the first record.
-  QuotePrinter(const wire::Summary& summary, Version sealed)
+  explicit QuotePrinter(const wire::Summary& summary)
       : step_(wire::step_of(summary.head().settings())),
-        newest_(to_version(summary.head().version())),
-        sealed_(sealed) {}
+        newest_(to_version(summary.head().version())) {}
 
-  /// Takes the table of symbols as it is at the first record.
-  void start(std::span<const std::string> symbols) {
-    for (const std::string& symbol : symbols) cells_.push_back(csv_cell(symbol));
+  void start(const Archive::RecordsStart& start) {
+    if (!start.is_whole) {
+      spdlog::warn("retention has dropped the quotes up to version {}", count(start.sealed));
+    }
+    sealed_ = start.sealed;
+    for (const std::string& symbol : start.symbols) cells_.push_back(csv_cell(symbol));
   }
 
   void print(const wire::Record& record) {
@@ -67,16 +68,12 @@ void export_quotes(const std::string& cluster_file) {
   SystemEnv env(cluster.credentials);
   Archive archive(env, cluster, "export");
   const wire::Summary summary = read_summary(env, archive);
-  const Version dropped = last_dropped_version(env, archive, summary);
-  if (dropped != Version{}) {
-    spdlog::warn("retention has dropped the quotes up to version {}", count(dropped));
-  }
-  QuotePrinter printer(summary, dropped);
+  QuotePrinter printer(summary);
   std::cout << "ts,symbol,bid,ask,version\n";
   await_query(env, [&](Archive::Done done) {
     return archive.records(
         summary, [&](const wire::Record& record) { printer.print(record); }, std::move(done),
-        [&](const std::vector<std::string>& symbols) { printer.start(symbols); });
+        [&](const Archive::RecordsStart& start) { printer.start(start); }, true);
   });
   if (!std::cout.flush()) throw Error("cannot write to standard output");
 }

@@ -25,8 +25,8 @@ constexpr const char* kDemoProfile = "desk";
 constexpr std::uint64_t kDemoSeed = 1;
 constexpr std::uint32_t kDemoThresholdE4 = 4000;
 constexpr std::uint32_t kDemoNeutralThresholdE4 = 2000;
-/// About eight minutes of the demo's quotes, on each gateway.
-constexpr std::uint64_t kDemoRetentionBytes = 1'000'000'000;
+/// About eight minutes of the demo's quotes, on each gateway. Its steps and results all stay.
+constexpr std::uint64_t kDemoQuoteBytes = 1'000'000'000;
 
 struct Options {
   std::string data;
@@ -43,7 +43,7 @@ void make_demo(Cluster& cluster) {
   const generator::Generator market(
       {.profile = generator::find_profile(kDemoProfile), .seed = kDemoSeed});
   cluster.names_csv = names_csv(market.listings());
-  cluster.tuning.retention_bytes = kDemoRetentionBytes;
+  cluster.tuning.retention_quote_bytes = kDemoQuoteBytes;
   cluster.settings.mutable_views(0)->set_threshold_e4(kDemoThresholdE4);
   wire::View& neutral = *cluster.settings.add_views();
   neutral.set_name("neutral");

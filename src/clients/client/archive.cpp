@@ -121,16 +121,18 @@ Handle Archive::start_results(wire::Query query, Each<wire::Result> each, Done d
 }
 
 Handle Archive::records(const wire::Summary& summary, Each<wire::Record> each, Done done,
-                        Each<std::vector<std::string>> on_symbols) {
+                        Each<RecordsStart> on_start, bool with_symbols) {
   wire::Query query;
   query.set_kind(wire::Query::RECORDS);
   query.set_to(summary.last_position());
-  query.set_all_symbols(on_symbols != nullptr);
-  const auto unpack = [each = std::move(each), on_symbols = std::move(on_symbols)](
-                          wire::Page& page, Request& request) {
-    if (!page.symbols().empty() && on_symbols) {
-      std::vector names(page.symbols().begin(), page.symbols().end());
-      on_symbols(names);
+  query.set_all_symbols(with_symbols);
+  const auto unpack = [each = std::move(each), on_start = std::move(on_start)](
+                          wire::Page& page, Request& request) mutable {
+    if (on_start) {
+      RecordsStart start{.is_whole = page.starts_late_at() == 0,
+                         .sealed = to_version(page.sealed_before()),
+                         .symbols = {page.symbols().begin(), page.symbols().end()}};
+      std::exchange(on_start, nullptr)(start);
     }
     wire::Record record;
     request.give(page.records(), [&](const std::string& bytes) {

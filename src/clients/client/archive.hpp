@@ -52,10 +52,22 @@ class Archive {
   [[nodiscard]] Handle newest_result(std::string_view view, Version version,
                                      Each<wire::Result> each, Done done);
 
-  /// Every record up to the end of `summary`, in log order. LogStepper turns them into steps.
-  /// `on_symbols`, if given, is first called with the table that the oldest quotes refer to.
+  /// Where the records of a query start. It comes with their first page, so it is true of them even
+  /// if retention is moving the start of the log.
+  struct RecordsStart {
+    /// False if retention has dropped earlier ones.
+    bool is_whole = true;
+    /// The last version that was sealed before them, or 0.
+    Version sealed;
+    /// If asked for, the table that the oldest quotes refer to.
+    std::vector<std::string> symbols;
+  };
+
+  /// Every record up to the end of `summary` whose quotes are retained, in log order. LogStepper
+  /// turns them into steps. `on_start`, if given, is called first. With `with_symbols`, the query
+  /// fails where the log has lost entries, since later quotes could not be named.
   [[nodiscard]] Handle records(const wire::Summary& summary, Each<wire::Record> each, Done done,
-                               Each<std::vector<std::string>> on_symbols = nullptr);
+                               Each<RecordsStart> on_start = nullptr, bool with_symbols = false);
 
  private:
   struct Request;

@@ -73,17 +73,4 @@ wire::Head change_settings(SystemEnv& env, const Cluster& cluster, const wire::S
   return *after;
 }
 
-Version last_dropped_version(SystemEnv& env, Archive& archive, const wire::Summary& summary) {
-  const Version newest = to_version(summary.head().version());
-  Version dropped = newest;
-  await_query(env, [&](const Archive::Done& done) {
-    const auto take_first = [&, done](const wire::Step& step) {
-      dropped = std::min(dropped, to_version(step.previous()));
-      done(std::nullopt);
-    };
-    return archive.steps({}, newest, take_first, done, false);
-  });
-  return dropped;
-}
-
 }  // namespace comove

@@ -18,7 +18,4 @@ wire::Summary read_summary(SystemEnv& env, Archive& archive);
 /// after. Needs the node token, if the cluster has one.
 wire::Head change_settings(SystemEnv& env, const Cluster& cluster, const wire::Settings& settings);
 
-/// The version before the oldest retained step: 0 unless retention has dropped some.
-Version last_dropped_version(SystemEnv& env, Archive& archive, const wire::Summary& summary);
-
 }  // namespace comove

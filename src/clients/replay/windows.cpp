@@ -110,23 +110,39 @@ class LogReader {
         archive_(env_, cluster, "replay"),
         summary_(read_summary(env_, archive_)) {}
 
-  bool has_dropped_quotes() {
-    const Version dropped = last_dropped_version(env_, archive_, summary_);
-    if (dropped == Version{}) return false;
-    spdlog::warn("retention has dropped the quotes up to version {}, so this replay starts from {}",
-                 count(dropped), "the returns in the log's seals");
-    return true;
-  }
-
-  void read_recomputed(Selector& selector) {
+  /// Recomputes the steps from the quotes. If retention has dropped the oldest of those, or
+  /// overtakes the replay, it goes on from the seals.
+  void read_recomputed(const Selection& selection, Selector& selector) {
     LogStepper stepper;
-    await_query(env_, [&](Archive::Done done) {
-      const auto wants_more = [&](const wire::Record& record) {
-        std::optional<wire::Step> step = recompute(stepper, record);
-        return !step || selector.take(*step);
-      };
-      return archive_.records(summary_, until_false(env_, wants_more), std::move(done));
-    });
+    std::optional<Version> dropped;
+    Version reached;
+    bool in_record = false;  // An error now is about a record, and not about reading the log.
+    const auto on_start = [&](const Archive::RecordsStart& start) {
+      if (start.is_whole) return;
+      dropped = start.sealed;
+      env_.stop();
+    };
+    const auto wants_more = [&](const wire::Record& record) {
+      if (dropped) return false;
+      in_record = true;
+      std::optional<wire::Step> step = recompute(stepper, record);
+      if (step) reached = to_version(step->version());
+      const bool goes_on = !step || selector.take(*step);
+      in_record = false;
+      return goes_on;
+    };
+    try {
+      await_query(env_, [&](Archive::Done done) {
+        return archive_.records(summary_, until_false(env_, wants_more), std::move(done), on_start);
+      });
+    } catch (const Error& error) {
+      if (in_record || !has_lost_its_start()) throw;
+      return read_rest(reached, selector);
+    }
+    if (!dropped) return;
+    spdlog::warn("retention has dropped the quotes up to version {}, so this replay starts from {}",
+                 count(*dropped), "the returns in the log's seals");
+    read_stored(selection, selector);
   }
 
   void read_stored(const Selection& selection, Selector& selector) {
@@ -149,10 +165,38 @@ class LogReader {
   }
 
  private:
-  void read_steps(Version from, const std::function<bool(wire::Step&)>& wants_more) {
+  bool has_lost_its_start() {
+    bool is_whole = true;
+    await_query(env_, [&](const Archive::Done& done) {
+      return archive_.records(
+          summary_, [](const wire::Record&) {}, done,
+          [&](const Archive::RecordsStart& start) {
+            is_whole = start.is_whole;
+            env_.stop();
+          });
+    });
+    return !is_whole;
+  }
+
+  /// Reads the seals after `reached`, which the selector has taken.
+  void read_rest(Version reached, Selector& selector) {
+    spdlog::warn("retention has dropped quotes that were being read, so after version {} {}",
+                 count(reached), "this replay uses the returns in the log's seals");
+    const auto take = [&](wire::Step& step) {
+      if (to_version(step.previous()) != std::exchange(reached, to_version(step.version()))) {
+        throw Error("retention has dropped the steps before version {} too; replay again",
+                    step.version());
+      }
+      return selector.take(step);
+    };
+    read_steps(reached + 1s, take, false);
+  }
+
+  void read_steps(Version from, const std::function<bool(wire::Step&)>& wants_more,
+                  bool all_symbols = true) {
     await_query(env_, [&](Archive::Done done) {
       return archive_.steps(from, to_version(summary_.head().version()),
-                            until_false(env_, wants_more), std::move(done));
+                            until_false(env_, wants_more), std::move(done), all_symbols);
     });
   }
 
@@ -176,8 +220,8 @@ void read_windows(const Cluster& cluster, LogReturns returns, const Selection& s
   Selector selector(selection, each);
   if (selection.changes_reach()) selector.reslot();
   LogReader log(cluster);
-  if (returns == LogReturns::kRecomputed && !log.has_dropped_quotes()) {
-    log.read_recomputed(selector);
+  if (returns == LogReturns::kRecomputed) {
+    log.read_recomputed(selection, selector);
   } else {
     log.read_stored(selection, selector);
   }

@@ -68,9 +68,14 @@ struct Tuning {
   /// The share of a core that a searcher may use between versions.
   double search_duty = 0.25;
   Duration election_timeout = 150ms;
-  /// The log drops its oldest segments beyond this many bytes. 0 keeps everything.
+  /// The log gives up its oldest quotes beyond this many bytes, and keeps their steps and results.
+  /// Here and below, 0 sets no limit.
+  std::uint64_t retention_quote_bytes = 0;
+  /// It also gives up those that are older than this.
+  std::uint32_t retention_quote_days = 0;
+  /// The log drops its oldest files beyond this many bytes, with the steps and results in them.
   std::uint64_t retention_bytes = 0;
-  /// It also drops those that are older than this. 0 keeps everything.
+  /// It also drops those that are older than this.
   std::uint32_t retention_days = 0;
 };
 

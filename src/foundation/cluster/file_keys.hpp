@@ -36,6 +36,8 @@ void for_each_tuning(auto& tuning, auto&& visit) {
   visit("report_wait_ms", tuning.report_wait, 0, 60'000);
   visit("search_duty", tuning.search_duty, 0, 1);
   visit("election_timeout_ms", tuning.election_timeout, 20, 60'000);
+  visit("retention_quote_bytes", tuning.retention_quote_bytes, 0, INT64_MAX);
+  visit("retention_quote_days", tuning.retention_quote_days, 0, 36'500);
   visit("retention_bytes", tuning.retention_bytes, 0, INT64_MAX);
   visit("retention_days", tuning.retention_days, 0, 36'500);
 }

@@ -1,1 +1,1 @@
-comove_library(log PUBLIC comove::runtime PRIVATE raft PkgConfig::xxhash)
+comove_library(log PUBLIC comove::runtime PRIVATE raft PkgConfig::xxhash PkgConfig::zstd)

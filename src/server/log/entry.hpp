@@ -52,12 +52,25 @@ struct Selection {
   std::string stream;
   std::int64_t first_key = 0;
   std::int64_t last_key = 0;
-  bool with_barriers = true;
+  /// Which entries are wanted if no stream is given.
+  enum class Kind {
+    kAll,
+    kPayloads,           ///< No barriers.
+    kPayloadsAndLosses,  ///< Of the barriers, only those that replace lost entries.
+    kMarked,
+  } kind = Kind::kAll;
+
+  /// The marked entries of every stream, as many as make one piece of a history file.
+  static Selection marked(Index first, Index last) {
+    return {.first = first, .last = last, .max_bytes = 512 << 10, .kind = Kind::kMarked};
+  }
 
   bool has_key(std::int64_t key) const { return first_key <= key && key <= last_key; }
   bool wants(const wire::LogEntry& entry) const {
-    return stream.empty() ? with_barriers || !entry.barrier()
-                          : entry.stream() == stream && has_key(entry.key());
+    if (!stream.empty()) return entry.stream() == stream && has_key(entry.key());
+    if (kind == Kind::kMarked) return !entry.stream().empty();
+    return kind == Kind::kAll || !entry.barrier() ||
+           (kind == Kind::kPayloadsAndLosses && entry.key() != 0);
   }
 };
 

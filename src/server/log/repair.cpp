@@ -29,6 +29,11 @@ Scrubber::Scrubber(Env& env, const Config& config, Store& store)
       store_(store),
       small_files_timer_(env.every(kScrubRest, [this] { store_.scrub_small_files(); })) {
   rest(1s);
+  rest_from_history(1s);
+}
+
+std::size_t Scrubber::bytes_per_read() const {
+  return config_.scrub_bytes_per_s / kScrubReadsPerSecond + 1;
 }
 
 void Scrubber::read_next() {
@@ -39,11 +44,24 @@ void Scrubber::read_next() {
     return rest(kScrubRest);
   }
   const Index last = archive.find(next_)->last();
-  const std::size_t bytes = config_.scrub_bytes_per_s / kScrubReadsPerSecond + 1;
-  archive.read({next_, last, bytes}, [this, last](const SegmentRead& read) {
+  archive.read({next_, last, bytes_per_read()}, [this, last](const SegmentRead& read) {
     next_ = read.damaged ? last + 1 : read.next;
     rest(Duration(1s) / kScrubReadsPerSecond);
   });
+}
+
+void Scrubber::read_next_history() {
+  History& history = store_.history();
+  const std::optional<Index> first = history.next_sound(std::exchange(next_in_history_, 0));
+  if (!first) return rest_from_history(kScrubRest);
+  history.read({*first, history.extent().last, bytes_per_read()}, [this](const SegmentRead& read) {
+    next_in_history_ = read.next;
+    rest_from_history(Duration(1s) / kScrubReadsPerSecond);
+  });
+}
+
+void Scrubber::rest_from_history(Duration delay) {
+  history_timer_ = env_.after(delay, [this] { read_next_history(); });
 }
 
 void Scrubber::rest(Duration delay) {
@@ -158,7 +176,10 @@ void Repairer::receive(wire::LogFetched& fetched) {
 }
 
 void Repairer::check() {
+  std::erase_if(unrepaired_,
+                [&](Index last) { return !store_.archive().damaged().contains(last); });
   if (needs_peer_ && (peers_.ranks().empty() || ++misses_ > kMaxMisses)) {
+    if (!draft_->extends && !peers_.ranks().empty()) unrepaired_.insert(draft_->name.last->index);
     give_up();
   }
   if (needs_peer_) {

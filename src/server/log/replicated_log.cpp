@@ -7,8 +7,10 @@
 
 #include "base/error.hpp"
 #include "log/applier.hpp"
+#include "log/history_repair.hpp"
 #include "log/raft/member.hpp"
 #include "log/repair.hpp"
+#include "log/retainer.hpp"
 
 namespace comove::log {
 namespace {
@@ -32,6 +34,8 @@ class Log final : public ReplicatedLog {
         applier_(store_, reader_, listener, [this] { wake(); }),
         scrubber_(env, config_, store_),
         repairer_(env, config_, store_, reader_, peers_),
+        history_repairer_(env, config_, store_, reader_, peers_),
+        retainer_(env, config_, store_),
         ticker_(env.every(config_.election_timeout / Member::kTicksPerTimeout, [this] { tick(); })),
         checkpoint_asker_(env.every(kCheckpointAskPeriod, [this] { ask_for_checkpoint(); })) {
     wake();
@@ -77,15 +81,21 @@ class Log final : public ReplicatedLog {
     store_.checkpoints().save(std::move(checkpoint));
   }
 
-  Handle read(Index first, Index last, std::size_t max_bytes, ReadCallback callback) override {
-    return select({first, last, max_bytes}, std::move(callback));
+  Handle read(Index first, Index last, std::size_t max_bytes, ReadCallback callback,
+              AtLoss at_loss) override {
+    using enum Selection::Kind;
+    return select({.first = first,
+                   .last = last,
+                   .max_bytes = max_bytes,
+                   .kind = at_loss == AtLoss::kFail ? kPayloadsAndLosses : kPayloads},
+                  std::move(callback));
   }
 
   Handle read_marked(std::string stream, std::int64_t first_key, std::int64_t last_key,
-                     std::size_t max_bytes, ReadCallback callback) override {
+                     std::size_t max_bytes, ReadCallback callback, Index from) override {
     invariant(!stream.empty(), "a stream has a name");
     constexpr Index kEnd = std::numeric_limits<Index>::max();
-    return select({0, kEnd, max_bytes, std::move(stream), first_key, last_key},
+    return select({from, kEnd, max_bytes, std::move(stream), first_key, last_key},
                   std::move(callback));
   }
 
@@ -107,18 +117,23 @@ class Log final : public ReplicatedLog {
   }
 
   Status status() const override {
-    return {.gated = !member_.has_rejoined(),
-            .catching_up = catching_up_,
-            .leading = told_reign_.has_value(),
-            .leader = member_.leader(),
-            .term = store_.vote().term,
-            .first = store_.base().index + 1,
-            .whole = store_.base() == kOrigin,
-            .applied = applier_.applied(),
-            .committed = std::max(store_.committed(), member_.known_committed().value_or(0)),
-            .disk_bytes = store_.disk_bytes(),
-            .damaged_segments = store_.archive().damaged().size(),
-            .disk_error = member_.disk_error()};
+    return {
+        .gated = !member_.has_rejoined(),
+        .catching_up = catching_up_,
+        .leading = told_reign_.has_value(),
+        .leader = member_.leader(),
+        .term = store_.vote().term,
+        .first = store_.base().index + 1,
+        .first_marked = store_.first_marked(),
+        .whole = store_.base() == kOrigin,
+        .all_marks = store_.first_marked() == kOrigin.index + 1,
+        .copying_history = history_repairer_.is_copying(),
+        .applied = applier_.applied(),
+        .committed = std::max(store_.committed(), member_.known_committed().value_or(0)),
+        .disk_bytes = store_.disk_bytes(),
+        .history_bytes = store_.history().bytes(),
+        .damaged_segments = store_.archive().damaged().size() + history_repairer_.count_damage(),
+        .disk_error = member_.disk_error()};
   }
 
  private:
@@ -148,6 +163,10 @@ class Log final : public ReplicatedLog {
       repairer_.receive(peer, message.fetch());
     } else if (message.has_fetched()) {
       repairer_.receive(*message.mutable_fetched());
+    } else if (message.has_history_fetch()) {
+      history_repairer_.receive(peer, message.history_fetch());
+    } else if (message.has_history_fetched()) {
+      history_repairer_.receive(peer, *message.mutable_history_fetched());
     } else if (message.has_fetch_start()) {
       repairer_.send_start(peer, message.fetch_start());
     } else if (message.has_start()) {
@@ -169,7 +188,10 @@ class Log final : public ReplicatedLog {
   }
 
   void tick() {
-    member_.tick(!applier_.is_blocked() && lag() <= kMaxLagEntries);
+    // A leader cannot refill a follower past a damaged entry. If the other replicas have thinned
+    // that entry away, it stays damaged, so one of them had better lead.
+    const bool can_ship = config_.retention.keeps_all() || !repairer_.has_lasting_damage();
+    member_.tick(can_ship && !applier_.is_blocked() && lag() <= kMaxLagEntries);
     applier_.retry();
     turn();
   }
@@ -183,6 +205,7 @@ class Log final : public ReplicatedLog {
   void turn() {
     turn_.reset();
     store_.flush();
+    retainer_.poll();
     member_.pump();
     if (told_reign_ && told_reign_ != member_.reign()) {
       told_reign_.reset();
@@ -252,7 +275,6 @@ class Log final : public ReplicatedLog {
   }
 
   Handle select(Selection selection, ReadCallback callback) {
-    selection.with_barriers = false;
     selection.last = std::min(selection.last, applier_.applied());
     if (selection.last > store_.committed()) {
       return env_.after({}, [callback = std::move(callback)] {
@@ -262,6 +284,14 @@ class Log final : public ReplicatedLog {
     return reader_.select(std::move(selection), [callback = std::move(callback)](Found found) {
       ReadResult result{.more = found.more, .error = std::move(found.error)};
       for (const Entry& entry : found.entries) {
+        if (entry->barrier()) {
+          result.more = !result.records.empty();
+          if (!result.more) {
+            result.error =
+                fmt::format("the log has lost entries, from position {}", entry->index());
+          }
+          break;
+        }
         result.records.push_back({entry->index(), entry->key(), entry->payload()});
       }
       callback(std::move(result));
@@ -278,6 +308,8 @@ class Log final : public ReplicatedLog {
   Applier applier_;
   Scrubber scrubber_;
   Repairer repairer_;
+  HistoryRepairer history_repairer_;
+  Retainer retainer_;
   /// The reign that the listener believes in.
   std::optional<Index> told_reign_;
   std::deque<Pending> pending_;

@@ -47,13 +47,23 @@ struct Replica {
   Address address;
 };
 
-/// Whole segments are dropped, oldest first, while either bound is passed, but never one that
-/// reaches past the latest checkpoint or holds what that keeps. Zero means no bound.
+/// What is given up, oldest first and a file at a time. A segment is never touched if it reaches
+/// past the latest checkpoint or holds what that keeps.
 struct Retention {
-  std::uint64_t max_bytes = 0;
-  Duration max_age{};
+  /// Zero means no bound.
+  struct Bound {
+    std::uint64_t max_bytes = 0;
+    Duration max_age{};
+    bool operator==(const Bound&) const = default;
+  };
 
-  bool keeps_all() const { return max_bytes == 0 && max_age == Duration{}; }
+  /// While the segments pass this, the oldest is thinned: only its marked entries stay, as history.
+  Bound unmarked;
+  /// While history and segments together pass this, the oldest file is deleted.
+  Bound all;
+
+  bool thins() const { return unmarked != Bound{}; }
+  bool keeps_all() const { return !thins() && all == Bound{}; }
 };
 
 struct Config {
@@ -69,6 +79,8 @@ struct Config {
   /// A segment is closed once it passes this size or this age.
   std::uint64_t segment_bytes = 64 << 20;
   Duration segment_age = 10min;
+  /// History files grow to about this size. Each growth rewrites the file.
+  std::uint64_t history_file_bytes = 8 << 20;
   /// Entries of sealed segments leave memory once it holds more than this.
   std::uint64_t cache_bytes = 32 << 20;
   /// The disk counts as full with less than this free.
@@ -88,12 +100,17 @@ struct Status {
   bool leading = false;
   std::optional<std::size_t> leader;  ///< Its rank.
   std::uint64_t term = 0;
-  Index first = 0;    ///< Nothing before this is retained.
-  bool whole = true;  ///< Nothing came before `first`.
+  Index first = 0;         ///< Before this, at most the marked entries are retained.
+  Index first_marked = 0;  ///< Nothing before this is retained.
+  bool whole = true;       ///< Nothing came before `first`.
+  bool all_marks = true;   ///< Nothing came before `first_marked`.
+  /// Marked entries from before `first` are being fetched from other replicas.
+  bool copying_history = false;
   Index applied = 0;
   Index committed = 0;
   std::uint64_t disk_bytes = 0;
-  /// Segments known to be damaged and not yet repaired.
+  std::uint64_t history_bytes = 0;  ///< The part of that which is in history files.
+  /// Segments and history files known to be damaged and not yet repaired.
   std::size_t damaged_segments = 0;
   /// If not empty, why this replica, or a majority, cannot store entries. Fit for a user.
   std::string disk_error;
@@ -144,15 +161,19 @@ class ReplicatedLog {
   virtual void save_checkpoint(Index index, std::string checkpoint,
                                std::optional<Mark> keep_from = {}) = 0;
 
-  /// The retained, applied entries in [first, last], stopping once past `max_bytes`. Dropping the
-  /// handle cancels the callback.
-  [[nodiscard]] virtual Handle read(Index first, Index last, std::size_t max_bytes,
-                                    ReadCallback callback) = 0;
+  /// What a read does on coming to entries that every replica has lost.
+  enum class AtLoss { kGoOn, kFail };
 
-  /// The same for the entries of `stream` with keys in [first_key, last_key].
+  /// The applied entries in [first, last] from Status::first on, stopping once past `max_bytes`.
+  /// Dropping the handle cancels the callback.
+  [[nodiscard]] virtual Handle read(Index first, Index last, std::size_t max_bytes,
+                                    ReadCallback callback, AtLoss at_loss = AtLoss::kGoOn) = 0;
+
+  /// The same for the entries of `stream` with keys in [first_key, last_key], which may also come
+  /// from the history. Entries before index `from` are left out.
   [[nodiscard]] virtual Handle read_marked(std::string stream, std::int64_t first_key,
                                            std::int64_t last_key, std::size_t max_bytes,
-                                           ReadCallback callback) = 0;
+                                           ReadCallback callback, Index from = 0) = 0;
 
   /// The lowest key of `stream` that is retained, if any is.
   virtual std::optional<std::int64_t> first_key(std::string_view stream) const = 0;

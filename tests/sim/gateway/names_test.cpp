@@ -63,7 +63,8 @@ TEST_P(ReusedNames, AreThoseOfTheTimeWhereAReaderStarts) {
   std::vector<std::string> table;
   const auto records =
       rig.query<wire::Record>([&](Archive& archive, auto each, auto done) {
-           return archive.records(summary, each, done, [&](const auto& names) { table = names; });
+           return archive.records(
+               summary, each, done, [&](const auto& start) { table = start.symbols; }, true);
          })
           .value();
   std::size_t checked = 0;

@@ -9,7 +9,7 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "log/storage/segment.hpp"
+#include "log/storage/history_file.hpp"
 #include "node/reception.hpp"
 
 namespace comove::log {
@@ -107,7 +107,8 @@ Config LogCluster::small_config() {
   return {.segment_bytes = 6 << 10, .cache_bytes = 4 << 10, .reserve_bytes = 32 << 10};
 }
 
-LogCluster::LogCluster(std::uint64_t seed, std::size_t replicas, Config config)
+LogCluster::LogCluster(std::uint64_t seed, std::size_t replicas, Config config,
+                       const std::function<void(Config&)>& adjust)
     : config_(std::move(config)), nodes_(replicas), world_(seed) {
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();
@@ -120,10 +121,11 @@ LogCluster::LogCluster(std::uint64_t seed, std::size_t replicas, Config config)
     return !message.has_log() || inspect(from[1] - '0', to[1] - '0', *message.mutable_log());
   };
   for (std::size_t rank = 0; rank < replicas; ++rank) {
-    machine(rank).boot([this, rank](Env& env) {
+    machine(rank).boot([this, rank, adjust](Env& env) {
       Config own = config_;
       own.rank = rank;
       own.hello = cluster_.hello(host(rank), wire::Hello::REPLICA);
+      if (adjust) adjust(own);
       return std::make_shared<Process>(*this, rank, env, own);
     });
   }
@@ -180,10 +182,12 @@ void LogCluster::read_some(std::size_t rank) {
   if (from == truth_.end() || to == truth_.end()) return;
   const bool marked = random.chance(0.5);
   const std::size_t max_bytes = random.below(30'000);
-  const auto check = [this, rank, marked, first = from->first,
+  const auto check = [this, rank, marked, first = from->first, before = status(rank),
                       last = to->first](const auto& result) {
     // Retention may have moved during the read, so an answer may start anywhere up to its limit.
-    Index start = std::max(first, status(rank).first);
+    const Index retained =
+        marked ? std::max(before.first_marked, status(rank).first_marked) : status(rank).first;
+    Index start = std::max(first, retained);
     if (!result.records.empty()) start = std::clamp(result.records.front().index, first, start);
     if (result.error.empty()) check_read(result, start, last, marked);
   };
@@ -202,6 +206,19 @@ bool LogCluster::reads_everything(std::size_t rank) {
   }
   const Index first = result->records.empty() ? kEnd : result->records.front().index;
   check_read(*result, std::min(first, status(rank).first), before.applied, false);
+  return !result->more;
+}
+
+bool LogCluster::reads_every_mark(std::size_t rank) {
+  const Status before = status(rank);
+  if (!before.all_marks) return false;
+  std::optional<ReadResult> result;
+  const Handle read = log(rank).read_marked(kStream, 0, std::numeric_limits<std::int64_t>::max(),
+                                            16 << 20, [&](ReadResult r) { result = std::move(r); });
+  if (!world_.run_until([&] { return result.has_value(); }, 10s) || !result->error.empty()) {
+    return false;
+  }
+  check_read(*result, 0, before.applied, true);
   return !result->more;
 }
 
@@ -232,6 +249,12 @@ std::vector<std::string> LogCluster::sealed_segments(std::size_t rank) {
   for (const SegmentName& name : list_segments(disk(rank))) {
     if (name.last) names.push_back(name.text());
   }
+  return names;
+}
+
+std::vector<std::string> LogCluster::history_files(std::size_t rank) {
+  std::vector<std::string> names;
+  for (const Range range : list_history(disk(rank))) names.push_back(history_name(range));
   return names;
 }
 

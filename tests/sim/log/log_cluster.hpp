@@ -19,8 +19,9 @@ namespace comove::log {
 /// - a read that gives a wrong or incomplete answer.
 class LogCluster {
  public:
-  /// `config` is completed for each replica.
-  LogCluster(std::uint64_t seed, std::size_t replicas, Config config = small_config());
+  /// `config` is completed for each replica, and then `adjust`, if given, may change it.
+  LogCluster(std::uint64_t seed, std::size_t replicas, Config config = small_config(),
+             const std::function<void(Config&)>& adjust = {});
   ~LogCluster();
 
   /// Segments of a few dozen entries, so that every run seals and reads many.
@@ -51,11 +52,14 @@ class LogCluster {
   /// Checks that what `rank` returns for a random range, or for everything, is right.
   void read_some(std::size_t rank);
   bool reads_everything(std::size_t rank);
+  /// The same for every marked entry since the log began, whether or not it has been thinned.
+  bool reads_every_mark(std::size_t rank);
 
   /// Cuts the power and replaces the disk. The replica counts as damaged until its gate opens.
   void replace_disk(std::size_t rank, const sim::DiskImage& image);
   bool is_damaged(std::size_t rank) const { return nodes_[rank].damaged; }
   std::vector<std::string> sealed_segments(std::size_t rank);
+  std::vector<std::string> history_files(std::size_t rank);
 
   std::size_t committed() const { return truth_.size(); }
   /// The first violation, or empty.

@@ -20,17 +20,27 @@ Config draw_config(std::uint64_t seed) {
   Config config = LogCluster::small_config();
   config.segment_bytes = one_of(random, {1 << 10, 6 << 10, 64 << 10});
   config.segment_age = one_of<Duration>(random, {300ms, 10min});
-  config.retention.max_bytes = one_of(random, {0, 0, 1, 30 << 10});
+  config.retention.all.max_bytes = one_of(random, {0, 0, 1, 30 << 10});
   config.max_replay_entries = one_of(random, {100, 100'000});
   return config;
 }
 
+/// Each replica thins at a point of its own, and cuts its history files at other places.
+void draw_thinning(std::uint64_t seed, Config& config) {
+  Random random(mix(seed) + config.rank);
+  config.retention = {
+      .unmarked = {.max_bytes = one_of<std::uint64_t>(random, {1, 10 << 10, 30 << 10})}};
+  config.history_file_bytes = one_of(random, {1, 2 << 10, 20 << 10});
+}
+
 /// Does harm at random, but never more than the log promises to survive: a minority of disks has
-/// lost data at any one time, and one replica's sealed segments rot.
+/// lost data at any one time, and one replica's sealed files rot. With `thins`, a disk is
+/// harmed only while no other replica is still copying its history.
 class Vandal {
  public:
-  explicit Vandal(LogCluster& cluster)
+  Vandal(LogCluster& cluster, bool thins)
       : cluster_(cluster),
+        thins_(thins),
         world_(cluster.world()),
         random_(world_.random()),
         backups_(cluster.size()),
@@ -135,6 +145,7 @@ class Vandal {
 
   void damage(std::size_t rank) {
     if (random_.chance(0.3)) return rot();
+    if (thins_ && !others_have_history(rank)) return;
     std::size_t others = 0;
     for (std::size_t other = 0; other < cluster_.size(); ++other) {
       others += other != rank && cluster_.is_damaged(other) ? 1 : 0;
@@ -148,7 +159,8 @@ class Vandal {
     } else if (kind == 1) {
       image = cluster_.disk(rank).durable_image();
       for (auto& [name, content] : image) {
-        const bool is_sealed = name.starts_with("segment") && !name.ends_with("open");
+        const bool is_sealed = name.starts_with("history-") ||
+                               (name.starts_with("segment") && !name.ends_with("open"));
         if (!is_sealed && !content.empty() && random_.chance(0.5)) {
           content[random_.below(content.size())] ^= static_cast<char>(1 << random_.below(8));
         }
@@ -158,12 +170,26 @@ class Vandal {
     later([this, rank] { cluster_.machine(rank).reboot(); });
   }
 
+  bool others_have_history(std::size_t rank) {
+    for (std::size_t other = 0; other < cluster_.size(); ++other) {
+      const Status status = cluster_.status(other);
+      if (other != rank && (status.gated || !status.all_marks || status.copying_history ||
+                            status.damaged_segments > 0)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /// Only entries that every replica has, or the rest of the faults could take the last good copy.
   void rot() {
-    const std::vector<std::string> names = cluster_.sealed_segments(rotting_);
+    if (thins_ && !others_have_history(rotting_)) return;
+    const bool in_history = thins_ && random_.chance(0.5);
+    const std::vector<std::string> names =
+        in_history ? cluster_.history_files(rotting_) : cluster_.sealed_segments(rotting_);
     if (names.empty()) return;
     const std::string& name = names[random_.below(names.size())];
-    for (std::size_t rank = 0; rank < cluster_.size(); ++rank) {
+    for (std::size_t rank = 0; rank < cluster_.size() && !in_history; ++rank) {
       const std::vector<std::string> theirs = cluster_.sealed_segments(rank);
       if (cluster_.is_damaged(rank) || theirs.empty() || theirs.back() <= name) return;
     }
@@ -173,6 +199,7 @@ class Vandal {
   }
 
   LogCluster& cluster_;
+  bool thins_;
   sim::World& world_;
   Random& random_;
   std::vector<std::vector<sim::DiskImage>> backups_;
@@ -191,12 +218,14 @@ std::string describe(LogCluster& cluster) {
   return text;
 }
 
-void run_seed(std::uint64_t seed, std::size_t replicas) {
+void run_seed(std::uint64_t seed, std::size_t replicas, bool thins) {
   SCOPED_TRACE(fmt::format("COMOVE_SEEDS={}:1", seed));
-  LogCluster cluster(seed, replicas, draw_config(seed));
+  LogCluster cluster(seed, replicas, draw_config(seed), [=](Config& config) {
+    if (thins) draw_thinning(seed, config);
+  });
   cluster.audit_share = 0.05;
   cluster.load_period = one_of<Duration>(cluster.world().random(), {3ms, 10ms, 100ms});
-  Vandal(cluster).run(15s);
+  Vandal(cluster, thins).run(15s);
   ASSERT_EQ(cluster.violation(), "");
 
   ASSERT_TRUE(cluster.commits(10, 10s)) << describe(cluster);
@@ -204,7 +233,10 @@ void run_seed(std::uint64_t seed, std::size_t replicas) {
   ASSERT_TRUE(cluster.converges(10s)) << describe(cluster);
   for (std::size_t rank = 0; rank < replicas; ++rank) {
     int tries = 0;
-    for (; tries < 100 && !cluster.reads_everything(rank); ++tries) cluster.world().run_for(200ms);
+    const auto is_sound = [&] {
+      return cluster.reads_everything(rank) && (!thins || cluster.reads_every_mark(rank));
+    };
+    for (; tries < 100 && !is_sound(); ++tries) cluster.world().run_for(200ms);
     ASSERT_LT(tries, 100) << "r" << rank << " is never repaired" << describe(cluster);
   }
   for (std::size_t down = 0; down < replicas / 2; ++down) {
@@ -214,17 +246,21 @@ void run_seed(std::uint64_t seed, std::size_t replicas) {
   ASSERT_EQ(cluster.violation(), "") << describe(cluster);
 }
 
-class RandomFaults : public testing::TestWithParam<std::size_t> {};
-
-TEST_P(RandomFaults, LoseNothingAndHeal) {
+void run_seeds(std::size_t replicas, bool thins) {
   std::uint64_t first = 1;
   std::uint64_t count = 40;
   if (const char* seeds = std::getenv("COMOVE_SEEDS")) {
     char colon = 0;
     std::istringstream(seeds) >> first >> colon >> count;
   }
-  for (std::uint64_t seed = first; seed < first + count; ++seed) run_seed(seed, GetParam());
+  for (std::uint64_t seed = first; seed < first + count; ++seed) run_seed(seed, replicas, thins);
 }
+
+class RandomFaults : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(RandomFaults, LoseNothingAndHeal) { run_seeds(GetParam(), false); }
+
+TEST_P(RandomFaults, LoseNoHistoryWhileThinning) { run_seeds(GetParam(), true); }
 
 INSTANTIATE_TEST_SUITE_P(Replicas, RandomFaults, testing::Values(3, 5),
                          testing::PrintToStringParamName());

@@ -335,7 +335,7 @@ TEST_F(Scenario, WithoutRetentionTheOldestSegmentsAreFetchedAgainToo) {
 
 TEST_F(Scenario, RetentionBoundsTheDiskAndAWipedReplicaStartsFromACheckpoint) {
   Config config = LogCluster::small_config();
-  config.retention.max_bytes = 40'000;
+  config.retention.all.max_bytes = 40'000;
   start(3, config);
   run_for(5s);
   EXPECT_LT(cluster->status(leader).disk_bytes, 41'000U);
@@ -350,7 +350,7 @@ TEST_F(Scenario, RetentionBoundsTheDiskAndAWipedReplicaStartsFromACheckpoint) {
 
 TEST_F(Scenario, AWipedReplicaStaysGatedUntilItHasACheckpoint) {
   Config config = LogCluster::small_config();
-  config.retention.max_bytes = 1;
+  config.retention.all.max_bytes = 1;
   start(3, config);
   cluster->tamper = [](std::size_t, std::size_t, wire::LogMessage& message) {
     if (message.has_checkpoint()) message.Clear();
@@ -367,7 +367,7 @@ TEST_F(Scenario, AWipedReplicaStaysGatedUntilItHasACheckpoint) {
 
 TEST_F(Scenario, TheLongestLogCanLeadWithoutItsCheckpoint) {
   Config config = LogCluster::small_config();
-  config.retention.max_bytes = 1;
+  config.retention.all.max_bytes = 1;
   start(3, config);
   // The followers store entries but never learn that they are committed, so their checkpoints lag.
   cluster->tamper = [](std::size_t, std::size_t, wire::LogMessage& message) {
@@ -390,7 +390,7 @@ TEST_F(Scenario, TheLongestLogCanLeadWithoutItsCheckpoint) {
 TEST_F(Scenario, RetentionByAgeEmptiesAnIdleLog) {
   Config config = LogCluster::small_config();
   config.segment_age = 2s;
-  config.retention.max_age = 10s;
+  config.retention.all.max_age = 10s;
   start(3, config);
   cluster->load_period.reset();
   run_for(5s);

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <limits>
 #include <utility>
 
 #include "base/error.hpp"
@@ -96,19 +95,19 @@ void Archive::try_seal() {
   });
 }
 
-void Archive::apply_retention(const Retention& retention, std::uint64_t other_bytes, Index limit,
-                              const wire::LogCheckpoint& checkpoint) {
-  if (removing_ || segments_.empty() || segments_.front().last() > limit) {
-    return;
-  }
-  // A segment whose age is unknown is at least as old as the next.
+std::optional<UnixNanos> Archive::sealed_at(Index index) const {
+  const SealedSegment* segment = find(index);
+  if (segment == nullptr || !segment->summary) return {};
+  return to_time(segment->summary->sealed_ns());
+}
+
+std::optional<UnixNanos> Archive::oldest_sealed_at() const {
   const auto dated = std::ranges::find_if(segments_, [](const auto& s) { return !!s.summary; });
-  const bool too_old = retention.max_age > Duration{} && dated != segments_.end() &&
-                       to_time(dated->summary->sealed_ns()) + retention.max_age < env_.wall_clock();
-  const bool too_big = retention.max_bytes > 0 && bytes_ + other_bytes > retention.max_bytes;
-  if ((!too_old && !too_big) || keeps_oldest(checkpoint)) {
-    return;
-  }
+  return dated == segments_.end() ? std::nullopt : sealed_at(dated->last());
+}
+
+void Archive::drop_oldest() {
+  invariant(!segments_.empty() && !removing_, "segments are removed one at a time");
   const SegmentName name = segments_.front().name;
   base_ = *name.last;
   discount(segments_.front());
@@ -117,16 +116,9 @@ void Archive::apply_retention(const Retention& retention, std::uint64_t other_by
   try_remove(name);
 }
 
-bool Archive::keeps_oldest(const wire::LogCheckpoint& checkpoint) const {
-  const Selection kept{.stream = checkpoint.keep_stream(),
-                       .first_key = checkpoint.keep_key(),
-                       .last_key = std::numeric_limits<std::int64_t>::max()};
-  return !kept.stream.empty() && keys_.seek(kept) == segments_.front().first();
-}
-
 void Archive::try_remove(const SegmentName& name) {
   attempt(
-      *upkeep_lane_, [this, name] { remove_segment(folder_.disk(), name); },
+      *upkeep_lane_, [this, name] { remove_file(folder_.disk(), name.text()); },
       [this, name](const std::string& error) {
         removing_ = !error.empty();
         if (removing_) {

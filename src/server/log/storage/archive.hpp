@@ -39,10 +39,14 @@ class Archive {
   void seal(const SegmentName& name, Entries entries);
   bool is_sealing() const { return sealing_ != nullptr; }
 
-  /// Starts to remove the oldest segment, if `retention` says so, it ends at or before `limit`
-  /// and it holds nothing that `checkpoint` keeps.
-  void apply_retention(const Retention& retention, std::uint64_t other_bytes, Index limit,
-                       const wire::LogCheckpoint& checkpoint);
+  /// When the segment that holds `index` was sealed, if there is one and that is known.
+  std::optional<UnixNanos> sealed_at(Index index) const;
+  /// The same for the oldest segment of known age. One of unknown age before it is no younger.
+  std::optional<UnixNanos> oldest_sealed_at() const;
+
+  /// Starts to remove the oldest segment. There must be one, and is_removing() must be false.
+  void drop_oldest();
+  bool is_removing() const { return removing_; }
 
   /// Forgets every segment, and calls `done` once no earlier work can touch their files.
   void forget(Position base, std::function<void()> done);
@@ -67,7 +71,6 @@ class Archive {
   /// Keep the totals and indexes in step with `segments_`.
   void count(const SealedSegment& segment);
   void discount(const SealedSegment& segment);
-  bool keeps_oldest(const wire::LogCheckpoint& checkpoint) const;
   void try_seal();
   void try_remove(const SegmentName& name);
   SealedSegment* find(const SegmentName& name);

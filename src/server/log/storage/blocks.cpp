@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 #include <memory>
 #include <utility>
@@ -102,6 +103,16 @@ bool Folder::load(const std::string& name, Stored& message) const {
   }
   std::string_view bytes = content;
   return take_header(bytes, name) && take_block(bytes, message, name);
+}
+
+void remove_file(Disk& disk, const std::string& name) {
+  try {
+    disk.remove(name);
+  } catch (const Error&) {
+    // Only now, as a long log is slow to list.
+    if (std::ranges::binary_search(disk.list(), name)) throw;
+  }
+  disk.sync_names();
 }
 
 void attempt(Lane& lane, std::function<void()> work,

@@ -56,6 +56,9 @@ class Folder {
   std::string header_;
 };
 
+/// Removes the file, if it exists, and syncs: a crash cannot undo this yet keep a later change.
+void remove_file(Disk& disk, const std::string& name);
+
 /// Runs `work` on `lane`, and then `done` with the text of the Error that it threw, if any.
 void attempt(Lane& lane, std::function<void()> work,
              std::function<void(const std::string& error)> done);

@@ -4,22 +4,22 @@
 
 namespace comove::log {
 
-void KeyIndex::add(const SealedSegment& segment) {
-  if (!segment.summary) {
-    unknown_[segment.last()] = segment.first();
+void KeyIndex::add(Index first, Index last, const std::optional<wire::SegmentSummary>& summary) {
+  if (!summary) {
+    unknown_[last] = first;
     return;
   }
-  for (const auto& range : segment.summary->streams()) {
+  for (const auto& range : summary->streams()) {
     std::deque<Span>& spans = streams_[range.name()];
-    spans.insert(std::ranges::lower_bound(spans, segment.last(), {}, &Span::last),
-                 {segment.first(), segment.last(), range.first_key(), range.last_key()});
+    spans.insert(std::ranges::lower_bound(spans, last, {}, &Span::last),
+                 {first, last, range.first_key(), range.last_key()});
   }
 }
 
-void KeyIndex::remove(const SealedSegment& segment) {
-  unknown_.erase(segment.last());
+void KeyIndex::remove(Index last) {
+  forget_unknown(last);
   for (auto& [name, spans] : streams_) {
-    const auto own = std::ranges::equal_range(spans, segment.last(), {}, &Span::last);
+    const auto own = std::ranges::equal_range(spans, last, {}, &Span::last);
     spans.erase(own.begin(), own.end());
   }
   std::erase_if(streams_, [](const auto& stream) { return stream.second.empty(); });
@@ -52,6 +52,11 @@ std::optional<Index> KeyIndex::seek(const Selection& selection) const {
 std::optional<std::int64_t> KeyIndex::first_key(std::string_view stream) const {
   const auto found = streams_.find(stream);
   return found == streams_.end() ? std::nullopt : std::optional(found->second.front().first_key);
+}
+
+std::optional<std::int64_t> KeyIndex::last_key(std::string_view stream) const {
+  const auto found = streams_.find(stream);
+  return found == streams_.end() ? std::nullopt : std::optional(found->second.back().last_key);
 }
 
 }  // namespace comove::log

@@ -57,6 +57,12 @@ Found Reader::select_cached(Selection selection) const {
 }
 
 std::optional<std::int64_t> Reader::first_key(std::string_view stream) const {
+  const auto thinned = store_.history().keys().first_key(stream);
+  if (!thinned) return first_key_after_base(stream);
+  return std::min(*thinned, store_.archive().keys().first_key(stream).value_or(*thinned));
+}
+
+std::optional<std::int64_t> Reader::first_key_after_base(std::string_view stream) const {
   if (const auto key = store_.archive().keys().first_key(stream)) {
     return key;
   }
@@ -68,29 +74,81 @@ std::optional<std::int64_t> Reader::first_key(std::string_view stream) const {
   return {};
 }
 
+void Reader::read_marked_part(Index first, Index last, std::function<void(SegmentRead)> done) {
+  const Selection selection = Selection::marked(first, std::min(last, store_.committed()));
+  if (first <= store_.base().index) {
+    return store_.history().read(Selection::marked(first, std::max(first, last)), std::move(done));
+  }
+  if (first > selection.last) return done({.next = first});
+  if (first <= store_.archive().last().index) {
+    return store_.archive().read(selection, std::move(done));
+  }
+  Found found = select_cached(selection);
+  const Index next = (found.more ? found.entries.back()->index() : selection.last) + 1;
+  done({std::move(found.entries), next});
+}
+
+Index Reader::next_marked(Index index) const {
+  const Index base = store_.base().index;
+  if (index <= base) {
+    return std::min(store_.history().next_sound(index + 1).value_or(base + 1), base + 1);
+  }
+  const SealedSegment* segment = store_.archive().find(index);
+  return segment != nullptr && store_.archive().damaged().contains(segment->last())
+             ? segment->last() + 1
+             : 0;
+}
+
+UnixNanos Reader::sealed_at(Index index) const {
+  const auto time = index <= store_.base().index ? store_.history().sealed_at(index)
+                                                 : store_.archive().sealed_at(index);
+  return time.value_or(env_.wall_clock());
+}
+
+std::optional<Index> Reader::seek_history(const Selection& selection) const {
+  const History& history = store_.history();
+  const Index base = store_.base().index;
+  if (selection.stream.empty() || selection.first > base || history.empty()) return {};
+  std::optional<Index> next = history.keys().seek(selection);
+  const auto newest = history.keys().last_key(selection.stream);
+  if (!next && (!newest || *newest < selection.last_key)) {
+    next = std::max(selection.first, history.extent().last + 1);  // A hole may follow the files.
+  }
+  if (!next || *next > std::min(base, selection.last)) return {};
+  // Keys rise, so nothing before the log is wanted if the log has the first key or an earlier one.
+  const auto oldest_whole = first_key_after_base(selection.stream);
+  return oldest_whole && *oldest_whole <= selection.first_key ? std::nullopt : next;
+}
+
 void Reader::advance(const std::shared_ptr<Query>& query) {
   Selection& rest = query->rest;
-  if (rest.first <= store_.base().index && !query->found.entries.empty()) {
+  const Index oldest = rest.stream.empty() ? store_.base().index + 1 : store_.first_marked();
+  if (rest.first < oldest && !query->found.entries.empty()) {
     return query->finish(true);  // Retention has overtaken the query: leave no hole in an answer.
+  }
+  if (const std::optional<Index> thinned = seek_history(rest)) {
+    rest.first = *thinned;
+    return rest.max_bytes == 0 ? query->finish(true) : read_file(query);
   }
   rest.first = std::max(rest.first, store_.base().index + 1);
   if (!rest.stream.empty() && rest.first <= store_.cache_base()) {
     rest.first = store_.archive().keys().seek(rest).value_or(store_.archive().last().index + 1);
   }
   if (rest.first <= std::min(rest.last, store_.cache_base())) {
-    return rest.max_bytes == 0 ? query->finish(true) : read_archive(query);
+    return rest.max_bytes == 0 ? query->finish(true) : read_file(query);
   }
   Found cached = select_cached(rest);
   query->add(std::move(cached.entries));
   query->finish(cached.more);
 }
 
-void Reader::read_archive(const std::shared_ptr<Query>& query) {
+void Reader::read_file(const std::shared_ptr<Query>& query) {
   if (waiting_ >= kMaxWaiting) {
     return query->fail("too many reads are waiting for the disk");
   }
   ++waiting_;
-  store_.archive().read(query->rest, [this, weak = std::weak_ptr(query)](SegmentRead read) {
+  const bool is_thinned = query->rest.first <= store_.base().index;
+  const auto take = [this, is_thinned, weak = std::weak_ptr(query)](SegmentRead read) {
     --waiting_;
     const auto waiter = weak.lock();
     if (!waiter) {
@@ -98,11 +156,13 @@ void Reader::read_archive(const std::shared_ptr<Query>& query) {
     }
     waiter->add(std::move(read.entries));
     const bool stuck = std::exchange(waiter->rest.first, read.next) == read.next;
-    if (stuck && read.next > store_.base().index) {
+    const Index oldest = is_thinned ? store_.first_marked() : store_.base().index + 1;
+    if (stuck && read.next >= oldest) {
       return waiter->fail(fmt::format("entry {} is damaged here and awaits repair", read.next));
     }
     advance(waiter);
-  });
+  };
+  is_thinned ? store_.history().read(query->rest, take) : store_.archive().read(query->rest, take);
 }
 
 }  // namespace comove::log

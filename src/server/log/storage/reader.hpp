@@ -17,7 +17,9 @@ struct Found {
   std::string error;
 };
 
-/// Answers selections of committed entries, from the archive and from memory alike.
+/// Answers selections of committed entries, from the archive and from memory alike. Only a
+/// selection of one stream also draws on the history, so nothing that is shipped or applied comes
+/// from there.
 class Reader {
  public:
   /// Beyond this many reads of the disk, another is answered with an error.
@@ -35,11 +37,22 @@ class Reader {
 
   std::optional<std::int64_t> first_key(std::string_view stream) const;
 
+  /// The marked entries from `first` on that lie together in one file or in memory, at most to
+  /// `last`. Skips nothing: if that entry is not here, or is damaged, the read does not advance.
+  void read_marked_part(Index first, Index last, std::function<void(SegmentRead)> done);
+  /// After such a read has failed at `index`, the next entry where one may work, or 0.
+  Index next_marked(Index index) const;
+  /// When the entry was sealed, or the present time if that is not known.
+  UnixNanos sealed_at(Index index) const;
+
  private:
   struct Query;
 
   void advance(const std::shared_ptr<Query>& query);
-  void read_archive(const std::shared_ptr<Query>& query);
+  std::optional<std::int64_t> first_key_after_base(std::string_view stream) const;
+  /// The first index up to the log's base that may be one of the selection's.
+  std::optional<Index> seek_history(const Selection& selection) const;
+  void read_file(const std::shared_ptr<Query>& query);
 
   Env& env_;
   Store& store_;

@@ -1,7 +1,6 @@
 #include "log/storage/segment.hpp"
 
 #include <algorithm>
-#include <boost/endian/conversion.hpp>
 #include <numeric>
 #include <regex>
 #include <utility>
@@ -10,41 +9,6 @@
 
 namespace comove::log {
 namespace {
-
-/// A sealed segment ends with the offset of its summary.
-constexpr std::size_t kTrailerBytes = 8;
-/// These bound what a damaged length can make us read.
-constexpr std::size_t kMaxHeaderBytes = 1024;
-constexpr std::size_t kMaxSummaryBytes = 1 << 20;
-
-bool load_block(File& file, std::uint64_t begin, std::uint64_t end, Stored& message) {
-  const std::string content = file.read(begin, end - begin);
-  std::string_view bytes = content;
-  return take_block(bytes, message) && bytes.empty();
-}
-
-/// Returns the offset of the summary, or nothing if it is damaged.
-std::optional<std::uint64_t> load_summary(File& file, wire::SegmentSummary& summary) {
-  const std::uint64_t size = file.size();
-  const std::uint64_t end = size - std::min(size, kTrailerBytes);
-  const std::string trailer = file.read(end, kTrailerBytes);
-  if (trailer.size() != kTrailerBytes) {
-    return {};
-  }
-  const std::uint64_t begin =
-      boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(trailer.data()));
-  if (begin > end || end - begin > kMaxSummaryBytes || !load_block(file, begin, end, summary)) {
-    return {};
-  }
-  return begin;
-}
-
-bool load_table(File& file, const SegmentName& name, wire::SegmentTable& table) {
-  wire::SegmentSummary summary;
-  const auto end = load_summary(file, summary);
-  return end && load_block(file, summary.table_offset(), *end, table) &&
-         std::cmp_equal(table.block_bytes_size(), name.last->index - name.after.index);
-}
 
 /// Reads the selected entries of a segment whose table is sound.
 class TableReader {
@@ -89,15 +53,28 @@ void read_range(TableReader& reader, const Selection& selection) {
   reader.take(selection.first, last);
 }
 
-/// False if it stopped before the end of the selection.
-bool read_marked(TableReader& reader, const wire::SegmentTable::Stream& stream,
-                 const Selection& selection) {
-  std::uint64_t bytes = 0;
-  for (int i = 0; i < stream.indexes_size(); ++i) {
-    const Index index = stream.indexes(i);
-    if (index < selection.first || index > selection.last || !selection.has_key(stream.keys(i))) {
-      continue;
+/// The indexes of the marked entries that `selection` wants, in order.
+std::vector<Index> find_marked(const wire::SegmentTable& table, const Selection& selection) {
+  const bool any_stream = selection.stream.empty();
+  std::vector<Index> found;
+  for (const auto& stream : table.streams()) {
+    if (!any_stream && stream.name() != selection.stream) continue;
+    for (int i = 0; i < stream.indexes_size(); ++i) {
+      const Index index = stream.indexes(i);
+      if (selection.first <= index && index <= selection.last &&
+          (any_stream || selection.has_key(stream.keys(i)))) {
+        found.push_back(index);
+      }
     }
+  }
+  std::ranges::sort(found);
+  return found;
+}
+
+/// False if it stopped before the end of the selection.
+bool read_marked(TableReader& reader, const wire::SegmentTable& table, const Selection& selection) {
+  std::uint64_t bytes = 0;
+  for (const Index index : find_marked(table, selection)) {
     bytes += reader.bytes(index, index);
     if (!reader.take(index, index) || bytes >= selection.max_bytes) {
       return false;
@@ -151,16 +128,6 @@ std::vector<SegmentName> list_segments(Disk& disk) {
   return names;
 }
 
-void remove_segment(Disk& disk, const SegmentName& name) {
-  try {
-    disk.remove(name.text());
-  } catch (const Error&) {
-    // Only now, as a long log is slow to list.
-    if (std::ranges::binary_search(disk.list(), name.text())) throw;
-  }
-  disk.sync_names();
-}
-
 TableBuilder::TableBuilder(const Folder& folder) : end_(folder.header().size()) {
   table_.set_first_offset(end_);
 }
@@ -188,14 +155,7 @@ SealedSegment TableBuilder::seal(File& file, const SegmentName& name, UnixNanos 
     range.set_first_key(std::ranges::min(stream.keys()));
     range.set_last_key(std::ranges::max(stream.keys()));
   }
-  std::string footer;
-  put_block(footer, table);
-  const std::uint64_t summary_offset = end_ + footer.size();
-  put_block(footer, summary);
-  footer.append(kTrailerBytes, '\0');
-  boost::endian::store_little_u64(
-      reinterpret_cast<unsigned char*>(footer.data() + footer.size() - kTrailerBytes),
-      summary_offset);
+  const std::string footer = make_footer(table, summary);
   file.truncate(end_);
   file.write(end_, footer);
   file.sync();
@@ -221,21 +181,8 @@ Scan scan_segment(const Folder& folder, File& file, const SegmentName& name) {
 }
 
 SealedSegment inspect_segment(const Folder& folder, const SegmentName& name) {
-  SealedSegment segment{.name = name};
-  std::string start;
-  try {
-    const auto file = folder.disk().open(name.text());
-    segment.bytes = file->size();
-    start = file->read(0, kMaxHeaderBytes);
-    if (wire::SegmentSummary summary; load_summary(*file, summary)) {
-      segment.summary = std::move(summary);
-    }
-  } catch (const Error&) {
-    segment.summary.reset();
-  }
-  std::string_view header = start;
-  segment.damaged = !folder.take_header(header, name.text()) || !segment.summary;
-  return segment;
+  Inspection found = inspect_file(folder, name.text());
+  return {name, found.bytes, std::move(found.summary), found.damaged};
 }
 
 SegmentRead read_segment(const Folder& folder, const SegmentName& name,
@@ -245,23 +192,20 @@ SegmentRead read_segment(const Folder& folder, const SegmentName& name,
     const auto file = folder.disk().open(name.text());
     read.damaged = file->read(0, folder.header().size()) != folder.header();
     wire::SegmentTable table;
-    if (!load_table(*file, name, table)) {
+    if (!load_table(*file, table) ||
+        std::cmp_not_equal(table.block_bytes_size(), name.last->index - name.after.index)) {
       read.damaged = true;
       read_without_table(scan_segment(folder, *file, name), selection, read);
       return read;
     }
     TableReader reader(*file, table, name.after.index + 1, read);
-    if (selection.stream.empty()) {
+    if (selection.stream.empty() && selection.kind != Selection::Kind::kMarked) {
       read_range(reader, selection);
-      return read;
-    }
-    const auto stream =
-        std::ranges::find(table.streams(), selection.stream, &wire::SegmentTable::Stream::name);
-    if (stream == table.streams().end() || read_marked(reader, *stream, selection)) {
+    } else if (read_marked(reader, table, selection)) {
       read.next = selection.last + 1;
     }
   } catch (const Error&) {
-    read.damaged = true;
+    read.damaged = read.unreadable = true;
   }
   return read;
 }

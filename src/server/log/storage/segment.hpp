@@ -9,7 +9,7 @@
 
 #include "comove/log_files.pb.h"
 #include "log/entry.hpp"
-#include "log/storage/blocks.hpp"
+#include "log/storage/footer.hpp"
 
 // A segment is a file of consecutive entries. An open one may still grow or be cut back. A sealed
 // one holds only committed entries, ends in a table of them, and never changes. Functions that take
@@ -29,9 +29,6 @@ struct SegmentName {
 
 /// The segments in `disk`, in log order.
 std::vector<SegmentName> list_segments(Disk& disk);
-
-/// Removes the file, if it exists, and syncs: a crash cannot undo this yet keep a later change.
-void remove_segment(Disk& disk, const SegmentName& name);
 
 struct SealedSegment {
   SegmentName name;
@@ -81,6 +78,8 @@ struct SegmentRead {
   Index next = 0;
   /// The file needs repair. What was read is sound all the same.
   bool damaged = false;
+  /// The damage is that the system would not read the file, which may pass.
+  bool unreadable = false;
 };
 
 /// `selection` must lie within the sealed segment `name`. Never throws.

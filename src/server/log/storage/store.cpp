@@ -37,6 +37,7 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
       on_flushed_(std::move(on_flushed)),
       folder_(env.disk(), config.cluster_id),
       archive_(env, folder_, names),
+      history_(env, folder_, config.history_file_bytes),
       checkpoints_(env, folder_),
       tail_(folder_, config.segment_bytes),
       cache_base_(archive_.last()),
@@ -149,10 +150,6 @@ void Store::tidy() {
     }
   }
   tail_bytes_ = tail_.bytes();
-  if (env_.now() >= retention_resumes_) {
-    archive_.apply_retention(config_.retention, tail_bytes_, checkpoints_.stored(),
-                             *checkpoints_.latest());
-  }
   for (int i = 0; i < kMaxEvictions && cached_bytes_ > config_.cache_bytes &&
                   cache_base_.index < archive_.last().index;
        ++i) {

@@ -9,6 +9,7 @@
 
 #include "log/storage/archive.hpp"
 #include "log/storage/checkpoints.hpp"
+#include "log/storage/history.hpp"
 #include "log/storage/tail_files.hpp"
 
 namespace comove::log {
@@ -29,6 +30,10 @@ class Store {
   Store(Env& env, const Config& config, std::function<void()> on_flushed);
 
   Position base() const { return archive_.base(); }
+  /// The oldest entry that is retained if it is marked. The history may reach back before base().
+  Index first_marked() const {
+    return std::min(base().index + 1, history_.empty() ? ~Index{0} : history_.extent().first);
+  }
   Position last() const { return cache_.empty() ? cache_base_ : position_of(*cache_.back()); }
   /// The disk has the log up to here.
   Position stored() const { return resetting_ ? kOrigin : position(stored_); }
@@ -60,12 +65,13 @@ class Store {
   const Vote& stored_vote() const { return stored_vote_; }
   void set_vote(Vote vote) { vote_ = vote; }
 
-  /// Starts whatever writing, sealing and removal is due.
+  /// Starts whatever writing and sealing is due.
   void flush();
 
   /// Keeps the oldest entries a little longer, for a follower that is starting from them. However
   /// often this is called, retention runs half of the time.
   void pause_retention();
+  bool is_retention_paused() const { return env_.now() < retention_resumes_; }
 
   /// Re-reads the vote and checkpoint files, and rewrites them if they are damaged.
   void scrub_small_files();
@@ -76,11 +82,13 @@ class Store {
   Duration write_lag() const { return writing_since_ ? env_.now() - *writing_since_ : Duration{}; }
   /// The weight of the entries in memory.
   std::uint64_t cached_bytes() const { return cached_bytes_; }
-  std::uint64_t disk_bytes() const { return archive_.bytes() + tail_bytes_; }
+  std::uint64_t disk_bytes() const { return history_.bytes() + archive_.bytes() + tail_bytes_; }
 
   const Folder& folder() const { return folder_; }
   Archive& archive() { return archive_; }
   const Archive& archive() const { return archive_; }
+  History& history() { return history_; }
+  const History& history() const { return history_; }
   Checkpoints& checkpoints() { return checkpoints_; }
   const Checkpoints& checkpoints() const { return checkpoints_; }
 
@@ -99,6 +107,7 @@ class Store {
   std::function<void()> on_flushed_;
   Folder folder_;
   Archive archive_;
+  History history_;
   Checkpoints checkpoints_;
   /// Belongs to the lane while a batch is in progress.
   TailFiles tail_;

@@ -30,7 +30,7 @@ Entries TailFiles::recover(Position after, const std::vector<SegmentName>& names
     Scan scan = scan_segment(folder_, *file, name);
     if (name.after != after) {
       spdlog::warn("log: discarding {}, which does not continue the log", name.text());
-      remove_segment(folder_.disk(), name);
+      remove_file(folder_.disk(), name.text());
       continue;
     }
     if (const std::uint64_t excess =
@@ -55,7 +55,7 @@ Entries TailFiles::recover(Position after, const std::vector<SegmentName>& names
 
 void TailFiles::cut(Position keep) {
   while (!open_.empty() && open_.back().after.index > keep.index) {
-    remove_segment(folder_.disk(), {open_.back().after});
+    remove_file(folder_.disk(), SegmentName{open_.back().after}.text());
     open_.pop_back();
   }
   if (open_.empty()) {

@@ -27,8 +27,10 @@ log::Config log_config(const Cluster& cluster, const NodeSpec& spec) {
   config.cluster_id = cluster.id;
   config.hello = cluster.hello(spec.name, wire::Hello::REPLICA);
   config.election_timeout = cluster.tuning.election_timeout;
-  config.retention.max_bytes = cluster.tuning.retention_bytes;
-  config.retention.max_age = std::chrono::days{cluster.tuning.retention_days};
+  config.retention.unmarked.max_bytes = cluster.tuning.retention_quote_bytes;
+  config.retention.unmarked.max_age = std::chrono::days{cluster.tuning.retention_quote_days};
+  config.retention.all.max_bytes = cluster.tuning.retention_bytes;
+  config.retention.all.max_age = std::chrono::days{cluster.tuning.retention_days};
   return config;
 }
 
@@ -107,6 +109,8 @@ void Gateway::describe(wire::NodeStatus& status) const {
     status.set_state("no quorum");
   } else if (log.gated || log.catching_up || !committed_.is_started() || !clock_.latest()) {
     status.set_state("catching up");
+  } else if (log.copying_history) {
+    status.set_state("copying history");
   } else {
     status.set_state("ready");
     status.set_ready(true);
@@ -217,6 +221,9 @@ void Gateway::tick() {
 void Gateway::report() {
   const log::Status log = log_->status();
   if (!log.disk_error.empty()) feeds_.notify_all("a gateway cannot store: " + log.disk_error);
+  env_.metrics().set("log_bytes", log.disk_bytes);
+  env_.metrics().set("log_history_bytes", log.history_bytes);
+  env_.metrics().set("log_damaged_files", log.damaged_segments);
   if (applied_ == checkpointed_) return;
   log_->save_checkpoint(checkpointed_ = applied_, committed_.checkpoint(), keep_from_);
   env_.metrics().set("instruments", committed_.book().listings().all().size());

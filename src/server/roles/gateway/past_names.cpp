@@ -35,15 +35,13 @@ class Search : public std::enable_shared_from_this<Search> {
 
   void take(const log::ReadResult& result) {
     if (!result.error.empty()) return finish({.error = result.error});
-    if (result.records.empty()) {
-      return of_slots() ? finish({.resumes_at = ledger_.book().sealed()}) : finish_from_present();
-    }
+    if (result.records.empty()) return finish({.resumes_at = ledger_.book().sealed()});
     wire::Record record;
     for (const log::Record& stored : result.records) {
       if (reader_.is_complete()) break;
       invariant(record.ParseFromString(stored.payload), "a stored record parses");
       const Version version = to_version(record.seal().version());
-      if (of_slots() && to_version(record.seal().previous()) != reached_ &&
+      if (to_version(record.seal().previous()) != reached_ &&
           version != ledger_.book().trail_from()) {
         return finish({.resumes_at = version});
       }

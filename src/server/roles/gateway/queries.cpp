@@ -127,11 +127,14 @@ Handle newest_result(const wire::Query& query, log::ReplicatedLog& log, const Le
   return reading;
 }
 
-/// Adds the table of symbols to a page that was read when the log began at position `start`.
-Handle name_symbols(wire::Page& first, log::Index start, log::ReplicatedLog& log,
-                    const Ledger& ledger, const Reply& reply) {
-  const auto done = [page = std::move(first), start, &log, reply](PastNames& found) mutable {
-    if (log.status().first != start) found.error = "retention moved the start of the log";
+/// Adds the table of symbols, as it stood at the page's first record.
+Handle name_symbols(wire::Page& first, log::ReplicatedLog& log, const Ledger& ledger,
+                    const Reply& reply) {
+  const Version sealed = to_version(first.sealed_before());
+  const auto done = [page = std::move(first), reply](PastNames& found) mutable {
+    if (found.resumes_at != Version{}) {
+      found.error = "the log has lost entries that would name the symbols of its oldest quotes";
+    }
     if (!found.error.empty()) {
       page.Clear();
       page.set_error(found.error);
@@ -139,7 +142,20 @@ Handle name_symbols(wire::Page& first, log::Index start, log::ReplicatedLog& log
     page.mutable_symbols()->Assign(found.names.begin(), found.names.end());
     reply(page);
   };
-  return find_past_names(log, ledger, PastNames::Table::kSymbols, {}, done);
+  return find_past_names(log, ledger, PastNames::Table::kSymbols, sealed, done);
+}
+
+/// Adds the last version that was sealed before position `start`. The next seal names it.
+Handle find_sealed_before(wire::Page& first, log::Index start, log::ReplicatedLog& log,
+                          const Ledger& ledger, const Reply& reply) {
+  const std::int64_t newest = count(ledger.book().sealed());
+  const auto done = [page = std::move(first), newest, reply](const log::ReadResult& seals) mutable {
+    page.set_sealed_before(seals.records.empty() ? newest
+                                                 : parse(seals.records[0]).seal().previous());
+    if (!seals.error.empty()) page.set_error(seals.error);
+    reply(page);
+  };
+  return log.read_marked(kStepStream, 0, newest, 1, done, start);
 }
 
 Handle records(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,
@@ -149,11 +165,25 @@ Handle records(const wire::Query& query, log::ReplicatedLog& log, const Ledger& 
     page.set_next(stored.index + 1);
   };
   const auto read = [&](const Reply& next) {
-    return log.read(query.from(), query.to(), page_bytes(query), paged(add, next));
+    using enum log::ReplicatedLog::AtLoss;
+    return log.read(query.from(), query.to(), page_bytes(query), paged(add, next),
+                    query.all_symbols() ? kFail : kGoOn);
   };
-  if (!query.all_symbols() || query.from() != 0) return read(reply);
-  return in_two_stages(read, [start = log.status().first, &log, &ledger, reply](wire::Page& page) {
-    return name_symbols(page, start, log, ledger, reply);
+  if (query.from() != 0) return read(reply);
+  const log::Status before = log.status();
+  const Reply reply_if_unmoved = [start = before.first, &log, reply](wire::Page& page) {
+    if (log.status().first != start) page.set_error("retention moved the start of the log");
+    reply(page);
+  };
+  const auto read_with_version = [&](const Reply& next) {
+    if (before.whole) return read(next);
+    return in_two_stages(read, [start = before.first, &log, &ledger, next](wire::Page& page) {
+      return find_sealed_before(page, start, log, ledger, next);
+    });
+  };
+  if (!query.all_symbols()) return read_with_version(reply_if_unmoved);
+  return in_two_stages(read_with_version, [&log, &ledger, reply_if_unmoved](wire::Page& page) {
+    return name_symbols(page, log, ledger, reply_if_unmoved);
   });
 }
 
@@ -180,21 +210,22 @@ std::int64_t late_start(const wire::Query& query, const log::ReplicatedLog& log,
                         const Ledger& ledger) {
   const log::Status status = log.status();
   const std::int64_t known = known_until(query, status, ledger);
-  if (status.whole || known <= 0) return 0;
+  const bool needs_quotes = query.kind() == wire::Query::RECORDS;
+  if ((needs_quotes ? status.whole : status.all_marks) || known <= 0) return 0;
   const std::string stream =
       query.kind() == wire::Query::STEPS ? kStepStream : result_stream(query.view());
   const auto lacks = [&](std::int64_t key) {
     return key < log.first_key(stream).value_or(known + 1);
   };
   bool is_late = false;
-  if (query.kind() == wire::Query::RECORDS) {
+  if (needs_quotes) {
     is_late = std::cmp_less(query.from(), status.first);
   } else if (query.kind() == wire::Query::NEWEST_RESULT) {
     is_late = query.to() < known && lacks(query.to());
   } else {
     is_late = lacks(query.from());
   }
-  return is_late ? static_cast<std::int64_t>(status.first) : 0;
+  return is_late ? static_cast<std::int64_t>(needs_quotes ? status.first : status.first_marked) : 0;
 }
 
 Handle decline(const std::string& reason, const Reply& reply) {

@@ -1,0 +1,187 @@
+#include "log/history_repair.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace comove::log {
+namespace {
+
+constexpr Duration kCheckPeriod = 100ms;
+constexpr Duration kAnswerWait = 1s;
+constexpr Duration kPassRest = 5s;
+
+}  // namespace
+
+HistoryRepairer::HistoryRepairer(Env& env, const Config& config, Store& store, Reader& reader,
+                                 Peers& peers)
+    : env_(env),
+      config_(config),
+      store_(store),
+      reader_(reader),
+      peers_(peers),
+      timer_(env.every(kCheckPeriod, [this] { check(); })) {}
+
+void HistoryRepairer::receive(std::size_t peer, const wire::LogHistoryFetch& fetch) {
+  if (!serving_.insert(peer).second) return;
+  const auto reply = [this, peer, fetch](const SegmentRead& read) {
+    serving_.erase(peer);
+    wire::LogMessage message;
+    wire::LogHistoryFetched& fetched = *message.mutable_history_fetched();
+    fetched.set_first(fetch.first());
+    fetched.set_next(read.next);
+    fetched.set_sealed_ns(count(reader_.sealed_at(fetch.first())));
+    for (const Entry& entry : read.entries) *fetched.add_entries() = *entry;
+    if (read.next == fetch.first()) fetched.set_offer(reader_.next_marked(fetch.first()));
+    peers_.send(peer, std::move(message));
+  };
+  if (fetch.only_thinned() && fetch.first() > store_.base().index) {
+    return reply({.next = fetch.first()});
+  }
+  reader_.read_marked_part(fetch.first(), fetch.last(), reply);
+}
+
+void HistoryRepairer::receive(std::size_t peer, wire::LogHistoryFetched& fetched) {
+  if (!job_ || !answer_timeout_ || fetched.first() != job_->draft->range.last + 1) return;
+  if (fetched.next() <= fetched.first()) {
+    if (peer != job_->peers.front()) return;
+    if (fetched.offer() > fetched.first()) {
+      job_->offer = std::min(job_->offer.value_or(fetched.offer()), fetched.offer());
+    }
+    job_->is_refused = job_->is_refused.value_or(true);
+    return pass_over_peer();
+  }
+  answer_timeout_.reset();
+  last_helper_ = peer;
+  // A late answer to an earlier job may reach further than this one.
+  SegmentRead read{.next = std::min(fetched.next(), job_->wanted.last + 1)};
+  for (wire::LogEntry& entry : *fetched.mutable_entries()) {
+    if (entry.index() < read.next) read.entries.push_back(share(std::move(entry)));
+  }
+  add(std::move(read), to_time(fetched.sealed_ns()));
+}
+
+/// In order. With a limit on the whole log and no thinning, a late start is taken for retention.
+std::vector<Range> HistoryRepairer::missing() const {
+  const History& history = store_.history();
+  std::vector<Range> ranges;
+  if (config_.retention.thins() || config_.retention.keeps_all()) {
+    ranges.push_back({history.dropped() + 1, store_.first_marked() - 1});
+  }
+  ranges.insert(ranges.end(), history.holes().begin(), history.holes().end());
+  if (!history.empty()) ranges.push_back({history.extent().last + 1, store_.base().index});
+  std::erase_if(ranges, [](Range range) { return range.first > range.last; });
+  return ranges;
+}
+
+bool HistoryRepairer::is_copying() const {
+  return !peers_.ranks().empty() && (config_.retention.thins() || !store_.history().empty()) &&
+         std::ranges::any_of(missing(), [this](Range range) { return !in_vain_.contains(range); });
+}
+
+std::size_t HistoryRepairer::count_damage() const {
+  return store_.history().damaged().size() + std::ranges::count_if(missing(), [this](Range range) {
+           return !is_before_oldest(range) && in_vain_.contains(range);
+         });
+}
+
+void HistoryRepairer::check() {
+  if (!job_) start_next();
+}
+
+void HistoryRepairer::start_next() {
+  job_.reset();
+  const std::set<Range>& damaged = store_.history().damaged();
+  std::set<Range> wanted = damaged;
+  for (const Range range : missing()) wanted.insert(range);
+  std::erase_if(in_vain_, [&](Range range) { return !wanted.contains(range); });
+  if (cursor_ == 0 && wanted.size() == in_vain_.size() && env_.now() < next_pass_) return;
+  const auto next = std::ranges::find_if(wanted, [this](Range r) { return r.last >= cursor_; });
+  if (next == wanted.end()) {
+    cursor_ = 0;
+    next_pass_ = env_.now() + kPassRest;
+    return;
+  }
+  const bool repairs = damaged.contains(*next);
+  cursor_ = repairs ? next->first : std::max(cursor_, next->first);
+  job_ = Job{*next, repairs, std::make_shared<History::Draft>(cursor_)};
+  read_own();
+}
+
+void HistoryRepairer::read_own() {
+  const Index first = job_->draft->range.last + 1;
+  reader_.read_marked_part(first, job_->wanted.last, [this, first](SegmentRead read) {
+    if (read.next > first) return add(std::move(read), reader_.sealed_at(first));
+    job_->offer.reset();
+    job_->is_refused.reset();
+    job_->peers.clear();
+    for (const std::size_t peer : peers_.ranks()) {
+      if (!peers_.is_open(peer)) continue;
+      peer == last_helper_ ? job_->peers.push_front(peer) : job_->peers.push_back(peer);
+    }
+    ask();
+  });
+}
+
+void HistoryRepairer::ask() {
+  answer_timeout_.reset();
+  const Range wanted = job_->wanted;
+  if (job_->peers.empty()) {
+    if (job_->repairs) return give_up(wanted.last + 1, true);
+    if (!job_->draft->pieces.empty()) return store_draft();
+    return give_up(std::min(job_->offer.value_or(wanted.last + 1), wanted.last + 1),
+                   job_->is_refused.value_or(peers_.ranks().empty()));
+  }
+  wire::LogMessage message;
+  wire::LogHistoryFetch& fetch = *message.mutable_history_fetch();
+  fetch.set_first(job_->draft->range.last + 1);
+  fetch.set_last(wanted.last);
+  // A replica that does not thin fetches whole segments where a peer has them.
+  fetch.set_only_thinned(!config_.retention.thins() && is_before_oldest(wanted));
+  peers_.send(job_->peers.front(), std::move(message));
+  answer_timeout_ = env_.after(kAnswerWait, [this] {
+    job_->is_refused = false;
+    pass_over_peer();
+  });
+}
+
+void HistoryRepairer::pass_over_peer() {
+  job_->peers.pop_front();
+  ask();
+}
+
+void HistoryRepairer::add(SegmentRead read, UnixNanos sealed) {
+  in_vain_.erase(job_->wanted);
+  store_.history().add(job_->draft, std::move(read), sealed, [this] {
+    const History::Draft& draft = *job_->draft;
+    const bool is_full = draft.bytes >= config_.history_file_bytes ||
+                         draft.newest - *draft.oldest >= History::kFilePeriod;
+    draft.range.last == job_->wanted.last || (is_full && !job_->repairs) ? store_draft()
+                                                                         : read_own();
+  });
+}
+
+void HistoryRepairer::store_draft() {
+  store_.history().store(job_->draft, config_.reserve_bytes, [this](const std::string& error) {
+    const Range range = job_->draft->range;
+    if (!error.empty()) {
+      spdlog::warn("log: cannot store {} yet: {}", history_name(range), error);
+      return give_up(job_->wanted.last + 1, true);
+    }
+    if (job_->repairs) {
+      spdlog::info("log: repaired {}", history_name(range));
+      env_.metrics().add("log_repairs", 1);
+    }
+    cursor_ = range.last + 1;
+    start_next();
+  });
+}
+
+void HistoryRepairer::give_up(Index next, bool in_vain) {
+  if (in_vain && next > job_->wanted.last) in_vain_.insert(job_->wanted);
+  cursor_ = next;
+  start_next();
+}
+
+}  // namespace comove::log

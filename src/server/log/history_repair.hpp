@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "log/peers.hpp"
+#include "log/storage/reader.hpp"
+
+namespace comove::log {
+
+/// Fetches from peers the history that this replica lacks: damaged files, holes, and whatever came
+/// before its oldest entry. Replicas thin at different times and cut their files at different
+/// places, so it asks for the marked entries of a range, and a peer takes them from wherever it has
+/// them.
+///
+/// It goes through the wanted ranges in passes, from the oldest, one file at a time.
+class HistoryRepairer {
+ public:
+  HistoryRepairer(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers);
+
+  /// Serves a peer.
+  void receive(std::size_t peer, const wire::LogHistoryFetch& fetch);
+  void receive(std::size_t peer, wire::LogHistoryFetched& fetched);
+
+  /// Whether entries are missing that peers may have. They have not been asked in vain.
+  bool is_copying() const;
+  /// The damaged files, and the holes that no peer could fill.
+  std::size_t count_damage() const;
+
+ private:
+  /// The making of one file.
+  struct Job {
+    Range wanted;
+    /// It replaces a damaged file, and is of no use until it is complete.
+    bool repairs = false;
+    std::shared_ptr<History::Draft> draft;
+    /// The peers that have yet to decline the draft's next entry. The first has been asked.
+    std::deque<std::size_t> peers;
+    /// The earliest later entry that a peer has offered instead.
+    std::optional<Index> offer;
+    /// Set by a refusal, and cleared for good by a peer's silence.
+    std::optional<bool> is_refused;
+  };
+
+  std::vector<Range> missing() const;
+  bool is_before_oldest(Range range) const { return range.last < store_.first_marked(); }
+  void check();
+  void start_next();
+  void read_own();
+  void ask();
+  void pass_over_peer();
+  void add(SegmentRead read, UnixNanos sealed);
+  void store_draft();
+  /// Ends the job without a file, and goes on at `next`. Unless that was `in_vain`, the range is
+  /// tried again soon.
+  void give_up(Index next, bool in_vain);
+
+  Env& env_;
+  const Config& config_;
+  Store& store_;
+  Reader& reader_;
+  Peers& peers_;
+  std::optional<Job> job_;
+  /// How far the present pass has come, or 0 between passes.
+  Index cursor_ = 0;
+  /// The ranges whose last try brought nothing. They are tried again only from time to time.
+  std::set<Range> in_vain_;
+  Instant next_pass_{};
+  std::optional<std::size_t> last_helper_;
+  std::set<std::size_t> serving_;
+  Handle answer_timeout_;
+  Handle timer_;
+};
+
+}  // namespace comove::log

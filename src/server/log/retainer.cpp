@@ -1,0 +1,132 @@
+#include "log/retainer.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+namespace comove::log {
+namespace {
+
+constexpr Duration kRetryDelay = 1s;
+/// A segment that the system will not read may be sound, so it is given this long to recover.
+constexpr Duration kUnreadablePatience = 10min;
+/// After this many damaged entries in a row, the rest of their segment is given up.
+constexpr int kMaxSkips = 16;
+
+}  // namespace
+
+void Retainer::poll() {
+  const Archive& archive = store_.archive();
+  if (draft_ || store_.is_resetting() || store_.is_retention_paused() || archive.is_removing() ||
+      store_.history().is_busy()) {
+    return;
+  }
+  // Thinning comes first, as it may make room without deleting any history.
+  if (is_past(retention_.unmarked, store_.disk_bytes() - store_.history().bytes(),
+              archive.oldest_sealed_at()) &&
+      env_.now() >= retry_at_ && can_spare_oldest_segment()) {
+    return thin_oldest();
+  }
+  delete_oldest();
+}
+
+bool Retainer::can_spare_oldest_segment() const {
+  const SealedSegment* oldest = store_.archive().find(store_.base().index + 1);
+  if (oldest == nullptr || oldest->last() > store_.checkpoints().stored()) return false;
+  const wire::LogCheckpoint& checkpoint = *store_.checkpoints().latest();
+  const Selection kept{.stream = checkpoint.keep_stream(),
+                       .first_key = checkpoint.keep_key(),
+                       .last_key = std::numeric_limits<std::int64_t>::max()};
+  return kept.stream.empty() || store_.archive().keys().seek(kept) != oldest->first();
+}
+
+bool Retainer::is_past(const Retention::Bound& bound, std::uint64_t bytes,
+                       std::optional<UnixNanos> oldest) const {
+  return (bound.max_bytes > 0 && bytes > bound.max_bytes) ||
+         (bound.max_age > Duration{} && oldest && *oldest + bound.max_age < env_.wall_clock());
+}
+
+void Retainer::delete_oldest() {
+  History& history = store_.history();
+  Archive& archive = store_.archive();
+  std::optional<UnixNanos> oldest = history.oldest_sealed_at();
+  if (!oldest) oldest = archive.oldest_sealed_at();
+  if (!is_past(retention_.all, store_.disk_bytes(), oldest)) return;
+  if (!history.empty()) return history.drop_oldest();
+  if (!can_spare_oldest_segment()) return;
+  archive.drop_oldest();
+  history.note_dropped(archive.base().index);
+}
+
+void Retainer::thin_oldest() {
+  const History& history = store_.history();
+  segment_ = *store_.archive().find(store_.base().index + 1);
+  const Index done = std::max({segment_.name.after.index, skipped_, history.dropped(),
+                               history.empty() ? 0 : history.extent().last});
+  if (done < segment_.last()) {
+    draft_ = std::make_shared<History::Draft>(done + 1);
+    return read_more();
+  }
+  store_.archive().drop_oldest();
+  env_.metrics().add("log_segments_thinned", 1);
+}
+
+void Retainer::read_more() {
+  if (store_.base() != segment_.name.after) {
+    draft_.reset();  // The log has been reset.
+    return;
+  }
+  store_.archive().read(Selection::marked(draft_->range.last + 1, segment_.last()),
+                        [this](SegmentRead read) { take(std::move(read)); });
+}
+
+void Retainer::take(SegmentRead read) {
+  if (read.next == draft_->range.last + 1) {
+    return draft_->pieces.empty() ? skip_damage(read) : store_draft();
+  }
+  skips_ = 0;
+  unreadable_since_.reset();
+  const UnixNanos sealed = store_.archive().sealed_at(segment_.last()).value_or(env_.wall_clock());
+  store_.history().add(draft_, std::move(read), sealed, [this] {
+    draft_->range.last < segment_.last() ? read_more() : store_draft();
+  });
+}
+
+/// Waiting for a repair could fill the disk, as there may be no peer with a whole copy. So a
+/// damaged entry becomes a hole in the history, which any peer that has the entry can fill.
+void Retainer::skip_damage(const SegmentRead& read) {
+  draft_.reset();
+  if (store_.base() != segment_.name.after) return;
+  const bool is_missing = segment_.bytes == 0;
+  if (read.unreadable && !is_missing) {
+    if (!unreadable_since_) {
+      spdlog::warn("log: cannot read {}, so it is not thinned yet", segment_.name.text());
+      unreadable_since_ = env_.now();
+    }
+    if (env_.now() < *unreadable_since_ + kUnreadablePatience) {
+      retry_at_ = env_.now() + kRetryDelay;
+      return;
+    }
+  }
+  skipped_ = ++skips_ < kMaxSkips && !is_missing ? read.next : segment_.last();
+  spdlog::warn("log: entries {} to {} are damaged, and are left out of the history", read.next,
+               skipped_);
+  if (skipped_ == segment_.last()) {
+    skips_ = 0;
+    unreadable_since_.reset();
+  }
+}
+
+void Retainer::store_draft() {
+  // This may use the disk's reserve, since it is what makes room.
+  store_.history().store(draft_, 0, [this](const std::string& error) {
+    draft_.reset();
+    if (error.empty()) return poll();
+    spdlog::warn("log: cannot thin {} yet: {}", segment_.name.text(), error);
+    retry_at_ = env_.now() + kRetryDelay;
+  });
+}
+
+}  // namespace comove::log

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "log/storage/store.hpp"
+
+namespace comove::log {
+
+/// Keeps a replica's disk within its Retention, from the oldest end.
+///
+/// A segment is thinned in three steps: its marked entries are read, they are stored as history,
+/// and only then is it removed. After a crash between the last two, the history simply overlaps the
+/// archive, and the segment is removed without being read again.
+class Retainer {
+ public:
+  Retainer(Env& env, const Config& config, Store& store)
+      : env_(env), retention_(config.retention), store_(store) {}
+
+  /// Starts whatever is due. Cheap when nothing is.
+  void poll();
+
+ private:
+  /// Whether the oldest segment can go without harm to a restart or to what the checkpoint keeps.
+  bool can_spare_oldest_segment() const;
+  bool is_past(const Retention::Bound& bound, std::uint64_t bytes,
+               std::optional<UnixNanos> oldest) const;
+  void delete_oldest();
+  void thin_oldest();
+  void read_more();
+  void take(SegmentRead read);
+  void skip_damage(const SegmentRead& read);
+  void store_draft();
+
+  Env& env_;
+  const Retention& retention_;
+  Store& store_;
+  /// While a segment is being thinned: that segment, and what has been read of it.
+  SealedSegment segment_;
+  std::shared_ptr<History::Draft> draft_;
+  /// The last entry that was given up as damaged, and how many in a row have been.
+  Index skipped_ = 0;
+  int skips_ = 0;
+  std::optional<Instant> unreadable_since_;
+  Instant retry_at_{};
+};
+
+}  // namespace comove::log
