@@ -6,10 +6,12 @@ from pathlib import Path
 
 import pytest
 
+from comove.lean import LeanReader
 from comove.messages import parse_message
 from comove.tracker import Tracker
 
 TRACES = sorted((Path(__file__).parents[2] / "tests" / "traces").glob("*.json"))
+LEAN_CASES = json.loads((TRACES[0].parent / "lean" / "cases.json").read_bytes())
 UNREAD = dict(threshold=0.5, warming_up=False, instruments=0, edges=0, digest="", searchers=1,
               missing_lines=[])
 WIRE_NAMES = {"first": "from", "last": "to"}
@@ -48,3 +50,17 @@ def test_trace(path):
         assert len(shown) == len(expected), (step, shown)
         for got, wanted in zip(shown, expected):
             assert {name: got[name] for name in wanted} == wanted, step
+
+
+@pytest.mark.parametrize("case", LEAN_CASES, ids=lambda case: case["name"])
+def test_lean_case(case):
+    reader = LeanReader()
+    for sent, whole in zip(case["sent"], case["whole"], strict=True):
+        if whole is None:
+            with pytest.raises((ValueError, LookupError)):
+                reader.read(sent)
+            continue
+        given = reader.read(sent)
+        assert given == whole
+        for group in given.get("groups", []):
+            group["members"].clear()

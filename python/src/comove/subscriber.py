@@ -16,6 +16,7 @@ from websockets.exceptions import WebSocketException
 
 from comove.cluster import Address, Cluster, as_cluster
 from comove.error import Error
+from comove.lean import LeanReader
 from comove.messages import Heartbeat, Message, Result, Stale, parse_message
 from comove.tracker import MAX_SILENCE_S, Tracker
 from comove.websocket import Declined, Socket, open_socket
@@ -114,8 +115,10 @@ class _Reader:
             await self._news.put(partial(self._tracker.closed, link))
             await asyncio.sleep(RETRY_PAUSE_S)
 
-    def _url(self, publisher: Address) -> str:
-        query = {"cluster": self._cluster.id}
+    def _url(self, link: int, publisher: Address) -> str:
+        query = {"cluster": self._cluster.id, "lean": "true"}
+        if link > 0:
+            query["spare"] = "true"
         query |= {"view": self._tracker.view} if self._tracker.view else {"settings": "true"}
         if self._tracker.covered is not None:
             query["after"] = str(self._tracker.covered)
@@ -126,7 +129,7 @@ class _Reader:
         headers = {"Authorization": f"Bearer {self._cluster.view_token}"} if self._tls else {}
         try:
             async with open_socket(
-                self._url(publisher),
+                self._url(link, publisher),
                 self._tls,
                 headers,
                 compression=None,
@@ -160,13 +163,14 @@ class _Reader:
         asked = -PROBE_PERIOD_S
         probing = False
         stale = ""
+        lean = LeanReader()
         while not (stale and has_spare and time.monotonic() >= patient_until):
             if not probing and time.monotonic() >= asked + PROBE_PERIOD_S:
                 asked, probing = time.monotonic(), True
                 await socket.send("time")
                 await self._news.put(partial(self._tracker.probing, link, asked))
             async with asyncio.timeout(MAX_SILENCE_S):
-                message = parse_message(json.loads(await socket.recv()))
+                message = parse_message(lean.read(json.loads(await socket.recv())))
             if not self._tracker.admits(message):
                 return "another view is its first"
             match message:

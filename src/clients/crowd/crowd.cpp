@@ -75,7 +75,9 @@ class Section {
         screen::Client::Options{.view = run_.options.view,
                                 .publishers = run_.publishers,
                                 .first = index,
-                                .links = run_.options.links},
+                                .links = run_.options.links,
+                                .lean = !run_.options.whole,
+                                .expander = expander_},
         screen::Client::Handlers{
             .on_message = [this, index](const Message& message) { shown(index, message); },
             .on_arrival = [this, index](auto&&... what) { arrived(index, what...); },
@@ -105,6 +107,7 @@ class Section {
     const std::uint64_t hash = is_result ? hash_groups(message.groups) : 0;
     if (is_result) {
       tally_.add_groups(message.to, hash);
+      tally_.add_bytes(message.to, text.size());
     }
     if (!run_.record) {
       return;
@@ -121,7 +124,7 @@ class Section {
       line["groups_hash"] = fmt::format("{:016x}", hash);
     }
     if (index == 0 || !is_result) {
-      line["message"] = boost::json::parse(text);
+      line["message"] = boost::json::parse(is_result ? screen::encode(message) : text);
     }
     unwritten_ += screen::compact(line) + "\n";
   }
@@ -136,6 +139,7 @@ class Section {
   SystemEnv env_;
   Tally tally_;
   std::vector<Handle> starts_;
+  std::shared_ptr<screen::Expander> expander_ = std::make_shared<screen::Expander>();
   std::list<screen::Client> clients_;
   std::size_t finished_ = 0;
   std::string unwritten_;

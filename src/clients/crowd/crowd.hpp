@@ -26,6 +26,8 @@ struct Options {
   std::filesystem::path record;
   /// Time arrivals on this machine's clock, and not on the gateways'.
   bool local_clock = false;
+  /// Ask for whole results, and not for the lean stream.
+  bool whole = false;
 };
 
 struct Outcome {

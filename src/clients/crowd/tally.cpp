@@ -30,6 +30,13 @@ void Tally::add_shown(const screen::Message& message, UnixNanos arrival) {
 
 void Tally::add_groups(Version version, std::uint64_t hash) { hashes_[version].insert(hash); }
 
+void Tally::add_bytes(Version version, std::size_t bytes) {
+  if (measures(version)) {
+    ++messages_;
+    bytes_ += bytes;
+  }
+}
+
 void Tally::add_stages(const screen::Message& result, UnixNanos arrival) {
   if (!measures(result.to)) {
     return;
@@ -51,6 +58,8 @@ void Tally::merge(const Tally& other) {
   for (const auto& [version, hashes] : other.hashes_) {
     hashes_[version].insert(hashes.begin(), hashes.end());
   }
+  messages_ += other.messages_;
+  bytes_ += other.bytes_;
   late_ += other.late_;
   skipped_ += other.skipped_;
   stale_ += other.stale_;
@@ -89,6 +98,7 @@ std::string Tally::to_json(std::uint64_t screens, Duration clock_error) const {
                           {"stale", stale_},
                           {"disconnects", disconnects_},
                           {"disagreements", disagreements()},
+                          {"result_bytes", bytes_ / std::max<std::uint64_t>(messages_, 1)},
                           {"latency_ms", latency},
                           {"stages_ms", stages},
                           {"clock_error_ms", screen::rounded(to_millis(clock_error), 2)}});

@@ -35,6 +35,8 @@ class Tally {
   void add_shown(const screen::Message& message, UnixNanos arrival);
   /// Compares a result's groups with all others of its version.
   void add_groups(Version version, std::uint64_t hash);
+  /// Counts the length of a result as it was sent.
+  void add_bytes(Version version, std::size_t bytes);
   /// Takes the stage times of a result. One screen's results are enough.
   void add_stages(const screen::Message& result, UnixNanos arrival);
   void add_disconnect() { ++disconnects_; }
@@ -57,6 +59,8 @@ class Tally {
   Histogram latency_;
   std::array<Histogram, kStages.size()> stages_;
   std::map<Version, std::set<std::uint64_t>> hashes_;
+  std::uint64_t messages_ = 0;
+  std::uint64_t bytes_ = 0;
   std::uint64_t late_ = 0;
   std::uint64_t skipped_ = 0;
   std::uint64_t stale_ = 0;

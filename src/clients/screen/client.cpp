@@ -55,7 +55,8 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
         address_(std::move(address)),
         target_(std::move(target)),
         resolver_(client.env_.io()),
-        stream_(tcp::socket{client.env_.io()}, client.env_.client_tls()) {}
+        stream_(tcp::socket{client.env_.io()}, client.env_.client_tls()),
+        reader_(*client.options_.expander) {}
 
   void start() {
     resolver_.async_resolve(address_.host, std::to_string(address_.port),
@@ -70,6 +71,8 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
     closed_ = true;
     stream_.next_layer().close();
   }
+
+  Message decode(std::string_view text) { return reader_.read(text); }
 
   bool can_probe() const { return stream_.is_open() && !probing_; }
 
@@ -128,6 +131,7 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
   std::string target_;
   tcp::resolver resolver_;
   WebSocket stream_;
+  LeanReader reader_;
   beast::websocket::response_type response_;
   beast::flat_buffer buffer_;
   bool probing_ = false;
@@ -181,6 +185,8 @@ void Client::dial(std::size_t link) {
   if (const auto covered = merger_.covered()) {
     target.params().append({"after", std::to_string(count(*covered))});
   }
+  if (options_.lean) target.params().append({"lean", "true"});
+  if (link > 0) target.params().append({"spare", "true"});
   Slot& slot = slots_[link];
   merger_.dialing(link, env_.now());
   slot.connection = std::make_shared<Connection>(*this, link, options_.publishers[slot.publisher],
@@ -191,7 +197,7 @@ void Client::dial(std::size_t link) {
 void Client::receive(std::size_t link, std::string_view text) {
   Message message;
   try {
-    message = decode(text);
+    message = slots_[link].connection->decode(text);
   } catch (const Error& error) {
     return drop(link, error.what());
   }

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "cluster/cluster.hpp"
+#include "screen/lean.hpp"
 #include "screen/merger.hpp"
 #include "system/system_env.hpp"
 
@@ -35,13 +36,17 @@ class Client {
     std::size_t first = 0;
     /// How many publishers to listen to at once. With two, losing one costs no time at all.
     std::size_t links = 2;
+    /// Whether to ask for the lean stream. The handlers get whole results either way.
+    bool lean = true;
+    /// Clients on one thread may share it.
+    std::shared_ptr<Expander> expander = std::make_shared<Expander>();
   };
 
   /// The arguments are valid only during the call. Any but the first may be empty.
   struct Handlers {
     /// Results, skips and stale messages, to be shown in this order.
     std::function<void(const Message&)> on_message;
-    /// Each message as it came, before on_message.
+    /// Each message, with its text as it came, before on_message.
     std::function<void(std::size_t link, const Address&, std::string_view text, const Message&)>
         on_arrival;
     /// A connection or an attempt has ended, and another follows. `refused` means that this

@@ -1,43 +1,67 @@
 #include "screen/json.hpp"
 
-#include <fmt/format.h>
-
-#include <boost/json/serialize.hpp>
+#include <array>
+#include <boost/json/serializer.hpp>
+#include <charconv>
 #include <cmath>
-#include <iterator>
+#include <utility>
 
 namespace comove::screen {
 namespace {
 
 namespace json = boost::json;
 
-void append(const json::value& value, std::string& out) {
-  const char* separator = "";
-  if (const json::object* object = value.if_object()) {
-    out += '{';
-    for (const auto& field : *object) {
-      out.append(std::exchange(separator, ",")).append(json::serialize(field.key())) += ':';
-      append(field.value(), out);
+/// Writes one document. It keeps a serializer, since making one costs more than a short text does.
+class Writer {
+ public:
+  void write(const json::value& value) {
+    const char* separator = "";
+    if (const json::object* object = value.if_object()) {
+      text += '{';
+      for (const auto& field : *object) {
+        text += std::exchange(separator, ",");
+        serialize(field.key());
+        text += ':';
+        write(field.value());
+      }
+      text += '}';
+    } else if (const json::array* array = value.if_array()) {
+      text += '[';
+      for (const json::value& item : *array) {
+        text += std::exchange(separator, ",");
+        write(item);
+      }
+      text += ']';
+    } else if (value.is_double()) {
+      // Fifteen digits hide the last bit, which Boost's parser can get wrong.
+      std::array<char, 32> digits;
+      const auto written = std::to_chars(digits.begin(), digits.end(), value.get_double(),
+                                         std::chars_format::general, 15);
+      text.append(digits.begin(), written.ptr);
+    } else {
+      serialize(&value);
     }
-    out += '}';
-  } else if (const json::array* array = value.if_array()) {
-    out += '[';
-    for (const json::value& item : *array) append(item, out += std::exchange(separator, ","));
-    out += ']';
-  } else if (value.is_double()) {
-    // Fifteen digits hide the last bit, which Boost's parser can get wrong.
-    fmt::format_to(std::back_inserter(out), "{:.15g}", value.get_double());
-  } else {
-    out += json::serialize(value);
   }
-}
+
+  std::string text;
+
+ private:
+  void serialize(auto what) {
+    std::array<char, 256> piece;
+    for (serializer_.reset(what); !serializer_.done();) {
+      text += serializer_.read(piece.data(), piece.size());
+    }
+  }
+
+  json::serializer serializer_;
+};
 
 }  // namespace
 
 std::string compact(const json::value& value) {
-  std::string out;
-  append(value, out);
-  return out;
+  Writer writer;
+  writer.write(value);
+  return std::move(writer.text);
 }
 
 json::value rounded(double value, int decimals) {

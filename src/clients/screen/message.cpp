@@ -1,6 +1,8 @@
 #include "screen/message.hpp"
 
+#include <array>
 #include <boost/json/basic_parser_impl.hpp>
+#include <boost/json/monotonic_resource.hpp>
 #include <boost/json/parse.hpp>
 #include <boost/json/value.hpp>
 
@@ -12,6 +14,9 @@ namespace comove::screen {
 namespace {
 
 namespace json = boost::json;
+
+/// A head is parsed on the stack, unless it needs more than this.
+constexpr std::size_t kUsualHeadMemory = 4096;
 
 std::int64_t bounded(const json::object& fields, const char* name, std::int64_t most) {
   const std::int64_t value = fields.at(name).as_int64();
@@ -80,12 +85,12 @@ std::string_view groups_in(std::string_view text) {
   return text.substr(parser.handler().found ? read : text.size());
 }
 
-json::object fields_before(std::string_view text, std::string_view groups) {
-  std::string head{text.substr(0, text.size() - groups.size())};
-  return std::move(json::parse(groups.empty() ? head : head.append("null}")).as_object());
+/// The fields of a result's head, with null for its groups.
+json::value parse_head(std::string_view head, json::storage_ptr memory = {}) {
+  return json::parse(std::string{head}.append("null}"), std::move(memory));
 }
 
-Message decode_result(const json::object& fields, std::string_view text, std::string_view groups) {
+Message decode_result(const json::object& fields, std::string_view head, std::string_view groups) {
   if (groups.empty()) throw Error("a result has no groups");
   const Version version = version_in(fields, "version");
   return {.type = Message::Type::kResult,
@@ -93,8 +98,9 @@ Message decode_result(const json::object& fields, std::string_view text, std::st
           .to = version,
           .age = millis_in(fields, "age_ms"),
           .late = fields.at("late").as_bool(),
-          .text = text,
+          .head = head,
           .groups = groups,
+          .base = fields.contains("base") ? version_in(fields, "base") : std::optional<Version>{},
           .view = fields.at("view").as_string().c_str()};
 }
 
@@ -137,14 +143,23 @@ std::string_view to_string(Message::Type type) {
 
 Message decode(std::string_view text) try {
   const std::string_view groups = groups_in(text);
-  const json::object fields = fields_before(text, groups);
-  return fields.at("type") == "result" ? decode_result(fields, text, groups)
+  const std::string_view head = text.substr(0, text.size() - groups.size());
+  std::array<unsigned char, kUsualHeadMemory> stack;
+  json::monotonic_resource memory{stack.data(), stack.size()};
+  const json::value parsed =
+      groups.empty() ? json::parse(text, &memory) : parse_head(head, &memory);
+  const json::object& fields = parsed.as_object();
+  return fields.at("type") == "result" ? decode_result(fields, head, groups)
                                        : decode_notice(fields);
 } catch (const std::exception& error) {
   throw Error("malformed message from a publisher: {}", error.what());
 }
 
-json::object head_of(const Message& result) { return fields_before(result.text, result.groups); }
+json::object head_of(const Message& result) {
+  json::object fields = std::move(parse_head(result.head).as_object());
+  fields.stable_erase("base");
+  return fields;
+}
 
 std::string encode(const Message& message) {
   switch (message.type) {

@@ -23,10 +23,11 @@ struct Message {
   Version to;
   Duration age{};
   bool late = false;
-  /// A result's text, and the part of it from its list of groups on. They point into what was
-  /// decoded.
-  std::string_view text;
+  /// A result's text up to its list of groups, and from there on. They point into what was decoded.
+  std::string_view head;
   std::string_view groups;
+  /// The version that a lean result's groups were sent as edits of.
+  std::optional<Version> base;
   /// The view that a result or a `settings` message names.
   std::string view;
   std::string reason;
@@ -40,7 +41,7 @@ std::string_view to_string(Message::Type type);
 /// heartbeat, so that publishers can add types. Throws Error if the text is malformed.
 Message decode(std::string_view text);
 
-/// All of a result's fields but its groups, as the publisher sent them.
+/// All of a result's fields but its groups and its base, as the publisher sent them.
 boost::json::object head_of(const Message& result);
 
 /// A result gets the message's `late` and `age`.

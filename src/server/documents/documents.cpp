@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "screen/encode.hpp"
@@ -17,9 +18,38 @@ using events::Gap;
 using screen::array_of;
 using screen::rounded;
 
-json::object group(const wire::Group& group) {
+/// The edits that turn one group's members into another's. They are right for any two lists, and
+/// short because members are sorted.
+json::array edits(const wire::Group& from, const wire::Group& to) {
+  json::array list;
+  const auto extend_run = [&](std::int64_t sign) {
+    if (list.empty() || list.back().is_string() || list.back().get_int64() * sign < 0) {
+      list.emplace_back(0);
+    }
+    list.back().get_int64() += sign;
+  };
+  auto old = from.members().begin();
+  for (const std::string& member : to.members()) {
+    for (; old != from.members().end() && *old < member; ++old) extend_run(-1);
+    if (old != from.members().end() && *old == member) {
+      extend_run(1);
+      ++old;
+    } else {
+      list.emplace_back(member);
+    }
+  }
+  return list;
+}
+
+/// With edits in place of members, if `base` has a group of the same id.
+json::object group(const wire::Group& group, const wire::Result& base) {
   json::object fields{{"id", group.id()}, {"since", group.since()}};
-  fields["members"] = array_of(group.members());
+  const auto old = std::ranges::find(base.groups(), group.id(), &wire::Group::id);
+  if (old != base.groups().end()) {
+    fields["edits"] = edits(*old, group);
+  } else {
+    fields["members"] = array_of(group.members());
+  }
   fields["mean_correlation"] = rounded(group.mean_correlation(), 4);
   fields["return_bp"] = rounded(group.return_bp(), 2);
   fields["quiet"] = array_of(group.quiet());
@@ -55,8 +85,8 @@ json::object stages(const wire::Result& result) {
 }
 
 /// `fields`, followed by all that every screen is told of the result alike.
-json::object with_result(json::object fields, const wire::Result& result,
-                         const KnownEvents& events) {
+json::object with_result(json::object fields, const wire::Result& result, const KnownEvents& events,
+                         const wire::Result& base = wire::Result::default_instance()) {
   fields["view"] = result.view();
   fields["step"] = result.step_s();
   fields["threshold"] = rounded(result.threshold_e4() / 1e4, 4);
@@ -74,7 +104,9 @@ json::object with_result(json::object fields, const wire::Result& result,
   if (!result.notice().empty()) fields["notice"] = result.notice();
   if (result.decided_at_ns() != 0) fields["stages_ms"] = stages(result);
   if (events) fields["events"] = array_of(*events, event);
-  fields["groups"] = array_of(result.groups(), group);
+  if (base.version() != 0) fields["base"] = base.version();
+  fields["groups"] =
+      array_of(result.groups(), [&](const wire::Group& each) { return group(each, base); });
   return fields;
 }
 
@@ -93,8 +125,13 @@ std::string_view to_string(Event::Kind kind) {
 }  // namespace
 
 std::string result_body(const wire::Result& result, const KnownEvents& events) {
+  return lean_body(result, wire::Result::default_instance(), events);
+}
+
+std::string lean_body(const wire::Result& result, const wire::Result& base,
+                      const KnownEvents& events) {
   // The head opens the object.
-  return screen::compact(with_result({}, result, events)).erase(0, 1);
+  return screen::compact(with_result({}, result, events, base)).erase(0, 1);
 }
 
 std::string result_json(const wire::Result& result, const KnownEvents& events) {

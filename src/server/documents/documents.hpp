@@ -19,6 +19,10 @@ using KnownEvents = std::optional<std::vector<events::Event>>;
 /// The text that follows screen::result_head in a live result.
 std::string result_body(const wire::Result& result, const KnownEvents& events = {});
 
+/// The same for a lean stream whose previous result was `base`.
+std::string lean_body(const wire::Result& result, const wire::Result& base,
+                      const KnownEvents& events = {});
+
 /// A whole result message with an age of 0, as a replay prints it.
 std::string result_json(const wire::Result& result, const KnownEvents& events = {});
 

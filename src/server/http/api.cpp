@@ -237,8 +237,11 @@ void Api::route_after_lookup(const Target& target, const std::string& view, cons
 
 void Api::route_live(const Target& target, const std::string& view, const Caller& caller) {
   if (target.path() == "/v1/stream") {
-    return caller.stream(
-        {view, version_parameter(target, "after"), target.choice("settings", "false", "true")});
+    return caller.stream({.view = view,
+                          .after = version_parameter(target, "after"),
+                          .settings = target.choice("settings", "false", "true"),
+                          .lean = target.choice("lean", "false", "true"),
+                          .spare = target.choice("spare", "false", "true")});
   }
   auto [stale, json] = publisher_.latest(view);
   caller.respond(json_response(std::move(json), stale ? Status::service_unavailable : Status::ok));

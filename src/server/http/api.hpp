@@ -16,6 +16,8 @@ struct StreamRequest {
   std::string view;
   std::optional<Version> after;
   bool settings = false;
+  bool lean = false;
+  bool spare = false;
 };
 
 /// What each request means, apart from sockets. See docs/api.md.

@@ -33,9 +33,9 @@ class Stream : public std::enable_shared_from_this<Stream> {
 
   void start(const Request& request, Publisher& publisher, const StreamRequest& wanted) {
     subscription_ = publisher.subscribe(wanted.view, wanted.after, [this] { pump(); });
-    if (wanted.settings) {
-      subscription_->tell_settings();
-    }
+    if (wanted.settings) subscription_->tell_settings();
+    if (wanted.lean) subscription_->make_lean();
+    if (wanted.spare) subscription_->make_spare();
     // With this mark the socket is writable only when it holds nothing unsent, so a message is
     // never given an age and then left to grow old behind others in our kernel.
     set_tcp_option(peer_->transport().socket(), TCP_NOTSENT_LOWAT, 1);

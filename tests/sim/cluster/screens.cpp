@@ -8,7 +8,8 @@ ScreenPort::ScreenPort(World& world, History& history, const NodeSpec& spec, Pub
     : world_(world), history_(history), publisher_(publisher) {
   Env& env = world.machine(spec.name);
   listener_ = env.listen({spec.address.host, spec.http_port}, [this](std::unique_ptr<Link> link) {
-    const auto connection = connections_.insert(connections_.end(), {std::move(link)});
+    const auto connection =
+        connections_.insert(connections_.end(), {std::move(link), screen::LeanReader{expander_}});
     connection->link->set_handlers(
         {[this, connection](wire::Message& message) { receive(*connection, message.status()); },
          [this, connection](std::string_view) { connections_.erase(connection); }});
@@ -29,16 +30,20 @@ void ScreenPort::receive(Connection& connection, const wire::NodeStatus& request
     connection.record->view = request.name();
     connection.subscription =
         publisher_.subscribe(request.name(), after, [this, &connection] { write(connection); });
+    connection.subscription->make_lean();
   }
   write(connection);
 }
 
 void ScreenPort::write(Connection& connection) {
   while (const auto next = connection.subscription->next()) {
+    const std::string text = next->text();
+    const screen::Message read = connection.reader.read(text);
+    const std::string whole = read.base ? screen::encode(read) : text;
     connection.record->messages.push_back(
-        {world_.true_time(), next->text(), publisher_.newest(connection.record->view)});
+        {world_.true_time(), whole, publisher_.newest(connection.record->view)});
     wire::Message message;
-    message.mutable_status()->set_detail(next->text());
+    message.mutable_status()->set_detail(text);
     connection.link->send(message);
   }
 }
@@ -59,14 +64,14 @@ void Screen::dial(std::size_t link) {
   targets_[link] = target;
   merger_.dialing(link, env_.now());
   links_[link] = env_.connect({publishers_[target]->address.host, publishers_[target]->http_port});
-  links_[link]->set_handlers({[this, link](wire::Message& message) {
-                                const auto decoded = screen::decode(message.status().detail());
-                                for (const auto& each :
-                                     merger_.receive(link, decoded, env_.now())) {
-                                  show(each);
-                                }
-                              },
-                              [this, link](std::string_view) { redial(link); }});
+  links_[link]->set_handlers(
+      {[this, link, reader = screen::LeanReader{expander_}](wire::Message& message) mutable {
+         const auto decoded = reader.read(message.status().detail());
+         for (const auto& each : merger_.receive(link, decoded, env_.now())) {
+           show(each);
+         }
+       },
+       [this, link](std::string_view) { redial(link); }});
   wire::Message request;
   request.mutable_status()->set_name(record_.view);
   request.mutable_status()->set_version(count(merger_.covered().value_or(Version{})));

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "roles/publisher/publisher.hpp"
+#include "screen/lean.hpp"
 #include "screen/merger.hpp"
 #include "sim/cluster/history.hpp"
 #include "sim/world/world.hpp"
@@ -21,6 +22,8 @@ class ScreenPort {
  private:
   struct Connection {
     std::unique_ptr<Link> link;
+    /// So that the record holds whole results.
+    screen::LeanReader reader;
     std::shared_ptr<Publisher::Subscription> subscription;
     Stream* record = nullptr;
   };
@@ -31,6 +34,7 @@ class ScreenPort {
   World& world_;
   History& history_;
   Publisher& publisher_;
+  screen::Expander expander_;
   std::list<Connection> connections_;
   Handle listener_;
   Handle poller_;
@@ -51,6 +55,7 @@ class Screen {
   Env& env_;
   std::vector<const NodeSpec*> publishers_;
   Stream& record_;
+  screen::Expander expander_;
   screen::Merger merger_;
   std::vector<std::unique_ptr<Link>> links_;
   std::vector<std::size_t> targets_;

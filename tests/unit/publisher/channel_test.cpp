@@ -48,6 +48,30 @@ class ChannelTest : public testing::Test {
   UnixNanos latest;
 };
 
+TEST_F(ChannelTest, AResultIsLeanOnlyForAScreenThatHoldsTheOneBefore) {
+  const auto bases = [&](Channel::Cursor& cursor, bool lean = true) {
+    std::string out;
+    while (const auto next = channel.next(cursor, latest, lean)) {
+      const std::string text = next->text();
+      const Message message = screen::decode(text);
+      if (message.type != Message::Type::kResult) continue;
+      out += fmt::format("{} on {}; ", count(message.to), count(message.base.value_or(Version{})));
+    }
+    return out;
+  };
+  add(100);
+  add(110);
+  add(140, 130);
+  Channel::Cursor resumed = channel.join(to_version(100));
+  Channel::Cursor plain = resumed;
+  EXPECT_EQ(bases(resumed), "110 on 0; 140 on 110; ");
+  EXPECT_EQ(bases(plain, false), "110 on 0; 140 on 0; ");
+  for (int version = 150; version <= 400; version += 10) add(version);
+  EXPECT_EQ(bases(resumed), "400 on 0; ") << "a slow reader has jumped";
+  add(410);
+  EXPECT_EQ(bases(resumed), "410 on 400; ");
+}
+
 TEST_F(ChannelTest, ANewScreenBeginsAtTheNewestAndAResumingOneWhereItLeftOff) {
   for (const int version : {100, 110, 120}) add(version);
   auto fresh = channel.join({});

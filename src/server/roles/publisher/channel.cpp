@@ -32,8 +32,15 @@ void Channel::add(const wire::Result& result, const Moment& moment,
     return;
   }
   timely_ += is_current(moment) ? 1 : 0;
-  entries_.push_back({std::move(lineage), timely_,
-                      std::make_shared<const std::string>(documents::result_body(result, events))});
+  Entry entry{std::move(lineage), timely_,
+              std::make_shared<const std::string>(documents::result_body(result, events))};
+  if (!entries_.empty()) {
+    entry.lean_body =
+        std::make_shared<const std::string>(documents::lean_body(result, shown_, events));
+    entry.base = newest_shown();
+  }
+  entries_.push_back(std::move(entry));
+  shown_ = result;
   if (entries_.size() > kKeptResults) {
     entries_.pop_front();
   }
@@ -52,7 +59,7 @@ Channel::Cursor Channel::join(std::optional<Version> after) const {
   return {.covered = after, .joined = timely_};
 }
 
-std::optional<Outgoing> Channel::next(Cursor& cursor, UnixNanos latest) const {
+std::optional<Outgoing> Channel::next(Cursor& cursor, UnixNanos latest, bool lean) const {
   if (!cursor.covered) {
     cursor.covered = newest() - step_;
   }
@@ -78,9 +85,11 @@ std::optional<Outgoing> Channel::next(Cursor& cursor, UnixNanos latest) const {
   if (jumps) {
     return jump(cursor, entry);
   }
-  cursor.covered = entry->version;
+  const bool as_edits = lean && entry->lean_body && cursor.holds == entry->base;
+  cursor.covered = cursor.holds = entry->version;
   const Duration age = std::max(Duration::zero(), latest - entry->version);
-  return Outgoing{screen::result_head(entry->version, age), entry->body, age > screen::kLateAfter};
+  return Outgoing{screen::result_head(entry->version, age),
+                  as_edits ? entry->lean_body : entry->body, age > screen::kLateAfter};
 }
 
 Outgoing Channel::jump(Cursor& cursor, const std::deque<Entry>::const_iterator& entry) const {

@@ -33,8 +33,8 @@ struct Moment {
   std::optional<UnixNanos> latest;
 };
 
-/// The newest results of one view, each encoded once. Screens share it, and each keeps only a
-/// Cursor, so a slow screen costs no memory.
+/// The newest results of one view, each encoded once whole and once lean. Screens share it, and
+/// each keeps only a Cursor, so a slow screen costs no memory.
 ///
 /// A result that says `no_quotes` is never shown. It makes the channel stale, and becomes part of
 /// the gap before the next result that is shown.
@@ -53,6 +53,8 @@ class Channel {
     std::uint64_t joined = 0;
     /// It was too slow, and gets no result before this one.
     Version jumps_to;
+    /// The last result that it was given by this channel, or 0.
+    Version holds;
   };
 
   explicit Channel(std::chrono::seconds step) : step_(step) {}
@@ -76,13 +78,17 @@ class Channel {
   Cursor join(std::optional<Version> after) const;
 
   /// The next result or skip for a screen, if it is not up to date. Needs is_current().
-  std::optional<Outgoing> next(Cursor& cursor, UnixNanos latest) const;
+  /// With `lean`, a result is given as edits whenever the screen holds the one before it.
+  std::optional<Outgoing> next(Cursor& cursor, UnixNanos latest, bool lean = false) const;
 
  private:
   struct Entry : events::Lineage {
     /// The count of timely results when this one had been added.
     std::uint64_t number = 0;
     std::shared_ptr<const std::string> body;
+    /// The body for a screen that holds `base`, which is the entry before. Null for the first.
+    std::shared_ptr<const std::string> lean_body;
+    Version base;
   };
 
   /// Skips `entry` and the results that follow it with no gap, as far as the cursor jumps.
@@ -91,6 +97,8 @@ class Channel {
 
   std::chrono::seconds step_;
   std::deque<Entry> entries_;
+  /// The result of the newest entry.
+  wire::Result shown_;
   Version newest_;
   UnixNanos decided_at_;
   Instant arrived_;

@@ -166,11 +166,13 @@ void Publisher::publish(const wire::Result& result) {
 }
 
 void Publisher::wake(std::string_view view) {
-  // By index, because a screen that is woken may subscribe anew.
-  for (std::size_t index = 0; index < screens_.size(); ++index) {
-    const auto screen = screens_[index].lock();
-    if (screen && (view.empty() || screen->view_ == view)) {
-      screen->wake_();
+  for (const bool spare : {false, true}) {
+    // By index, because a screen that is woken may subscribe anew.
+    for (std::size_t index = 0; index < screens_.size(); ++index) {
+      const auto screen = screens_[index].lock();
+      if (screen && screen->spare_ == spare && (view.empty() || screen->view_ == view)) {
+        screen->wake_();
+      }
     }
   }
 }

@@ -50,6 +50,12 @@ class Publisher final : public Role {
     /// Adds `settings` and `rewound` messages to the stream. Call it before the first next().
     void tell_settings() { tells_settings_ = true; }
 
+    /// Lets results be sent as edits of the one before.
+    void make_lean() { lean_ = true; }
+
+    /// The screen has another connection, so this one is woken after all that are not spare.
+    void make_spare() { spare_ = true; }
+
     /// Whether it began before the settings were known, and they turned out to lack its view. The
     /// screen should be made to ask again, so that it can be refused if there never was such a
     /// view.
@@ -76,6 +82,8 @@ class Publisher final : public Role {
     std::uint64_t settings_told_ = 0;
     std::uint64_t rewinds_told_ = 0;
     bool tells_settings_ = false;
+    bool lean_ = false;
+    bool spare_ = false;
     bool probed_ = false;
     bool unfounded_ = false;
   };

@@ -79,7 +79,7 @@ std::optional<Outgoing> Publisher::Subscription::news(const Moment& moment) {
     return Outgoing{screen::stale_json(topic ? topic->channel.newest_shown() : Version{}, reason)};
   }
   told_stale_.reset();
-  std::optional<Outgoing> message = topic->channel.next(cursor_, *moment.latest);
+  std::optional<Outgoing> message = topic->channel.next(cursor_, *moment.latest, lean_);
   if (message && message->late) {
     publisher_.env_.metrics().add("late_results", 1);
   } else if (message && message->skip) {

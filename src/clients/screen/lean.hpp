@@ -1,0 +1,62 @@
+#pragma once
+
+#include <boost/json/array.hpp>
+#include <cstddef>
+#include <deque>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "screen/message.hpp"
+
+/// The lean stream, whose results give their groups as edits of the result before. See docs/api.md.
+namespace comove::screen {
+
+/// Turns the groups of lean results into the text that a whole result would have had.
+///
+/// It remembers its last few answers. So thousands of connections on one thread can share one, and
+/// each distinct message is then parsed once, while any difference between messages still shows.
+class Expander {
+ public:
+  /// One result's groups, whole.
+  struct Groups {
+    /// As Message::groups.
+    std::string text;
+    boost::json::array parsed;
+  };
+  using GroupsPtr = std::shared_ptr<const Groups>;
+
+  /// `base` is null for a result that has none. Throws Error if `sent` does not fit it.
+  GroupsPtr expand(const GroupsPtr& base, std::string_view sent);
+
+ private:
+  /// Enough for every view at two versions, each both whole and lean.
+  static constexpr std::size_t kRemembered = 32;
+
+  struct Answer {
+    GroupsPtr base;
+    std::string sent;
+    GroupsPtr whole;
+  };
+
+  /// Newest first.
+  std::deque<Answer> answers_;
+};
+
+/// Reads the messages of one lean connection.
+class LeanReader {
+ public:
+  /// `expander` outlives this.
+  explicit LeanReader(Expander& expander) : expander_(&expander) {}
+
+  /// As decode(), but a result's groups are whole, and valid until the next result is read.
+  /// Throws Error if the connection must be given up.
+  Message read(std::string_view text);
+
+ private:
+  Expander* expander_;
+  Version version_;
+  Expander::GroupsPtr groups_;
+};
+
+}  // namespace comove::screen
