@@ -34,10 +34,10 @@ def batches(monkeypatch):
     """Every batch that a feed of this process puts on the wire."""
     seen, send = [], Link.send
 
-    async def record(link, message):
+    def record(link, message):
         if message.feed.HasField("batch"):
             seen.append(message.feed.batch)
-        await send(link, message)
+        send(link, message)
 
     monkeypatch.setattr(Link, "send", record)
     return seen

@@ -1,4 +1,4 @@
-"""A producer's way to the leading gateway."""
+"""A producer's ways to the leading gateway."""
 
 import asyncio
 import contextlib
@@ -21,27 +21,32 @@ ROUTE_CHECK_PERIOD_S = 0.3
 class Listener(Protocol):
     """An exception from any of these ends LeaderLink.run()."""
 
-    async def on_leader(self, link: Link, term: int) -> None:
-        """There is a new leader, or a new way to it. Whatever was sent before may be lost."""
+    def on_way(self, link: Link, leadership: Leadership) -> None:
+        """There is a new way to the leader. Whatever was sent by it before may be lost."""
+
+    def on_way_closed(self, link: Link) -> None:
+        """That way no longer leads to the leader."""
 
     def on_message(self, link: Link, message: FeedMessage) -> None:
-        """That leader's receipts and notices."""
+        """The leader's receipts and notices."""
 
     def on_lost(self, reason: str, denied: bool) -> None:
         """There is no way to a leader now. `denied` means that most gateways refuse us."""
 
 
 class LeaderLink:
-    """It listens to every gateway, so it hears of a new leader at once, and it goes through a
-    follower when it is cut from the leader alone."""
+    """The ways are its own connection, and one that a follower forwards. It listens to every
+    gateway, so it hears of a new leader at once. All its ways lead to one leader, in one term."""
 
     def __init__(self, cluster: Cluster, listener: Listener) -> None:
+        self.wants_spare = False
+        """Whether to ask a follower for a second way whenever there is only one."""
         self._cluster = cluster
         self._listener = listener
         self._tls = cluster.tls()
         self._links: dict[Address, Link] = {}
         self._refusers: set[Address] = set()
-        self._leader: Address | None = None
+        self._ways: dict[Address, Link] = {}
         self._term = 0
 
     async def run(self) -> None:
@@ -50,12 +55,15 @@ class LeaderLink:
     async def _seek_route(self) -> None:
         """With no leader at two checks in a row, there may be one that only followers can reach."""
         was_leaderless = False
-        for gateway in itertools.cycle(self._cluster.gateways):
+        turns = itertools.cycle(self._cluster.gateways)
+        while True:
             await asyncio.sleep(ROUTE_CHECK_PERIOD_S)
-            if was_leaderless and self._leader is None and gateway in self._links:
-                with contextlib.suppress(OSError):
-                    await self._links[gateway].send(Message(feed=FeedMessage(forward=Forward())))
-            was_leaderless = self._leader is None
+            is_short = self.wants_spare and len(self._ways) == 1
+            others = self._links.keys() - self._ways.keys()
+            if others and (is_short or (was_leaderless and not self._ways)):
+                gateway = next(filter(others.__contains__, turns))
+                self._links[gateway].send(Message(feed=FeedMessage(forward=Forward())))
+            was_leaderless = not self._ways
 
     async def _attend(self, gateway: Address) -> None:
         while True:
@@ -78,28 +86,29 @@ class LeaderLink:
             purpose=Hello.FEED,
             token=self._cluster.feed_token,
         )
-        await link.send(Message(hello=hello))
+        link.send(Message(hello=hello))
         while not (message := await link.receive()).HasField("refusal"):
             self._refusers.discard(gateway)
             self._links[gateway] = link
             if message.feed.HasField("leadership"):
-                await self._take_leadership(gateway, link, message.feed.leadership)
-            elif gateway == self._leader:
+                self._take_leadership(gateway, link, message.feed.leadership)
+            elif gateway in self._ways:
                 self._listener.on_message(link, message.feed)
         raise PermissionError(message.refusal.reason)
 
-    async def _take_leadership(self, gateway: Address, link: Link, leadership: Leadership) -> None:
-        if leadership.forwarded and self._leader and leadership.term == self._term:
-            return
-        if leadership.leads and leadership.term >= self._term:
-            self._leader, self._term = gateway, leadership.term
-            await self._listener.on_leader(link, leadership.term)
-        else:
+    def _take_leadership(self, gateway: Address, link: Link, leadership: Leadership) -> None:
+        if not leadership.leads or leadership.term < self._term:
             self._lose(gateway, "no gateway leads")
+            return
+        while leadership.term > self._term and self._ways:
+            self._listener.on_way_closed(self._ways.popitem()[1])
+        self._ways[gateway], self._term = link, leadership.term
+        self._listener.on_way(link, leadership)
 
     def _lose(self, gateway: Address, reason: str) -> None:
-        if self._leader in (gateway, None):
-            self._leader = None
+        if gateway in self._ways:
+            self._listener.on_way_closed(self._ways.pop(gateway))
+        if not self._ways:
             denied = gateway in self._refusers
             most = 2 * len(self._refusers) > len(self._cluster.gateways)
             self._listener.on_lost(reason, denied and most)

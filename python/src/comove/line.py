@@ -7,10 +7,12 @@ import logging
 import secrets
 import threading
 import time
+from dataclasses import dataclass, field
 
 from comove.cluster import Cluster
 from comove.error import Error
-from comove.feed_pb2 import Batch, FeedMessage, OpenLine, Receipt
+from comove.feed_pb2 import Batch, FeedMessage, Leadership, OpenLine, Receipt
+from comove.hedge import Hedge
 from comove.leader_link import LeaderLink
 from comove.link import Link
 from comove.message_pb2 import Message
@@ -31,7 +33,7 @@ class Status(enum.Enum):
 
     SEEKING = "there is no way to a leader"
     OPENING = "a leader has been sent OpenLine"
-    OPEN = "it has answered, and the outbox flows to it"
+    OPEN = "it has answered, by one way or another"
 
 
 class Phase(enum.IntEnum):
@@ -42,9 +44,21 @@ class Phase(enum.IntEnum):
     ENDING = enum.auto()
 
 
+@dataclass
+class _Route:
+    """The line as it is open by one way. The leader stores what comes first, and drops copies."""
+
+    link: Link
+    is_forwarded: bool
+    floor: int
+    """No receipt by this way may be for less. One by another way may have overtaken it."""
+    position: Position = field(default_factory=Position)
+
+
 class Line:
     """One run of a line. The Outbox holds what is to be sent, the Pulse decides what a quiet line
-    says, and the LeaderLink finds where to send it. This is the conversation that joins them.
+    says, the LeaderLink finds the ways to send it by, and the Hedge decides when one way is not
+    enough. This is the conversation that joins them.
 
     run() has an event loop to itself. Other threads may use the public attributes while they hold
     `changed`, which is notified at each receipt.
@@ -67,20 +81,30 @@ class Line:
         )
         self._link = LeaderLink(cluster, self)
         self._status = Status.SEEKING
-        self._pump: asyncio.Task[None] | None = None  # There is one exactly while OPEN.
+        self._routes: dict[Link, _Route] = {}
+        self._hedge = Hedge()
         self._idle_is_due = False
         self._stalled_s = 0.0
 
     async def run(self) -> None:
         """Raises Error once the run cannot go on, and never returns."""
-        await asyncio.gather(self._link.run(), self._beat(), self._watch())
+        await asyncio.gather(self._link.run(), self._pump(), self._beat(), self._watch())
 
-    async def on_leader(self, link: Link, term: int) -> None:
-        assert term >= self._request.term
-        self._enter(Status.OPENING, "the leader has not confirmed it")
-        self._request.term = term
+    def on_way(self, link: Link, leadership: Leadership) -> None:
+        assert leadership.term >= self._request.term
+        self._routes.pop(link, None)
+        if not self._routes:
+            self._enter(Status.OPENING, "the leader has not confirmed it")
+        self._routes[link] = _Route(link, leadership.forwarded, self.outbox.receipt.through)
+        self._request.term = leadership.term
         self._request.resumes = self.stored_cursor is not None
-        await link.send(Message(feed=FeedMessage(open=self._request)))
+        link.send(Message(feed=FeedMessage(open=self._request)))
+        # A run that resumes need not wait for the answer: the leader has all that was acknowledged.
+        self.work.set()
+
+    def on_way_closed(self, link: Link) -> None:
+        del self._routes[link]
+        self.work.set()
 
     def on_lost(self, reason: str, denied: bool) -> None:
         self._enter(Status.SEEKING, reason)
@@ -90,27 +114,30 @@ class Line:
     def on_message(self, link: Link, message: FeedMessage) -> None:
         assert self._status is not Status.SEEKING
         if message.HasField("receipt") and message.receipt.term == self._request.term:
-            self._take_receipt(message.receipt)
+            self._take_receipt(self._routes[link], message.receipt)
             if self._status is Status.OPENING:
                 self._enter(Status.OPEN, "the leader is not acknowledging")
-                self._pump = asyncio.create_task(self._send_to(link))
         elif message.notice.fatal:
             raise Error(message.notice.text)
-        elif message.HasField("notice"):
+        elif message.HasField("notice") and message.notice.text != self.trouble:
             self.trouble = message.notice.text
             log.warning("line %s: %s", self._request.line, self.trouble)
 
     def _enter(self, status: Status, trouble: str) -> None:
-        assert (self._pump is not None) == (self._status is Status.OPEN)
-        if self._pump is not None:
-            self._pump.cancel()
-        self._status, self.trouble, self._pump = status, trouble, None
+        assert (status is Status.OPEN) == bool(self._routes)
+        self._status, self.trouble = status, trouble
 
-    def _take_receipt(self, receipt: Receipt) -> None:
+    def _take_receipt(self, route: _Route, receipt: Receipt) -> None:
         acked = self.outbox.receipt.through
-        if not acked <= receipt.through <= self.outbox.sent:
+        if not route.floor <= receipt.through <= self.outbox.sent:
             raise Error(f"the gateway has {receipt.through} quotes of this run, but {acked} were "
                         f"acknowledged and {self.outbox.sent} sent")
+        route.floor = receipt.through
+        if receipt.through < acked:
+            return
+        self._hedge.note_acknowledged(receipt.through, time.monotonic())
+        self._link.wants_spare = True
+        self.work.set()
         if self._stalled_s >= QUIET_WAIT_S:
             log.warning("line %s is moving again", self._request.line)
         self._stalled_s = 0
@@ -126,19 +153,43 @@ class Line:
                 self.stored_cursor = receipt.cursor
             self.changed.notify_all()
 
-    async def _send_to(self, link: Link) -> None:
-        position = Position()
-        with contextlib.suppress(OSError):  # The link's reader notices too, and dials again.
-            while True:
-                self.work.clear()
-                with self.changed:
-                    batch = self.outbox.next_batch(position) or self._take_idle()
-                    is_drained = self.outbox.is_drained(position)
-                if batch is None:
-                    await self.work.wait()
-                    continue
-                await link.send(Message(feed=FeedMessage(batch=batch)))
-                await asyncio.sleep(LINGER_S if is_drained and not batch.idle else 0)
+    async def _pump(self) -> None:
+        while True:
+            self.work.clear()
+            with self.changed:
+                routes = self._routes_in_use()
+                ready = [route for route in routes if not route.link.is_backed_up()]
+                batches = [self.outbox.next_batch(route.position) for route in ready]
+                if ready and not any(batches):
+                    batches = [self._take_idle()] * len(ready)
+                is_drained = all(self.outbox.is_drained(route.position) for route in ready)
+            for route, batch in zip(ready, batches):
+                if batch:
+                    route.link.send(Message(feed=FeedMessage(batch=batch)))
+                    self._hedge.note_sent(route.position.through, time.monotonic())
+            if any(batches):
+                has_quotes = any(batch.HasField("quotes") for batch in batches if batch)
+                await asyncio.sleep(LINGER_S if is_drained and has_quotes else 0)
+            elif len(ready) < len(routes):
+                await asyncio.sleep(LINGER_S)
+            else:
+                await self._await_work(self._hedge.due() if len(routes) == 1 else None)
+
+    def _routes_in_use(self) -> list[_Route]:
+        """Quotes go by one way, the direct one if it is open, unless their receipts are overdue.
+        With none outstanding all ways are used, since no receipt would show that a heartbeat is
+        held up."""
+        if self.stored_cursor is None:
+            return []
+        routes = sorted(self._routes.values(), key=lambda route: route.is_forwarded)
+        is_settled = self.outbox.receipt.through == self.outbox.sent
+        return routes if self._hedge.is_on(time.monotonic()) or is_settled else routes[:1]
+
+    async def _await_work(self, hedge_at: float | None) -> None:
+        has_spare = hedge_at is not None and len(self._routes) > 1
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout_at(hedge_at if has_spare else None):
+                await self.work.wait()
 
     def _take_idle(self) -> Batch | None:
         """Idleness is true only of one moment, so it is judged as the batch is sent."""

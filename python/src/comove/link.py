@@ -8,6 +8,7 @@ from comove.message_pb2 import Message
 
 HEADER_BYTES = 4
 MAX_FRAME_BYTES = 4 << 20
+MAX_BACKLOG_BYTES = 1 << 20
 MAX_SILENCE_S = 1.5
 """A node sends something every 200 ms."""
 
@@ -22,11 +23,15 @@ class Link:
         async with asyncio.timeout(MAX_SILENCE_S):
             return Link(*await asyncio.open_connection(address.host, address.port, ssl=tls))
 
-    async def send(self, message: Message) -> None:
-        """Waits while the node pushes back."""
-        body = message.SerializeToString()
-        self._writer.write(len(body).to_bytes(HEADER_BYTES, "little") + body)
-        await self._writer.drain()
+    def send(self, message: Message) -> None:
+        """Never waits, so the caller watches is_backed_up(). A broken link shows in receive()."""
+        if not self._writer.is_closing():
+            body = message.SerializeToString()
+            self._writer.write(len(body).to_bytes(HEADER_BYTES, "little") + body)
+
+    def is_backed_up(self) -> bool:
+        closing = self._writer.is_closing()
+        return closing or self._writer.transport.get_write_buffer_size() > MAX_BACKLOG_BYTES
 
     async def receive(self) -> Message:
         async with asyncio.timeout(MAX_SILENCE_S):

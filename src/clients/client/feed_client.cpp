@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <ranges>
 #include <utility>
 #include <vector>
 
@@ -46,8 +48,9 @@ FeedClient::FeedClient(Env& env, const Cluster& cluster, FeedOptions options, Ha
       phase_(starts_with_history(options_) ? Phase::kHistory : Phase::kLive),
       pulse_(options_.clock_stamped ? Pulse::Basis::kClock : Pulse::Basis::kSource),
       link_(env, cluster, options_.line,
-            {[this](const wire::Leadership& leadership) { open_in(leadership.term()); },
-             [this](const wire::FeedMessage& message) { receive(message); },
+            {[this](LeaderLink::Way way, const auto& leadership) { open_by(way, leadership); },
+             [this](LeaderLink::Way way) { routes_.erase(way); },
+             [this](LeaderLink::Way way, const auto& message) { receive(way, message); },
              [this](const std::string& reason, bool denied) { lose(reason, denied); }}) {
   if (!wire::is_name(options_.line)) {
     throw Error("the line {} must be 1 to 64 letters, digits, dots, dashes or underscores",
@@ -95,17 +98,41 @@ void FeedClient::end() {
   pump();
 }
 
+/// Quotes go by one way, the direct one if it is open, unless their receipts are overdue. With none
+/// outstanding all ways are used, since no receipt would show that a heartbeat is held up.
+std::vector<LeaderLink::Way> FeedClient::ways_in_use() {
+  if (routes_.empty() || !has_opened()) return {};
+  if (hedge_.is_on(env_.now()) || acked() == sent()) {
+    const auto ways = std::views::keys(routes_);
+    return {ways.begin(), ways.end()};
+  }
+  const auto is_forwarded = [](const auto& entry) { return entry.second.is_forwarded; };
+  return {std::ranges::min_element(routes_, {}, is_forwarded)->first};
+}
+
 void FeedClient::pump() {
   if (!outbox_.is_filling()) linger_timer_.reset();
-  if (!position_) return;
-  Dialer& leader = link_.leader();
-  while (leader.backlog_bytes() < kMaxBacklogBytes) {
-    wire::Frame frame = outbox_.next(*position_);
-    if (!frame) return;
-    leader.send(std::move(frame));
+  const std::vector<LeaderLink::Way> ways = ways_in_use();
+  for (const LeaderLink::Way way : ways) {
+    Dialer& link = link_.link(way);
+    Outbox::Position& position = routes_.at(way).position;
+    while (link.backlog_bytes() < kMaxBacklogBytes) {
+      wire::Frame frame = outbox_.next(position);
+      if (!frame) break;
+      link.send(std::move(frame));
+    }
+    if (link.backlog_bytes() >= kMaxBacklogBytes) pump_again_at(env_.now() + 1ms);
+    hedge_.note_sent(position.through, env_.now());
   }
-  if (pump_timer_) return;
-  pump_timer_ = env_.after(1ms, [this] {
+  if (const auto due = hedge_.due(); due && !ways.empty() && ways.size() < routes_.size()) {
+    pump_again_at(*due);
+  }
+}
+
+void FeedClient::pump_again_at(Instant time) {
+  if (pump_timer_ && pump_at_ <= time) return;
+  pump_at_ = time;
+  pump_timer_ = env_.after(time - env_.now(), [this] {
     pump_timer_.reset();
     pump();
   });
@@ -127,11 +154,14 @@ void FeedClient::vouch_if_due() {
 
 /// It is true only of this moment, so it is never kept for later or queued behind a backlog.
 void FeedClient::say_idle() {
-  if (!position_ || !outbox_.is_drained(*position_) || link_.leader().backlog_bytes() > 0) return;
   wire::Message message;
   message.mutable_feed()->mutable_batch()->set_first(sent() + 1);
   message.mutable_feed()->mutable_batch()->set_idle(true);
-  link_.leader().send(message);
+  for (const LeaderLink::Way way : ways_in_use()) {
+    Dialer& link = link_.link(way);
+    if (outbox_.is_drained(routes_.at(way).position) && link.backlog_bytes() == 0)
+      link.send(message);
+  }
 }
 
 void FeedClient::enter(Status status, std::string trouble) {
@@ -139,15 +169,18 @@ void FeedClient::enter(Status status, std::string trouble) {
   invariant(status != Status::kOpen || status_ == Status::kOpening, "only OpenLine opens a line");
   status_ = status;
   trouble_ = std::move(trouble);
-  position_.reset();
-  if (status == Status::kOpen) position_.emplace();
+  if (status == Status::kFinished) routes_.clear();
 }
 
-void FeedClient::open_in(std::uint64_t term) {
+void FeedClient::open_by(LeaderLink::Way way, const wire::Leadership& leadership) {
   if (status_ == Status::kFinished) return;
+  const std::uint64_t term = leadership.term();
   invariant(term >= term_, "the link never goes back to an older leader");
-  enter(Status::kOpening, "the leader has not answered");
+  routes_.erase(way);
+  invariant(term == term_ || routes_.empty(), "all ways lead to one leader");
+  if (routes_.empty()) enter(Status::kOpening, "the leader has not answered");
   term_ = term;
+  routes_[way] = {.is_forwarded = leadership.forwarded(), .floor = acked()};
   wire::Message message;
   wire::OpenLine& open = *message.mutable_feed()->mutable_open();
   open.set_line(options_.line);
@@ -157,7 +190,9 @@ void FeedClient::open_in(std::uint64_t term) {
   open.set_existing(options_.existing);
   open.set_term(term);
   open.set_resumes(has_opened());
-  link_.leader().send(message);
+  link_.link(way).send(message);
+  // A run that resumes need not wait for the answer: the leader has all that was acknowledged.
+  pump();
 }
 
 void FeedClient::lose(const std::string& reason, bool denied) {
@@ -166,10 +201,10 @@ void FeedClient::lose(const std::string& reason, bool denied) {
   if (denied && !has_opened()) finish(reason);
 }
 
-void FeedClient::receive(const wire::FeedMessage& message) {
+void FeedClient::receive(LeaderLink::Way way, const wire::FeedMessage& message) {
   if (status_ == Status::kFinished) return;
   if (message.has_receipt()) {
-    if (message.receipt().term() == term_) take_receipt(message.receipt());
+    if (message.receipt().term() == term_) take_receipt(routes_.at(way), message.receipt());
   } else if (message.has_notice()) {
     if (message.notice().fatal()) return finish(message.notice().text());
     if (std::exchange(trouble_, message.notice().text()) != message.notice().text()) {
@@ -178,22 +213,24 @@ void FeedClient::receive(const wire::FeedMessage& message) {
   }
 }
 
-void FeedClient::take_receipt(const wire::Receipt& receipt) {
+void FeedClient::take_receipt(Route& route, const wire::Receipt& receipt) {
   invariant(status_ != Status::kSeeking, "receipts come only from the leader");
-  if (receipt.through() < acked() || receipt.through() > sent() || receipt.step_s() == 0) {
+  if (receipt.through() < route.floor || receipt.through() > sent() || receipt.step_s() == 0) {
     return finish(
         fmt::format("the gateway has {} quotes of this run, but {} were acknowledged and {} sent",
                     receipt.through(), acked(), sent()));
   }
+  route.floor = receipt.through();
+  if (receipt.through() < acked()) return;
+  hedge_.note_acknowledged(receipt.through(), env_.now());
   const std::vector<wire::RefusedQuotes> refusals = new_refusals(receipt, acked(), refused_);
   outbox_.acknowledge(receipt.through());
   refused_ = receipt.refused();
   pulse_.set_grace(std::chrono::milliseconds{receipt.grace_ms()});
   if (!has_opened()) stored_cursor_ = receipt.cursor();
-  if (status_ == Status::kOpening) {
-    enter(Status::kOpen, "the leader is not acknowledging");
-    pump();
-  }
+  if (status_ == Status::kOpening) enter(Status::kOpen, "the leader is not acknowledging");
+  link_.keep_spare();
+  pump();
   for (const wire::RefusedQuotes& quotes : refusals) {
     if (handlers_.on_refused) handlers_.on_refused(quotes);
   }

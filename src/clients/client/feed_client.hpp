@@ -2,13 +2,16 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/quote.hpp"
 #include "client/feed_options.hpp"
+#include "client/hedge.hpp"
 #include "client/leader_link.hpp"
 #include "client/outbox.hpp"
 #include "client/pulse.hpp"
@@ -20,8 +23,9 @@ namespace comove {
 /// One run of a feed line. Quotes are numbered from 1 in the order given, and each is stored once
 /// whichever gateways fail. Handlers may call any method, but must not destroy the client.
 ///
-/// The Outbox holds what is to be sent, the Pulse decides what a quiet line says, and the
-/// LeaderLink finds where to send it. This class is the conversation that joins them.
+/// The Outbox holds what is to be sent, the Pulse decides what a quiet line says, the LeaderLink
+/// finds the ways to send it by, and the Hedge decides when one way is not enough. This class is
+/// the conversation that joins them.
 class FeedClient {
  public:
   /// Any may be empty.
@@ -88,21 +92,31 @@ class FeedClient {
   enum class Status {
     kSeeking,   ///< There is no way to a leader.
     kOpening,   ///< A leader has been sent OpenLine.
-    kOpen,      ///< It has answered, and the outbox flows to it.
+    kOpen,      ///< It has answered, by one way or another.
     kFinished,  ///< The end is durable, or the run was fenced or refused. This is final.
   };
   /// Where the caller stands with its source. It only moves down this list.
   enum class Phase { kHistory, kLive, kEnding };
 
+  /// The line as it is open by one way. The leader stores what comes first, and drops copies.
+  struct Route {
+    bool is_forwarded = false;
+    /// No receipt by this way may be for less. One by another way may have overtaken it.
+    std::uint64_t floor = 0;
+    Outbox::Position position;
+  };
+
   bool has_opened() const { return stored_cursor_.has_value(); }
   void enter(Status status, std::string trouble);
-  void open_in(std::uint64_t term);
+  void open_by(LeaderLink::Way way, const wire::Leadership& leadership);
   void lose(const std::string& reason, bool denied);
-  void receive(const wire::FeedMessage& message);
-  void take_receipt(const wire::Receipt& receipt);
+  void receive(LeaderLink::Way way, const wire::FeedMessage& message);
+  void take_receipt(Route& route, const wire::Receipt& receipt);
   void finish(const std::optional<std::string>& error);
 
+  std::vector<LeaderLink::Way> ways_in_use();
   void pump();
+  void pump_again_at(Instant time);
   void beat();
   void vouch_if_due();
   void say_idle();
@@ -119,11 +133,13 @@ class FeedClient {
 
   Outbox outbox_;
   Pulse pulse_;
+  Hedge hedge_;
   LeaderLink link_;
   std::uint64_t term_ = 0;
-  std::optional<Outbox::Position> position_;  ///< The leader's. There is one exactly in kOpen.
+  std::map<LeaderLink::Way, Route> routes_;
 
   Handle linger_timer_;
+  Instant pump_at_;
   Handle pump_timer_;
   Handle beat_timer_;
 };

@@ -36,32 +36,47 @@ LeaderLink::LeaderLink(Env& env, const Cluster& cluster, std::string_view name, 
   route_check_ = env.every(kRouteCheckPeriod, [this] { check_route(); });
 }
 
+void LeaderLink::keep_spare() {
+  if (!std::exchange(wants_spare_, true)) check_route();
+}
+
 void LeaderLink::receive(std::size_t gateway, const wire::FeedMessage& message) {
   if (!message.has_leadership()) {
     const bool is_advice = message.has_notice() && !message.notice().fatal();
-    if ((leader_ == gateway || is_advice) && handlers_.on_message) handlers_.on_message(message);
+    if ((ways_.contains(gateway) || is_advice) && handlers_.on_message) {
+      handlers_.on_message(gateway, message);
+    }
     return;
   }
   const wire::Leadership& leadership = message.leadership();
-  if (leadership.forwarded() && leader_ && leadership.term() == term_) return;
   if (!leadership.leads() || leadership.term() < term_) return lose(gateway, "no gateway leads");
-  leader_ = gateway;
-  term_ = leadership.term();
-  handlers_.on_leader(leadership);
+  if (std::exchange(term_, leadership.term()) != leadership.term()) {
+    while (!ways_.empty()) close(*ways_.begin());
+  }
+  ways_.insert(gateway);
+  handlers_.on_way(gateway, leadership);
+}
+
+void LeaderLink::close(Way way) {
+  if (ways_.erase(way) != 0 && handlers_.on_way_closed) handlers_.on_way_closed(way);
 }
 
 void LeaderLink::lose(std::size_t gateway, const std::string& reason) {
-  if (leader_ && leader_ != gateway) return;
-  leader_.reset();
+  close(gateway);
+  if (!ways_.empty()) return;
   handlers_.on_lost(reason, 2 * std::ranges::count(denied_, true) > std::ssize(denied_));
 }
 
 void LeaderLink::check_route() {
-  leaderless_checks_ = leader_ ? 0 : leaderless_checks_ + 1;
-  if (leaderless_checks_ < 2) return;
-  wire::Message message;
-  message.mutable_feed()->mutable_forward();
-  gateways_[leaderless_checks_ % gateways_.size()]->send(message);
+  leaderless_checks_ = ways_.empty() ? leaderless_checks_ + 1 : 0;
+  if (leaderless_checks_ < 2 && !(wants_spare_ && ways_.size() == 1)) return;
+  for (std::size_t tries = 0; tries < gateways_.size(); ++tries) {
+    last_asked_ = (last_asked_ + 1) % gateways_.size();
+    if (ways_.contains(last_asked_) || !link(last_asked_).is_open()) continue;
+    wire::Message message;
+    message.mutable_feed()->mutable_forward();
+    return link(last_asked_).send(message);
+  }
 }
 
 }  // namespace comove

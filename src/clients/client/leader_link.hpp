@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,17 +18,22 @@ namespace comove {
 /// How long a producer waits for the cluster before it tells the user why. An election is shorter.
 inline constexpr Duration kQuietWait = 2s;
 
-/// A producer's way to the leading gateway. It listens to every gateway, so it hears of a new
-/// leader at once, and it goes through a follower when it is cut from the leader alone.
+/// A producer's ways to the leading gateway: its own connection, and one that a follower forwards.
+/// It listens to every gateway, so it hears of a new leader at once. All its ways lead to one
+/// leader, in one term.
 class LeaderLink {
  public:
+  /// A way is named by the gateway that it goes to first.
+  using Way = std::size_t;
+
   /// Handlers must not destroy the link.
   struct Handlers {
-    /// There is a new leader, or a new way to it. Whatever was sent before may be lost.
-    std::function<void(const wire::Leadership&)> on_leader;
-    /// That leader's receipts and notices, and the others' notices that are not fatal. May be
-    /// empty.
-    std::function<void(const wire::FeedMessage&)> on_message;
+    /// There is a new way. Whatever was sent by it before may be lost.
+    std::function<void(Way, const wire::Leadership&)> on_way;
+    /// That way no longer leads to the leader. May be empty.
+    std::function<void(Way)> on_way_closed;
+    /// The leader's receipts and notices, and the others' notices that are not fatal. May be empty.
+    std::function<void(Way, const wire::FeedMessage&)> on_message;
     /// There is no way to a leader now. `denied` means that most gateways refuse this producer,
     /// for instance for its token.
     std::function<void(const std::string& reason, bool denied)> on_lost;
@@ -37,18 +42,23 @@ class LeaderLink {
   /// `name` is for the gateways' logs.
   LeaderLink(Env& env, const Cluster& cluster, std::string_view name, Handlers handlers);
 
-  /// Only between on_leader and on_lost.
-  Dialer& leader() { return *gateways_[*leader_]; }
+  Dialer& link(Way way) { return *gateways_[way]; }
+
+  /// From now on, asks a follower for a second way whenever there is only one.
+  void keep_spare();
 
  private:
   void receive(std::size_t gateway, const wire::FeedMessage& message);
   void lose(std::size_t gateway, const std::string& reason);
+  void close(Way way);
   void check_route();
 
   Handlers handlers_;
   std::vector<std::unique_ptr<Dialer>> gateways_;
   std::vector<bool> denied_;  ///< By gateway: its last link was refused.
-  std::optional<std::size_t> leader_;
+  std::set<Way> ways_;
+  bool wants_spare_ = false;
+  std::size_t last_asked_ = 0;
   std::uint64_t term_ = 0;
   std::size_t leaderless_checks_ = 0;  ///< In a row.
   Handle route_check_;

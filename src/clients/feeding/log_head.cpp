@@ -15,8 +15,8 @@ wire::Head read_log_head(const Cluster& cluster, Duration patience) {
   std::optional<wire::Head> head;
   std::string trouble = "no gateway has answered";
   std::optional<LeaderLink> link;
-  const auto take = [&](const wire::Leadership& leadership) {
-    if (!leadership.has_head()) return link->leader().redial("the log is new");
+  const auto take = [&](LeaderLink::Way way, const wire::Leadership& leadership) {
+    if (!leadership.has_head()) return link->link(way).redial("the log is new");
     head = leadership.head();
     env.stop();
   };
@@ -24,7 +24,7 @@ wire::Head read_log_head(const Cluster& cluster, Duration patience) {
     trouble = reason;
     if (denied) env.stop();
   };
-  link.emplace(env, cluster, "feed", LeaderLink::Handlers{.on_leader = take, .on_lost = note});
+  link.emplace(env, cluster, "feed", LeaderLink::Handlers{.on_way = take, .on_lost = note});
   const Handle notice = env.after(kQuietWait, [&] {
     spdlog::warn("no gateway takes quotes yet ({}); waiting up to {:.0f} s", trouble,
                  to_millis(patience) / 1000);

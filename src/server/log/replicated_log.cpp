@@ -154,7 +154,11 @@ class Log final : public ReplicatedLog {
     return {.on_message = [this](std::size_t peer, auto& message) { receive(peer, message); },
             .on_dialled = [this](std::size_t peer) { member_.dialled(peer); },
             .on_accepted = [this](std::size_t peer) { member_.accepted(peer); },
-            .on_lost = [this](std::size_t peer) { member_.lost(peer); }};
+            .on_lost =
+                [this](std::size_t peer) {
+                  member_.lost(peer);
+                  wake();
+                }};
   }
 
   void receive(std::size_t peer, wire::LogMessage& message) {
@@ -225,6 +229,19 @@ class Log final : public ReplicatedLog {
       listener_.on_leadership(true);
     }
     settle_confirmations();
+    set_alarm();
+  }
+
+  /// An alarm that has moved later is left to ring early, so that a message costs no timer.
+  void set_alarm() {
+    const std::optional<Instant> due = member_.alarm();
+    if (!due || (alarm_ && alarm_at_ <= *due)) return;
+    alarm_at_ = std::max(*due, env_.now());
+    alarm_ = env_.after(alarm_at_ - env_.now(), [this] {
+      alarm_.reset();
+      member_.ring(env_.now() - alarm_at_);
+      turn();
+    });
   }
 
   void settle_confirmations() {
@@ -318,6 +335,8 @@ class Log final : public ReplicatedLog {
   std::vector<std::weak_ptr<Confirmation>> confirmations_;
   bool catching_up_ = true;
   std::size_t checkpoint_asks_ = 0;
+  Instant alarm_at_;
+  Handle alarm_;
   Handle turn_;
   Handle ticker_;
   Handle checkpoint_asker_;

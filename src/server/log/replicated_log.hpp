@@ -74,7 +74,11 @@ struct Config {
   std::string cluster_id;
   /// Sent when dialling the other replicas, with purpose REPLICA.
   wire::Hello hello;
+  /// The longest that a silent leader is waited for. One that is taking entries is replaced sooner.
   Duration election_timeout = 150ms;
+  /// A leader takes entries for this long before that, to learn how steadily it is heard. So
+  /// leaders are not replaced in haste more often than this.
+  Duration trial = 2s;
   Retention retention;
   /// A segment is closed once it passes this size or this age.
   std::uint64_t segment_bytes = 64 << 20;

@@ -218,9 +218,10 @@ std::string describe(LogCluster& cluster) {
   return text;
 }
 
-void run_seed(std::uint64_t seed, std::size_t replicas, bool thins) {
+void run_seed(std::uint64_t seed, std::size_t replicas, bool thins, Duration trial) {
   SCOPED_TRACE(fmt::format("COMOVE_SEEDS={}:1", seed));
   LogCluster cluster(seed, replicas, draw_config(seed), [=](Config& config) {
+    config.trial = trial;
     if (thins) draw_thinning(seed, config);
   });
   cluster.audit_share = 0.05;
@@ -246,14 +247,15 @@ void run_seed(std::uint64_t seed, std::size_t replicas, bool thins) {
   ASSERT_EQ(cluster.violation(), "") << describe(cluster);
 }
 
-void run_seeds(std::size_t replicas, bool thins) {
+void run_seeds(std::size_t replicas, bool thins, Duration trial = Config{}.trial) {
   std::uint64_t first = 1;
   std::uint64_t count = 40;
   if (const char* seeds = std::getenv("COMOVE_SEEDS")) {
     char colon = 0;
     std::istringstream(seeds) >> first >> colon >> count;
   }
-  for (std::uint64_t seed = first; seed < first + count; ++seed) run_seed(seed, replicas, thins);
+  for (std::uint64_t seed = first; seed < first + count; ++seed)
+    run_seed(seed, replicas, thins, trial);
 }
 
 class RandomFaults : public testing::TestWithParam<std::size_t> {};
@@ -261,6 +263,10 @@ class RandomFaults : public testing::TestWithParam<std::size_t> {};
 TEST_P(RandomFaults, LoseNothingAndHeal) { run_seeds(GetParam(), false); }
 
 TEST_P(RandomFaults, LoseNoHistoryWhileThinning) { run_seeds(GetParam(), true); }
+
+/// Few leaders outlast their trial under these faults. Without one, most elections are hurried, and
+/// many suspicions are false.
+TEST_P(RandomFaults, LoseNothingInHurriedElections) { run_seeds(GetParam(), false, 0s); }
 
 INSTANTIATE_TEST_SUITE_P(Replicas, RandomFaults, testing::Values(3, 5),
                          testing::PrintToStringParamName());

@@ -451,22 +451,28 @@ const LeaderFault kLeaderFaults[] = {
 class Leader : public testing::TestWithParam<LeaderFault> {};
 
 /// Times here are simulated, and so the same on any machine.
-TEST_P(Leader, AndIsReplacedInTime) {
+void expect_replaced(const LeaderFault& fault, Duration leading, Duration max_gap) {
   std::vector<double> gaps_ms;
   for (std::uint64_t seed = 0; seed < 100; ++seed) {
     LogCluster cluster(seed, seed % 2 == 0 ? 3 : 5, Config{});
     cluster.audit_share = 0;
     const std::size_t leader = cluster.settle();
-    cluster.world().run_for(cluster.world().between(200ms, 300ms));
-    GetParam().inflict(cluster, leader);
+    cluster.world().run_for(leading + cluster.world().between(0ms, 100ms));
+    fault.inflict(cluster, leader);
     gaps_ms.push_back(to_millis(longest_gap(cluster, 700ms)));
-    EXPECT_LE(gaps_ms.back(), to_millis(GetParam().max_gap)) << "seed " << seed;
+    EXPECT_LE(gaps_ms.back(), to_millis(max_gap)) << "seed " << seed;
     EXPECT_NE(cluster.leader(), leader);
     EXPECT_EQ(cluster.violation(), "");
   }
   std::ranges::sort(gaps_ms);
   fmt::print("commits stopped for {:.0f} ms in the median and {:.0f} ms at most\n",
              gaps_ms[gaps_ms.size() / 2], gaps_ms.back());
+}
+
+TEST_P(Leader, AndIsReplacedInTime) { expect_replaced(GetParam(), 200ms, GetParam().max_gap); }
+
+TEST_P(Leader, AfterItsTrialAndIsReplacedSooner) {
+  expect_replaced(GetParam(), Config{}.trial + 200ms, 70ms);
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, Leader, testing::ValuesIn(kLeaderFaults),

@@ -1,6 +1,7 @@
 #include "log/raft/election_timer.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace comove::log {
 namespace {
@@ -13,25 +14,62 @@ ElectionTimer::ElectionTimer(Env& env, const Config& config)
     : env_(env),
       config_(config),
       random_(env.entropy()),
-      deadline_(env.now() + config.election_timeout / 2 + turn_after(config.replicas.size() - 1)) {}
+      last_leader_(config.replicas.size() - 1),
+      patience_(config.election_timeout),
+      deadline_(env.now() + config.election_timeout / 2 + own_turn()) {}
 
-void ElectionTimer::heard(std::size_t leader, Term term) {
-  leader_ = leader;
+void ElectionTimer::heard(std::size_t leader, Term term, Duration patience) {
+  last_leader_ = leader;
+  leader_is_gone_ = false;
   led_term_ = term;
   heard_at_ = env_.now();
-  deadline_ = heard_at_ + config_.election_timeout + turn_after(leader);
+  patience_ = config_.election_timeout;
+  if (patience > Duration{}) patience_ = std::clamp(patience, patience_ / 30, patience_);
+  deadline_ = heard_at_ + patience_ + own_turn();
 }
 
 void ElectionTimer::lost(std::size_t peer) {
-  if (leader_ == peer) {
-    leader_.reset();
+  if (last_leader_ == peer && !std::exchange(leader_is_gone_, true)) {
     // The others need a moment to notice too.
-    deadline_ = env_.now() + config_.election_timeout / 30 + turn_after(peer);
+    deadline_ = env_.now() + patience_ / 30 + own_turn();
   }
+}
+
+void ElectionTimer::stood(Term term) {
+  if (!is_hurrying()) return wait_for_election(term);
+  deadline_ = env_.now() + patience_ / 8;
+}
+
+void ElectionTimer::give_way_to(std::size_t peer) {
+  if (!is_hurrying() || giving_way_to() == peer) return;
+  giving_way_to_ = peer;
+  gave_way_at_ = env_.now();
+  deadline_ = std::max(deadline_, gave_way_at_ + config_.election_timeout / 2);
+}
+
+std::optional<std::size_t> ElectionTimer::giving_way_to() const {
+  return env_.now() < gave_way_at_ + config_.election_timeout / 2 ? giving_way_to_ : std::nullopt;
+}
+
+bool ElectionTimer::has_just_backed_other_than(std::size_t peer) const {
+  return is_hurrying() && giving_way_to_ != peer && env_.now() < gave_way_at_ + patience_ / 4;
+}
+
+void ElectionTimer::skip_turn() {
+  if (is_hurrying() && !giving_way_to()) deadline_ = std::min(deadline_, env_.now());
+}
+
+bool ElectionTimer::goes_before(std::size_t peer) const {
+  return is_hurrying() && place_of(config_.rank) < place_of(peer);
 }
 
 void ElectionTimer::wait_for_election(Term term) {
   led_term_ = led_term_.value_or(term);
+  if (term > *led_term_) {
+    // The old leader's resignation is yet to come, and must not start the turns again.
+    leader_is_gone_ = true;
+    patience_ = config_.election_timeout;
+  }
   const Term failed = std::max<Term>(term - *led_term_, 1) - 1;
   const Duration half = config_.election_timeout / 2 * (1 << std::min(failed, kMaxDoublings));
   deadline_ = env_.now() + half + Duration(random_.below(half.count()));
@@ -41,14 +79,26 @@ void ElectionTimer::excuse(Duration pause) {
   deadline_ = std::max(deadline_, env_.now() + std::min(pause, config_.election_timeout / 2));
 }
 
-std::optional<std::size_t> ElectionTimer::live_leader() const {
-  return env_.now() - heard_at_ < config_.election_timeout * 3 / 4 ? leader_ : std::nullopt;
+std::optional<std::size_t> ElectionTimer::known_leader() const {
+  if (leader_is_gone_ || env_.now() - heard_at_ >= config_.election_timeout * 3 / 4) return {};
+  return last_leader_;
 }
 
-Duration ElectionTimer::turn_after(std::size_t leader) const {
+bool ElectionTimer::trusts_leader() const {
+  return !leader_is_gone_ && env_.now() - heard_at_ < patience_ * 3 / 4;
+}
+
+std::optional<Instant> ElectionTimer::alarm() const {
+  return is_hurrying() ? std::optional(deadline_) : std::nullopt;
+}
+
+bool ElectionTimer::is_hurrying() const {
+  return patience_ < config_.election_timeout && env_.now() < heard_at_ + config_.election_timeout;
+}
+
+int ElectionTimer::place_of(std::size_t rank) const {
   const std::size_t replicas = config_.replicas.size();
-  const auto turn = static_cast<int>((config_.rank + replicas - leader - 1) % replicas);
-  return config_.election_timeout / 4 * turn;
+  return static_cast<int>((rank + replicas - last_leader_ - 1) % replicas);
 }
 
 }  // namespace comove::log

@@ -8,15 +8,20 @@
 
 namespace comove::log {
 
-/// When to stand for election. Followers take turns, a quarter of the timeout apart, starting with
-/// the one ranked after the leader. That avoids the split votes of random timers and bounds the
-/// wait. Only retries are random.
+/// When to stand for election. Once the leader has been silent for the patience that it announced,
+/// followers take turns, a quarter of that apart, starting with the one ranked after the leader.
+/// That avoids the split votes of random timers and bounds the wait. Only retries are random.
+///
+/// With a patience shorter than the election timeout, turns may be closer than a round trip. So
+/// until that timeout has passed, the replicas are in a *hurry*, with rules of its own: a pre-vote
+/// is repeated at once, and of two rivals one gives way.
 class ElectionTimer {
  public:
   ElectionTimer(Env& env, const Config& config);
 
-  /// `leader`, which may be this replica, leads `term` and is alive.
-  void heard(std::size_t leader, Term term);
+  /// `leader`, which may be this replica, leads `term` and is alive. A `patience` of zero stands
+  /// for the election timeout.
+  void heard(std::size_t leader, Term term, Duration patience);
 
   /// `peer` has resigned or closed its link. If it led, the turns start now.
   void lost(std::size_t peer);
@@ -24,22 +29,50 @@ class ElectionTimer {
   /// An election is under way in `term`: give it time, and more with each term that has failed.
   void wait_for_election(Term term);
 
+  /// This replica has asked for pre-votes in `term`.
+  void stood(Term term);
+
+  /// This replica has granted `peer` a pre-vote. In a hurry, it then leaves the field to that peer.
+  void give_way_to(std::size_t peer);
+  std::optional<std::size_t> giving_way_to() const;
+  /// Whether another peer has had our pre-vote so lately that it may be about to use it.
+  bool has_just_backed_other_than(std::size_t peer) const;
+
+  /// A rival has stood with too short a log. In a hurry, there is then no turn to wait for.
+  void skip_turn();
+
+  /// Whether, in a hurry, this replica's turn comes before `peer`'s.
+  bool goes_before(std::size_t peer) const;
+
   /// This process was not running, so the silence was its own.
   void excuse(Duration pause);
 
-  /// The leader, if it was heard so recently that nobody should get a vote.
-  std::optional<std::size_t> live_leader() const;
+  /// The leader, unless it has gone or has been silent for most of the election timeout.
+  std::optional<std::size_t> known_leader() const;
+
+  /// Whether a leader was heard so recently that nobody should get a vote.
+  bool trusts_leader() const;
+
+  /// When this replica's turn comes, if that is too soon to be left to the ticks.
+  std::optional<Instant> alarm() const;
 
   /// How long ago this replica's turn came. Negative before that.
   Duration overdue() const { return env_.now() - deadline_; }
 
  private:
-  Duration turn_after(std::size_t leader) const;
+  bool is_hurrying() const;
+  /// How many turns come before that of `rank`.
+  int place_of(std::size_t rank) const;
+  Duration own_turn() const { return patience_ / 4 * place_of(config_.rank); }
 
   Env& env_;
   const Config& config_;
   Random random_;
-  std::optional<std::size_t> leader_;
+  std::size_t last_leader_;
+  bool leader_is_gone_ = true;
+  Duration patience_;
+  std::optional<std::size_t> giving_way_to_;
+  Instant gave_way_at_{};
   std::optional<Term> led_term_;
   Instant heard_at_{};
   Instant deadline_;

@@ -33,6 +33,7 @@ Member::Member(Env& env, const Config& config, Store& store, Reader& reader, Pee
       brake_(env, health_),
       gate_(config.replicas.size()),
       timer_(env, config),
+      cadence_(env, config),
       ballot_(config.replicas.size()),
       last_tick_(env.now()) {}
 
@@ -78,11 +79,12 @@ void Member::tick(bool can_apply) {
   can_apply_ = can_apply;
   const Duration gap = env_.now() - std::exchange(last_tick_, env_.now());
   const bool was_paused = gap > config_.election_timeout / 2;
+  cadence_.note_lateness(gap - config_.election_timeout / kTicksPerTimeout);
   ++ticks_;
   if (ticks_ % (gated_ ? kTicksPerHeartbeat : kTicksPerPoll) == 0) {
     poll();
   }
-  if (was_paused || ticks_ % kTicksPerHeartbeat == 0) {
+  if (!cadence_.is_deaf() && (was_paused || ticks_ % kTicksPerHeartbeat == 0)) {
     for (auto& [peer, shipper] : shippers_) {
       shipper.heartbeat();
     }
@@ -92,16 +94,63 @@ void Member::tick(bool can_apply) {
     timer_.excuse(gap);
   } else if (is_leader()) {
     core_->check_quorum();
-  } else if (!gated_ && store_.vote() == store_.stored_vote() && timer_.overdue() >= patience) {
-    core_->stand();
-    timer_.wait_for_election(core_->term());
+  } else if (may_stand() && timer_.overdue() >= patience && !alarm()) {
+    stand();
   }
   if (is_leader()) review_leadership();
   settle();
 }
 
+std::optional<Instant> Member::alarm() const {
+  if (!is_leader()) return may_stand() && is_fit() ? timer_.alarm() : std::nullopt;
+  return cadence_.is_quick() && !shippers_.empty() ? std::optional(next_beat_) : std::nullopt;
+}
+
+void Member::ring(Duration lateness) {
+  const std::optional<Instant> due = alarm();
+  if (!due || env_.now() < *due) return;
+  if (is_leader()) {
+    beat();
+  } else if (lateness > cadence_.beat_period() && timer_.known_leader() && !excused_) {
+    // Whatever held this replica up may have held up the leader too.
+    timer_.excuse(2 * cadence_.beat_period());
+    excused_ = true;
+  } else {
+    stand();
+  }
+  settle();
+}
+
+bool Member::may_stand() const { return !gated_ && store_.vote() == store_.stored_vote(); }
+
+void Member::stand() {
+  core_->stand();
+  timer_.stood(core_->term());
+}
+
+/// Followers go on trusting a leader that they hear, though it cannot hear them. So a deaf leader
+/// tells them to elect another, and keeps quiet while they do. It leads on if an answer comes
+/// first.
+void Member::beat() {
+  next_beat_ = env_.now() + cadence_.beat_period();
+  const bool was_deaf = cadence_.is_deaf();
+  cadence_.count_beat();
+  const bool is_deaf = cadence_.is_deaf();
+  if (was_deaf && env_.now() < next_call_) return;
+  for (auto& [peer, shipper] : shippers_) shipper.beat();
+  if (!is_deaf) return;
+  next_call_ = env_.now() + cadence_.patience();
+  send_resignation();
+}
+
+Index Member::submit(wire::LogEntry entry) {
+  cadence_.note_entry();
+  return core_->submit(std::move(entry));
+}
+
 void Member::pump() {
   if (wanted_round_ == next_round_) poll(false);
+  if (cadence_.is_deaf()) return;
   for (auto& [peer, shipper] : shippers_) {
     shipper.pump();
   }
@@ -115,6 +164,9 @@ void Member::pump() {
 }
 
 void Member::review_leadership() {
+  const Duration patience = cadence_.patience();
+  env_.metrics().set("log_patience_seconds",
+                     to_millis(patience > 0s ? patience : config_.election_timeout) / 1000);
   for (const auto& [peer, shipper] : shippers_) {
     if (shipper.is_at_base() && health_.recent(peer) != nullptr) store_.pause_retention();
   }
@@ -241,6 +293,7 @@ void Member::take_part(std::size_t peer, wire::LogMessage& message) {
     core_->receive(peer, message.appended());
     if (is_leader() && message.appended().term() == led_term_) {
       shippers_.at(peer).receive(message.appended());
+      cadence_.note_answer(peer, config_.replicas.size() / 2);
     }
   } else if (message.has_vote_request()) {
     consider(peer, message.vote_request());
@@ -258,18 +311,35 @@ void Member::take_part(std::size_t peer, wire::LogMessage& message) {
 void Member::follow(std::size_t peer, wire::LogAppend& append) {
   core_->receive(peer, append);
   if (append.term() == core_->term()) {
-    timer_.heard(peer, append.term());
+    timer_.heard(peer, append.term(), Duration(append.patience_ns()));
+    excused_ = false;
     known_committed_ = std::max(known_committed_.value_or(0), append.committed());
   }
 }
 
 void Member::consider(std::size_t peer, const wire::LogVoteRequest& request) {
-  if (!gated_ || from_wire(request.last()) >= *gate_.floor()) {
-    core_->receive(peer, request, timer_.live_leader().has_value());
+  const Position theirs = from_wire(request.last());
+  if (gated_ && theirs < *gate_.floor()) return;
+  // A rival that has had our pre-vote has left its term, so the old leader's return changes
+  // nothing.
+  const bool is_promised = !request.pre_vote() && timer_.giving_way_to() == peer;
+  const bool trusts_leader = timer_.trusts_leader() && !is_promised;
+  if (request.pre_vote() && !trusts_leader && !is_leader() && request.term() > core_->term()) {
+    if (theirs < store_.last()) {
+      timer_.skip_turn();
+    } else if (theirs == store_.last() && core_->is_candidate() && timer_.goes_before(peer)) {
+      return;  // It will give way to us.
+    } else if (timer_.has_just_backed_other_than(peer)) {
+      return;  // Two rivals that both won their pre-votes would split the vote.
+    } else {
+      timer_.give_way_to(peer);
+    }
   }
+  core_->receive(peer, request, trusts_leader);
 }
 
 void Member::count(std::size_t peer, const wire::LogVote& vote) {
+  if (vote.pre_vote() && vote.granted() && timer_.giving_way_to()) return;
   if (vote.pre_vote() || !vote.granted()) {
     core_->receive(peer, vote);
   } else if (core_->is_candidate() && vote.term() == core_->term()) {
@@ -308,7 +378,12 @@ void Member::settle() {
   shippers_.clear();
   reign_.reset();
   handover_.reset();
+  cadence_.reset();
   timer_.lost(config_.rank);
+  send_resignation();
+}
+
+void Member::send_resignation() {
   wire::LogMessage resignation;
   resignation.mutable_resignation();
   peers_.send_to_all(resignation);
@@ -319,10 +394,10 @@ void Member::lead() {
     spdlog::info("log: elected in term {}", led_term_);
     env_.metrics().add("log_elections_won", 1);
     for (const std::size_t peer : peers_.ranks()) {
-      shippers_.try_emplace(peer, store_, reader_, peers_, peer);
+      shippers_.try_emplace(peer, store_, reader_, peers_, cadence_, peer);
     }
   }
-  timer_.heard(config_.rank, led_term_);
+  timer_.heard(config_.rank, led_term_, cadence_.patience());
   known_committed_ = std::max(known_committed_.value_or(0), store_.committed());
   if (handover_ && env_.now() >= handover_->deadline) handover_.reset();
   const std::uint64_t max_cached = config_.cache_bytes + config_.segment_bytes + kMaxUnsealedBytes;

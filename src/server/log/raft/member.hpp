@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "log/raft/ballot.hpp"
+#include "log/raft/cadence.hpp"
 #include "log/raft/core.hpp"
 #include "log/raft/election_timer.hpp"
 #include "log/raft/gate.hpp"
@@ -41,6 +42,11 @@ class Member {
   /// `can_apply` says that this replica's listener is keeping up, without which it leads badly.
   void tick(bool can_apply);
 
+  /// When ring() is next due, if something cannot wait for a tick.
+  std::optional<Instant> alarm() const;
+  /// Beats or stands, if it is time. The call comes `lateness` after the time that it was set for.
+  void ring(Duration lateness);
+
   /// Sends what is due to the followers.
   void pump();
 
@@ -48,7 +54,7 @@ class Member {
   const std::optional<Index>& reign() const { return reign_; }
 
   /// Only during a reign.
-  Index submit(wire::LogEntry entry) { return core_->submit(std::move(entry)); }
+  Index submit(wire::LogEntry entry);
 
   /// Returns the round of the next poll, which the next pump() sends.
   std::uint64_t poll_soon() { return wanted_round_ = next_round_; }
@@ -61,7 +67,7 @@ class Member {
   /// Whether the gate is open and the disk also has the checkpoint that its log needs. A replica
   /// that lacks only that can stand: its log may be the one from which a peer makes the checkpoint.
   bool has_rejoined() const { return has_rejoined_; }
-  std::optional<std::size_t> leader() const { return timer_.live_leader(); }
+  std::optional<std::size_t> leader() const { return timer_.known_leader(); }
 
   /// The highest index that a leader has called committed. Empty until one is heard.
   std::optional<Index> known_committed() const { return known_committed_; }
@@ -86,6 +92,10 @@ class Member {
   void consider(std::size_t peer, const wire::LogVoteRequest& request);
   void count(std::size_t peer, const wire::LogVote& vote);
   void send(std::size_t peer, wire::LogMessage message);
+  bool may_stand() const;
+  void stand();
+  void beat();
+  void send_resignation();
   void settle();
   void lead();
   void begin_reign();
@@ -116,6 +126,9 @@ class Member {
   std::deque<std::pair<std::size_t, wire::LogMessage>> held_;
 
   ElectionTimer timer_;
+  /// The leader's present silence has been put down once to a pause of our own.
+  bool excused_ = false;
+  Cadence cadence_;
   Ballot ballot_;
   /// Waits here, with its sender, until the entries that came before it are on disk.
   std::optional<std::pair<std::size_t, wire::LogInvitation>> invitation_;
@@ -130,6 +143,9 @@ class Member {
   std::optional<Index> reign_;
   std::optional<Handover> handover_;
   Instant next_unfit_handover_{};
+  Instant next_beat_{};
+  /// While deaf: when it may next remind the followers of itself.
+  Instant next_call_{};
 };
 
 }  // namespace comove::log

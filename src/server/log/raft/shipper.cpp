@@ -11,10 +11,15 @@ constexpr std::size_t kMaxLinkBacklogBytes = 4 * Shipper::kMessageBytes;
 
 }  // namespace
 
-Shipper::Shipper(Store& store, Reader& reader, Peers& peers, std::size_t peer)
-    : store_(store), reader_(reader), peers_(peers), peer_(peer), term_(store.vote().term) {
-  restart();
-}
+Shipper::Shipper(Store& store, Reader& reader, Peers& peers, const Cadence& cadence,
+                 std::size_t peer)
+    : store_(store),
+      reader_(reader),
+      peers_(peers),
+      cadence_(cadence),
+      peer_(peer),
+      term_(store.vote().term),
+      sent_(store.position(store.committed())) {}
 
 void Shipper::heartbeat() {
   resting_ = false;
@@ -94,6 +99,7 @@ void Shipper::send(const Entries& entries) {
   to_wire(sent_, append.mutable_previous());
   append.set_committed(store_.committed());
   append.set_attempt(attempt_);
+  append.set_patience_ns(cadence_.patience().count());
   append.set_from_base(sent_ == store_.base());
   std::size_t bytes = 0;
   for (const Entry& entry : entries) {

@@ -5,25 +5,30 @@
 #include <deque>
 
 #include "log/peers.hpp"
+#include "log/raft/cadence.hpp"
 #include "log/storage/reader.hpp"
 
 namespace comove::log {
 
-/// Sends a leader's entries to one follower, for one term. It first probes, with no entries, for
-/// the place where the two logs agree, and then streams from there. Any rejection starts that over,
-/// so a follower that has lost its disk is filled like one that is merely behind.
+/// Sends a leader's entries to one follower, for one term. It streams from the last committed
+/// entry, which a follower nearly always has. After any rejection it probes, with no entries, for
+/// the place where the two logs agree, and streams from there. So a follower that has lost its disk
+/// is filled like one that is merely behind.
 class Shipper {
  public:
   /// No more is sent while this much is not yet on the follower's disk.
   static constexpr std::size_t kWindowBytes = 16 << 20;
   static constexpr std::size_t kMessageBytes = 512 << 10;
 
-  Shipper(Store& store, Reader& reader, Peers& peers, std::size_t peer);
+  Shipper(Store& store, Reader& reader, Peers& peers, const Cadence& cadence, std::size_t peer);
 
   /// Starts over from the end of the log.
   void restart() { probe(store_.last().index); }
 
+  /// Shows life, and tries again whatever has failed.
   void heartbeat();
+  /// Only shows life.
+  void beat() { send({}); }
 
   /// Sends new entries, and news that a mark or barrier is committed. News of other commits goes
   /// with the next entries or heartbeat.
@@ -53,10 +58,11 @@ class Shipper {
   Store& store_;
   Reader& reader_;
   Peers& peers_;
+  const Cadence& cadence_;
   std::size_t peer_;
   Term term_;
-  std::uint64_t attempt_ = 0;
-  bool probing_ = true;
+  std::uint64_t attempt_ = 1;
+  bool probing_ = false;
   Position sent_;
   Index acknowledged_ = 0;
   /// The marks and barriers that were sent, and that the follower does not know to be committed.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/error.hpp"
 
 namespace comove {
@@ -33,11 +35,18 @@ void FeedService::accept(std::unique_ptr<Link>&& link) {
           },
       .on_close =
           [this, producer](std::string_view) {
-            if (producer->session) leader_->close(*producer->session);
+            const std::optional<Leader::Session> session = std::move(producer->session);
             producers_.erase(producer);
+            if (session && !is_connected(*session)) leader_->close(*session);
           },
   });
   announce(*producer);
+}
+
+bool FeedService::is_connected(const Leader::Session& run) const {
+  return std::ranges::any_of(producers_, [&](const Producer& other) {
+    return other.session && other.session->run == run.run && other.session->line == run.line;
+  });
 }
 
 void FeedService::set_leader(Leader* leader, std::uint64_t term) {

@@ -16,11 +16,12 @@
 namespace comove {
 
 /// A gateway's conversations with producers. Batches go to the Leader, and receipts come only from
-/// the committed ledger. For a producer that cannot reach the leader, it passes messages both ways.
+/// the committed ledger. A follower passes messages both ways for a producer that asks, which gives
+/// that producer a second way to the leader.
 class FeedService {
  public:
-  /// Further producers are refused.
-  static constexpr std::size_t kMaxProducers = 256;
+  /// Further connections are refused. At the leader, a producer with a spare way has two.
+  static constexpr std::size_t kMaxProducers = 512;
 
   /// Dials the leader as a producer would. Returns null unless another gateway is known to lead.
   using DialLeader = std::function<std::unique_ptr<Dialer>(Dialer::Handlers)>;
@@ -55,6 +56,8 @@ class FeedService {
     bool paused = false;
   };
 
+  /// Whether any connection has this run open.
+  bool is_connected(const Leader::Session& run) const;
   void receive(Producer& producer, const wire::Message& outer);
   void forward(Producer& producer);
   void take(Producer& producer, const wire::Batch& batch);

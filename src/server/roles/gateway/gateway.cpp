@@ -68,11 +68,13 @@ Gateway::Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec)
              cluster.hello(spec.name, wire::Hello::READ)),
       log_(log::ReplicatedLog::open(env, log_config(cluster, spec), *this)),
       feeds_(env, committed_,
-             [this, name = spec.name](auto handlers) {
-               return dial_leader(name, std::move(handlers));
-             }),
+             std::bind_front(&Gateway::dial_leader, this,
+                             cluster.hello(spec.name, wire::Hello::FEED))),
       readers_(*log_, committed_, format_tuning(cluster.tuning),
                [this](wire::ArchiveMessage& proposal) { propose(proposal); }),
+      proposals_(env, committed_,
+                 std::bind_front(&Gateway::dial_leader, this,
+                                 cluster.hello(spec.name, wire::Hello::PROPOSE))),
       ticker_(env.every(kTickPeriod, [this] { tick(); })),
       reporter_(env.every(kReportPeriod, [this] { report(); })) {}
 
@@ -176,7 +178,7 @@ void Gateway::on_leadership(bool leading) {
   }
   leader_.emplace(env_, *log_, clock_, committed_, cluster_, [this] { feeds_.regulate(); });
   feeds_.set_leader(&*leader_, term);
-  for (const auto& [view, result] : proposals_) leader_->propose(result);
+  for (const auto& [view, result] : proposals_.proposals()) leader_->propose(result);
   leader_->poll();
   env_.metrics().add("leaderships", 1);
 }
@@ -200,16 +202,14 @@ void Gateway::propose(wire::ArchiveMessage& proposal) {
   wire::Result& result = *proposal.mutable_result();
   if (wire::find_view(settings, result.view()) == nullptr) return;
   if (leader_) leader_->propose(result);
-  wire::Result& kept = proposals_[result.view()];
-  if (result.follows() >= kept.follows()) kept = std::move(result);
+  proposals_.add(std::move(result));
 }
 
-std::unique_ptr<Dialer> Gateway::dial_leader(const std::string& name, Dialer::Handlers handlers) {
+std::unique_ptr<Dialer> Gateway::dial_leader(const wire::Hello& hello, Dialer::Handlers handlers) {
   const std::optional<std::size_t> rank = log_->status().leader;
   const NodeSpec* leader = rank ? cluster_.with_role(RoleKind::kGateway)[*rank] : nullptr;
-  if (leader_ || leader == nullptr || leader->name == name) return nullptr;
-  return std::make_unique<Dialer>(env_, std::vector{leader->address},
-                                  cluster_.hello(name, wire::Hello::FEED), std::move(handlers));
+  if (leader_ || leader == nullptr || leader->name == hello.name()) return nullptr;
+  return std::make_unique<Dialer>(env_, std::vector{leader->address}, hello, std::move(handlers));
 }
 
 void Gateway::tick() {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -12,6 +11,7 @@
 #include "roles/gateway/feed_service.hpp"
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/ledger.hpp"
+#include "roles/gateway/proposal_box.hpp"
 #include "roles/gateway/read_service.hpp"
 #include "runtime/cluster_clock.hpp"
 #include "runtime/env.hpp"
@@ -37,7 +37,7 @@ class Gateway : public Role, private log::Listener {
   void on_leadership(bool leading) override;
 
   void propose(wire::ArchiveMessage& proposal);
-  std::unique_ptr<Dialer> dial_leader(const std::string& name, Dialer::Handlers handlers);
+  std::unique_ptr<Dialer> dial_leader(const wire::Hello& hello, Dialer::Handlers handlers);
   void after_commits();
   void tick();
   void report();
@@ -54,8 +54,7 @@ class Gateway : public Role, private log::Listener {
   FeedService feeds_;
   ReadService readers_;
   std::optional<Leader> leader_;
-  /// The latest proposal for each view, kept so that a new leader need not wait for it again.
-  std::map<std::string, wire::Result> proposals_;
+  ProposalBox proposals_;
   Handle after_commits_;
   Handle ticker_;
   Handle reporter_;

@@ -86,9 +86,10 @@ std::optional<std::string> Leader::take(Session& session, const wire::Batch& bat
   if (!quotes_.empty() || batch.heartbeat_ns() != 0 || batch.ends() || !batch.cursor().empty()) {
     notice = store(session, *line, batch);
   }
-  // A producer that has yet to resend some of what it numbered is not idle, whatever it says.
+  // A producer that has yet to resend some of what it numbered is not idle, whatever it says. Nor
+  // is one whose later quotes have overtaken the word, by another way.
   if (const auto clock = clock_.earliest();
-      clock && batch.idle() && batch.first() <= line->through() + 1) {
+      clock && batch.idle() && batch.first() == line->through() + 1) {
     sealer_.note_idle(*line, ledger_.settings(), env_.now(), *clock);
     // Not at once: if the word was held up on its way, quotes may be right behind it.
     timer_ = env_.after(0s, [this] { poll(); });

@@ -1,0 +1,45 @@
+"""Decides when a line sends its quotes by its spare way too."""
+
+from collections import deque
+
+MIN_PATIENCE_S = 0.005
+SPELL_S = 0.1
+"""A connection that stays stalled costs the patience again after each such spell."""
+MEMORY = 8
+"""The usual wait is a mean over about this many batches."""
+
+
+class Hedge:
+    """It is on from when a batch has waited twice as long as usual for its receipt, until a little
+    after that last happened. It has no clock: `now` is monotonic seconds."""
+
+    def __init__(self) -> None:
+        self._waiting: deque[tuple[int, float]] = deque()  # The last quote's number, and the time.
+        self._sent = 0
+        self._usual_wait_s = 0.02
+        self._on_until = 0.0
+
+    def note_sent(self, through: int, now: float) -> None:
+        if through > self._sent:
+            self._sent = through
+            self._waiting.append((through, now))
+
+    def note_acknowledged(self, through: int, now: float) -> None:
+        if self._waiting and self._waiting[0][0] <= through:
+            # A change of leader says little of the next receipt, so a long wait counts for little.
+            wait_s = min(now - self._waiting[0][1], self._patience_s())
+            self._usual_wait_s += (wait_s - self._usual_wait_s) / MEMORY
+        while self._waiting and self._waiting[0][0] <= through:
+            self._waiting.popleft()
+
+    def due(self) -> float | None:
+        """When the oldest batch will be overdue, if any is waiting."""
+        return self._waiting[0][1] + self._patience_s() if self._waiting else None
+
+    def is_on(self, now: float) -> bool:
+        if (due := self.due()) is not None and now >= due:
+            self._on_until = now + SPELL_S
+        return now < self._on_until
+
+    def _patience_s(self) -> float:
+        return max(MIN_PATIENCE_S, 2 * self._usual_wait_s)

@@ -1,0 +1,81 @@
+#include "log/raft/cadence.hpp"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+#include <vector>
+
+namespace comove::log {
+namespace {
+
+constexpr int kMinPatienceBeats = 4;
+constexpr Duration kPeakPeriod = 1s;
+constexpr Duration kMemory = 30s;
+/// A live feed makes an entry at least every second, which keeps the log from counting as idle.
+constexpr Duration kIdleAfter = 2500ms;
+/// An idle leader withdraws its short patience, and beats for this much longer.
+constexpr Duration kWindDown = 500ms;
+
+}  // namespace
+
+void Cadence::reset() {
+  last_entry_.reset();
+  answered_at_.clear();
+}
+
+void Cadence::note_entry() {
+  if (!is_quick()) quick_since_ = env_.now();
+  last_entry_ = env_.now();
+}
+
+void Cadence::note_answer(std::size_t peer, std::size_t needed) {
+  answered_at_[peer] = env_.now();
+  if (needed == 0 || answered_at_.size() < needed) return;
+  std::vector<Instant> times;
+  for (const auto& [any, time] : answered_at_) times.push_back(time);
+  std::ranges::sort(times, std::greater{});
+  const Instant before = std::exchange(majority_at_, times[needed - 1]);
+  if (majority_at_ == before) return;
+  unanswered_beats_ = 0;
+  // For a round trip after the beats begin, the answers are still those to ordinary heartbeats.
+  if (is_quick() && before > quick_since_ + config_.election_timeout) learn(majority_at_ - before);
+}
+
+bool Cadence::is_quick() const {
+  return last_entry_ && env_.now() < *last_entry_ + kIdleAfter + kWindDown;
+}
+
+bool Cadence::is_deaf() const {
+  return patience() != Duration{} && unanswered_beats_ * beat_period() > patience();
+}
+
+Duration Cadence::patience() const {
+  const Instant now = env_.now();
+  if (!last_entry_ || now >= *last_entry_ + kIdleAfter || now < quick_since_ + config_.trial)
+    return {};
+  const Duration wanted = std::max(2 * usual_gap_, kMinPatienceBeats * beat_period());
+  return wanted < config_.election_timeout ? wanted : Duration{};
+}
+
+/// The usual gap is the second longest of the recent peaks: one hiccup is no habit.
+void Cadence::learn(Duration gap) {
+  // A longer gap is a fault, which it would have been wrong to wait for.
+  if (gap > config_.election_timeout * 2 / 3) return;
+  const Instant now = env_.now();
+  if (peaks_.empty() || now >= peaks_.back().since + kPeakPeriod) {
+    peaks_.push_back({now, gap});
+  } else if (gap > peaks_.back().gap) {
+    peaks_.back().gap = gap;
+  } else {
+    return;
+  }
+  while (peaks_.front().since + kMemory < now) peaks_.pop_front();
+  Duration longest{};
+  usual_gap_ = {};
+  for (const Peak& peak : peaks_) {
+    usual_gap_ = std::max(usual_gap_, std::min(longest, peak.gap));
+    longest = std::max(longest, peak.gap);
+  }
+}
+
+}  // namespace comove::log
