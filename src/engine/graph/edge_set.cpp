@@ -114,6 +114,16 @@ void EdgeSetWriter::add_row(Vertex row, std::span<const std::uint64_t> words) {
   }
 }
 
+void EdgeSetWriter::append(const EdgeSetWriter& later) {
+  std::string_view rest = later.bytes_;
+  if (rest.empty()) return;
+  const Vertex first_row = take_number(rest);
+  invariant(first_row >= next_row_, "rows ascend");
+  append_number(bytes_, first_row - next_row_);
+  bytes_.append(rest);
+  next_row_ = later.next_row_;
+}
+
 bool EdgeSetReader::next() {
   if (rest_.empty()) return false;
   const Vertex row = next_row_ + take_number(rest_);

@@ -25,6 +25,9 @@ class EdgeSetWriter {
   /// stands for column c. `words` reaches column row - 1, and later bits are ignored.
   void add_row(Vertex row, std::span<const std::uint64_t> words);
 
+  /// Adds the pairs of a writer whose rows are all greater than any added before.
+  void append(const EdgeSetWriter& later);
+
   std::string finish() && { return std::move(bytes_); }
 
  private:

@@ -1,7 +1,14 @@
 #include "measure/kernel.hpp"
 
+#include <algorithm>
 #include <cmath>
+#include <utility>
+#include <vector>
 
+#include "measure/cell.hpp"
+
+// The sums below are arrays of vectors, which those of run-time length cannot form.
+#define HWY_DISABLED_TARGETS (HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128)
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "measure/kernel.cpp"
 #include <hwy/cache_control.h>
@@ -12,119 +19,219 @@ HWY_BEFORE_NAMESPACE();
 namespace comove::kernel::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
-constexpr std::size_t kLineSums = 8;
-constexpr hn::CappedTag<double, kLineSums> kDoubles;
-using Doubles = hn::Vec<decltype(kDoubles)>;
+constexpr hn::CappedTag<float, 16> kFloats;
+using Floats = hn::Vec<decltype(kFloats)>;
+constexpr std::size_t kLanes = hn::MaxLanes(kFloats);
 
-HWY_INLINE Doubles load(const double* from) { return hn::Load(kDoubles, from); }
-HWY_INLINE Doubles splat(double value) { return hn::Set(kDoubles, value); }
+/// A patch is as many sums as the registers hold: this many vectors of rows, for this many columns.
+constexpr std::size_t kPatchVectors = kLanes == 16 ? 4 : 2;
+constexpr std::size_t kPatchRows = kPatchVectors * kLanes;
+constexpr std::size_t kPatchColumns = 4;
+using Patch = Floats[kPatchColumns][kPatchVectors];
 
-HWY_INLINE std::uint64_t to_bits(hn::Mask<decltype(kDoubles)> mask) {
-  std::uint8_t bytes[8];
-  hn::StoreMaskBits(kDoubles, mask, bytes);
-  return bytes[0];
-}
+constexpr std::size_t kCacheLineFloats = 16;
 
-HWY_INLINE void add_scaled(Doubles& left, Doubles& right, double scale, Doubles a, Doubles b) {
-  left = hn::MulAdd(splat(scale), a, left);
-  right = hn::MulAdd(splat(scale), b, right);
-}
+HWY_INLINE Floats load(const float& first) { return hn::Load(kFloats, &first); }
+HWY_INLINE Floats splat(float value) { return hn::Set(kFloats, value); }
 
-HWY_INLINE void add_to(double* sums, double sign, Doubles left, Doubles right) {
-  double* next = sums + hn::Lanes(kDoubles);
-  hn::Store(hn::MulAdd(splat(sign), left, load(sums)), kDoubles, sums);
-  hn::Store(hn::MulAdd(splat(sign), right, load(next)), kDoubles, next);
-}
-
-void add_products(double* tile, const double* rows, const double* columns, std::size_t depth,
-                  double sign) {
-  // Four rows by two vectors: enough independent sums to keep the multipliers busy. They are named
-  // one by one because vectors of run-time length cannot form an array.
-  const std::size_t lanes = hn::Lanes(kDoubles);
-  for (std::size_t column = 0; column < kTileColumns; column += 2 * lanes) {
-    for (std::size_t row = 0; row < kBandRows; row += 4) {
-      double* sums = tile + row * kTileColumns + column;
-      Doubles a0 = hn::Zero(kDoubles), a1 = a0, a2 = a0, a3 = a0;
-      Doubles b0 = a0, b1 = a0, b2 = a0, b3 = a0;
-      for (std::size_t k = 0; k < depth; ++k) {
-        const Doubles a = load(columns + k * kTileColumns + column);
-        const Doubles b = load(columns + k * kTileColumns + column + lanes);
-        const double* scales = rows + k * kBandRows + row;
-        add_scaled(a0, b0, scales[0], a, b);
-        add_scaled(a1, b1, scales[1], a, b);
-        add_scaled(a2, b2, scales[2], a, b);
-        add_scaled(a3, b3, scales[3], a, b);
+/// Sets sums[c] to the sum over t of rows[t], from `first_row` on, times the number at
+/// columns[c * column_stride + t * t_stride]. It calls `meanwhile` once for each t.
+HWY_INLINE void multiply(Patch& sums, std::span<const Line<float>> rows, std::size_t first_row,
+                         const float* columns, std::size_t column_stride, std::size_t t_stride,
+                         auto meanwhile) {
+#pragma GCC unroll 16
+  for (std::size_t i = 0; i < kPatchColumns * kPatchVectors; ++i) {
+    sums[i / kPatchVectors][i % kPatchVectors] = hn::Zero(kFloats);
+  }
+  for (const Line<float>& line : rows) {
+    Floats factors[kPatchVectors];
+#pragma GCC unroll 4
+    for (std::size_t v = 0; v < kPatchVectors; ++v) factors[v] = load(line[first_row + v * kLanes]);
+#pragma GCC unroll 4
+    for (std::size_t c = 0; c < kPatchColumns; ++c) {
+      const Floats factor = splat(columns[c * column_stride]);
+#pragma GCC unroll 4
+      for (std::size_t v = 0; v < kPatchVectors; ++v) {
+        sums[c][v] = hn::MulAdd(factors[v], factor, sums[c][v]);
       }
-      add_to(sums, sign, a0, b0);
-      add_to(sums + kTileColumns, sign, a1, b1);
-      add_to(sums + 2 * kTileColumns, sign, a2, b2);
-      add_to(sums + 3 * kTileColumns, sign, a3, b3);
+    }
+    columns += t_stride;
+    meanwhile();
+  }
+}
+
+void fill_cells(Line<std::int8_t>* cells, std::span<const Line<float>> rows, const float* series,
+                std::size_t stride, const Line<float>& scales, float threshold) {
+  for (std::size_t first = 0; first < kTile; first += kPatchColumns) {
+    Line<float> numbers[kPatchColumns];
+    for (std::size_t row = 0; row < kTile; row += kPatchRows) {
+      Patch sums;
+      // The next patch's series are fetched at the pace at which this one's are used.
+      const float* next = series + std::min(first + kPatchColumns, kTile - kPatchColumns) * stride;
+      multiply(sums, rows, row, series + first * stride, stride, 1,
+               [&] { hwy::Prefetch(std::exchange(next, next + kPatchColumns)); });
+#pragma GCC unroll 16
+      for (std::size_t i = 0; i < kPatchColumns * kPatchVectors; ++i) {
+        const std::size_t c = i / kPatchVectors, v = i % kPatchVectors;
+        hn::Store(hn::MulSub(sums[c][v], splat(scales[first + c]), splat(threshold)), kFloats,
+                  &numbers[c][row + v * kLanes]);
+      }
+    }
+    for (std::size_t c = 0; c < kPatchColumns; ++c) {
+      Line<std::int8_t> line;
+      for (std::size_t i = 0; i < kTile; ++i) line[i] = cell::from(numbers[c][i]);
+      cells[first + c] = line;
     }
   }
 }
 
-/// One instrument's terms, copied so that they stay in registers while the sums are written.
-struct Row {
-  Row(const Terms& terms, std::size_t i)
-      : entering(terms.entering[i]),
-        leaving(terms.leaving[i]),
-        mean(terms.mean[i]),
-        market(terms.market[i]),
-        bar(terms.bar[i]) {}
-  double entering, leaving, mean, market, bar;
+HWY_INLINE Floats read_cells(const std::int8_t& first) {
+  const hn::RebindToSigned<decltype(kFloats)> whole;
+  const hn::Rebind<std::int8_t, decltype(kFloats)> bytes;
+  const auto bits = hn::ShiftLeft<cell::kShift>(hn::PromoteTo(whole, hn::LoadU(bytes, &first)));
+  return hn::BitCast(kFloats, hn::OrAnd(hn::Set(whole, cell::kSharedBits), bits,
+                                        hn::Set(whole, static_cast<std::int32_t>(cell::kOwnBits))));
+}
+
+/// Stores the bits of the rows from `row` on. Call it for each vector of a word in rising order.
+HWY_INLINE void store_bits(hn::Mask<decltype(kFloats)> mask, std::uint64_t& word, std::size_t row) {
+  if constexpr (kLanes >= 8) {
+    hn::StoreMaskBits(kFloats, mask, reinterpret_cast<std::uint8_t*>(&word) + row / 8);
+  } else {
+    std::uint8_t bytes[8];
+    hn::StoreMaskBits(kFloats, mask, bytes);
+    word = (row == 0 ? 0 : word) | std::uint64_t{bytes[0]} << row;
+  }
+}
+
+/// What a tile's columns or a block's rows bring to their margins.
+struct Side {
+  explicit Side(std::size_t terms) : factors(terms) {}
+
+  /// One for each term.
+  std::vector<Line<float>> factors;
+  /// Of the cells.
+  Line<float> scale{};
+  Line<float> doubt{};
 };
 
-HWY_INLINE Doubles margins(Doubles sums, const Row& row, const Terms& columns, std::size_t c) {
-  sums = hn::NegMulAdd(splat(row.mean), load(columns.mean + c), sums);
-  sums = hn::NegMulAdd(splat(row.market), load(columns.market + c), sums);
-  return hn::NegMulAdd(splat(row.bar), load(columns.bar + c), sums);
-}
-
-/// Updates one row of a tile and returns its edges. Lowers `nearest` to the smallest margin's size.
-HWY_INLINE std::uint64_t step_row(double* sums, const Row& row, const Terms& columns,
-                                  Doubles& nearest) {
-  std::uint64_t edges = 0;
-#pragma GCC unroll 16
-  for (std::size_t c = 0; c < kTileColumns; c += hn::Lanes(kDoubles)) {
-    if (c % kLineSums == 0) hwy::Prefetch(sums + c + kLookAhead);
-    auto sum = hn::NegMulAdd(splat(row.leaving), load(columns.leaving + c), load(sums + c));
-    sum = hn::MulAdd(splat(row.entering), load(columns.entering + c), sum);
-    hn::Store(sum, kDoubles, sums + c);
-    const Doubles margin = margins(sum, row, columns, c);
-    edges |= to_bits(hn::Gt(margin, hn::Zero(kDoubles))) << c;
-    nearest = hn::Min(nearest, hn::Abs(margin));
+void take_rows(Side& side, const Line<Vertex>& rows, std::span<const Term> terms) {
+  for (std::size_t i = 0; i < kTile; ++i) {
+    float squares = 0;
+    for (std::size_t t = 0; t < terms.size(); ++t) {
+      const float value = (*terms[t].values)[rows[i]];
+      side.factors[t][i] = terms[t].weight * value;
+      squares += terms[t].row_slack * value * value;
+    }
+    side.scale[i] = (*terms[0].values)[rows[i]];
+    side.doubt[i] = std::sqrt(squares);
   }
-  return edges;
 }
 
-HWY_NOINLINE void find_close(const double* sums, Vertex first_row, Vertex first_column,
-                             const Terms* terms, std::vector<Pair>& close) {
-  const Terms& rows = terms[first_row / kTileColumns];
-  const Terms& columns = terms[first_column / kTileColumns];
-  for (Vertex row = first_row; row < first_row + kBandRows; ++row, sums += kTileColumns) {
-    for (Vertex c = 0; c < kTileColumns; c += hn::Lanes(kDoubles)) {
-      const Doubles margin = margins(load(sums + c), {rows, row % kTileColumns}, columns, c);
-      std::uint64_t near = to_bits(hn::Le(hn::Abs(margin), splat(rows.doubt * columns.doubt)));
-      for (Vertex column = first_column + c; near != 0; near >>= 1, ++column) {
-        if ((near & 1) != 0 && column < row) close.push_back({row, column});
+/// Copying the values side by side keeps the terms from evicting each other from the cache.
+HWY_INLINE void take_columns(Side& side, std::size_t tile, std::span<const Term> terms) {
+  Floats squares[kTile / kLanes];
+  for (Floats& sum : squares) sum = hn::Zero(kFloats);
+  for (std::size_t t = 0; t < terms.size(); ++t) {
+    const float* line = terms[t].values->lines()[tile].data();
+    const Floats slack = splat(terms[t].column_slack);
+#pragma GCC unroll 8
+    for (std::size_t c = 0; c < kTile; c += kLanes) {
+      const Floats values = load(line[c]);
+      hn::Store(values, kFloats, &side.factors[t][c]);
+      squares[c / kLanes] = hn::MulAdd(hn::Mul(slack, values), values, squares[c / kLanes]);
+    }
+  }
+  for (std::size_t c = 0; c < kTile; c += kLanes) {
+    hn::Store(hn::Sqrt(squares[c / kLanes]), kFloats, &side.doubt[c]);
+  }
+  side.scale = side.factors[0];
+}
+
+/// Estimates the margins of one patch.
+HWY_INLINE void estimate_patch(const Line<std::int8_t>* HWY_RESTRICT cells, const Side& rows,
+                               std::size_t first_row, const Side& columns, std::size_t first,
+                               std::uint64_t* HWY_RESTRICT positive,
+                               std::uint64_t* HWY_RESTRICT doubtful) {
+  Patch sums;
+  multiply(sums, rows.factors, first_row, &columns.factors[0][first], 1, kTile, [] {});
+#pragma GCC unroll 16
+  for (std::size_t i = 0; i < kPatchColumns * kPatchVectors; ++i) {
+    const std::size_t c = first + i / kPatchVectors, row = first_row + i % kPatchVectors * kLanes;
+    const Floats kept =
+        hn::Mul(read_cells(cells[c][row]), hn::Mul(load(rows.scale[row]), splat(columns.scale[c])));
+    const Floats margin = hn::Add(sums[i / kPatchVectors][i % kPatchVectors], kept);
+    const Floats doubt = hn::MulAdd(hn::Abs(kept), splat(cell::kRelativeError),
+                                    hn::Mul(load(rows.doubt[row]), splat(columns.doubt[c])));
+    store_bits(hn::Gt(margin, hn::Zero(kFloats)), positive[c], row);
+    store_bits(hn::Le(hn::Abs(margin), doubt), doubtful[c], row);
+  }
+}
+
+void estimate(std::span<const Line<std::int8_t>> cells, const Line<Vertex>& row_slots,
+              std::span<const Term> terms, std::uint64_t* positive, std::uint64_t* doubtful) {
+  Side rows(terms.size());
+  Side columns(terms.size());
+  take_rows(rows, row_slots, terms);
+  const std::size_t tiles = cells.size() / kTile;
+  for (std::size_t tile = 0; tile < tiles; ++tile) {
+    take_columns(columns, tile, terms);
+    const std::size_t at = tile * kTile;
+    const std::size_t next = std::min(tile + 1, tiles - 1);
+    for (std::size_t first = 0; first < kTile; first += kPatchColumns) {
+      // The next tile's cells and values are fetched a few at a time, during this one's arithmetic.
+      for (std::size_t c = first; c < first + kPatchColumns; ++c) {
+        hwy::Prefetch(&cells[next * kTile + c]);
+      }
+      for (std::size_t t = first / kPatchColumns; t < terms.size(); t += kTile / kPatchColumns) {
+        const Line<float>& line = terms[t].values->lines()[next];
+        for (std::size_t c = 0; c < kTile; c += kCacheLineFloats) hwy::Prefetch(&line[c]);
+      }
+      for (std::size_t row = 0; row < kTile; row += kPatchRows) {
+        estimate_patch(&cells[at], rows, row, columns, first, positive + at, doubtful + at);
       }
     }
   }
 }
 
-void step_band(double* sums, Vertex first_row, const Terms* terms, std::span<std::uint64_t> edges,
-               std::vector<Pair>& close) {
-  const std::size_t tiles = edges.size() / kBandRows;
-  const Terms& rows = terms[first_row / kTileColumns];
-  for (std::size_t tile = 0; tile < tiles; ++tile, sums += kTileSums) {
-    Doubles nearest = splat(HUGE_VAL);
-    for (std::size_t row = 0; row < kBandRows; ++row) {
-      edges[row * tiles + tile] = step_row(
-          sums + row * kTileColumns, {rows, first_row % kTileColumns + row}, terms[tile], nearest);
-    }
-    if (!hn::AllFalse(kDoubles, hn::Le(nearest, splat(rows.doubt * terms[tile].doubt)))) {
-      find_close(sums, first_row, tile * kTileColumns, terms, close);
-    }
+double sum_of_products(const float* a, const float* b, std::size_t places) {
+  const hn::CappedTag<double, kPlacesAtOnce / 2> doubles;
+  const hn::Rebind<float, decltype(doubles)> floats;
+  constexpr std::size_t kHalf = hn::MaxLanes(doubles);
+  auto even = hn::Zero(doubles), odd = even;
+  for (std::size_t t = 0; t < places; t += 2 * kHalf) {
+    even = hn::MulAdd(hn::PromoteTo(doubles, hn::Load(floats, a + t)),
+                      hn::PromoteTo(doubles, hn::Load(floats, b + t)), even);
+    odd = hn::MulAdd(hn::PromoteTo(doubles, hn::Load(floats, a + t + kHalf)),
+                     hn::PromoteTo(doubles, hn::Load(floats, b + t + kHalf)), odd);
+  }
+  return hn::GetLane(hn::SumOfLanes(doubles, hn::Add(even, odd)));
+}
+
+/// Swaps the off-diagonal quarters of each square of 2 * kHalf bits a side.
+template <int kHalf>
+HWY_INLINE void swap_quarters(Line<std::uint64_t>& words) {
+  const hn::CappedTag<std::uint64_t, kHalf> tag;
+  const auto low_halves = hn::Set(tag, UINT64_MAX / ((std::uint64_t{1} << kHalf) + 1));
+#pragma GCC unroll 32
+  for (std::size_t i = 0; i < kTile / 2; i += hn::MaxLanes(tag)) {
+    std::uint64_t* const at = &words[i / kHalf * 2 * kHalf + i % kHalf];
+    const auto upper = hn::Load(tag, at);
+    const auto lower = hn::Load(tag, at + kHalf);
+    const auto moved = hn::And(hn::Xor(hn::ShiftRight<kHalf>(upper), lower), low_halves);
+    hn::Store(hn::Xor(upper, hn::ShiftLeft<kHalf>(moved)), tag, at);
+    hn::Store(hn::Xor(lower, moved), tag, at + kHalf);
+  }
+  if constexpr (kHalf > 1) swap_quarters<kHalf / 2>(words);
+}
+
+void transpose(std::span<const std::uint64_t> columns, std::uint64_t* rows) {
+  const std::size_t tiles = columns.size() / kTile;
+  for (std::size_t tile = 0; tile < tiles; ++tile) {
+    Line<std::uint64_t> words;
+    std::copy_n(&columns[tile * kTile], kTile, words.begin());
+    swap_quarters<kTile / 2>(words);
+    for (std::size_t i = 0; i < kTile; ++i) rows[i * tiles + tile] = words[i];
   }
 }
 
@@ -134,17 +241,27 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace comove::kernel {
 
-HWY_EXPORT(add_products);
-HWY_EXPORT(step_band);
+HWY_EXPORT(fill_cells);
+HWY_EXPORT(estimate);
+HWY_EXPORT(sum_of_products);
+HWY_EXPORT(transpose);
 
-void add_products(double* tile, const double* rows, const double* columns, std::size_t depth,
-                  double sign) {
-  HWY_DYNAMIC_DISPATCH(add_products)(tile, rows, columns, depth, sign);
+void fill_cells(Line<std::int8_t>* cells, std::span<const Line<float>> rows, const float* series,
+                std::size_t stride, const Line<float>& scales, float threshold) {
+  HWY_DYNAMIC_DISPATCH(fill_cells)(cells, rows, series, stride, scales, threshold);
 }
 
-void step_band(double* sums, Vertex first_row, const Terms* terms, std::span<std::uint64_t> edges,
-               std::vector<Pair>& close) {
-  HWY_DYNAMIC_DISPATCH(step_band)(sums, first_row, terms, edges, close);
+void estimate(std::span<const Line<std::int8_t>> cells, const Line<Vertex>& rows,
+              std::span<const Term> terms, std::uint64_t* positive, std::uint64_t* doubtful) {
+  HWY_DYNAMIC_DISPATCH(estimate)(cells, rows, terms, positive, doubtful);
+}
+
+double sum_of_products(const float* a, const float* b, std::size_t places) {
+  return HWY_DYNAMIC_DISPATCH(sum_of_products)(a, b, places);
+}
+
+void transpose(std::span<const std::uint64_t> columns, std::uint64_t* rows) {
+  HWY_DYNAMIC_DISPATCH(transpose)(columns, rows);
 }
 
 }  // namespace comove::kernel

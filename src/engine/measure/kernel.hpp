@@ -3,52 +3,45 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <vector>
 
-#include "graph/stripes.hpp"
+#include "measure/line.hpp"
 
-/// The vector code behind PairSums, chosen at run time for the processor.
-///
-/// Sums of products are whole numbers below 2^53, so doubles hold them exactly, whatever the order
-/// of the additions and whether or not they are fused. All arrays are aligned for any vector.
+/// The vector code behind a Stripe, chosen at run time for the processor. A Line holds one value
+/// for each row of a block, and so does a word, from its lowest bit up.
 namespace comove::kernel {
 
-/// A tile is a band's sums for this many columns, row after row: one word of edges a row.
-inline constexpr std::size_t kTileColumns = 64;
-inline constexpr std::size_t kTileSums = kBandRows * kTileColumns;
-
-/// step_band() prefetches this many sums ahead, so that many must exist after a band's last.
-inline constexpr std::size_t kLookAhead = 512;
-
-/// What one version adds to the sums and the test, for a tile's worth of instruments. With
+/// Sets the cells of one tile of a block. For row i and column c, with sums over `rows`:
 ///
-///     margin = sum - a.mean * b.mean - a.market * b.market - a.bar * b.bar
-///
-/// a pair is an edge if its margin is positive, unless the margin's size is within the product of
-/// the two tiles' doubts. Such a pair is close, and rounding may have decided it.
-struct alignas(64) Terms {
-  double entering[kTileColumns];
-  double leaving[kTileColumns];
-  double mean[kTileColumns];
-  double market[kTileColumns];
-  double bar[kTileColumns];
-  double doubt;
+///     cells[c][i] = cell::from(sum of rows[t][i] * series[c * stride + t] * scales[c] - threshold)
+void fill_cells(Line<std::int8_t>* cells, std::span<const Line<float>> rows, const float* series,
+                std::size_t stride, const Line<float>& scales, float threshold);
+
+/// One of the products that a margin is the sum of.
+struct Term {
+  /// Multiplies the product of the row's value and the column's.
+  float weight;
+  const SlotValues* values;
+  /// A pair's doubt is the product of a row's and a column's. The square of each is the sum over
+  /// the terms of its slack times the square of the value.
+  float row_slack;
+  float column_slack;
 };
 
-/// Adds `sign` times the sum of `depth` outer products to a tile. The factors of product k are at
-/// rows + k * kBandRows and columns + k * kTileColumns.
-void add_products(double* tile, const double* rows, const double* columns, std::size_t depth,
-                  double sign);
+/// Estimates the margin of each pair of a block, as the sum of the terms, and of the first term's
+/// values times the pair's cell. For each column it says in `positive` which margins are, and in
+/// `doubtful` which are no further from 0 than the doubt and the cell's relative error allow.
+/// `rows` are the slots of the block's rows.
+void estimate(std::span<const Line<std::int8_t>> cells, const Line<Vertex>& rows,
+              std::span<const Term> terms, std::uint64_t* positive, std::uint64_t* doubtful);
 
-struct Pair {
-  Vertex row;
-  Vertex column;
-};
+/// Series are padded with zeros to a multiple of this many places.
+inline constexpr std::size_t kPlacesAtOnce = 16;
 
-/// Moves the sums of the band that starts at `first_row` on by one version, and tests its pairs.
-/// Sets one bit a pair in `edges`, which holds the band's rows one after another, and appends the
-/// close pairs to `close`. Bits on and above the diagonal mean nothing.
-void step_band(double* sums, Vertex first_row, const Terms* terms, std::span<std::uint64_t> edges,
-               std::vector<Pair>& close);
+/// The sum of the products of two aligned series. It is exact if they hold whole numbers and the
+/// sizes of the products add up to less than 2^53.
+double sum_of_products(const float* a, const float* b, std::size_t places);
+
+/// Transposes each square of bits in `columns`. Word w of row i goes to rows[i * tiles + w].
+void transpose(std::span<const std::uint64_t> columns, std::uint64_t* rows);
 
 }  // namespace comove::kernel

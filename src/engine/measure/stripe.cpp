@@ -1,84 +1,91 @@
 #include "measure/stripe.hpp"
 
-#include <algorithm>
 #include <functional>
 #include <span>
 #include <utility>
 
 #include "graph/edge_set.hpp"
+#include "measure/kernel.hpp"
 
 namespace comove {
 namespace {
 
 using Words = std::vector<std::uint64_t>;
 
-void write_rows(EdgeSetWriter& writer, Vertex first_row, std::span<const std::uint64_t> band) {
-  const std::size_t words = band.size() / kBandRows;
-  for (Vertex row = 0; row < kBandRows; ++row) {
-    writer.add_row(first_row + row, band.subspan(row * words, words));
+/// Writes the pairs of a block, which come as a word for each column.
+void write_block(EdgeSetWriter& writer, BlockId block, Vertex slots, const Words& columns) {
+  thread_local Words rows;
+  rows.resize(columns.size());
+  kernel::transpose(columns, rows.data());
+  const std::size_t words = columns.size() / kTile;
+  for (Vertex i = 0; i < block.rows_before(slots); ++i) {
+    writer.add_row(block.row(i), std::span(rows).subspan(i * words, words));
   }
 }
 
-/// One bit for each slot that has moved enough in the window.
-Words moving_slots(const Window& window) {
-  Words bits(window.instruments() / 64 + 1);
-  for (Vertex v = 0; v < window.instruments(); ++v) {
-    if (window.moves_enough(v)) bits[v / 64] |= std::uint64_t{1} << v % 64;
-  }
-  return bits;
-}
-
-/// Keeps the links of a band that are new: both ends were `moving` before, and not `linked` then.
-void keep_new(Words& band, Vertex first_row, const Words& linked, const Words& moving) {
-  const std::size_t words = band.size() / kBandRows;
-  for (std::size_t i = 0; i < band.size(); ++i) {
-    const Vertex row = first_row + i / words;
-    const bool row_moved = (moving[row / 64] >> row % 64 & 1) != 0;
-    band[i] &= row_moved ? moving[i % words] & ~linked[i] : 0;
-  }
+/// Has the crew `write` each block, and joins the pieces.
+std::string write_blocks(std::size_t blocks, Crew& crew,
+                         const std::function<void(std::uint32_t, EdgeSetWriter&)>& write) {
+  std::vector<EdgeSetWriter> pieces(blocks);
+  // The last blocks are the longest. With those begun first, all threads finish together.
+  crew.for_each(blocks, [&](std::size_t i) { write(blocks - 1 - i, pieces[blocks - 1 - i]); });
+  EdgeSetWriter whole;
+  for (const EdgeSetWriter& piece : pieces) whole.append(piece);
+  return std::move(whole).finish();
 }
 
 }  // namespace
 
 wire::StripeUpdate Stripe::advance(WindowPtr window) {
-  if (window_ && window->instruments() < window_->instruments()) *this = Stripe(id_);
+  if (window_ && window->instruments() < window_->instruments()) *this = Stripe(id_, *crew_);
   const WindowPtr before = std::exchange(window_, std::move(window));
-  while (id_.first_row(edges_.size()) < window_->instruments()) {
-    edges_.emplace_back(kBandRows * PairSums::band_words(id_.first_row(edges_.size())));
-  }
-  recent_.begin(window_);
-  Words moving;
+  const Vertex slots = window_->instruments();
+  edges_.resize(count_blocks(id_, slots));
+  recent_.begin(window_, *crew_);
   if (const WindowPtr& earlier = window_->earlier()) {
-    (earlier_ ? *earlier_ : earlier_.emplace(id_)).begin(earlier);
-    moving = moving_slots(*earlier);
+    (earlier_ ? *earlier_ : earlier_.emplace(id_)).begin(earlier, *crew_);
   } else {
     earlier_.reset();
   }
 
-  EdgeSetWriter flips;
-  Words flipped;
-  Words linked;
-  for (std::uint32_t band = 0; band < edges_.size(); ++band) {
-    Words& edges = edges_[band];
-    flipped = edges;
-    recent_.test_band(band, edges);
-    if (earlier_) {
-      linked.resize(edges.size());
-      earlier_->test_band(band, linked);
-      keep_new(edges, id_.first_row(band), linked, moving);
-    }
-    std::ranges::transform(flipped, edges, flipped.begin(), std::bit_xor{});
-    write_rows(flips, id_.first_row(band), flipped);
-  }
-  return describe(before.get(), std::move(flips).finish());
+  const auto write_flips = [&](std::uint32_t block, EdgeSetWriter& writer) {
+    thread_local Words scratch;
+    Words& words = scratch;
+    recent_.test_block(block, words);
+    if (earlier_) keep_new(block, words);
+    Words& edges = edges_[block];
+    edges.resize(words.size());
+    for (std::size_t i = 0; i < words.size(); ++i) words[i] ^= std::exchange(edges[i], words[i]);
+    write_block(writer, {id_, block}, slots, words);
+  };
+  return describe(before.get(), write_blocks(edges_.size(), *crew_, write_flips));
 }
 
-wire::StripeUpdate Stripe::snapshot() const {
-  EdgeSetWriter writer;
-  for (std::uint32_t band = 0; band < edges_.size(); ++band) {
-    write_rows(writer, id_.first_row(band), edges_[band]);
+/// Keeps the links of a block that are new: in the earlier window both ends moved, and they were
+/// not linked.
+void Stripe::keep_new(std::uint32_t index, Words& linked) {
+  thread_local Words scratch;
+  Words& linked_before = scratch;
+  earlier_->test_block(index, linked_before);
+  const Window& earlier = *window_->earlier();
+  const BlockId block{id_, index};
+  std::uint64_t moving_rows = 0;
+  for (Vertex i = 0; i < block.rows_before(earlier.instruments()); ++i) {
+    if (earlier.moves_enough(block.row(i))) moving_rows |= std::uint64_t{1} << i;
   }
-  return describe(nullptr, std::move(writer).finish());
+  for (Vertex column = 0; column < linked.size(); ++column) {
+    if (linked[column] == 0) continue;
+    linked[column] &= earlier.moves_enough(column) ? moving_rows & ~linked_before[column] : 0;
+  }
+}
+
+bool Stripe::prepare() { return recent_.prepare() || (earlier_ && earlier_->prepare()); }
+
+wire::StripeUpdate Stripe::snapshot() const {
+  const auto write_edges = [&](std::uint32_t block, EdgeSetWriter& writer) {
+    write_block(writer, {id_, block}, window_->instruments(), edges_[block]);
+  };
+  return describe(nullptr, write_blocks(edges_.size(), *crew_, write_edges));
 }
 
 wire::StripeUpdate Stripe::describe(const Window* base, std::string flips) const {

@@ -5,9 +5,10 @@
 #include <string>
 #include <vector>
 
+#include "base/crew.hpp"
 #include "comove/farm.pb.h"
 #include "graph/stripes.hpp"
-#include "measure/pair_sums.hpp"
+#include "measure/pair_sketch.hpp"
 #include "view/window.hpp"
 
 namespace comove {
@@ -16,11 +17,18 @@ namespace comove {
 /// edges depend on the last window alone, never on the way there.
 class Stripe {
  public:
-  explicit Stripe(StripeId id = {}) : id_(id), recent_(id) {}
+  /// The crew is borrowed. Each stripe has a copy of the window's returns, so one stripe with a
+  /// crew needs less memory than one for each thread.
+  explicit Stripe(StripeId id = {}, Crew& crew = Crew::alone())
+      : id_(id), crew_(&crew), recent_(id) {}
 
   /// Moves to any window, and returns the change. That is a snapshot the first time, and whenever
   /// the window has fewer slots than the last, because then the stripe starts afresh.
   wire::StripeUpdate advance(WindowPtr window);
+
+  /// Does a few milliseconds of the next step's work, on the caller's thread alone. Returns false
+  /// if none was left. It may be called any number of times, or never: that changes no flip.
+  bool prepare();
 
   /// The change from the empty graph. Not before the first advance().
   wire::StripeUpdate snapshot() const;
@@ -29,14 +37,16 @@ class Stripe {
   const WindowPtr& window() const { return window_; }
 
  private:
+  void keep_new(std::uint32_t index, std::vector<std::uint64_t>& linked);
   wire::StripeUpdate describe(const Window* base, std::string flips) const;
 
   StripeId id_;
+  Crew* crew_;
   WindowPtr window_;
-  PairSums recent_;
+  PairSketch recent_;
   /// For an emerging view.
-  std::optional<PairSums> earlier_;
-  /// For each band, its rows one after another.
+  std::optional<PairSketch> earlier_;
+  /// For each block, a word for each column.
   std::vector<std::vector<std::uint64_t>> edges_;
 };
 

@@ -70,6 +70,16 @@ Loading loading(const Window& window, Vertex v) {
   return result;
 }
 
+std::vector<double> market_direction(const Window& window) {
+  std::vector<double> direction(window.length());
+  const double size = std::sqrt(static_cast<double>(market_scatter(window)) * window.length());
+  for (std::size_t t = 0; t < direction.size() && size > 0; ++t) {
+    const __int128_t market = window.places()[t].market;
+    direction[t] = static_cast<double>(window.length() * market - window.market().sum) / size;
+  }
+  return direction;
+}
+
 double correlation(const Loading& a, const Loading& b, std::int64_t products) {
   const double shared = static_cast<double>(products) - a.mean * b.mean - a.market * b.market;
   return std::clamp(shared / (a.spread * b.spread), -1.0, 1.0);

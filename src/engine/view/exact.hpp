@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "view/window.hpp"
 
@@ -25,6 +26,10 @@ struct Loading {
 };
 
 Loading loading(const Window& window, Vertex v);
+
+/// The market's series less its mean, scaled to a length of 1, which Loading::market multiplies.
+/// All 0 if the market has no variance.
+std::vector<double> market_direction(const Window& window);
 
 /// In floating point, for people to read. Both have variance.
 double correlation(const Loading& a, const Loading& b, std::int64_t products);

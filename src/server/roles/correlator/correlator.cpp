@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/error.hpp"
 #include "base/memory.hpp"
@@ -15,6 +16,22 @@ namespace {
 constexpr Duration kDrainCheck = 20ms;
 /// By then the lane has let go of the sums of a view that has gone or shrunk.
 constexpr Duration kReleaseDelay = 500ms;
+/// How long after its flips have left a node begins on the next step's work. Until then the other
+/// roles on its machine are busy with those flips.
+constexpr Duration kPrepareDelay = 200ms;
+
+/// The correlators of a machine all work at the same moment, so they divide its cores.
+unsigned count_threads(const Env& env, const Cluster& cluster, const NodeSpec& node) {
+  const auto neighbours = std::ranges::count(cluster.addresses(RoleKind::kCorrelator),
+                                             node.address.host, &Address::host);
+  return (env.cores() + neighbours - 1) / neighbours;
+}
+
+std::set<std::string> name_judges(const Cluster& cluster) {
+  std::set<std::string> names;
+  for (const NodeSpec* judge : cluster.with_role(RoleKind::kJudge)) names.insert(judge->name);
+  return names;
+}
 
 StripeId stripe_of(const Cluster& cluster, const NodeSpec& node) {
   const std::uint32_t stripes = cluster.tuning.stripes;
@@ -32,6 +49,8 @@ wire::Frame encode_update(wire::StripeUpdate update) {
 Correlator::Correlator(Env& env, const Cluster& cluster, const NodeSpec& node)
     : env_(env),
       id_(stripe_of(cluster, node)),
+      judges_(name_judges(cluster)),
+      crew_(count_threads(env, cluster, node)),
       follower_(env, cluster, node.name,
                 {.on_restart = [this] { steps_ = {}; },
                  .on_step = [this](const wire::Step& step, bool more) { take_step(step, more); },
@@ -44,7 +63,7 @@ void Correlator::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) 
   const CallerId caller = next_caller_++;
   link->set_handlers({.on_message = [=, this](wire::Message& message) { receive(caller, message); },
                       .on_close = [=, this](std::string_view) { callers_.erase(caller); }});
-  callers_.emplace(caller, std::move(link));
+  callers_.emplace(caller, Caller{std::move(link), judges_.contains(hello.name())});
   for (const auto& view : views_) view->has_new_caller = true;
   work();
 }
@@ -74,7 +93,9 @@ void Correlator::take_step(const wire::Step& step, bool more) {
     const bool continues = known != views_.end() && (*known)->newest < window->version();
     if (!continues) spdlog::info("computing view {} from version {}", name, step.version());
     View& view = *views.emplace_back(
-        continues ? *known : std::make_shared<View>(View{.name = name, .stripe = Stripe(id_)}));
+        continues ? *known
+                  : std::make_shared<View>(View{
+                        .name = name, .first = window->version(), .stripe = Stripe(id_, crew_)}));
     view.newest = window->version();
     view.backlog.push(window);
   }
@@ -83,6 +104,8 @@ void Correlator::take_step(const wire::Step& step, bool more) {
   }
   slots_ = step.returns_size();
   views_ = std::move(views);
+  idle_ = nullptr;
+  unprepared_.clear();
   work();
 }
 
@@ -90,6 +113,7 @@ void Correlator::take_step(const wire::Step& step, bool more) {
 void Correlator::drop_everything() {
   steps_ = {};
   views_.clear();
+  unprepared_.clear();
   callers_.clear();
   computed_ = {};
 }
@@ -110,16 +134,36 @@ void Correlator::work() {
     // A judge that has just started needs every graph of history that still awaits its result, and
     // a snapshot gives only the newest. The other callers ignore what they have already.
     if (std::exchange(view->has_new_caller, false) && view->backlog.rewind()) {
-      view->stripe = Stripe(id_);
+      view->stripe = Stripe(id_, crew_);
     }
     send_snapshots(*view);
   }
-  // The views take turns, so that none starves when the node is behind.
-  for (std::size_t tried = 0; tried < views_.size(); ++tried) {
-    const auto& view = views_[next_view_++ % views_.size()];
-    if (view->backlog.size() > 0) return compute(view);
-  }
-  next_view_ = 0;
+  if (const auto view = most_urgent()) return compute(view);
+  if (!unprepared_.empty()) prepare(unprepared_.back());
+}
+
+/// The view whose callers have had nothing new for longest, so that none starves when the node is
+/// behind. Among equals a running view comes before one that must be built, and then the settings'
+/// order decides. Null if no window waits.
+std::shared_ptr<Correlator::View> Correlator::most_urgent() const {
+  const auto rank = [](const std::shared_ptr<View>& view) {
+    const WindowPtr& last = view->stripe.window();
+    return std::tuple(view->backlog.size() == 0, last ? last->version() : view->first, !last);
+  };
+  const auto view = std::ranges::min_element(views_, {}, rank);
+  return view != views_.end() && (*view)->backlog.size() > 0 ? *view : nullptr;
+}
+
+/// Does one short piece of the next step's work, so that a step which comes early hardly waits.
+void Correlator::prepare(const std::shared_ptr<View>& view) {
+  const auto did_any = std::make_shared<bool>();
+  computing_ = true;
+  lane_->post([=] { *did_any = view->stripe.prepare(); },
+              [=, this] {
+                computing_ = false;
+                if (!*did_any) std::erase(unprepared_, view);
+                work();
+              });
 }
 
 void Correlator::compute(const std::shared_ptr<View>& view) {
@@ -143,6 +187,10 @@ void Correlator::compute(const std::shared_ptr<View>& view) {
         }
         env_.metrics().time("correlate", env_.now() - started);
         env_.metrics().add("correlator_flip_bytes", (*frame)->size());
+        idle_ = env_.after(kPrepareDelay, [this] {
+          unprepared_ = views_;
+          work();
+        });
         work();
       });
 }
@@ -150,15 +198,16 @@ void Correlator::compute(const std::shared_ptr<View>& view) {
 void Correlator::send_flips(View& view, const wire::Frame& frame) {
   std::erase_if(view.current, [&](CallerId caller) {
     const auto link = callers_.find(caller);
-    return link == callers_.end() || link->second->backlog_bytes() > kMaxCallerBacklogBytes;
+    return link == callers_.end() || link->second.link->backlog_bytes() > kMaxCallerBacklogBytes;
   });
-  for (const CallerId caller : view.current) callers_.at(caller)->send(frame);
+  for (const CallerId caller : view.current) callers_.at(caller).link->send(frame);
 }
 
 void Correlator::send_snapshots(View& view) {
   if (!view.stripe.window()) return;
   std::erase_if(view.current, [&](CallerId caller) { return !callers_.contains(caller); });
-  for (const auto& [caller, link] : callers_) {
+  for (const auto& [caller, entry] : callers_) {
+    const auto& link = entry.link;
     if (std::ranges::find(view.current, caller) != view.current.end()) continue;
     if (link->backlog_bytes() > kMaxCallerBacklogBytes) {
       retry_ = env_.after(kDrainCheck, [this] { work(); });
@@ -168,7 +217,7 @@ void Correlator::send_snapshots(View& view) {
       view.snapshot = encode_update(view.stripe.snapshot());
     }
     link->send(view.snapshot);
-    view.current.push_back(caller);
+    view.current.insert(entry.is_judge ? view.current.begin() : view.current.end(), caller);
     env_.metrics().add("correlator_snapshots", 1);
   }
 }

@@ -3,9 +3,11 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "base/crew.hpp"
 #include "client/log_follower.hpp"
 #include "cluster/cluster.hpp"
 #include "farm/followed_tape.hpp"
@@ -19,8 +21,9 @@ namespace comove {
 /// Follows the log's steps, and sends one stripe of every view's graph to each caller: a snapshot
 /// first, and then each version's flips.
 ///
-/// The arithmetic runs on a lane, so the node goes on answering during a rebuild. Nobody waits for
-/// a slow caller: it is sent nothing until it has drained, and then a snapshot.
+/// The arithmetic runs on a lane, so the node goes on answering during a rebuild. A step is shared
+/// among the machine's cores, and between steps one thread prepares the next. Nobody waits for a
+/// slow caller: it is sent nothing until it has drained, and then a snapshot.
 class Correlator : public Role {
  public:
   /// Further callers are refused.
@@ -36,8 +39,15 @@ class Correlator : public Role {
  private:
   using CallerId = std::uint64_t;
 
+  struct Caller {
+    std::unique_ptr<Link> link;
+    bool is_judge = false;
+  };
+
   struct View {
     std::string name;
+    /// The version from which this node has computed it.
+    Version first;
     Backlog backlog;
     /// Of the newest window given to the backlog.
     Version newest;
@@ -45,7 +55,8 @@ class Correlator : public Role {
     Stripe stripe;
     /// Of the stripe as it is; made when first needed.
     wire::Frame snapshot;
-    /// The callers that have been sent the stripe as it is.
+    /// The callers that have been sent the stripe as it is. Judges come first, as results wait for
+    /// them.
     std::vector<CallerId> current;
     /// A caller has come since the last window was begun.
     bool has_new_caller = false;
@@ -55,18 +66,24 @@ class Correlator : public Role {
   void drop_everything();
   void receive(CallerId caller, const wire::Message& message);
   void work();
+  std::shared_ptr<View> most_urgent() const;
+  void prepare(const std::shared_ptr<View>& view);
   void compute(const std::shared_ptr<View>& view);
   void send_flips(View& view, const wire::Frame& frame);
   void send_snapshots(View& view);
 
   Env& env_;
   StripeId id_;
+  std::set<std::string> judges_;
+  Crew crew_;
   FollowedTape steps_;
   std::vector<std::shared_ptr<View>> views_;
-  std::size_t next_view_ = 0;
+  /// The views that may have work to prepare. Empty from a step until `idle_` fires.
+  std::vector<std::shared_ptr<View>> unprepared_;
+  Handle idle_;
   bool computing_ = false;
   Version computed_;
-  std::map<CallerId, std::unique_ptr<Link>> callers_;
+  std::map<CallerId, Caller> callers_;
   CallerId next_caller_ = 0;
   Handle retry_;
   /// Of the last step.

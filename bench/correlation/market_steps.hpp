@@ -1,0 +1,108 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <chrono>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "generator/generator.hpp"
+#include "market/stepper.hpp"
+#include "wire/settings.hpp"
+#include "wire/view.hpp"
+
+/// What the timings of a correlation step share: their market, and their clock.
+namespace comove::bench {
+
+struct MarketFlags {
+  std::string profile = "desk";
+  std::optional<std::uint32_t> instruments;
+  std::uint64_t seed = 1;
+  std::optional<double> tails;
+  std::uint32_t window = generator::kWindow;
+  std::vector<std::string> views = {"plain"};
+
+  void add_to(CLI::App& app) {
+    app.add_option("--profile", profile, "As for comove gen");
+    app.add_option("--instruments", instruments)->check(CLI::Range(1U, kMaxInstruments));
+    app.add_option("--seed", seed);
+    app.add_option("--tails", tails, "Degrees of freedom, for fat tails");
+    app.add_option("--window", window);
+    app.add_option("--views", views)
+        ->delimiter(',')
+        ->check(CLI::IsMember({"plain", "neutral", "robust", "robust-neutral", "emerging", "short",
+                               "horizon", "high"}));
+  }
+
+  wire::Settings settings() const {
+    wire::Settings settings = wire::default_settings();
+    settings.set_window(window);
+    settings.clear_views();
+    for (const std::string& kind : views) {
+      wire::View& view = *settings.add_views();
+      view.set_name(kind);
+      view.set_threshold_e4(kind == "high" ? 6000 : generator::kThreshold * 10'000);
+      view.set_horizon(kind == "horizon" ? 5 : 1);
+      view.set_market_neutral(kind.ends_with("neutral"));
+      view.set_robust(kind.starts_with("robust"));
+      if (kind == "short") view.set_window(60);
+      if (kind == "emerging") wire::make_emerging(view);
+    }
+    return settings;
+  }
+};
+
+/// The steps of a generated market.
+class MarketSteps {
+ public:
+  explicit MarketSteps(const MarketFlags& flags)
+      : quotes_(
+            {.profile = profile(flags), .seed = flags.seed, .start = to_version(1'800'000'000)}),
+        steps_(quotes_, flags.settings()) {}
+
+  wire::Step next() { return *steps_.next(); }
+
+  /// The next step, with a fall of the whole market by 30 of its standard deviations. `usual` is
+  /// each slot's move for one of those.
+  wire::Step crash(const std::vector<double>& usual) {
+    wire::Step step = next();
+    for (std::size_t v = 0; v < usual.size(); ++v) {
+      step.set_returns(v, step.returns(v) - static_cast<std::int32_t>(30 * usual[v]));
+    }
+    return step;
+  }
+
+ private:
+  static generator::Profile profile(const MarketFlags& flags) {
+    generator::Profile profile = generator::find_profile(flags.profile);
+    if (flags.instruments) profile = scaled(profile, *flags.instruments);
+    profile.rate = 0;  // One quote an instrument and second gives the same returns.
+    if (flags.tails) profile.tails = flags.tails;
+    return profile;
+  }
+
+  generator::Generator quotes_;
+  SourceStepper steps_;
+};
+
+double time_ms(const auto& work) {
+  const auto start = std::chrono::steady_clock::now();
+  work();
+  return to_millis(std::chrono::steady_clock::now() - start);
+}
+
+inline double quantile(std::vector<double> samples, double share) {
+  std::ranges::sort(samples);
+  return samples[static_cast<std::size_t>(share * (samples.size() - 1))];
+}
+
+inline constexpr long kFlushMib = 128;
+
+/// A live node has a second between steps, in which other work takes over the caches.
+inline void flush_caches() {
+  static std::vector<char> other_work(kFlushMib << 20);
+  for (std::size_t i = 0; i < other_work.size(); i += 64) ++other_work[i];
+}
+
+}  // namespace comove::bench

@@ -1,0 +1,104 @@
+#include "measure/anchor.hpp"
+
+#include <cmath>
+
+#include "measure/cell.hpp"
+
+namespace comove {
+namespace {
+
+/// A sum of n products in floats is off by at most n * 2^-24 times the sum of their sizes, in any
+/// order and whether or not they are fused. The spare steps cover the rounding of the factors, the
+/// far smaller errors of the doubles that they come from, and the rounding of the doubt itself.
+float rounding_of_sum(std::size_t products) {
+  return 0x1.1p-24F * static_cast<float>(products + 16);
+}
+
+}  // namespace
+
+Anchor::Anchor(const SlotSeries& series, std::uint64_t position)
+    : position_(position),
+      threshold_(static_cast<float>(series.window().threshold_e4() / 1e4)),
+      mean_(series.tiles()),
+      market_(series.tiles()),
+      spread_(series.tiles()) {
+  for (Vertex v = 0; v < series.window().instruments(); ++v) take_loading(series, v);
+}
+
+void Anchor::take_loading(const SlotSeries& series, Vertex v) {
+  const Loading& loading = series.loading(v);
+  mean_[v] = static_cast<float>(loading.mean);
+  market_[v] = static_cast<float>(loading.market);
+  spread_[v] = static_cast<float>(loading.spread);
+  has_market_ = has_market_ || loading.market != 0;
+}
+
+void Anchor::fill(std::span<Line<std::int8_t>> cells, const Line<Vertex>& rows,
+                  const SlotSeries& series) const {
+  // What the mean and the market leave of a row is at right angles to both. So its product with a
+  // column's plain returns is that with what they leave of the column, and the columns need no
+  // work.
+  const std::vector<double> direction = market_direction(series.window());
+  const double constant = 1 / std::sqrt(static_cast<double>(direction.size()));
+  std::vector<Line<float>> residuals(direction.size());
+  for (Vertex i = 0; i < kTile; ++i) {
+    const Loading& x = series.loading(rows[i]);
+    const double scale = x.spread > 0 ? 1 / x.spread : 0;
+    const float* const returns = series.of(rows[i]);
+    for (std::size_t t = 0, at = series.index(0); t < direction.size(); ++t) {
+      const double residual = returns[at] - x.mean * constant - x.market * direction[t];
+      residuals[at][i] = static_cast<float>(residual * scale);
+      if (++at == direction.size()) at = 0;
+    }
+  }
+  for (Vertex first = 0; first < cells.size(); first += kTile) {
+    Line<float> scales;
+    for (Vertex c = 0; c < kTile; ++c) {
+      scales[c] = spread_[first + c] > 0 ? 1 / spread_[first + c] : 0;
+    }
+    kernel::fill_cells(&cells[first], residuals, series.of(first), series.stride(), scales,
+                       threshold_);
+  }
+}
+
+void Anchor::follow(const SlotSeries& series) {
+  for (SlotValues* values : {&mean_, &market_, &spread_}) values->grow(series.tiles());
+  for (const Vertex v : series.replaced()) take_loading(series, v);
+}
+
+std::optional<std::int8_t> Anchor::cell_for(Vertex a, Vertex b, double products) const {
+  const double shared = products - double{mean_[a]} * mean_[b] - double{market_[a]} * market_[b];
+  if (shared == 0) return cell::from(-threshold_);
+  const double spreads = double{spread_[a]} * spread_[b];
+  const double excess = shared - threshold_ * spreads;
+  if (std::abs(excess) >= cell::kLimit * spreads) return std::nullopt;
+  return cell::from(static_cast<float>(excess / spreads));
+}
+
+std::vector<kernel::Term> Anchor::terms(const Anchor& now, const SlotSeries& series) const {
+  // Apart from the cell's relative error, a margin has three errors, for row a and column b:
+  //   - the cell's absolute error, times a.spread * b.spread;
+  //   - the rounding in fill(), times a.spread and the root of b's sum of squares, which is that of
+  //     the sum of the squares of its three loadings;
+  //   - the rounding of the margin's own sum, times the sum of the sizes of its products.
+  // All are sums of products of a number for the row and one for the column. By the Cauchy-Schwarz
+  // inequality they add up to no more than the product of the two doubts that the slacks give.
+  const std::size_t age = now.position_ - position_;
+  const float in_fill = rounding_of_sum(series.window().length());
+  const float in_sum = rounding_of_sum(2 * age + 7);
+  // This term's values are also multiplied by the cell, which is below 2.
+  const float in_cell = cell::kAbsoluteError + in_fill + 3 * in_sum;
+  std::vector<kernel::Term> terms = {{threshold_, &spread_, in_cell, in_cell},
+                                     {1, &mean_, in_sum, in_sum + in_fill},
+                                     {-1, &now.mean_, in_sum, in_sum},
+                                     {-now.threshold_, &now.spread_, in_sum, in_sum}};
+  if (has_market_) terms.push_back({1, &market_, in_sum, in_sum + in_fill});
+  if (now.has_market_) terms.push_back({-1, &now.market_, in_sum, in_sum});
+  for (auto step = series.steps().end() - age; step != series.steps().end(); ++step) {
+    terms.push_back({1, &step->entering, in_sum, in_sum});
+    terms.push_back({-1, &step->leaving, in_sum, in_sum});
+  }
+  return terms;
+}
+
+}  // namespace comove

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <hwy/aligned_allocator.h>
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/crew.hpp"
+#include "measure/line.hpp"
+#include "view/exact.hpp"
+#include "view/window.hpp"
+
+namespace comove {
+
+/// A window's returns with each slot's side by side, and the last few steps that led to them.
+///
+/// A Window keeps its returns a version at a time, which suits a step but not a pair. Here a pair's
+/// exact correlation takes two short reads. Floats hold the returns exactly, as none passes 2^24.
+class SlotSeries {
+ public:
+  /// The returns that one step brought, and those that it pushed out.
+  struct Step {
+    SlotValues entering;
+    SlotValues leaving;
+  };
+
+  /// Moves to a window that has no fewer slots than the last. If it is at most `max_steps` places
+  /// later on the same Tape, and few slots have changed, it adds to steps() and returns true.
+  /// Otherwise it starts afresh.
+  bool move_to(WindowPtr window, std::size_t max_steps, Crew& crew);
+
+  const Window& window() const { return *window_; }
+  std::size_t tiles() const { return tiles_.size(); }
+
+  /// Oldest first. The last leads to window().
+  const std::vector<Step>& steps() const { return steps_; }
+  void keep_last_steps(std::size_t count);
+
+  /// The slots whose series the last move replaced, for a new holder or a new cap, in rising order.
+  /// Their values in steps() are 0.
+  std::span<const Vertex> replaced() const { return replaced_; }
+
+  /// A slot's returns, as a ring: that of the window's place t is at index(t). The slots of a tile
+  /// follow each other, stride() apart.
+  const float* of(Vertex v) const { return tiles_[v / kTile].get() + v % kTile * stride_; }
+  std::size_t index(std::size_t t) const { return (oldest_ + t) % window_->length(); }
+  std::size_t stride() const { return stride_; }
+  void prefetch(Vertex v) const;
+
+  const Loading& loading(Vertex v) const { return loadings_[v]; }
+
+  /// A bit for each slot of the tile that can have edges: it has moved enough, and has variance.
+  std::uint64_t eligible(std::size_t tile) const { return eligible_[tile]; }
+
+  /// Exact.
+  double sum_of_products(Vertex a, Vertex b) const;
+
+  /// Whether two eligible slots' correlation reaches the window's threshold. Exact.
+  bool are_linked(Vertex a, Vertex b) const;
+
+ private:
+  float* ring(Vertex v) { return tiles_[v / kTile].get() + v % kTile * stride_; }
+  void grow();
+  void take_tile(std::size_t tile, std::size_t steps);
+  void copy_places(Vertex first, Vertex end);
+
+  WindowPtr window_;
+  std::size_t stride_ = 0;
+  std::size_t oldest_ = 0;
+  std::vector<hwy::AlignedFreeUniquePtr<float[]>> tiles_;
+  std::vector<Step> steps_;
+  std::vector<Vertex> replaced_;
+  std::vector<Loading> loadings_;
+  std::vector<std::uint64_t> eligible_;
+};
+
+}  // namespace comove
