@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 
 from faults.line import SECOND
-from faults.promises import Checker
+from faults.promises import LATE_S, Checker
 from faults.record import Fault
 
 LIMIT_MS = 1000
@@ -69,7 +69,8 @@ def _row(record, fault, versions, delays, acknowledgements):
     results = [result for result in record.answers.values() if result["version"] in versions]
     arrived = [delays[v] for v in versions if delays[v] < math.inf]
     worst_ms, skipped = round(1000 * max(arrived, default=0)), len(versions) - len(arrived)
-    limit_ms = LIMIT_MS + max(record.run["lag_ms"], fault.lag_ms)
+    # Windows wait for a line that lags, but never for so long that their results are late.
+    limit_ms = min(LIMIT_MS + max(record.run["lag_ms"], fault.lag_ms), LATE_S * 1000)
     return {
         "name": fault.name,
         "single": fault.single,

@@ -227,6 +227,10 @@ class Checker : Breaches {
 
     json::object answer = message.fields;
     // A publisher that has not read the results before this one leaves its events out.
+    if (const json::value* events = answer.if_contains("events")) {
+      require(events_.emplace(stored.SerializeAsString(), *events).first->second == *events,
+              "one-answer: screens disagree on the events of {}", version);
+    }
     for (const char* key : {"late", "age_ms", "events"}) answer.erase(key);
     const auto first = answers_.emplace(stored.SerializeAsString(), answer).first;
     require(first->second == answer, "one-answer: screens disagree on {}", version);
@@ -235,6 +239,7 @@ class Checker : Breaches {
   const History& history_;
   std::deque<LogAudit> audits_;
   std::map<std::string, json::object> answers_;
+  std::map<std::string, json::value> events_;
   /// The view and the first version of each connection to a publisher.
   std::set<std::pair<std::string, std::int64_t>> beginnings_;
   std::set<std::tuple<std::string, std::int64_t, std::string>> written_skips_;

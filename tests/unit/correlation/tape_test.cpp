@@ -124,6 +124,10 @@ TEST(Tape, RefusesMalformedStepsAndCarriesOn) {
   refuses([](wire::Step& step) { step.add_reassigned()->set_slot(2); });
   refuses([](wire::Step& step) { step.add_unslotted_symbols("X"); });
   refuses([](wire::Step& step) { step.set_returns(0, kWholeReturnLimit + 1); });
+  refuses([](wire::Step& step) {
+    step.mutable_settings()->clear_whole_returns();
+    step.set_returns(0, kReturnLimit + 1);
+  });
   refuses([](wire::Step& step) { step.mutable_settings()->set_window(0); });
   tape.push(good);
   EXPECT_EQ(tape.windows().front()->moments(0).sum, 4);

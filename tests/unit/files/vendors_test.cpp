@@ -138,10 +138,10 @@ TEST_F(Vendors, AFolderOfOneFileASymbol) {
   const std::string header = ",Open,High,Low,Close,Adj Close,Volume\n";
   write("all/BRK-B.csv", header + "2025-02-11 09:30:00-05:00,1,1,1,2,3,4\n");
   write("all/EMPTY.csv", header);
-  write("all/M&M_2025-02-11_.csv", header + "2025-02-11 09:29:00-05:00,1,1,1,5,3,4\n");
+  write("all/M&M_2025-02-11_.csv", header + "2025-02-11 09:29:00-05:00,1,1,1,5,6,4\n");
   write("all/README.md", "Prices, by the minute.\n");
   write("all/.DS_Store", "\1\2");
-  EXPECT_THAT(read(folder / "all"), ElementsAre("1739284140 M&M 3 3", "1739284200 BRK-B 3 3"));
+  EXPECT_THAT(read(folder / "all"), ElementsAre("1739284140 M&M 6 6", "1739284200 BRK-B 3 3"));
   EXPECT_EQ(report.skipped[Skip::kFile].count, 1);
 }
 

@@ -104,6 +104,14 @@ TEST_F(SealerTest, ANewLeaderWaitsAfresh) {
   EXPECT_THAT(seals, ElementsAre("1 at 2400"));
 }
 
+TEST_F(SealerTest, ANewLeaderGivesUpOnALineThatStaysSilent) {
+  start_two_lines();
+  beat_at(1005ms, "a", 1005ms);
+  change_leader(1400ms);
+  run_until(5s);
+  EXPECT_THAT(seals, ElementsAre("1 at 1900 b"));
+}
+
 TEST_F(SealerTest, ALongResendAfterAnOutageIsNotSealedOut) {
   start_two_lines();
   change_leader(3s);

@@ -1,0 +1,49 @@
+# A second look at the tests that were changed
+
+The new rules for sealing, slots, files and history changed about 80 test files at once, each by whoever
+changed the code under it. A test that is edited until it passes proves little, so the differences were read
+again by someone who wrote neither. Two questions were put to each assertion that had gone or changed: did a
+new rule require that, and is what replaced it as strict? Tests that only moved were matched by name, and
+not read again.
+
+## Required, and as strict or stricter
+
+| Test | Change | Why it had to |
+|---|---|---|
+| Sealer: dead line, checkpoint | The first seal without the line is at 505 ms, not 255 | A line is now given half a second. The times are still exact. |
+| Sealer and feed: a lagging line | It is waited for, up to 1.5 s | That is the new rule. The feed test checks both sides of the limit. |
+| Sealer: history on a live cluster | The opposite is now asserted | History is waited for at any time. |
+| Feed: loss of the leader | Its producers are stamped by the clock | Only those may vouch from it. A second test covers the others. |
+| Feed: the 20,001st symbol | Stored and left out, not refused | Junk must not block a listing. |
+| Price book | Returns are whole, and begin with a slot. The comparison with a definition moved to the churn test. | Slots. The old clamp is still tested, under old settings. |
+| Gateway rig, tape | A step may have fewer returns than the last | Slots shrink. The simulator still compares every return with the oracle's. |
+| Naming, empty runs | The fields are gone | Every skip's reason is now checked against the log, which is more. |
+| Files | An unusable quote is counted by its fault; a file of none is refused; no word on UTF-16 | The new reading rules, and the end of sniffing |
+| Sabotage: a correlator with other returns | It now takes a judge too | One correlator can no longer break the promise, and two new tests assert that. |
+| Silent feed | 200 ms more to wait for the skip | A screen stays stale until a window has quotes. |
+| Merger | Silence is `no publisher` | The true reason |
+| Fault checker: ages | A poll from before a view's removal or a lost tail is no evidence | The publisher forgot those results. The excuse applies only after such an event. |
+| Positions | Several refusals became questions | The dialog. The decoding cases moved to the browser. |
+
+## Looser than they had to be
+
+| Test | What was lost | Now |
+|---|---|---|
+| Fault campaigns' limit on delay | It became 1 s plus the lag, so 2.5 s for a line that is given up after 1.5 s. A late result would have passed. | Never over 2 s. It passes, with 1,512 ms for a line 3 s behind, on a shared machine. |
+| The browser's privacy test | It had shown that loading a book causes no request. The new one only looked at parameters' names. | The same keys are pressed with and without a book, and the second may ask nothing that the first did not. |
+| Simulator: one answer | `events` was dropped before screens were compared | Compared whenever both have it |
+| Sealer: a new leader | It no longer showed that a silent line is ever given up | A test of its own: half a second after the change |
+| Tape | Only the new limit on a return was tried | The old limit too, under old settings |
+| A folder of files | With `Adj Close`, both files had the price 3, so they could be swapped | Different prices |
+| API: a later publisher | It had shown that a publisher which saw the results answers for events with no query. Gaps need three small ones, and the check went altogether. | It should count the results read, and not the queries. |
+
+None of the tightened tests found a fault in the system.
+
+## The route for one's own data
+
+The test of the README's route had only looked at one afternoon, which is how 40 of 1,950 versions could once
+be "never computed" unnoticed. It now requires a result for every bar, and no gap but the nights.
+
+Of 19 new made-up positions sheets, 6 were read rightly with no question, 11 asked one or two, and 2 were refused
+with their line (`80k`, and `DR` or `CR`). None was misread. One of the six has a fund named only on its first row,
+and shows the rest under "No book".
