@@ -1,12 +1,11 @@
 #include "market/symbol_table.hpp"
 
-#include <google/protobuf/stubs/common.h>
-
 #include <algorithm>
 #include <utility>
 
 #include "base/error.hpp"
 #include "base/quoted.hpp"
+#include "base/text.hpp"
 
 namespace comove {
 
@@ -14,9 +13,7 @@ void validate_symbol(std::string_view name) {
   if (name.empty() || name.size() > kMaxSymbolBytes) {
     throw Error("a symbol has {} bytes, but must have 1 to {}", name.size(), kMaxSymbolBytes);
   }
-  const auto is_control = [](unsigned char c) { return c < 0x20 || c == 0x7f; };
-  if (std::ranges::any_of(name, is_control) ||
-      !google::protobuf::internal::IsStructurallyValidUTF8(name.data(), name.size())) {
+  if (!is_printable(name)) {
     throw Error("the symbol {} must be UTF-8 text with no control characters", in_quotes(name));
   }
 }

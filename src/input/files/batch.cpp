@@ -8,6 +8,7 @@
 #include <cmath>
 
 #include "base/error.hpp"
+#include "base/text.hpp"
 #include "files/best_quotes.hpp"
 #include "files/csv.hpp"
 #include "files/headings.hpp"

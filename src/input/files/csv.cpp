@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <boost/locale/utf.hpp>
 #include <cstring>
 
 #include "base/error.hpp"
@@ -173,16 +172,6 @@ bool is_missing(std::string_view cell) {
        "none", "\\n", "0n", "0w", "-0w", "0np", "0nt", "0nn", "0nz",  "inf",  "-inf"});
   return cell.size() <= 4 &&
          std::ranges::find(kWords, absl::AsciiStrToLower(std::string{cell})) != kWords.end();
-}
-
-bool is_utf8(std::string_view text) {
-  namespace utf = boost::locale::utf;
-  for (const char* at = text.begin(); at != text.end();) {
-    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(at, text.end()))) {
-      return false;
-    }
-  }
-  return true;
 }
 
 std::string shown(std::string_view cell) {

@@ -71,8 +71,6 @@ std::optional<std::size_t> find_heading(std::span<const std::string> keys,
 /// Whether a cell says that it has no value: empty, NaN, null, N/A, kdb+'s 0n and the like.
 bool is_missing(std::string_view cell);
 
-bool is_utf8(std::string_view text);
-
 /// A cell as a message shows it: in quotes, cut short, with control characters escaped.
 std::string shown(std::string_view cell);
 

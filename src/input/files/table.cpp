@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/error.hpp"
+#include "base/text.hpp"
 #include "files/csv.hpp"
 #include "files/input.hpp"
 

@@ -1,13 +1,10 @@
 #include "history/detail.hpp"
 
 #include <algorithm>
-#include <cmath>
-#include <unordered_set>
 #include <vector>
 
-#include "base/error.hpp"
 #include "screen/json.hpp"
-#include "view/statistics.hpp"
+#include "view/direction.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::history {
@@ -18,23 +15,6 @@ using screen::array_of;
 using screen::rounded;
 
 constexpr double kUnitsPerBp = 1000;
-
-/// Slots change hands, so members are looked up by name in this very window.
-std::vector<Vertex> find_members(const Window& window, const wire::Group& group) {
-  const Symbols& symbols = window.symbols();
-  const std::unordered_set<std::string_view> members{group.members().begin(),
-                                                     group.members().end()};
-  std::vector<Vertex> found;
-  for (Vertex v = 0; v < window.instruments(); ++v) {
-    if (members.contains(symbols.names[v])) {
-      found.push_back(v);
-    }
-  }
-  if (found.size() < members.size()) {
-    throw Error("the log has no returns for some members of group {}", group.id());
-  }
-  return found;
-}
 
 /// The members with the smallest keys, in order of name. That is a fair sample, and it changes only
 /// as far as the members do, so a chart of it holds still.
@@ -47,11 +27,15 @@ std::vector<Vertex> sample(const Symbols& symbols, std::vector<Vertex> shown, st
 
 /// The matrix is symmetric, so each pair is worked out once.
 json::array correlations(const Window& window, std::span<const Vertex> shown) {
+  std::vector<Direction> directions;
+  for (const Vertex v : shown)
+    directions.push_back(direction_of(window, window.symbols().columns[v]));
   std::vector<json::array> cells(shown.size(), json::array(shown.size()));
   for (std::size_t row = 0; row < shown.size(); ++row) {
     for (std::size_t column = 0; column <= row; ++column) {
-      const double value = correlation(window, shown[row], shown[column]).value_or(NAN);
-      cells[row][column] = cells[column][row] = rounded(value, 4);
+      if (directions[row].empty() || directions[column].empty()) continue;
+      cells[row][column] = cells[column][row] =
+          rounded(correlation(directions[row], directions[column]), 4);
     }
   }
   return array_of(cells);
@@ -95,8 +79,11 @@ json::array mean_path(const Window& window, std::span<const Vertex> members,
 
 }  // namespace
 
-std::string detail_json(const Window& window, const wire::Group& group, std::size_t limit) {
-  const std::vector<Vertex> members = find_members(window, group);
+std::string detail_json(const Scene& scene, std::uint64_t id, std::size_t limit) {
+  const Window& window = scene.window();
+  const std::size_t rank = rank_of(scene.result(), id);
+  const wire::Group& group = scene.result().groups(static_cast<int>(rank));
+  const std::vector<Vertex>& members = scene.members(rank);
   const std::vector<Vertex> shown = sample(window.symbols(), members, limit);
   const std::size_t steps = window.length();
   const std::vector<std::size_t> points = path_points(steps);

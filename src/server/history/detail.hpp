@@ -1,10 +1,10 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <string>
 
-#include "comove/result.pb.h"
-#include "view/window.hpp"
+#include "history/scene.hpp"
 
 namespace comove::history {
 
@@ -14,7 +14,7 @@ inline constexpr std::size_t kMaxShownMembers = 200;
 inline constexpr std::size_t kMaxPathSteps = 300;
 
 /// A group's members and their mean path, and for a steady sample of up to `limit` of them, the
-/// price paths and the correlation matrix. Throws Error if the window lacks a member.
-std::string detail_json(const Window& window, const wire::Group& group, std::size_t limit);
+/// price paths and the correlation matrix. Throws Error if the result has no such group.
+std::string detail_json(const Scene& scene, std::uint64_t id, std::size_t limit);
 
 }  // namespace comove::history

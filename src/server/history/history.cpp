@@ -6,7 +6,6 @@
 #include "documents/documents.hpp"
 #include "events/detector.hpp"
 #include "history/csv.hpp"
-#include "history/detail.hpp"
 #include "history/events.hpp"
 #include "screen/json.hpp"
 
@@ -31,11 +30,19 @@ json::array sorted_names(std::vector<std::string> names) {
 }  // namespace
 
 History::History(Env& env, const Cluster& cluster, std::string_view name, Publisher& publisher)
-    : publisher_(publisher),
+    : env_(env),
+      publisher_(publisher),
       names_(parse_names(cluster.names_csv)),
       archive_(env, cluster, name),
       extents_(env, archive_),
-      lane_(env.make_lane("history")) {}
+      builder_(env, archive_),
+      idle_timer_(env.every(kIdleTime / 10,
+                            [this] {
+                              if (questions_ == 0 && env_.now() - last_asked_ > kIdleTime)
+                                forget_windows();
+                            })),
+      lane_(env.make_lane("history")),
+      question_lane_(env.make_lane("questions")) {}
 
 void History::extent(const std::string& view, std::function<void(const Extent&)> found,
                      Reply failed) {
@@ -184,33 +191,6 @@ void History::events(const Range& range, Reply reply) {
   });
 }
 
-void History::group(const Subject& subject, Version version, std::uint64_t id, std::size_t limit,
-                    Reply reply) {
-  const auto begun = begin(std::move(reply), true);
-  if (!begun) {
-    return;
-  }
-  read_results(*begun, {subject, version, version}, [=, this, query = *begun] {
-    if (query->results.empty()) {
-      return explain(query, subject, version);
-    }
-    const auto& groups = query->results.front().groups();
-    const auto found = std::ranges::find(groups, id, &wire::Group::id);
-    if (found == groups.end()) {
-      return finish(query, {Answer::Status::kNotFound,
-                            fmt::format("version {} has no group {}", count(version), id)});
-    }
-    read_window(query, version, [=, this, group = *found] {
-      compute(query, [=, window = query->tape->window(subject.view)] {
-        if (!window) {
-          throw Error("the window of version {} has no view {}", count(version), subject.view);
-        }
-        return detail_json(*window, group, limit);
-      });
-    });
-  });
-}
-
 void History::explain(QueryRef query, const Subject& subject, Version version) {
   if (subject.floor(version) != version) {
     return finish(query, {Answer::Status::kNotFound,
@@ -219,7 +199,8 @@ void History::explain(QueryRef query, const Subject& subject, Version version) {
   }
   read_gaps(query, {subject, version, version}, [=, this] {
     const events::Gap& gap = query->gaps.at(0);
-    finish(query, {Answer::Status::kNotFound, describe_gap(gap, subject.view), gap.cause});
+    finish(query, {Answer::Status::kNotFound, describe_gap(gap, subject.view),
+                   std::string{documents::history_cause(gap.cause)}});
   });
 }
 
@@ -289,16 +270,24 @@ void History::read_outlines(QueryRef query, const Range& range, const std::funct
       then(query, join));
 }
 
+Answer History::too_many() {
+  return {Answer::Status::kUnavailable, "too many history queries at once; try again"};
+}
+
+void History::notice_rewinds() {
+  if (std::exchange(rewinds_, publisher_.rewinds()) != publisher_.rewinds()) {
+    forget_windows();
+    extents_.forget();
+  }
+}
+
 std::optional<History::QueryRef> History::begin(Reply reply, bool heavy) {
   const std::size_t heavy_queries = std::ranges::count(queries_, true, &Query::heavy);
   if (queries_.size() >= kMaxQueries || (heavy && heavy_queries >= kMaxHeavyQueries)) {
-    reply({Answer::Status::kUnavailable, "too many history queries at once; try again"});
+    reply(too_many());
     return {};
   }
-  if (std::exchange(rewinds_, publisher_.rewinds()) != publisher_.rewinds()) {
-    tapes_.clear();
-    extents_.forget();
-  }
+  notice_rewinds();
   return queries_.insert(queries_.end(), {std::move(reply), heavy, rewinds_});
 }
 
@@ -308,17 +297,23 @@ Archive::Done History::then(QueryRef query, std::function<void()> next) {
   };
 }
 
-void History::compute(QueryRef query, std::function<std::string()> make) {
+void History::run(Lane& lane, std::function<Answer()> make, Reply reply) {
   const auto answer = std::make_shared<Answer>();
-  lane_->post(
+  lane.post(
       [answer, make = std::move(make)] {
         try {
-          answer->text = make();
+          *answer = make();
         } catch (const Error& error) {
           *answer = {Answer::Status::kNotFound, error.what()};
         }
       },
-      [this, query, answer] { finish(query, std::move(*answer)); });
+      [answer, reply = std::move(reply)] { reply(std::move(*answer)); });
+}
+
+void History::compute(QueryRef query, std::function<std::string()> make) {
+  run(
+      *lane_, [make = std::move(make)] { return Answer{.text = make()}; },
+      [this, query](Answer answer) { finish(query, std::move(answer)); });
 }
 
 void History::finish(QueryRef query, Answer answer) {

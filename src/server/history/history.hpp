@@ -9,10 +9,11 @@
 
 #include "client/archive.hpp"
 #include "events/outline.hpp"
+#include "history/answer.hpp"
 #include "history/extent.hpp"
 #include "history/names.hpp"
 #include "history/range.hpp"
-#include "history/tapes.hpp"
+#include "history/scene_builder.hpp"
 #include "roles/publisher/publisher.hpp"
 #include "runtime/env.hpp"
 
@@ -23,28 +24,20 @@ enum class Format { kJson, kCsv };
 /// Where to look when the version that was asked for has no result.
 enum class Fallback { kNone, kEarlier, kLater };
 
-struct Answer {
-  enum class Status { kOk, kNotFound, kUnavailable };
-
-  Status status = Status::kOk;
-  /// The document, or the reason why there is none.
-  std::string text;
-  /// Why what was asked for is missing, if it lies in a gap.
-  std::optional<events::Gap::Cause> cause;
-};
-
-/// Called once, perhaps before the query returns, unless the History is destroyed first.
-using Reply = std::function<void(Answer)>;
-
-/// Answers questions about the past from the log. Documents are built on a lane, so that they do
+/// Answers questions about the past from the log. Documents are built on lanes, so that they do
 /// not delay the screens. Sizes and events of the recent past come from the publisher's outlines.
 /// It may be asked only while the publisher knows the settings.
 class History {
  public:
   /// More are answered as unavailable.
   static constexpr std::size_t kMaxQueries = 64;
-  /// Of those, the ones that may hold many whole results, or a window of returns, in memory.
+  /// Of those, the ones that may hold many whole results or all symbols in memory.
   static constexpr std::size_t kMaxHeavyQueries = 8;
+  /// Questions about windows have a bound of their own. All about one scene need just one query.
+  static constexpr std::size_t kMaxQuestions = 2048;
+  static constexpr std::size_t kMaxScenes = 32;
+  /// Scenes and tapes are dropped when there has been no question for this long.
+  static constexpr Duration kIdleTime = 5min;
   /// The longest ranges, in steps, that callers may ask for.
   static constexpr int kMaxResultSteps = 120;
   static constexpr int kMaxOutlineSteps = Publisher::kOutlineSteps;
@@ -66,6 +59,11 @@ class History {
   void events(const Range& range, Reply reply);
   void group(const Subject& subject, Version version, std::uint64_t id, std::size_t limit,
              Reply reply);
+  void related(const Subject& subject, Version version, const std::string& symbol,
+               std::size_t limit, Reply reply);
+  void related(const Subject& subject, Version version, std::uint64_t id, std::size_t limit,
+               Reply reply);
+  void followers(const Subject& subject, Version version, Reply reply);
 
  private:
   struct Query {
@@ -78,9 +76,31 @@ class History {
     std::vector<wire::Result> results;
     std::vector<events::OutlinePtr> outlines;
     std::vector<events::Gap> gaps;
-    std::shared_ptr<const Tape> tape;
   };
   using QueryRef = std::list<Query>::iterator;
+
+  struct Question {
+    /// Questions with one key have one answer.
+    std::string key;
+    std::function<Answer(const Scene&)> make;
+    Reply reply;
+    /// The group that it is about, if any.
+    std::optional<std::uint64_t> group;
+  };
+
+  /// Where questions about one view at one version meet. The scene is null while it is being built.
+  struct Stage {
+    std::string view;
+    Version version;
+    std::shared_ptr<Scene> scene;
+    std::vector<Question> waiting;
+  };
+
+  static Answer too_many();
+  /// Replies with what `make` returns on the lane. An Error from it means not found.
+  static void run(Lane& lane, std::function<Answer()> make, Reply reply);
+  /// Forgets what was read before the log last lost its tail.
+  void notice_rewinds();
 
   /// Empty, and answered, if there are too many.
   std::optional<QueryRef> begin(Reply reply, bool heavy);
@@ -97,21 +117,34 @@ class History {
   void read_gaps(QueryRef query, const Range& range, const std::function<void()>& next);
   void read_results(QueryRef query, const Range& range, std::function<void()> next);
   void read_outlines(QueryRef query, const Range& range, const std::function<void()>& next);
-  /// Puts the window of `version` on the query's tape, reading only the steps that no kept tape
-  /// has.
-  void read_window(QueryRef query, Version version, const std::function<void()>& next);
-  void read_steps(QueryRef query, Version start, Version version,
-                  const std::function<void()>& next);
 
+  void ask(const Subject& subject, Version version, Question question);
+  /// Builds the stage's scene, and answers or fails those who wait for it.
+  void prepare(const Subject& subject, const std::shared_ptr<Stage>& stage);
+  /// Fails those who wait to ask about a group that the result lacks, which needs no scene.
+  void turn_away(Stage& stage, const wire::Result& result);
+  void answer(const std::shared_ptr<Scene>& scene, Question question);
+  /// Drops the scenes that have gone unused longest, down to this many.
+  void make_room(std::size_t scenes);
+  void forget_windows();
+
+  Env& env_;
   Publisher& publisher_;
-  /// The publisher's count when the tapes and extents were read.
+  /// The publisher's count when the windows and extents were read.
   std::uint64_t rewinds_ = 0;
   Names names_;
-  Tapes tapes_;
   Archive archive_;
   Extents extents_;
+  SceneBuilder builder_;
   std::list<Query> queries_;
+  /// The last used is last.
+  std::list<std::shared_ptr<Stage>> stages_;
+  /// How many have been asked and not yet answered.
+  std::size_t questions_ = 0;
+  Instant last_asked_;
+  Handle idle_timer_;
   std::unique_ptr<Lane> lane_;
+  std::unique_ptr<Lane> question_lane_;
 };
 
 }  // namespace comove::history

@@ -1,32 +1,40 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
-#include <deque>
+#include <list>
 #include <memory>
 
 #include "view/tape.hpp"
 
 namespace comove::history {
 
-/// The version of the last step on the tape, or 0 if it has none.
-Version version_of(const Tape& tape);
+using TapePtr = std::shared_ptr<const Tape>;
 
-/// The tapes that were built last. Screens ask for one recent version after another, and a copy of
-/// an earlier tape lacks only the steps since. Copies share their returns.
+/// How many tapes or scenes like this window's may be kept, at most `most`. It assumes that they
+/// share nothing, as is so when they lie far apart.
+std::size_t room_for(const Window& window, std::size_t most);
+
+/// The whole tapes that were used last. Screens ask for one version after another, and a copy of an
+/// earlier tape lacks only the steps since. Copies share their returns.
 class Tapes {
  public:
-  /// Beyond this the one that was kept first is dropped.
-  static constexpr std::size_t kMaxTapes = 4;
+  static constexpr std::size_t kMaxTapes = 12;
+  /// Of the tapes in each stretch of this many steps, the first is kept for those who step back.
+  static constexpr int kStretchSteps = 32;
 
-  void keep(std::shared_ptr<const Tape> tape);
+  /// Beyond `room` the one that has gone unused longest is dropped, but never the newest.
+  void keep(const TapePtr& tape, std::chrono::seconds step, std::size_t room);
 
+  void drop(const TapePtr& tape) { tapes_.remove(tape); }
   void clear() { tapes_.clear(); }
 
-  /// Of those that end from `from` to `to`. Null if none does.
-  std::shared_ptr<const Tape> newest(Version from, Version to) const;
+  /// The newest of those that end from `from` to `to`, which counts as used. Null if none does.
+  TapePtr use_newest(Version from, Version to);
 
  private:
-  std::deque<std::shared_ptr<const Tape>> tapes_;
+  /// The last used is last.
+  std::list<TapePtr> tapes_;
 };
 
 }  // namespace comove::history

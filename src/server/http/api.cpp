@@ -6,6 +6,7 @@
 
 #include "documents/documents.hpp"
 #include "history/detail.hpp"
+#include "history/related.hpp"
 #include "http/assets.hpp"
 #include "screen/encode.hpp"
 #include "screen/json.hpp"
@@ -18,6 +19,8 @@ using history::Format;
 using history::History;
 using history::Subject;
 using screen::kMaxVersion;
+
+constexpr std::int64_t kMaxGroupId = std::numeric_limits<std::int64_t>::max();
 
 std::string_view content_type(std::string_view path) {
   if (path.ends_with(".html")) return "text/html; charset=utf-8";
@@ -75,8 +78,7 @@ history::Reply reply_to(const Api::Caller& caller, Format format = Format::kJson
     if (answer.status != Outcome::kOk) {
       const bool missing = answer.status == Outcome::kNotFound;
       return respond(error_response(missing ? Status::not_found : Status::service_unavailable,
-                                    answer.text,
-                                    answer.cause ? documents::history_cause(*answer.cause) : ""));
+                                    answer.text, answer.cause));
     }
     if (format == Format::kJson) {
       return respond(json_response(std::move(answer.text)));
@@ -265,11 +267,16 @@ void Api::route_history(const Target& target, const Subject& subject, const Call
     return history_.events(range_of(target, subject, kUsualOutlineSteps, History::kMaxOutlineSteps),
                            reply_to(caller));
   }
+  if (target.path() == "/v1/related") {
+    return route_related(target, subject, caller);
+  }
 
-  // What is left is /v1/results[/VERSION[/groups/ID]].
+  // What is left is /v1/results[/VERSION[/followers | /groups/ID]].
   const std::vector<std::string_view> parts = split(target.path(), '/');
   const bool is_group = parts.size() == 5 && parts[3] == "groups";
-  if (parts.size() < 2 || parts[1] != "results" || (parts.size() > 3 && !is_group)) {
+  const bool is_followers = parts.size() == 4 && parts[3] == "followers";
+  if (parts.size() < 2 || parts[1] != "results" ||
+      (parts.size() > 3 && !is_group && !is_followers)) {
     throw Refusal(Status::not_found, "there is nothing at {}", target.path());
   }
   const Format format = target.choice("format", "json", "csv") ? Format::kCsv : Format::kJson;
@@ -280,15 +287,31 @@ void Api::route_history(const Target& target, const Subject& subject, const Call
     return history_.results(range, format, reply_to(caller, format, name));
   }
   const Version version = to_version(parse_number("the version", parts[2], 0, kMaxVersion));
+  if (is_followers) {
+    return history_.followers(subject, version, reply_to(caller));
+  }
   if (!is_group) {
     const auto name = fmt::format("comove-{}-{}", subject.view, count(version));
     return history_.result(subject, version, fallback_of(target), format,
                            reply_to(caller, format, name));
   }
-  const auto id = parse_number("the group", parts[4], 0, std::numeric_limits<std::int64_t>::max());
+  const auto id = parse_number("the group", parts[4], 0, kMaxGroupId);
   const auto limit = target.number("limit", 1, history::kMaxShownMembers);
   history_.group(subject, version, id, limit.value_or(history::kDefaultShownMembers),
                  reply_to(caller));
+}
+
+void Api::route_related(const Target& target, const Subject& subject, const Caller& caller) {
+  const std::string symbol{target.text("symbol")};
+  const auto id = target.number("group", 0, kMaxGroupId);
+  if (symbol.empty() != id.has_value()) {
+    throw Error("/v1/related takes either symbol or group");
+  }
+  const Version version = version_parameter(target, "version").value_or(subject.last);
+  const std::size_t limit =
+      target.number("limit", 1, history::kMaxRelated).value_or(history::kDefaultRelated);
+  id ? history_.related(subject, version, *id, limit, reply_to(caller))
+     : history_.related(subject, version, symbol, limit, reply_to(caller));
 }
 
 Response Api::session(const Request& request) const {

@@ -46,6 +46,7 @@ class Api {
   void route_after_lookup(const Target& target, const std::string& view, const Caller& caller);
   void route_live(const Target& target, const std::string& view, const Caller& caller);
   void route_history(const Target& target, const history::Subject& subject, const Caller& caller);
+  void route_related(const Target& target, const history::Subject& subject, const Caller& caller);
   Response session(const Request& request) const;
   Response describe_cluster(std::chrono::sys_seconds expiry) const;
   void add_headers(Response& response, std::string_view origin) const;

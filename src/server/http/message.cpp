@@ -4,6 +4,7 @@
 #include <boost/url/parse.hpp>
 #include <charconv>
 
+#include "base/text.hpp"
 #include "screen/json.hpp"
 
 namespace comove::http {
@@ -73,8 +74,8 @@ Target::Target(std::string_view text) {
   }
   // Errors quote these, and bytes that are not text would spoil their JSON.
   const auto checked = [](std::string decoded) {
-    if (std::ranges::any_of(decoded, [](unsigned char byte) { return byte < ' ' || byte > '~'; })) {
-      throw Error("the address has a character that is not printable ASCII");
+    if (!is_printable(decoded)) {
+      throw Error("the address must decode to UTF-8 text with no control characters");
     }
     return decoded;
   };

@@ -52,7 +52,7 @@ std::int64_t parse_number(std::string_view what, std::string_view text, std::int
 /// A request's path and parameters, percent-decoded. A parameter without a value counts as absent.
 class Target {
  public:
-  /// Throws Error unless `text` is a well-formed address, which decodes to printable ASCII.
+  /// Throws Error unless `text` is a well-formed address, which decodes to printable UTF-8.
   explicit Target(std::string_view text);
 
   std::string_view path() const { return path_; }

@@ -39,7 +39,7 @@ TEST(Names, ATableWithoutSymbolsIsAnError) {
 }
 
 /// Every instrument zigzags by 1 bp while rising 1 bp a step, the odd ones against the even ones.
-WindowPtr zigzag(int instruments, int steps, wire::Group& everyone) {
+Tape zigzag(int instruments, int steps, wire::Group& everyone) {
   Tape tape;
   for (int version = 1; version <= steps; ++version) {
     wire::Step step;
@@ -56,13 +56,20 @@ WindowPtr zigzag(int instruments, int steps, wire::Group& everyone) {
     }
     tape.push(step);
   }
-  return tape.window("default");
+  return tape;
+}
+
+boost::json::value describe(Tape& tape, const wire::Group& group, std::size_t limit) {
+  wire::Result result;
+  result.set_view("default");
+  *result.add_groups() = group;
+  return boost::json::parse(detail_json(Scene{tape, result}, group.id(), limit));
 }
 
 TEST(Detail, GivesPathsAndCorrelations) {
   wire::Group group;
-  const WindowPtr window = zigzag(3, 20, group);
-  const auto detail = boost::json::parse(detail_json(*window, group, kDefaultShownMembers));
+  Tape tape = zigzag(3, 20, group);
+  const auto detail = describe(tape, group, kDefaultShownMembers);
   EXPECT_EQ(detail.at("correlations"), boost::json::parse("[[1,-1,1],[-1,1,-1],[1,-1,1]]"));
   EXPECT_EQ(detail.at("times").at(0), 10'000);
   EXPECT_EQ(detail.at("times").at(20), 10'020);
@@ -73,8 +80,8 @@ TEST(Detail, GivesPathsAndCorrelations) {
 
 TEST(Detail, TheMeanPathIsOfAllMembersAndNotOfTheSample) {
   wire::Group group;
-  const WindowPtr window = zigzag(4, 20, group);
-  const auto detail = boost::json::parse(detail_json(*window, group, 1));
+  Tape tape = zigzag(4, 20, group);
+  const auto detail = describe(tape, group, 1);
   EXPECT_NE(detail.at("paths_bp").at(0).at(1), 1);
   EXPECT_EQ(detail.at("mean_path_bp").at(1), 1);
   EXPECT_EQ(detail.at("mean_path_bp").at(20), 20);
@@ -82,8 +89,8 @@ TEST(Detail, TheMeanPathIsOfAllMembersAndNotOfTheSample) {
 
 TEST(Detail, IsBoundedForALargeGroupAndALongWindow) {
   wire::Group group;
-  const WindowPtr window = zigzag(550, 1000, group);
-  const auto detail = boost::json::parse(detail_json(*window, group, 10));
+  Tape tape = zigzag(550, 1000, group);
+  const auto detail = describe(tape, group, 10);
   EXPECT_EQ(detail.at("members").as_array().size(), 550);
   EXPECT_EQ(detail.at("correlations").as_array().size(), 10);
   EXPECT_LE(detail.at("times").as_array().size(), kMaxPathSteps + 1);
@@ -92,10 +99,8 @@ TEST(Detail, IsBoundedForALargeGroupAndALongWindow) {
 
 TEST(Detail, TheSampleStaysWhenOtherMembersLeave) {
   wire::Group group;
-  const WindowPtr window = zigzag(550, 20, group);
-  const auto shown = [&] {
-    return boost::json::parse(detail_json(*window, group, 10)).at("shown");
-  };
+  Tape tape = zigzag(550, 20, group);
+  const auto shown = [&] { return describe(tape, group, 10).at("shown"); };
   const boost::json::array before = shown().as_array();
   wire::Group everyone = std::exchange(group, {});
   for (int index = 0; index < everyone.members_size(); ++index) {

@@ -55,7 +55,7 @@ TEST_F(ApiTest, BadRequestsAreToldWhatIsWrong) {
       {"/v1/", 404, "nothing at"},
       {"/../CMakeLists.txt", 404, "nothing at"},
       {"/v1/latest?cluster=another", 409, R"("cause":"other cluster")"},
-      {"/v1/latest?view=%ff", 400, "ASCII"},
+      {"/v1/latest?view=%ff", 400, "UTF-8"},
       {"/v1/latest?view=\xff", 400, "ASCII"}};
   for (const auto& [target, status, reason] : cases) {
     const Response response = site.get(target, kUpgrade);
@@ -108,7 +108,9 @@ TEST_F(ApiTest, APublisherThatStartedLaterGivesTheSameHistory) {
   site.start(1);
   site.publish(to_version(1300), 20);
 
+  site.log.results_sent = 0;
   const auto events = json("/v1/events?from=1050");
+  EXPECT_LE(site.log.results_sent, 3) << "a publisher that saw them reads only the log's two ends";
   EXPECT_EQ(events.at("events").at(0).at("kind"), "grew");
   EXPECT_EQ(json("/v1/events?from=1050", 1), events);
   site.log.queries = 0;
@@ -133,7 +135,7 @@ TEST_F(ApiTest, DescribesAGroupFromTheLoggedSteps) {
   site.log.steps_sent = 0;
   const auto next = json("/v1/results/1010/groups/1");
   EXPECT_EQ(json("/v1/results/1009/groups/1"), detail);
-  EXPECT_EQ(site.log.steps_sent, 2) << "the new step, for its settings and for its returns";
+  EXPECT_EQ(site.log.steps_sent, 1) << "only the new step";
   EXPECT_EQ(json("/v1/results/1010/groups/1", 1), next) << "from a publisher that kept no window";
 }
 

@@ -79,6 +79,7 @@ class FakeLog final : public Role {
   std::vector<wire::Step> steps;
   int queries = 0;
   int steps_sent = 0;
+  int results_sent = 0;
   /// Queries are counted and not answered.
   bool mute = false;
   bool greets = true;
@@ -129,6 +130,7 @@ class FakeLog final : public Role {
     if (query.only_first() && page.results_size() > 1) {
       page.mutable_results()->DeleteSubrange(1, page.results_size() - 1);
     }
+    results_sent += page.results_size();
     if (query.kind() == wire::Query::SUMMARY) page.mutable_summary()->add_symbols("IDLE");
     caller.send(message);
   }

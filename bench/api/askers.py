@@ -1,0 +1,122 @@
+"""Plays screens that ask about names, and prints how long the answers took.
+
+Each screen has a connection of its own, and asks once in each period, at a moment of its own. Run
+`comove screens` beside it to see what that does to the live stream.
+"""
+
+import argparse
+import asyncio
+import json
+import random
+import sys
+import time
+from collections import Counter
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlencode
+
+sys.path.insert(0, str(Path(__file__).parents[2] / "python" / "src"))
+
+from comove.cluster import Address, Cluster, as_cluster  # noqa: E402
+
+KINDS = ("symbol", "group", "followers", "detail")
+
+
+@dataclass
+class Tally:
+    times_ms: list[float] = field(default_factory=list)
+    statuses: Counter[int] = field(default_factory=Counter)
+    received: int = 0
+
+
+@dataclass
+class Connection:
+    """Just enough HTTP for a publisher, so that one process can play thousands."""
+
+    reader: asyncio.StreamReader
+    writer: asyncio.StreamWriter
+    headers: str
+
+    async def get(self, path: str, **query: object) -> tuple[int, bytes]:
+        self.writer.write(f"GET {path}?{urlencode(query)} HTTP/1.1\r\n{self.headers}\r\n".encode())
+        head = await self.reader.readuntil(b"\r\n\r\n")
+        length = int(head.partition(b"Content-Length: ")[2].split()[0])
+        return int(head.split()[1]), await self.reader.readexactly(length)
+
+
+async def connect(cluster: Cluster, publisher: Address, tls: Any, gzip: bool) -> Connection:
+    streams = await asyncio.open_connection(publisher.host, publisher.port, ssl=tls, limit=1 << 20)
+    headers = f"Host: {publisher}\r\nAuthorization: Bearer {cluster.view_token}\r\n"
+    return Connection(*streams, headers + ("Accept-Encoding: gzip\r\n" if gzip else ""))
+
+
+def question(kind: str, version: int, result: dict[str, Any], symbols: list[str]) -> tuple[str, Any]:
+    group = random.choice(result["groups"])["id"]
+    return {
+        "symbol": ("/v1/related", {"version": version, "symbol": random.choice(symbols)}),
+        "group": ("/v1/related", {"version": version, "group": group}),
+        "followers": (f"/v1/results/{version}/followers", {}),
+        "detail": (f"/v1/results/{version}/groups/{group}", {}),
+    }[kind]
+
+
+async def play(options: argparse.Namespace) -> dict[str, Any]:
+    cluster = as_cluster(options.cluster)
+    tls, tally = cluster.tls(), Tally()
+    watcher = await connect(cluster, cluster.publishers[0], tls, gzip=False)
+    symbols = json.loads((await watcher.get("/v1/symbols", view=options.view))[1])["active"]
+    latest = json.loads((await watcher.get("/v1/latest", view=options.view))[1])
+    start = time.monotonic() + options.warm_up
+    end = start + options.seconds
+
+    async def screen(number: int) -> None:
+        await asyncio.sleep(random.uniform(0, options.warm_up / 2))
+        publisher = cluster.publishers[number % len(cluster.publishers)]
+        connection = await connect(cluster, publisher, tls, gzip=True)
+        phase = 0 if options.together else random.uniform(0, options.every)
+        while True:
+            await asyncio.sleep((phase - time.monotonic()) % options.every)
+            if (asked := time.monotonic()) > end:
+                return
+            back = random.randint(0, options.back) if number < options.browsing else 0
+            version = latest["version"] - back * latest["step"]
+            path, query = question(random.choice(options.kinds), version, latest, symbols)
+            status, body = await connection.get(path, view=options.view, **query)
+            if asked >= start:
+                tally.times_ms.append(1000 * (time.monotonic() - asked))
+                tally.statuses[status] += 1
+                tally.received += len(body)
+
+    screens = asyncio.gather(*map(screen, range(options.screens)))
+    while not screens.done():
+        await asyncio.sleep(0.25)
+        status, body = await watcher.get("/v1/latest", view=options.view)
+        latest = json.loads(body) if status == 200 else latest
+    await screens
+    times = sorted(tally.times_ms)
+    shares = {"p50": 0.5, "p90": 0.9, "p99": 0.99, "worst": 1}
+    return {
+        "statuses": tally.statuses,
+        "mean_bytes": tally.received // len(times),
+        "ms": {name: round(times[int(share * (len(times) - 1))], 1) for name, share in shares.items()},
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cluster", required=True)
+    parser.add_argument("--view", default="", help="the first by default")
+    parser.add_argument("--screens", type=int, default=200)
+    parser.add_argument("--seconds", type=float, default=30)
+    parser.add_argument("--warm-up", type=float, default=3)
+    parser.add_argument("--every", type=float, default=1, help="seconds between a screen's questions")
+    parser.add_argument("--together", action="store_true", help="all ask at the same moment")
+    parser.add_argument("--kinds", nargs="+", choices=KINDS, default=["symbol"])
+    parser.add_argument("--browsing", type=int, default=0, help="how many ask about the past")
+    parser.add_argument("--back", type=int, default=300, help="each time up to this many steps ago")
+    print(json.dumps(asyncio.run(play(parser.parse_args()))))
+
+
+if __name__ == "__main__":
+    main()

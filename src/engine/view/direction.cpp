@@ -1,0 +1,153 @@
+#include "view/direction.hpp"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <numeric>
+
+#include "view/robust.hpp"
+
+namespace comove {
+namespace {
+
+/// Columns are scanned in blocks of a fixed length, whose loops the compiler vectorises and whose
+/// sums stay in the cache.
+constexpr std::size_t kBlock = 512;
+using Block = std::array<float, kBlock>;
+
+/// What is left of a series after a fit, as a share of its length, is rounding if it is below this.
+constexpr double kRounding = 1e-10;
+
+double dot(const Direction& a, const Direction& b) {
+  return std::transform_reduce(a.begin(), a.end(), b.begin(), 0.0);
+}
+
+/// Scales the series to a length of 1, unless little is left of its length `before`.
+Direction normalised(Direction series, double before) {
+  const double length = std::sqrt(dot(series, series));
+  if (length <= before * kRounding) return {};
+  for (double& x : series) x /= length;
+  return series;
+}
+
+/// `market` is a direction, or empty.
+Direction standardised(Direction series, const Direction& market) {
+  const double before = std::sqrt(dot(series, series));
+  const double mean =
+      std::reduce(series.begin(), series.end()) / static_cast<double>(series.size());
+  for (double& x : series) x -= mean;
+  const double fit = market.empty() ? 0 : dot(series, market);
+  for (std::size_t at = 0; at < market.size(); ++at) series[at] -= fit * market[at];
+  return normalised(std::move(series), before);
+}
+
+Direction standardised(const Window& window, Direction series) {
+  Direction market;
+  market.reserve(window.length());
+  for (const Place& place : window.places()) market.push_back(static_cast<double>(place.market));
+  return standardised(std::move(series), standardised(std::move(market), {}));
+}
+
+/// The returns of one block of columns, which begins at `first`, within their caps.
+Block capped_returns(const Slice& slice, std::size_t first, const float* caps) {
+  const auto dense = slice.dense();
+  std::array<std::int32_t, kBlock> padded;
+  const std::int32_t* returns = padded.data();
+  if (first + kBlock <= dense.size()) {
+    returns = &dense[first];
+  } else {
+    padded.fill(0);
+    std::ranges::copy(dense.subspan(std::min(first, dense.size())), padded.begin());
+    const auto column = [](const auto& entry) { return index(entry.first); };
+    for (auto entry = std::ranges::lower_bound(slice.sparse(), first, {}, column);
+         entry != slice.sparse().end() && column(*entry) < first + kBlock; ++entry) {
+      padded[column(*entry) - first] = entry->second;
+    }
+  }
+  Block capped;
+  for (std::size_t i = 0; i < kBlock; ++i) {
+    const auto x = static_cast<float>(returns[i]);
+    const float low = x < caps[i] ? x : caps[i];
+    capped[i] = low > -caps[i] ? low : -caps[i];
+  }
+  return capped;
+}
+
+void add_multiple(float* __restrict sums, const float* __restrict returns, float weight) {
+  for (std::size_t i = 0; i < kBlock; ++i) sums[i] += weight * returns[i];
+}
+
+}  // namespace
+
+Direction direction_of(const Window& window, Column column) {
+  Direction series;
+  series.reserve(window.length());
+  SizeCounts sizes;
+  for (const Place& place : window.places()) {
+    const std::int32_t x = (*place.returns)[column];
+    series.push_back(x);
+    sizes.add(x, 1);
+  }
+  if (window.view().robust()) {
+    const double cap = robust_cap(sizes, kWholeReturnLimit);
+    for (double& x : series) x = std::clamp(x, -cap, cap);
+  }
+  return standardised(window, std::move(series));
+}
+
+Direction mean_direction(const Window& window, std::span<const Vertex> members) {
+  // Taking out the mean and the market is linear, so it is done once, to the sum.
+  std::vector<double> weights;
+  for (const Vertex v : members) {
+    const double spread = loading(window, v).spread;
+    weights.push_back(spread == 0 ? 0 : 1 / spread);
+  }
+  Direction sums;
+  for (const Place& place : window.places()) {
+    double& sum = sums.emplace_back();
+    for (std::size_t i = 0; i < members.size(); ++i)
+      sum += weights[i] * window.at(place, members[i]);
+  }
+  return standardised(window, std::move(sums));
+}
+
+double correlation(const Direction& a, const Direction& b) { return dot(a, b); }
+
+Scanner::Scanner(const Window& window) : window_(&window), scales_(window.instruments()) {
+  for (Vertex v = 0; v < window.instruments(); ++v) {
+    const std::size_t column = index(window.symbols().columns[v]);
+    caps_.resize(std::max(caps_.size(), (column / kBlock + 1) * kBlock));
+    caps_[column] = static_cast<float>(window.cap(v));
+    const double spread = window.moves_enough(v) ? loading(window, v).spread : 0;
+    // The spread is in the unit of Window::at().
+    const int unit = window.cap(v) > kReturnLimit ? kWholeReturnLimit / kReturnLimit : 1;
+    if (spread > 0) scales_[v] = static_cast<float>(1 / (spread * unit));
+  }
+}
+
+std::vector<std::vector<float>> Scanner::scan(std::span<const Direction> directions) const {
+  // A direction has no share in the mean or the market, so the other series need not lose theirs.
+  const auto places = window_->places();
+  std::vector<std::vector<float>> sums(directions.size(), std::vector<float>(caps_.size()));
+  for (std::size_t first = 0; first < caps_.size(); first += kBlock) {
+    for (std::size_t at = 0; at < places.size(); ++at) {
+      if (places[at].returns->is_zero()) continue;
+      const Block returns = capped_returns(*places[at].returns, first, &caps_[first]);
+      for (std::size_t d = 0; d < directions.size(); ++d) {
+        if (directions[d].empty()) continue;
+        add_multiple(&sums[d][first], returns.data(), static_cast<float>(directions[d][at]));
+      }
+    }
+  }
+  for (std::vector<float>& by_column : sums) {
+    std::vector<float> by_slot(scales_.size());
+    for (Vertex v = 0; v < by_slot.size(); ++v) {
+      const float sum = by_column[index(window_->symbols().columns[v])];
+      by_slot[v] = std::clamp(sum * scales_[v], -1.0F, 1.0F);
+    }
+    by_column = std::move(by_slot);
+  }
+  return sums;
+}
+
+}  // namespace comove

@@ -1,0 +1,125 @@
+// The part of History that answers from a version's window. All who ask about one view at one
+// version wait for the same scene.
+#include <algorithm>
+#include <utility>
+
+#include "history/detail.hpp"
+#include "history/history.hpp"
+#include "history/related.hpp"
+
+namespace comove::history {
+
+void History::group(const Subject& subject, Version version, std::uint64_t id, std::size_t limit,
+                    Reply reply) {
+  ask(subject, version,
+      {fmt::format("detail {} {}", id, limit),
+       [=](const Scene& scene) { return Answer{.text = detail_json(scene, id, limit)}; },
+       std::move(reply), id});
+}
+
+void History::related(const Subject& subject, Version version, const std::string& symbol,
+                      std::size_t limit, Reply reply) {
+  ask(subject, version,
+      {fmt::format("symbol {} {}", limit, symbol),
+       [=](const Scene& scene) { return related_to_symbol(scene, symbol, limit); },
+       std::move(reply)});
+}
+
+void History::related(const Subject& subject, Version version, std::uint64_t id, std::size_t limit,
+                      Reply reply) {
+  ask(subject, version,
+      {fmt::format("group {} {}", id, limit),
+       [=](const Scene& scene) { return related_to_group(scene, id, limit); }, std::move(reply),
+       id});
+}
+
+void History::followers(const Subject& subject, Version version, Reply reply) {
+  ask(subject, version, {"followers", history::followers, std::move(reply)});
+}
+
+void History::ask(const Subject& subject, Version version, Question question) {
+  if (questions_ >= kMaxQuestions) return question.reply(too_many());
+  notice_rewinds();
+  last_asked_ = env_.now();
+  ++questions_;
+  const auto found = std::ranges::find_if(stages_, [&](const std::shared_ptr<Stage>& stage) {
+    return stage->version == version && stage->view == subject.view;
+  });
+  if (found == stages_.end()) {
+    const auto stage = stages_.emplace_back(std::make_shared<Stage>(Stage{subject.view, version}));
+    stage->waiting.push_back(std::move(question));
+    return prepare(subject, stage);
+  }
+  stages_.splice(stages_.end(), stages_, found);
+  Stage& stage = **found;
+  stage.scene ? answer(stage.scene, std::move(question))
+              : stage.waiting.push_back(std::move(question));
+}
+
+void History::prepare(const Subject& subject, const std::shared_ptr<Stage>& stage) {
+  const auto release = [this, stage](const Answer& outcome) {
+    if (stage->scene) {
+      make_room(room_for(stage->scene->window(), kMaxScenes));
+    } else {
+      stages_.remove(stage);
+    }
+    for (Question& question : std::exchange(stage->waiting, {})) {
+      if (stage->scene) {
+        answer(stage->scene, std::move(question));
+      } else {
+        --questions_;
+        question.reply(outcome);
+      }
+    }
+  };
+  const auto begun = begin(release, false);
+  if (!begun) return;
+  read_results(*begun, {subject, stage->version, stage->version}, [=, this, query = *begun] {
+    if (query->results.empty()) return explain(query, subject, stage->version);
+    turn_away(*stage, query->results.front());
+    if (stage->waiting.empty()) return finish(query, {});
+    builder_.build(std::move(query->results.front()), subject.step,
+                   [=, this](std::shared_ptr<Scene> scene, const Answer& failure) {
+                     stage->scene = std::move(scene);
+                     finish(query, failure);
+                   });
+  });
+}
+
+void History::turn_away(Stage& stage, const wire::Result& result) {
+  for (Question& question : std::exchange(stage.waiting, {})) {
+    try {
+      if (question.group) rank_of(result, *question.group);
+      stage.waiting.push_back(std::move(question));
+    } catch (const Error& error) {
+      --questions_;
+      question.reply({Answer::Status::kNotFound, error.what()});
+    }
+  }
+}
+
+void History::make_room(std::size_t scenes) {
+  const auto is_built = [](const std::shared_ptr<Stage>& stage) { return stage->scene != nullptr; };
+  while (std::cmp_greater(std::ranges::count_if(stages_, is_built), scenes)) {
+    stages_.erase(std::ranges::find_if(stages_, is_built));
+  }
+}
+
+void History::answer(const std::shared_ptr<Scene>& scene, Question question) {
+  run(
+      *question_lane_,
+      [scene, key = std::move(question.key), make = std::move(question.make)] {
+        return scene->remember(key, [&] { return make(*scene); });
+      },
+      [this, reply = std::move(question.reply)](Answer made) {
+        --questions_;
+        reply(std::move(made));
+      });
+}
+
+void History::forget_windows() {
+  stages_.clear();
+  builder_.forget();
+}
+
+}  // namespace comove::history

@@ -1,0 +1,131 @@
+#include "history/related.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "base/error.hpp"
+#include "screen/json.hpp"
+
+namespace comove::history {
+namespace {
+
+namespace json = boost::json;
+using screen::array_of;
+using screen::rounded;
+
+constexpr int kDecimals = 4;
+/// A correlation smaller than this shows as 0, and belongs in neither list.
+constexpr float kLeastShown = 0.5e-4F;
+
+double threshold_of(const Scene& scene) { return scene.window().threshold_e4() / 1e4; }
+
+json::object heading(const Scene& scene) {
+  return {{"view", scene.result().view()},
+          {"version", scene.result().version()},
+          {"threshold", rounded(threshold_of(scene), kDecimals)}};
+}
+
+/// Of the correlations that have this sign.
+json::array strongest(const Scene& scene, std::span<const float> correlations, float sign,
+                      std::size_t limit) {
+  const std::vector<std::string>& names = scene.window().symbols().names;
+  std::vector<Vertex> found;
+  for (Vertex v = 0; v < correlations.size(); ++v) {
+    if (sign * correlations[v] >= kLeastShown) found.push_back(v);
+  }
+  const auto shown = std::span{found}.first(std::min(limit, found.size()));
+  std::ranges::partial_sort(found, found.begin() + std::ssize(shown), [&](Vertex a, Vertex b) {
+    if (correlations[a] == correlations[b]) return names[a] < names[b];
+    return sign * correlations[a] > sign * correlations[b];
+  });
+  return array_of(shown, [&](Vertex v) {
+    json::object entry{{"symbol", names[v]}, {"correlation", rounded(correlations[v], kDecimals)}};
+    if (const wire::Group* group = scene.group_of(v)) entry["group"] = group->id();
+    return entry;
+  });
+}
+
+/// `fields`, followed by both lists for a direction. They leave out the slots that it is made from.
+Answer with_lists(json::object fields, const Scene& scene, const Direction& direction,
+                  std::span<const Vertex> own, std::size_t limit) {
+  std::vector<float> correlations = std::move(scene.scanner().scan({&direction, 1}).front());
+  for (const Vertex v : own) correlations[v] = 0;
+  fields["with"] = strongest(scene, correlations, 1, limit);
+  fields["against"] = strongest(scene, correlations, -1, limit);
+  return {.text = screen::compact(fields)};
+}
+
+}  // namespace
+
+Answer related_to_symbol(const Scene& scene, std::string_view symbol, std::size_t limit) {
+  const Column column = scene.find_column(symbol);
+  const auto moves = std::ranges::count_if(scene.window().places(), [&](const Place& place) {
+    return (*place.step_returns)[column] != 0;
+  });
+  if (moves == 0) {
+    return {
+        Answer::Status::kNotFound,
+        fmt::format("{} did not move in the window of version {}; /v1/symbols lists the symbols",
+                    symbol, scene.result().version()),
+        "no moves"};
+  }
+  json::object fields = heading(scene);
+  fields["symbol"] = symbol;
+  std::vector<Vertex> own;
+  if (const std::optional<Vertex> v = scene.find_slot(symbol)) {
+    own.push_back(*v);
+    if (const wire::Group* group = scene.group_of(*v)) fields["group"] = group->id();
+  }
+  fields["moves"] = moves;
+  return with_lists(std::move(fields), scene, direction_of(scene.window(), column), own, limit);
+}
+
+Answer related_to_group(const Scene& scene, std::uint64_t id, std::size_t limit) {
+  const std::vector<Vertex>& members = scene.members(rank_of(scene.result(), id));
+  json::object fields = heading(scene);
+  fields["group"] = id;
+  return with_lists(std::move(fields), scene, mean_direction(scene.window(), members), members,
+                    limit);
+}
+
+Answer followers(const Scene& scene) {
+  const Window& window = scene.window();
+  const auto& groups = scene.result().groups();
+  std::vector<Direction> directions;
+  directions.reserve(groups.size());
+  for (int rank = 0; rank < groups.size(); ++rank) {
+    directions.push_back(mean_direction(window, scene.members(rank)));
+  }
+  const std::vector<std::vector<float>> correlations = scene.scanner().scan(directions);
+
+  struct Lists {
+    std::vector<std::string_view> with;
+    std::vector<std::string_view> against;
+  };
+  std::vector<Lists> lists(groups.size());
+  for (Vertex v = 0; v < window.instruments() && !groups.empty(); ++v) {
+    const auto closest = std::ranges::max_element(
+        correlations, {}, [v](const std::vector<float>& group) { return std::abs(group[v]); });
+    const float value = (*closest)[v];
+    if (scene.group_of(v) != nullptr || std::abs(value) < threshold_of(scene)) continue;
+    Lists& own = lists[closest - correlations.begin()];
+    (value > 0 ? own.with : own.against).emplace_back(window.symbols().names[v]);
+  }
+
+  json::object fields = heading(scene);
+  json::array& listed = fields["groups"].emplace_array();
+  for (int rank = 0; rank < groups.size(); ++rank) {
+    std::ranges::sort(lists[rank].with);
+    std::ranges::sort(lists[rank].against);
+    json::object entry{{"id", groups[rank].id()}};
+    entry["with"] = array_of(lists[rank].with);
+    entry["against"] = array_of(lists[rank].against);
+    listed.emplace_back(std::move(entry));
+  }
+  return {.text = screen::compact(fields)};
+}
+
+}  // namespace comove::history

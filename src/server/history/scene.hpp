@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <unordered_map>
+#include <vector>
+
+#include "comove/result.pb.h"
+#include "history/answer.hpp"
+#include "view/direction.hpp"
+#include "view/tape.hpp"
+
+namespace comove::history {
+
+/// A group's place in the result. Throws Error if the result has no such group.
+std::size_t rank_of(const wire::Result& result, std::uint64_t id);
+
+/// One view at one version: its result and its window, indexed by name. It is made once, however
+/// many screens ask about it. Only one thread may use it at a time.
+class Scene {
+ public:
+  /// The most that remember() keeps.
+  static constexpr std::size_t kMaxRememberedBytes = 4 << 20;
+
+  /// `tape` has reached the result's version. Throws Error if it lacks the view or a member.
+  Scene(Tape& tape, wire::Result result);
+  Scene(const Scene&) = delete;
+  Scene& operator=(const Scene&) = delete;
+  ~Scene() = default;
+
+  const wire::Result& result() const { return result_; }
+  const Window& window() const { return *window_; }
+  const Scanner& scanner() const { return scanner_; }
+
+  /// Of the group with this place in the result, in rising order of slot.
+  const std::vector<Vertex>& members(std::size_t rank) const { return members_[rank]; }
+  /// The listed group that a slot's holder is a member of, or null.
+  const wire::Group* group_of(Vertex v) const { return groups_[v]; }
+
+  std::optional<Vertex> find_slot(std::string_view symbol) const;
+  /// kNoColumn if the symbol has neither a slot nor a recent move.
+  Column find_column(std::string_view symbol) const;
+
+  /// What `make` gives. That is called only if no answer is kept under this key.
+  Answer remember(const std::string& key, const std::function<Answer()>& make);
+
+ private:
+  wire::Result result_;
+  WindowPtr window_;
+  Scanner scanner_;
+  /// Its keys point into the window.
+  std::unordered_map<std::string_view, Vertex> slots_;
+  std::map<std::string, Column, std::less<>> unslotted_;
+  std::vector<std::vector<Vertex>> members_;
+  std::vector<const wire::Group*> groups_;
+  std::map<std::string, Answer> remembered_;
+  std::size_t remembered_bytes_ = 0;
+};
+
+}  // namespace comove::history
