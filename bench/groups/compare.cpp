@@ -10,6 +10,7 @@
 #include "cpu_time.hpp"
 #include "design.hpp"
 #include "groups/naming.hpp"
+#include "groups/team.hpp"
 #include "round/result.hpp"
 #include "score.hpp"
 
@@ -25,13 +26,16 @@ struct Options {
   int versions = 60;
   std::vector<std::string> designs{"standard"};
   std::vector<std::size_t> searchers{8};
-  std::vector<double> work{12};
+  std::vector<double> work{50};
   double later_work = 0;
-  double judge_work = 2;
+  double judge_work = 3;
   bool tireless = false;
   int check_every = 0;
   Reference reference;
 };
+
+/// As in Round.
+constexpr Work kColdStart = 8;
 
 Work millions(double work) { return static_cast<Work>(work * 1e6); }
 
@@ -48,29 +52,26 @@ class Farm {
         searchers_(searchers),
         work_(millions(work)),
         design_(designs.at(design)({searchers, mix(options.seed), options.tireless})),
-        judge_(options.seed) {}
+        judge_(options.seed, Crew::alone()) {}
 
   void publish(const Market& market) {
     const Graph& graph = market.graph();
     const GroupRules rules = GroupRules::of(market.window().settings());
     before_ = std::move(now_);
-    CliquePool pool(graph, rules);
-    const double search_ms = cpu_ms([&] {
-      design_->report({graph, rules, before_.groups, work_}, pool);
-    });
-    if (searchers_ > 0) score_.mean("searcher_ms", search_ms / searchers_);
-
-    if (!design_->judge_remembers()) judge_ = RankedSearch(graph.edges());
-    judge_.begin(graph, rules, judge_.groups());
-    judge_.run(searchers_ == 0 ? work_ : millions(options_.judge_work));
-    GroupStatistics statistics(market.window());
-    score_.mean("gather_ms", cpu_ms([&] { statistics.gather(judge_.groups()); }));
-    score_.mean("choose_ms", cpu_ms([&] {
-                  judge_.offer(pool.best());
-                  now_.result = draft_result(statistics, graph, 0, judge_);
+    const Work work = millions(options_.judge_work) * (before_.groups.empty() ? kColdStart : 1);
+    if (design_->is_awaited()) {
+      judge_.search(graph, rules, before_.groups, 0);
+      hear_farm({graph, rules, before_.groups, work_});
+    } else {
+      score_.mean("judge_ms", cpu_ms([&] { judge_.search(graph, rules, before_.groups, work); }));
+    }
+    score_.mean("describe_ms", cpu_ms([&] {
+                  const bool complete = judge_.finish();
+                  now_.result = draft_result(market.window(), graph, 0, judge_.groups(), complete);
                   name_groups(now_.result, before_.result);
                 }));
     now_.groups = judge_.groups();
+    if (!design_->is_awaited()) hear_farm({graph, rules, now_.groups, work_});
   }
 
   /// `cliques` has the largest known within each plant.
@@ -95,7 +96,7 @@ class Farm {
   /// versions where it has no planted group to find.
   void go_on() {
     if (options_.later_work == 0 || (options_.tireless && !plant_missing_)) return;
-    const double ms = cpu_ms([&] { design_->go_on(now_.groups, millions(options_.later_work)); });
+    const double ms = cpu_ms([&] { design_->go_on(millions(options_.later_work)); });
     if (searchers_ > 0) score_.mean("later_ms", ms / searchers_);
   }
 
@@ -109,12 +110,19 @@ class Farm {
   }
 
  private:
+  void hear_farm(const Round& round) {
+    CliquePool pool(round.graph, round.rules);
+    const double search_ms = cpu_ms([&] { design_->report(round, pool); });
+    if (searchers_ > 0) score_.mean("searcher_ms", search_ms / searchers_);
+    judge_.offer(pool.best());
+  }
+
   const Options& options_;
   boost::json::object label_;
   std::size_t searchers_;
   Work work_;
   std::unique_ptr<Design> design_;
-  RankedSearch judge_;
+  Team judge_;
   Published before_;
   Published now_;
   bool plant_missing_ = false;
@@ -169,10 +177,10 @@ int compare_designs(int argc, char** argv, Designs others) try {
   app.add_option("--unscored", options.unscored, "Versions to run before scoring");
   app.add_option("--versions", options.versions);
   app.add_option("--design", options.designs)->check(CLI::IsMember(others));
-  app.add_option("--searchers", options.searchers, "With 0, the judge does one searcher's work");
+  app.add_option("--searchers", options.searchers, "With 0, the judge is alone");
   app.add_option("--work", options.work, "A searcher's work before it reports, in millions");
-  app.add_option("--later-work", options.later_work, "Its work between versions, at most");
-  app.add_option("--judge-work", options.judge_work, "The judge's work while it waits");
+  app.add_option("--later-work", options.later_work, "Its work after the report, at most");
+  app.add_option("--judge-work", options.judge_work, "The work of each of the judge's searches");
   app.add_flag("--tireless", options.tireless, "Searchers never rest, as with search_duty = 1");
   app.add_option("--check-every", options.check_every, "Compare these versions with the reference");
   options.reference.add_options(app);

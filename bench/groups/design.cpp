@@ -4,8 +4,9 @@ namespace comove::bench {
 
 Standard::Standard(const Staffing& staffing) {
   Random seeds(staffing.seed);
-  while (searchers_.size() < staffing.searchers)
-    searchers_.emplace_back(seeds(), staffing.tireless);
+  while (searchers_.size() < staffing.searchers) {
+    searchers_.emplace_back(seeds(), staffing.tireless ? Manner::kTireless : Manner::kUsual);
+  }
 }
 
 void Standard::report(const Round& round, CliquePool& pool) {
@@ -16,11 +17,8 @@ void Standard::report(const Round& round, CliquePool& pool) {
   }
 }
 
-void Standard::go_on(const Groups& published, Work work) {
-  for (RankedSearch& searcher : searchers_) {
-    searcher.prefer(published);
-    searcher.run(work);
-  }
+void Standard::go_on(Work work) {
+  for (RankedSearch& searcher : searchers_) searcher.run(work);
 }
 
 void add_groups(const Groups& groups, CliquePool& pool) {

@@ -17,7 +17,7 @@ namespace comove::bench {
 struct Round {
   const Graph& graph;
   GroupRules rules;
-  /// The groups published for the version before.
+  /// The groups that were last published.
   const Groups& previous;
   /// For each searcher.
   Work work;
@@ -37,11 +37,11 @@ class Design {
   /// Searches until the deadline, and adds every searcher's report to `pool`.
   virtual void report(const Round& round, CliquePool& pool) = 0;
 
-  /// Searches on after the version is published.
-  virtual void go_on(const Groups& /*published*/, Work /*work*/) {}
+  /// Whether the judge waits for a version's reports. If not, they help with the next version.
+  virtual bool is_awaited() const { return false; }
 
-  /// Whether the judge starts from the previous groups, and breaks ties toward them.
-  virtual bool judge_remembers() const { return true; }
+  /// Searches on after the report.
+  virtual void go_on(Work /*work*/) {}
 };
 
 /// What the searcher role does.
@@ -50,7 +50,7 @@ class Standard : public Design {
   explicit Standard(const Staffing& staffing);
 
   void report(const Round& round, CliquePool& pool) override;
-  void go_on(const Groups& published, Work work) override;
+  void go_on(Work work) override;
 
  protected:
   std::vector<RankedSearch>& searchers() { return searchers_; }

@@ -68,6 +68,8 @@ void run(const Options& options) {
     metrics.set("certificate_expiry_time_seconds", expiry->time_since_epoch() / 1.0s);
   }
   SystemEnv env(cluster.credentials, options.data, &metrics);
+  // Before the role starts its threads, which inherit this.
+  if (spec.role == RoleKind::kSearcher) yield_to_other_roles(cluster.tuning);
   const auto role = make_role(env, cluster, spec);
   wire::NodeStatus identity;
   identity.set_pid(::getpid());
@@ -79,7 +81,6 @@ void run(const Options& options) {
   if (auto* publisher = dynamic_cast<Publisher*>(role.get())) {
     screens.emplace(env, cluster, spec, *publisher);
   }
-  if (spec.role == RoleKind::kSearcher) yield_to_other_roles(cluster.tuning);
   const Handle trimming = give_back_freed_memory(env, spec.role);
 
   Handle deadline;

@@ -60,7 +60,7 @@ class Printer {
 };
 
 void run(Options options) {
-  options.pipeline.budget = static_cast<Work>(options.effort * Round::kDefaultBudget);
+  options.pipeline.budget = static_cast<Work>(options.effort * Round::kBudgetAlone);
   // A few stray rows can raise a notice too, and so can a thin start. So it is repeated only if
   // most versions have one, the last among them.
   std::string notice;

@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 #include <vector>
 
+#include "base/cores.hpp"
 #include "groups/naming.hpp"
 
 namespace comove {
@@ -21,7 +22,8 @@ auto start(boost::asio::thread_pool& thread, Job job) {
 Pipeline::Pipeline(const Options& options, std::function<void(const wire::Result&)> on_result)
     : on_result_(std::move(on_result)),
       budget_(options.budget),
-      round_(options.stripes, options.seed),
+      crew_(std::min<unsigned>(count_cores(), Team::kSearches)),
+      round_(options.stripes, options.seed, crew_),
       workers_(options.stripes) {
   for (std::uint32_t i = 0; i < options.stripes; ++i) {
     workers_[i].stripe = Stripe({i, options.stripes});
@@ -44,10 +46,8 @@ void Pipeline::push(const WindowPtr& window) {
 }
 
 wire::Result Pipeline::choose(const WindowPtr& window, const wire::GraphUpdate& update) {
-  round_.move_to(window, update);
-  round_.open(previous_);
-  round_.search(round_.work_alone(budget_));
-  wire::Result result = round_.decide();
+  round_.move_to(window, update, previous_);
+  wire::Result result = round_.decide(Round::work_alone(*window, budget_));
   result.set_searchers(1);
   name_groups(result, previous_);
   return previous_ = std::move(result);

@@ -13,7 +13,7 @@
 namespace comove {
 
 /// The correlators, the farm and the judge of one view, in one process. Each stripe has a thread
-/// and the search has another, so several versions are under way at once. The results depend on
+/// and the search has a crew, so several versions are under way at once. The results depend on
 /// the windows, the seed and the budget, and not on the number of threads.
 class Pipeline {
  public:
@@ -23,7 +23,7 @@ class Pipeline {
   struct Options {
     std::uint32_t stripes = 1;
     std::uint64_t seed = 1;
-    Work budget = Round::kDefaultBudget;
+    Work budget = Round::kBudgetAlone;
   };
 
   /// `on_result` is called in order, from inside push() and finish().
@@ -47,6 +47,7 @@ class Pipeline {
   std::function<void(const wire::Result&)> on_result_;
   std::deque<std::future<wire::Result>> results_;
   Work budget_;
+  Crew crew_;
   /// This and the next are the search thread's.
   Round round_;
   wire::Result previous_;

@@ -83,11 +83,13 @@ Words allocate(std::size_t row_words) {
   return matrix;
 }
 
-void mirror(std::uint64_t* bits, std::size_t row_words) {
+void mirror(std::uint64_t* bits, std::size_t row_words, Crew& crew) {
   const auto tile = [&](std::size_t row, std::size_t column) {
     return bits + row * kTileBits * row_words + column * kTileWords;
   };
-  for (std::size_t row = 0; row < row_words / kTileWords; ++row) {
+  const std::size_t rows = row_words / kTileWords;
+  crew.for_each(rows, [&](std::size_t task) {
+    const std::size_t row = rows - 1 - task;  // The longest first.
     for (std::size_t i = 0; i < kTileBits; ++i) {
       std::uint64_t* const words = tile(row, row) + i * row_words;
       words[i / 64] &= (std::uint64_t{1} << (i % 64)) - 1;
@@ -97,7 +99,7 @@ void mirror(std::uint64_t* bits, std::size_t row_words) {
       // NOLINTNEXTLINE(readability-suspicious-call-argument)
       HWY_DYNAMIC_DISPATCH(mirror_tile)(tile(row, column), tile(column, row), row_words);
     }
-  }
+  });
 }
 
 std::uint32_t count_bits(std::span<const std::uint64_t> words) {

@@ -6,6 +6,8 @@
 #include <memory>
 #include <span>
 
+#include "base/crew.hpp"
+
 /// The storage behind a Graph, and the passes that go over all of it.
 namespace comove::bit_matrix {
 
@@ -23,7 +25,7 @@ using Words = std::unique_ptr<std::uint64_t[], Free>;
 Words allocate(std::size_t row_words);
 
 /// Makes the square symmetric by copying what is below its diagonal over what is above.
-void mirror(std::uint64_t* bits, std::size_t row_words);
+void mirror(std::uint64_t* bits, std::size_t row_words, Crew& crew);
 
 std::uint32_t count_bits(std::span<const std::uint64_t> words);
 

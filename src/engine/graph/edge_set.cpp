@@ -1,8 +1,10 @@
 #include "graph/edge_set.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
 #include <cstring>
+#include <mutex>
 
 #include "base/error.hpp"
 
@@ -60,17 +62,35 @@ inline std::uint32_t take_gap(std::string_view& bytes) {
   return number;
 }
 
-void flip_in_batches(std::span<const std::string_view> sets, Graph& graph) {
-  std::vector<Edge> batch(kFlipBatch + graph.size());
-  std::size_t size = 0;
-  for (const std::string_view bytes : sets) {
-    for (EdgeSetReader reader(bytes, graph.size()); reader.next();) {
-      const Vertex row = reader.row();
-      for (const Vertex column : reader.columns()) batch[size++] = {row, column};
-      if (size >= kFlipBatch) graph.flip({batch.data(), std::exchange(size, 0)});
+/// Calls `visit` with a reader at each row, and returns the exclusive or of the rows' hashes.
+std::uint64_t read_rows(const StripeSets& stripe, Vertex vertices, const RowHash& hash,
+                        const auto& visit) {
+  std::uint64_t hashes = 0;
+  for (const std::string_view bytes : stripe.sets) {
+    for (EdgeSetReader reader(bytes, vertices, stripe.stripe); reader.next();) {
+      if (hash) hashes ^= hash(reader);
+      visit(reader);
     }
   }
-  graph.flip({batch.data(), size});
+  return hashes;
+}
+
+std::uint64_t flip_in_batches(const StripeSets& stripe, Graph& graph, const RowHash& hash,
+                              std::mutex& degrees) {
+  std::vector<std::int32_t> gains(graph.size());
+  std::vector<Edge> batch(kFlipBatch);
+  std::size_t size = 0;
+  const std::uint64_t hashes = read_rows(stripe, graph.size(), hash, [&](EdgeSetReader& reader) {
+    const Vertex row = reader.row();
+    const auto columns = reader.columns();
+    batch.resize(std::max(batch.size(), size + columns.size()));
+    for (const Vertex column : columns) batch[size++] = {row, column};
+    if (size >= kFlipBatch) graph.flip({batch.data(), std::exchange(size, 0)}, gains);
+  });
+  graph.flip({batch.data(), size}, gains);
+  const std::scoped_lock lock(degrees);
+  graph.add_degrees(gains);
+  return hashes;
 }
 
 void flip_lesser_neighbours(EdgeSetReader& reader, std::uint64_t* row) {
@@ -190,18 +210,35 @@ std::uint64_t check_edge_set(std::string_view bytes, Vertex vertices, StripeId s
   return pairs;
 }
 
-void apply_edge_sets(std::span<const std::string_view> sets, Graph& graph) {
+std::uint64_t apply_edge_sets(std::span<const StripeSets> stripes, Graph& graph, Crew& crew,
+                              const RowHash& hash) {
   std::uint64_t total_bytes = 0;
-  for (const std::string_view bytes : sets) total_bytes += bytes.size();
+  for (const StripeSets& stripe : stripes) {
+    for (const std::string_view bytes : stripe.sets) total_bytes += bytes.size();
+  }
+  std::atomic<std::uint64_t> hashes = 0;
   const std::uint64_t width = 64 * graph.row_words();
-  if (total_bytes * kBitsPerDenseByte <= width * width) return flip_in_batches(sets, graph);
-  graph.rewrite([&](std::uint64_t* rows) {
-    for (const std::string_view bytes : sets) {
-      for (EdgeSetReader reader(bytes, graph.size()); reader.next();) {
+  if (total_bytes * kBitsPerDenseByte <= width * width) {
+    std::mutex degrees;
+    crew.for_each(stripes.size(), [&](std::size_t i) {
+      hashes ^= flip_in_batches(stripes[i], graph, hash, degrees);
+    });
+    return hashes;
+  }
+  const auto edit = [&](std::uint64_t* rows) {
+    crew.for_each(stripes.size(), [&](std::size_t i) {
+      hashes ^= read_rows(stripes[i], graph.size(), hash, [&](EdgeSetReader& reader) {
         flip_lesser_neighbours(reader, rows + reader.row() * graph.row_words());
-      }
-    }
-  });
+      });
+    });
+  };
+  graph.rewrite(edit, crew);
+  return hashes;
+}
+
+void apply_edge_set(std::string_view bytes, Graph& graph) {
+  const StripeSets whole{.sets = {bytes}};
+  apply_edge_sets({&whole, 1}, graph, Crew::alone());
 }
 
 std::string encode_edges(const Graph& graph, StripeId stripe) {

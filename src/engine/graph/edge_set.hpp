@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -70,13 +71,22 @@ class EdgeSetReader {
 /// The number of pairs. Throws Error as EdgeSetReader does.
 std::uint64_t check_edge_set(std::string_view bytes, Vertex vertices, StripeId stripe = {});
 
-/// Flips every pair in `graph`, which must have grown to hold them. If it throws, the graph is
-/// spoilt, so check untrusted bytes first or drop the graph. Many sets at once are cheaper than
-/// each alone.
-void apply_edge_sets(std::span<const std::string_view> sets, Graph& graph);
-inline void apply_edge_set(std::string_view bytes, Graph& graph) {
-  apply_edge_sets({&bytes, 1}, graph);
-}
+/// Edge sets whose rows must all be in one stripe.
+struct StripeSets {
+  StripeId stripe;
+  std::vector<std::string_view> sets;
+};
+
+/// Hashes the row that a reader stands at. It is called on several threads at once.
+using RowHash = std::function<std::uint64_t(EdgeSetReader&)>;
+
+/// Flips every pair in `graph`, which must have grown to hold them. The stripes are distinct, and
+/// each is a task of the crew. Returns the exclusive or of `hash` over all rows, or 0 without one,
+/// so that the bytes are decoded only once. If it throws, the graph is spoilt, so check untrusted
+/// bytes first or drop the graph.
+std::uint64_t apply_edge_sets(std::span<const StripeSets> stripes, Graph& graph, Crew& crew,
+                              const RowHash& hash = {});
+void apply_edge_set(std::string_view bytes, Graph& graph);
 
 /// The edges of `graph` in the rows of `stripe`: a snapshot.
 std::string encode_edges(const Graph& graph, StripeId stripe = {});

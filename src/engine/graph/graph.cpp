@@ -3,6 +3,9 @@
 #include <hwy/cache_control.h>
 
 #include <algorithm>
+#include <numeric>
+
+#include "graph/stripes.hpp"
 
 namespace comove {
 
@@ -20,34 +23,44 @@ void Graph::grow(Vertex vertices) {
   degrees_.resize(vertices);
 }
 
-void Graph::flip(std::span<const Edge> edges) {
+void Graph::flip(std::span<const Edge> edges, std::span<std::int32_t> gains) {
+  static_assert(kBandRows % 8 == 0, "the mirror image of a band is whole bytes");
   // In a large graph both bits of an edge are cache misses, so many are fetched at once.
   constexpr std::size_t kAhead = 32;
-  const auto word = [bits = bits_.get(), stride = row_words_](Vertex row, Vertex column) {
-    return bits + row * stride + column / 64;
-  };
-  std::int64_t gained = 0;
+  const auto byte = [bytes = reinterpret_cast<std::uint8_t*>(bits_.get()), stride = 8 * row_words_](
+                        Vertex row, Vertex column) { return bytes + row * stride + column / 8; };
   for (std::size_t i = 0; i < edges.size(); ++i) {
     const Edge next = edges[std::min(i + kAhead, edges.size() - 1)];
-    hwy::Prefetch(word(next.a, next.b));
-    hwy::Prefetch(word(next.b, next.a));
+    hwy::Prefetch(byte(next.a, next.b));
+    hwy::Prefetch(byte(next.b, next.a));
     const auto [a, b] = edges[i];
-    *word(b, a) ^= std::uint64_t{1} << (a % 64);
-    const std::uint64_t after = *word(a, b) ^= std::uint64_t{1} << (b % 64);
-    const int change = 2 * static_cast<int>((after >> (b % 64)) & 1) - 1;
-    degrees_[a] += change;
-    degrees_[b] += change;
-    gained += change;
+    *byte(b, a) ^= 1U << (a % 8);
+    const unsigned after = *byte(a, b) ^= 1U << (b % 8);
+    const int change = 2 * static_cast<int>((after >> (b % 8)) & 1) - 1;
+    gains[a] += change;
+    gains[b] += change;
   }
-  edges_ += gained;
 }
 
-void Graph::rewrite(const std::function<void(std::uint64_t*)>& edit) {
+void Graph::add_degrees(std::span<const std::int32_t> gains) {
+  std::int64_t ends = 0;
+  for (Vertex v = 0; v < size_; ++v) {
+    degrees_[v] += gains[v];
+    ends += gains[v];
+  }
+  edges_ += ends / 2;
+}
+
+void Graph::rewrite(const std::function<void(std::uint64_t*)>& edit, Crew& crew) {
   edit(bits_.get());
-  bit_matrix::mirror(bits_.get(), row_words_);
-  std::uint64_t ends = 0;
-  for (Vertex v = 0; v < size_; ++v) ends += degrees_[v] = bit_matrix::count_bits(row(v));
-  edges_ = ends / 2;
+  bit_matrix::mirror(bits_.get(), row_words_, crew);
+  crew.for_each(row_words_ / kBlockWords, [&](std::size_t tile) {
+    const Vertex end = std::min<Vertex>(size_, (tile + 1) * bit_matrix::kTileBits);
+    for (Vertex v = tile * bit_matrix::kTileBits; v < end; ++v) {
+      degrees_[v] = bit_matrix::count_bits(row(v));
+    }
+  });
+  edges_ = std::accumulate(degrees_.begin(), degrees_.end(), std::uint64_t{0}) / 2;
 }
 
 bool Graph::is_clique(std::span<const Vertex> members) const {

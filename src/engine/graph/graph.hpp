@@ -54,12 +54,15 @@ class Graph {
     edges_ += change;
   }
 
-  /// Faster than one by one, given some thousands.
-  void flip(std::span<const Edge> edges);
+  /// Flips thousands of edges, faster than one by one. Each has its greater vertex first. Calls for
+  /// different stripes (stripes.hpp) may run at once, since they share no byte of the matrix. So
+  /// that they share nothing else, what each degree gains goes to `gains`, for add_degrees().
+  void flip(std::span<const Edge> edges, std::span<std::int32_t> gains);
+  void add_degrees(std::span<const std::int32_t> gains);
 
   /// For changes so many that a pass over the whole matrix is cheaper than flip(). `edit` is given
   /// row 0, with the others following, and may change only each row's lesser neighbours.
-  void rewrite(const std::function<void(std::uint64_t* rows)>& edit);
+  void rewrite(const std::function<void(std::uint64_t* rows)>& edit, Crew& crew);
 
   /// Whether `members` are distinct vertices, all adjacent. Safe on untrusted numbers.
   bool is_clique(std::span<const Vertex> members) const;

@@ -55,6 +55,7 @@ void RankedSearch::begin(const Graph& graph, GroupRules rules, std::span<const C
   // Searchers start from different ranks, so that a farm covers all even if no one searcher can.
   next_rank_ = groups().empty() ? 0 : random_.below(ranks_in_play() + 1);
   spent_ = spent_at_gain_ = 0;
+  if (manner_ == Manner::kFirstOnly) return;
   const std::vector<Vertex> free = hopefuls();
   dive_from(rising_vertices(free), free);
   dive_from(free, free);
@@ -110,7 +111,7 @@ bool RankedSearch::proven() const {
 
 bool RankedSearch::promising() const {
   const Work patience = std::max(kPatiencePerVertex * ranking_->graph().size(), spent_at_gain_);
-  return (tireless_ || spent_ - spent_at_gain_ < patience) && !proven();
+  return (manner_ == Manner::kTireless || spent_ - spent_at_gain_ < patience) && !proven();
 }
 
 /// The ranks that have a group, and the first vacant one.
@@ -122,7 +123,8 @@ std::size_t RankedSearch::ranks_in_play() const {
 /// large, and a lower one has lost some of its members to chance groups. The best place is the
 /// first rank whose group is hardly larger than the last.
 bool RankedSearch::digs_at(std::size_t rank) const {
-  if (!tireless_ || spent_ < kDiggingAfterPerVertex * ranking_->graph().size()) return false;
+  if (manner_ != Manner::kTireless) return false;
+  if (spent_ < kDiggingAfterPerVertex * ranking_->graph().size()) return false;
   const auto ordinary = [&](std::size_t r) { return 8 * ranking_->size_to_beat(r) <= 9 * bar(); };
   return ordinary(rank) && (rank == 0 || !ordinary(rank - 1));
 }
@@ -136,7 +138,7 @@ void RankedSearch::start_turn() {
       return;
     }
   }
-  if (next_rank_ > ranks_in_play()) next_rank_ = 0;
+  if (next_rank_ > ranks_in_play() || manner_ == Manner::kFirstOnly) next_rank_ = 0;
   const std::size_t rank = next_rank_++;
   spent_ += rows(rank + 1);
   turn_ = rank == ranks_in_play() ? prepare_scout() : prepare_rank(rank);
@@ -147,8 +149,10 @@ void RankedSearch::end_turn() {
   if (turn.search == &scout_.search) return;
   Worker& worker = workers_[turn.rank];
   if (turn.search == &focus_) {
-    if (turn.rank < groups().size()) worker.focused_on = groups()[turn.rank];
-    may_focus_ = random_.unit() < kFocusAgain;
+    if (turn.rank < groups().size() && manner_ != Manner::kFirstOnly) {
+      worker.focused_on = groups()[turn.rank];
+    }
+    may_focus_ = manner_ == Manner::kMending || random_.unit() < kFocusAgain;
   } else {
     worker.payoff = kPayoffMemory * worker.payoff + (turn.gained ? 1 - kPayoffMemory : 0);
   }

@@ -12,6 +12,18 @@
 
 namespace comove {
 
+/// How a RankedSearch spends its time.
+enum class Manner {
+  /// A searcher's: it mixes every kind of turn, and stops being promising when gains stop.
+  kUsual,
+  /// The same, but it stays promising until it is proven, and digs for buried groups.
+  kTireless,
+  /// For a search that is short of time: every group has its focused turn before any full turn.
+  kMending,
+  /// For rules with one group: focused turns come again and again, and there is no scout.
+  kFirstOnly,
+};
+
 /// The search for all the groups of one view, carried from version to version.
 ///
 /// First each group, from the top down, gets a short turn that is focused on the few vertices that
@@ -21,9 +33,8 @@ namespace comove {
 /// which searches only the vertices of low degree that the others seldom visit.
 class RankedSearch {
  public:
-  /// A `tireless` search stays promising until it is proven.
-  explicit RankedSearch(std::uint64_t seed, bool tireless = false)
-      : tireless_(tireless), random_(seed), focus_(random_()), scout_{Search(random_())} {}
+  explicit RankedSearch(std::uint64_t seed, Manner manner = Manner::kUsual)
+      : manner_(manner), random_(seed), focus_(random_()), scout_{Search(random_())} {}
 
   /// Moves to a new version of the graph, which is borrowed and must not change until the next
   /// begin(). Repairs the groups held so far. Ties go to `previous`, which may be any numbers.
@@ -91,7 +102,7 @@ class RankedSearch {
   void record_gain(const Clique& clique, std::size_t rank);
   Work rows(std::size_t count) const;
 
-  bool tireless_;
+  Manner manner_;
   Random random_;
   std::optional<Ranking> ranking_;
   std::vector<Worker> workers_;

@@ -1,6 +1,6 @@
 #include "round/graph_copy.hpp"
 
-#include <map>
+#include <deque>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -40,11 +40,11 @@ void add_part(wire::GraphUpdate& whole, wire::StripeUpdate update) {
 }
 
 void GraphCopy::apply(const wire::GraphUpdate& update, const Symbols* symbols) {
-  if (update.base() == 0) *this = GraphCopy(stripes_);
+  if (update.base() == 0) *this = GraphCopy(stripes_, *crew_);
   try {
     apply_parts(update, symbols);
   } catch (const Error&) {
-    *this = GraphCopy(stripes_);
+    *this = GraphCopy(stripes_, *crew_);
     throw;
   }
   copy_heading(update, heading_);
@@ -65,26 +65,35 @@ void GraphCopy::apply_parts(const wire::GraphUpdate& update, const Symbols* symb
     hash_ ^= hash_renaming(graph_, hashed_with_, *symbols);
     hashed_with_.keys = symbols->keys;
   }
-  std::map<std::uint32_t, std::string> replaced;
-  std::vector<std::string_view> sets;
+  std::vector<StripeSets> stripes;
+  std::deque<std::string> replaced;
   for (const wire::GraphUpdate::Part& part : update.parts()) {
-    const std::uint32_t stripe = part.stripe();
-    if (stripe >= stripes_) {
-      throw Error("an update has stripe {}, but the cluster file has {}", stripe, stripes_);
+    const StripeId stripe{part.stripe(), stripes_};
+    if (stripe.index >= stripes_) {
+      throw Error("an update has stripe {}, but the cluster file has {}", stripe.index, stripes_);
     }
-    if (part.replaces() && update.base() != 0 && !replaced.contains(stripe)) {
-      sets.emplace_back(replaced[stripe] = encode_edges(graph_, {stripe, stripes_}));
+    if (!stripes.empty() && stripe.index < stripes.back().stripe.index) {
+      throw Error("an update's stripes are out of order");
     }
-    sets.emplace_back(part.flips());
+    if (stripes.empty() || stripe.index != stripes.back().stripe.index) {
+      StripeSets& next = stripes.emplace_back(StripeSets{stripe});
+      if (part.replaces() && update.base() != 0) {
+        next.sets.emplace_back(replaced.emplace_back(encode_edges(graph_, stripe)));
+      }
+    }
+    stripes.back().sets.emplace_back(part.flips());
   }
-  apply_edge_sets(sets, graph_);
-  if (symbols == nullptr) return;
-  for (const std::string_view pairs : sets) hash_ ^= hash_edge_set(pairs, *symbols);
+  RowHash hash;
+  if (symbols != nullptr) hash = [&](EdgeSetReader& reader) { return hash_row(reader, *symbols); };
+  hash_ ^= apply_edge_sets(stripes, graph_, *crew_, hash);
 }
 
 wire::GraphUpdate GraphCopy::snapshot() const {
   wire::GraphUpdate update = heading_;
-  update.add_parts()->set_flips(encode_edges(graph_));
+  for (std::uint32_t stripe = 0; stripe < stripes_; ++stripe) update.add_parts()->set_stripe(stripe);
+  crew_->for_each(stripes_, [&](std::uint32_t stripe) {
+    *update.mutable_parts(stripe)->mutable_flips() = encode_edges(graph_, {stripe, stripes_});
+  });
   return update;
 }
 

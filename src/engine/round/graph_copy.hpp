@@ -12,13 +12,15 @@
 namespace comove {
 
 /// Adds a stripe's update to an update of the whole graph, which then leads where that one does.
-/// The updates of one stripe are added in order, and the caller sees to it that all fit together.
+/// Stripes are added in order, as are the updates of each. The caller sees to it that all fit.
 void add_part(wire::GraphUpdate& whole, wire::StripeUpdate update);
 
 /// A node's own copy of one view's graph, kept current by updates.
 class GraphCopy {
  public:
-  explicit GraphCopy(std::uint32_t stripes) : stripes_(stripes) {}
+  /// The crew is borrowed.
+  explicit GraphCopy(std::uint32_t stripes, Crew& crew = Crew::alone())
+      : stripes_(stripes), crew_(&crew) {}
 
   /// Its version is 0 while there is no graph.
   GraphName name() const { return GraphName::of(heading_); }
@@ -39,6 +41,7 @@ class GraphCopy {
   void apply_parts(const wire::GraphUpdate& update, const Symbols* symbols);
 
   std::uint32_t stripes_;
+  Crew* crew_;
   /// The last update, without its base and its parts.
   wire::GraphUpdate heading_;
   Graph graph_;

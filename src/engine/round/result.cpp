@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "view/digest.hpp"
+#include "view/statistics.hpp"
 
 namespace comove {
 namespace {
@@ -38,11 +39,8 @@ std::uint32_t count_too_few_moves(const Window& window) {
 
 }  // namespace
 
-wire::Result draft_result(GroupStatistics& statistics, const Graph& graph, std::uint64_t graph_hash,
-                          RankedSearch& search) {
-  const bool complete = search.finish();
-  statistics.gather(search.groups());
-  const Window& window = statistics.window();
+wire::Result draft_result(const Window& window, const Graph& graph, std::uint64_t graph_hash,
+                          const Groups& groups, bool complete, Crew& crew) {
   const wire::Step& step = window.step();
   wire::Result result;
   result.set_view(window.view().name());
@@ -63,10 +61,14 @@ wire::Result draft_result(GroupStatistics& statistics, const Graph& graph, std::
   result.mutable_lines()->Add(window.lines().begin(), window.lines().end());
   result.set_no_quotes(step.no_quotes());
   result.set_sealed_at_ns(step.sealed_at_ns());
-  for (const Clique& group : search.groups()) {
-    invariant(graph.is_clique(group), "a chosen group is a clique");
-    describe_group(statistics, group, *result.add_groups());
-  }
+  GroupStatistics statistics(window);
+  statistics.gather(groups, crew);
+  for (std::size_t g = 0; g < groups.size(); ++g) result.add_groups();
+  crew.for_each(2 * groups.size(), [&](std::size_t task) {
+    const std::size_t g = task / 2;
+    if (task % 2 == 0) return describe_group(statistics, groups[g], *result.mutable_groups(g));
+    invariant(graph.is_clique(groups[g]), "a chosen group is a clique");
+  });
   return result;
 }
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "groups/pool.hpp"
 #include "round/result.hpp"
 
 namespace comove {
@@ -14,55 +15,47 @@ constexpr Work kColdStartBudgets = 8;
 
 }  // namespace
 
-void Round::move_to(WindowPtr window, const wire::GraphUpdate& update) {
-  require(Stage::kIdle);
-  // The search remembers vertices, which a smaller graph may not have.
-  if (!window_ || window->instruments() < window_->instruments()) search_ = RankedSearch(seed_++);
-  window_.reset();
+void Round::move_to(WindowPtr window, const wire::GraphUpdate& update,
+                    const wire::Result& previous) {
+  // The searches remember vertices, which a smaller graph may not have.
+  if (stage_ == Stage::kNoGraph || window->instruments() < window_->instruments()) {
+    team_ = Team(seed_++, crew_);
+  }
+  stage_ = Stage::kNoGraph;
   if (GraphName::of(update) != GraphName{window->version(), window->id()}) {
     throw Error("the graph of version {} came from another window", update.version());
   }
-  copy_.apply(update, &window->symbols());
   window_ = std::move(window);
+  crew_.for_each(2, [&](std::size_t task) {
+    if (task == 0) return copy_.apply(update, &window_->symbols());
+    previous_ = groups_of(previous, window_->symbols());
+  });
+  stage_ = Stage::kMoved;
 }
 
-void Round::open(const wire::Result& previous) {
-  require(Stage::kIdle);
-  invariant(window_ != nullptr, "a round is opened on a graph");
-  started_cold_ = previous.groups().empty();
-  search_.begin(copy_.graph(), copy_.rules(), groups_of(previous, window_->symbols()));
-  statistics_.emplace(*window_);
+wire::Result Round::decide(Work work) {
+  invariant(stage_ == Stage::kMoved, "a graph is decided once, and before offers for the next");
+  stage_ = Stage::kSearched;
+  team_.search(copy_.graph(), copy_.rules(), previous_,
+               work * (previous_.empty() ? kColdStartBudgets : 1));
+  const bool complete = team_.finish();
+  return draft_result(*window_, copy_.graph(), copy_.hash(), team_.groups(), complete, crew_);
 }
 
-void Round::offer(std::span<const Clique> cliques) {
-  require(Stage::kOpen);
-  search_.offer(cliques);
+std::size_t Round::offer(std::vector<Clique> cliques) {
+  invariant(stage_ != Stage::kNoGraph, "cliques are offered for a graph");
+  CliquePool pool(copy_.graph(), copy_.rules());
+  std::size_t dropped = 0;
+  for (Clique& clique : cliques) dropped += pool.add(std::move(clique)) ? 0 : 1;
+  if (std::exchange(stage_, Stage::kSearched) == Stage::kMoved) {
+    team_.search(copy_.graph(), copy_.rules(), previous_, 0);
+  }
+  team_.offer(pool.best());
+  return dropped;
 }
 
-void Round::search(Work work) {
-  require(Stage::kOpen);
-  search_.run(work);
-}
-
-Work Round::work_alone(Work budget) const {
-  const Work scale = std::max<Work>(1, copy_.graph().size() / kSlotsPerBudget);
-  return budget * scale * (started_cold_ ? kColdStartBudgets : 1);
-}
-
-void Round::prepare() {
-  require(Stage::kOpen);
-  statistics_->gather(search_.groups());
-}
-
-wire::Result Round::decide() {
-  require(Stage::kOpen);
-  wire::Result result = draft_result(*statistics_, copy_.graph(), copy_.hash(), search_);
-  statistics_.reset();
-  return result;
-}
-
-void Round::require(Stage stage) const {
-  invariant(this->stage() == stage, "a round's calls come in order");
+Work Round::work_alone(const Window& window, Work budget) {
+  return budget * std::max<Work>(1, window.instruments() / kSlotsPerBudget);
 }
 
 }  // namespace comove

@@ -1,75 +1,63 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
-#include <optional>
-#include <span>
+#include <vector>
 
+#include "base/crew.hpp"
 #include "comove/farm.pb.h"
 #include "comove/result.pb.h"
-#include "groups/ranked_search.hpp"
+#include "groups/team.hpp"
 #include "round/graph_copy.hpp"
-#include "view/statistics.hpp"
 
 namespace comove {
 
 /// One view from its graph on: it takes a version's window and flips, and gives its groups. A judge
-/// and a replay both use it, and differ only in who searches and for how long. It has no clock, so
-/// the same seed and the same calls give the same results everywhere.
+/// and a replay both use it, and differ only in who helps and in how long they search. It has no
+/// clock, so the same seed and the same calls give the same results with a crew of any size.
 ///
-///     kIdle --open()--> kOpen --decide()--> kIdle
-///
-/// The graph changes only while it is idle, and is then always that of window().
+///     kNoGraph --move_to()--> kMoved --decide() or offer()--> kSearched
+///                               ^--------------move_to()---------'
 class Round {
  public:
-  enum class Stage { kIdle, kOpen };
+  enum class Stage { kNoGraph, kMoved, kSearched };
 
-  /// Some 20 ms of one core.
-  static constexpr Work kDefaultBudget = 15'000'000;
+  /// For each of the team's searches at 4,000 slots, when no farm helps. Some 5 ms.
+  static constexpr Work kBudgetAlone = 4'000'000;
 
-  Round(std::uint32_t stripes, std::uint64_t seed) : copy_(stripes), seed_(seed), search_(seed) {}
-  /// The search borrows the graph.
+  /// The crew is borrowed.
+  Round(std::uint32_t stripes, std::uint64_t seed, Crew& crew)
+      : crew_(crew), copy_(stripes, crew), seed_(seed), team_(seed, crew) {}
+  /// The searches borrow the graph.
   Round(Round&&) = delete;
 
-  /// Moves to the graph of `window`. Throws Error, and is left with no graph, if the update is
-  /// malformed, does not start from the graph held, or came from another window.
-  void move_to(WindowPtr window, const wire::GraphUpdate& update);
+  /// Moves to the graph of `window`, whose groups are to resemble those of the `previous` result.
+  /// Throws Error, and is left with no graph, if the update is malformed, does not start from the
+  /// graph held, or came from another window.
+  void move_to(WindowPtr window, const wire::GraphUpdate& update, const wire::Result& previous);
 
-  /// Starts to choose the groups of the graph, by repairing those of the `previous` result.
-  void open(const wire::Result& previous);
+  /// The version's result, after each search has done about `work`, or several times that if there
+  /// were no groups to start from. The caller adds `searchers` and the times after the seal, and
+  /// calls name_groups() once it knows which result this one follows.
+  wire::Result decide(Work work);
 
-  /// Takes cliques found elsewhere, which the caller has checked against copy().
-  void offer(std::span<const Clique> cliques);
+  /// Takes what others found in the graph held, as a start for the next one. They may be any
+  /// numbers. Returns how many were dropped because they are not cliques.
+  std::size_t offer(std::vector<Clique> cliques);
 
-  /// Searches for about `work`, or less if more is unlikely to pay.
-  void search(Work work);
+  /// The work that finds good groups with no help: one `budget` for every 4,000 slots.
+  static Work work_alone(const Window& window, Work budget = kBudgetAlone);
 
-  /// The work that finds good groups with no help: one `budget` for every 4,000 slots, and several
-  /// times that if there were no groups to start from.
-  Work work_alone(Work budget = kDefaultBudget) const;
-
-  /// Reads the returns of the groups as they stand, for a caller with time to spare. Most of their
-  /// members will be in the result, so decide() is then quicker.
-  void prepare();
-
-  /// The version's result. The caller adds `searchers` and the times after the seal, and calls
-  /// name_groups() once it knows which result this one follows.
-  wire::Result decide();
-
-  Stage stage() const { return statistics_ ? Stage::kOpen : Stage::kIdle; }
-  const GraphCopy& copy() const { return copy_; }
-  /// Null while there is no graph.
-  const WindowPtr& window() const { return window_; }
+  Stage stage() const { return stage_; }
 
  private:
-  void require(Stage stage) const;
-
+  Crew& crew_;
+  Stage stage_ = Stage::kNoGraph;
   GraphCopy copy_;
   WindowPtr window_;
+  Groups previous_;
   std::uint64_t seed_;
-  RankedSearch search_;
-  bool started_cold_ = true;
-  /// Held only while the round is open.
-  std::optional<GroupStatistics> statistics_;
+  Team team_;
 };
 
 }  // namespace comove

@@ -3,7 +3,6 @@
 #include <bit>
 
 #include "base/random.hpp"
-#include "graph/edge_set.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "view/digest.cpp"
@@ -68,15 +67,18 @@ std::uint64_t symbol_key(std::string_view symbol) {
   return key;
 }
 
+std::uint64_t hash_row(EdgeSetReader& reader, const Symbols& symbols) {
+  const std::uint64_t key = symbols.keys[reader.row()];
+  if (!reader.bitmap().empty()) return hash_bitmap(key, symbols.keys.data(), reader.bitmap());
+  std::uint64_t hash = 0;
+  for (const Vertex column : reader.columns()) hash ^= mix(key + symbols.keys[column]);
+  return hash;
+}
+
 std::uint64_t hash_edge_set(std::string_view bytes, const Symbols& symbols) {
   std::uint64_t hash = 0;
   for (EdgeSetReader reader(bytes, symbols.keys.size()); reader.next();) {
-    const std::uint64_t key = symbols.keys[reader.row()];
-    if (!reader.bitmap().empty()) {
-      hash ^= hash_bitmap(key, symbols.keys.data(), reader.bitmap());
-      continue;
-    }
-    for (const Vertex column : reader.columns()) hash ^= mix(key + symbols.keys[column]);
+    hash ^= hash_row(reader, symbols);
   }
   return hash;
 }

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <string_view>
 
-#include "graph/graph.hpp"
+#include "graph/edge_set.hpp"
 #include "view/window.hpp"
 
 /// A digest identifies a window's returns and its graph. It depends on symbols, but not on their
@@ -16,6 +16,9 @@ std::uint64_t symbol_key(std::string_view symbol);
 /// hash is the exclusive or of the hashes of the flips that made it, in any order, from 0.
 /// Throws Error if the bytes are malformed or name an instrument beyond `symbols`.
 std::uint64_t hash_edge_set(std::string_view bytes, const Symbols& symbols);
+
+/// The same for the one row that `reader` stands at. `symbols` names every vertex.
+std::uint64_t hash_row(EdgeSetReader& reader, const Symbols& symbols);
 
 /// The hash of all the edges, from scratch. `symbols` names every vertex.
 std::uint64_t hash_graph(const Graph& graph, const Symbols& symbols);

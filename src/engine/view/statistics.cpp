@@ -11,6 +11,7 @@ namespace {
 
 /// Returns are padded with zeros to whole blocks, whose loops the compiler vectorises.
 constexpr std::size_t kBlock = 4;
+constexpr std::size_t kMembersAtOnce = 128;
 
 std::size_t padded(std::size_t length) { return (length + kBlock - 1) / kBlock * kBlock; }
 
@@ -23,9 +24,7 @@ std::optional<double> correlation(const Window& window, Vertex a, Vertex b) {
   return correlation(x, y, sum_of_products(window, a, b));
 }
 
-void GroupStatistics::gather(std::span<const Clique> groups) {
-  const auto places = window_->places();
-  const bool plain = window_->view().horizon() == 1 && window_->clamped() == 0;
+void GroupStatistics::gather(std::span<const Clique> groups, Crew& crew) {
   std::vector<Vertex> absent;
   for (const Clique& group : groups) {
     std::ranges::copy_if(group, std::back_inserter(absent),
@@ -35,14 +34,35 @@ void GroupStatistics::gather(std::span<const Clique> groups) {
   std::ranges::sort(absent);
   for (const Vertex v : absent) {
     places_[v] = members_.size();
-    Member& member = members_.emplace_back(Member{loading(*window_, v)});
-    member.returns.resize(padded(places.size()));
-    std::ranges::transform(places, member.returns.begin(),
-                           [&](const Place& place) { return window_->at(place, v); });
-    if (plain && window_->cap(v) == kReturnLimit) {
-      member.step_sum = window_->moments(v).sum;
+    members_.emplace_back();
+  }
+  crew.for_each((absent.size() + kMembersAtOnce - 1) / kMembersAtOnce, [&](std::size_t task) {
+    const auto rest = std::span(absent).subspan(task * kMembersAtOnce);
+    read(rest.first(std::min(kMembersAtOnce, rest.size())));
+  });
+}
+
+/// Reads a slice at a time, so that the cache misses of different members overlap.
+void GroupStatistics::read(std::span<const Vertex> vertices) {
+  const auto places = window_->places();
+  const bool plain = window_->view().horizon() == 1 && window_->clamped() == 0;
+  Member* const members = &members_[places_[vertices.front()]];
+  std::vector<std::size_t> summed_by_step;
+  for (std::size_t i = 0; i < vertices.size(); ++i) {
+    members[i].loading = loading(*window_, vertices[i]);
+    members[i].returns.resize(padded(places.size()));
+    if (plain && window_->cap(vertices[i]) == kReturnLimit) {
+      members[i].step_sum = window_->moments(vertices[i]).sum;
     } else {
-      for (const Place& place : places) member.step_sum += window_->step_at(place, v);
+      summed_by_step.push_back(i);
+    }
+  }
+  for (std::size_t t = 0; t < places.size(); ++t) {
+    for (std::size_t i = 0; i < vertices.size(); ++i) {
+      members[i].returns[t] = window_->at(places[t], vertices[i]);
+    }
+    for (const std::size_t i : summed_by_step) {
+      members[i].step_sum += window_->step_at(places[t], vertices[i]);
     }
   }
 }

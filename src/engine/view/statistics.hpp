@@ -17,8 +17,8 @@ std::optional<double> correlation(const Window& window, Vertex a, Vertex b);
 /// Figures for groups of one window's instruments.
 ///
 /// A window is stored a version at a time, so reading one member misses the cache at every step.
-/// This copies each member's returns side by side the first time it is asked about, and a caller
-/// with time to spare can have that done early. The figures are the same either way.
+/// This copies each member's returns side by side the first time it is asked about, which is
+/// quicker for many groups at once. The figures are the same either way.
 class GroupStatistics {
  public:
   /// The window is borrowed.
@@ -27,8 +27,9 @@ class GroupStatistics {
 
   const Window& window() const { return *window_; }
 
-  /// Copies the returns of those members that it does not hold yet.
-  void gather(std::span<const Clique> groups);
+  /// Copies the returns of those members that it does not hold yet. Several threads may then ask
+  /// about these groups at once.
+  void gather(std::span<const Clique> groups, Crew& crew = Crew::alone());
 
   struct Cohesion {
     /// Over all pairs. A member without variance counts as uncorrelated. 0 if there is no pair.
@@ -51,6 +52,8 @@ class GroupStatistics {
     std::vector<std::int32_t> returns;
     std::int64_t step_sum = 0;
   };
+
+  void read(std::span<const Vertex> vertices);
 
   const Window* window_;
   /// Where each instrument is in `members_`.

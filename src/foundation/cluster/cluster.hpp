@@ -60,12 +60,12 @@ struct Tuning {
   std::uint32_t stripes = 1;
   /// The most children that a relay is assigned.
   std::uint32_t fan_out = 16;
-  /// How long after a round starts a searcher reports. This and the next are for 4,000 instruments,
-  /// and are stretched for more (farm/schedule.hpp).
-  Duration search_budget = 15ms;
-  /// How long after that a judge waits for reports.
-  Duration report_wait = 20ms;
-  /// The share of a core that a searcher may use between versions.
+  /// About how long a judge searches a new graph of 4,000 instruments. It searches a larger one
+  /// for longer (farm/schedule.hpp).
+  Duration search_budget = 3ms;
+  /// How long after the searchers' reports are due a root relay waits for those it has not heard.
+  Duration report_wait = 180ms;
+  /// The share of a core that a searcher may use.
   double search_duty = 0.25;
   Duration election_timeout = 150ms;
   /// The log gives up its oldest quotes beyond this many bytes, and keeps their steps and results.

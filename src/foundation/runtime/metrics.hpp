@@ -18,7 +18,7 @@ class Metrics {
   /// Adds a sample to the histogram comove_stage_seconds{stage=STAGE}.
   virtual void time(std::string_view /*stage*/, Duration /*taken*/) {}
 
-  /// The processor time that this thread has used. For figures only, never for decisions.
+  /// The processor time that this process has used. For figures only, never for decisions.
   virtual Duration cpu_time() const { return {}; }
 };
 

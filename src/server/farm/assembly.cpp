@@ -18,7 +18,9 @@ void Assembly::add(wire::StripeUpdate update) {
   Updates& updates = stripes_[update.stripe()];
   const std::pair key{GraphName::of(update), GraphName::base_of(update)};
   if (key.first.version <= version() || updates.contains(key)) return;
-  check_edge_set(update.flips(), update.instruments(), {update.stripe(), count});
+  if (check_ == Check::kOnArrival) {
+    check_edge_set(update.flips(), update.instruments(), {update.stripe(), count});
+  }
   updates.emplace(key, std::move(update));
 
   std::size_t bytes = 0;

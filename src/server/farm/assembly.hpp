@@ -26,7 +26,12 @@ class Assembly {
   static constexpr std::size_t kMaxUpdates = 2 * wire::kMaxInTurnAhead + 8;
   static constexpr std::size_t kMaxBytes = 256 << 20;
 
-  explicit Assembly(std::uint32_t stripes) : stripes_(stripes) {}
+  /// When malformed flips are noticed. Checking them on arrival tells who sent them, but decodes
+  /// them once more.
+  enum class Check { kOnArrival, kWhenApplied };
+
+  explicit Assembly(std::uint32_t stripes, Check check = Check::kOnArrival)
+      : stripes_(stripes), check_(check) {}
 
   /// Of the graph last taken, or 0.
   Version version() const { return taken_.version; }
@@ -55,6 +60,7 @@ class Assembly {
   std::map<GraphName, Route> routes(const Updates& updates) const;
 
   std::vector<Updates> stripes_;
+  Check check_;
   GraphName taken_;
 };
 

@@ -8,21 +8,17 @@
 #include "farm/messages.hpp"
 
 namespace comove {
-namespace {
 
-/// Keeps a sum of counts off the wire from wrapping.
-constexpr std::uint32_t kMaxSearchers = 1'000'000;
-
-}  // namespace
+Tally Tally::claimed_by(const wire::Cliques& report) {
+  return {unpack_cliques(report), std::min(report.searchers(), kMaxSearchers)};
+}
 
 void Collector::open(const GraphCopy& copy, const std::vector<std::string>& reporters,
                      Instant deadline) {
   version_ = copy.version();
-  deadline_ = deadline;
   pool_.emplace(copy.graph(), copy.rules());
   searchers_ = 0;
   for (auto& [name, reporter] : reporters_) {
-    if (reporter.expected) reporter.punctual = reporter.heard;
     reporter.expected = reporter.heard = false;
     for (; !reporter.early.empty(); reporter.early.pop_front()) {
       Report& report = reporter.early.front();
@@ -47,8 +43,7 @@ Tally Collector::close() {
 }
 
 void Collector::take(const std::string& name, const wire::Cliques& message) {
-  Report report{to_version(message.version()),
-                {unpack_cliques(message), std::min(message.searchers(), kMaxSearchers)}};
+  Report report{to_version(message.version()), Tally::claimed_by(message)};
   Reporter& reporter = reporters_[name];
   if (report.version > version_) {
     if (reporter.early.size() == kMaxEarlyReports) reporter.early.pop_front();
@@ -56,7 +51,6 @@ void Collector::take(const std::string& name, const wire::Cliques& message) {
   } else if (report.version == version_ && is_open()) {
     hear(name, reporter, report);
   } else {
-    if (report.version == version_ && env_.now() <= deadline_) reporter.heard = true;
     env_.metrics().add("late_reports", 1);
   }
   check_due();
@@ -69,7 +63,7 @@ void Collector::forget(const std::string& name) {
 
 void Collector::hear(const std::string& name, Reporter& reporter, Report& report) {
   if (std::exchange(reporter.heard, true)) return;
-  searchers_ = std::min(searchers_ + report.claims.searchers, kMaxSearchers);
+  searchers_ = std::min(searchers_ + report.claims.searchers, Tally::kMaxSearchers);
   for (Clique& clique : report.claims.cliques) {
     if (pool_->add(std::move(clique))) continue;
     env_.metrics().add("false_cliques", 1);
@@ -81,16 +75,11 @@ void Collector::hear(const std::string& name, Reporter& reporter, Report& report
 
 void Collector::check_due() {
   if (!is_open()) return;
-  std::size_t waiting = 0;
   for (const auto& [name, reporter] : reporters_) {
     // One that has moved on to a later version will not report this one.
-    if (!reporter.expected || reporter.heard || !reporter.early.empty()) continue;
-    if (reporter.punctual) return;
-    ++waiting;
+    if (reporter.expected && !reporter.heard && reporter.early.empty()) return;
   }
-  // If most were late, the whole machine was busy, and they are worth another wait.
-  const bool few = searchers_ > 0 && 2 * waiting <= reporters_.size();
-  if (waiting == 0 || few) timer_ = env_.after(0ns, on_due_);
+  timer_ = env_.after(0ns, on_due_);
 }
 
 }  // namespace comove

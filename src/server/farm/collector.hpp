@@ -16,17 +16,20 @@ namespace comove {
 
 /// What a round of reports brought.
 struct Tally {
-  /// Checked against the graph, and bounded as a CliquePool is.
+  /// Keeps a sum of counts off the wire from wrapping.
+  static constexpr std::uint32_t kMaxSearchers = 1'000'000;
+
+  /// What a report says, unchecked. Throws Error if it is malformed.
+  static Tally claimed_by(const wire::Cliques& report);
+
   std::vector<Clique> cliques;
   std::uint32_t searchers = 0;
 };
 
-/// Gathers one view's reports for a relay or a judge, in one round for each version.
+/// Gathers one view's reports for a relay, in one round for each version.
 ///
-/// A round is due when all its reporters have been heard, or at its deadline. One that missed the
-/// last deadline is not waited for until it makes one again, so a stalled node costs one wait and
-/// not one a version. Reports that come after the round has closed are dropped: their searchers
-/// carry what they found into the next version.
+/// A round is due when all its reporters have been heard, or at its deadline. Reports that come
+/// after the round has closed are dropped: their searchers carry what they found into the next.
 class Collector {
  public:
   /// `on_due` is called at most once a round, and should close() it.
@@ -35,6 +38,7 @@ class Collector {
   /// Starts the round for `copy`, which must not change until close().
   void open(const GraphCopy& copy, const std::vector<std::string>& reporters, Instant deadline);
   bool is_open() const { return pool_.has_value(); }
+  /// The cliques are checked against the graph, and bounded as a CliquePool is.
   Tally close();
 
   /// Takes a report for any version. Throws Error if it is malformed.
@@ -53,7 +57,6 @@ class Collector {
   };
   struct Reporter {
     std::deque<Report> early;
-    bool punctual = true;
     /// Of the latest round.
     bool expected = false;
     bool heard = false;
@@ -67,7 +70,6 @@ class Collector {
   std::function<void()> on_due_;
   std::map<std::string, Reporter> reporters_;
   Version version_;
-  Instant deadline_;
   std::optional<CliquePool> pool_;
   std::uint32_t searchers_ = 0;
   Handle timer_;

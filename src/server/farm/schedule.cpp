@@ -1,6 +1,7 @@
 #include "farm/schedule.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.hpp"
 
@@ -15,6 +16,30 @@ Instant to_instant(std::int64_t reading_ns) {
 }
 
 }  // namespace
+
+Work judge_work(const Tuning& tuning, std::int64_t instruments) {
+  const std::int64_t size = std::max(std::clamp<std::int64_t>(instruments, 4000, 16'000), instruments * 2 / 5);
+  return tuning.search_budget / 1ns * size / 4000;
+}
+
+void Cadence::observe(Instant now) {
+  if (last_) interval_before_ = std::exchange(interval_, now - *last_);
+  last_ = now;
+}
+
+Duration Cadence::period() const {
+  const Duration usual = std::min({interval_, interval_before_, kLongest});
+  return std::clamp(2 * usual - interval_, usual / 2, usual);
+}
+
+Duration hold_back(const Tuning& tuning, Duration period, std::int64_t instruments) {
+  constexpr Duration kUsualLatency = 50ms;
+  return tuning.search_duty >= 1 ? 0ns : std::min(stretch(kUsualLatency, instruments), period / 6);
+}
+
+Duration report_time(const wire::GraphUpdate& update) {
+  return std::min<Duration>(update.period_ms() * 1ms, Cadence::kLongest) * 7 / 10;
+}
 
 void ParentClock::observe(std::int64_t sent_ns, Instant now) {
   offsets_.push_back(now - to_instant(sent_ns));

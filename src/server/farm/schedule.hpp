@@ -3,11 +3,16 @@
 #include <algorithm>
 #include <cstdint>
 #include <deque>
+#include <optional>
 
 #include "base/time.hpp"
+#include "cluster/cluster.hpp"
+#include "comove/farm.pb.h"
+#include "search/search.hpp"
 
 /// When reports are due. A version's round starts when a root relay has its graph, and every
-/// deadline below counts from then, however long the update took to arrive or to be read.
+/// deadline below counts from then, however long the update took to arrive or to be read. The
+/// deadlines bring the reports to the judges shortly before the next version closes.
 namespace comove {
 
 /// What a time or an amount becomes for a graph of this size: the same up to 4,000 instruments, and
@@ -15,6 +20,35 @@ namespace comove {
 constexpr auto stretch(auto tuned, std::int64_t instruments) {
   return tuned + tuned * std::max<std::int64_t>(0, instruments - 4000) / 9000;
 }
+
+/// The work of each of a judge's searches on a new graph, a unit being about a nanosecond. It grows
+/// with the graph while the first group gets harder to settle, up to some 16,000 instruments, and
+/// again from 40,000 on, where the rows have become long.
+Work judge_work(const Tuning& tuning, std::int64_t instruments);
+
+/// Guesses how soon the next graph will come, from when the last three did.
+class Cadence {
+ public:
+  static constexpr Duration kLongest = 60s;
+
+  void observe(Instant now);
+
+  /// One long interval is taken for a graph that came late, so the next is expected that much
+  /// sooner, and not for a slower pace.
+  Duration period() const;
+
+ private:
+  std::optional<Instant> last_;
+  Duration interval_ = 1s;
+  Duration interval_before_ = 1s;
+};
+
+/// How long a root keeps a graph from the farm, which is about as long as a result takes to reach
+/// the screens. Searchers that never rest run only on idle cores, and get it at once.
+Duration hold_back(const Tuning& tuning, Duration period, std::int64_t instruments);
+
+/// When searchers report on the update's graph at the latest.
+Duration report_time(const wire::GraphUpdate& update);
 
 /// An Instant as a message carries it.
 constexpr std::int64_t count(Instant instant) { return instant.time_since_epoch().count(); }

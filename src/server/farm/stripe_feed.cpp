@@ -15,9 +15,9 @@ constexpr Duration kAskAgainAfter = 1s;
 
 }  // namespace
 
-StripeFeed::StripeFeed(Env& env, const Cluster& cluster, const NodeSpec& self,
+StripeFeed::StripeFeed(Env& env, const Cluster& cluster, const NodeSpec& self, Assembly::Check check,
                        std::function<void(const std::string&)> on_change)
-    : env_(env), stripes_(cluster.tuning.stripes), on_change_(std::move(on_change)) {
+    : env_(env), stripes_(cluster.tuning.stripes), check_(check), on_change_(std::move(on_change)) {
   const wire::Hello hello = cluster.hello(self.name, wire::Hello::STRIPES);
   for (const Address& address : cluster.addresses(RoleKind::kCorrelator)) {
     const std::size_t copy = copies_.size();
@@ -77,14 +77,14 @@ void StripeFeed::receive(std::size_t copy, wire::Message& message) {
   } else if (views_.find(name) == nullptr && views_.size() >= wire::kMaxViews) {
     return;
   }
-  View& view = views_.find_or_add(name, stripes_);
+  View& view = views_.find_or_add(name, stripes_, check_);
   Progress& progress = view.copies[copy];
   progress.newest = graph;
   if (update.base() == 0) progress.asked_at.reset();
   const auto is_behind = [&](const auto& entry) {
     return entry.second.newest.version < view.assembly.version();
   };
-  if (std::ranges::all_of(view.copies, is_behind)) view.assembly = Assembly(stripes_);
+  if (std::ranges::all_of(view.copies, is_behind)) view.assembly = Assembly(stripes_, check_);
   view.assembly.add(std::move(update));
   ask_for_snapshots(name, view);
   on_change_(name);

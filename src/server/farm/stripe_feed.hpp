@@ -24,14 +24,15 @@ namespace comove {
 class StripeFeed {
  public:
   /// `on_change` is told the view whose complete() may have grown.
-  StripeFeed(Env& env, const Cluster& cluster, const NodeSpec& self,
+  StripeFeed(Env& env, const Cluster& cluster, const NodeSpec& self, Assembly::Check check,
              std::function<void(const std::string& view)> on_change);
 
   /// As Assembly's.
   std::vector<GraphName> complete(const std::string& view);
   wire::GraphUpdate take(const std::string& view, GraphName graph);
 
-  /// Starts the view again from snapshots, for a caller that has lost its graph.
+  /// Starts the view again from snapshots, for a caller that has lost its graph. Its flips are
+  /// checked on arrival from then on, so that a copy which sends malformed ones loses its link.
   void restart(const std::string& view);
 
   /// Whether some copy of every stripe is linked.
@@ -50,7 +51,7 @@ class StripeFeed {
     std::optional<Instant> asked_at;
   };
   struct View {
-    explicit View(std::uint32_t stripes) : assembly(stripes) {}
+    View(std::uint32_t stripes, Assembly::Check check) : assembly(stripes, check) {}
 
     Assembly assembly;
     std::map<std::size_t, Progress> copies;
@@ -61,6 +62,7 @@ class StripeFeed {
 
   Env& env_;
   std::uint32_t stripes_;
+  Assembly::Check check_;
   std::function<void(const std::string&)> on_change_;
   ViewTable<View> views_;
   std::vector<Copy> copies_;

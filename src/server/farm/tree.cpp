@@ -36,12 +36,11 @@ std::vector<Address> Tree::parents(const NodeSpec& node) const {
   return found;
 }
 
-Duration Tree::patience(const NodeSpec& node) const {
-  const Tuning& tuning = cluster_.tuning;
-  const auto shares = static_cast<Duration::rep>(levels_.size() + 2);
-  const auto above = static_cast<Duration::rep>(
-      node.role == RoleKind::kRelay ? depth(cluster_.rank(node)) + 1 : 0);
-  return tuning.search_budget + tuning.report_wait * (shares - above) / shares;
+Duration Tree::patience(const NodeSpec& relay) const {
+  // Searchers are the likeliest to be late, so the lowest level has two shares.
+  const auto shares = static_cast<Duration::rep>(levels_.size() + 1);
+  const auto above = static_cast<Duration::rep>(depth(cluster_.rank(relay)));
+  return cluster_.tuning.report_wait * (shares - above) / shares;
 }
 
 std::size_t Tree::depth(std::size_t relay) const {

@@ -24,9 +24,9 @@ class Tree {
   /// siblings and never lie below the node. Empty for a root, or if there is no relay.
   std::vector<Address> parents(const NodeSpec& node) const;
 
-  /// How long a relay or judge waits for reports from the start of a round, before stretch(). Each
-  /// level waits less than the one above, so that a late searcher does not make its branch late.
-  Duration patience(const NodeSpec& node) const;
+  /// How long after the searchers' reports are due the relay waits for its children's. Each level
+  /// waits less than the one above, so that a late searcher does not make its branch late.
+  Duration patience(const NodeSpec& relay) const;
 
  private:
   /// Relays [first, end) by rank.

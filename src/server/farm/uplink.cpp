@@ -32,7 +32,9 @@ Uplink::Uplink(Env& env, const Cluster& cluster, const NodeSpec& self, Handlers 
   home_ = std::make_unique<Dialer>(env, std::vector{parents.front()}, hello_, from_home);
 }
 
-void Uplink::send(wire::Frame frame) { parent()->send(std::move(frame)); }
+void Uplink::report(wire::Frame frame) { parent()->send(std::move(frame)); }
+
+void Uplink::restart(const std::string& view) { parent()->send(snapshot_request_frame(view)); }
 
 bool Uplink::is_connected() const { return parent()->is_open(); }
 

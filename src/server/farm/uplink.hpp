@@ -1,13 +1,12 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "cluster/cluster.hpp"
 #include "farm/schedule.hpp"
-#include "round/graph_name.hpp"
+#include "farm/upstream.hpp"
 #include "runtime/dialer.hpp"
 #include "runtime/env.hpp"
 
@@ -15,26 +14,15 @@ namespace comove {
 
 /// A searcher's or lower relay's link to its parent. While the parent is away it uses a foster
 /// parent, keeps dialling its own, and goes back once that sends it a graph.
-class Uplink {
+class Uplink final : public Upstream {
  public:
-  struct Handlers {
-    /// The view's graph that the node holds, with a version of 0 if there is none.
-    std::function<GraphName(const std::string& view)> graph_held;
-    /// A snapshot or an update of the graph held, and when its round started. It is of a newer
-    /// version, unless the parent has stayed behind for so long that the log must have gone back.
-    std::function<void(wire::GraphUpdate&, Instant started_at)> on_update;
-    std::function<void(wire::Cliques&)> on_published;
-  };
-
   Uplink(Env& env, const Cluster& cluster, const NodeSpec& self, Handlers handlers);
 
-  /// Sends to one parent only, so that no searcher is counted twice. Dropped if there is none.
-  void send(wire::Frame frame);
-
-  bool is_connected() const;
-
-  /// Where reports go, in words.
-  std::string describe() const;
+  /// Sends to one parent only, so that no searcher is counted twice.
+  void report(wire::Frame frame) override;
+  void restart(const std::string& view) override;
+  bool is_connected() const override;
+  std::string describe() const override;
 
  private:
   Dialer* parent() const { return foster_ && foster_->is_open() ? foster_.get() : home_.get(); }

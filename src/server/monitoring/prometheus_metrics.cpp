@@ -114,7 +114,7 @@ void PrometheusMetrics::time(std::string_view stage, Duration taken) {
 
 Duration PrometheusMetrics::cpu_time() const {
   timespec used{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  ::clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
   return used.tv_sec * 1s + used.tv_nsec * 1ns;
 }
 

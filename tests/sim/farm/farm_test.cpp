@@ -86,7 +86,7 @@ class FarmTest : public ::testing::TestWithParam<std::uint64_t> {
         return node;
       });
     }
-    world.run_for(4500ms);
+    world.run_for(4950ms);  // Versions are looked at just before the next one comes.
   }
 
   void add(RoleKind role, std::uint32_t count) {

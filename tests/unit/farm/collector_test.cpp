@@ -82,22 +82,20 @@ TEST_F(CollectorTest, RefusesMalformedReports) {
   EXPECT_THROW(report("a", 1, Groups(1000, range(0, 4))), Error);
 }
 
-TEST_F(CollectorTest, WaitsForAStalledReporterOnceAndAgainWhenItIsBack) {
+TEST_F(CollectorTest, WaitsForAStalledReporterUntilTheDeadlineOrUntilItLeaves) {
   open(1);
   report("a", 1);
   EXPECT_FALSE(closes_within(kPatience - 1ms));
   ASSERT_TRUE(closes_within(2ms));
+  EXPECT_EQ(tally->searchers, 5);
 
   open(2);
   report("a", 2);
-  ASSERT_TRUE(closes_within(1ms));
-  report("b", 2);
-
-  open(3);
-  report("a", 3);
+  report("b", 1);
   EXPECT_FALSE(closes_within(5ms));
   collector.forget("b");
-  EXPECT_TRUE(closes_within(1ms));
+  ASSERT_TRUE(closes_within(1ms));
+  EXPECT_EQ(tally->searchers, 5);
 }
 
 TEST(Cliques, LeaveOutWhatDoesNotFit) {

@@ -32,6 +32,21 @@ TEST(ParentClock, GivesNoFutureTimeAndRefusesAbsurdOnes) {
   EXPECT_THROW(clock.translate(INT64_MAX, kOurs), Error);
 }
 
+TEST(Cadence, FollowsTheFeedsPaceAndExpectsTheGraphAfterALateOneSooner) {
+  Cadence cadence;
+  Instant now = kOurs;
+  const auto after = [&](Duration interval) {
+    cadence.observe(now += interval);
+    return cadence.period();
+  };
+  EXPECT_EQ(after(0s), 1s);
+  EXPECT_EQ(after(1s), 1s);
+  EXPECT_EQ(after(1300ms), 700ms);
+  EXPECT_EQ(after(100ms), 100ms);
+  EXPECT_LE(after(30s), 100ms);
+  EXPECT_EQ(after(30s), 30s);
+}
+
 TEST(Stretch, GrowsOnlyBeyondFourThousandInstruments) {
   EXPECT_EQ(stretch(15ms, 200), 15ms);
   EXPECT_EQ(stretch(15ms, 4000), 15ms);

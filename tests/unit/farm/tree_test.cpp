@@ -54,8 +54,8 @@ TEST(Tree, GivesEveryRelayDistinctParentsThatWaitLongerThanItDoes) {
     for (const Address& parent : parents) {
       EXPECT_GT(tree.patience(cluster.node(std::to_string(parent.port))), tree.patience(*relay));
     }
-    EXPECT_GT(tree.patience(*relay), cluster.tuning.search_budget);
-    EXPECT_LT(tree.patience(*relay), tree.patience(cluster.nodes.back()));
+    EXPECT_GT(tree.patience(*relay), 0ms);
+    EXPECT_LE(tree.patience(*relay), cluster.tuning.report_wait);
   }
 }
 

@@ -9,7 +9,6 @@
 #include "base/error.hpp"
 #include "farm/messages.hpp"
 #include "farm/schedule.hpp"
-#include "farm/tree.hpp"
 #include "round/result.hpp"
 
 namespace comove {
@@ -17,36 +16,27 @@ namespace {
 
 /// Of one view's windows that wait for their graphs. Beyond this the oldest is dropped.
 constexpr std::size_t kMaxWaiting = wire::kMaxInTurnAhead + 8;
-/// What a judge searches by itself while the searchers work, and then if none was heard.
-constexpr Work kWarmUpWork = 2'000'000;
-constexpr Work kSoloWork = 10'000'000;
+/// More threads than this find too few tasks.
+constexpr unsigned kMaxHands = 8;
 
 }  // namespace
 
 Judge::View::View(Judge& judge, const std::string& name)
-    : round(judge.cluster_.tuning.stripes, judge.env_.entropy()),
-      collector(judge.env_,
-                [this, &judge, name] {
-                  judge.take_tally(*this);
-                  judge.advance(name);
-                }),
+    : round(judge.cluster_.tuning.stripes, judge.env_.entropy(), judge.crew_),
+      reports(judge.env_.metrics()),
       proposals(
           judge.env_, [&judge](const wire::Result& result) { judge.log_.propose(result); },
-          judge.committed_[name]) {}
+          judge.committed_[name]),
+      lane(judge.env_.make_lane("view")) {}
 
 Judge::Judge(Env& env, const Cluster& cluster, const NodeSpec& self)
     : env_(env),
       cluster_(cluster),
-      patience_(Tree(cluster).patience(self)),
-      relays_(env,
-              {
-                  .on_message = std::bind_front(&Judge::take_report, this),
-                  .on_leave =
-                      [this](const std::string& relay) {
-                        for (auto& entry : views_) entry.second.collector.forget(relay);
-                      },
-              }),
-      feed_(env, cluster, self, std::bind_front(&Judge::advance, this)),
+      crew_(std::min(env.cores(), kMaxHands)),
+      relays_(env, {.on_message = std::bind_front(&Judge::take_report, this),
+                    .on_leave = [](const std::string& /*relay*/) {}}),
+      feed_(env, cluster, self, Assembly::Check::kWhenApplied,
+            std::bind_front(&Judge::advance, this)),
       log_(env, cluster, self.name,
            {
                .on_restart = [this] { steps_ = {}; },
@@ -110,7 +100,8 @@ void Judge::take_result(const wire::Result& result) {
 void Judge::take_report(const std::string& relay, const wire::FarmMessage& message) {
   if (!message.has_report()) throw Error("expected a report");
   const wire::Cliques& report = message.report();
-  if (View* view = views_.find(report.view())) view->collector.take(relay, report);
+  if (View* view = views_.find(report.view())) view->reports.add(relay, report);
+  advance(report.view());
 }
 
 void Judge::drop_everything() {
@@ -119,86 +110,108 @@ void Judge::drop_everything() {
   views_.clear();
 }
 
-/// Opens the next version that has both its window and its graph, unless one is open.
+/// Gives an idle view its next job. A graph comes before any report, so that none delays a result.
 void Judge::advance(const std::string& name) {
   View* view = views_.find(name);
-  while (view != nullptr && view->round.stage() == Round::Stage::kIdle) {
-    std::vector<GraphName> ready = feed_.complete(name);
-    std::erase_if(ready, [&](GraphName graph) {
-      const auto window = view->waiting.find(graph.version);
-      return window == view->waiting.end() || window->second->id() != graph.window_id;
-    });
-    if (ready.empty()) return;
-
-    // History that is to be browsed goes in turn, and at the pace at which the log takes results.
-    const bool in_turn = view->waiting.rbegin()->second->step().in_turn();
-    if (in_turn && view->proposals.size() == Proposals::kMaxDrafts) return;
-    const auto undecided =
-        std::ranges::upper_bound(ready, view->version(), {}, &GraphName::version);
-    const std::size_t behind = ready.end() - undecided;
-    const bool jumps = behind > kMaxBehind && !in_turn;
-    if (jumps) env_.metrics().add("versions_jumped", behind - 1);
-    try {
-      open(name, *view, behind == 0 || jumps ? ready.back() : *undecided);
-    } catch (const Error& error) {
-      spdlog::warn("view {}: {}; starting again from snapshots", name, error.what());
-      feed_.restart(name);
-    }
-  }
+  if (view == nullptr || view->stage != View::Stage::kIdle) return;
+  if (const auto graph = next_graph(name, *view)) return move(name, *view, *graph);
+  if (view->round.stage() == Round::Stage::kNoGraph) return;
+  if (auto report = view->reports.next()) hear(name, *view, std::move(*report));
 }
 
-void Judge::open(const std::string& name, View& view, GraphName graph) {
-  view.opened_at = env_.now();
-  const WindowPtr window = view.waiting.at(graph.version);
-  view.round.move_to(window, feed_.take(name, graph));
-  view.waiting.erase(view.waiting.begin(), view.waiting.upper_bound(graph.version));
-  view.waiting_since = view.waiting.empty() ? std::nullopt : std::optional(view.opened_at);
-  view.graph_at = env_.wall_clock();
-  env_.metrics().time("judge_apply", env_.now() - view.opened_at);
-  if (graph.version <= view.version()) return;
-
-  view.round.open(view.proposals.newest());
-  // Searchers are paced for one version a second, so history is searched as a replay would.
-  if (window->step().in_turn()) return search_alone(name, view, view.round.work_alone());
-  const Instant deadline = view.opened_at + stretch(patience_, window->instruments());
-  view.collector.open(view.round.copy(), relays_.names(), deadline);
-  view.round.search(stretch(kWarmUpWork, window->instruments()));
-  view.round.prepare();
-}
-
-/// Searches in slices, so that the node goes on answering.
-void Judge::search_alone(const std::string& name, View& view, Work left) {
-  view.next_slice = env_.after(0ns, [=, this, &view] {
-    const Work slice = std::min(left, Round::kDefaultBudget);
-    view.round.search(slice);
-    if (left > slice) return search_alone(name, view, left - slice);
-    propose(view, 1);
-    advance(name);
+/// The version to go to, among those that have both their window and their graph.
+std::optional<GraphName> Judge::next_graph(const std::string& name, View& view) {
+  std::vector<GraphName> ready = feed_.complete(name);
+  std::erase_if(ready, [&](GraphName graph) {
+    const auto window = view.waiting.find(graph.version);
+    return window == view.waiting.end() || window->second->id() != graph.window_id;
   });
+  if (ready.empty()) return std::nullopt;
+
+  // History that is to be browsed goes in turn, and at the pace at which the log takes results.
+  const bool in_turn = view.waiting.rbegin()->second->step().in_turn();
+  if (in_turn && view.proposals.size() == Proposals::kMaxDrafts) return std::nullopt;
+  const auto undecided = std::ranges::upper_bound(ready, view.version(), {}, &GraphName::version);
+  const std::size_t behind = ready.end() - undecided;
+  const bool jumps = behind > kMaxBehind && !in_turn;
+  if (jumps) env_.metrics().add("versions_jumped", behind - 1);
+  return behind == 0 || jumps ? ready.back() : *undecided;
 }
 
-void Judge::take_tally(View& view) {
+void Judge::move(const std::string& name, View& view, GraphName graph) {
   const Instant start = env_.now();
-  const Tally tally = view.collector.close();
-  searchers_heard_ = tally.searchers;
-  env_.metrics().set("searchers_heard", tally.searchers);
-  env_.metrics().time("reports", start - view.opened_at);
-  view.round.offer(tally.cliques);
-  const Window& window = *view.round.window();
-  if (tally.searchers == 0 && window.version() > view.version()) {
-    view.round.search(stretch(kSoloWork, window.instruments()));
-  }
-  propose(view, tally.searchers);
-  env_.metrics().time("choose", env_.now() - start);
+  const WindowPtr window = view.waiting.at(graph.version);
+  view.waiting.erase(view.waiting.begin(), view.waiting.upper_bound(graph.version));
+  view.waiting_since = view.waiting.empty() ? std::nullopt : std::optional(start);
+  const std::uint32_t searchers = view.reports.move_to(graph.version);
+  // Shared, because a lane's jobs may be copied.
+  const auto update = std::make_shared<wire::GraphUpdate>(feed_.take(name, graph));
+  const auto previous = std::make_shared<wire::Result>(view.proposals.newest());
+  const auto failure = std::make_shared<std::optional<Error>>();
+  view.stage = View::Stage::kMoving;
+  view.lane->post(
+      [=, &round = view.round] {
+        try {
+          round.move_to(window, *update, *previous);
+        } catch (const Error& error) {
+          failure->emplace(error);
+        }
+      },
+      [=, this, &view] {
+        env_.metrics().time("judge_apply", env_.now() - start);
+        if (*failure) {
+          spdlog::warn("view {}: {}; starting again from snapshots", name, (*failure)->what());
+          feed_.restart(name);
+        } else if (graph.version > view.version()) {
+          return decide(name, view, *window, searchers);
+        }
+        view.stage = View::Stage::kIdle;
+        advance(name);
+      });
 }
 
-/// Ends the round. If another judge was first, the draft goes no further.
-void Judge::propose(View& view, std::uint32_t searchers) {
-  wire::Result draft = view.round.decide();
-  draft.set_searchers(searchers);
-  draft.set_graph_at_ns(count(view.graph_at));
-  draft.set_chosen_at_ns(count(env_.wall_clock()));
-  view.proposals.add(std::move(draft), to_version(view.round.window()->step().previous()));
+/// If another judge is first meanwhile, the draft goes no further.
+void Judge::decide(const std::string& name, View& view, const Window& window,
+                   std::uint32_t searchers) {
+  invariant(view.stage == View::Stage::kMoving, "a version is decided right after its graph");
+  Work work = judge_work(cluster_.tuning, window.instruments());
+  if (window.step().in_turn()) {
+    // The farm cannot keep up with history, which is searched as a replay would.
+    work = Round::work_alone(window);
+    searchers = 1;
+  } else {
+    searchers_heard_ = searchers;
+    env_.metrics().set("searchers_heard", searchers);
+  }
+  const Instant start = env_.now();
+  const UnixNanos graph_at = env_.wall_clock();
+  const Version follows = to_version(window.step().previous());
+  const auto draft = std::make_shared<wire::Result>();
+  view.stage = View::Stage::kDeciding;
+  view.lane->post([=, &round = view.round] { *draft = round.decide(work); },
+                  [=, this, &view] {
+                    draft->set_searchers(searchers);
+                    draft->set_graph_at_ns(count(graph_at));
+                    draft->set_chosen_at_ns(count(env_.wall_clock()));
+                    view.proposals.add(std::move(*draft), follows);
+                    env_.metrics().time("choose", env_.now() - start);
+                    view.stage = View::Stage::kIdle;
+                    advance(name);
+                  });
+}
+
+void Judge::hear(const std::string& name, View& view, Tally report) {
+  const auto dropped = std::make_shared<std::size_t>();
+  view.stage = View::Stage::kHearing;
+  view.lane->post(
+      [=, &round = view.round, cliques = std::move(report.cliques)]() mutable {
+        *dropped = round.offer(std::move(cliques));
+      },
+      [=, this, &view] {
+        env_.metrics().add("false_cliques", *dropped);
+        view.stage = View::Stage::kIdle;
+        advance(name);
+      });
 }
 
 }  // namespace comove

@@ -9,22 +9,23 @@
 #include "client/log_follower.hpp"
 #include "cluster/cluster.hpp"
 #include "farm/callers.hpp"
-#include "farm/collector.hpp"
 #include "farm/followed_tape.hpp"
 #include "farm/stripe_feed.hpp"
 #include "roles/judge/proposals.hpp"
+#include "roles/judge/reports.hpp"
 #include "round/round.hpp"
 #include "runtime/role.hpp"
 #include "view/view_table.hpp"
 
 namespace comove {
 
-/// Chooses each version's groups from the searchers' cliques, and proposes the result to the log.
+/// Chooses each version's groups, and proposes the result to the log.
 ///
-/// It keeps its own windows and graphs and checks every clique against them, so a searcher can make
-/// a result better but never wrong. With none heard it repairs the last groups and searches alone.
-/// A version is opened once both its step and all the stripes of that same window are here. The
-/// choosing itself is a Round's, and this class adds the links and the deadlines.
+/// It waits for no searcher. The farm's reports on one graph come before the next version closes,
+/// and the judge then repairs the best of them for the new graph and searches briefly. It keeps its
+/// own windows and graphs and checks every clique against them, so a searcher can make a result
+/// better but never wrong or late. A version is opened once both its step and all the stripes of
+/// that same window are here. The choosing itself is a Round's, on a lane for each view.
 class Judge : public Role {
  public:
   /// With more versions than this ready at once, the judge is behind and takes only the newest.
@@ -39,6 +40,9 @@ class Judge : public Role {
 
  private:
   struct View {
+    /// What its lane is doing. Only an idle view's round may be given more.
+    enum class Stage { kIdle, kHearing, kMoving, kDeciding };
+
     View(Judge& judge, const std::string& name);
     Version version() const { return to_version(proposals.newest().version()); }
 
@@ -46,13 +50,11 @@ class Judge : public Role {
     std::map<Version, WindowPtr> waiting;
     /// Since when windows have waited with no graph coming, if any do.
     std::optional<Instant> waiting_since;
+    Stage stage = Stage::kIdle;
     Round round;
-    Collector collector;
+    Reports reports;
     Proposals proposals;
-    /// Of the open round.
-    Instant opened_at;
-    UnixNanos graph_at;
-    Handle next_slice;
+    std::unique_ptr<Lane> lane;
   };
 
   void take_step(const wire::Step& step, bool more);
@@ -60,14 +62,14 @@ class Judge : public Role {
   void take_report(const std::string& relay, const wire::FarmMessage& message);
   void drop_everything();
   void advance(const std::string& name);
-  void open(const std::string& name, View& view, GraphName graph);
-  void search_alone(const std::string& name, View& view, Work left);
-  void take_tally(View& view);
-  void propose(View& view, std::uint32_t searchers);
+  std::optional<GraphName> next_graph(const std::string& name, View& view);
+  void move(const std::string& name, View& view, GraphName graph);
+  void decide(const std::string& name, View& view, const Window& window, std::uint32_t searchers);
+  void hear(const std::string& name, View& view, Tally report);
 
   Env& env_;
   const Cluster& cluster_;
-  Duration patience_;
+  Crew crew_;
   FollowedTape steps_;
   /// The last result under each name. A view that comes back goes on from its own.
   std::map<std::string, wire::Result> committed_;

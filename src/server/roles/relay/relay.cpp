@@ -9,6 +9,8 @@
 #include "farm/messages.hpp"
 #include "farm/schedule.hpp"
 #include "farm/tree.hpp"
+#include "farm/uplink.hpp"
+#include "roles/relay/root.hpp"
 
 namespace comove {
 namespace {
@@ -16,20 +18,22 @@ namespace {
 /// Snapshots leave one at a time, so that many children joining at once delay no update.
 constexpr Duration kSnapshotSpacing = 10ms;
 /// How often a relay looks whether an update has left.
-constexpr Duration kSentCheck = 250us;
+constexpr Duration kSentCheck = 2ms;
+constexpr unsigned kMaxHands = 4;
 /// A relay found cut off twice in a row, this far apart, sends its children elsewhere.
 constexpr Duration kWatchPeriod = 500ms;
 
 }  // namespace
 
 Relay::View::View(Relay& relay, const std::string& name)
-    : copy(relay.cluster_.tuning.stripes),
+    : copy(relay.cluster_.tuning.stripes, relay.crew_),
       collector(relay.env_, [this, &relay, name] { relay.pass_up(name, *this); }) {}
 
 Relay::Relay(Env& env, const Cluster& cluster, const NodeSpec& self)
     : env_(env),
       cluster_(cluster),
       patience_(Tree(cluster).patience(self)),
+      crew_(std::min(env.cores(), kMaxHands)),
       children_(env, {
                          .on_message = std::bind_front(&Relay::hear, this),
                          .on_leave =
@@ -40,62 +44,44 @@ Relay::Relay(Env& env, const Cluster& cluster, const NodeSpec& self)
                                }
                              },
                      }) {
-  for (const NodeSpec* relay : cluster.with_role(RoleKind::kRelay))
-    relay_names_.insert(relay->name);
-  if (Tree(cluster).is_root(self)) {
-    dial_as_root(self);
-  } else {
-    Uplink::Handlers handlers{
-        .graph_held =
-            [this](const std::string& name) {
-              const View* view = views_.find(name);
-              return view != nullptr ? view->name() : GraphName{};
-            },
-        .on_update = [this](wire::GraphUpdate& update,
-                            Instant started_at) { pass_down(std::move(update), started_at); },
-        .on_published = [this](wire::Cliques& published) { pass_down(published); },
-    };
-    uplink_.emplace(env, cluster, self, handlers);
+  for (const NodeSpec& node : cluster.nodes) {
+    voices_[node.name] = node.role == RoleKind::kRelay ? Tally::kMaxSearchers : node.searchers;
   }
+  upstream_ = dial_upstream(self);
   watch_timer_ = env.every(kWatchPeriod, [this] {
-    if (!std::exchange(was_connected_, is_connected()) && !is_connected()) children_.dismiss_all();
+    const bool connected = upstream_->is_connected();
+    if (!std::exchange(was_connected_, connected) && !connected) children_.dismiss_all();
     env_.metrics().set("children", children_.size());
   });
 }
 
-void Relay::dial_as_root(const NodeSpec& self) {
-  feed_.emplace(env_, cluster_, self, [this](const std::string& view) {
-    const std::vector<GraphName> complete = feed_->complete(view);
-    if (!complete.empty()) pass_down(feed_->take(view, complete.back()), env_.now());
-  });
-  const wire::Hello hello = cluster_.hello(self.name, wire::Hello::REPORT);
-  const Dialer::Handlers handlers{.on_message = [this](wire::Message& message) {
-    if (!message.farm().has_published()) throw Error("expected published groups");
-    pass_down(*message.mutable_farm()->mutable_published());
-  }};
-  for (const Address& judge : cluster_.addresses(RoleKind::kJudge)) {
-    judges_.push_back(std::make_unique<Dialer>(env_, std::vector{judge}, hello, handlers));
-  }
+std::unique_ptr<Upstream> Relay::dial_upstream(const NodeSpec& self) {
+  const Upstream::Handlers handlers{
+      .graph_held =
+          [this](const std::string& name) {
+            const View* view = views_.find(name);
+            return view != nullptr ? view->name() : GraphName{};
+          },
+      .on_update = [this](wire::GraphUpdate& update,
+                          Instant started_at) { pass_down(std::move(update), started_at); },
+      .on_published = [this](wire::Cliques& published) { pass_down(published); },
+  };
+  if (Tree(cluster_).is_root(self)) return std::make_unique<Root>(env_, cluster_, self, handlers);
+  return std::make_unique<Uplink>(env_, cluster_, self, handlers);
 }
 
 void Relay::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
   if (hello.purpose() != wire::Hello::GRAPH) throw Error("a relay serves only the graph");
-  if (!is_connected()) throw Error("this relay is cut off from the graph or the judges");
+  if (!upstream_->is_connected()) throw Error("this relay is cut off from the graph or the judges");
   children_.admit(std::move(link), hello.name());
   plan_snapshot();
 }
 
 void Relay::describe(wire::NodeStatus& status) const {
-  status.set_ready(is_connected());
-  status.set_state(is_connected() ? "ready" : "cut off");
+  status.set_ready(upstream_->is_connected());
+  status.set_state(upstream_->is_connected() ? "ready" : "cut off");
   status.set_version(count(views_.newest()));
-  status.set_detail(
-      fmt::format("{} children, {}", children_.size(), uplink_ ? uplink_->describe() : "a root"));
-}
-
-bool Relay::is_connected() const {
-  if (uplink_) return uplink_->is_connected();
-  return feed_->is_connected() && std::ranges::any_of(judges_, &Dialer::is_open);
+  status.set_detail(fmt::format("{} children, {}", children_.size(), upstream_->describe()));
 }
 
 void Relay::pass_down(wire::GraphUpdate update, Instant started_at) {
@@ -104,6 +90,7 @@ void Relay::pass_down(wire::GraphUpdate update, Instant started_at) {
   if (view.unapplied) apply(view);
   if (view.collector.is_open()) pass_up(update.view(), view);
   view.started_at = started_at;
+  view.period_ms = update.period_ms();
 
   const wire::Frame frame = update_frame(update, started_at, env_.now());
   std::set<std::string> served;
@@ -117,9 +104,9 @@ void Relay::pass_down(wire::GraphUpdate update, Instant started_at) {
   env_.metrics().add("graph_bytes_sent", frame->size() * served.size());
   view.current = std::move(served);
   view.snapshot.reset();
-  const Duration sending = stretch(cluster_.tuning.search_budget, update.instruments()) / 2;
+  const Instant limit = started_at + report_time(update);
   view.unapplied = std::move(update);
-  apply_once_sent(view, env_.now() + sending);
+  apply_once_sent(view, limit);
 }
 
 /// A link writes a long frame piece by piece on this thread, so applying first would hold it up.
@@ -138,10 +125,9 @@ void Relay::apply(View& view) {
     view.copy.apply(update);
   } catch (const Error& error) {
     spdlog::error("view {}: {}; starting again from a snapshot", update.view(), error.what());
-    if (feed_) feed_->restart(update.view());
-    return;
+    return upstream_->restart(update.view());
   }
-  const Instant deadline = view.started_at + stretch(patience_, update.instruments());
+  const Instant deadline = view.started_at + report_time(update) + patience_;
   view.collector.open(view.copy, {view.current.begin(), view.current.end()}, deadline);
   plan_snapshot();
 }
@@ -159,10 +145,7 @@ void Relay::pass_up(const std::string& name, View& view) {
   const Tally tally = view.collector.close();
   const wire::Frame frame =
       report_frame(pack_cliques(name, view.version(), tally.cliques), tally.searchers);
-  if (uplink_) uplink_->send(frame);
-  for (const auto& judge : judges_) {
-    if (judge->backlog_bytes() <= Callers::kMaxBacklogBytes) judge->send(frame);
-  }
+  upstream_->report(frame);
   env_.metrics().time("relay", env_.now() - view.started_at);
 }
 
@@ -173,7 +156,8 @@ void Relay::hear(const std::string& child, wire::FarmMessage& message) {
   }
   if (!message.has_report()) throw Error("expected a report or a request for a snapshot");
   wire::Cliques& report = *message.mutable_report();
-  if (!relay_names_.contains(child)) report.set_searchers(1);
+  const auto voices = voices_.find(child);
+  report.set_searchers(std::min(report.searchers(), voices != voices_.end() ? voices->second : 1));
   if (View* view = views_.find(report.view())) view->collector.take(child, report);
 }
 
@@ -188,10 +172,10 @@ void Relay::send_snapshot() {
     for (const std::string& child : children_.names()) {
       if (view.current.contains(child)) continue;
       plan_snapshot();
-      // Encoding one takes a while, so it waits until the reports have gone up.
-      if (view.unapplied || view.collector.is_open() || !children_.keeps_up(child)) continue;
+      if (view.unapplied || !children_.keeps_up(child)) continue;
       if (!view.snapshot) {
         wire::GraphUpdate whole = view.copy.snapshot();
+        whole.set_period_ms(view.period_ms);
         view.snapshot = update_frame(whole, view.started_at, env_.now());
       }
       children_.send(child, view.snapshot);

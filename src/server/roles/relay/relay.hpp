@@ -1,16 +1,15 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
 #include <string>
-#include <vector>
 
 #include "cluster/cluster.hpp"
 #include "farm/callers.hpp"
 #include "farm/collector.hpp"
-#include "farm/stripe_feed.hpp"
-#include "farm/uplink.hpp"
+#include "farm/upstream.hpp"
 #include "round/graph_copy.hpp"
 #include "runtime/role.hpp"
 #include "view/view_table.hpp"
@@ -19,8 +18,8 @@ namespace comove {
 
 /// Passes each version's graph down to its children, and their best cliques up.
 ///
-/// A root takes the graph from the correlators and reports to every judge; any other relay has a
-/// parent for both. No child is waited for: one that cannot take an update is passed over, and gets
+/// Its Upstream is a Root at the top of the tree, and an Uplink to its parent anywhere else.
+/// No child is waited for: one that cannot take an update is passed over, and gets
 /// a snapshot once it has caught up. The relay's own copy of the graph, from which it checks
 /// cliques and makes snapshots, is brought up to date only after the update has left.
 class Relay : public Role {
@@ -47,10 +46,10 @@ class Relay : public Role {
     wire::Frame snapshot;
     Version published;
     Instant started_at;
+    std::uint32_t period_ms = 0;
   };
 
-  void dial_as_root(const NodeSpec& self);
-  bool is_connected() const;
+  std::unique_ptr<Upstream> dial_upstream(const NodeSpec& self);
   void pass_down(wire::GraphUpdate update, Instant started_at);
   void apply_once_sent(View& view, Instant limit);
   void apply(View& view);
@@ -63,14 +62,12 @@ class Relay : public Role {
   Env& env_;
   const Cluster& cluster_;
   Duration patience_;
-  /// Only these may speak for more than one searcher.
-  std::set<std::string> relay_names_;
+  /// The most searchers that each node in the cluster file may speak for. Any other is one.
+  std::map<std::string, std::uint32_t> voices_;
+  Crew crew_;
   ViewTable<View> views_;
   Callers children_;
-  /// A root has the first two, and any other relay the third.
-  std::optional<StripeFeed> feed_;
-  std::vector<std::unique_ptr<Dialer>> judges_;
-  std::optional<Uplink> uplink_;
+  std::unique_ptr<Upstream> upstream_;
   Handle snapshot_timer_;
   bool was_connected_ = false;
   Handle watch_timer_;

@@ -3,7 +3,9 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "base/crew.hpp"
 #include "cluster/cluster.hpp"
 #include "farm/uplink.hpp"
 #include "groups/ranked_search.hpp"
@@ -13,15 +15,15 @@
 
 namespace comove {
 
-/// Searches every view's graph with a seed of its own, and reports to its relay once a version.
+/// Runs one or more searchers, each with a seed of its own, on one copy of every view's graph. It
+/// reports their best to its relay once a version, in time to help with the next.
 ///
-/// It works flat out until tuning.search_budget after the round's start, reports, and sleeps until
-/// the round is over, so that whoever shares its core can report too. Then it goes on within
-/// tuning.search_duty for as long as that pays, and what it finds carries over to the next version.
-/// The work is done in slices, between which it reads its link.
+/// It searches within tuning.search_duty until more is unlikely to pay or the report is due, and
+/// then rests until the next graph. With a duty of 1 it never rests. The work is done in slices,
+/// between which it reads its link.
 class Searcher : public Role {
  public:
-  /// The bound on the cliques that it reports for one version, over all views, before stretch().
+  /// The bound on the cliques that it reports for one view and version, before stretch().
   static constexpr std::size_t kMaxReportBytes = 7000;
 
   Searcher(Env& env, const Cluster& cluster, const NodeSpec& self);
@@ -30,37 +32,40 @@ class Searcher : public Role {
   void describe(wire::NodeStatus& status) const override;
 
  private:
-  enum class Stage { kArrived, kHurrying, kReported, kResting };
+  /// In the order in which a version goes through them, which is also their order of urgency.
+  enum class Stage { kArrived, kSearching, kReported, kResting };
 
   struct View {
-    View(const Tuning& tuning, std::uint64_t seed)
-        : copy(tuning.stripes), search(seed, /*tireless=*/tuning.search_duty >= 1) {}
+    explicit View(Searcher& node);
     Version version() const { return copy.version(); }
 
     GraphCopy copy;
-    RankedSearch search;
+    std::vector<RankedSearch> searches;
     Stage stage = Stage::kResting;
     Instant started_at;
-    /// The groups published since the search last began a version.
+    Instant report_at;
+    /// The groups published since the searches last began a version.
     std::optional<Groups> published;
     std::uint64_t last_slice = 0;
   };
 
+  bool is_tireless() const { return tuning_.search_duty >= 1; }
   void take_update(const wire::GraphUpdate& update, Instant started_at);
   void take_published(const wire::Cliques& message);
   void wake(Duration delay);
-  void run_slice();
-  void hurry(const std::string& name, View& view);
+  void work();
+  void search(View& view);
   void report(const std::string& name, View& view);
-  void search_on(View& view);
   void count_cpu(std::string_view counter, const auto& action);
 
   Env& env_;
   const Tuning& tuning_;
+  std::uint32_t searchers_;
   Random seeds_;
+  Crew crew_;
   ViewTable<View> views_;
   std::uint64_t slices_ = 0;
-  /// There is no search after a report until then.
+  /// Only a graph that has just arrived is searched before then.
   Instant rest_until_;
   Duration rest_owed_{};
   Uplink uplink_;

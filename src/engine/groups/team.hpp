@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/crew.hpp"
+#include "groups/ranked_search.hpp"
+
+namespace comove {
+
+/// The few searches that choose a view's groups in the moments after its graph has changed.
+///
+/// Repair and one short turn bring the lower ranks within a percent of their best, but the first
+/// group has to be the largest exactly. So one search mends every rank, and the others spend all
+/// their time on the first. The groups depend on the seed and the calls, and not on the crew.
+class Team {
+ public:
+  static constexpr std::size_t kSearches = 4;
+
+  /// The crew is borrowed.
+  Team(std::uint64_t seed, Crew& crew);
+
+  /// Moves to a new version of the graph, as RankedSearch::begin() does, and gives each search
+  /// about `work` on it.
+  void search(const Graph& graph, GroupRules rules, std::span<const Clique> previous, Work work);
+
+  /// These are as RankedSearch's.
+  void offer(std::span<const Clique> cliques);
+  bool finish() { return searches_.front().finish(); }
+  const Groups& groups() const { return searches_.front().groups(); }
+
+ private:
+  Crew* crew_;
+  /// The first is the one for every rank.
+  std::vector<RankedSearch> searches_;
+};
+
+}  // namespace comove

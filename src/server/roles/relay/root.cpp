@@ -1,0 +1,68 @@
+#include "roles/relay/root.hpp"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+#include "base/error.hpp"
+#include "farm/callers.hpp"
+
+namespace comove {
+
+Root::Root(Env& env, const Cluster& cluster, const NodeSpec& self, Handlers handlers)
+    : env_(env),
+      tuning_(cluster.tuning),
+      handlers_(std::move(handlers)),
+      feed_(env, cluster, self, Assembly::Check::kOnArrival,
+            std::bind_front(&Root::start_round, this)) {
+  const wire::Hello hello = cluster.hello(self.name, wire::Hello::REPORT);
+  const Dialer::Handlers from_judge{.on_message = [this](wire::Message& message) {
+    if (!message.farm().has_published()) throw Error("expected published groups");
+    take_published(*message.mutable_farm()->mutable_published());
+  }};
+  for (const Address& judge : cluster.addresses(RoleKind::kJudge)) {
+    judges_.push_back(std::make_unique<Dialer>(env, std::vector{judge}, hello, from_judge));
+  }
+}
+
+void Root::report(wire::Frame frame) {
+  for (const auto& judge : judges_) {
+    if (judge->backlog_bytes() <= Callers::kMaxBacklogBytes) judge->send(frame);
+  }
+}
+
+bool Root::is_connected() const {
+  return feed_.is_connected() && std::ranges::any_of(judges_, &Dialer::is_open);
+}
+
+void Root::start_round(const std::string& name) {
+  if (feed_.complete(name).empty()) return;
+  View& view = views_.find_or_add(name);
+  if (view.holding) return;
+  const Instant now = env_.now();
+  view.cadence.observe(now);
+  const Duration hold = hold_back(tuning_, view.cadence.period(), view.instruments);
+  view.holding = env_.after(hold, [=, this] { release(name, now); });
+}
+
+void Root::release(const std::string& name, Instant started_at) {
+  const std::vector<GraphName> complete = feed_.complete(name);
+  if (complete.empty()) return views_.erase(name);
+  wire::GraphUpdate update = feed_.take(name, complete.back());
+  View& view = *views_.find(name);
+  view.holding.reset();
+  view.instruments = update.instruments();
+  update.set_period_ms(view.cadence.period() / 1ms);
+  std::optional<wire::Cliques> published = std::exchange(view.published, std::nullopt);
+  views_.keep_only(update.views());
+  handlers_.on_update(update, started_at);
+  if (published) handlers_.on_published(*published);
+}
+
+void Root::take_published(wire::Cliques& published) {
+  View* view = views_.find(published.view());
+  if (view == nullptr || !view->holding) return handlers_.on_published(published);
+  view->published = std::move(published);
+}
+
+}  // namespace comove
