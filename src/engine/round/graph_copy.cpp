@@ -90,7 +90,8 @@ void GraphCopy::apply_parts(const wire::GraphUpdate& update, const Symbols* symb
 
 wire::GraphUpdate GraphCopy::snapshot() const {
   wire::GraphUpdate update = heading_;
-  for (std::uint32_t stripe = 0; stripe < stripes_; ++stripe) update.add_parts()->set_stripe(stripe);
+  for (std::uint32_t stripe = 0; stripe < stripes_; ++stripe)
+    update.add_parts()->set_stripe(stripe);
   crew_->for_each(stripes_, [&](std::uint32_t stripe) {
     *update.mutable_parts(stripe)->mutable_flips() = encode_edges(graph_, {stripe, stripes_});
   });

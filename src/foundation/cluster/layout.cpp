@@ -13,18 +13,21 @@ namespace {
 
 /// From this many machines up there are five gateways, and a third judge and publisher.
 constexpr std::size_t kPlentyOfMachines = 8;
-/// A stripe's pairs, over all views, are bounded by the first. While machines are left, stripes
-/// are cut down towards the second.
-constexpr std::uint64_t kMaxStripePairs = 25'000'000;
-constexpr std::uint64_t kQuickStripePairs = 2'000'000;
-constexpr std::size_t kMachinesPerQuickStripe = 8;
+/// A correlator's cores each get about this many pairs, over all views, while machines are left.
+constexpr std::uint64_t kQuickPairsPerCore = 10'000'000;
+constexpr std::size_t kMachinesPerQuickStripe = 4;
 constexpr std::size_t kCopies = 2;
 constexpr std::size_t kScreensPerPublisher = 1000;
 /// Searchers that share their machines with other roles take half the cores, up to this many.
 constexpr unsigned kMaxGuestSearchers = 8;
 constexpr std::size_t kSearchersWorthARelay = 4;
+/// While the graphs are smaller than this, each searcher is a process that can fail by itself.
+/// Beyond it a machine's searchers are one node, with one copy.
+constexpr std::uint64_t kMaxPrivateGraphBytes = 16'000'000;
 
 constexpr std::size_t divide_up(std::size_t a, std::size_t b) { return (a + b - 1) / b; }
+
+constexpr std::uint64_t square(std::uint64_t x) { return x * x; }
 
 /// How many of each role a version must pass through.
 struct Counts {
@@ -33,19 +36,26 @@ struct Counts {
   std::size_t judges;
   std::size_t publishers;
 
-  std::size_t nodes() const { return gateways + kCopies * stripes + judges + publishers + kCopies; }
+  std::size_t nodes() const { return gateways + kCopies * stripes + judges + publishers; }
 };
 
-Counts count_roles(std::size_t machines, std::size_t views, const Demand& demand) {
-  const bool plenty = machines >= kPlentyOfMachines;
-  const std::uint64_t pairs = views * demand.instruments * demand.instruments / 2;
-  const std::size_t quick =
-      std::min(divide_up(pairs, kQuickStripePairs), machines / kMachinesPerQuickStripe);
+Counts count_roles(Cluster cluster, std::span<const Machine> machines, const Demand& demand) {
+  const bool plenty = machines.size() >= kPlentyOfMachines;
+  const std::uint64_t pairs = cluster.settings.views_size() * square(demand.instruments) / 2;
+  const unsigned cores = std::ranges::max(machines, {}, &Machine::cores).cores;
+  // A correlator uses all its machine's cores, so more stripes than machines gain nothing.
+  const std::size_t most =
+      plenty ? std::max(kPlentyOfMachines / kCopies, machines.size() / kMachinesPerQuickStripe)
+             : machines.size();
+  std::uint32_t& stripes = cluster.tuning.stripes;
+  stripes = std::clamp<std::size_t>(divide_up(pairs, cores * kQuickPairsPerCore), 1, most);
+  while (stripes < kMaxStripes && cluster.max_instruments(cluster.settings) < demand.instruments) {
+    ++stripes;
+  }
   const std::size_t spares = plenty ? 3 : 2;
   return {
       .gateways = demand.gateways.value_or(plenty ? 5 : 3),
-      .stripes = demand.stripes.value_or(
-          std::max({divide_up(pairs, kMaxStripePairs), quick, std::size_t{1}})),
+      .stripes = demand.stripes.value_or(stripes),
       .judges = spares,
       .publishers = std::max(spares, divide_up(demand.screens, kScreensPerPublisher) + 1),
   };
@@ -75,10 +85,11 @@ std::vector<std::string> place(std::span<Slot> slots, std::size_t count, unsigne
 }
 
 /// How many of the largest machines are kept for the roles that a version must pass through: one
-/// each while that leaves half to the searchers, and in any case a core each. If that leaves the
-/// searchers under a quarter of the machines, all are shared.
+/// each while that leaves a third to the searchers, and in any case a core each and a machine for
+/// each copy of a stripe. If that leaves the searchers under a quarter, all are shared.
 std::size_t count_reserved(std::span<const Slot> slots, const Counts& counts) {
-  const std::size_t least = std::max(counts.gateways, std::min(counts.nodes(), slots.size() / 2));
+  const std::size_t least = std::max(
+      {counts.gateways, kCopies * counts.stripes, std::min(counts.nodes(), 2 * slots.size() / 3)});
   std::size_t reserved = 0;
   std::size_t cores = 0;
   while (reserved < slots.size() && (reserved < least || cores < counts.nodes())) {
@@ -160,7 +171,7 @@ std::vector<NodeSpec> assign_ports(const std::map<RoleKind, std::vector<std::str
 }  // namespace
 
 void lay_out(Cluster& cluster, std::span<const Machine> machines, const Demand& demand) {
-  const Counts counts = count_roles(machines.size(), cluster.settings.views_size(), demand);
+  const Counts counts = count_roles(cluster, machines, demand);
   std::vector<Slot> slots;
   for (const Machine& machine : machines) slots.push_back({machine});
   std::ranges::stable_sort(slots, std::greater{},
@@ -179,14 +190,27 @@ void lay_out(Cluster& cluster, std::span<const Machine> machines, const Demand& 
   }
   hosts[RoleKind::kJudge] = place(reserved, counts.judges);
   hosts[RoleKind::kPublisher] = place(reserved, counts.publishers);
-  hosts[RoleKind::kSearcher] = place_searchers(farm, shared, demand.searchers);
+  std::vector<std::string>& searchers = hosts[RoleKind::kSearcher];
+  searchers = place_searchers(farm, shared, demand.searchers);
+  std::map<std::string, std::uint32_t> threads;
+  if (cluster.settings.views_size() * square(demand.instruments) / 8 > kMaxPrivateGraphBytes) {
+    for (const std::string& host : searchers) ++threads[host];
+    searchers.erase(std::unique(searchers.begin(), searchers.end()), searchers.end());
+  }
 
-  hosts[RoleKind::kRelay] = place(reserved, kCopies);
-  std::ranges::copy(place_farm_relays(hosts[RoleKind::kSearcher], cluster.tuning.fan_out),
+  // No result waits for a relay, so they keep away from the roles that it does wait for.
+  hosts[RoleKind::kRelay] = place(farm.size() >= kCopies ? farm : reserved, kCopies);
+  std::ranges::copy(place_farm_relays(searchers, cluster.tuning.fan_out),
                     std::back_inserter(hosts[RoleKind::kRelay]));
 
   cluster.tuning.stripes = counts.stripes;
+  if (!shared) cluster.tuning.search_duty = 1;
   cluster.nodes = assign_ports(hosts, demand.port);
+  for (NodeSpec& node : cluster.nodes) {
+    if (node.role == RoleKind::kSearcher && !threads.empty()) {
+      node.searchers = threads.at(node.address.host);
+    }
+  }
   if (cluster.nodes.size() > kMaxNodes) {
     throw Error("that makes {} nodes, but a cluster has at most {}; ask for fewer --searchers",
                 cluster.nodes.size(), kMaxNodes);

@@ -31,7 +31,8 @@ struct Demand {
   std::uint16_t port = kDefaultPort;
 };
 
-/// Sets the cluster's nodes and stripes. Its settings and fan-out are taken as given.
+/// Sets the cluster's nodes and stripes. Its settings and fan-out are taken as given. If the
+/// searchers get machines of their own, it also lets them search without rest.
 ///
 /// With three machines or more, losing any one leaves a quorum of gateways, a copy of every stripe,
 /// a root relay, a judge and a publisher. Throws Error if the nodes or their ports do not fit.

@@ -15,8 +15,8 @@ constexpr Duration kAskAgainAfter = 1s;
 
 }  // namespace
 
-StripeFeed::StripeFeed(Env& env, const Cluster& cluster, const NodeSpec& self, Assembly::Check check,
-                       std::function<void(const std::string&)> on_change)
+StripeFeed::StripeFeed(Env& env, const Cluster& cluster, const NodeSpec& self,
+                       Assembly::Check check, std::function<void(const std::string&)> on_change)
     : env_(env), stripes_(cluster.tuning.stripes), check_(check), on_change_(std::move(on_change)) {
   const wire::Hello hello = cluster.hello(self.name, wire::Hello::STRIPES);
   for (const Address& address : cluster.addresses(RoleKind::kCorrelator)) {

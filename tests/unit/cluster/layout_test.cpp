@@ -59,10 +59,13 @@ TEST(Layout, AnyMixOfMachinesSurvivesTheLossOfOne) {
     const Cluster cluster = plan(machines, demand);
 
     expect_survives_any_one_machine(cluster);
-    EXPECT_EQ(cluster.with_role(RoleKind::kSearcher).size(), demand.searchers);
+    const auto searchers = cluster.with_role(RoleKind::kSearcher);
+    std::uint32_t threads = 0;
+    for (const NodeSpec* node : searchers) threads += node->searchers;
+    EXPECT_EQ(threads, demand.searchers);
     EXPECT_GE(cluster.with_role(RoleKind::kRelay).size() * (cluster.tuning.fan_out - 1),
-              demand.searchers);
-    EXPECT_LE(1ULL * demand.instruments * demand.instruments / 2 / cluster.tuning.stripes, 25e6);
+              searchers.size());
+    EXPECT_GE(cluster.max_instruments(cluster.settings), demand.instruments);
     std::set<Address> taken;
     for (const NodeSpec& node : cluster.nodes) {
       for (const Address& address : listeners(node)) ASSERT_TRUE(taken.insert(address).second);
@@ -77,6 +80,7 @@ TEST(Layout, SixtyFourMachinesKeepSearchersApartWithARelayEach) {
   std::map<std::string, std::set<RoleKind>> roles;
   for (const NodeSpec& node : cluster.nodes) roles[node.address.host].insert(node.role);
   EXPECT_EQ(roles.size(), 64);
+  EXPECT_EQ(cluster.tuning.search_duty, 1);
   for (const auto& [host, here] : roles) {
     if (here.contains(RoleKind::kSearcher)) {
       EXPECT_THAT(here, testing::ElementsAre(RoleKind::kRelay, RoleKind::kSearcher)) << host;
@@ -84,6 +88,16 @@ TEST(Layout, SixtyFourMachinesKeepSearchersApartWithARelayEach) {
       EXPECT_EQ(here.size(), 1) << host;
     }
   }
+}
+
+TEST(Layout, ALargeMarketOnFewMachinesHasOneSearcherNodeOnEachThatRests) {
+  const Cluster cluster = plan(alike(5, 8), {.instruments = 40'000});
+  EXPECT_LT(cluster.tuning.search_duty, 1);
+  const auto all = [](std::size_t) { return true; };
+  EXPECT_EQ(spread(cluster, RoleKind::kCorrelator, all), 5);
+  EXPECT_EQ(spread(cluster, RoleKind::kSearcher, all), 5);
+  EXPECT_THAT(cluster.with_role(RoleKind::kSearcher),
+              testing::Each(testing::Field(&NodeSpec::searchers, 4)));
 }
 
 TEST(Layout, OneMachineGetsEveryRoleOnPortsJustAboveTheScreen) {

@@ -121,7 +121,7 @@ TEST(RankedSearch, RestsWhenSearchHasStoppedPayingUnlessTireless) {
   Random random(1);
   const Graph graph = random_graph(random, 400, 0.8);
   for (const bool tireless : {false, true}) {
-    RankedSearch search(1, tireless);
+    RankedSearch search(1, tireless ? Manner::kTireless : Manner::kUsual);
     search.begin(graph, {.groups = 1, .min_size = 3}, {});
     search.run(100'000'000);
     EXPECT_EQ(search.promising(), tireless);
