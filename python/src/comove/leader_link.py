@@ -12,6 +12,7 @@ from comove.cluster import Address, Cluster
 from comove.feed_pb2 import FeedMessage, Forward, Leadership
 from comove.link import Link
 from comove.message_pb2 import Hello, Message
+from comove.roster_pb2 import Roster
 
 PROTOCOL = 1
 RETRY_PAUSE_S = 0.1
@@ -36,7 +37,8 @@ class Listener(Protocol):
 
 class LeaderLink:
     """The ways are its own connection, and one that a follower forwards. It listens to every
-    gateway, so it hears of a new leader at once. All its ways lead to one leader, in one term."""
+    gateway, so it hears of a new leader at once. All its ways lead to one leader, in one term.
+    It follows what the gateways say of their own changes, so it finds one that is new."""
 
     def __init__(self, cluster: Cluster, listener: Listener) -> None:
         self.wants_spare = False
@@ -48,14 +50,53 @@ class LeaderLink:
         self._refusers: set[Address] = set()
         self._ways: dict[Address, Link] = {}
         self._term = 0
+        self._gateways = list(cluster.gateways)
+        """By rank."""
+        self._generations: dict[int, int] = {}
+        """Of each address that has come from a gateway, and not from the cluster file."""
+        self._attendants: list[asyncio.Task[None]] = []
+        self._failure: asyncio.Future[None] | None = None
 
     async def run(self) -> None:
-        await asyncio.gather(self._seek_route(), *map(self._attend, self._cluster.gateways))
+        self._failure = asyncio.get_running_loop().create_future()
+        self._attendants = [self._start_attending(gateway) for gateway in self._gateways]
+        try:
+            await asyncio.gather(self._seek_route(), self._failure)
+        finally:
+            for attendant in self._attendants:
+                attendant.cancel()
+
+    def _start_attending(self, gateway: Address) -> asyncio.Task[None]:
+        def report(task: asyncio.Task[None]) -> None:
+            error = None if task.cancelled() else task.exception()
+            if error and self._failure and not self._failure.done():
+                self._failure.set_exception(error)
+
+        attendant = asyncio.create_task(self._attend(gateway))
+        attendant.add_done_callback(report)
+        return attendant
+
+    def _follow(self, roster: Roster) -> None:
+        for rank, seat in enumerate(roster.seats):
+            if seat.generation <= self._generations.get(rank, -1):
+                continue
+            self._generations[rank] = seat.generation
+            address = Address(seat.host, seat.port)
+            if rank == len(self._gateways):
+                self._gateways.append(address)
+                self._attendants.append(self._start_attending(address))
+            elif address != (former := self._gateways[rank]):
+                self._attendants[rank].cancel()
+                self._gateways[rank] = address
+                self._attendants[rank] = self._start_attending(address)
+                self._refusers.discard(former)
+                self._links.pop(former, None)
+                self._lose(former, f"{former} has been replaced")
 
     async def _seek_route(self) -> None:
         """With no leader at two checks in a row, there may be one that only followers can reach."""
         was_leaderless = False
-        turns = itertools.cycle(self._cluster.gateways)
+        turns = (self._gateways[turn % len(self._gateways)] for turn in itertools.count())
         while True:
             await asyncio.sleep(ROUTE_CHECK_PERIOD_S)
             is_short = self.wants_spare and len(self._ways) == 1
@@ -90,7 +131,11 @@ class LeaderLink:
         while not (message := await link.receive()).HasField("refusal"):
             self._refusers.discard(gateway)
             self._links[gateway] = link
-            if message.feed.HasField("leadership"):
+            if message.keepalive.HasField("roster"):
+                self._follow(message.keepalive.roster)
+                if gateway not in self._gateways:
+                    raise ConnectionError("it has been replaced")
+            elif message.feed.HasField("leadership"):
                 self._take_leadership(gateway, link, message.feed.leadership)
             elif gateway in self._ways:
                 self._listener.on_message(link, message.feed)
@@ -110,5 +155,5 @@ class LeaderLink:
             self._listener.on_way_closed(self._ways.pop(gateway))
         if not self._ways:
             denied = gateway in self._refusers
-            most = 2 * len(self._refusers) > len(self._cluster.gateways)
+            most = 2 * len(self._refusers) > len(self._gateways)
             self._listener.on_lost(reason, denied and most)

@@ -51,22 +51,20 @@ struct Archive::Request : std::enable_shared_from_this<Request> {
 };
 
 Archive::Archive(Env& env, const Cluster& cluster, std::string_view name, Duration patience)
-    : env_(env), patience_(patience), preferred_(env.entropy()) {
-  for (const Address& address : cluster.addresses(RoleKind::kGateway)) {
-    Dialer::Handlers handlers{.on_message =
-                                  [this, i = gateways_.size()](wire::Message& message) {
-                                    receive(i, *message.mutable_archive()->mutable_page());
-                                  },
-                              .on_close =
-                                  [this, address](std::string_view reason) {
-                                    last_failure_ =
-                                        fmt::format("{}: {}", to_string(address), reason);
-                                  }};
-    gateways_.push_back(std::make_unique<Dialer>(
-        env, std::vector{address}, cluster.hello(name, wire::Hello::READ), std::move(handlers)));
-  }
-  if (gateways_.empty()) throw Error("the cluster file lists no gateway");
-  preferred_ %= gateways_.size();
+    : env_(env),
+      patience_(patience),
+      gateways_(env, cluster.addresses(RoleKind::kGateway), cluster.hello(name, wire::Hello::READ),
+                [this](std::size_t rank) { return handlers_for(rank); }),
+      preferred_(env.entropy() % gateways_.size()) {}
+
+Dialer::Handlers Archive::handlers_for(std::size_t gateway) {
+  const auto on_message = [this, gateway](wire::Message& message) {
+    receive(gateway, *message.mutable_archive()->mutable_page());
+  };
+  const auto on_close = [this, gateway](std::string_view reason) {
+    last_failure_ = fmt::format("{}: {}", to_string(gateways_[gateway].address()), reason);
+  };
+  return {.on_message = on_message, .on_close = on_close};
 }
 
 Handle Archive::summary(Each<wire::Summary> each, Done done) {
@@ -169,7 +167,7 @@ void Archive::ask_for_page(Request& request) {
 }
 
 void Archive::ask(Request& request) {
-  Dialer& gateway = *gateways_[request.gateway];
+  Dialer& gateway = gateways_[request.gateway];
   if (!gateway.is_open() || request.late.contains(request.gateway)) return move_on(request);
   wire::Message message;
   *message.mutable_archive()->mutable_query() = request.query;

@@ -12,8 +12,8 @@
 #include "base/error.hpp"
 #include "cluster/cluster.hpp"
 #include "comove/record.pb.h"
-#include "runtime/dialer.hpp"
 #include "runtime/env.hpp"
+#include "runtime/gateway_dialers.hpp"
 
 namespace comove {
 
@@ -72,6 +72,7 @@ class Archive {
  private:
   struct Request;
 
+  Dialer::Handlers handlers_for(std::size_t gateway);
   Handle start(wire::Query query, std::function<void(wire::Page&, Request&)> unpack, Done done);
   Handle start_steps(wire::Query query, Each<wire::Step> each, Done done);
   Handle start_results(wire::Query query, Each<wire::Result> each, Done done);
@@ -84,7 +85,7 @@ class Archive {
 
   Env& env_;
   Duration patience_;
-  std::vector<std::unique_ptr<Dialer>> gateways_;
+  GatewayDialers gateways_;
   std::size_t preferred_;
   std::uint64_t next_id_ = 1;
   std::map<std::uint64_t, std::weak_ptr<Request>> requests_;

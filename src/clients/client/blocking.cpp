@@ -43,29 +43,26 @@ wire::Head change_settings(SystemEnv& env, const Cluster& cluster, const wire::S
   std::optional<wire::Head> after;
   std::string refusal;
   std::string trouble = "no gateway leads";
-  std::vector<std::unique_ptr<Dialer>> gateways;
-  for (const Address& address : cluster.addresses(RoleKind::kGateway)) {
-    Dialer::Handlers handlers{
-        .on_open = [&, i = gateways.size()] { gateways[i]->send(follow); },
-        .on_message =
-            [&](wire::Message& message) {
-              if (message.archive().has_refusal()) {
-                refusal = message.archive().refusal();
-                return env.stop();
-              }
-              const wire::Head& head = message.archive().head();
-              if (after || head.settings_serial() <= before.settings_serial()) return;
-              if (head.settings().SerializeAsString() != settings.SerializeAsString()) return;
-              after = head;
-              env.stop();
-            },
-        .on_close = [&](std::string_view reason) { trouble = reason; }};
-    gateways.push_back(std::make_unique<Dialer>(
-        env, std::vector{address}, cluster.hello("settings", wire::Hello::PROPOSE), handlers));
-  }
-  const Handle resend = env.every(100ms, [&] {
-    for (const auto& gateway : gateways) gateway->send(proposal);
-  });
+  const auto on_message = [&](wire::Message& message) {
+    if (message.archive().has_refusal()) {
+      refusal = message.archive().refusal();
+      return env.stop();
+    }
+    const wire::Head& head = message.archive().head();
+    if (after || head.settings_serial() <= before.settings_serial()) return;
+    if (head.settings().SerializeAsString() != settings.SerializeAsString()) return;
+    after = head;
+    env.stop();
+  };
+  std::optional<GatewayDialers> gateways;
+  gateways.emplace(env, cluster.addresses(RoleKind::kGateway),
+                   cluster.hello("settings", wire::Hello::PROPOSE), [&](std::size_t rank) {
+                     return Dialer::Handlers{
+                         .on_open = [&, rank] { (*gateways)[rank].send(follow); },
+                         .on_message = on_message,
+                         .on_close = [&](std::string_view reason) { trouble = reason; }};
+                   });
+  const Handle resend = env.every(100ms, [&] { gateways->send_to_all(proposal); });
   const Handle timeout = env.after(5s, [&] { env.stop(); });
   env.run();
   if (!after && !refusal.empty()) throw Error("the settings were refused: {}", refusal);

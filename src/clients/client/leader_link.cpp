@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/error.hpp"
-
 namespace comove {
 namespace {
 
@@ -16,24 +14,20 @@ constexpr Duration kRouteCheckPeriod = 300ms;
 }  // namespace
 
 LeaderLink::LeaderLink(Env& env, const Cluster& cluster, std::string_view name, Handlers handlers)
-    : handlers_(std::move(handlers)) {
-  const wire::Hello hello = cluster.hello(name, wire::Hello::FEED);
-  for (const Address& address : cluster.addresses(RoleKind::kGateway)) {
-    const std::size_t i = gateways_.size();
-    const auto on_close = [this, i, address](std::string_view reason) {
-      denied_[i] = reason.starts_with(kRefusedPrefix);
-      lose(i, fmt::format("{}: {}", to_string(address), reason));
-    };
-    Dialer::Handlers link{
-        .on_open = [this, i] { denied_[i] = false; },
-        .on_message = [this, i](wire::Message& message) { receive(i, message.feed()); },
-        .on_close = on_close};
-    gateways_.push_back(
-        std::make_unique<Dialer>(env, std::vector{address}, hello, std::move(link)));
-  }
-  if (gateways_.empty()) throw Error("the cluster file lists no gateway");
-  denied_.resize(gateways_.size());
-  route_check_ = env.every(kRouteCheckPeriod, [this] { check_route(); });
+    : handlers_(std::move(handlers)),
+      gateways_(env, cluster.addresses(RoleKind::kGateway), cluster.hello(name, wire::Hello::FEED),
+                [this](std::size_t rank) { return add_gateway(rank); }),
+      route_check_(env.every(kRouteCheckPeriod, [this] { check_route(); })) {}
+
+Dialer::Handlers LeaderLink::add_gateway(std::size_t rank) {
+  denied_.push_back(false);
+  const auto on_close = [this, rank](std::string_view reason) {
+    denied_[rank] = reason.starts_with(kRefusedPrefix);
+    lose(rank, fmt::format("{}: {}", to_string(gateways_[rank].address()), reason));
+  };
+  return {.on_open = [this, rank] { denied_[rank] = false; },
+          .on_message = [this, rank](wire::Message& message) { receive(rank, message.feed()); },
+          .on_close = on_close};
 }
 
 void LeaderLink::keep_spare() {

@@ -3,15 +3,14 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <memory>
 #include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "cluster/cluster.hpp"
-#include "runtime/dialer.hpp"
 #include "runtime/env.hpp"
+#include "runtime/gateway_dialers.hpp"
 
 namespace comove {
 
@@ -42,20 +41,21 @@ class LeaderLink {
   /// `name` is for the gateways' logs.
   LeaderLink(Env& env, const Cluster& cluster, std::string_view name, Handlers handlers);
 
-  Dialer& link(Way way) { return *gateways_[way]; }
+  Dialer& link(Way way) { return gateways_[way]; }
 
   /// From now on, asks a follower for a second way whenever there is only one.
   void keep_spare();
 
  private:
+  Dialer::Handlers add_gateway(std::size_t rank);
   void receive(std::size_t gateway, const wire::FeedMessage& message);
   void lose(std::size_t gateway, const std::string& reason);
   void close(Way way);
   void check_route();
 
   Handlers handlers_;
-  std::vector<std::unique_ptr<Dialer>> gateways_;
   std::vector<bool> denied_;  ///< By gateway: its last link was refused.
+  GatewayDialers gateways_;
   std::set<Way> ways_;
   bool wants_spare_ = false;
   std::size_t last_asked_ = 0;

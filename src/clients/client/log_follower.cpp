@@ -14,6 +14,11 @@ constexpr Duration kResendPeriod = 200ms;
 /// A gateway that sends more than this while it is being verified is dialled again.
 constexpr std::size_t kMaxHeldMessages = 4096;
 
+wire::Hello::Purpose purpose_for(const Cluster& cluster) {
+  const bool is_node = !cluster.credentials.secured() || !cluster.credentials.node_token.empty();
+  return is_node ? wire::Hello::PROPOSE : wire::Hello::READ;
+}
+
 }  // namespace
 
 LogFollower::LogFollower(Env& env, const Cluster& cluster, std::string_view name, Handlers handlers,
@@ -21,23 +26,27 @@ LogFollower::LogFollower(Env& env, const Cluster& cluster, std::string_view name
     : env_(env),
       handlers_(std::move(handlers)),
       recent_results_(recent_results),
-      archive_(env, cluster, name) {
-  const bool is_node = !cluster.credentials.secured() || !cluster.credentials.node_token.empty();
-  const wire::Hello hello = cluster.hello(name, is_node ? wire::Hello::PROPOSE : wire::Hello::READ);
-  for (const Address& address : cluster.addresses(RoleKind::kGateway)) {
-    Gateway& gateway = gateways_.emplace_back();
-    Dialer::Handlers link{
-        .on_open = [this, &gateway] { greet(gateway); },
-        .on_message = [this, &gateway](
-                          wire::Message& message) { receive(gateway, *message.mutable_archive()); },
-        .on_close = [&gateway](std::string_view) { distrust(gateway); }};
-    gateway.dialer = std::make_unique<Dialer>(env, std::vector{address}, hello, std::move(link));
-  }
+      archive_(env, cluster, name),
+      dialers_(env, cluster.addresses(RoleKind::kGateway),
+               cluster.hello(name, purpose_for(cluster)),
+               [this](std::size_t rank) { return add_gateway(rank); }) {
   start_afresh();
 }
 
+Dialer::Handlers LogFollower::add_gateway(std::size_t rank) {
+  Gateway& gateway = gateways_.emplace_back();
+  gateway.rank = rank;
+  const auto on_message = [this, &gateway](wire::Message& message) {
+    receive(gateway, *message.mutable_archive());
+  };
+  return {.on_open = [this, &gateway] { greet(gateway); },
+          .on_message = on_message,
+          .on_close = [&gateway](std::string_view) { distrust(gateway); }};
+}
+
 bool LogFollower::is_connected() const {
-  return std::ranges::any_of(gateways_, [](const Gateway& each) { return each.dialer->is_open(); });
+  return std::ranges::any_of(gateways_,
+                             [this](const Gateway& each) { return dialers_[each.rank].is_open(); });
 }
 
 void LogFollower::greet(Gateway& gateway) {
@@ -46,7 +55,7 @@ void LogFollower::greet(Gateway& gateway) {
   wire::Follow& follow = *message.mutable_archive()->mutable_follow();
   follow.set_steps(handlers_.on_step != nullptr);
   follow.set_results(handlers_.on_result ? recent_results_ : 0);
-  gateway.dialer->send(message);
+  dialers_[gateway.rank].send(message);
 }
 
 void LogFollower::distrust(Gateway& gateway) {
@@ -70,14 +79,14 @@ void LogFollower::receive(Gateway& gateway, wire::ArchiveMessage& message) {
 void LogFollower::take_verdict(Gateway& gateway, LogWitness::Verdict verdict) {
   invariant(gateway.trust == Trust::kVerifying, "a verification ends with its link");
   if (verdict == LogWitness::Verdict::kUnknown)
-    return gateway.dialer->redial("the log cannot be read");
+    return dialers_[gateway.rank].redial("the log cannot be read");
   if (verdict == LogWitness::Verdict::kLost) {
     spdlog::warn("the log has lost records that this node had seen, so it starts afresh");
     start_afresh();
     if (handlers_.on_rewind) handlers_.on_rewind();
     // What any link has brought may be from before the loss.
     for (Gateway& each : gateways_) {
-      if (each.trust != Trust::kClosed) each.dialer->redial("the log has gone back");
+      if (each.trust != Trust::kClosed) dialers_[each.rank].redial("the log has gone back");
     }
     return;
   }
@@ -85,9 +94,9 @@ void LogFollower::take_verdict(Gateway& gateway, LogWitness::Verdict verdict) {
   try {
     for (wire::ArchiveMessage& message : std::exchange(gateway.held, {})) take(message);
   } catch (const Error& error) {
-    return gateway.dialer->redial(error.what());
+    return dialers_[gateway.rank].redial(error.what());
   }
-  for (const auto& [view, proposal] : proposals_) gateway.dialer->send(proposal);
+  for (const auto& [view, proposal] : proposals_) dialers_[gateway.rank].send(proposal);
 }
 
 void LogFollower::start_afresh() {
@@ -163,7 +172,7 @@ void LogFollower::withdraw_all_but(std::span<const std::string> views) {
 void LogFollower::send_to_all(const wire::Message& message) {
   const wire::Frame frame = wire::encode(message);
   for (const Gateway& gateway : gateways_) {
-    if (gateway.trust == Trust::kTrusted) gateway.dialer->send(frame);
+    if (gateway.trust == Trust::kTrusted) dialers_[gateway.rank].send(frame);
   }
 }
 

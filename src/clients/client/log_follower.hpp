@@ -16,8 +16,8 @@
 #include "client/result_chain.hpp"
 #include "client/step_chain.hpp"
 #include "cluster/cluster.hpp"
-#include "runtime/dialer.hpp"
 #include "runtime/env.hpp"
+#include "runtime/gateway_dialers.hpp"
 
 namespace comove {
 
@@ -83,13 +83,14 @@ class LogFollower {
   enum class Trust { kClosed, kGreeting, kVerifying, kTrusted };
 
   struct Gateway {
-    std::unique_ptr<Dialer> dialer;
+    std::size_t rank = 0;
     Trust trust = Trust::kClosed;
     /// What came while it was being verified, starting with its Head.
     std::vector<wire::ArchiveMessage> held;
     Handle verification;
   };
 
+  Dialer::Handlers add_gateway(std::size_t rank);
   void greet(Gateway& gateway);
   static void distrust(Gateway& gateway);
   void receive(Gateway& gateway, wire::ArchiveMessage& message);
@@ -112,6 +113,7 @@ class LogFollower {
   std::map<std::string, ResultChain, std::less<>> chains_;
   std::map<std::string, wire::Message, std::less<>> proposals_;
   std::deque<Gateway> gateways_;
+  GatewayDialers dialers_;
   Handle resend_;
 };
 

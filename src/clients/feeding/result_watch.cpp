@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "wire/roster.hpp"
 
 namespace comove::feeding {
 
@@ -14,7 +15,8 @@ ResultWatch::ResultWatch(const Cluster& cluster, std::function<void(Version)> on
       gateway_(env_, cluster.addresses(RoleKind::kGateway),
                cluster.hello("feed", wire::Hello::READ),
                {.on_open = [this] { ask_to_follow(); },
-                .on_message = [this](wire::Message& message) { receive(message.archive()); }}),
+                .on_message = [this](wire::Message& message) { receive(message.archive()); },
+                .on_roster = [this](const wire::Roster& roster) { follow(roster); }}),
       thread_([this] { env_.run(); }) {}
 
 ResultWatch::~ResultWatch() {
@@ -33,6 +35,13 @@ void ResultWatch::ask_to_follow() {
   wire::Message message;
   message.mutable_archive()->mutable_follow()->set_results(1);
   gateway_.send(message);
+}
+
+void ResultWatch::follow(const wire::Roster& roster) {
+  wire::validate(roster);
+  std::vector<Address> addresses;
+  for (const wire::Seat& seat : roster.seats()) addresses.push_back(address_of(seat));
+  gateway_.move_to(std::move(addresses));
 }
 
 void ResultWatch::receive(const wire::ArchiveMessage& message) {

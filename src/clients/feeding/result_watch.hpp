@@ -30,6 +30,7 @@ class ResultWatch {
 
  private:
   void ask_to_follow();
+  void follow(const wire::Roster& roster);
   void receive(const wire::ArchiveMessage& message);
 
   std::function<void(Version)> on_progress_;

@@ -9,26 +9,26 @@ constexpr Duration kProbePeriod = 250ms;
 // Two seconds' worth: enough to hold one quick round trip, too short for clocks to drift apart.
 constexpr std::size_t kRecentAnswers = 8;
 
+wire::Hello for_clock(wire::Hello hello) {
+  hello.set_purpose(wire::Hello::CLOCK);
+  return hello;
+}
+
 }  // namespace
 
 ClusterClock::ClusterClock(Env& env, const std::vector<Address>& gateways, const wire::Hello& hello)
-    : env_(env), gateways_(gateways.size()) {
-  wire::Hello greeting = hello;
-  greeting.set_purpose(wire::Hello::CLOCK);
-  for (std::size_t i = 0; i < gateways.size(); ++i) {
-    Gateway& gateway = gateways_[i];
-    gateway.dialer =
-        std::make_unique<Dialer>(env, std::vector{gateways[i]}, greeting,
-                                 Dialer::Handlers{.on_open = [this, &gateway] { probe(gateway); },
-                                                  .on_message =
-                                                      [this, &gateway](wire::Message& message) {
-                                                        if (message.has_clock_probe())
-                                                          record(gateway, message.clock_probe());
-                                                      }});
-  }
-  timer_ = env.every(kProbePeriod, [this] {
-    for (Gateway& gateway : gateways_) probe(gateway);
-  });
+    : env_(env),
+      gateways_(env, gateways, for_clock(hello),
+                [this](std::size_t rank) { return add_gateway(rank); }),
+      timer_(env.every(kProbePeriod, [this] { gateways_.send_to_all(make_probe()); })) {}
+
+Dialer::Handlers ClusterClock::add_gateway(std::size_t rank) {
+  answers_.emplace_back();
+  const auto on_message = [this, rank](wire::Message& message) {
+    if (message.has_clock_probe()) record(answers_[rank], message.clock_probe());
+  };
+  return {.on_open = [this, rank] { gateways_[rank].send(make_probe()); },
+          .on_message = on_message};
 }
 
 std::optional<UnixNanos> ClusterClock::earliest() const {
@@ -41,25 +41,24 @@ std::optional<UnixNanos> ClusterClock::latest() const {
   return UnixNanos{env_.now().time_since_epoch() + median_->high};
 }
 
-void ClusterClock::probe(Gateway& gateway) {
+wire::Message ClusterClock::make_probe() const {
   wire::Message message;
   message.mutable_clock_probe()->set_sent_ns(env_.now().time_since_epoch().count());
-  gateway.dialer->send(message);
+  return message;
 }
 
-void ClusterClock::record(Gateway& gateway, const wire::ClockProbe& answer) {
+void ClusterClock::record(std::deque<Offset>& recent, const wire::ClockProbe& answer) {
   const Duration wall{answer.wall_ns()};
-  gateway.recent.push_back(
-      {wall - env_.now().time_since_epoch(), wall - Duration{answer.sent_ns()}});
-  if (gateway.recent.size() > kRecentAnswers) gateway.recent.pop_front();
+  recent.push_back({wall - env_.now().time_since_epoch(), wall - Duration{answer.sent_ns()}});
+  if (recent.size() > kRecentAnswers) recent.pop_front();
 
   std::vector<Duration> lows;
   std::vector<Duration> highs;
-  for (const Gateway& each : gateways_) {
-    if (each.recent.empty()) continue;
+  for (const std::deque<Offset>& each : answers_) {
+    if (each.empty()) continue;
     // Older answers narrow the newest, back to one that contradicts it: there the clock jumped.
-    Offset offset = each.recent.back();
-    for (auto older = each.recent.rbegin(); older != each.recent.rend(); ++older) {
+    Offset offset = each.back();
+    for (auto older = each.rbegin(); older != each.rend(); ++older) {
       if (older->low > offset.high || older->high < offset.low) break;
       offset = {std::max(offset.low, older->low), std::min(offset.high, older->high)};
     }

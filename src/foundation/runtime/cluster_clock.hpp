@@ -1,12 +1,11 @@
 #pragma once
 
 #include <deque>
-#include <memory>
 #include <optional>
 #include <vector>
 
-#include "runtime/dialer.hpp"
 #include "runtime/env.hpp"
+#include "runtime/gateway_dialers.hpp"
 
 namespace comove {
 
@@ -32,16 +31,15 @@ class ClusterClock {
     Duration low;
     Duration high;
   };
-  struct Gateway {
-    std::unique_ptr<Dialer> dialer;
-    std::deque<Offset> recent;
-  };
 
-  void probe(Gateway& gateway);
-  void record(Gateway& gateway, const wire::ClockProbe& answer);
+  Dialer::Handlers add_gateway(std::size_t rank);
+  wire::Message make_probe() const;
+  void record(std::deque<Offset>& recent, const wire::ClockProbe& answer);
 
   Env& env_;
-  std::vector<Gateway> gateways_;
+  /// The latest answers of each gateway.
+  std::vector<std::deque<Offset>> answers_;
+  GatewayDialers gateways_;
   std::optional<Offset> median_;
   Handle timer_;
 };

@@ -44,6 +44,16 @@ void Dialer::redial(std::string_view reason) {
   if (const auto handlers = handlers_; handlers->on_close) handlers->on_close(why);
 }
 
+void Dialer::move_to(std::vector<Address> addresses) {
+  invariant(!addresses.empty(), "a dialer has an address");
+  const std::size_t place = std::ranges::find(addresses, address()) - addresses.begin();
+  addresses_ = std::move(addresses);
+  current_ = place % addresses_.size();
+  if (place < addresses_.size()) return;
+  failures_ = 0;
+  redial("the node has moved");
+}
+
 void Dialer::dial() {
   link_ = env_.connect(address());
   link_->set_handlers({[this](wire::Message& message) { receive(message); },
@@ -56,10 +66,14 @@ void Dialer::dial() {
 
 void Dialer::receive(wire::Message& message) {
   const auto handlers = handlers_;
+  const auto has_hung_up = [&] { return handlers.use_count() == 1 || !link_; };
+  if (message.keepalive().has_roster() && handlers->on_roster) {
+    handlers->on_roster(message.keepalive().roster());
+    if (has_hung_up()) return;
+  }
   if (!std::exchange(open_, true)) {
     if (handlers->on_open) handlers->on_open();
-    const bool destroyed = handlers.use_count() == 1;
-    if (destroyed || !open_) return;
+    if (has_hung_up()) return;
   }
   if (!message.has_keepalive() && handlers->on_message) handlers->on_message(message);
 }

@@ -25,6 +25,8 @@ class Dialer {
     std::function<void(wire::Message&)> on_message;
     /// A link, or an attempt at one, has ended. Another attempt follows.
     std::function<void(std::string_view reason)> on_close;
+    /// The node is a gateway, and says which gateways there are now. May come before on_open.
+    std::function<void(const wire::Roster&)> on_roster;
   };
 
   /// `addresses` are tried in turn from the first. Any handler may be empty.
@@ -44,6 +46,9 @@ class Dialer {
 
   /// Gives up the present link for the next address. Calls on_close.
   void redial(std::string_view reason);
+
+  /// Dials only these from now on. If the present link is to none of them, it calls on_close.
+  void move_to(std::vector<Address> addresses);
 
  private:
   void dial();

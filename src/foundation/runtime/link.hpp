@@ -20,6 +20,18 @@ inline std::string to_string(const Address& address) {
   return address.host + ":" + std::to_string(address.port);
 }
 
+inline Address address_of(const wire::Seat& seat) {
+  return {seat.host(), static_cast<std::uint16_t>(seat.port())};
+}
+
+inline wire::Seat make_seat(const std::string& name, const Address& address) {
+  wire::Seat seat;
+  seat.set_name(name);
+  seat.set_host(address.host);
+  seat.set_port(address.port);
+  return seat;
+}
+
 /// A connection. Messages arrive whole, in order and once, until it closes.
 class Link {
  public:

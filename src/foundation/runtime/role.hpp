@@ -21,6 +21,10 @@ class Role {
   /// Fills in state, ready, leader, version and detail.
   virtual void describe(wire::NodeStatus& status) const = 0;
 
+  /// Which gateways keep the log, if this is one of them and they have ever been changed. Every
+  /// caller is told, and is told again whenever the pointer changes.
+  virtual std::shared_ptr<const wire::Roster> roster() const { return nullptr; }
+
   /// The node is about to stop. Hands over what others would otherwise wait for, then calls `done`.
   /// The node stops after a second regardless.
   virtual void leave(const std::function<void()>& done) { done(); }

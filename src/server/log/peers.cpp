@@ -6,69 +6,134 @@
 #include "base/error.hpp"
 
 namespace comove::log {
+namespace {
 
-Peers::Peers(Env& env, const Config& config, Handlers handlers)
-    : config_(config),
+/// One more pushes out the oldest.
+constexpr std::size_t kMaxStrangers = 16;
+
+}  // namespace
+
+Peers::Peers(Env& env, const Config& config, const Membership& members, Handlers handlers)
+    : env_(env),
+      config_(config),
+      members_(members),
       handlers_(std::move(handlers)),
-      dialers_(config.replicas.size()),
-      callers_(config.replicas.size()),
-      boots_(config.replicas.size()) {
-  for (std::size_t peer = 0; peer < config.replicas.size(); ++peer) {
-    if (peer != config.rank) {
-      ranks_.push_back(peer);
-      dialers_[peer] =
-          std::make_unique<Dialer>(env, std::vector{config.replicas[peer].address}, config.hello,
-                                   Dialer::Handlers{.on_open = [this, peer] {
-                                     boots_[peer].reset();
-                                     handlers_.on_dialled(peer);
-                                   }});
+      hello_(config.hello) {
+  const Replica& self = config.replicas[config.rank];
+  *hello_.mutable_seat() = make_seat(self.name, self.address);
+  hello_.set_founders(config.replicas.size());
+  follow_roster();
+}
+
+void Peers::follow_roster() {
+  const std::size_t seats = members_.is_seated() ? members_.seats() : 0;
+  ranks_.clear();
+  for (std::size_t rank = 0; rank < peers_.size(); ++rank) {
+    Peer& peer = peers_[rank];
+    if (rank >= seats || rank == config_.rank) {
+      peer = {};
+      continue;
     }
+    ranks_.push_back(rank);
+    const Address address = address_of(members_.seat(rank));
+    if (!peer.dialer || peer.dialer->address() != address) dial(rank, address);
   }
 }
 
+void Peers::dial(std::size_t peer, const Address& address) {
+  const auto on_open = [this, peer] {
+    peers_[peer].boot.reset();
+    peers_[peer].told.reset();
+    handlers_.on_dialled(peer);
+  };
+  peers_[peer] = {.dialer = std::make_unique<Dialer>(
+                      env_, std::vector{address}, hello_,
+                      Dialer::Handlers{.on_open = on_open, .on_roster = handlers_.on_roster})};
+}
+
+std::optional<std::size_t> Peers::identify(const wire::Hello& hello) const {
+  // Founders that disagree on their number would disagree on what a majority is.
+  if (!members_.agreed() && hello.founders() != members_.seats()) return std::nullopt;
+  const auto found = std::ranges::find_if(ranks_, [&](std::size_t rank) {
+    const wire::Seat& seat = members_.seat(rank);
+    return seat.name() == hello.name() && address_of(seat) == address_of(hello.seat());
+  });
+  return found != ranks_.end() ? std::optional(*found) : std::nullopt;
+}
+
 void Peers::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
-  const auto found = std::ranges::find(config_.replicas, hello.name(), &Replica::name);
-  const auto peer = static_cast<std::size_t>(found - config_.replicas.begin());
-  if (found == config_.replicas.end() || peer == config_.rank) {
-    throw Error("{} is not another replica of this log: check the cluster file", hello.name());
-  }
+  const std::optional<std::size_t> known = identify(hello);
+  if (!known) return hear_out(std::move(link), hello.name());
+  const std::size_t peer = *known;
   link->set_max_frame_bytes(wire::kMaxFrameBytes);
   link->set_handlers({
-      .on_message =
-          [this, peer](wire::Message& message) {
-            if (!message.has_log()) {
-              throw Error("a replica may send only log messages");
-            }
-            if (message.log().has_poll()) notice_boot(peer, message.log().poll().boot());
-            handlers_.on_message(peer, *message.mutable_log());
-          },
+      .on_message = [this, peer](wire::Message& message) { receive(peer, message); },
       .on_close =
           [this, peer](std::string_view) {
             handlers_.on_lost(peer);
-            callers_[peer].reset();
+            peers_[peer].caller.reset();
           },
   });
-  callers_[peer] = std::move(link);
+  peers_[peer].caller = std::move(link);
   handlers_.on_accepted(peer);
+}
+
+void Peers::hear_out(std::unique_ptr<Link> link, const std::string& name) {
+  if (strangers_.size() == kMaxStrangers) strangers_.pop_front();
+  link->set_handlers({
+      .on_message =
+          [this, name](wire::Message& message) {
+            if (message.log().has_roster()) handlers_.on_roster(message.log().roster());
+            throw Error("{} is not another replica of this log: check the cluster file", name);
+          },
+      .on_close =
+          [this, closed = link.get()](std::string_view) {
+            std::erase_if(strangers_, [closed](const auto& each) { return each.get() == closed; });
+          },
+  });
+  strangers_.push_back(std::move(link));
+}
+
+void Peers::receive(std::size_t peer, wire::Message& message) {
+  if (!message.has_log()) {
+    throw Error("a replica may send only log messages");
+  }
+  if (message.log().has_roster()) {
+    handlers_.on_roster(message.log().roster());
+    if (!peers_[peer].caller) return;  // One of us has lost its seat.
+  }
+  if (message.log().has_poll()) notice_boot(peer, message.log().poll().boot());
+  handlers_.on_message(peer, *message.mutable_log());
 }
 
 void Peers::notice_boot(std::size_t peer, std::uint64_t boot) {
   // After a power cut our link to the earlier boot is merely silent, and slow to time out.
-  if (std::exchange(boots_[peer], boot).value_or(boot) != boot && is_open(peer)) {
-    dialers_[peer]->redial("the peer has restarted");
+  if (std::exchange(peers_[peer].boot, boot).value_or(boot) != boot && is_open(peer)) {
+    peers_[peer].dialer->redial("the peer has restarted");
   }
 }
 
 void Peers::send(std::size_t peer, wire::LogMessage message) {
-  if (is_open(peer) && backlog_bytes(peer) < kMaxBacklogBytes) {
-    wire::Message outer;
-    *outer.mutable_log() = std::move(message);
-    dialers_[peer]->send(outer);
+  if (!is_open(peer) || backlog_bytes(peer) >= kMaxBacklogBytes) return;
+  if (SharedRoster& told = peers_[peer].told; told != members_.agreed()) {
+    told = members_.agreed();
+    *message.mutable_roster() = *told;
   }
+  wire::Message outer;
+  *outer.mutable_log() = std::move(message);
+  peers_[peer].dialer->send(outer);
 }
 
 void Peers::send_to_all(const wire::LogMessage& message) {
   for (const std::size_t peer : ranks_) send(peer, message);
+}
+
+bool Peers::is_open(std::size_t peer) const {
+  return peers_[peer].dialer && peers_[peer].dialer->is_open();
+}
+
+std::size_t Peers::backlog_bytes(std::size_t peer) const {
+  return peers_[peer].dialer ? peers_[peer].dialer->backlog_bytes() : 0;
 }
 
 }  // namespace comove::log

@@ -1,12 +1,15 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
-#include "log/entry.hpp"
+#include "log/membership.hpp"
 #include "runtime/dialer.hpp"
 
 namespace comove::log {
@@ -16,6 +19,9 @@ namespace comove::log {
 /// A caller sends nothing until it is admitted, and admitting it closes its earlier link. So once a
 /// message has come from one boot of a peer, none can follow from an earlier boot: the rejoin gate
 /// depends on this.
+///
+/// Links follow the committed roster, and no message arrives ahead of the roster that its sender
+/// knew. A caller that is not in its seat can only exchange rosters with us.
 class Peers {
  public:
   struct Handlers {
@@ -27,11 +33,16 @@ class Peers {
     std::function<void(std::size_t peer)> on_accepted;
     /// The peer's link to us has closed.
     std::function<void(std::size_t peer)> on_lost;
+    /// Somebody has told us a committed roster. May throw Error.
+    std::function<void(const wire::Roster&)> on_roster;
   };
 
-  Peers(Env& env, const Config& config, Handlers handlers);
+  Peers(Env& env, const Config& config, const Membership& members, Handlers handlers);
 
-  /// The ranks of the other replicas.
+  /// Drops the links of those that have lost their seats, and dials the new holders.
+  void follow_roster();
+
+  /// The ranks of the other replicas. Empty while this one has no seat.
   const std::vector<std::size_t>& ranks() const { return ranks_; }
 
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello);
@@ -41,19 +52,33 @@ class Peers {
   void send_to_all(const wire::LogMessage& message);
   static constexpr std::size_t kMaxBacklogBytes = 64 << 20;
 
-  bool is_open(std::size_t peer) const { return dialers_[peer]->is_open(); }
-  std::size_t backlog_bytes(std::size_t peer) const { return dialers_[peer]->backlog_bytes(); }
+  bool is_open(std::size_t peer) const;
+  std::size_t backlog_bytes(std::size_t peer) const;
 
  private:
+  struct Peer {
+    std::unique_ptr<Dialer> dialer;
+    std::unique_ptr<Link> caller;
+    /// The boot that it has polled from, and the roster that we have sent, since our link opened.
+    std::optional<std::uint64_t> boot;
+    SharedRoster told;
+  };
+
+  void dial(std::size_t peer, const Address& address);
+  std::optional<std::size_t> identify(const wire::Hello& hello) const;
+  void hear_out(std::unique_ptr<Link> link, const std::string& name);
+  void receive(std::size_t peer, wire::Message& message);
   void notice_boot(std::size_t peer, std::uint64_t boot);
 
+  Env& env_;
   const Config& config_;
+  const Membership& members_;
   Handlers handlers_;
+  wire::Hello hello_;
   std::vector<std::size_t> ranks_;
-  std::vector<std::unique_ptr<Dialer>> dialers_;
-  std::vector<std::unique_ptr<Link>> callers_;
-  /// The boot that each peer has polled from since our link to it opened.
-  std::vector<std::optional<std::uint64_t>> boots_;
+  std::array<Peer, wire::kMaxSeats> peers_;
+  /// Callers without a seat, which are refused once their first message has shown their roster.
+  std::deque<std::unique_ptr<Link>> strangers_;
 };
 
 }  // namespace comove::log

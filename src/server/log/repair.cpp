@@ -107,7 +107,7 @@ Repairer::Repairer(Env& env, const Config& config, Store& store, Reader& reader,
       store_(store),
       reader_(reader),
       peers_(peers),
-      serving_(peers.ranks().size() + 1),
+      serving_(wire::kMaxSeats),
       timer_(env.every(kRepairPeriod, [this] { check(); })) {
   if (lacks_history()) {
     spdlog::warn("log: the entries up to {} are missing here; fetching any that a peer has",

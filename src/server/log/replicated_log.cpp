@@ -29,7 +29,7 @@ class Log final : public ReplicatedLog {
         listener_(listener),
         store_(env, config_, [this] { flushed(); }),
         reader_(env, store_),
-        peers_(env, config_, peer_handlers()),
+        peers_(env, config_, store_.members(), peer_handlers()),
         member_(env, config_, store_, reader_, peers_),
         applier_(store_, reader_, listener, [this] { wake(); }),
         scrubber_(env, config_, store_),
@@ -116,8 +116,24 @@ class Log final : public ReplicatedLog {
     wake();
   }
 
+  const wire::Roster& roster() const override { return store_.members().roster(); }
+  SharedRoster changed_roster() const override { return store_.members().agreed(); }
+
+  std::string seat(std::size_t rank, const Replica& holder) override {
+    wake();
+    return member_.seat(rank, holder);
+  }
+
+  void stand_in(std::size_t rank, const Replica& holder) override {
+    const Membership& members = store_.members();
+    if (rank >= members.seats()) throw Error("{} has no seat to pass on", holder.name);
+    if (!members.agreed() || !members.holds(rank, holder)) learn(members.with_holder(rank, holder));
+  }
+
   Status status() const override {
     return {
+        .seated = store_.members().is_seated(),
+        .votes = store_.members().votes(config_.rank),
         .gated = !member_.has_rejoined(),
         .catching_up = catching_up_,
         .leading = told_reign_.has_value(),
@@ -158,7 +174,13 @@ class Log final : public ReplicatedLog {
                 [this](std::size_t peer) {
                   member_.lost(peer);
                   wake();
-                }};
+                },
+            .on_roster = [this](const wire::Roster& roster) { learn(roster); }};
+  }
+
+  void learn(const wire::Roster& roster) {
+    member_.learn(roster);
+    wake();
   }
 
   void receive(std::size_t peer, wire::LogMessage& message) {
@@ -345,8 +367,9 @@ class Log final : public ReplicatedLog {
 }  // namespace
 
 std::unique_ptr<ReplicatedLog> ReplicatedLog::open(Env& env, Config config, Listener& listener) {
-  if (config.replicas.size() % 2 == 0 || config.rank >= config.replicas.size()) {
-    throw Error("the log needs an odd number of replicas, this one among them, but has {}",
+  if (config.replicas.size() % 2 == 0 || config.replicas.size() > wire::kMaxSeats ||
+      config.rank >= config.replicas.size()) {
+    throw Error("the log needs 1, 3 or 5 replicas, this one among them, but has {}",
                 config.replicas.size());
   }
   return std::make_unique<Log>(env, std::move(config), listener);

@@ -16,6 +16,8 @@ namespace comove::log {
 /// A place in the log. Indexes have gaps, because the log keeps entries of its own.
 using Index = std::uint64_t;
 
+using SharedRoster = std::shared_ptr<const wire::Roster>;
+
 inline constexpr std::size_t kMaxPayloadBytes = 16 << 20;
 inline constexpr std::size_t kMaxCheckpointBytes = 128 << 20;
 
@@ -67,7 +69,8 @@ struct Retention {
 };
 
 struct Config {
-  /// 1, 3 or 5, in the same order on every replica.
+  /// 1, 3 or 5, in the same order on every replica. Once the membership has been changed, the log
+  /// knows better, and only this replica's own name and address are taken from here.
   std::vector<Replica> replicas;
   std::size_t rank = 0;
   /// Written into every file. Files of another cluster are refused.
@@ -96,6 +99,10 @@ struct Config {
 };
 
 struct Status {
+  /// False if this process has been replaced, or has yet to be given its seat.
+  bool seated = true;
+  /// False while it is new in its seat, and copies the log.
+  bool votes = true;
   /// This replica has yet to make sure that its disk lacks nothing that it once held.
   bool gated = true;
   /// No leader has been heard yet, or this replica is working through a backlog.
@@ -190,6 +197,20 @@ class ReplicatedLog {
 
   /// If leading, passes leadership to the replica that is furthest ahead.
   virtual void hand_over() = 0;
+
+  /// Who keeps the log: the newest committed roster, or else the replicas of the Config.
+  virtual const wire::Roster& roster() const = 0;
+  /// The same, but null until the first change. The pointer changes exactly when the roster does.
+  virtual SharedRoster changed_roster() const = 0;
+
+  /// Works towards `holder` voting in the seat of `rank`, which may be the next new one. Call it on
+  /// the leader until roster() shows that. It returns what it is waiting for, if it knows, and
+  /// throws Error if the change cannot be made. It is safe whether or not the old holder runs.
+  virtual std::string seat(std::size_t rank, const Replica& holder) = 0;
+
+  /// Passes a seat on at once, with no need for a leader, and tells the other replicas. The old
+  /// holder must never run again. The new one counts as a lost disk until it has rejoined.
+  virtual void stand_in(std::size_t rank, const Replica& holder) = 0;
 
   virtual Status status() const = 0;
 };

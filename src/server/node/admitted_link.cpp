@@ -12,8 +12,8 @@ constexpr std::size_t kMaxProbeBacklogBytes = 1 << 20;
 
 class AdmittedLink final : public Link {
  public:
-  AdmittedLink(Env& env, std::unique_ptr<Link> link, Handle seat)
-      : env_(env), link_(std::move(link)), seat_(std::move(seat)) {
+  AdmittedLink(Env& env, const Role& role, std::unique_ptr<Link> link, Handle seat)
+      : env_(env), role_(role), link_(std::move(link)), seat_(std::move(seat)) {
     watch(0ms);
   }
 
@@ -41,6 +41,7 @@ class AdmittedLink final : public Link {
  private:
   void watch(Duration delay) {
     timer_ = env_.after(delay, [this] {
+      tell_roster();
       const Duration left = last_sent_ + kKeepalivePeriod - env_.now();
       if (left > 0ms) return watch(left);
       if (backlog_bytes() == 0) {
@@ -52,6 +53,14 @@ class AdmittedLink final : public Link {
     });
   }
 
+  void tell_roster() {
+    const auto roster = role_.roster();
+    if (!roster || std::exchange(told_, roster) == roster) return;
+    wire::Message message;
+    *message.mutable_keepalive()->mutable_roster() = *roster;
+    send(message);
+  }
+
   void answer(wire::Message& probe) {
     if (backlog_bytes() > kMaxProbeBacklogBytes) return;
     wire::Message reply;
@@ -61,6 +70,8 @@ class AdmittedLink final : public Link {
   }
 
   Env& env_;
+  const Role& role_;
+  std::shared_ptr<const wire::Roster> told_;
   std::unique_ptr<Link> link_;
   Handle seat_;
   Instant last_sent_ = env_.now() - kKeepalivePeriod;
@@ -69,8 +80,9 @@ class AdmittedLink final : public Link {
 
 }  // namespace
 
-std::unique_ptr<Link> make_admitted_link(Env& env, std::unique_ptr<Link> link, Handle seat) {
-  return std::make_unique<AdmittedLink>(env, std::move(link), std::move(seat));
+std::unique_ptr<Link> make_admitted_link(Env& env, const Role& role, std::unique_ptr<Link> link,
+                                         Handle seat) {
+  return std::make_unique<AdmittedLink>(env, role, std::move(link), std::move(seat));
 }
 
 }  // namespace comove

@@ -87,7 +87,7 @@ void Reception::admit(std::uint64_t ticket, const wire::Message& first) {
     check(first);
     const wire::Hello& hello = first.hello();
     Handle seat = take_seat(hello);
-    link = make_admitted_link(env_, std::move(link), std::move(seat));
+    link = make_admitted_link(env_, role_, std::move(link), std::move(seat));
     if (is_client(hello.purpose())) link->expect_client();
     if (hello.purpose() == wire::Hello::STATUS) {
       wire::Message answer;

@@ -22,8 +22,14 @@ wire::LogAnswer answer(std::uint64_t round, Standing standing, Term term, Index 
   return result;
 }
 
+wire::Roster voters(int count) {
+  wire::Roster roster;
+  for (int rank = 0; rank < count; ++rank) roster.add_seats()->set_votes(true);
+  return roster;
+}
+
 TEST(Gate, TakesTheHighestSecondAnswerAndFallsIfItsHolderLosesItsDisk) {
-  Gate gate(3);
+  Gate gate(voters(3));
   EXPECT_FALSE(gate.hear(1, answer(1, Standing::kGated, 4, 10), 2));
   EXPECT_TRUE(gate.hear(2, answer(1, Standing::kGated, 4, 10), 3));
   gate.hear(1, answer(2, Standing::kGated, 4, 11), 4);
@@ -42,7 +48,7 @@ TEST(Gate, TakesTheHighestSecondAnswerAndFallsIfItsHolderLosesItsDisk) {
 }
 
 TEST(Gate, DoesNotMixAnswersFromBeforeAndAfterAnEntryMoved) {
-  Gate gate(5);
+  Gate gate(voters(5));
   for (std::size_t peer = 1; peer <= 4; ++peer)
     gate.hear(peer, answer(1, Standing::kGated, 4, peer == 4 ? 20 : 10), 2);
   for (std::size_t peer = 1; peer <= 3; ++peer)
@@ -55,7 +61,7 @@ TEST(Gate, DoesNotMixAnswersFromBeforeAndAfterAnEntryMoved) {
 }
 
 TEST(Gate, ThreeOfFourPeersSufficeOnlyWithTheLeaderOfTheirHighestTerm) {
-  Gate gate(5);
+  Gate gate(voters(5));
   gate.hear(1, answer(1, Standing::kFollower, 5, 30), 2);
   gate.hear(2, answer(1, Standing::kFollower, 4, 10), 2);
   gate.hear(3, answer(1, Standing::kLeader, 4, 10), 2);

@@ -15,7 +15,7 @@ namespace comove::log {
 /// second leader. So each voter must answer a poll that was sent after all the votes had come.
 class Ballot {
  public:
-  explicit Ballot(std::size_t replicas) : needed_(replicas / 2) {}
+  explicit Ballot(std::size_t voters) : needed_(voters / 2) {}
 
   /// `next_round` is that of the next poll. A new term discards the votes of the last.
   void add_vote(Term term, std::size_t peer, std::uint64_t next_round);

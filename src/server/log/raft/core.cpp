@@ -24,17 +24,18 @@ constexpr Index kEntriesPerSnapshot = 16;
 raft_id id_of(std::size_t rank) { return rank + 1; }
 
 /// The caller passes it to libraft, which frees it.
-raft_configuration make_configuration(std::size_t replicas) {
+raft_configuration make_configuration(Voters voters) {
   raft_configuration configuration;
   raft_configuration_init(&configuration);
-  for (std::size_t rank = 0; rank < replicas; ++rank) {
+  for (std::size_t rank = 0; rank < voters.size(); ++rank) {
+    if (!voters[rank]) continue;
     raft_configuration_add(&configuration, id_of(rank), std::to_string(rank).c_str(), RAFT_VOTER);
   }
   return configuration;
 }
 
-raft_snapshot_metadata make_snapshot(Position at, std::size_t replicas) {
-  return {at.index, at.term, make_configuration(replicas), kOrigin.index};
+raft_snapshot_metadata make_snapshot(Position at, Voters voters) {
+  return {at.index, at.term, make_configuration(voters), kOrigin.index};
 }
 
 /// libraft never looks at a payload.
@@ -46,6 +47,7 @@ void validate(const wire::LogAppend& append) {
   for (const wire::LogEntry& entry : append.entries()) {
     valid = valid && entry.index() == last.index + 1 && entry.term() >= last.term;
     last = position_of(entry);
+    if (entry.has_roster()) wire::validate(entry.roster());
   }
   if (!valid || last.term > append.term()) {
     throw Error("the entries after {} are out of order", append.previous().index());
@@ -61,22 +63,46 @@ Core::Core(Env& env, const Config& config, Store& store, Send send)
       send_(std::move(send)),
       started_(env.now()),
       raft_(std::make_unique<raft>()) {
-  invariant(raft_init(raft_.get(), nullptr, nullptr, id_of(config.rank), kAddress) == 0,
+  start();
+}
+
+void Core::start() {
+  invariant(raft_init(raft_.get(), nullptr, nullptr, id_of(config_.rank), kAddress) == 0,
             "libraft starts");
   raft_set_pre_vote(raft_.get(), true);
   raft_set_election_timeout(
-      raft_.get(), std::chrono::ceil<std::chrono::milliseconds>(config.election_timeout).count());
+      raft_.get(), std::chrono::ceil<std::chrono::milliseconds>(config_.election_timeout).count());
 
   // Committed entries are no longer libraft's concern, so a long log costs it nothing.
-  auto snapshot = make_snapshot(store.position(store.committed()), config.replicas.size());
+  voters_ = counted_voters();
+  auto snapshot = make_snapshot(store_.position(store_.committed()), voters_);
   std::vector<raft_entry> entries;
-  for (Index index = store.committed() + 1; index <= store.last().index; ++index) {
-    entries.push_back(make_entry(store.entry(index)->term()));
+  for (Index index = store_.committed() + 1; index <= store_.last().index; ++index) {
+    entries.push_back(make_entry(store_.entry(index)->term()));
   }
   raft_event event{.type = RAFT_START};
-  event.start = {store.vote().term,  store.vote().voted_for, &snapshot,
-                 snapshot.index + 1, entries.data(),         static_cast<unsigned>(entries.size())};
+  event.start = {term(),         store_.vote().voted_for,
+                 &snapshot,      snapshot.index + 1,
+                 entries.data(), static_cast<unsigned>(entries.size())};
   step(event);
+  raft_->last_stored = store_.stored().index;  // libraft takes all that it starts with for stored.
+}
+
+/// A candidate may know of our vote before we do, and libraft would deny it. The caller sees that
+/// a replica without a vote does not stand.
+Voters Core::counted_voters() const { return store_.members().voters().set(config_.rank); }
+
+void Core::follow_voters() {
+  if (voters_ == counted_voters()) return;
+  if (is_leader() || is_candidate()) {
+    // libraft has no other way to step down within a term.
+    raft_close(raft_.get(), nullptr);
+    raft_ = std::make_unique<raft>();
+    return start();
+  }
+  voters_ = counted_voters();
+  raft_configuration_close(&raft_->configuration);
+  raft_->configuration = make_configuration(voters_);
 }
 
 Core::~Core() { raft_close(raft_.get(), nullptr); }
@@ -181,10 +207,16 @@ void Core::install(std::size_t peer, const wire::LogAppend& append) {
 }
 
 void Core::receive(std::size_t peer, const wire::LogAppended& appended) {
-  // A rejection counts only as a sign of life: libraft stalls on one below the match index.
+  // A rejection counts only as a sign of life: libraft stalls on one below the match index. So does
+  // a new voter's reply until it holds the entry that gives it its vote. Without that entry it
+  // could not stand, and so must not be left with the only copy of anything.
+  const Membership& members = store_.members();
+  const bool is_too_new = members.is_changing() && !voters_of(members.roster())[peer] &&
+                          appended.last().index() < members.change_index();
+  const bool counts = !appended.rejected() && !is_too_new;
   raft_message message{.type = RAFT_APPEND_ENTRIES_RESULT};
-  message.append_entries_result = {
-      .term = appended.term(), .last_log_index = appended.rejected() ? 0 : appended.last().index()};
+  message.append_entries_result = {.term = appended.term(),
+                                   .last_log_index = counts ? appended.last().index() : 0};
   send_all(deliver(peer, message));
 }
 
@@ -235,7 +267,7 @@ void Core::flushed() {
   }
   if (raft_->snapshot.installing) {
     raft_event event{.type = RAFT_PERSISTED_SNAPSHOT};
-    event.persisted_snapshot = {make_snapshot(store_.base(), config_.replicas.size()), 0, true};
+    event.persisted_snapshot = {make_snapshot(store_.base(), voters_), 0, true};
     send_all(step(event));
   }
   if (store_.stored().index > raft_->last_stored) {
@@ -247,7 +279,7 @@ void Core::flushed() {
   const Index settled = std::min(raft_commit_index(raft_.get()), raft_->last_stored);
   if (settled >= forgotten() + kEntriesPerSnapshot) {
     raft_event event{.type = RAFT_SNAPSHOT};
-    event.snapshot = {make_snapshot({.index = settled}, config_.replicas.size()), 0};
+    event.snapshot = {make_snapshot({.index = settled}, voters_), 0};
     step(event);
   }
 }
@@ -274,6 +306,26 @@ void Core::check_quorum() {
 
 Index Core::submit(wire::LogEntry entry) {
   raft_entry submitted = make_entry(term());
+  return submit(std::move(entry), submitted);
+}
+
+void Core::submit_change(wire::Roster roster) {
+  raft_entry submitted = make_entry(term());
+  if (std::exchange(voters_, voters_of(roster)) != voters_of(roster)) {
+    raft_configuration configuration = make_configuration(voters_);
+    submitted.type = RAFT_CHANGE;
+    invariant(raft_configuration_encode(&configuration, &submitted.buf) == 0, "libraft encodes");
+    raft_configuration_close(&configuration);
+  }
+  wire::LogEntry change = make_barrier();
+  *change.mutable_roster() = std::move(roster);
+  submit(std::move(change), submitted);
+  raft_free(submitted.buf.base);
+  // If the entry is overwritten, follow_voters() undoes it. libraft's own rollback must not.
+  raft_->configuration_uncommitted_index = 0;
+}
+
+Index Core::submit(wire::LogEntry entry, raft_entry& submitted) {
   raft_event event{.type = RAFT_SUBMIT};
   event.submit = {&submitted, 1};
   entry.set_index(step(event).entries.index);
@@ -304,7 +356,7 @@ raft_update Core::step(raft_event& event) {
   raft_update update{};
   const int status = raft_step(raft_.get(), &event, &update);
   invariant(status == 0, raft_strerror(status));
-  store_.set_vote({raft_current_term(raft_.get()), raft_voted_for(raft_.get())});
+  store_.set_vote(raft_current_term(raft_.get()), raft_voted_for(raft_.get()));
   return update;
 }
 

@@ -8,6 +8,7 @@
 
 // NOLINTBEGIN(readability-identifier-naming)
 struct raft;
+struct raft_entry;
 struct raft_event;
 struct raft_message;
 struct raft_update;
@@ -26,7 +27,7 @@ class Core {
   /// The message must not leave before the Store's vote is on disk.
   using Send = std::function<void(std::size_t peer, wire::LogMessage)>;
 
-  /// Starts from what `store` holds, whose entries must all be on disk.
+  /// Starts from what `store` holds.
   Core(Env& env, const Config& config, Store& store, Send send);
   ~Core();
   Core(const Core&) = delete;
@@ -34,7 +35,7 @@ class Core {
 
   bool is_leader() const;
   bool is_candidate() const;
-  Term term() const { return store_.vote().term; }
+  Term term() const { return store_.term(); }
 
   /// The last entry that libraft has been told to forget.
   Index forgotten() const;
@@ -63,7 +64,17 @@ class Core {
   Index submit(wire::LogEntry entry);
   Index submit_barrier() { return submit(make_barrier()); }
 
+  /// Appends a change of membership, which takes effect at once. The Usher sees that it is safe.
+  void submit_change(wire::Roster roster);
+
+  /// Takes note of who votes, after the Store has learnt that from a peer or from new entries. A
+  /// leader or candidate that had it wrong becomes a follower.
+  void follow_voters();
+
  private:
+  void start();
+  Voters counted_voters() const;
+  Index submit(wire::LogEntry entry, raft_entry& submitted);
   wire::LogEntry make_barrier() const;
   void skip_committed(wire::LogAppend& append) const;
   void take(std::size_t peer, wire::LogAppend& append);
@@ -78,6 +89,8 @@ class Core {
   Store& store_;
   Send send_;
   Instant started_;
+  /// All that libraft knows of the membership.
+  Voters voters_;
   std::unique_ptr<raft> raft_;
 };
 

@@ -10,11 +10,12 @@ constexpr Term kMaxDoublings = 4;
 
 }  // namespace
 
-ElectionTimer::ElectionTimer(Env& env, const Config& config)
+ElectionTimer::ElectionTimer(Env& env, const Config& config, const Membership& members)
     : env_(env),
       config_(config),
+      members_(members),
       random_(env.entropy()),
-      last_leader_(config.replicas.size() - 1),
+      last_leader_(members.seats() - 1),
       patience_(config.election_timeout),
       deadline_(env.now() + config.election_timeout / 2 + own_turn()) {}
 
@@ -97,8 +98,12 @@ bool ElectionTimer::is_hurrying() const {
 }
 
 int ElectionTimer::place_of(std::size_t rank) const {
-  const std::size_t replicas = config_.replicas.size();
-  return static_cast<int>((rank + replicas - last_leader_ - 1) % replicas);
+  const Voters voters = members_.voters();
+  int place = 0;
+  for (std::size_t ahead = last_leader_ + 1; ahead % voters.size() != rank; ++ahead) {
+    if (voters[ahead % voters.size()]) ++place;
+  }
+  return place;
 }
 
 }  // namespace comove::log

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/random.hpp"
-#include "log/entry.hpp"
+#include "log/membership.hpp"
 
 namespace comove::log {
 
@@ -17,7 +17,7 @@ namespace comove::log {
 /// is repeated at once, and of two rivals one gives way.
 class ElectionTimer {
  public:
-  ElectionTimer(Env& env, const Config& config);
+  ElectionTimer(Env& env, const Config& config, const Membership& members);
 
   /// `leader`, which may be this replica, leads `term` and is alive. A `patience` of zero stands
   /// for the election timeout.
@@ -67,6 +67,7 @@ class ElectionTimer {
 
   Env& env_;
   const Config& config_;
+  const Membership& members_;
   Random random_;
   std::size_t last_leader_;
   bool leader_is_gone_ = true;

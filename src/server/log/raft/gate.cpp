@@ -5,8 +5,15 @@
 
 namespace comove::log {
 
-Gate::Gate(std::size_t replicas) : peers_(replicas) {
-  if (replicas == 1) floor_ = kOrigin;
+Gate::Gate(const wire::Roster& roster) {
+  follow(roster);
+  if (peers_.size() == 1) floor_ = kOrigin;
+}
+
+void Gate::follow(const wire::Roster& roster) {
+  peers_.assign(roster.seats_size(), {});
+  voters_ = voters_of(roster);
+  second_round_.reset();
 }
 
 bool Gate::hear(std::size_t peer, const wire::LogAnswer& answer, std::uint64_t next_round) {
@@ -14,7 +21,7 @@ bool Gate::hear(std::size_t peer, const wire::LogAnswer& answer, std::uint64_t n
   Peer& from = peers_[peer];
   from.heard = true;
   term_ = std::max(term_, answer.term());
-  if (!answer.gated() && !from.ungated_term) from.ungated_term = answer.term();
+  if (voters_[peer] && !answer.gated() && !from.ungated_term) from.ungated_term = answer.term();
   if (answer.leader() && is_current(answer.term())) lower_floor(stored);
 
   const auto is_everyone = [this](auto has) {
@@ -24,7 +31,8 @@ bool Gate::hear(std::size_t peer, const wire::LogAnswer& answer, std::uint64_t n
     if (is_everyone([](const Peer& p) { return p.heard; })) second_round_ = next_round;
     return second_round_.has_value();
   }
-  if (answer.round() >= *second_round_) from.second = stored;
+  // Nobody could be elected if the floor were set by a peer that cannot stand.
+  if (answer.round() >= *second_round_) from.second = answer.voteless() ? kOrigin : stored;
   if (is_everyone([](const Peer& p) { return p.second.has_value(); })) {
     lower_floor(*std::ranges::max(peers_, {}, &Peer::second).second);
   }
@@ -41,7 +49,7 @@ bool Gate::is_current(Term leader_term) const {
   const auto witnesses = std::ranges::count_if(peers_, [&](const Peer& peer) {
     return peer.ungated_term && *peer.ungated_term <= leader_term;
   });
-  return std::cmp_greater(witnesses, peers_.size() / 2);
+  return std::cmp_greater(witnesses, voters_.count() / 2);
 }
 
 void Gate::lower_floor(Position floor) { floor_ = std::min(floor, floor_.value_or(floor)); }

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "log/entry.hpp"
+#include "log/membership.hpp"
 
 namespace comove::log {
 
@@ -19,12 +19,17 @@ namespace comove::log {
 ///   leader holds every committed entry, and answers only once its disk has all that we once
 ///   acknowledged to it.
 /// - Two answers from one boot of every peer, the second asked for after all the first had come.
-/// The
-///   first ones show that nobody still counts on us for an entry that only we held. The second ones
-///   cover all that the peers held at one moment, when one of them had every committed entry.
+///   The first ones show that nobody still counts on us for an entry that only we held. The second
+///   ones cover all that the peers held at one moment, when one of them had every committed entry.
+///
+/// Both go by the newest committed roster that any of those peers knows. The majority is of its
+/// voters. "Every peer" includes one without a vote, since it may have been given one meanwhile.
 class Gate {
  public:
-  explicit Gate(std::size_t replicas);
+  explicit Gate(const wire::Roster& roster);
+
+  /// Starts the count of answers again, for a newer roster. What has been concluded stays.
+  void follow(const wire::Roster& roster);
 
   /// `next_round` is that of the next poll. Returns true if that poll should go out at once.
   bool hear(std::size_t peer, const wire::LogAnswer& answer, std::uint64_t next_round);
@@ -51,6 +56,7 @@ class Gate {
   void lower_floor(Position floor);
 
   std::vector<Peer> peers_;
+  Voters voters_;
   Term term_ = 0;
   std::optional<std::uint64_t> second_round_;
   std::optional<Position> floor_;

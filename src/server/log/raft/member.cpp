@@ -28,13 +28,16 @@ Member::Member(Env& env, const Config& config, Store& store, Reader& reader, Pee
       store_(store),
       reader_(reader),
       peers_(peers),
+      members_(store.members()),
+      followed_roster_(members_.agreed()),
+      followed_voters_(members_.voters()),
       boot_(env.entropy()),
-      health_(env, config),
+      health_(env, config, members_),
       brake_(env, health_),
-      gate_(config.replicas.size()),
-      timer_(env, config),
+      gate_(members_.roster()),
+      timer_(env, config, members_),
       cadence_(env, config),
-      ballot_(config.replicas.size()),
+      ballot_(followed_voters_.count()),
       last_tick_(env.now()) {}
 
 void Member::receive(std::size_t peer, wire::LogMessage& message) {
@@ -98,6 +101,25 @@ void Member::tick(bool can_apply) {
     stand();
   }
   if (is_leader()) review_leadership();
+  if (is_leader() && usher_) usher_->promote(shippers_);
+  settle();
+}
+
+std::string Member::seat(std::size_t rank, const Replica& holder) {
+  if (!usher_) return "no gateway leads";
+  if (members_.holds(rank, holder)) return usher_->obstacle(members_.voters());
+  if (rank == config_.rank && members_.seats() > 1) {
+    std::string waiting = usher_->obstacle(members_.voters().reset(rank));
+    if (waiting.empty()) hand_over();
+    return waiting;
+  }
+  std::string waiting = usher_->seat(rank, holder);
+  settle();
+  return waiting;
+}
+
+void Member::learn(const wire::Roster& roster) {
+  members_.learn(roster);
   settle();
 }
 
@@ -121,7 +143,7 @@ void Member::ring(Duration lateness) {
   settle();
 }
 
-bool Member::may_stand() const { return !gated_ && store_.vote() == store_.stored_vote(); }
+bool Member::may_stand() const { return has_vote() && store_.vote() == store_.stored_vote(); }
 
 void Member::stand() {
   core_->stand();
@@ -194,14 +216,14 @@ bool Member::start_handover(bool only_to_quicker) {
   Index best = std::min(store_.committed(), store_.stored().index);
   for (const auto& [peer, shipper] : shippers_) {
     const wire::LogAnswer* answer = health_.recent(peer);
-    if (answer != nullptr && answer->fit() && shipper.acknowledged() >= best &&
-        (!only_to_quicker || health_.is_far_quicker(peer))) {
+    if (answer != nullptr && answer->fit() && members_.votes(peer) &&
+        shipper.acknowledged() >= best && (!only_to_quicker || health_.is_far_quicker(peer))) {
       best = shipper.acknowledged();
       successor = peer;
     }
   }
   if (!successor || handover_) return false;
-  spdlog::info("log: handing over to {}{}", config_.replicas[*successor].name,
+  spdlog::info("log: handing over to {}{}", members_.seat(*successor).name(),
                only_to_quicker ? ", which reaches the others much sooner" : "");
   handover_ = Handover{*successor, env_.now() + config_.election_timeout + health_.round_trip()};
   settle();
@@ -212,10 +234,10 @@ bool Member::still_led_at(std::uint64_t round) const {
   // A gated peer may have forgotten a vote for our successor.
   const auto witnesses = std::ranges::count_if(peers_.ranks(), [&](std::size_t peer) {
     const wire::LogAnswer* answer = health_.recent(peer);
-    return answer != nullptr && answer->round() >= round && !answer->gated() &&
-           answer->term() <= led_term_;
+    return answer != nullptr && members_.votes(peer) && answer->round() >= round &&
+           !answer->gated() && answer->term() <= led_term_;
   });
-  return is_leader() && std::cmp_greater_equal(witnesses, config_.replicas.size() / 2);
+  return is_leader() && std::cmp_greater_equal(witnesses, members_.voters().count() / 2);
 }
 
 std::string Member::disk_error() const {
@@ -243,7 +265,9 @@ void Member::answer(std::size_t peer, const wire::LogPoll& poll) {
   answer.set_term(store_.stored_vote().term);
   to_wire(store_.is_resetting() ? store_.base() : store_.stored(), answer.mutable_stored());
   answer.set_gated(gated_);
-  answer.set_leader(is_leader());
+  answer.set_leader(is_leader() && !members_.is_changing());
+  answer.set_roster_serial(store_.stored_vote().roster_serial());
+  answer.set_voteless(!members_.votes(config_.rank));
   answer.set_fit(is_fit());
   answer.set_sent_ns(poll.sent_ns());
   answer.set_round_trip_ns(health_.round_trip().count());
@@ -274,9 +298,9 @@ void Member::pass_gate() {
   }
   if (!core_) {
     // We may have voted in this term and forgotten for whom, so the vote is spent on ourselves.
-    Vote vote = gate_.term() > store_.vote().term ? Vote{.term = gate_.term()} : store_.vote();
-    vote.voted_for = vote.voted_for != 0 ? vote.voted_for : config_.rank + 1;
-    store_.set_vote(vote);
+    if (gate_.term() > store_.term() || store_.vote().voted_for == 0) {
+      store_.set_vote(std::max(gate_.term(), store_.term()), config_.rank + 1);
+    }
     core_.emplace(env_, config_, store_,
                   [this](std::size_t peer, wire::LogMessage out) { send(peer, std::move(out)); });
   }
@@ -291,9 +315,9 @@ void Member::take_part(std::size_t peer, wire::LogMessage& message) {
     follow(peer, *message.mutable_append());
   } else if (message.has_appended()) {
     core_->receive(peer, message.appended());
-    if (is_leader() && message.appended().term() == led_term_) {
+    if (is_leader() && message.appended().term() == led_term_ && shippers_.contains(peer)) {
       shippers_.at(peer).receive(message.appended());
-      cadence_.note_answer(peer, config_.replicas.size() / 2);
+      if (members_.votes(peer)) cadence_.note_answer(peer, members_.voters().count() / 2);
     }
   } else if (message.has_vote_request()) {
     consider(peer, message.vote_request());
@@ -342,7 +366,7 @@ void Member::count(std::size_t peer, const wire::LogVote& vote) {
   if (vote.pre_vote() && vote.granted() && timer_.giving_way_to()) return;
   if (vote.pre_vote() || !vote.granted()) {
     core_->receive(peer, vote);
-  } else if (core_->is_candidate() && vote.term() == core_->term()) {
+  } else if (core_->is_candidate() && vote.term() == core_->term() && members_.votes(peer)) {
     ballot_.add_vote(vote.term(), peer, next_round_);
     poll();
   }
@@ -360,12 +384,13 @@ void Member::send(std::size_t peer, wire::LogMessage message) {
 
 /// Acts on whatever the last event has changed.
 void Member::settle() {
+  follow_members();
   if (gated_) {
     pass_gate();
   }
   has_rejoined_ = has_rejoined_ || (!gated_ && store_.can_start_after(store_.base()));
   if (invitation_ && store_.stored() == store_.last()) {
-    core_->receive(invitation_->first, invitation_->second);
+    if (has_vote()) core_->receive(invitation_->first, invitation_->second);
     invitation_.reset();
   }
   if (is_leader()) {
@@ -377,6 +402,7 @@ void Member::settle() {
   spdlog::info("log: no longer leading, in term {}", core_->term());
   shippers_.clear();
   reign_.reset();
+  usher_.reset();
   handover_.reset();
   cadence_.reset();
   timer_.lost(config_.rank);
@@ -389,13 +415,39 @@ void Member::send_resignation() {
   peers_.send_to_all(resignation);
 }
 
+void Member::follow_members() {
+  const bool roster_changed =
+      std::exchange(followed_roster_, members_.agreed()) != members_.agreed();
+  const bool voters_changed =
+      std::exchange(followed_voters_, members_.voters()) != members_.voters();
+  if (!roster_changed && !voters_changed) return;
+  if (roster_changed) {
+    if (core_ && !members_.is_seated()) members_.retire();
+    peers_.follow_roster();
+    gate_.follow(members_.roster());
+  }
+  ballot_ = Ballot(followed_voters_.count());
+  if (core_) core_->follow_voters();
+  if (is_leader()) assign_shippers();
+}
+
+/// A replica is not sent the entry that takes its vote. With that entry it could have the longest
+/// log and yet be unable to stand.
+void Member::assign_shippers() {
+  Voters served;
+  for (const std::size_t peer : peers_.ranks()) {
+    served[peer] = members_.votes(peer) || !members_.seat(peer).votes();
+    if (served[peer]) shippers_.try_emplace(peer, store_, reader_, peers_, cadence_, peer);
+  }
+  std::erase_if(shippers_, [&](const auto& shipper) { return !served[shipper.first]; });
+  if (handover_ && !served[handover_->successor]) handover_.reset();
+}
+
 void Member::lead() {
   if (std::exchange(led_term_, core_->term()) == 0) {
     spdlog::info("log: elected in term {}", led_term_);
     env_.metrics().add("log_elections_won", 1);
-    for (const std::size_t peer : peers_.ranks()) {
-      shippers_.try_emplace(peer, store_, reader_, peers_, cadence_, peer);
-    }
+    assign_shippers();
   }
   timer_.heard(config_.rank, led_term_, cadence_.patience());
   known_committed_ = std::max(known_committed_.value_or(0), store_.committed());
@@ -403,6 +455,7 @@ void Member::lead() {
   const std::uint64_t max_cached = config_.cache_bytes + config_.segment_bytes + kMaxUnsealedBytes;
   if (handover_ || store_.cached_bytes() > max_cached) {
     reign_.reset();
+    usher_.reset();
   } else if (!reign_) {
     begin_reign();
   }
@@ -415,6 +468,7 @@ void Member::begin_reign() {
   const Position last = store_.last();
   if (last.index >= checkpoint) {
     reign_ = core_->submit_barrier();
+    usher_.emplace(env_, config_, store_, health_, *core_, *reign_);
   } else if (last.term != led_term_ || last.index == store_.committed()) {
     const Index end = std::min(checkpoint, last.index + kMaxFillers);
     spdlog::error("log: entries {} to {} are lost; going on from the checkpoint", last.index + 1,

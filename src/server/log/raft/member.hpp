@@ -16,6 +16,7 @@
 #include "log/raft/handover_brake.hpp"
 #include "log/raft/peer_health.hpp"
 #include "log/raft/shipper.hpp"
+#include "log/raft/usher.hpp"
 
 namespace comove::log {
 
@@ -64,6 +65,12 @@ class Member {
 
   void hand_over() { start_handover(false); }
 
+  /// As ReplicatedLog::seat().
+  std::string seat(std::size_t rank, const Replica& holder);
+
+  /// Takes in a committed roster from outside the log. Throws Error if it is malformed.
+  void learn(const wire::Roster& roster);
+
   /// Whether the gate is open and the disk also has the checkpoint that its log needs. A replica
   /// that lacks only that can stand: its log may be the one from which a peer makes the checkpoint.
   bool has_rejoined() const { return has_rejoined_; }
@@ -97,10 +104,13 @@ class Member {
   void beat();
   void send_resignation();
   void settle();
+  void follow_members();
   void lead();
+  void assign_shippers();
   void begin_reign();
   bool is_leader() const { return core_ && core_->is_leader(); }
   bool is_fit() const;
+  bool has_vote() const { return !gated_ && members_.is_seated() && members_.votes(config_.rank); }
   void review_leadership();
   void announce(wire::LogSlowLead lead);
   /// False if no follower can take over, or none that is far quicker where that is asked.
@@ -111,6 +121,10 @@ class Member {
   Store& store_;
   Reader& reader_;
   Peers& peers_;
+  Membership& members_;
+  /// The roster and the voters that the parts below have been told of.
+  SharedRoster followed_roster_;
+  Voters followed_voters_;
 
   std::uint64_t boot_;
   std::uint64_t next_round_ = 1;
@@ -141,6 +155,8 @@ class Member {
   Term led_term_ = 0;
   std::map<std::size_t, Shipper> shippers_;
   std::optional<Index> reign_;
+  /// Exists during a reign.
+  std::optional<Usher> usher_;
   std::optional<Handover> handover_;
   Instant next_unfit_handover_{};
   Instant next_beat_{};

@@ -19,8 +19,8 @@ bool far_exceeds(Duration slow, Duration quick) { return (slow - kMinGain) / kMi
 
 }  // namespace
 
-PeerHealth::PeerHealth(Env& env, const Config& config)
-    : env_(env), config_(config), peers_(config.replicas.size()) {}
+PeerHealth::PeerHealth(Env& env, const Config& config, const Membership& members)
+    : env_(env), config_(config), members_(members), peers_(wire::kMaxSeats) {}
 
 void PeerHealth::hear(std::size_t peer, const wire::LogAnswer& answer) {
   Peer& from = peers_[peer];
@@ -42,7 +42,7 @@ const wire::LogAnswer* PeerHealth::recent(std::size_t peer) const {
 Duration PeerHealth::majority_round_trip(Case which) const {
   std::vector<Duration> times{Duration{}};
   for (std::size_t peer = 0; peer < peers_.size(); ++peer) {
-    if (recent(peer) == nullptr) continue;
+    if (recent(peer) == nullptr || !members_.votes(peer)) continue;
     // Polls go out more often than this, so a longer wait means that an answer is being held up.
     const Peer& from = peers_[peer];
     const Duration overdue =
@@ -51,7 +51,8 @@ Duration PeerHealth::majority_round_trip(Case which) const {
     times.push_back(std::max(which == Case::kBest ? best : worst, overdue));
   }
   std::ranges::sort(times);
-  return times.size() > peers_.size() / 2 ? times[peers_.size() / 2] : Duration{};
+  const std::size_t half = members_.voters().count() / 2;
+  return times.size() > half ? times[half] : Duration{};
 }
 
 bool PeerHealth::is_far_quicker(std::size_t peer) const {
@@ -69,11 +70,12 @@ bool PeerHealth::is_far_slower(std::size_t peer) const {
 }
 
 std::string PeerHealth::majority_disk_error() const {
+  const std::size_t spare = (members_.voters().count() - 1) / 2;
   std::size_t failing = 0;
-  for (std::size_t peer = 0; peer < peers_.size(); ++peer) {
-    const wire::LogAnswer* answer = recent(peer);
-    if (answer != nullptr && !answer->disk_error().empty() && ++failing > peers_.size() / 2) {
-      return fmt::format("on {}: {}", config_.replicas[peer].name, answer->disk_error());
+  for (std::size_t peer = 0; peer < members_.seats(); ++peer) {
+    const wire::LogAnswer* answer = members_.votes(peer) ? recent(peer) : nullptr;
+    if (answer != nullptr && !answer->disk_error().empty() && ++failing > spare) {
+      return fmt::format("on {}: {}", members_.seat(peer).name(), answer->disk_error());
     }
   }
   return {};

@@ -6,14 +6,14 @@
 #include <string>
 #include <vector>
 
-#include "log/entry.hpp"
+#include "log/membership.hpp"
 
 namespace comove::log {
 
 /// What the latest answers to our polls say of each peer, and of our own speed.
 class PeerHealth {
  public:
-  PeerHealth(Env& env, const Config& config);
+  PeerHealth(Env& env, const Config& config, const Membership& members);
 
   void hear(std::size_t peer, const wire::LogAnswer& answer);
 
@@ -46,6 +46,7 @@ class PeerHealth {
 
   Env& env_;
   const Config& config_;
+  const Membership& members_;
   std::vector<Peer> peers_;
 };
 

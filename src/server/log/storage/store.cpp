@@ -42,11 +42,14 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
       tail_(folder_, config.segment_bytes),
       cache_base_(archive_.last()),
       committed_(cache_base_.index),
+      members_(config),
       roll_at_(env.now() + config.segment_age),
       lane_(env.make_lane("log-write")) {
   if (wire::StoredVote vote; folder_.load(kVoteFile, vote)) {
-    vote_ = {vote.term(), vote.voted_for()};
+    set_vote(vote.term(), vote.voted_for());
+    if (vote.has_roster()) members_.learn(vote.roster());
   }
+  const SharedRoster stored_roster = members_.agreed();
   // A process that was killed may have left names that are visible but not yet durable.
   env.disk().sync_names();
   std::vector<SegmentName> open = names;
@@ -56,10 +59,10 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
   }
   tail_bytes_ = tail_.bytes();
   stored_ = last().index;
-  if (vote_.term < last().term) {
-    vote_ = {.term = last().term};
+  if (term_ < last().term) {
+    set_vote(last().term, 0);
   }
-  stored_vote_ = vote_;
+  stored_vote_ = {term_, voted_for_, stored_roster};
   if (!can_start_after(base())) {
     spdlog::error("log: the checkpoint is damaged or missing; this replica needs one from a peer");
     checkpoints_.require(base().index);
@@ -87,6 +90,7 @@ void Store::put(Entry entry) {
   }
   stored_ = std::min(stored_, keep);
   writing_to_ = std::min(writing_to_, keep);
+  members_.put(entry);
   cached_bytes_ += weight(*entry);
   cache_.push_back(std::move(entry));
 }
@@ -94,9 +98,11 @@ void Store::put(Entry entry) {
 void Store::commit(Index index) {
   invariant(index <= last().index, "only entries in the log are committed");
   committed_ = std::max(committed_, index);
+  members_.commit(committed_);
 }
 
 void Store::reset(Position base) {
+  members_.reset();
   cache_.clear();
   cached_bytes_ = 0;
   cache_base_ = base;
@@ -115,16 +121,17 @@ void Store::flush() {
   if (!resetting_) {
     tidy();
   }
-  const bool has_vote = vote_ != stored_vote_ || vote_damaged_;
+  const bool has_vote = vote() != stored_vote_ || vote_damaged_;
   const bool roll = env_.now() >= roll_at_;
   const bool has_work = has_vote || roll || resetting_ || stored_ < last().index || !error_.empty();
   if (!has_work || env_.now() < retry_at_) {
     return;
   }
-  auto batch = std::make_shared<Batch>(Batch{.vote = has_vote ? std::optional(vote_) : std::nullopt,
-                                             .reset = resetting_,
-                                             .roll = roll,
-                                             .after = position(stored_)});
+  auto batch =
+      std::make_shared<Batch>(Batch{.vote = has_vote ? std::optional(vote()) : std::nullopt,
+                                    .reset = resetting_,
+                                    .roll = roll,
+                                    .after = position(stored_)});
   std::size_t bytes = 0;
   for (writing_to_ = stored_; writing_to_ < last().index && bytes < TailFiles::kMaxBatchBytes;) {
     bytes += weight(*batch->entries.emplace_back(entry(++writing_to_)));
@@ -142,7 +149,8 @@ void Store::pause_retention() {
 }
 
 void Store::tidy() {
-  if (!archive_.is_sealing()) {
+  // A restart does not look for changes of membership in sealed segments.
+  if (!archive_.is_sealing() && stored_vote_.roster == members_.agreed()) {
     if (const auto name = tail_.release(std::min(stored_, committed_))) {
       const auto at = [&](Position p) { return cache_.begin() + (p.index - cache_base_.index); };
       archive_.seal(*name, Entries(at(name->after), at(*name->last)));
@@ -164,6 +172,7 @@ void Store::write(Batch& batch) {
     wire::StoredVote vote;
     vote.set_term(batch.vote->term);
     vote.set_voted_for(batch.vote->voted_for);
+    if (batch.vote->roster) *vote.mutable_roster() = *batch.vote->roster;
     folder_.save(kVoteFile, vote);
     batch.vote_stored = true;
   }

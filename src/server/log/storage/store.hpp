@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "log/membership.hpp"
 #include "log/storage/archive.hpp"
 #include "log/storage/checkpoints.hpp"
 #include "log/storage/history.hpp"
@@ -18,6 +19,11 @@ struct Vote {
   Term term = kOrigin.term;
   /// A rank plus one, or 0.
   std::uint64_t voted_for = 0;
+  /// As Membership::agreed(). It is kept with the vote because it, too, must reach the disk before
+  /// the messages and entries that follow it.
+  SharedRoster roster;
+
+  std::uint64_t roster_serial() const { return roster ? roster->serial() : 0; }
   bool operator==(const Vote&) const = default;
 };
 
@@ -61,9 +67,16 @@ class Store {
   void reset(Position base);
   bool is_resetting() const { return resetting_; }
 
-  const Vote& vote() const { return vote_; }
+  Vote vote() const { return {term_, voted_for_, members_.agreed()}; }
+  Term term() const { return term_; }
   const Vote& stored_vote() const { return stored_vote_; }
-  void set_vote(Vote vote) { vote_ = vote; }
+  void set_vote(Term term, std::uint64_t voted_for) {
+    term_ = term;
+    voted_for_ = voted_for;
+  }
+
+  Membership& members() { return members_; }
+  const Membership& members() const { return members_; }
 
   /// Starts whatever writing and sealing is due.
   void flush();
@@ -118,7 +131,9 @@ class Store {
   std::uint64_t cached_bytes_ = 0;
   Index stored_ = 0;
   Index committed_ = 0;
-  Vote vote_;
+  Term term_ = kOrigin.term;
+  std::uint64_t voted_for_ = 0;
+  Membership members_;
   Vote stored_vote_;
   bool vote_damaged_ = false;
   bool checking_vote_ = false;

@@ -75,6 +75,7 @@ Gateway::Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec)
       proposals_(env, committed_,
                  std::bind_front(&Gateway::dial_leader, this,
                                  cluster.hello(spec.name, wire::Hello::PROPOSE))),
+      seats_(*log_, *this),
       ticker_(env.every(kTickPeriod, [this] { tick(); })),
       reporter_(env.every(kReportPeriod, [this] { report(); })) {}
 
@@ -87,6 +88,8 @@ void Gateway::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
     case wire::Hello::READ:
     case wire::Hello::PROPOSE:
       return readers_.accept(std::move(link), hello.purpose() == wire::Hello::PROPOSE);
+    case wire::Hello::SEATS:
+      return seats_.accept(std::move(link));
     default:
       throw Error("this node is a gateway, and serves only replicas, producers and readers");
   }
@@ -104,12 +107,16 @@ void Gateway::describe(wire::NodeStatus& status) const {
       status.mutable_lines()->Add(lines.begin(), lines.end());
     }
   }
-  if (!log.disk_error.empty()) {
+  if (!log.seated) {
+    status.set_state("no seat");
+    status.set_detail("it has been replaced, or has yet to be added: see `comove gateways`");
+  } else if (!log.disk_error.empty()) {
     status.set_state("disk error");
     status.set_detail(log.disk_error);
   } else if (!log.leader) {
     status.set_state("no quorum");
-  } else if (log.gated || log.catching_up || !committed_.is_started() || !clock_.latest()) {
+  } else if (log.gated || log.catching_up || !log.votes || !committed_.is_started() ||
+             !clock_.latest()) {
     status.set_state("catching up");
   } else if (log.copying_history) {
     status.set_state("copying history");
@@ -207,9 +214,11 @@ void Gateway::propose(wire::ArchiveMessage& proposal) {
 
 std::unique_ptr<Dialer> Gateway::dial_leader(const wire::Hello& hello, Dialer::Handlers handlers) {
   const std::optional<std::size_t> rank = log_->status().leader;
-  const NodeSpec* leader = rank ? cluster_.with_role(RoleKind::kGateway)[*rank] : nullptr;
-  if (leader_ || leader == nullptr || leader->name == hello.name()) return nullptr;
-  return std::make_unique<Dialer>(env_, std::vector{leader->address}, hello, std::move(handlers));
+  if (leader_ || !rank) return nullptr;
+  const wire::Seat& leader = log_->roster().seats(static_cast<int>(*rank));
+  if (leader.name() == hello.name()) return nullptr;
+  return std::make_unique<Dialer>(env_, std::vector{address_of(leader)}, hello,
+                                  std::move(handlers));
 }
 
 void Gateway::tick() {

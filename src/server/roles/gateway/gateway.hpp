@@ -13,6 +13,7 @@
 #include "roles/gateway/ledger.hpp"
 #include "roles/gateway/proposal_box.hpp"
 #include "roles/gateway/read_service.hpp"
+#include "roles/gateway/seat_service.hpp"
 #include "runtime/cluster_clock.hpp"
 #include "runtime/env.hpp"
 #include "runtime/role.hpp"
@@ -27,6 +28,8 @@ class Gateway : public Role, private log::Listener {
 
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override;
   void describe(wire::NodeStatus& status) const override;
+
+  log::SharedRoster roster() const override { return log_->changed_roster(); }
 
   /// Hands over the leadership first, so that a planned stop costs no election timeout.
   void leave(const std::function<void()>& done) override;
@@ -55,6 +58,7 @@ class Gateway : public Role, private log::Listener {
   ReadService readers_;
   std::optional<Leader> leader_;
   ProposalBox proposals_;
+  SeatService seats_;
   Handle after_commits_;
   Handle ticker_;
   Handle reporter_;

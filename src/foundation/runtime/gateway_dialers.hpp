@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "runtime/dialer.hpp"
+
+namespace comove {
+
+/// A Dialer for each gateway, by rank. It starts from the cluster file's addresses, and follows
+/// what any gateway says of changes: a replaced gateway's link closes and opens again at the new
+/// address, and an added gateway gets the next rank. Do not destroy it from a handler.
+class GatewayDialers {
+ public:
+  /// Called once for each rank, in rising order: at first from the constructor, and later whenever
+  /// a gateway is added.
+  using MakeHandlers = std::function<Dialer::Handlers(std::size_t rank)>;
+
+  /// Throws Error if there is no address.
+  GatewayDialers(Env& env, const std::vector<Address>& addresses, wire::Hello hello,
+                 MakeHandlers make_handlers);
+  GatewayDialers(const GatewayDialers&) = delete;
+  GatewayDialers& operator=(const GatewayDialers&) = delete;
+
+  /// Never falls.
+  std::size_t size() const { return gateways_.size(); }
+  Dialer& operator[](std::size_t rank) const { return *gateways_[rank].dialer; }
+
+  void send_to_all(const wire::Message& message) const;
+
+ private:
+  struct Gateway {
+    std::unique_ptr<Dialer> dialer;
+    /// Empty while the address is the cluster file's.
+    std::optional<std::uint64_t> generation;
+  };
+
+  void add(const Address& address);
+  void follow(const wire::Roster& roster);
+
+  Env& env_;
+  wire::Hello hello_;
+  MakeHandlers make_handlers_;
+  std::vector<Gateway> gateways_;
+};
+
+}  // namespace comove

@@ -1,0 +1,52 @@
+#include "wire/roster.hpp"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "base/error.hpp"
+#include "wire/settings.hpp"
+
+namespace comove::wire {
+namespace {
+
+constexpr std::size_t kMaxHostBytes = 253;
+
+bool is_sound(const Seat& seat) {
+  return is_name(seat.name()) && !seat.host().empty() && seat.host().size() <= kMaxHostBytes &&
+         seat.port() != 0 && std::in_range<std::uint16_t>(seat.port());
+}
+
+/// The address breaks a tie, so that all gateways come to the same roster.
+auto recency(const Seat& seat) { return std::tuple(seat.generation(), seat.host(), seat.port()); }
+
+}  // namespace
+
+void validate(const Roster& roster) {
+  if (roster.format() != kRosterFormat) {
+    throw Error("the list of gateways has format {}, but this comove reads format {}: {}",
+                roster.format(), kRosterFormat, "run a newer comove");
+  }
+  if (std::cmp_greater(roster.seats_size(), kMaxSeats) ||
+      std::ranges::count_if(roster.seats(), &Seat::votes) < 2 ||
+      !std::ranges::all_of(roster.seats(), is_sound)) {
+    throw Error("a list of gateways has 2 to {} voters, each with a name, a host and a port",
+                kMaxSeats);
+  }
+}
+
+Roster merge(const Roster& ours, const Roster& theirs) {
+  const bool theirs_is_newer = theirs.serial() > ours.serial();
+  Roster merged = theirs_is_newer ? theirs : ours;
+  const Roster& other = theirs_is_newer ? ours : theirs;
+  for (int rank = 0; rank < std::min(merged.seats_size(), other.seats_size()); ++rank) {
+    Seat& seat = *merged.mutable_seats(rank);
+    if (recency(other.seats(rank)) <= recency(seat)) continue;
+    const bool votes = seat.votes();
+    seat = other.seats(rank);
+    seat.set_votes(votes);
+  }
+  return merged;
+}
+
+}  // namespace comove::wire

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "comove/roster.pb.h"
+
+namespace comove::wire {
+
+inline constexpr std::uint32_t kRosterFormat = 1;
+inline constexpr std::size_t kMaxSeats = 5;
+
+/// Throws Error unless `roster` is one that a change of gateways could have made.
+void validate(const Roster& roster);
+
+/// What two gateways know together. The higher serial decides which seats there are and which of
+/// them vote, and each seat's higher generation decides its address.
+Roster merge(const Roster& ours, const Roster& theirs);
+
+}  // namespace comove::wire

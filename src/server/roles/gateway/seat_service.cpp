@@ -1,0 +1,37 @@
+#include "roles/gateway/seat_service.hpp"
+
+#include <utility>
+
+#include "base/error.hpp"
+
+namespace comove {
+
+void SeatService::accept(std::unique_ptr<Link>&& link) {
+  Link* caller = link.get();
+  const auto on_message = [this, caller](wire::Message& message) {
+    if (!message.has_seat_request()) throw Error("only requests for seats are expected here");
+    wire::Message reply;
+    *reply.mutable_seat_report() = serve(message.seat_request());
+    caller->send(reply);
+  };
+  link->set_handlers({on_message, [this, caller](std::string_view) { callers_.erase(caller); }});
+  callers_[caller] = std::move(link);
+}
+
+wire::SeatReport SeatService::serve(const wire::SeatRequest& request) {
+  wire::SeatReport report;
+  const log::Replica holder{request.seat().name(), address_of(request.seat())};
+  if (request.holder_is_gone()) {
+    log_.stand_in(request.rank(), holder);
+  } else if (request.has_seat()) {
+    report.set_obstacle(log_.seat(request.rank(), holder));
+  }
+  wire::NodeStatus status;
+  gateway_.describe(status);
+  report.set_leads(status.leader());
+  report.set_ready(status.ready());
+  *report.mutable_roster() = log_.roster();
+  return report;
+}
+
+}  // namespace comove
