@@ -8,6 +8,7 @@ namespace comove::cli {
 
 void add_export(CLI::App& app);
 void add_feed(CLI::App& app);
+void add_gateways(CLI::App& app);
 void add_gen(CLI::App& app);
 void add_node(CLI::App& app);
 void add_plan(CLI::App& app);

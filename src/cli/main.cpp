@@ -23,6 +23,7 @@ int main(int argc, char** argv) try {
   });
   comove::cli::add_export(app);
   comove::cli::add_feed(app);
+  comove::cli::add_gateways(app);
   comove::cli::add_gen(app);
   comove::cli::add_node(app);
   comove::cli::add_plan(app);

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "cluster/cluster.hpp"
 
@@ -20,6 +21,9 @@ void refuse_folder(const std::filesystem::path& path);
 /// and are given only the authority and their own token.
 Cluster load_cluster(const std::filesystem::path& path);
 
+/// The same, as if the file at `path` held `text`.
+Cluster parse_cluster(const std::string& text, const std::filesystem::path& path);
+
 /// Throws Error unless a node could run with what load_cluster() was able to read.
 void require_node_credentials(const Cluster& cluster);
 
@@ -28,6 +32,9 @@ std::string format_settings(const wire::Settings& settings);
 
 /// The [tuning] table, with one key on each line.
 std::string format_tuning(const Tuning& tuning);
+
+/// The [[nodes]] tables, each after an empty line.
+std::string format_nodes(const std::vector<NodeSpec>& nodes);
 
 /// The text of the cluster file. Names are not stored: the nodes of a role are ROLE-1, ROLE-2 and
 /// so on, in file order.

@@ -192,9 +192,9 @@ void check_roles(const Cluster& cluster) {
   }
 }
 
-toml::table parse(const fs::path& path) {
+toml::table parse(const std::string& text, const fs::path& path) {
   try {
-    return toml::parse(read_small_file(path), path.string());
+    return toml::parse(text, path.string());
   } catch (const toml::parse_error& error) {
     throw Error("{}:{}: {}", path.string(), error.source().begin.line, error.description());
   }
@@ -211,7 +211,11 @@ void refuse_folder(const fs::path& path) {
 
 Cluster load_cluster(const fs::path& path) {
   refuse_folder(path);
-  const toml::table document = parse(path);
+  return parse_cluster(read_small_file(path), path);
+}
+
+Cluster parse_cluster(const std::string& text, const fs::path& path) {
+  const toml::table document = parse(text, path);
   const fs::path folder = path.parent_path();
   TomlSection root(document);
   if (root.integer("format", 0, INT32_MAX) != kClusterFormat) {

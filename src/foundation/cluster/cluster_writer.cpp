@@ -62,7 +62,7 @@ std::string format_list(const auto& words) {
   return text + "]";
 }
 
-std::string format_nodes(const NodeRun& run) {
+std::string format_run(const NodeRun& run) {
   const NodeSpec& first = run.first;
   std::string text = fmt::format("\n[[nodes]]\nrole = \"{}\"\nhosts = {}\n", to_string(first.role),
                                  format_list(run.hosts));
@@ -113,6 +113,12 @@ std::string format_tuning(const Tuning& tuning) {
   return text;
 }
 
+std::string format_nodes(const std::vector<NodeSpec>& nodes) {
+  std::string text;
+  for (const NodeRun& run : runs_of(nodes)) text += format_run(run);
+  return text;
+}
+
 std::string format_cluster(const Cluster& cluster) {
   std::string text = "# A comove cluster. Paths are relative to this file.\n";
   text += fmt::format("format = {}\nid = \"{}\"\n", kClusterFormat, cluster.id);
@@ -128,8 +134,7 @@ std::string format_cluster(const Cluster& cluster) {
   }
   text += "\n# Each table puts per_host nodes on each host, with ports counting up. The nodes of\n";
   text += "# a role are named ROLE-1, ROLE-2 and so on, in the order of this file.";
-  for (const NodeRun& run : runs_of(cluster.nodes)) text += format_nodes(run);
-  return text;
+  return text + format_nodes(cluster.nodes);
 }
 
 void save_cluster(const Cluster& cluster, const std::filesystem::path& path) {

@@ -35,6 +35,11 @@ void validate(const Roster& roster) {
   }
 }
 
+bool was_changed(const Roster& roster) {
+  return std::ranges::any_of(roster.seats(),
+                             [](const Seat& seat) { return seat.generation() > 0; });
+}
+
 Roster merge(const Roster& ours, const Roster& theirs) {
   const bool theirs_is_newer = theirs.serial() > ours.serial();
   Roster merged = theirs_is_newer ? theirs : ours;
@@ -47,6 +52,25 @@ Roster merge(const Roster& ours, const Roster& theirs) {
     seat.set_votes(votes);
   }
   return merged;
+}
+
+Roster with_holder(Roster roster, std::size_t rank, const Seat& holder) {
+  if (roster.seats_size() == 1) throw Error("a single gateway cannot be changed while it runs");
+  if (std::cmp_greater(rank, roster.seats_size())) {
+    throw Error("{} cannot join before those ahead of it", holder.name());
+  }
+  if (std::cmp_equal(rank, roster.seats_size())) roster.add_seats();
+  Seat& seat = *roster.mutable_seats(static_cast<int>(rank));
+  for (const Seat& other : roster.seats()) {
+    if (&other == &seat || other.host() != holder.host() || other.port() != holder.port()) continue;
+    throw Error("{} is already at {}:{}", other.name(), other.host(), other.port());
+  }
+  seat.set_name(holder.name());
+  seat.set_host(holder.host());
+  seat.set_port(holder.port());
+  seat.set_generation(seat.generation() + 1);
+  validate(roster);
+  return roster;
 }
 
 }  // namespace comove::wire

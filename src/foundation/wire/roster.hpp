@@ -13,8 +13,15 @@ inline constexpr std::size_t kMaxSeats = 5;
 /// Throws Error unless `roster` is one that a change of gateways could have made.
 void validate(const Roster& roster);
 
+/// False for the gateways that a cluster began with.
+bool was_changed(const Roster& roster);
+
 /// What two gateways know together. The higher serial decides which seats there are and which of
 /// them vote, and each seat's higher generation decides its address.
 Roster merge(const Roster& ours, const Roster& theirs);
+
+/// `roster` with the name and address of `holder` in the seat of `rank`, which keeps its vote. The
+/// next new seat has none. Throws Error if there can be no such roster.
+Roster with_holder(Roster roster, std::size_t rank, const Seat& holder);
 
 }  // namespace comove::wire

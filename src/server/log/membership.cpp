@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "base/error.hpp"
-
 namespace comove::log {
 
 Voters voters_of(const wire::Roster& roster) {
@@ -19,24 +17,6 @@ Membership::Membership(const Config& config) : config_(config) {
     wire::Seat& seat = *founders_.add_seats() = make_seat(replica.name, replica.address);
     seat.set_votes(true);
   }
-}
-
-wire::Roster Membership::with_holder(std::size_t rank, const Replica& holder) const {
-  if (seats() == 1) throw Error("a single gateway cannot be changed while it runs");
-  if (rank > seats()) throw Error("{} cannot join before those ahead of it", holder.name);
-  for (std::size_t other = 0; other < seats(); ++other) {
-    if (other == rank || !holds(other, holder)) continue;
-    throw Error("{} is already at {}", seat(other).name(), to_string(holder.address));
-  }
-  wire::Roster next = roster();
-  wire::Seat& given =
-      rank < seats() ? *next.mutable_seats(static_cast<int>(rank)) : *next.add_seats();
-  wire::Seat taken = make_seat(holder.name, holder.address);
-  taken.set_generation(given.generation() + 1);
-  taken.set_votes(given.votes());
-  given = std::move(taken);
-  wire::validate(next);
-  return next;
 }
 
 void Membership::learn(const wire::Roster& roster) {

@@ -54,10 +54,6 @@ class Membership {
   Voters voters() const { return voters_of(is_changing() ? change_->roster() : roster()); }
   bool votes(std::size_t rank) const { return rank < wire::kMaxSeats && voters()[rank]; }
 
-  /// The roster with `holder` in the seat of `rank`, which may be the next new one. Throws Error if
-  /// there can be no such roster.
-  wire::Roster with_holder(std::size_t rank, const Replica& holder) const;
-
   /// Takes in a committed roster, which may be an old one. Throws Error if it is malformed.
   void learn(const wire::Roster& roster);
 

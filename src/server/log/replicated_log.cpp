@@ -124,11 +124,7 @@ class Log final : public ReplicatedLog {
     return member_.seat(rank, holder);
   }
 
-  void stand_in(std::size_t rank, const Replica& holder) override {
-    const Membership& members = store_.members();
-    if (rank >= members.seats()) throw Error("{} has no seat to pass on", holder.name);
-    if (!members.agreed() || !members.holds(rank, holder)) learn(members.with_holder(rank, holder));
-  }
+  void stand_in(const wire::Roster& roster) override { learn(roster); }
 
   Status status() const override {
     return {

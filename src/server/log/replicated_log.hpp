@@ -208,9 +208,10 @@ class ReplicatedLog {
   /// throws Error if the change cannot be made. It is safe whether or not the old holder runs.
   virtual std::string seat(std::size_t rank, const Replica& holder) = 0;
 
-  /// Passes a seat on at once, with no need for a leader, and tells the other replicas. The old
-  /// holder must never run again. The new one counts as a lost disk until it has rejoined.
-  virtual void stand_in(std::size_t rank, const Replica& holder) = 0;
+  /// Takes the newest roster with a seat passed on (wire::with_holder), at once and with no need
+  /// for a leader, and tells the other replicas. The old holder must never run again. The new one
+  /// counts as a lost disk until it has rejoined.
+  virtual void stand_in(const wire::Roster& roster) = 0;
 
   virtual Status status() const = 0;
 };

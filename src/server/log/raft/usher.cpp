@@ -28,7 +28,8 @@ Usher::Usher(Env& env, const Config& config, const Store& store, const PeerHealt
       reign_(reign) {}
 
 std::string Usher::seat(std::size_t rank, const Replica& holder) {
-  wire::Roster next = members_.with_holder(rank, holder);
+  wire::Roster next =
+      wire::with_holder(members_.roster(), rank, make_seat(holder.name, holder.address));
   next.mutable_seats(static_cast<int>(rank))->set_votes(false);
   if (const auto other = newcomer(); other && other != rank) {
     return fmt::format("{} has yet to catch up", members_.seat(*other).name());

@@ -20,10 +20,10 @@ void SeatService::accept(std::unique_ptr<Link>&& link) {
 
 wire::SeatReport SeatService::serve(const wire::SeatRequest& request) {
   wire::SeatReport report;
-  const log::Replica holder{request.seat().name(), address_of(request.seat())};
-  if (request.holder_is_gone()) {
-    log_.stand_in(request.rank(), holder);
+  if (request.has_stand_in()) {
+    log_.stand_in(request.stand_in());
   } else if (request.has_seat()) {
+    const log::Replica holder{request.seat().name(), address_of(request.seat())};
     report.set_obstacle(log_.seat(request.rank(), holder));
   }
   wire::NodeStatus status;

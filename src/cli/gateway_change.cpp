@@ -1,0 +1,158 @@
+#include "cli/gateway_change.hpp"
+
+#include <algorithm>
+#include <cstdio>
+#include <thread>
+#include <utility>
+
+#include "base/error.hpp"
+#include "cluster/cluster_file.hpp"
+#include "cluster/gateway_tables.hpp"
+#include "wire/roster.hpp"
+
+namespace comove::cli {
+namespace {
+
+constexpr Duration kPause = 100ms;
+constexpr Duration kElectionPatience = 3s;
+/// A wait that ends sooner than this is not worth a line.
+constexpr Duration kQuietWait = 1s;
+
+void say(const std::string& line) {
+  fmt::print("{}\n", line);
+  std::fflush(stdout);
+}
+
+wire::SeatRequest make_request(std::size_t rank, const NodeSpec& gateway) {
+  wire::SeatRequest request;
+  request.set_rank(rank);
+  *request.mutable_seat() = make_seat(gateway.name, gateway.address);
+  return request;
+}
+
+/// The seat of `rank`, if `gateway` holds it.
+const wire::Seat* held_by(const wire::Roster& roster, std::size_t rank, const NodeSpec& gateway) {
+  if (std::cmp_greater_equal(rank, roster.seats_size())) return nullptr;
+  const wire::Seat& seat = roster.seats(static_cast<int>(rank));
+  return address_of(seat) == gateway.address ? &seat : nullptr;
+}
+
+}  // namespace
+
+GatewayChange::GatewayChange(std::filesystem::path file,
+                             std::optional<std::chrono::duration<double>> limit)
+    : file_(std::move(file)), cluster_(load_cluster(file_)), env_(cluster_.credentials) {
+  if (limit) deadline_ = env_.now() + std::chrono::round<Duration>(*limit);
+  for (const Address& address : cluster_.addresses(RoleKind::kGateway)) addresses_.insert(address);
+}
+
+SeatSurvey GatewayChange::survey(const wire::SeatRequest& request) {
+  SeatSurvey found = survey_seats(env_, cluster_, addresses_, request);
+  for (const auto& [address, report] : found.reports) addresses_.insert(address);
+  return found;
+}
+
+SeatSurvey GatewayChange::survey_with_leader() {
+  const Instant end = env_.now() + kElectionPatience;
+  SeatSurvey found = survey();
+  while (found.leader() == nullptr && !found.reports.empty() && env_.now() < end) {
+    std::this_thread::sleep_for(kPause);
+    found = survey();
+  }
+  return found;
+}
+
+std::vector<NodeSpec> GatewayChange::list_gateways(const wire::Roster& roster) const {
+  std::vector<NodeSpec> gateways;
+  for (const NodeSpec* listed : cluster_.with_role(RoleKind::kGateway)) gateways.push_back(*listed);
+  for (int rank = static_cast<int>(gateways.size()); rank < roster.seats_size(); ++rank) {
+    gateways.push_back(make_gateway(rank, address_of(roster.seats(rank))));
+  }
+  return gateways;
+}
+
+NodeSpec GatewayChange::make_gateway(std::size_t rank, const Address& address) const {
+  const NodeSpec& first = *cluster_.with_role(RoleKind::kGateway).front();
+  const int metrics_port = first.metrics_port + address.port - first.address.port;
+  const bool has_metrics = first.metrics_port != 0 && std::in_range<std::uint16_t>(metrics_port);
+  return {.name = node_name(RoleKind::kGateway, rank),
+          .address = address,
+          .metrics_port = static_cast<std::uint16_t>(has_metrics ? metrics_port : 0)};
+}
+
+void GatewayChange::announce(const std::vector<NodeSpec>& gateways,
+                             const std::vector<NodeSpec>& newcomers) {
+  rewrite_gateways(file_, gateways);
+  say(fmt::format("{} now lists the new gateways.", file_.string()));
+  for (const NodeSpec& newcomer : newcomers) addresses_.insert(newcomer.address);
+  const SeatSurvey before = survey();
+  for (const NodeSpec& newcomer : newcomers) {
+    if (before.reports.contains(newcomer.address)) continue;
+    say(fmt::format(
+        "Copy its folder to {0} and run there:\n  comove up --cluster {1} --host {0} --data DIR",
+        newcomer.address.host, file_.string()));
+  }
+  for (const NodeSpec& newcomer : newcomers) {
+    await({}, [&](const SeatSurvey& found) {
+      const auto failure = found.failures.find(newcomer.address);
+      if (failure == found.failures.end()) return std::string();
+      return fmt::format("{} does not answer at {} ({})", newcomer.name,
+                         to_string(newcomer.address), failure->second);
+    });
+  }
+}
+
+void GatewayChange::seat(std::size_t rank, const NodeSpec& gateway) {
+  await(make_request(rank, gateway), [&](const SeatSurvey& found) -> std::string {
+    if (!found.refusal.empty()) throw Error("{}", found.refusal);
+    const wire::SeatReport* leader = found.leader();
+    if (leader == nullptr) return "no gateway leads";
+    const wire::Seat* seat = held_by(leader->roster(), rank, gateway);
+    if (seat != nullptr && seat->votes() && found.is_ready(gateway.address)) return {};
+    if (!leader->obstacle().empty()) return leader->obstacle();
+    return gateway.name +
+           (seat != nullptr ? " is copying the log" : " has yet to be given its seat");
+  });
+  say(fmt::format("{} at {} has the log, and votes.", gateway.name, to_string(gateway.address)));
+}
+
+void GatewayChange::stand_in(const wire::Roster& roster, std::size_t rank,
+                             const NodeSpec& gateway) {
+  wire::SeatRequest request;
+  *request.mutable_stand_in() =
+      wire::with_holder(roster, rank, make_seat(gateway.name, gateway.address));
+  const auto& seats = request.stand_in().seats();
+  std::string outcome;
+  await(request, [&](const SeatSurvey& found) -> std::string {
+    if (!found.refusal.empty()) throw Error("{}", found.refusal);
+    outcome = "has the log, and votes";
+    if (found.is_ready(gateway.address)) return {};
+    const auto missing = std::ranges::find_if(
+        seats, [&](const wire::Seat& seat) { return !found.reports.contains(address_of(seat)); });
+    if (found.leader() != nullptr || missing == seats.end()) {
+      return gateway.name + " is copying the log";
+    }
+    outcome = fmt::format("has its seat, but the log also needs {} at {}", missing->name(),
+                          to_string(address_of(*missing)));
+    return {};
+  });
+  say(fmt::format("{} at {} {}.", gateway.name, to_string(gateway.address), outcome));
+}
+
+void GatewayChange::await(const wire::SeatRequest& request,
+                          const std::function<std::string(const SeatSurvey&)>& obstacle) {
+  std::string said;
+  Instant may_speak = env_.now() + kQuietWait;
+  for (std::string waiting; !(waiting = obstacle(survey(request))).empty();) {
+    if (deadline_ && env_.now() >= *deadline_) {
+      throw Error("gave up waiting: {}. Give the same command again to go on", waiting);
+    }
+    if (env_.now() >= may_speak && std::exchange(said, waiting) != waiting) {
+      say("Waiting: " + waiting + ".");
+      may_speak = env_.now() + kQuietWait;
+    }
+    std::this_thread::sleep_for(kPause);
+  }
+}
+
+}  // namespace comove::cli

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "client/seat_survey.hpp"
+
+namespace comove::cli {
+
+/// The steps that `comove gateways` is made of. Each blocks, prints what it is waiting for, and can
+/// be repeated, so a command that was interrupted is simply given again. They throw Error.
+class GatewayChange {
+ public:
+  /// With a `limit`, all the waiting together may take that long.
+  GatewayChange(std::filesystem::path file, std::optional<std::chrono::duration<double>> limit);
+
+  const Cluster& cluster() const { return cluster_; }
+
+  SeatSurvey survey(const wire::SeatRequest& request = {});
+
+  /// The same, but gives an election time to end.
+  SeatSurvey survey_with_leader();
+
+  /// The file's gateways, followed by any that only `roster` has.
+  std::vector<NodeSpec> list_gateways(const wire::Roster& roster) const;
+
+  /// A gateway whose ports are like the first one's.
+  NodeSpec make_gateway(std::size_t rank, const Address& address) const;
+
+  /// Writes `gateways` into the cluster file, and waits until `newcomers` run.
+  void announce(const std::vector<NodeSpec>& gateways, const std::vector<NodeSpec>& newcomers);
+
+  /// Has the leader give `gateway` its seat, and waits until it votes.
+  void seat(std::size_t rank, const NodeSpec& gateway);
+
+  /// Tells every gateway that `gateway` stands in for one of `roster` that is gone, and waits until
+  /// it is ready.
+  void stand_in(const wire::Roster& roster, std::size_t rank, const NodeSpec& gateway);
+
+ private:
+  /// Repeats `request` until `obstacle` has nothing to say of the answers.
+  void await(const wire::SeatRequest& request,
+             const std::function<std::string(const SeatSurvey&)>& obstacle);
+
+  std::filesystem::path file_;
+  Cluster cluster_;
+  SystemEnv env_;
+  std::optional<Instant> deadline_;
+  std::set<Address> addresses_;
+};
+
+}  // namespace comove::cli

@@ -1,0 +1,178 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "base/error.hpp"
+#include "cli/commands.hpp"
+#include "cli/gateway_change.hpp"
+#include "wire/roster.hpp"
+
+namespace comove::cli {
+namespace {
+
+struct Options {
+  std::string cluster;
+  std::string name;
+  std::vector<std::string> hosts;
+  std::optional<std::uint16_t> port;
+  std::optional<double> wait_s;
+  bool gone = false;
+
+  GatewayChange begin() const {
+    for (const std::string& host : hosts) require_host(host);
+    return {cluster, wait_s ? std::optional(*wait_s * 1s) : std::nullopt};
+  }
+};
+
+std::string describe(const SeatSurvey& survey, const wire::Seat& seat) {
+  const auto found = survey.reports.find(address_of(seat));
+  if (found == survey.reports.end()) return seat.votes() ? "down" : "down, no vote yet";
+  if (!seat.votes()) return "copying the log, no vote yet";
+  if (!found->second.ready()) return "not ready";
+  return found->second.leads() ? "ready, leader" : "ready";
+}
+
+void list(const Options& options) {
+  GatewayChange change = options.begin();
+  const SeatSurvey survey = change.survey();
+  const wire::Roster roster = survey.roster();
+  std::vector<Address> addresses;
+  for (const wire::Seat& seat : roster.seats()) {
+    addresses.push_back(address_of(seat));
+    fmt::print("{}  {:21}  {}\n", seat.name(), to_string(addresses.back()), describe(survey, seat));
+  }
+  if (addresses != change.cluster().addresses(RoleKind::kGateway)) {
+    fmt::print("\n{} lists other gateways than these.\n", options.cluster);
+  }
+}
+
+/// The roster of a cluster that can be changed.
+wire::Roster require_several(const SeatSurvey& survey) {
+  wire::Roster roster = survey.roster();
+  if (roster.seats_size() > 1) return roster;
+  throw Error(
+      "a single gateway cannot be changed while it runs: stop the cluster, edit the gateways in "
+      "the cluster file, keep the folder of gateway-1, and start the cluster again");
+}
+
+/// The gateways as the log has them, which an older cluster file may not.
+std::vector<NodeSpec> current_gateways(const GatewayChange& change, const wire::Roster& roster) {
+  std::vector<NodeSpec> gateways = change.list_gateways(roster);
+  std::size_t rank = 0;
+  for (const wire::Seat& seat : roster.seats()) gateways[rank++].address = address_of(seat);
+  return gateways;
+}
+
+void add(const Options& options) {
+  GatewayChange change = options.begin();
+  const SeatSurvey survey = change.survey_with_leader();
+  const wire::Roster roster = require_several(survey);
+  if (survey.leader() == nullptr) throw Error("no gateway leads; `comove status` says why");
+
+  // An earlier run of this command may have seated some of the newcomers.
+  if (options.hosts.size() != 2) throw Error("name two hosts, since the log needs 3 or 5 gateways");
+  std::vector<NodeSpec> gateways = current_gateways(change, roster);
+  const std::size_t first = wire::kMaxSeats - options.hosts.size();
+  gateways.resize(first);
+  Address address{.port = options.port.value_or(gateways.front().address.port)};
+  for (const std::string& host : options.hosts) {
+    if (std::exchange(address.host, host) == host) ++address.port;
+    gateways.push_back(change.make_gateway(gateways.size(), address));
+  }
+  for (int rank = static_cast<int>(first); rank < roster.seats_size(); ++rank) {
+    const wire::Seat& seat = roster.seats(rank);
+    if (address_of(seat) == gateways[rank].address) continue;
+    throw Error("{} is already at {}, and the log has at most {} gateways; {}", seat.name(),
+                to_string(address_of(seat)), wire::kMaxSeats,
+                "`comove gateways replace` moves one");
+  }
+  change.announce(gateways, {gateways.begin() + first, gateways.end()});
+  for (std::size_t rank = first; rank < gateways.size(); ++rank) change.seat(rank, gateways[rank]);
+}
+
+/// Until the first change each gateway goes by its own cluster file, and a stand-in would impose
+/// one of those on all.
+void require_one_founding(const SeatSurvey& survey, const wire::Roster& roster, std::size_t rank) {
+  if (wire::was_changed(roster)) return;
+  const auto others = [rank](const wire::Roster& of) {
+    std::vector<Address> addresses;
+    for (const wire::Seat& seat : of.seats()) {
+      addresses.push_back(addresses.size() == rank ? Address{} : address_of(seat));
+    }
+    return addresses;
+  };
+  for (const auto& [address, report] : survey.reports) {
+    if (others(report.roster()) == others(roster)) continue;
+    throw Error("the gateways run with cluster files that list different gateways, as at {}; {}",
+                to_string(address), "restart them with the same file first");
+  }
+}
+
+void replace(const Options& options) {
+  GatewayChange change = options.begin();
+  const SeatSurvey survey = options.gone ? change.survey() : change.survey_with_leader();
+  const wire::Roster roster = require_several(survey);
+  const auto seat = std::ranges::find(roster.seats(), options.name, &wire::Seat::name);
+  if (seat == roster.seats().end()) {
+    throw Error("there is no gateway named \"{}\"; `comove gateways list` shows them",
+                options.name);
+  }
+  const std::size_t rank = seat - roster.seats().begin();
+  // When several are gone, the file may already say where the others will be.
+  std::vector<NodeSpec> gateways =
+      options.gone ? change.list_gateways(roster) : current_gateways(change, roster);
+  NodeSpec& newcomer = gateways[rank];
+  if (options.port && *options.port != newcomer.address.port) {
+    newcomer = change.make_gateway(rank, {.port = *options.port});
+  }
+  newcomer.address.host = options.hosts.front();
+
+  const Address old = address_of(*seat);
+  if (options.gone && old != newcomer.address && survey.reports.contains(old)) {
+    throw Error("{} still runs at {}, so leave out --gone", options.name, to_string(old));
+  }
+  if (options.gone) require_one_founding(survey, roster, rank);
+  if (!options.gone && survey.leader() == nullptr) {
+    throw Error("no gateway leads. If {} at {} will never run again, add --gone", options.name,
+                to_string(old));
+  }
+  change.announce(gateways, {newcomer});
+  if (options.gone) return change.stand_in(roster, rank, newcomer);
+  change.seat(rank, newcomer);
+  if (old != newcomer.address && survey.reports.contains(old)) {
+    fmt::print("The gateway at {} takes no further part. Stop it.\n", to_string(old));
+  }
+}
+
+}  // namespace
+
+void add_gateways(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& parent = *app.add_subcommand("gateways", "List, replace or add gateways");
+  parent.require_subcommand(1);
+  const auto add_command = [&](const char* name, const char* help, void (*run)(const Options&)) {
+    CLI::App* command = parent.add_subcommand(name, help);
+    command->add_option("--cluster", options->cluster, "The cluster file")->required();
+    return command->callback([options, run] { run(*options); });
+  };
+  add_command("list", "Show the gateways that keep the log now", list);
+
+  CLI::App* replacing = add_command("replace", "Move a gateway to another address", replace);
+  replacing->add_option("name", options->name, "The gateway, such as gateway-2")->required();
+  replacing->add_option("host", options->hosts, "Its new host")->required()->expected(1);
+  replacing->add_flag("--gone", options->gone,
+                      "The old one will never run again; this works without a leader");
+
+  CLI::App* adding = add_command("add", "Grow from three gateways to five", add);
+  adding->add_option("hosts", options->hosts, "The hosts of gateway-4 and gateway-5")->required();
+
+  for (CLI::App* command : {replacing, adding}) {
+    command->add_option("--port", options->port, "The new gateway's port [as the others']")
+        ->check(CLI::Range(1, 65'534));
+    command->add_option("--wait", options->wait_s, "Give up after this many seconds [never]")
+        ->check(CLI::Range(0.0, 1e7));
+  }
+}
+
+}  // namespace comove::cli

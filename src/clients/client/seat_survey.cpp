@@ -1,0 +1,108 @@
+#include "client/seat_survey.hpp"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include "base/error.hpp"
+#include "wire/roster.hpp"
+
+namespace comove {
+namespace {
+
+constexpr Duration kPatience = 1s;
+
+class Calls {
+ public:
+  Calls(SystemEnv& env, const Cluster& cluster, const wire::SeatRequest& request) : env_(env) {
+    *hello_.mutable_hello() = cluster.hello("gateways", wire::Hello::SEATS);
+    *request_.mutable_seat_request() = request;
+  }
+
+  void call(const Address& address) {
+    if (!called_.insert(address).second) return;
+    Call& call = open_[address];
+    call.link = env_.connect(address);
+    call.link->set_handlers({[this, address](wire::Message& message) { receive(address, message); },
+                             [this, address](std::string_view reason) { fail(address, reason); }});
+    call.link->send(hello_);
+    call.timeout = env_.after(kPatience, [this, address] { fail(address, "no answer"); });
+  }
+
+  SeatSurvey finish() {
+    env_.run();
+    return std::move(survey_);
+  }
+
+ private:
+  struct Call {
+    std::unique_ptr<Link> link;
+    bool asked = false;
+    Handle timeout;
+  };
+
+  void receive(const Address& address, const wire::Message& message) {
+    Call& admitted = open_.at(address);
+    if (!std::exchange(admitted.asked, true)) admitted.link->send(request_);
+    if (!message.has_seat_report()) return;
+    survey_.reports[address] = message.seat_report();
+    for (const wire::Seat& seat : message.seat_report().roster().seats()) call(address_of(seat));
+    hang_up(address);
+  }
+
+  void fail(const Address& address, std::string_view reason) {
+    survey_.failures[address] = reason;
+    if (reason.starts_with(kRefusedPrefix) && survey_.refusal.empty()) {
+      survey_.refusal = fmt::format("{} {}", to_string(address), reason);
+    }
+    hang_up(address);
+  }
+
+  void hang_up(const Address& address) {
+    open_.erase(open_.find(address));
+    if (open_.empty()) env_.stop();
+  }
+
+  SystemEnv& env_;
+  wire::Message hello_;
+  wire::Message request_;
+  std::set<Address> called_;
+  std::map<Address, Call> open_;
+  SeatSurvey survey_;
+};
+
+}  // namespace
+
+const wire::SeatReport* SeatSurvey::leader() const {
+  const auto found =
+      std::ranges::find_if(reports, [](const auto& each) { return each.second.leads(); });
+  return found != reports.end() ? &found->second : nullptr;
+}
+
+wire::Roster SeatSurvey::roster() const {
+  if (reports.empty()) {
+    const auto& [address, reason] = *failures.begin();
+    throw Error("no gateway answers ({})",
+                refusal.empty() ? fmt::format("{}: {}", to_string(address), reason) : refusal);
+  }
+  std::optional<wire::Roster> newest;
+  for (const auto& [address, report] : reports) {
+    if (!wire::was_changed(report.roster())) continue;
+    wire::validate(report.roster());
+    newest = newest ? wire::merge(*newest, report.roster()) : report.roster();
+  }
+  return newest.value_or((leader() != nullptr ? *leader() : reports.begin()->second).roster());
+}
+
+bool SeatSurvey::is_ready(const Address& address) const {
+  return reports.contains(address) && reports.at(address).ready();
+}
+
+SeatSurvey survey_seats(SystemEnv& env, const Cluster& cluster, const std::set<Address>& addresses,
+                        const wire::SeatRequest& request) {
+  Calls calls(env, cluster, request);
+  for (const Address& address : addresses) calls.call(address);
+  return calls.finish();
+}
+
+}  // namespace comove

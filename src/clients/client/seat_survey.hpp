@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "cluster/cluster.hpp"
+#include "system/system_env.hpp"
+
+namespace comove {
+
+/// What the gateways said when each was sent one SeatRequest.
+struct SeatSurvey {
+  /// By address: the answers, and why there was none.
+  std::map<Address, wire::SeatReport> reports;
+  std::map<Address, std::string> failures;
+  /// The first refusal, such as that of a wrong token or an impossible request. Otherwise empty.
+  std::string refusal;
+
+  /// The report of a gateway that leads, or null.
+  const wire::SeatReport* leader() const;
+
+  /// The newest roster heard of. If the gateways have never been changed, each knows only its own
+  /// cluster file, and the leader's is preferred. Throws Error if nobody has answered.
+  wire::Roster roster() const;
+
+  bool is_ready(const Address& address) const;
+};
+
+/// Asks the gateways at `addresses`, and any others that their answers name. It blocks until each
+/// has answered or had a second to do so. Needs the node token, if the cluster has one.
+SeatSurvey survey_seats(SystemEnv& env, const Cluster& cluster, const std::set<Address>& addresses,
+                        const wire::SeatRequest& request = {});
+
+}  // namespace comove
