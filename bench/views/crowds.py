@@ -15,12 +15,12 @@ from market import BARS_A_DAY, Market
 CROWD = 30
 NOTICED = 10
 PLANTINGS_A_DAY = 12
-PATIENCE = 80
+PATIENCE = 50
 
 market = Market.read(Path(sys.argv[1]))
 days = range(int(sys.argv[2]) - 1, int(sys.argv[3]))
 correlation = float(sys.argv[4])
-flags = ["--trading-time", "--events", "--threads", "1", *sys.argv[5:]]
+flags = ["--trading-time", "--effort", "0.2", "--threads", "1", *sys.argv[5:]]
 
 
 def plant(start: int) -> tuple[float, float]:
@@ -33,22 +33,23 @@ def plant(start: int) -> tuple[float, float]:
     moves = correlation**0.5 * shared + (1 - correlation) ** 0.5 * own
     returns[start:start + PATIENCE, crowd] = before[:, crowd].std(0) * moves
     names = {market.symbols[i] for i in crowd}
-    seen = {"result": np.inf, "event": np.inf}
-    for message in market.replay(returns, start - 60, start + PATIENCE - 1, flags):
-        groups = message.get("groups", [message])
-        if any(len(names.intersection(group.get("members", []))) >= NOTICED for group in groups):
-            steps = (message["version"] - market.version(start)) // 60 + 1
-            seen[message["type"]] = min(seen[message["type"]], steps)
-    return seen["result"], seen["event"]
+    results = market.replay(returns, start - 5, start + PATIENCE - 1, flags)
+    grouped = raised = np.inf
+    for result in reversed(results):
+        steps = (result["version"] - market.version(start)) // 60 + 1
+        ids = {g["id"] for g in result["groups"] if len(names.intersection(g["members"])) >= NOTICED}
+        grouped = steps if ids else grouped
+        raised = steps if any(event["id"] in ids for event in result.get("events") or []) else raised
+    return grouped, raised
 
 
 offsets = np.linspace(15, BARS_A_DAY - PATIENCE, PLANTINGS_A_DAY).astype(int)
-with ThreadPoolExecutor(6) as pool:
+with ThreadPoolExecutor(4) as pool:
     span = days[0] * BARS_A_DAY, (days[-1] + 1) * BARS_A_DAY - 1
     untouched = pool.submit(market.replay, market.returns, *span, flags)
     starts = [day * BARS_A_DAY + int(offset) for day in days for offset in offsets]
     grouped, raised = np.array(list(pool.map(plant, starts))).T
-results = [message for message in untouched.result() if message["type"] == "result"]
+results = untouched.result()
 sizes = [len(result["groups"][0]["members"]) if result["groups"] else 0 for result in results]
 print(
     f"steps to a group: median {np.median(grouped):.0f}, worst {grouped.max():.0f}, "

@@ -37,10 +37,10 @@ void apply_view(const std::string& text, wire::Settings& settings) {
   for (const std::string& part : options) {
     const std::string value = part.substr(part.find('=') + 1);
     std::uint32_t steps = 0;
-    if (part == "market_neutral") {
-      view.set_market_neutral(true);
-    } else if (part == "robust") {
-      view.set_robust(true);
+    if (part == "market_neutral" || part == "market_neutral=false") {
+      view.set_market_neutral(value != "false");
+    } else if (part == "robust" || part == "robust=false") {
+      view.set_robust(value != "false");
     } else if (part.starts_with("threshold=")) {
       view.set_threshold_e4(wire::parse_fraction("a view's threshold", value));
     } else if (part.starts_with("horizon=") && absl::SimpleAtoi(value, &steps)) {

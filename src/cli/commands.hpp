@@ -6,6 +6,7 @@
 /// CLI::RuntimeError to choose the exit code.
 namespace comove::cli {
 
+void add_calibrate(CLI::App& app);
 void add_export(CLI::App& app);
 void add_feed(CLI::App& app);
 void add_gateways(CLI::App& app);

@@ -21,6 +21,7 @@ int main(int argc, char** argv) try {
                ? "comove: name one of the subcommands below\n\n" + root->help()
                : "comove: " + CLI::FailureMessage::simple(root, error);
   });
+  comove::cli::add_calibrate(app);
   comove::cli::add_export(app);
   comove::cli::add_feed(app);
   comove::cli::add_gateways(app);

@@ -33,10 +33,12 @@ void PastFlags::add_to(CLI::App& command) {
             flag, [&value](std::int64_t given) { value = given > 0; }, help)
         ->group(kSettingsGroup);
   };
-  switch_on("--market-neutral", selection_.market_neutral, "Remove the common market move");
-  switch_on("--robust", selection_.robust, "Cap each instrument's returns at a few typical moves");
+  switch_on("--market-neutral,!--no-market-neutral", selection_.market_neutral,
+            "Remove the common market move");
+  switch_on("--robust,!--no-robust", selection_.robust,
+            "Cap each instrument's returns at a few typical moves");
   switch_on("--emerging", selection_.emerging,
-            fmt::format("Only new links; brings --window {} and --threshold {}",
+            fmt::format("Only new links; brings --window {} --threshold {} and the two above",
                         wire::kEmergingWindow, wire::kEmergingThresholdE4 / 1e4));
   switch_on("--trading-time,!--no-trading-time", selection_.trading_time,
             "Leave steps in which no price moved out of the window [on if the step is a day]");

@@ -19,6 +19,7 @@ class Rules:
     max_spread_e4: int = 1000
     groups: int = 10
     min_size: int = 3
+    trading_time: bool = False
 
 
 @dataclass

@@ -1,6 +1,6 @@
 """One version of one view: its graph, its digest, and what a result for it must say."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -15,6 +15,9 @@ class View:
     threshold: float = 0.5
     horizon: int = 1
     market_neutral: bool = False
+    window: int = 0
+    robust: bool = False
+    emerging: bool = False
 
 
 def _mix(z):
@@ -30,30 +33,62 @@ def _fold(numbers):
     return state[0]
 
 
+def _median_rung(values):
+    """The lower median of the sizes that are not 0, rounded up to a power of two."""
+    sizes = np.sort(np.abs(values[values != 0]))
+    return 1 << (int(sizes[(len(sizes) - 1) // 2]) - 1).bit_length() if len(sizes) else 1
+
+
+def _places(returns, version, count):
+    """The one-step returns of the last `count` places, oldest first."""
+    rules = returns.rules
+    versions = [version - k * rules.step for k in reversed(range(count))]
+    if rules.trading_time:
+        moved = [v for v, row in returns.by_version.items() if v <= version and row.any()]
+        versions = ([None] * count + moved)[-count:]
+    return np.array([returns.at(v) for v in versions])
+
+
 class Window:
-    def __init__(self, returns, version, view=View()):
+    def __init__(self, returns, version, view=View(), lag=0):
+        """With a `lag`, the window ends that many places before `version`."""
         self.returns, self.version, self.view = returns, version, view
         self.rules = rules = returns.rules
         self.column = {symbol: i for i, symbol in enumerate(returns.symbols)}
-        reach = rules.window + view.horizon - 1
-        steps = np.array([returns.at(version - k * rules.step) for k in reversed(range(reach))])
-        self.steps = steps[-rules.window:]
+        self.size = size = view.window or rules.window
+        self.min_moves = min(rules.min_moves, 2 * size // 3) if view.window else rules.min_moves
+        reach = size + view.horizon - 1
+        steps = _places(returns, version, reach + lag)[:reach]
+        self.steps = steps[-size:]
         limit = CLAMP if rules.step <= 3600 else CLAMP * COARSER
         steps = np.clip(steps, -limit, limit)
-        sums = sum(steps[k:k + rules.window] for k in range(view.horizon))
-        self.series = np.clip(sums, -limit, limit)
+        sums = sum(steps[k:k + size] for k in range(view.horizon))
+        self.series = self.capped = np.clip(sums, -limit, limit)
+        self.market = self.series.sum(1)
+        self.coarse = np.abs(self.series).max(0, initial=0) > CLAMP
+        if view.robust:
+            caps = np.minimum([3 * _median_rung(x) for x in self.series.T], limit)
+            self.capped, self.coarse = np.clip(self.series, -caps, caps), caps > CLAMP
+            across = np.array([[4 * _median_rung(row)] for row in self.series])
+            self.market = np.clip(self.series, -across, across).sum(1)
         self._find_edges()
+        self.parts = [self]
+        if view.emerging:
+            long = replace(view, threshold=0.3, window=0, emerging=False)
+            earlier = Window(returns, version, long, lag=size)
+            self.adjacent &= ~earlier.adjacent & np.outer(earlier.moved, earlier.moved)
+            self.parts = [earlier, self]
 
     def _find_edges(self):
-        size, sizes = self.rules.window, np.abs(self.series)
-        coarse = np.sign(self.series) * ((sizes + COARSER // 2) // COARSER)
-        x = np.where(sizes.max(0, initial=0) > CLAMP, coarse, self.series)
+        size, sizes = self.size, np.abs(self.capped)
+        coarse = np.sign(self.capped) * ((sizes + COARSER // 2) // COARSER)
+        x = np.where(self.coarse, coarse, self.capped)
         # Sums of products stay below 2^53, so this product of doubles is exact.
         products = (x.T.astype(float) @ x.astype(float)).astype(np.int64)
         covariance = size * products - np.outer(x.sum(0), x.sum(0))
         with_market, market = np.zeros(len(covariance), object), 1
         if self.view.market_neutral:
-            m = self.series.sum(1).astype(object)
+            m = self.market.astype(object)
             with_market = size * (m @ x.astype(object)) - m.sum() * x.sum(0).astype(object)
             market = size * (m @ m) - m.sum() ** 2 or 1
 
@@ -61,7 +96,8 @@ class Window:
             return int(covariance[i, j]) * market - with_market[i] * with_market[j]
 
         variance = np.array([float(exact(i, i) / market) for i in range(len(covariance))])
-        eligible = (variance > 0) & (np.count_nonzero(self.steps, 0) >= self.rules.min_moves)
+        self.moved = np.count_nonzero(self.steps, 0) >= self.min_moves
+        eligible = (variance > 0) & self.moved
         scale = np.where(eligible, variance, np.inf) ** -0.5
         beta = with_market.astype(float) / float(market) ** 0.5
         self.correlation = (covariance - np.outer(beta, beta)) * np.outer(scale, scale)
@@ -79,7 +115,8 @@ class Window:
 
     def digest(self):
         keys = np.array([_fold(s.encode()) for s in self.returns.symbols], np.uint64)
-        terms = np.where(self.series != 0, _mix(keys + self.series.astype(np.uint64)), np.uint64(0))
+        series = np.vstack([part.series for part in self.parts])
+        terms = np.where(series != 0, _mix(keys + series.astype(np.uint64)), np.uint64(0))
         a, b = np.nonzero(np.triu(self.adjacent))
         graph = np.bitwise_xor.reduce(_mix(keys[a] + keys[b]))
         return f"{int(_fold([*np.bitwise_xor.reduce(terms, 1), graph])):016x}"
@@ -97,14 +134,14 @@ class Window:
 
     def check(self, result):
         """Raises AssertionError unless the JSON `result` is a right answer for this window."""
-        moving = np.count_nonzero(self.steps.any(1))
+        thin = [10 * np.count_nonzero(p.steps.any(1)) < 9 * p.size for p in self.parts]
         expected = {
             "version": self.version,
             "threshold": self.view.threshold,
             "instruments": int((self.returns.joined <= self.version).sum()),
             "edges": self.edges,
             "digest": self.digest(),
-            "warming_up": 10 * moving < 9 * self.rules.window,
+            "warming_up": any(thin),
         }
         stated = {key: result[key] for key in expected}
         assert stated == expected, f"the result says {stated}, the reference {expected}"

@@ -1,6 +1,7 @@
 #include "events/detector.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <optional>
 #include <ranges>
 
@@ -136,9 +137,27 @@ std::optional<Event> break_up(std::span<const OutlinePtr> past, const GroupOutli
       Event::Kind::kBrokeUp, past.back()->version, trail.at(peak).version, whole, whole.size, 0};
 }
 
+/// In an emerging view a group is news at once, and it leaves the list when its links are no longer
+/// new, which is no break-up. So it has formed when it reaches kCrowdSize, and has grown each time
+/// it doubles that.
+void add_crowd_events(std::span<const OutlinePtr> past, std::vector<Event>& events) {
+  const auto rung = [](std::uint32_t size) { return std::bit_width(size / kCrowdSize); };
+  const Outline& now = *past.back();
+  for (const GroupOutline& group : now.groups) {
+    if (group.size < kCrowdSize) continue;
+    const Trail trail{past, group};
+    const std::uint32_t before = trail.size(trail.peak(1));
+    if (rung(group.size) <= rung(before)) continue;
+    const bool formed = before < kCrowdSize;
+    events.push_back({formed ? Event::Kind::kFormed : Event::Kind::kGrew, now.version, now.version,
+                      group, formed ? 0 : before, group.size});
+  }
+}
+
 /// Appends the events of the last result in `past`.
 void add_events(std::span<const OutlinePtr> past, std::vector<Event>& events) {
   const Outline& now = *past.back();
+  if (now.emerging) return add_crowd_events(past, events);
   for (const GroupOutline& group : now.groups) {
     const Trail trail{past, group};
     if (trail.turned(Level::kAbsent, Level::kFirm)) {
@@ -178,7 +197,7 @@ std::vector<Event> find_events(std::span<const OutlinePtr> outlines, Version fro
       first = last + 1;
     } else if (now.version >= from && now.events) {
       events.insert(events.end(), now.events->begin(), now.events->end());
-    } else if (now.version >= from && last - first >= kHoldResults) {
+    } else if (now.version >= from && last - first >= (now.emerging ? 1 : kHoldResults)) {
       add_events(outlines.subspan(first, last + 1 - first), events);
     }
   }

@@ -11,6 +11,9 @@ namespace comove::events {
 /// A change must last this many results in a row to be an event.
 inline constexpr std::size_t kHoldResults = 15;
 
+/// In an emerging view, a group of this size is an event at once. Chance seldom gives one.
+inline constexpr std::uint32_t kCrowdSize = 10;
+
 /// The events of a version depend on the results of this many steps before it and on no others,
 /// so every publisher finds the same ones, whenever it started and whatever range is asked for.
 inline constexpr int kEventLookbackSteps = 120;

@@ -41,6 +41,7 @@ OutlinePtr outline_of(const wire::Result& result, const wire::Settings& settings
   if (std::cmp_greater_equal(result.groups_size(), std::max(2U, max_groups))) {
     outline.entry_size = result.groups().rbegin()->members_size();
   }
+  outline.emerging = result.emerging();
   std::ranges::transform(result.groups(), std::back_inserter(outline.groups), group_outline);
   return std::make_shared<const Outline>(std::move(outline));
 }

@@ -59,6 +59,7 @@ struct Outline : Lineage {
   /// The size that a group needed to be listed: the last one's on a full list, or else min_size.
   std::uint32_t entry_size = 0;
   bool has_members = true;
+  bool emerging = false;
   std::vector<GroupOutline> groups;
   /// The events of this version, once they have been found.
   std::optional<std::vector<Event>> events;

@@ -50,6 +50,7 @@ wire::Result draft_result(const Window& window, const Graph& graph, std::uint64_
   result.set_max_groups(window.settings().groups());
   result.set_min_size(window.settings().min_size());
   result.set_warming_up(window.warming_up());
+  result.set_emerging(window.view().emerging());
   result.set_window(window.length());
   result.set_instruments(step.instruments());
   result.set_too_few_moves(count_too_few_moves(window));

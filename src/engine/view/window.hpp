@@ -108,6 +108,13 @@ class Window {
   /// The least correlation that links a pair in this window.
   std::uint32_t threshold_e4() const { return threshold_e4_; }
 
+  /// The same series under another threshold. Its id() is no longer true of it.
+  Window with_threshold(std::uint32_t threshold_e4) const {
+    Window copy = *this;
+    copy.threshold_e4_ = threshold_e4;
+    return copy;
+  }
+
   /// In an emerging view, the long window that ends where this one starts, and otherwise null.
   const WindowPtr& earlier() const { return earlier_; }
 

@@ -53,8 +53,8 @@ void read_views(std::vector<TomlSection> sections, wire::Settings& settings) {
     if (section.boolean("emerging").value_or(false)) wire::make_emerging(view);
     view.set_threshold_e4(read_fraction(section, "threshold", view.threshold_e4()));
     view.set_window(section.integer("window", 2, wire::kMaxWindow).value_or(view.window()));
-    view.set_robust(section.boolean("robust").value_or(false));
-    view.set_market_neutral(section.boolean("market_neutral").value_or(false));
+    view.set_robust(section.boolean("robust").value_or(view.robust()));
+    view.set_market_neutral(section.boolean("market_neutral").value_or(view.market_neutral()));
     view.set_horizon(section.integer("horizon", 1, wire::kMaxHorizon).value_or(1));
     section.refuse_unknown_keys();
     section.checking("name", [&] { wire::validate(settings); });

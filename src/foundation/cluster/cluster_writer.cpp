@@ -94,7 +94,7 @@ std::string format_settings(const wire::Settings& settings) {
         "\n[[views]]\nname = \"{}\"\nthreshold = {}\nmarket_neutral = {}\nhorizon = {}\n",
         view.name(), view.threshold_e4() / 1e4, view.market_neutral(), view.horizon());
     if (view.window() != 0) text += fmt::format("window = {}\n", view.window());
-    if (view.robust()) text += "robust = true\n";
+    if (view.robust() || view.emerging()) text += fmt::format("robust = {}\n", view.robust());
     if (view.emerging()) text += "emerging = true\n";
   }
   return text;

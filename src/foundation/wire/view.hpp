@@ -12,11 +12,15 @@ namespace comove::wire {
 inline constexpr std::uint32_t kEarlierThresholdE4 = 3000;
 /// The window and threshold of an emerging view that states none.
 inline constexpr std::uint32_t kEmergingWindow = 20;
-inline constexpr std::uint32_t kEmergingThresholdE4 = 7000;
+inline constexpr std::uint32_t kEmergingThresholdE4 = 7500;
 
-/// Makes the view an emerging one with those defaults.
+/// Makes the view an emerging one with those defaults. It is also market-neutral and robust unless
+/// it says otherwise: in so short a window, one sharp move of the market or one misprint links
+/// many.
 inline void make_emerging(View& view) {
   view.set_emerging(true);
+  view.set_market_neutral(true);
+  view.set_robust(true);
   view.set_window(kEmergingWindow);
   view.set_threshold_e4(kEmergingThresholdE4);
 }

@@ -20,13 +20,14 @@ struct Listed {
 
 /// The events of versions `from` to 400, on a list of three groups.
 std::string events_of(const std::function<std::vector<Listed>(int version)>& script, int from = 1,
-                      int warm_from = 0) {
+                      int warm_from = 0, bool emerging = false) {
   wire::Settings settings = wire::default_settings();
   settings.set_groups(3);
   std::vector<OutlinePtr> outlines;
   for (int version = std::max(1, from - kEventLookbackSteps); version <= 400; ++version) {
     wire::Result result;
     result.set_version(version);
+    result.set_emerging(emerging);
     result.set_warming_up(version < warm_from);
     for (const Listed& listed : script(version)) {
       wire::Group& group = *result.add_groups();
@@ -43,6 +44,17 @@ std::string events_of(const std::function<std::vector<Listed>(int version)>& scr
                        event.size);
   }
   return out;
+}
+
+TEST(Events, AnEmergingCrowdIsRaisedAtOnceAndNeverBreaksUp) {
+  const auto crowd = [](int version) -> std::vector<Listed> {
+    constexpr int kSizes[] = {4, 8, 10, 9, 12, 17, 23, 19, 25, 25};
+    if (version < 100 || version >= 110) return {{1, "chance", 3 + version % 7}};
+    return {{2, "N", kSizes[version - 100]}};
+  };
+  EXPECT_EQ(events_of(crowd, 1, 0, true), "102: #2 0>10; 106: #2 17>23; ");
+  EXPECT_EQ(events_of(crowd, 104, 0, true), "106: #2 17>23; ");
+  EXPECT_EQ(events_of(crowd), "");
 }
 
 std::vector<Listed> a_life(int version) {

@@ -1,0 +1,236 @@
+#include "replay/calibration.hpp"
+
+#include <algorithm>
+#include <array>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <map>
+#include <string>
+#include <utility>
+
+#include "base/random.hpp"
+#include "graph/edge_set.hpp"
+#include "groups/ranked_search.hpp"
+#include "measure/stripe.hpp"
+#include "view/tape.hpp"
+#include "wire/settings.hpp"
+#include "wire/view.hpp"
+
+namespace comove {
+namespace {
+
+constexpr std::array<std::uint32_t, 7> kHorizons{1, 2, 5, 10, 20, 30, 60};
+/// Thresholds are tried from the highest down, in these steps.
+constexpr std::uint32_t kHighestE4 = 9500;
+constexpr std::uint32_t kStrideE4 = 500;
+constexpr std::size_t kThresholds = kHighestE4 / kStrideE4;
+
+/// Between half of this many windows and this many are sampled, and fewer of a wide market.
+constexpr std::size_t kMostSamples = 24;
+constexpr std::size_t kMostSampledSlots = 50'000;
+
+constexpr double kMostChanceShare = 0.1;
+/// A graph is sparse if an instrument has at most this share of the others as neighbours, or, in a
+/// small market, this many.
+constexpr double kMostDensity = 0.02;
+constexpr double kFewNeighbours = 6;
+/// A shorter horizon reacts sooner, so it wins if it shows this share of the best one's members.
+constexpr double kNearlyAsMuch = 0.75;
+constexpr Work kSearchWork = 3'000'000;
+
+/// What one window gives at one threshold.
+struct Outcome {
+  std::uint64_t edges = 0;
+  std::vector<std::uint32_t> sizes;
+};
+
+/// One window at one horizon. It stops at the first threshold that is far too dense.
+struct Ladder {
+  std::uint32_t instruments = 0;
+  std::vector<Outcome> real;
+  std::vector<Outcome> shuffled;
+};
+
+double most_edges(double instruments) {
+  return instruments * std::max(kFewNeighbours, kMostDensity * instruments) / 2;
+}
+
+/// The one-step returns of the last window's instruments over all of `windows`, by symbol.
+using Paths = std::map<std::string, std::vector<std::int32_t>>;
+Paths paths_of(std::span<const WindowPtr> windows) {
+  std::size_t length = 0;
+  for (const WindowPtr& window : windows) length += window->length();
+  Paths paths;
+  for (const std::string& name : windows.back()->symbols().names) {
+    if (!name.empty()) paths[name].resize(length);
+  }
+  std::size_t start = 0;
+  for (const WindowPtr& window : windows) {
+    for (Vertex v = 0; v < window->instruments(); ++v) {
+      const auto path = paths.find(window->symbols().names[v]);
+      if (path == paths.end()) continue;
+      std::ranges::transform(window->places(), path->second.begin() + start,
+                             [&](const Place& place) { return window->step_at(place, v); });
+    }
+    start += window->length();
+  }
+  return paths;
+}
+
+/// The window that the last of these returns close, in the view of `like` but for its
+/// length and horizon.
+WindowPtr window_over(const Paths& paths, const Window& like, std::uint32_t length, std::uint32_t horizon) {
+  wire::Step step;
+  wire::Settings& settings = *step.mutable_settings() = like.settings();
+  settings.set_trading_time(false);
+  settings.clear_views();
+  wire::View& view = *settings.add_views() = like.view();
+  view.set_horizon(horizon);
+  view.window() != 0 ? view.set_window(length) : settings.set_window(length);
+  for (const auto& [name, path] : paths) step.add_new_symbols(name);
+  const std::size_t end = paths.empty() ? 1 : paths.begin()->second.size();
+  Tape tape;
+  for (std::size_t t = end - std::min<std::size_t>(end, reach(view, settings)); t < end; ++t) {
+    step.set_previous(step.version());
+    step.set_version(step.version() + settings.step_s());
+    step.clear_returns();
+    for (const auto& [name, path] : paths) step.add_returns(path[t]);
+    tape.push(step);
+    step.clear_new_symbols();
+  }
+  return tape.windows().front();
+}
+
+/// Goes down the thresholds until the graph has more than `limit` edges, or `most` have been tried.
+std::vector<Outcome> descend(const Window& window, double limit, std::size_t most) {
+  Stripe stripe;
+  Graph graph(window.instruments());
+  RankedSearch search(1);
+  std::vector<Outcome> outcomes;
+  for (std::uint32_t threshold = kHighestE4; outcomes.size() < most; threshold -= kStrideE4) {
+    apply_edge_set(
+        stripe.advance(std::make_shared<Window>(window.with_threshold(threshold))).flips(), graph);
+    Outcome& outcome = outcomes.emplace_back(Outcome{graph.edges()});
+    search.begin(graph, GroupRules::of(window.settings()), search.groups());
+    search.run(kSearchWork);
+    search.finish();
+    for (const Clique& group : search.groups()) outcome.sizes.push_back(group.size());
+    if (static_cast<double>(graph.edges()) > limit) break;
+  }
+  return outcomes;
+}
+
+Ladder climb(std::span<const WindowPtr> sample, std::uint32_t length, std::uint32_t horizon, std::uint64_t seed) {
+  Paths paths = paths_of(sample);
+  const WindowPtr real = window_over(paths, *sample.back(), length, horizon);
+  Random random(seed);
+  for (auto& [name, path] : paths) {
+    // Only within the window, so that each instrument keeps its moves in it. Then the rest.
+    const auto window = std::span(path).last(std::min<std::size_t>(length, path.size()));
+    for (const auto part : {window, std::span(path).first(path.size() - window.size())}) {
+      for (std::size_t i = part.size(); i > 1; --i) std::swap(part[i - 1], part[random.below(i)]);
+    }
+  }
+  Ladder ladder;
+  for (Vertex v = 0; v < real->instruments(); ++v)
+    ladder.instruments += real->moves_enough(v) ? 1 : 0;
+  // Soundness is judged on the mean, so one window may be far denser than that allows.
+  const double limit = 10 * most_edges(ladder.instruments);
+  ladder.real = descend(*real, limit, kThresholds);
+  ladder.shuffled =
+      descend(*window_over(paths, *sample.back(), length, horizon), limit, ladder.real.size());
+  return ladder;
+}
+
+std::uint32_t largest_of(const Outcome& outcome) {
+  return outcome.sizes.empty() ? std::min<std::uint64_t>(outcome.edges + 1, 2)
+                               : outcome.sizes.front();
+}
+
+/// Empty if some window was too dense before this threshold.
+std::optional<Trial> summarise(std::span<const Ladder> ladders, std::uint32_t horizon,
+                               std::size_t rung) {
+  Trial trial{horizon, static_cast<std::uint32_t>(kHighestE4 - rung * kStrideE4)};
+  for (const Ladder& ladder : ladders) {
+    if (rung >= ladder.shuffled.size()) return std::nullopt;
+    trial.chance_largest = std::max(trial.chance_largest, largest_of(ladder.shuffled[rung]));
+  }
+  const double share = 1.0 / static_cast<double>(ladders.size());
+  for (const Ladder& ladder : ladders) {
+    trial.instruments += share * ladder.instruments;
+    trial.edges += share * static_cast<double>(ladder.real[rung].edges);
+    trial.chance_edges += share * static_cast<double>(ladder.shuffled[rung].edges);
+    trial.largest += share * largest_of(ladder.real[rung]);
+    for (const std::uint32_t size : ladder.real[rung].sizes) {
+      if (size <= trial.chance_largest) break;
+      trial.groups += share;
+      trial.members += share * size;
+    }
+  }
+  return trial;
+}
+
+std::optional<Trial> lowest_sound(std::span<const Ladder> ladders, std::uint32_t horizon) {
+  std::optional<Trial> sound;
+  for (std::size_t rung = 0; rung < kThresholds; ++rung) {
+    const std::optional<Trial> trial = summarise(ladders, horizon, rung);
+    if (!trial || trial->edges > most_edges(trial->instruments)) break;
+    if (trial->edges > 0 && trial->chance_share() <= kMostChanceShare) sound = trial;
+  }
+  return sound;
+}
+
+}  // namespace
+
+void Calibrator::take(const WindowPtr& window) {
+  last_ = window;
+  if (!recent_.empty() && window->position() - recent_.back()->position() < window->length())
+    return;
+  recent_.push_back(window);
+  const std::size_t needed = reach(window->view(), window->settings()) + length() - window->length() + kHorizons.back();
+  while ((recent_.size() - 1) * window->length() >= needed) recent_.pop_front();
+  full_ = window->warming_up() ? 0 : full_ + 1;
+  if (full_ == 0 || full_ % stretch_ != 0 || offered_++ % stride_ != 0) return;
+
+  samples_.emplace_back(recent_.begin(), recent_.end());
+  const std::size_t affordable = kMostSampledSlots / std::max<Vertex>(1, window->instruments());
+  if (samples_.size() <= std::clamp<std::size_t>(affordable, 2, kMostSamples)) return;
+  std::erase_if(samples_, [i = 0](const Sample&) mutable { return i++ % 2 == 1; });
+  stride_ *= 2;
+}
+
+std::uint32_t Calibrator::length() const {
+  return std::min(stretch_ * last_->length(), wire::kMaxWindow);
+}
+
+Calibration Calibrator::calibrate(unsigned threads) const {
+  if (samples_.empty()) return {length()};
+  std::map<std::uint32_t, std::vector<Ladder>> by_horizon;
+  boost::asio::thread_pool pool(threads);
+  for (const std::uint32_t horizon : kHorizons) {
+    // A window must hold several returns that do not overlap.
+    if (horizon > 1 && 5 * horizon > length()) break;
+    std::vector<Ladder>& ladders = by_horizon[horizon];
+    ladders.resize(samples_.size());
+    for (std::size_t i = 0; i < samples_.size(); ++i) {
+      boost::asio::post(pool, [&, horizon, i] { ladders[i] = climb(samples_[i], length(), horizon, i); });
+    }
+  }
+  pool.join();
+
+  Calibration calibration{length(), samples_.size()};
+  double most = 0;
+  for (const auto& [horizon, ladders] : by_horizon) {
+    const std::optional<Trial> trial = lowest_sound(ladders, horizon);
+    if (!trial) continue;
+    calibration.trials.push_back(*trial);
+    most = std::max(most, trial->members);
+  }
+  const auto chosen = std::ranges::find_if(calibration.trials, [&](const Trial& trial) {
+    return trial.members >= kNearlyAsMuch * most;
+  });
+  if (most > 0) calibration.recommended = *chosen;
+  return calibration;
+}
+
+}  // namespace comove

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "view/window.hpp"
+
+/// Finds the threshold and the horizon at which a market shows groups that chance does not.
+///
+/// Chance is measured, not modelled: each instrument's returns are shuffled in time, which keeps
+/// their sizes and their zeros and destroys every real link.
+namespace comove {
+
+/// What one horizon and one threshold give, as means over the sampled windows.
+struct Trial {
+  std::uint32_t horizon = 0;
+  std::uint32_t threshold_e4 = 0;
+  /// The instruments that moved enough to have edges.
+  double instruments = 0;
+  double edges = 0;
+  double chance_edges = 0;
+  double largest = 0;
+  /// The largest group of any shuffled window. An edge counts as a group of two.
+  std::uint32_t chance_largest = 0;
+  /// The groups that are larger than that, and their members.
+  double groups = 0;
+  double members = 0;
+
+  double density() const {
+    return instruments > 1 ? 2 * edges / (instruments * (instruments - 1)) : 0;
+  }
+  double chance_share() const { return edges > 0 ? std::min(1.0, chance_edges / edges) : 0; }
+};
+
+struct Calibration {
+  /// The steps in a window, and how many windows were sampled. Only full ones are.
+  std::uint32_t length = 0;
+  std::size_t windows = 0;
+  /// For each horizon at which some threshold is sound, the lowest such. A threshold is sound if
+  /// chance explains few of its edges and its graph is sparse.
+  std::vector<Trial> trials;
+  /// The shortest horizon that shows nearly as much as any, if any shows a group.
+  std::optional<Trial> recommended;
+};
+
+class Calibrator {
+ public:
+  /// It tries windows that are `stretch` times as long as those that it is given.
+  explicit Calibrator(std::uint32_t stretch = 1) : stretch_(stretch) {}
+
+  /// Takes every window of one view, in order, and keeps a few that lie far apart.
+  void take(const WindowPtr& window);
+
+  /// Call take() first. The same windows give the same answer, however many `threads` there are.
+  Calibration calibrate(unsigned threads) const;
+
+ private:
+  /// Windows that follow one another without overlap, and together hold all that the last needs.
+  using Sample = std::vector<WindowPtr>;
+
+  std::uint32_t length() const;
+
+  std::uint32_t stretch_;
+  std::deque<WindowPtr> recent_;
+  /// How many of those in a row have been full.
+  std::uint32_t full_ = 0;
+  WindowPtr last_;
+  std::vector<Sample> samples_;
+  /// One in this many of the samples offered is kept.
+  std::size_t stride_ = 1;
+  std::size_t offered_ = 0;
+};
+
+}  // namespace comove
