@@ -39,15 +39,19 @@ boost::json::object to_json(const Trial& trial) {
 void print_json(const Calibration& calibration) {
   boost::json::array trials;
   for (const Trial& trial : calibration.trials) trials.push_back(to_json(trial));
-  boost::json::object all{
-      {"window", calibration.length}, {"windows", calibration.windows}, {"trials", trials}, {"recommended", nullptr}};
+  boost::json::object all{{"window", calibration.length},
+                          {"windows", calibration.windows},
+                          {"trials", trials},
+                          {"recommended", nullptr}};
   if (calibration.recommended) all["recommended"] = to_json(*calibration.recommended);
   std::cout << screen::compact(all) << "\n";
 }
 
 void print_text(const Calibration& calibration, const Window& last) {
   if (calibration.length != last.length()) {
-    fmt::print("Most windows of {} steps hold no group that chance does not, so longer ones were tried.\n", last.length());
+    fmt::print(
+        "Most windows of {} steps hold no group that chance does not, so longer ones were tried.\n",
+        last.length());
   }
   fmt::print("{} windows of {} steps, each beside the same returns shuffled in time.\n",
              calibration.windows, calibration.length);
@@ -62,9 +66,11 @@ void print_text(const Calibration& calibration, const Window& last) {
                trial.largest, trial.chance_largest, trial.groups);
   }
   if (const auto& best = calibration.recommended) {
-    fmt::print("\nRecommended: --window {} --threshold {} --horizon {}\n"
-               "Chance alone then gives groups of up to {}, so trust those of {} or more.\n",
-               calibration.length, best->threshold_e4 / 1e4, best->horizon, best->chance_largest, best->chance_largest + 1);
+    fmt::print(
+        "\nRecommended: --window {} --threshold {} --horizon {}\n"
+        "Chance alone then gives groups of up to {}, so trust those of {} or more.\n",
+        calibration.length, best->threshold_e4 / 1e4, best->horizon, best->chance_largest,
+        best->chance_largest + 1);
   } else {
     fmt::print("\nNo threshold or horizon shows a group that chance does not.\n");
   }
@@ -87,7 +93,8 @@ void run(const Options& options) {
   };
   options.past.read(to_version(options.from), to_version(options.to), LogReturns::kStored, take);
 
-  const unsigned threads = std::clamp<std::uint64_t>(2 * kPairsAtOnce / (slots * slots), 1, count_cores());
+  const unsigned threads =
+      std::clamp<std::uint64_t>(2 * kPairsAtOnce / (slots * slots), 1, count_cores());
   Calibration calibration = as_asked.calibrate(threads);
   if (calibration.windows == 0) {
     const std::string notice = last->notice();

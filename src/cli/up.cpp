@@ -13,6 +13,7 @@
 #include "generator/describe.hpp"
 #include "generator/generator.hpp"
 #include "supervisor/host_share.hpp"
+#include "wire/view.hpp"
 
 namespace comove::cli {
 namespace {
@@ -49,7 +50,12 @@ void make_demo(Cluster& cluster) {
   neutral.set_name("neutral");
   neutral.set_threshold_e4(kDemoNeutralThresholdE4);
   neutral.set_market_neutral(true);
+  neutral.set_robust(true);
   neutral.set_horizon(1);
+  wire::View& crowds = *cluster.settings.add_views();
+  crowds.set_name("emerging");
+  crowds.set_horizon(1);
+  wire::make_emerging(crowds);
 }
 
 void lay_out_here(Cluster& cluster, const Demand& demand) {

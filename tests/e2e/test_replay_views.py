@@ -10,6 +10,13 @@ from support import LocalCluster, comove, json_lines
 START = 1_700_000_000
 VERSION = START + 50
 NEUTRAL = View(0.2, horizon=3, market_neutral=True)
+VIEWS = {
+    "brief,window=12": View(window=12),
+    "capped,robust,horizon=2": View(horizon=2, robust=True),
+    "sectors,robust,market_neutral,threshold=0.2": View(0.2, market_neutral=True, robust=True),
+    "new,emerging,threshold=0.5": View(0.5, 1, True, 20, robust=True, emerging=True),
+    "raw,emerging,robust=false,market_neutral=false,window=9": View(0.75, window=9, emerging=True),
+}
 
 
 @pytest.fixture(scope="module")
@@ -20,7 +27,8 @@ def recorded(tmp_path_factory):
     span = ["--history", 0, "--start", START, "--seconds", 60]
     comove("gen", "--profile", "small", "--instruments", 60, *span, "--out", path)
     view = "neutral,market_neutral,horizon=3,threshold=0.2"
-    with LocalCluster(folder / "data", "--view", view, "--searchers", 1) as cluster:
+    flags = [word for each in (view, *VIEWS) for word in ("--view", each)]
+    with LocalCluster(folder / "data", *flags, "--searchers", 1) as cluster:
         cluster.run("feed", path)
         yield cluster, read_returns(io.StringIO(path.read_text()), Rules())
 
@@ -32,6 +40,9 @@ def recorded(tmp_path_factory):
         ([], View()),
         (["--view", "neutral"], NEUTRAL),
         (["--market-neutral", "--horizon", 3, "--threshold", 0.2], NEUTRAL),
+        (["--robust"], View(robust=True)),
+        (["--emerging", "--threshold", 0.5], VIEWS["new,emerging,threshold=0.5"]),
+        (["--view", "brief", "--window", 15], View(window=15)),
     ],
 )
 def test_replay_keeps_or_overrides_the_recorded_view(recorded, source, flags, view):
@@ -40,6 +51,17 @@ def test_replay_keeps_or_overrides_the_recorded_view(recorded, source, flags, vi
     (result,) = json_lines(output.stdout)
     assert result["edges"] > 0
     Window(returns, VERSION, view).check(result)
+
+
+@pytest.mark.parametrize("text", VIEWS)
+def test_the_cluster_gives_each_kind_of_view_as_defined(recorded, text):
+    cluster, returns = recorded
+    for version in range(VERSION - 10, VERSION + 10, 3):
+        status, body = cluster.get(f"/v1/results/{version}?view={text.split(',')[0]}")
+        assert status == 200, body
+        (result,) = json_lines(body)
+        assert result["edges"] > 0
+        Window(returns, version, VIEWS[text]).check(result)
 
 
 def test_exports_hold_the_graph_of_the_view(recorded):

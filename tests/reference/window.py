@@ -65,10 +65,9 @@ class Window:
         sums = sum(steps[k:k + size] for k in range(view.horizon))
         self.series = self.capped = np.clip(sums, -limit, limit)
         self.market = self.series.sum(1)
-        self.coarse = np.abs(self.series).max(0, initial=0) > CLAMP
         if view.robust:
             caps = np.minimum([3 * _median_rung(x) for x in self.series.T], limit)
-            self.capped, self.coarse = np.clip(self.series, -caps, caps), caps > CLAMP
+            self.capped = np.clip(self.series, -caps, caps)
             across = np.array([[4 * _median_rung(row)] for row in self.series])
             self.market = np.clip(self.series, -across, across).sum(1)
         self._find_edges()
@@ -82,7 +81,7 @@ class Window:
     def _find_edges(self):
         size, sizes = self.size, np.abs(self.capped)
         coarse = np.sign(self.capped) * ((sizes + COARSER // 2) // COARSER)
-        x = np.where(self.coarse, coarse, self.capped)
+        x = np.where(sizes.max(0, initial=0) > CLAMP, coarse, self.capped)
         # Sums of products stay below 2^53, so this product of doubles is exact.
         products = (x.T.astype(float) @ x.astype(float)).astype(np.int64)
         covariance = size * products - np.outer(x.sum(0), x.sum(0))

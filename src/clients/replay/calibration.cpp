@@ -79,7 +79,8 @@ Paths paths_of(std::span<const WindowPtr> windows) {
 
 /// The window that the last of these returns close, in the view of `like` but for its
 /// length and horizon.
-WindowPtr window_over(const Paths& paths, const Window& like, std::uint32_t length, std::uint32_t horizon) {
+WindowPtr window_over(const Paths& paths, const Window& like, std::uint32_t length,
+                      std::uint32_t horizon) {
   wire::Step step;
   wire::Settings& settings = *step.mutable_settings() = like.settings();
   settings.set_trading_time(false);
@@ -120,7 +121,8 @@ std::vector<Outcome> descend(const Window& window, double limit, std::size_t mos
   return outcomes;
 }
 
-Ladder climb(std::span<const WindowPtr> sample, std::uint32_t length, std::uint32_t horizon, std::uint64_t seed) {
+Ladder climb(std::span<const WindowPtr> sample, std::uint32_t length, std::uint32_t horizon,
+             std::uint64_t seed) {
   Paths paths = paths_of(sample);
   const WindowPtr real = window_over(paths, *sample.back(), length, horizon);
   Random random(seed);
@@ -187,7 +189,8 @@ void Calibrator::take(const WindowPtr& window) {
   if (!recent_.empty() && window->position() - recent_.back()->position() < window->length())
     return;
   recent_.push_back(window);
-  const std::size_t needed = reach(window->view(), window->settings()) + length() - window->length() + kHorizons.back();
+  const std::size_t needed =
+      reach(window->view(), window->settings()) + length() - window->length() + kHorizons.back();
   while ((recent_.size() - 1) * window->length() >= needed) recent_.pop_front();
   full_ = window->warming_up() ? 0 : full_ + 1;
   if (full_ == 0 || full_ % stretch_ != 0 || offered_++ % stride_ != 0) return;
@@ -213,7 +216,8 @@ Calibration Calibrator::calibrate(unsigned threads) const {
     std::vector<Ladder>& ladders = by_horizon[horizon];
     ladders.resize(samples_.size());
     for (std::size_t i = 0; i < samples_.size(); ++i) {
-      boost::asio::post(pool, [&, horizon, i] { ladders[i] = climb(samples_[i], length(), horizon, i); });
+      boost::asio::post(pool,
+                        [&, horizon, i] { ladders[i] = climb(samples_[i], length(), horizon, i); });
     }
   }
   pool.join();
