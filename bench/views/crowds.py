@@ -37,9 +37,9 @@ def plant(start: int) -> tuple[float, float]:
     grouped = raised = np.inf
     for result in reversed(results):
         steps = (result["version"] - market.version(start)) // 60 + 1
-        ids = {g["id"] for g in result["groups"] if len(names.intersection(g["members"])) >= NOTICED}
+        ids = [g["id"] for g in result["groups"] if len(names & set(g["members"])) >= NOTICED]
         grouped = steps if ids else grouped
-        raised = steps if any(event["id"] in ids for event in result.get("events") or []) else raised
+        raised = steps if any(e["id"] in ids for e in result.get("events") or []) else raised
     return grouped, raised
 
 

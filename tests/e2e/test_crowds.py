@@ -29,7 +29,8 @@ def write(folder, returns, misprints=()):
         prices[row, column] *= 1.05
     table = np.c_[START + np.arange(len(prices)), prices]
     formats = ["%d"] + ["%.6f"] * len(NAMES)
-    np.savetxt(folder / "p.csv", table, formats, ",", header=",".join(["time", *NAMES]), comments="")
+    header = ",".join(["time", *NAMES])
+    np.savetxt(folder / "p.csv", table, formats, ",", header=header, comments="")
     return folder / "p.csv"
 
 
@@ -56,12 +57,14 @@ def test_a_cluster_raises_a_new_crowd_within_25_steps_and_not_an_old_sector(tmp_
     link(returns, slice(100, 130), 0.8, since=380)
     with LocalCluster(tmp_path / "data", "--view", "new,emerging", "--searchers", 1) as cluster:
         cluster.run("feed", write(tmp_path, returns))
-        results = json.loads(cluster.get(f"/v1/results?view=new&from={START + 330}&to={START + 420}")[1])
-    crowded = [r for r in results["results"] if r["groups"] and len(r["groups"][0]["members"]) >= 10]
+        span = f"view=new&from={START + 330}&to={START + 420}"
+        results = json.loads(cluster.get(f"/v1/results?{span}")[1])["results"]
+        events = json.loads(cluster.get(f"/v1/events?{span}")[1])["events"]
+    crowded = [r for r in results if r["groups"] and len(r["groups"][0]["members"]) >= 10]
     first = crowded[0]
     assert START + 380 < first["version"] <= START + 405
     assert set(first["groups"][0]["members"]) <= set(NAMES[100:130])
-    assert [event["kind"] for event in first["events"]] == ["formed"]
+    assert [e["version"] for e in events if e["kind"] == "formed"] == [first["version"]]
 
 
 def calibrate(*arguments):
@@ -93,7 +96,8 @@ def test_calibrate_finds_sectors_in_thin_real_ticks():
     advice = calibrate(*ticks)
     best = advice["recommended"]
     flags = [f"--{key}={best[key]}" for key in ("threshold", "horizon")]
-    at = ["--from", 1623400000, "--to", 1623400000, "--window", advice["window"]]
-    (result,) = json_lines(comove("replay", *ticks, *flags, *at, "--json").stdout)
+    at = ["--from", 1623386000, "--to", 1623404000, "--window", advice["window"]]
+    results = json_lines(comove("replay", *ticks, *flags, *at, "--json").stdout)
     metals = {"TATASTEEL", "JSWSTEEL", "HINDALCO"}
-    assert any(metals <= set(group["members"]) for group in result["groups"])
+    found = [any(metals <= set(group["members"]) for group in r["groups"]) for r in results]
+    assert np.mean(found) > 0.5

@@ -137,6 +137,24 @@ std::optional<Event> break_up(std::span<const OutlinePtr> past, const GroupOutli
       Event::Kind::kBrokeUp, past.back()->version, trail.at(peak).version, whole, whole.size, 0};
 }
 
+/// The size of the largest crowd in the last kCrowdMemory results that shares a member with
+/// `group`. A crowd first shows as several cliques that trade members, and they are not each news.
+std::uint32_t largest_kin(std::span<const OutlinePtr> earlier, const GroupOutline& group) {
+  constexpr std::size_t kCrowdMemory = 30;
+  const std::vector<std::uint32_t>& sketch = group.members->sketch;
+  std::uint32_t largest = 0;
+  for (const OutlinePtr& outline : earlier.last(std::min(earlier.size(), kCrowdMemory))) {
+    for (const GroupOutline& other : outline->groups) {
+      if (other.size < std::max(kCrowdSize, largest)) break;
+      if (other.id == group.id ||
+          std::ranges::find_first_of(sketch, other.members->sketch) != sketch.end()) {
+        largest = other.size;
+      }
+    }
+  }
+  return largest;
+}
+
 /// In an emerging view a group is news at once, and it leaves the list when its links are no longer
 /// new, which is no break-up. So it has formed when it reaches kCrowdSize, and has grown each time
 /// it doubles that.
@@ -145,12 +163,10 @@ void add_crowd_events(std::span<const OutlinePtr> past, std::vector<Event>& even
   const Outline& now = *past.back();
   for (const GroupOutline& group : now.groups) {
     if (group.size < kCrowdSize) continue;
-    const Trail trail{past, group};
-    const std::uint32_t before = trail.size(trail.peak(1));
+    const std::uint32_t before = largest_kin(past.first(past.size() - 1), group);
     if (rung(group.size) <= rung(before)) continue;
-    const bool formed = before < kCrowdSize;
-    events.push_back({formed ? Event::Kind::kFormed : Event::Kind::kGrew, now.version, now.version,
-                      group, formed ? 0 : before, group.size});
+    const auto kind = before == 0 ? Event::Kind::kFormed : Event::Kind::kGrew;
+    events.push_back({kind, now.version, now.version, group, before, group.size});
   }
 }
 

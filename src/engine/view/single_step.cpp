@@ -59,8 +59,8 @@ class Fit {
 std::optional<Version> find_single_step(const Window& window,
                                         std::span<const std::span<const std::int32_t>> members,
                                         std::span<const double> together, double mean_correlation) {
-  // With a horizon, one step is part of that many neighbouring returns.
-  const std::size_t width = window.view().horizon();
+  // A misprint is in two one-step returns, there and back, and each is in `horizon` of the view's.
+  const std::size_t width = window.view().horizon() + 1;
   if (2 * width >= window.length() || members.size() < 2) return std::nullopt;
   const Series common = Fit(window, 0, 0).residual(together);
   std::size_t loudest = 0;
@@ -89,7 +89,11 @@ std::optional<Version> find_single_step(const Window& window,
   }
   const double left = (dot(sum, sum) - varying) / (std::ssize(members) * (std::ssize(members) - 1));
   const bool rests = left < window.threshold_e4() / 1e4 && left < kKeptShare * mean_correlation;
-  return rests ? std::optional(window.places()[first].version) : std::nullopt;
+  if (!rests) return std::nullopt;
+  // A jump fills only part of the width, and is named by its first place that is not quiet.
+  std::size_t start = first;
+  while (start < loudest && 4.0 * width * common[start] * common[start] < most) ++start;
+  return window.places()[start].version;
 }
 
 }  // namespace comove

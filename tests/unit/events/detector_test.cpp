@@ -50,6 +50,7 @@ TEST(Events, AnEmergingCrowdIsRaisedAtOnceAndNeverBreaksUp) {
   const auto crowd = [](int version) -> std::vector<Listed> {
     constexpr int kSizes[] = {4, 8, 10, 9, 12, 17, 23, 19, 25, 25};
     if (version < 100 || version >= 110) return {{1, "chance", 3 + version % 7}};
+    if (version == 108) return {{2, "N", 14}, {3, "N", 11, 14}};  // Two pieces of it.
     return {{2, "N", kSizes[version - 100]}};
   };
   EXPECT_EQ(events_of(crowd, 1, 0, true), "102: #2 0>10; 106: #2 17>23; ");
