@@ -39,7 +39,10 @@ lets a byte order mark choose UTF-16, which spreadsheets write as "Unicode text"
 That drops the old fallback to Windows-1252, whose `£`, `€` and no-break space now arrive as U+FFFD.
 Ignoring that character looked safe, until we saw that the en dash arrives the same way: a short would
 turn long. So it is ignored between digits, and at an edge only if every amount has it alike. Otherwise
-the user is asked for the encoding. A column that mixes `£` and `€` in such a file is not noticed.
+the user is asked for the encoding. That still let through a column that mixes `£` and `€`, and one in
+which every amount is a short with an en dash: all their signs look alike. Asking about every such file would
+have cost each plain sheet in pounds a question. So the file is decoded a second time, as Windows-1252, and
+the user is asked only if that would change a sign or split the currencies. The second reading is never used.
 
 | Library | For | Against |
 |---|---|---|

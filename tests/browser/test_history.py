@@ -48,6 +48,17 @@ def test_a_group_that_rests_on_one_step_is_marked(page, tmp_path):
         page.await_text("#group .rests-on", "one step")
 
 
+def test_clamped_returns_and_idle_instruments_are_counted(page, tmp_path):
+    prices = write_prices(tmp_path / "prices.csv", [ENERGY], loners=["KO"], seconds=400)
+    table = pandas.read_csv(prices).assign(IDLE=5)
+    table.loc[350, "KO"] *= 2
+    table.to_csv(prices, index=False, float_format="%.4f")
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        cluster.run("feed", prices)
+        page.visit(cluster, f"?at={START + 399}")
+        page.await_text("#inputs", "8 instruments, 1 with too few moves, 2 returns clamped")
+
+
 def test_what_retention_has_deleted_says_so(page, tmp_path):
     with LocalCluster(tmp_path / "cluster", "--searchers", 1, "--window", 60) as cluster:
         cluster.stop()
@@ -85,7 +96,19 @@ def test_what_retention_has_deleted_says_so(page, tmp_path):
 
 def test_the_readmes_route_reaches_the_afternoon_of_11_february(market_data, page, tmp_path):
     with LocalCluster(tmp_path / "data", "--step", 60, "--trading-time") as cluster:
-        cluster.run("feed", market_data / "us_1min_2022" / "close_wide.csv.gz")
+        file = market_data / "us_1min_2022" / "close_wide.csv.gz"
+        cluster.run("feed", file)
+        first, last = (browsable(cluster)[end] for end in ("first", "last"))
+        stored = set()
+        for start in range(first, last + 1, 3600 * 60):
+            end = min(start + 3599 * 60, last)
+            answer = json.loads(cluster.get(f"/v1/sizes?from={start}&to={end}")[1])
+            assert {gap["cause"] for gap in answer["gaps"]} == {"no quotes"}
+            stored |= {sizes["version"] for sizes in answer["sizes"]}
+        bars = pandas.read_csv(file, usecols=[0]).iloc[:, 0]
+        assert len(bars) == 1950
+        assert stored >= {int(pandas.Timestamp(bar).timestamp()) + 60 for bar in bars}
+
         page.visit(cluster)
         page.await_text("#notices", "newest version")
         Select(page.element("#time-zone")).select_by_value("America/New_York")
@@ -97,6 +120,7 @@ def test_the_readmes_route_reaches_the_afternoon_of_11_february(market_data, pag
         wait_for(lambda: page.version() == FEBRUARY_11_AT_15_30)
         assert page.text("#clock .time") == "15:30:00" and int(page.texts(".size")[0]) > 150
         today = wait_for(lambda: page.texts("#events [data-ahead=false] .time"))
+        assert "never computed" not in page.text("#events .remarks")
         assert "13:00:00" < today[0] <= "15:30:00"
         page.element("#events [data-ahead=false] button").click()
         page.await_text("#group .summary", "members")

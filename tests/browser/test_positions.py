@@ -1,6 +1,7 @@
 """Loading a book. web/test/positions.test.js has many more sheets than are tried here."""
 
-from urllib.parse import parse_qs, urlsplit
+import re
+from urllib.parse import urlsplit
 
 import pytest
 from selenium.webdriver.common.keys import Keys
@@ -28,6 +29,7 @@ SHEETS = [
     ("Symbol,Value (M)\nXOM,80\nCVX,-65", "utf-8", {"scale": "Thousands"}),
     ("Symbol,Type,Value\nXOM,Long,80000\nCVX,Short,65000", "utf-8", {"side": "Type"}),
     ("Symbol,Value\nXOM,80000\nCVX,–65000", "cp1252", {"encoding": "Windows, Western European"}),
+    ("Symbol,Shares,Price\nXOM,800,£100\nCVX,-500,£130", "cp1252", {}),
 ]
 
 
@@ -49,6 +51,20 @@ def test_sheets_give_the_right_money_or_wait_for_a_choice(page):
         page.use_positions()
         assert page.texts(IN_ENERGY) == ["+15.0K", "145K"]
         page.element("#clear-positions").click()
+
+
+def test_signs_that_only_windows_1252_tells_apart_are_not_taken_for_one(page):
+    for text in ("Symbol,Value\nXOM,£80\nCVX,€65", "Symbol,Shares,Price\nXOM,8,£10\nCVX,5,€13"):
+        page.offer_positions(text, "cp1252")
+        assert not page.element("#use-positions").is_enabled()
+        page.choose("encoding", "Windows, Western European")
+        page.await_text("[data-asked=true] .question", "mixes £ and €")
+        assert not page.element("#use-positions").is_enabled()
+        page.press(Keys.ESCAPE)
+    page.offer_positions("Symbol,Value\nXOM,–80\nCVX,–65", "cp1252")
+    assert not page.element("#use-positions").is_enabled()
+    page.choose("encoding", "Windows, Western European")
+    wait_for(lambda: page.texts(TOTALS) == ["", "2", "0", "145", "−145", "145"])
 
 
 def test_the_preview_follows_a_change_of_column_and_cancel_changes_nothing(page):
@@ -83,26 +99,44 @@ def test_books_are_kept_apart(page):
     assert page.texts(IN_ENERGY) == ["−65.0K", "65.0K"]
 
 
-def test_positions_are_neither_sent_nor_stored(page):
+def requests_of(page):
+    """What the page has asked since the last call, with the versions taken out."""
+    asked = set()
+    for method, parameters in page.traffic():
+        if method == "Network.webSocketFrameSent":
+            assert parameters["response"]["payloadData"] == "time"
+        request = parameters.get("request", {"method": "GET", "url": parameters.get("url", "")})
+        if method.endswith(("WillBeSent", "webSocketCreated")) and "//" in request["url"][:8]:
+            url = urlsplit(request["url"])
+            assert (request["method"], url.hostname) == ("GET", "127.0.0.1")
+            asked.add(re.sub(r"\b\d{10}\b", "VERSION", f"{url.path}?{url.query}"))
+    return {request for request in asked if request.startswith("/v1/")}
+
+
+def test_positions_are_not_stored_and_change_no_request(page):
+    def browse():
+        page.await_versions(4)
+        for key in (Keys.DOWN, Keys.LEFT, Keys.UP):
+            page.press(key)
+            wait_for(lambda: "as of" in page.text("#related .as-of") and page.texts("#members li"))
+            page.await_text(".followers-remark", "as of")
+        return requests_of(page)
+
+    without = browse()
+    assert any("followers" in request for request in without)
+    assert any("lean=true" in request for request in without)
+
+    page.press("l")
+    wait_for(lambda: page.state() == "live")
     page.offer_positions("My book\n\nTicker;Value\nxom;1.250.000,00\nCVX;(500.000)\nXOM;250.000\n")
     page.use_positions()
     assert "read as money, not shares" in page.text("#positions .reading")
     assert page.texts("#group-rows .net") == ["+1.00M", "–", "–"]
     assert page.texts("#group-rows .gross") == ["2.00M", "–", "–"]
     wait_for(lambda: page.texts("#members .symbol")[:2] == ["XOM", "CVX"])
-
-    page.press("/", "cvx", Keys.ENTER, Keys.DOWN)
-    page.await_versions(6)
-    for method, parameters in page.traffic():
-        if method == "Network.webSocketFrameSent":
-            assert parameters["response"]["payloadData"] == "time"
-        if method == "Network.requestWillBeSent" and "//" in parameters["request"]["url"][:8]:
-            request = parameters["request"]
-            url = urlsplit(request["url"])
-            assert (request["method"], url.hostname) == ("GET", "127.0.0.1")
-            assert not {"XOM", "CVX"} & set(url.path.upper().split("/"))
-            allowed = {"cluster", "view", "from", "to", "limit", "or_earlier"}
-            assert set(parse_qs(url.query)) <= allowed
+    # These two are asked on a timer, which may not have fired the first time.
+    timed = ("/v1/symbols?", "/v1/cluster?")
+    assert {request for request in browse() - without if not request.startswith(timed)} == set()
     assert page.run("return localStorage.length + sessionStorage.length + document.cookie") == "0"
 
 

@@ -13,7 +13,7 @@ from selenium.webdriver.common.keys import Keys
 
 from support import LocalCluster, wait_for
 from support.planned import PlannedCluster
-from support.small_market import BANKS, ENERGY, start_feed
+from support.small_market import BANKS, ENERGY, START, start_feed, write_prices
 
 
 @pytest.fixture
@@ -105,7 +105,7 @@ def test_a_thin_window_no_searchers_and_a_missing_line_are_all_announced(page, t
         start_feed(cluster, [ENERGY], history_s=60)
         page.open(cluster)
         second = start_feed(cluster, [BANKS], history_s=0, line="banks")
-        page.await_text("#facts", "11 instruments")
+        page.await_text("#inputs", "11 instruments")
         assert page.texts("#notices .label") == ["No searchers", "Warming up"]
         second.kill()
         page.await_text("#notices", "Sealed without banks")
@@ -203,6 +203,29 @@ def test_a_new_cluster_at_the_same_address_is_not_mixed_with_the_old(cluster, pa
     assert page.element("#group-rows .spark-area").get_attribute("d").startswith("M0.0,1000")
     page.driver.get(link)
     page.await_text("#notices", "This link is to another cluster")
+
+
+def test_history_that_a_restore_has_lost_leaves_the_screen(cluster, page, tmp_path):
+    cluster.run("feed", write_prices(tmp_path / "prices.csv", [ENERGY], seconds=350))
+    gateways = cluster.nodes("gateway")
+    with paused(*pids(cluster, "gateway")):
+        for gateway in gateways:
+            shutil.copytree(gateway["data"], tmp_path / gateway["name"])
+    cluster.run("feed", write_prices(tmp_path / "prices.csv", [ENERGY], seconds=500))
+    page.visit(cluster, f"?at={START + 450}")
+    page.await_text("#members", "XOM")
+
+    # The publishers run on, and so can tell the page.
+    with paused(cluster.supervisor.pid):
+        for gateway in gateways:
+            os.kill(gateway["pid"], signal.SIGKILL)
+        for gateway in gateways:
+            os.rename(gateway["data"], tmp_path / f"lost-{gateway['name']}")
+            os.rename(tmp_path / gateway["name"], gateway["data"])
+    page.await_text("#notices", "after the newest version")
+    assert page.texts("#group-rows tr, #related li") == []
+    page.press("l")
+    wait_for(lambda: START + 340 < page.version() <= START + 350)
 
 
 def test_a_secured_cluster_asks_for_the_token_and_survives_the_pages_host(page, tmp_path):

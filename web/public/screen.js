@@ -1,13 +1,17 @@
 // Joins the panels to the data. Any change redraws all of them, and each touches only what differs.
 
 import { reasonOf, signOut } from "./data/api.js";
+import { makeInquiries } from "./data/inquiries.js";
 import { Navigation } from "./data/navigation.js";
 import { Study } from "./data/study.js";
 import { FeedSymbols } from "./data/symbols.js";
+import { circlesOf } from "./model/circles.js";
+import { newlyFormed } from "./model/crowds.js";
 import { holds, whereIs } from "./model/members.js";
 import { formatPlace } from "./model/place.js";
-import { isOffLive } from "./model/status.js";
+import { followersRemark, isOffLive } from "./model/status.js";
 import { AlertsPanel } from "./ui/alerts-panel.js";
+import { showCrowds } from "./ui/crowd-bell.js";
 import { byId, onItem, setAttributes, setText } from "./ui/dom.js";
 import { EventList } from "./ui/event-list.js";
 import { showFooter } from "./ui/footer.js";
@@ -16,6 +20,7 @@ import { GroupTable } from "./ui/group-table.js";
 import { bindKeys } from "./ui/keys.js";
 import { forget, recall, remember } from "./ui/memory.js";
 import { PositionsPanel } from "./ui/positions-panel.js";
+import { RelatedPanel } from "./ui/related-panel.js";
 import { SearchBox } from "./ui/search-box.js";
 import { showStatus } from "./ui/status-bar.js";
 import { toggleTheme } from "./ui/theme.js";
@@ -26,9 +31,12 @@ import { showWatched } from "./ui/watch-list.js";
 /** @import { Cluster } from "./data/types.js" */
 /** @import { Alert } from "./model/alerts.js" */
 /** @import { Directory } from "./model/members.js" */
+/** @import { Place } from "./model/place.js" */
+/** @import { Scene } from "./model/status.js" */
 /** @import { Context } from "./ui/context.js" */
 
 const LONG_STEP = 60;
+const YOUNG_STEPS = 15;
 const TOAST_MS = 8000;
 
 export class Screen {
@@ -41,10 +49,14 @@ export class Screen {
   #isSignedOut = false;
   #positions;
   #alerts;
-  #group = new GroupPanel(() => this.draw());
+  #group = new GroupPanel(
+    () => this.draw(),
+    (asked) => this.#learn({ asked }),
+  );
+  #related = new RelatedPanel((asked) => this.#learn({ asked }));
   #search = new SearchBox((symbol) => this.#find(symbol));
-  #table = new GroupTable((id) => this.#open(id));
-  #events = new EventList(({ listed_at, id }) => this.#navigation.go({ at: listed_at, group: id }));
+  #table = new GroupTable((id) => this.#choose(id));
+  #events = new EventList(({ listed_at, id }) => this.#goToGroup({ at: listed_at, group: id }));
   #time = new TimeControls({
     step: (steps) => this.#navigation.step(steps),
     jump: (at) => this.#navigation.go({ at }, "earlier"),
@@ -64,7 +76,7 @@ export class Screen {
     this.#positions = new PositionsPanel(
       kept?.holdings ?? null,
       (book) => this.#learn({ book }),
-      (id) => this.#open(id),
+      (id) => this.#choose(id),
     );
     this.#alerts = new AlertsPanel(
       { share: kept?.share ?? null, desktop: kept?.desktop ?? false, remembers: kept !== null },
@@ -72,7 +84,8 @@ export class Screen {
       (alert) => this.#visit(alert),
     );
     const book = this.#positions.books[0] ?? null;
-    this.#context = { directory, carried: null, book, symbol: "", watched: kept?.watched ?? [] };
+    const watched = kept?.watched ?? [];
+    this.#context = { directory, carried: null, book, symbol: "", asked: "", watched };
     this.#source = this.#connect(api, cluster);
     document.addEventListener("visibilitychange", () => this.draw());
     this.#bindButtons();
@@ -88,6 +101,7 @@ export class Screen {
    */
   moveTo(api, cluster, directory) {
     this.#navigation.close();
+    for (const inquiry of Object.values(this.#source.inquiries)) inquiry.close();
     history.replaceState(null, "", location.pathname);
     this.#source = this.#connect(api, cluster);
     this.#opensLargest = true;
@@ -103,7 +117,7 @@ export class Screen {
   }
 
   draw() {
-    const { cluster, study, symbols } = this.#source;
+    const { cluster, study, symbols, inquiries } = this.#source;
     const { place, events, live } = this.#navigation;
     const scene = this.#scene;
     const { result } = scene;
@@ -112,7 +126,10 @@ export class Screen {
       return;
     }
     if (result) symbols.follow(result);
-    if (result && live.range) events.follow(result.version, live.range);
+    if (result && live.range) {
+      // Only the API tells the events of a window that is warming up from none.
+      events.follow(result.version, live.range, result.warming_up ? undefined : result.events);
+    }
     if (symbols.known !== this.#context.carried) {
       this.#context = { ...this.#context, carried: symbols.known };
     }
@@ -125,16 +142,47 @@ export class Screen {
       forget: (symbol) => this.#stopWatching(symbol),
     });
     this.#time.show(place.at ?? result?.version);
-    this.#table.show(scene, place.group, context);
+    const newIds = newlyFormed(events.events, result).map(({ id }) => id);
+    this.#table.show(scene, place.group, newIds, context);
+    this.#related.show(inquiries.related, scene, place.group, context);
     this.#group.show(study, scene, place.group, context);
     this.#events.show(events, scene, cluster.step);
     this.#search.show(scene, context);
+    this.#followLive();
+    this.#showExposure(scene);
+  }
+
+  /** Alerts and news of crowds go on whatever is on show. */
+  #followLive() {
+    const { cluster, inquiries } = this.#source;
+    const { scene } = this.#navigation.live;
+    const result = isOffLive(scene) ? undefined : scene.result;
+    inquiries.liveFollowers.follow(result, false, null);
+    const emerging = cluster.views.filter((view) => view.emerging).map(({ name }) => name);
+    const looksForCrowds = emerging.length > 0 && !scene.stale && !document.hidden;
+    inquiries.crowds.follow(looksForCrowds ? result : undefined, false, emerging);
+    const crowds = newlyFormed(inquiries.crowds.outcome?.answer ?? [], result);
+    const now = result?.version ?? 0;
+    showCrowds(crowds, now, ({ view, id, listed_at }) => {
+      // A crowd soon leaves its view, and is then shown as it was when it formed.
+      const isYoung = now - listed_at <= YOUNG_STEPS * cluster.step;
+      this.#goToGroup({ view, at: isYoung ? undefined : listed_at, group: id });
+    });
+    if (!result) return;
+    const circles = circlesOf(result.groups, inquiries.liveFollowers.outcome?.answer);
+    const interests = { books: this.#positions.books, watched: this.#context.watched };
+    this.#alerts.follow(result, circles, interests);
+  }
+
+  /** @param {Scene} scene */
+  #showExposure({ result, history, pending }) {
+    const { liveFollowers, pastFollowers } = this.#source.inquiries;
+    const isPast = history || isOffLive(this.#navigation.live.scene);
+    pastFollowers.follow(isPast && pending === undefined ? result : undefined, true, null);
+    const followers = isPast ? pastFollowers : liveFollowers;
     const groups = this.#table.order.flatMap((id) => result?.groups.find((g) => g.id === id) ?? []);
-    this.#positions.show(result && groups, context);
-    if (live.scene.result && !isOffLive(live.scene)) {
-      const { books } = this.#positions;
-      this.#alerts.follow(live.scene.result, { books, watched: context.watched });
-    }
+    const circles = result && circlesOf(groups, followers.outcome?.answer);
+    this.#positions.show(circles, result ? followersRemark(followers) : "", this.#context);
   }
 
   get #navigation() {
@@ -156,12 +204,13 @@ export class Screen {
     const draw = () => this.draw();
     const navigation = new Navigation(api, cluster, draw);
     const [study, symbols] = [new Study(api, draw), new FeedSymbols(api, draw)];
-    return { api, cluster, navigation, study, symbols };
+    const inquiries = makeInquiries(api, cluster, draw);
+    return { api, cluster, navigation, study, symbols, inquiries };
   }
 
   #bindButtons() {
     onItem(byId("views"), "click", (view) => this.#showView(view));
-    byId("close-group").onclick = () => this.#open(undefined);
+    byId("close-group").onclick = () => this.#choose(undefined);
     byId("download").onclick = () => this.#download();
     byId("copy-link").onclick = () => this.#copyLink();
     byId("sign-out").onclick = () => this.#signOut();
@@ -210,14 +259,18 @@ export class Screen {
   }
 
   /**
-   * Watches the symbol, and opens its group. If it has none, no other group stays open as if it
-   * were the answer.
+   * Watches the symbol, asks about it, and opens its group. If it has none, no other group stays
+   * open as if it were the answer.
    * @param {string} symbol
    */
   #find(symbol) {
-    if (!symbol) return this.#learn({ symbol });
+    if (!symbol) return this.#learn({ symbol, asked: "" });
     const { watched, carried } = this.#context;
-    this.#learn({ symbol, watched: holds(watched, symbol) ? watched : [symbol, ...watched] });
+    this.#learn({
+      symbol,
+      asked: symbol,
+      watched: holds(watched, symbol) ? watched : [symbol, ...watched],
+    });
     this.#open(whereIs(symbol, this.#scene, carried).id);
   }
 
@@ -235,7 +288,13 @@ export class Screen {
   #visit({ view, version, id }) {
     const { result } = this.#navigation.live.scene;
     const isListed = result?.view === view && result.groups.some((group) => group.id === id);
-    this.#navigation.go({ view, at: isListed ? undefined : version, group: id });
+    this.#goToGroup({ view, at: isListed ? undefined : version, group: id });
+  }
+
+  /** @param {Partial<Place>} place */
+  #goToGroup(place) {
+    this.#learn({ asked: "" });
+    this.#navigation.go(place);
   }
 
   async #signOut() {
@@ -246,6 +305,15 @@ export class Screen {
     } catch {
       this.#toast("You are still signed in: this page's publisher does not answer.");
     }
+  }
+
+  /**
+   * Opens a group at the user's wish, which makes it the subject in place of any symbol.
+   * @param {number | undefined} id
+   */
+  #choose(id) {
+    this.#context = { ...this.#context, asked: "" };
+    this.#open(id);
   }
 
   /** @param {number | undefined} id */
@@ -260,7 +328,7 @@ export class Screen {
     const place = order.indexOf(this.#navigation.place.group ?? 0);
     const id = order[place < 0 ? 0 : place + offset];
     if (id === undefined) return;
-    this.#open(id);
+    this.#choose(id);
     this.#table.focus(id);
   }
 

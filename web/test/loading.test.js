@@ -3,6 +3,7 @@ import { test } from "node:test";
 import { setImmediate as settle, setTimeout as sleep } from "node:timers/promises";
 
 import { EventLog, MAX_EVENTS } from "../public/data/event-log.js";
+import { Inquiry } from "../public/data/inquiry.js";
 import { Paced } from "../public/data/paced.js";
 import { LINGER_MS, Past } from "../public/data/past.js";
 
@@ -38,6 +39,36 @@ test("the event log has no gaps or repeats as it reaches back and jumps", async 
   log.follow(2000, ALL);
   await settle();
   assert.deepEqual(versions(), [1800, 0]);
+});
+
+test("the event log takes the stream's events only where they leave no gap", async () => {
+  const log = new EventLog(eventsEvery(1000), "a", 1, () => {});
+  log.follow(1000, ALL);
+  await settle();
+  log.follow(1001, ALL, [{ version: 1001 }]);
+  log.follow(1001, ALL, [{ version: 1001 }]);
+  log.follow(1003, ALL, [{ version: 1003 }]);
+  assert.deepEqual([log.to, log.events.map(({ version }) => version)], [1001, [1001, 1000, 0]]);
+});
+
+test("an answer is never kept for another subject, a past version, or for long", async () => {
+  const ask = async ({ version }, subject) => `${subject} at ${version}`;
+  const inquiry = new Inquiry(ask, 1, () => {});
+  const follow = (version, history, subject) => {
+    inquiry.follow({ view: "a", step: 1, version }, history, subject);
+    return inquiry.outcome?.answer;
+  };
+  const settled = async (...question) => {
+    assert.equal(follow(...question), undefined);
+    await settle();
+    return inquiry.outcome.answer;
+  };
+  assert.equal(await settled(1, true, "A"), "A at 1");
+  assert.equal(await settled(2, true, "A"), "A at 2");
+  assert.equal(await settled(2, false, "A"), "A at 2");
+  assert.equal(await settled(2, false, "B"), "B at 2");
+  inquiry.close();
+  assert.deepEqual([follow(12, false, "B"), follow(13, false, "B")], ["B at 2", undefined]);
 });
 
 test("the event log is bounded", async () => {

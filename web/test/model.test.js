@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { Alerts, REARM_RESULTS } from "../public/model/alerts.js";
+import { circlesOf, stakeIn } from "../public/model/circles.js";
 import {
   duration,
   inputTime,
@@ -140,19 +141,54 @@ test("an empty list of events speaks only for the versions outside its gaps", ()
   }
 });
 
+const bookOf = (values) =>
+  booksOf(
+    Object.entries(values).map(([symbol, value]) => ({ symbol, value, book: "", currency: "" })),
+  );
+
 test("an alert comes when its cause begins, and not again while that flickers", () => {
-  const rows = Object.entries({ A: 60, B: -10, C: 30 });
-  const books = booksOf(rows.map(([symbol, value]) => ({ symbol, value, book: "", currency: "" })));
+  const books = bookOf({ A: 60, B: -10, C: 30 });
   const alerts = new Alerts();
   const next = (...members) =>
     alerts
-      .next({ groups: [{ id: 7, members }] }, { books, share: 0.65, watched: ["a", "B"] })
+      .next({}, circlesOf([{ id: 7, members }]), { books, share: 0.65, watched: ["a", "B"] })
       .map(({ text }) => text);
   assert.deepEqual(next("A"), []);
   assert.deepEqual(next("A", "B"), ["B joined #7", "#7 holds 70% of the book"]);
   assert.deepEqual([next("A", "B"), next("A"), next("A", "B")], [[], [], []]);
   for (let result = 0; result < REARM_RESULTS; ++result) next("C");
   assert.deepEqual(next("A", "C"), ["a joined #7", "#7 holds 90% of the book"]);
+});
+
+test("followers alert once, and the members alone alert again", () => {
+  const interests = { books: bookOf({ A: 40, B: -30, C: 30 }), share: 0.5, watched: [] };
+  const alerts = new Alerts();
+  const next = (members, against) =>
+    alerts
+      .next({}, circlesOf([{ id: 7, members }], [{ id: 7, with: [], against }]), interests)
+      .map(({ text }) => text);
+  assert.deepEqual(next(["A"], []), []);
+  assert.deepEqual(next(["A"], ["B"]), ["#7 holds 40% of the book, or 70% with its followers"]);
+  assert.deepEqual(next(["A"], ["B"]), []);
+  assert.deepEqual(next(["A", "C"], []), ["#7 holds 70% of the book"]);
+});
+
+test("a follower that has since joined a group is counted once", () => {
+  const groups = [
+    { id: 1, members: ["A"] },
+    { id: 3, members: ["B"] },
+  ];
+  const older = [
+    { id: 1, with: ["B", "C"], against: ["D"] },
+    { id: 2, with: ["E"], against: [] },
+  ];
+  const circles = circlesOf(groups, older);
+  assert.deepEqual(
+    circles.map(({ isKnown }) => isKnown),
+    [true, false],
+  );
+  const { gross, bet } = stakeIn(bookOf({ A: 1, B: 10, C: 100, D: -1000, E: 10_000 })[0], circles);
+  assert.deepEqual([gross, bet], [1111, 1111]);
 });
 
 test("a place survives the address bar, and nonsense in it is named", () => {

@@ -176,10 +176,15 @@ test("currencies are never added to each other", () => {
 });
 
 test("an undecoded character that could be a minus sign is noticed", () => {
-  const isUnclear = (text) => hasUnreadableSigns(readSheet(text), { symbol: 0, amount: 1 });
+  const isUnclear = (text, western = text.replaceAll("\ufffd", "£")) =>
+    hasUnreadableSigns(readSheet(text), readSheet(western), { symbol: 0, amount: 1 });
+  const alike = "Symbol,Value\nAC,\ufffd80\nAD,\ufffd65";
+  assert.ok(isUnclear(alike, "Symbol,Value\nAC,£80\nAD,€65"));
+  assert.ok(isUnclear(alike, "Symbol,Value\nAC,–80\nAD,–65"));
   assert.ok(isUnclear("Symbol,Value\nAC,80\nAD,\ufffd65"));
   assert.ok(isUnclear("Symbol,Value\nAC,\ufffd80\nAD,\ufffd\ufffd65"));
-  assert.ok(!isUnclear("Symbol,Value\nAC,\ufffd80\nAD,-\ufffd6\ufffd500"));
+  const pounds = "Symbol,Value\nAC,£80\nAD,-£6\xa0500";
+  assert.ok(!isUnclear("Symbol,Value\nAC,\ufffd80\nAD,-\ufffd6\ufffd500", pounds));
 });
 
 test("positions in no instrument are named, largest first, and totalled", () => {

@@ -1,7 +1,7 @@
 // The publishers' HTTP interface. Every request that the page makes starts here or in stream.js.
 
-/** @import { Cluster, Gap, GroupDetail, GroupEvent, Instrument } from "./types.js" */
-/** @import { Range, Result, SizesAt } from "./types.js" */
+/** @import { Cluster, Followers, Gap, GroupDetail, GroupEvent, Instrument } from "./types.js" */
+/** @import { Range, Related, Result, SizesAt, Subject } from "./types.js" */
 
 /** @typedef {Record<string, string | number>} Query */
 
@@ -140,6 +140,26 @@ export class Api {
    */
   group(view, version, id, limit) {
     return this.#json(`/v1/results/${version}/groups/${id}`, { view, limit });
+  }
+
+  /**
+   * @param {string} view
+   * @param {number} version
+   * @returns {Promise<Followers[]>}
+   */
+  async followers(view, version) {
+    return (await this.#json(`/v1/results/${version}/followers`, { view })).groups;
+  }
+
+  /**
+   * @param {string} view
+   * @param {number} version
+   * @param {Subject} subject
+   * @param {number} limit
+   * @returns {Promise<Related>}
+   */
+  related(view, version, subject, limit) {
+    return this.#json("/v1/related", { view, version, ...subject, limit });
   }
 
   /**

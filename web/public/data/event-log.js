@@ -28,6 +28,7 @@ export class EventLog {
   /** The view's oldest result. */
   #first = 0;
   #wantsEarlier = false;
+  #isReading = false;
   #loading = new Paced(() => this.#load(), PAUSE_MS);
 
   /**
@@ -56,8 +57,13 @@ export class EventLog {
   /**
    * @param {number} version
    * @param {Range} range
+   * @param {GroupEvent[]} [own] That version's events, if the stream brought them.
    */
-  follow(version, range) {
+  follow(version, range, own) {
+    if (own && this.to && version === this.to + this.#step && !this.#isReading) {
+      [this.events, this.to] = [[...own.toReversed(), ...this.events], version];
+      this.#trim();
+    }
     this.#first = Math.min(range.first ?? 0, version);
     if (range.deleted_before) this.#forgetBefore(range.first_detail ?? this.#first);
     if (version === this.#version && version <= this.to) return;
@@ -94,6 +100,7 @@ export class EventLog {
   }
 
   async #load() {
+    this.#isReading = true;
     try {
       await this.#extend(this.#version);
       this.problem = "";
@@ -101,13 +108,17 @@ export class EventLog {
       this.problem = reasonOf(error);
       this.#loading.soon();
     }
-    if (this.events.length > MAX_EVENTS) {
-      const dropped = this.events[MAX_EVENTS].version;
-      this.events = this.events.filter(({ version }) => version > dropped);
-      this.from = dropped + this.#step;
-      this.gaps = clip(this.gaps, this.from);
-    }
+    this.#isReading = false;
+    this.#trim();
     this.#changed();
+  }
+
+  #trim() {
+    if (this.events.length <= MAX_EVENTS) return;
+    const dropped = this.events[MAX_EVENTS].version;
+    this.events = this.events.filter(({ version }) => version > dropped);
+    this.from = dropped + this.#step;
+    this.gaps = clip(this.gaps, this.from);
   }
 
   /** @param {number} version */

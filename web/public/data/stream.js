@@ -1,11 +1,18 @@
 // Keeps WebSockets open to two publishers, and gives what they bring to a Merger.
 
 import { originsOf } from "./api.js";
+import { expand } from "./lean.js";
 import { Merger } from "./merger.js";
 
-/** @import { Cluster, Heartbeat, StreamMessage } from "./types.js" */
+/** @import { Cluster, Heartbeat, Result, StreamMessage } from "./types.js" */
 
-/** @typedef {{publisher: number, socket: WebSocket | null, dialed: number}} Connection */
+/**
+ * @typedef {object} Connection
+ * @property {number} publisher
+ * @property {WebSocket | null} socket
+ * @property {number} dialed
+ * @property {Result} [last] The last result that it brought, which the next may be an edit of.
+ */
 
 const LINKS = 2;
 const MIN_REDIAL_MS = 1000;
@@ -48,7 +55,9 @@ export class Stream {
   #dial(link, publisher) {
     const { id, ticket } = this.#cluster;
     const url = new URL("/v1/stream", this.#origins[publisher].replace(/^http/, "ws"));
-    url.search = String(new URLSearchParams({ view: this.#view, cluster: id, settings: "true" }));
+    const query = { view: this.#view, cluster: id, settings: "true", lean: "true" };
+    url.search = String(new URLSearchParams(query));
+    if (link > 0) url.searchParams.set("spare", "true");
     if (this.#merger.covered) url.searchParams.set("after", String(this.#merger.covered));
     const dialed = performance.now();
     this.#merger.dialing(link, dialed);
@@ -64,8 +73,14 @@ export class Stream {
    * @param {StreamMessage | Heartbeat} message
    */
   #receive(link, message) {
-    if (message.type === "settings" || message.type === "rewound") this.#show(message);
-    else this.#merger.receive(link, message, performance.now()).forEach(this.#show);
+    if (message.type === "settings" || message.type === "rewound") return this.#show(message);
+    if (message.type === "result") {
+      const connection = this.#connections[link];
+      const whole = expand(message, connection.last);
+      if (!whole) return this.#hangUp(link);
+      message = connection.last = whole;
+    }
+    this.#merger.receive(link, message, performance.now()).forEach(this.#show);
   }
 
   #check() {

@@ -16,6 +16,7 @@
  * @property {string} name
  * @property {number} threshold
  * @property {number} horizon
+ * @property {number} window
  * @property {boolean} market_neutral
  * @property {boolean} robust
  * @property {boolean} emerging
@@ -46,6 +47,7 @@
  * @property {boolean} warming_up
  * @property {number} instruments
  * @property {number} [too_few_moves]
+ * @property {number} [clamped]
  * @property {number} edges
  * @property {number} searchers
  * @property {string[]} missing_lines
@@ -55,6 +57,7 @@
  * @property {string[]} silent_lines
  * @property {boolean} [no_quotes]
  * @property {string} [notice]
+ * @property {GroupEvent[]} [events] Those of this version, on the stream.
  * @property {Group[]} groups
  */
 
@@ -94,6 +97,18 @@
  * @property {number[][]} paths_bp
  * @property {number[]} mean_path_bp Of all members, shown or not.
  * @property {number[][]} correlations
+ */
+
+/** @typedef {{id: number, with: string[], against: string[]}} Followers Those of one group. */
+/** @typedef {{symbol: string} | {group: number}} Subject */
+/** @typedef {{symbol: string, correlation: number, group?: number}} Relative */
+
+/**
+ * @typedef {object} Related
+ * @property {number} threshold
+ * @property {number} [moves] How often the symbol moved in the window.
+ * @property {Relative[]} with
+ * @property {Relative[]} against
  */
 
 export {};

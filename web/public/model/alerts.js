@@ -1,9 +1,11 @@
 // Decides when a live result is worth interrupting the user for.
 
+import { stakeIn } from "./circles.js";
 import { percent } from "./format.js";
 import { holds } from "./members.js";
 
 /** @import { Result } from "../data/types.js" */
+/** @import { Circle } from "./circles.js" */
 /** @import { Book } from "../positions/book.js" */
 
 /** @typedef {{key: string, text: string, view: string, version: number, id: number}} Alert */
@@ -19,10 +21,11 @@ export class Alerts {
 
   /**
    * @param {Result} result Each live result, once.
+   * @param {Circle[]} circles Those of its groups.
    * @param {Interests} interests
    * @returns {Alert[]}
    */
-  next({ view, version, groups }, { books, share, watched }) {
+  next({ view, version }, circles, { books, share, watched }) {
     const now = ++this.#results;
     const [before, held] = [this.#lastHeld, new Map()];
     const isNews = (/** @type {string} */ key) =>
@@ -31,24 +34,41 @@ export class Alerts {
     const alerts = [];
     for (const symbol of watched) {
       const key = `symbol ${symbol.toUpperCase()}`;
-      const group = groups.find(({ members }) => holds(members, symbol));
+      const group = circles.find(({ members }) => holds(members, symbol));
       held.set(key, group ? now : (before.get(key) ?? -Infinity));
       // One that is in a group when it is first watched was not seen to join.
       if (!group || !before.has(key) || !isNews(key)) continue;
       alerts.push({ key, view, version, id: group.id, text: `${symbol} joined #${group.id}` });
     }
     for (const book of share === null ? [] : books) {
-      for (const { id, members } of groups) {
-        const part = book.exposure(members).gross / book.total.gross;
-        if (!(part > (share ?? 1))) continue;
-        const key = `book ${book.name} ${id}`;
-        held.set(key, now);
-        const text = `#${id} holds ${percent(part)} of ${book.name || "the book"}`;
-        if (isNews(key)) alerts.push({ key, view, version, id, text });
+      for (const circle of circles) {
+        const { id } = circle;
+        const causes = crowding(book, circle, share ?? 1);
+        // The members alone are the graver cause, and alert even if the wider one already has.
+        const news = causes.find(({ key }) => isNews(key));
+        if (news) alerts.push({ ...news, view, version, id });
+        for (const { key } of causes) held.set(key, now);
       }
     }
     const recent = [...before].filter(([key]) => key.startsWith("book") && !isNews(key));
     this.#lastHeld = new Map([...recent, ...held]);
     return alerts;
   }
+}
+
+/**
+ * @param {Book} book
+ * @param {Circle} circle
+ * @param {number} share
+ * @returns {{key: string, text: string}[]} The causes that hold, the gravest first.
+ */
+function crowding(book, circle, share) {
+  const stake = stakeIn(book, [circle]);
+  const [inner, whole] = [stake.members.gross / book.total.gross, stake.gross / book.total.gross];
+  const wider = whole > inner ? `, or ${percent(whole)} with its followers` : "";
+  const text = `#${circle.id} holds ${percent(inner)} of ${book.name || "the book"}${wider}`;
+  const causes = Object.entries({ members: inner, circle: whole });
+  return causes
+    .filter(([, part]) => part > share)
+    .map(([kind]) => ({ key: `book ${kind} ${circle.id} ${book.name}`, text }));
 }

@@ -102,6 +102,16 @@ export function noticesOf(scene) {
   }).flatMap(([label, text]) => (text ? [{ label, text }] : []));
 }
 
+/**
+ * Which version the followers on show are of, or why there are none.
+ * @param {{outcome: {version: number, cause?: string} | null, problem: string}} inquiry
+ */
+export function followersRemark({ outcome, problem }) {
+  if (!outcome) return problem ? `Followers not read: ${problem}.` : "Reading the followers…";
+  if (outcome.cause !== undefined) return `Followers are not known: ${causeText(outcome.cause)}.`;
+  return `Followers as of ${clock(outcome.version)}.`;
+}
+
 /** @param {number} version */
 export function fullTime(version) {
   return `${day(version)} ${clock(version)} ${zone(version)}`;

@@ -65,15 +65,24 @@ export function propose(sheet, picked) {
 }
 
 /**
- * Whether characters that could not be decoded stand in some amounts and not in others. They may
- * then be minus signs, where in every amount they are a currency's.
+ * Whether characters that could not be decoded may change the money. They may if only some amounts
+ * have them, or if in Windows-1252 they are minus signs or the signs of several currencies.
  * @param {Sheet} sheet
- * @param {{symbol: number, amount: number}} columns
+ * @param {Sheet} western The same file, decoded as Windows-1252.
+ * @param {{symbol: number, amount: number, price?: number}} columns
  */
-export function hasUnreadableSigns(sheet, columns) {
-  const rows = sheet.rows.filter((row) => rowKind(row, sheet, columns) === "position");
-  const signs = new Set(rows.map(({ cells }) => currencyOf(cells[columns.amount] ?? "")));
-  return signs.size > 1 && [...signs].some((sign) => sign.includes(UNREADABLE));
+export function hasUnreadableSigns(sheet, western, columns) {
+  return [columns.amount, columns.price ?? NONE].some((column) => {
+    const cellsOf = (/** @type {Sheet} */ one) =>
+      one.rows
+        .filter((row) => rowKind(row, one, columns) === "position")
+        .map(({ cells }) => cells[column] ?? "");
+    const cells = cellsOf(sheet);
+    if (!cells.some((cell) => currencyOf(cell).includes(UNREADABLE))) return false;
+    const others = cellsOf(western);
+    const mixes = (/** @type {string[]} */ some) => new Set(some.map(currencyOf)).size > 1;
+    return mixes(cells) || mixes(others) || cells.map(signOf).join() !== others.map(signOf).join();
+  });
 }
 
 /** Has a method for each role, which gives a Proposal. */

@@ -3,6 +3,7 @@ import { clock } from "../model/format.js";
 import { byId, part, reconcile, setText, setTexts } from "./dom.js";
 
 /** @import { Result } from "../data/types.js" */
+/** @import { Circle } from "../model/circles.js" */
 /** @import { Alert, Interests } from "../model/alerts.js" */
 
 /** @typedef {{share: number | null, desktop: boolean, remembers: boolean}} Preferences */
@@ -61,14 +62,15 @@ export class AlertsPanel {
 
   /**
    * @param {Result} result The newest live one.
+   * @param {Circle[]} circles
    * @param {Omit<Interests, "share">} interests
    */
-  follow(result, interests) {
+  follow(result, circles, interests) {
     if (result === this.#last) return;
     if (result.view !== this.#last?.view) this.#alerts = new Alerts();
     this.#last = result;
     const { share, desktop } = this.preferences;
-    const raised = this.#alerts.next(result, { ...interests, share });
+    const raised = this.#alerts.next(result, circles, { ...interests, share });
     if (raised.length === 0) return;
     const older = this.#shown.filter(({ key }) => !raised.some((alert) => alert.key === key));
     this.#show([...raised, ...older]);

@@ -7,6 +7,7 @@
  * @property {Map<string, string> | null} carried The feed's symbols by their upper case, if known.
  * @property {Book | null} book The one on show.
  * @property {string} symbol The one that was searched for last, or "".
+ * @property {string} asked The symbol whose relatives are listed, or "" for the open group's.
  * @property {string[]} watched
  */
 

@@ -1,3 +1,4 @@
+import { isRecent } from "../model/crowds.js";
 import { clock, counted, day, moment, whole } from "../model/format.js";
 import { eventRemarks } from "../model/gaps.js";
 import { byId, onItem, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
@@ -45,7 +46,16 @@ export class EventList {
     byId("earlier-events").hidden = !isCurrent || !log.hasEarlier;
 
     const ahead = events.filter((event) => event.version > (result?.version ?? to)).length;
-    const state = [events.length, events[0]?.version, ahead, from, day(to), clock(from)].join();
+    const recent = events.filter((event) => isRecent(event, result)).length;
+    const state = [
+      events.length,
+      events[0]?.version,
+      ahead,
+      recent,
+      from,
+      day(to),
+      clock(from),
+    ].join();
     if (log === this.#log && state === this.#drawn) return;
     [this.#log, this.#drawn] = [log, state];
     reconcile(this.#list, events, keyOf, (item, event, index) => {
@@ -53,6 +63,7 @@ export class EventList {
       setAttributes(item, {
         "data-kind": event.kind,
         "data-ahead": index < ahead,
+        "data-recent": isRecent(event, result),
         "data-day": newDay ? day(event.version) : "",
       });
       showRestsOn(item, event.rests_on);

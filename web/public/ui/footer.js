@@ -1,6 +1,6 @@
-// The bar at the bottom: how each feed line is doing, and what can be browsed.
+// The bar at the bottom: how each feed line is doing, what went into the result, and what can be browsed.
 
-import { counted, lag, moment } from "../model/format.js";
+import { counted, lag, moment, whole } from "../model/format.js";
 import { fullTime } from "../model/status.js";
 import { byId, reconcile, setAttributes, setText, setTexts } from "./dom.js";
 
@@ -21,7 +21,19 @@ export function showFooter(result, range) {
       setAttributes(item, { title: [name, behind, trouble].filter(Boolean).join(", ") });
     },
   );
+  setText(byId("inputs"), result ? inputsText(result) : "");
   setText(byId("range"), range ? rangeText(range) : "");
+}
+
+/** @param {Result} result */
+function inputsText({ instruments, too_few_moves, clamped }) {
+  return [
+    counted(instruments, "instrument"),
+    too_few_moves && `${whole(too_few_moves)} with too few moves`,
+    clamped && `${counted(clamped, "return")} clamped`,
+  ]
+    .filter(Boolean)
+    .join(", ");
 }
 
 /**

@@ -16,14 +16,18 @@ export class GroupPanel {
   #limit = /** @type {HTMLSelectElement} */ (byId("chart-limit"));
   #steps = /** @type {HTMLSelectElement} */ (byId("turnover-steps"));
   #paths = new PathsChart((symbol) => this.#point(symbol));
-  #members = new MemberList((symbol) => this.#point(symbol));
+  #members;
   #heat = new HeatMap();
   /** @type {{findings?: Findings, context?: Context}} */
   #drawn = {};
   #pointed = "";
 
-  /** @param {() => void} changed */
-  constructor(changed) {
+  /**
+   * @param {() => void} changed
+   * @param {(symbol: string) => void} ask Told of a member that was clicked.
+   */
+  constructor(changed, ask) {
+    this.#members = new MemberList((symbol) => this.#point(symbol), ask);
     this.#limit.onchange = this.#steps.onchange = changed;
   }
 

@@ -32,9 +32,10 @@ export class GroupTable {
   /**
    * @param {Scene} scene
    * @param {number | undefined} openId
+   * @param {number[]} newIds The groups that have just formed.
    * @param {Context} context
    */
-  show(scene, openId, context) {
+  show(scene, openId, newIds, context) {
     const { result } = scene;
     if (result?.view !== this.#view) {
       // Ids mean nothing across views.
@@ -47,6 +48,7 @@ export class GroupTable {
     reconcile(this.#rows, this.order, String, (row, id) => {
       const group = /** @type {Group} */ (groups.get(id));
       setAttributes(row, { "aria-current": id === openId });
+      setText(part(row, "new"), newIds.includes(id) ? "new" : "");
       showFigures(row, group, scene, context);
       this.#showMembers(row, group, scene, context);
     });

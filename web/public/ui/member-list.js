@@ -20,8 +20,12 @@ export class MemberList {
   #context;
   #subject = "";
 
-  /** @param {(symbol: string) => void} point Told whose row is under the pointer, or "". */
-  constructor(point) {
+  /**
+   * @param {(symbol: string) => void} point Told whose row is under the pointer, or "".
+   * @param {(symbol: string) => void} ask Told whose row was clicked.
+   */
+  constructor(point, ask) {
+    onItem(this.#rows, "click", ask);
     onItem(this.#rows, "pointerover", point);
     this.#scroller.onpointerleave = () => point("");
     this.#scroller.onscroll = () => this.#draw();

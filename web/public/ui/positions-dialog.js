@@ -2,6 +2,7 @@ import { counted, signed, whole } from "../model/format.js";
 import { booksOf } from "../positions/book.js";
 import { BY_SIGNS, COMMA, NONE, POINT, ROLES } from "../positions/choices.js";
 import { hasUnreadableSigns, propose } from "../positions/choices.js";
+import { UNREADABLE } from "../positions/numbers.js";
 import { readPositions } from "../positions/reading.js";
 import { readSheet } from "../positions/sheet.js";
 import { FileError } from "../positions/table.js";
@@ -56,7 +57,7 @@ export class PositionsDialog {
   #root = /** @type {HTMLDialogElement} */ (byId("columns"));
   #encoding = /** @type {HTMLSelectElement} */ (byId("choose-encoding"));
   #accept = /** @type {HTMLButtonElement} */ (byId("use-positions"));
-  /** @type {{file: File, sheet: Sheet} | undefined} */
+  /** @type {{file: File, sheet: Sheet, western: Sheet} | undefined} */
   #source;
   /** @type {Partial<Choices>} */
   #picked = {};
@@ -115,7 +116,13 @@ export class PositionsDialog {
 
   /** @param {File} file */
   async #read(file) {
-    this.#source = { file, sheet: readSheet(await textOf(file, this.#encoding.value)) };
+    const text = await textOf(file, this.#encoding.value);
+    const sheet = readSheet(text);
+    // This second reading is never used. It only tells whether to ask how the file was saved.
+    const western = text.includes(UNREADABLE)
+      ? readSheet(await textOf(file, "windows-1252"))
+      : sheet;
+    this.#source = { file, sheet, western };
     this.#draw();
   }
 
@@ -135,11 +142,13 @@ export class PositionsDialog {
 
   #draw() {
     if (!this.#source) return;
-    const { file, sheet } = this.#source;
+    const { file, sheet, western } = this.#source;
     const { choices, questions } = propose(sheet, this.#picked);
-    const { symbol, amount } = choices;
+    const { symbol, amount, price } = choices;
     const unreadable =
-      symbol !== undefined && amount !== undefined && hasUnreadableSigns(sheet, { symbol, amount });
+      symbol !== undefined &&
+      amount !== undefined &&
+      hasUnreadableSigns(sheet, western, { symbol, amount, price });
     for (const role of ROLES) showChoice(role, sheet, choices[role], questions.get(role));
     const why = "Some values hold characters that are not UTF-8. How was the file saved?";
     showQuestion(this.#encoding, unreadable ? why : undefined);

@@ -1,3 +1,4 @@
+import { stakeIn } from "../model/circles.js";
 import { counted, money, percent, signed, whole } from "../model/format.js";
 import { fullTime } from "../model/status.js";
 import { booksOf } from "../positions/book.js";
@@ -6,8 +7,8 @@ import { byId, onItem, part, reconcile, setAttributes, setText, setTexts } from 
 import { PositionsDialog } from "./positions-dialog.js";
 import { unmatchedText } from "./unmatched.js";
 
-/** @import { Group } from "../data/types.js" */
-/** @import { Book } from "../positions/book.js" */
+/** @import { Circle, Stake } from "../model/circles.js" */
+/** @import { Book, Exposure } from "../positions/book.js" */
 /** @import { Context } from "./context.js" */
 /** @import { Holdings } from "./positions-dialog.js" */
 
@@ -52,10 +53,11 @@ export class PositionsPanel {
   }
 
   /**
-   * @param {Group[] | undefined} groups In the table's order. Undefined if there is no result.
+   * @param {Circle[] | undefined} circles In the table's order. Undefined if there is no result.
+   * @param {string} remark What must be said of their followers.
    * @param {Context} context
    */
-  show(groups, context) {
+  show(circles, remark, context) {
     const { book, carried } = context;
     this.#dialog.show(carried);
     if (context !== this.#drawn) {
@@ -65,45 +67,56 @@ export class PositionsPanel {
         reading: this.holdings ? readingText(this.holdings) : "",
       });
     }
-    const members = groups?.flatMap((group) => group.members);
+    setText(part(this.#root, "followers-remark"), remark);
+    const knowsFollowers = circles?.length === 0 || circles?.some(({ isKnown }) => isKnown);
     reconcile(
       part(this.#root, "books"),
       this.books,
       (_, index) => index,
       (row, one) => {
         const { net, gross } = one.total;
+        const { members, following, opposing } = stakeIn(one, circles ?? []);
         setTexts(row, {
           "book-name": one.name || "The book",
           "book-net": signed(net, money),
           "book-gross": money(gross),
-          "book-grouped": members ? percent(one.exposure(members).gross / (gross || 1)) : "–",
+          "book-grouped": circles ? shareOf(one, members.gross) : "–",
+          "book-following": knowsFollowers ? shareOf(one, following.gross) : "–",
+          "book-opposing": knowsFollowers ? shareOf(one, opposing.gross) : "–",
         });
         setAttributes(part(row, "book"), { "aria-pressed": one === book && this.books.length > 1 });
       },
     );
-    if (book) this.#showBars(groups ?? [], book);
+    if (book) this.#showBars(circles ?? [], book);
   }
 
   /**
-   * @param {Group[]} groups
+   * @param {Circle[]} circles
    * @param {Book} book
    */
-  #showBars(groups, book) {
-    const bars = groups.map(({ id, members }) => ({ id, ...book.exposure(members) }));
-    const widest = Math.max(1, ...bars.flatMap(({ long, short }) => [long, short]));
+  #showBars(circles, book) {
+    const stakes = circles.map((circle) => stakeIn(book, [circle]));
+    const sides = stakes.flatMap((stake) => Object.values(sidesOf(stake)));
+    const widest = Math.max(1, ...sides.map(([inner, outer]) => inner + outer));
     reconcile(
       part(this.#root, "bars"),
-      bars,
+      circles,
       ({ id }) => id,
-      (row, bar) => {
+      (row, { id, isKnown }, index) => {
+        const stake = stakes[index];
         setTexts(row, {
-          id: `#${bar.id}`,
-          held: whole(bar.held),
-          share: percent(bar.gross / (book.total.gross || 1)),
+          id: `#${id}`,
+          "in-members": netOf(stake.members),
+          "in-following": isKnown ? netOf(stake.following) : "?",
+          "in-opposing": isKnown ? netOf(stake.opposing) : "?",
+          share: shareOf(book, stake.gross),
         });
-        setAttributes(row, { title: `Long ${whole(bar.long)}, short ${whole(bar.short)}` });
-        part(row, "long").style.width = `${(50 * bar.long) / widest}%`;
-        part(row, "short").style.width = `${(50 * bar.short) / widest}%`;
+        setAttributes(row, { title: stakeText(stake, isKnown) });
+        for (const [side, parts] of Object.entries(sidesOf(stake))) {
+          const [inner, all] = [parts[0], parts[0] + parts[1]];
+          part(row, side).style.width = `${(50 * inner) / widest}%`;
+          part(row, `all-${side}`).style.width = `${(50 * all) / widest}%`;
+        }
       },
     );
   }
@@ -141,4 +154,40 @@ export class PositionsPanel {
 /** @param {Holdings} holdings */
 function readingText({ positions, loaded, meaning }) {
   return `${counted(positions.length, "row")}, loaded ${fullTime(loaded)}. ${meaning}`;
+}
+
+/**
+ * @param {Book} book
+ * @param {number} gross
+ */
+const shareOf = (book, gross) => percent(gross / (book.total.gross || 1));
+
+/** @param {Exposure} exposure */
+const netOf = ({ held, net }) => (held > 0 ? signed(net, money) : "–");
+
+/**
+ * What gains and what loses as the group rises, each in its members and then outside them.
+ * @param {Stake} stake
+ */
+function sidesOf({ members, following, opposing }) {
+  return {
+    long: [members.long, following.long + opposing.short],
+    short: [members.short, following.short + opposing.long],
+  };
+}
+
+/**
+ * @param {Stake} stake
+ * @param {boolean} knowsFollowers
+ */
+function stakeText({ members, following, opposing, bet }, knowsFollowers) {
+  const line = (/** @type {string} */ label, /** @type {Exposure} */ { held, long, short }) =>
+    `${label}: ${whole(held)} held, long ${whole(long)}, short ${whole(short)}`;
+  if (!knowsFollowers) return line("Members", members);
+  return [
+    line("Members", members),
+    line("Following", following),
+    line("Opposing", opposing),
+    `In all, like a position of ${signed(bet, whole)} in the group`,
+  ].join("\n");
 }

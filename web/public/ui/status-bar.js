@@ -2,6 +2,7 @@
 
 import { clock, counted, duration, whole, zone } from "../model/format.js";
 import { noticesOf, stateOf } from "../model/status.js";
+import { describeView } from "../model/views.js";
 import { byId, reconcile, setAttributes, setText, setTexts } from "./dom.js";
 
 /** @import { Cluster, Result, View } from "../data/types.js" */
@@ -27,15 +28,20 @@ export function showStatus(scene, cluster, view) {
 
   showNotices(scene);
   const settings = cluster.views.find(({ name }) => name === view);
-  setText(byId("facts"), result ? facts(result, settings) : "");
+  const about = result ? facts(result, settings, cluster) : "";
+  setText(byId("facts"), about);
+  setAttributes(byId("facts"), { title: about });
   byId("sign-out").hidden = !cluster.ticket;
   reconcile(
     byId("views"),
     cluster.views,
     ({ name }) => name,
-    (button, { name }) => {
-      setText(button, name);
-      setAttributes(button, { "aria-pressed": name === view });
+    (button, one) => {
+      setText(button, one.name);
+      setAttributes(button, {
+        "aria-pressed": one.name === view,
+        title: describeView(one, cluster),
+      });
     },
   );
 }
@@ -56,24 +62,17 @@ function showNotices(scene) {
 /**
  * @param {Result} result
  * @param {View | undefined} view Undefined once it has been removed.
+ * @param {Cluster} cluster
  */
-function facts(result, view) {
-  const kinds = [
-    view?.emerging && "emerging",
-    view?.robust && "robust",
-    view?.market_neutral && "market-neutral",
-  ];
-  const words = [...kinds.filter(Boolean), "correlation"].join(" ");
-  const measure = words[0].toUpperCase() + words.slice(1);
-  const still = result.too_few_moves ? `, ${whole(result.too_few_moves)} with too few moves` : "";
-  const returns = view ? `${duration(view.horizon * result.step)} returns` : "returns";
-  const window = result.window ? ` over ${duration(result.window * result.step)}` : "";
+function facts(result, view, cluster) {
   return [
-    `${view ? measure : "Threshold"} ≥ ${result.threshold}`,
-    returns + window,
-    counted(result.instruments, "instrument") + still,
+    view ? describeView(view, cluster, result.window) : "A view that has been removed",
+    `correlation ≥ ${result.threshold}`,
+    view && `${duration(view.horizon * result.step)} returns`,
     counted(result.searchers, "searcher"),
     `version ${result.version}`,
     counted(result.edges, "edge"),
-  ].join("  ·  ");
+  ]
+    .filter(Boolean)
+    .join("  ·  ");
 }

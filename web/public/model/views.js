@@ -1,0 +1,23 @@
+// What a view shows, in words that need no manual.
+
+import { duration } from "./format.js";
+
+/** @import { Cluster, View } from "../data/types.js" */
+
+/**
+ * @param {View} view
+ * @param {Pick<Cluster, "step" | "window">} cluster
+ * @param {number} [window] In steps, if a result has another than the view has now.
+ */
+export function describeView(view, cluster, window = view.window) {
+  const span = (/** @type {number} */ steps) => duration(steps * cluster.step);
+  return [
+    view.emerging ? "New crowds: names that moved together" : "Names that moved together",
+    ` over ${span(window)}`,
+    view.emerging && `, and not in the ${span(cluster.window)} before`,
+    view.market_neutral && ", with the market's move taken out",
+    view.robust && `${view.market_neutral ? " and" : ", with"} outsized moves capped`,
+  ]
+    .filter(Boolean)
+    .join("");
+}

@@ -1,0 +1,107 @@
+import { clock, counted, money, signed } from "../model/format.js";
+import { causeText } from "../model/gaps.js";
+import { byId, onItem, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
+
+/** @import { Inquiry } from "../data/inquiry.js" */
+/** @import { Related, Relative, Subject } from "../data/types.js" */
+/** @import { Scene } from "../model/status.js" */
+/** @import { Context } from "./context.js" */
+
+const SIDES = /** @type {const} */ (["with", "against"]);
+
+/** What moves with and against a symbol, or else the open group. */
+export class RelatedPanel {
+  #root = byId("related");
+  /** Whom the lists are about. */
+  #name = "";
+
+  /** @param {(symbol: string) => void} ask Given "" to go back to the open group. */
+  constructor(ask) {
+    for (const side of SIDES) onItem(part(this.#root, side), "click", ask);
+    byId("close-related").onclick = () => ask("");
+  }
+
+  /**
+   * @param {Inquiry<Subject, Related>} inquiry
+   * @param {Scene} scene
+   * @param {number | undefined} group
+   * @param {Context} context
+   */
+  show(inquiry, { result, history = false, pending }, group, context) {
+    const symbol = context.carried?.get(context.asked.toUpperCase()) ?? context.asked;
+    const subject = symbol ? { symbol } : { group: group ?? 0 };
+    const isListed = symbol || result?.groups.some(({ id }) => id === group);
+    if (!document.hidden) {
+      inquiry.follow(isListed && pending === undefined ? result : undefined, history, subject);
+    }
+    this.#root.hidden = !symbol && group === undefined;
+    byId("close-related").hidden = !symbol;
+    const name = symbol || `#${group}`;
+    const outcome = isListed ? inquiry.outcome : null;
+    const related = outcome?.answer;
+
+    let remark = result || pending !== undefined ? "Reading…" : "No result to show.";
+    if (result && pending === undefined && !isListed) remark = "Not listed in this version.";
+    else if (inquiry.problem) remark = `Not read: ${inquiry.problem}.`;
+    else if (outcome) remark = remarkOn(name, outcome);
+    setTexts(this.#root, {
+      title: `With and against ${name}`,
+      note: symbol ? aboutSymbol(symbol, related, context) : "",
+      "as-of": outcome ? `as of ${clock(outcome.version)}` : "",
+    });
+    setText(part(this.#root, "empty"), remark);
+    for (const side of SIDES) {
+      const list = part(this.#root, side);
+      const names = related?.[side] ?? [];
+      if (name !== this.#name) list.scrollTop = 0;
+      reconcile(
+        list,
+        names,
+        (relative) => relative.symbol,
+        (row, relative) => showRelative(row, relative, related?.threshold ?? 0, context),
+      );
+    }
+    this.#name = name;
+  }
+}
+
+/**
+ * @param {string} name
+ * @param {{answer?: Related, cause?: string}} outcome
+ */
+function remarkOn(name, { answer, cause = "" }) {
+  if (cause === "no moves") return `${name} did not move in this window, or is not in the feed.`;
+  if (!answer) return `Not known for this version: ${causeText(cause)}.`;
+  return answer.with.length + answer.against.length > 0 ? "" : "Nothing correlates with it.";
+}
+
+/**
+ * @param {string} symbol
+ * @param {Related | undefined} related
+ * @param {Context} context
+ */
+function aboutSymbol(symbol, related, { directory }) {
+  const moves = related?.moves === undefined ? "" : counted(related.moves, "move");
+  return [directory.get(symbol).name, moves].filter(Boolean).join(" · ");
+}
+
+/**
+ * @param {HTMLElement} row
+ * @param {Relative} relative
+ * @param {number} threshold
+ * @param {Context} context
+ */
+function showRelative(row, { symbol, correlation, group }, threshold, { directory, book }) {
+  const { name, sector } = directory.get(symbol);
+  const held = book?.exposure([symbol]);
+  setTexts(row, {
+    symbol,
+    correlation: signed(correlation, (size) => size.toFixed(2)),
+    where: group === undefined ? "" : `#${group}`,
+    name,
+    value: held?.gross ? signed(held.net, money) : "",
+  });
+  const isWeak = Math.abs(correlation) < threshold;
+  const title = [name, sector, isWeak && "under the threshold"].filter(Boolean).join(", ");
+  setAttributes(row, { "data-weak": isWeak, title });
+}

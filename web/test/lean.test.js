@@ -1,0 +1,21 @@
+// The lean cases that every subscriber must read alike; tests/traces/README.md has their format.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+
+import { expand } from "../public/data/lean.js";
+
+const cases = JSON.parse(
+  readFileSync(new URL("../../tests/traces/lean/cases.json", import.meta.url)),
+);
+assert.ok(cases.length > 0);
+
+for (const { name, sent, whole } of cases) {
+  test(name, () => {
+    let previous;
+    const read = (message) =>
+      message.type === "result" ? (previous = expand(message, previous)) : message;
+    assert.deepEqual(sent.map(read), whole);
+  });
+}
