@@ -34,6 +34,7 @@ def parse_options() -> argparse.Namespace:
     add("--rate", type=int, help="quotes a second, in place of the profile's")
     add("--lines", type=int, default=1, help="feed lines that share the market")
     add("--seconds", type=int, default=60, help="windows to measure")
+    add("--until", type=int, help="the Unix second to measure up to, in place of --seconds")
     add("--warm-up", type=int, default=10, help="seconds between the first result and measuring")
     add("--screens", type=int, default=200)
     add("--links", type=int, default=1, help="publishers that each screen listens to at once")

@@ -15,6 +15,7 @@ from commands import Comove, Json, running
 
 THRESHOLD = 0.4
 SAMPLES = 10
+ACK_QUANTILES = ("p50", "p99", "p999", "max")
 
 
 def local_cluster(
@@ -93,6 +94,8 @@ def measure(comove: Comove, options: argparse.Namespace, folder: Path) -> Json:
         comove.run("watch", "--count", 1)
 
         nodes = comove.json("status", "--wait", 60)
+        if options.until:
+            options.seconds = options.until - int(time.time()) - options.warm_up
         screens = ["screens", "--screens", options.screens, "--links", options.links]
         screens += ["--seconds", options.seconds, "--warm-up", options.warm_up]
         playing = stack.enter_context(ThreadPoolExecutor()).submit(
@@ -111,7 +114,7 @@ def measure(comove: Comove, options: argparse.Namespace, folder: Path) -> Json:
         totals = [json.loads(feed.communicate()[0].splitlines()[-1]) for feed in feeds]
     report["quotes"] = sum(total["acked"] for total in totals)
     report["ack_ms"] = {
-        name: max(total[f"ack_{name}_ms"] for total in totals) for name in ("p50", "p99", "max")
+        name: max(total[f"ack_{name}_ms"] for total in totals) for name in ACK_QUANTILES
     }
     over_time = latency_over_time(folder / "screens.jsonl", report["from"], report["to"])
     return report | {"latency_over_time_ms": over_time, "usage": usage}
