@@ -121,6 +121,33 @@ TEST_F(SealerTest, ALongResendAfterAnOutageIsNotSealedOut) {
   EXPECT_THAT(seals, ElementsAre("1 at 4200"));
 }
 
+class AfterALongElection : public SealBench {
+ protected:
+  /// Line a is back at once. Line b sends `pace` times as fast as the clock, from where it stood.
+  void resend_at(double pace) {
+    start_two_lines();
+    change_leader(3s);
+    for (Duration spent{}; spent < 12s; spent += 50ms) {
+      const auto reached = std::chrono::duration_cast<Duration>(spent * pace) + 10ms;
+      beat_at(3s + spent, "b", std::min(reached, 3s + spent));
+      quote("a", now);
+      beat("a", now);
+    }
+  }
+};
+
+TEST_F(AfterALongElection, ALineThatGainsOnTheClockIsWaitedFor) {
+  resend_at(1.4);
+  EXPECT_TRUE(names_no_line());
+  EXPECT_LT(worst_delay_ms(13, 14), 100);
+}
+
+TEST_F(AfterALongElection, ALineThatStaysBehindIsSealedWithout) {
+  resend_at(1);
+  EXPECT_THAT(step(5).missing_lines(), ElementsAre("b"));
+  EXPECT_LT(worst_delay_ms(8, 14), 100);
+}
+
 TEST_F(SealerTest, HistoryIsWaitedForWhileItMakesProgress) {
   open("live");
   open("past", true);

@@ -16,6 +16,11 @@ constexpr Duration kBurstTime = 50ms;
 /// A line that has had a quote refused within this time does not show that it works by being idle.
 constexpr Duration kRefusalMemory = 1s;
 
+/// A line is given this long to work off a backlog of the cluster's making, and must gain at least
+/// a second on the clock in every kSlowestRecovery seconds.
+constexpr Duration kRecoveryTime = 30s;
+constexpr int kSlowestRecovery = 10;
+
 std::uint64_t stored_quotes(const wire::LineState& line) { return line.through() - line.refused(); }
 
 }  // namespace
@@ -79,6 +84,18 @@ void LineWatch::note_quotes(const wire::LineState& line, Instant now, UnixNanos 
 void LineWatch::note_idle(Instant now, UnixNanos clock) {
   idle_ = {now, clock};
   if (now > refused_at_ + kRefusalMemory) lost_at_.reset();
+}
+
+void LineWatch::note_held_up(const wire::LineState& line, Instant now) {
+  if (state_ != State::kBehind || line.misses() > 0) return;
+  // Pushing back during a recovery does not start another, or a line that is too fast for the
+  // cluster would hold the others for ever.
+  if (!setback_ || now >= setback_->at + 2 * kRecoveryTime) setback_ = {now, lag_of(line)};
+}
+
+bool LineWatch::is_recovering(const wire::LineState& line, Instant now) const {
+  if (!setback_ || now >= setback_->at + kRecoveryTime) return false;
+  return lag_of(line) < setback_->lag - (now - setback_->at) / kSlowestRecovery;
 }
 
 bool LineWatch::is_idle(Instant now) const { return idle_ && now <= idle_->at + kIdleLifetime; }

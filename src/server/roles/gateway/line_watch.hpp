@@ -37,6 +37,11 @@ class LineWatch {
   /// The gateway is not reading from the line, so the line is not to blame for standing still.
   void excuse(Instant now) { moved_at_ = now; }
 
+  /// The cluster has just held the line up. If that has left it behind, it starts to recover.
+  void note_held_up(const wire::LineState& line, Instant now);
+  /// Whether it is working off what the cluster made it hold back, and gains on the clock.
+  bool is_recovering(const wire::LineState& line, Instant now) const;
+
   std::uint64_t run() const { return run_; }
   State state() const { return state_; }
   /// The newest version that the run has passed, or 0. What it passed only by being idle is taken
@@ -62,6 +67,11 @@ class LineWatch {
     UnixNanos clock;
   };
 
+  struct Setback {
+    Instant at;
+    Duration lag;
+  };
+
   void note_quotes(const wire::LineState& line, Instant now, UnixNanos clock);
   State classify(const wire::LineState& line, const wire::Settings& settings, Instant now) const;
 
@@ -74,6 +84,7 @@ class LineWatch {
   std::optional<Instant> lost_at_;
   Instant refused_at_;
   std::optional<Instant> backlog_since_;
+  std::optional<Setback> setback_;
   /// The line's longest delay as of its last quotes, and when that last grew.
   Duration longest_delay_{};
   Instant delay_grew_at_;

@@ -128,6 +128,7 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
   for (const auto& [name, line] : ledger.lines()) {
     LineWatch& seen = watch(line, settings, now, clock);
     if (is_full && seen.passed() >= *book.first_open()) seen.excuse(now);
+    if (has_held_up(now)) seen.note_held_up(line, now);
     backlog_since_ = std::max(backlog_since_, seen.backlog_since());
     // A run that has sent nothing may turn out to be a delayed feed. It keeps live windows closing,
     // but must not bring those of the past up to the present.
@@ -218,7 +219,7 @@ Instant Sealer::wait_for_progress(const wire::LineState& line, const wire::Setti
   if (const std::optional<Instant> lost_at = watch.lost_at(); lost_at && !window.is_old) {
     until = std::min(until, *lost_at + kReconnectPatience);
   }
-  if (!timely_since_) return until;
+  if (!timely_since_ || (!was_missing && watch.is_recovering(line, watch.moved_at()))) return until;
 
   // Another line is timely. If it has only just caught up, say after an outage, then this one gets
   // as long again as the window had waited by then.

@@ -1,0 +1,107 @@
+// A quick suspicion must not unsettle a slow place, and a false one must do no harm.
+#include <gmock/gmock.h>
+
+#include "sim/log/log_cluster.hpp"
+
+namespace comove::log {
+namespace {
+
+class Patience : public testing::TestWithParam<std::size_t> {
+ protected:
+  Patience() : cluster(1, GetParam(), Config{}) {
+    cluster.audit_share = 0.01;
+    cluster.load_period = 20ms;
+    cluster.tamper = [this](std::size_t, std::size_t, wire::LogMessage& message) {
+      if (!message.has_append()) return true;
+      ++appends;
+      announced = Duration(message.append().patience_ns());
+      if (forged) message.mutable_append()->set_patience_ns(forged->count());
+      return true;
+    };
+  }
+  void TearDown() override { EXPECT_EQ(cluster.violation(), ""); }
+
+  std::uint64_t term() { return cluster.status(cluster.settle()).term; }
+
+  /// Holds up whichever replica leads for up to `longest`, several times a second.
+  void stall_the_leader(Duration longest, Duration duration) {
+    for (Duration spent{}; spent < duration; spent += 300ms) {
+      if (const auto leader = cluster.leader()) {
+        cluster.machine(*leader).pause(cluster.world().between(longest / 2, longest));
+      }
+      cluster.world().run_for(300ms);
+    }
+  }
+
+  LogCluster cluster;
+  Duration announced{};
+  std::size_t appends = 0;
+  std::optional<Duration> forged;
+};
+
+TEST_P(Patience, GatewaysThatAreFarApartKeepTheirLeaderAndStillReplaceItQuickly) {
+  cluster.network().conditions = {.min_delay = 10ms, .max_delay = 13ms};
+  const std::uint64_t before = term();
+  cluster.world().run_for(30s);
+  EXPECT_EQ(term(), before);
+  EXPECT_THAT(announced, testing::AllOf(testing::Ge(20ms), testing::Le(30ms)));
+  cluster.machine(cluster.settle()).lose_power();
+  cluster.world().run_for(20ms);
+  EXPECT_TRUE(cluster.commits(1, 200ms));
+}
+
+TEST_P(Patience, GrowsWhereLeadersStallOftenAndShrinksAgain) {
+  const std::uint64_t before = term();
+  stall_the_leader(50ms, 30s);
+  EXPECT_EQ(term(), before);
+  EXPECT_GE(announced, 60ms);
+  cluster.world().run_for(35s);
+  EXPECT_EQ(announced, 20ms);
+}
+
+TEST_P(Patience, StallsThatBeginSuddenlyCostOneElection) {
+  const std::uint64_t before = term();
+  cluster.world().run_for(5s);
+  stall_the_leader(50ms, 30s);
+  EXPECT_EQ(term(), before + 1);
+}
+
+TEST_P(Patience, OneSlowFollowerDoesNotChangeIt) {
+  const std::size_t leader = cluster.settle();
+  for (int round = 0; round < 30; ++round) {
+    cluster.machine((leader + 1) % GetParam()).pause(60ms);
+    cluster.world().run_for(200ms);
+  }
+  EXPECT_EQ(cluster.leader(), leader);
+  EXPECT_EQ(announced, 20ms);
+}
+
+TEST_P(Patience, AnIdleLeaderWithdrawsItAndBeatsSlowly) {
+  const std::uint64_t before = term();
+  cluster.world().run_for(3s);
+  cluster.load_period.reset();
+  cluster.world().run_for(4s);
+  appends = 0;
+  cluster.world().run_for(3s);
+  EXPECT_EQ(announced, 0ms);
+  EXPECT_LE(appends, 101 * (GetParam() - 1));
+  EXPECT_EQ(term(), before);
+}
+
+/// Followers are told to wait for no more than one beat, so they suspect every leader all the time.
+TEST_P(Patience, EndlessFalseSuspicionLosesNothing) {
+  cluster.audit_share = 1;
+  cluster.network().conditions.max_delay = 8ms;
+  const std::uint64_t before = term();
+  forged = 1ns;
+  EXPECT_TRUE(cluster.commits(300, 60s));
+  forged.reset();
+  EXPECT_GT(term(), before + 3);
+  EXPECT_TRUE(cluster.converges(2s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Replicas, Patience, testing::Values(3, 5),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace comove::log
