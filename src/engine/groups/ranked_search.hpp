@@ -34,7 +34,10 @@ enum class Manner {
 class RankedSearch {
  public:
   explicit RankedSearch(std::uint64_t seed, Manner manner = Manner::kUsual)
-      : manner_(manner), random_(seed), focus_(random_()), scout_{Search(random_())} {}
+      : manner_(manner),
+        random_(seed),
+        focus_(random_(), Search::Terrain::kAroundOneGroup),
+        scout_{Search(random_())} {}
 
   /// Moves to a new version of the graph, which is borrowed and must not change until the next
   /// begin(). Repairs the groups held so far. Ties go to `previous`, which may be any numbers.

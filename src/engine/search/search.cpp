@@ -20,6 +20,7 @@ constexpr Work kWalkTurn = 20'000;
 /// than from narrower rows, and long ones get the narrow rows soon enough.
 constexpr Work kWalkPerShrink = 3;
 constexpr Work kWalkPerWaste = 16;
+constexpr Work kWalkPerWasteAroundGroup = 64;
 
 /// The same for dives, until there has been one for each vertex.
 constexpr Work kWalkPerDive = 2;
@@ -30,7 +31,8 @@ constexpr Work kWalkPerDive = 2;
 /// vertices that they need not visit.
 class Search::State {
  public:
-  explicit State(std::uint64_t seed) : walk_(seed), dive_random_(~seed) {}
+  State(std::uint64_t seed, Terrain terrain)
+      : around_one_group_(terrain == Terrain::kAroundOneGroup), walk_(seed), dive_random_(~seed) {}
 
   void rebase(const Graph& graph, const VertexSet& allowed) {
     invariant(allowed.words().size() == graph.row_words(), "the mask is as wide as the graph");
@@ -39,7 +41,7 @@ class Search::State {
     allowed_ = allowed;
     best_ = complete(best_);
     core_.reset(graph, allowed, best_.size());
-    dives_left_ = core_.size();
+    dives_left_ = around_one_group_ ? 0 : core_.size();
     begin_polish();
   }
 
@@ -124,12 +126,17 @@ class Search::State {
   Work shrink() {
     if (core_.is_packing()) leave_core();
     const search::Core::Step step = core_.shrink(best_.size());
-    walk_owed_ += step.work * (step.wasted ? kWalkPerWaste : kWalkPerShrink);
+    if (around_one_group_) {
+      walk_owed_ += step.wasted ? step.work * kWalkPerWasteAroundGroup : 0;
+    } else {
+      walk_owed_ += step.work * (step.wasted ? kWalkPerWaste : kWalkPerShrink);
+    }
     if (step.recounted) walk_.forget_ranks();
     if (step.found) offer(*step.found);
     return step.work;
   }
 
+  bool around_one_group_;
   const Graph* graph_ = nullptr;
   VertexSet allowed_;
   Clique best_;
@@ -146,7 +153,8 @@ class Search::State {
   Work work_ = 0;
 };
 
-Search::Search(std::uint64_t seed) : state_(std::make_unique<State>(seed)) {}
+Search::Search(std::uint64_t seed, Terrain terrain)
+    : state_(std::make_unique<State>(seed, terrain)) {}
 Search::Search(Search&&) noexcept = default;
 Search& Search::operator=(Search&&) noexcept = default;
 Search::~Search() = default;

@@ -20,7 +20,11 @@ class Search {
  public:
   static constexpr std::uint32_t kNoTarget = std::numeric_limits<std::uint32_t>::max();
 
-  explicit Search(std::uint64_t seed);
+  /// What the allowed vertices are like. Those around one group are nearly a clique, and there the
+  /// search makes no dives, narrows the vertices down first, and seldom tries for a proof.
+  enum class Terrain { kAny, kAroundOneGroup };
+
+  explicit Search(std::uint64_t seed, Terrain terrain = Terrain::kAny);
   Search(Search&&) noexcept;
   Search& operator=(Search&&) noexcept;
   ~Search();
