@@ -52,7 +52,10 @@ void prepare_process() {
 /// A window that is filling, or a crash, brings updates many times the usual size from every
 /// stripe at once, and the allocator would keep that memory for good.
 Handle give_back_freed_memory(Env& env, RoleKind role) {
-  if (role != RoleKind::kJudge && role != RoleKind::kRelay) return {};
+  if (role == RoleKind::kGateway || role == RoleKind::kPublisher) return {};
+  // Left alone, these bounds grow with the largest block that was ever freed.
+  ::mallopt(M_MMAP_THRESHOLD, 4 << 20);
+  ::mallopt(M_TRIM_THRESHOLD, 16 << 20);
   return env.every(1min, [] { ::malloc_trim(0); });
 }
 

@@ -181,13 +181,14 @@ void lay_out(Cluster& cluster, std::span<const Machine> machines, const Demand& 
   const std::span farm = std::span(slots).subspan(shared ? 0 : reserved.size());
 
   std::map<RoleKind, std::vector<std::string>> hosts;
-  hosts[RoleKind::kGateway] = place(reserved, counts.gateways, 2);
+  // A graph waits for the busiest machine, so the correlators are placed first, and level.
   std::vector<std::string>& correlators = hosts[RoleKind::kCorrelator];
   correlators.resize(kCopies * counts.stripes);
   for (std::size_t stripe = 0; stripe < counts.stripes; ++stripe) {
     const std::vector<std::string> copies = place(reserved, kCopies);
     for (std::size_t i = 0; i < kCopies; ++i) correlators[i * counts.stripes + stripe] = copies[i];
   }
+  hosts[RoleKind::kGateway] = place(reserved, counts.gateways, 2);
   hosts[RoleKind::kJudge] = place(reserved, counts.judges);
   hosts[RoleKind::kPublisher] = place(reserved, counts.publishers);
   std::vector<std::string>& searchers = hosts[RoleKind::kSearcher];
