@@ -8,17 +8,13 @@ import argparse
 import asyncio
 import json
 import random
-import sys
+import ssl
 import time
 from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
-from urllib.parse import urlencode
-
-sys.path.insert(0, str(Path(__file__).parents[2] / "python" / "src"))
-
-from comove.cluster import Address, Cluster, as_cluster  # noqa: E402
+from urllib.parse import urlencode, urlsplit
 
 KINDS = ("symbol", "group", "followers", "detail")
 
@@ -45,10 +41,19 @@ class Connection:
         return int(head.split()[1]), await self.reader.readexactly(length)
 
 
-async def connect(cluster: Cluster, publisher: Address, tls: Any, gzip: bool) -> Connection:
-    streams = await asyncio.open_connection(publisher.host, publisher.port, ssl=tls, limit=1 << 20)
-    headers = f"Host: {publisher}\r\nAuthorization: Bearer {cluster.view_token}\r\n"
-    return Connection(*streams, headers + ("Accept-Encoding: gzip\r\n" if gzip else ""))
+class Dialer:
+    def __init__(self, credentials: Path | None) -> None:
+        self._tls, self._authorization = None, ""
+        if credentials:
+            self._tls = ssl.create_default_context(cafile=credentials / "authority.pem")
+            token = (credentials / "view.token").read_text().strip()
+            self._authorization = f"Authorization: Bearer {token}\r\n"
+
+    async def connect(self, publisher: str, encoding: str) -> Connection:
+        url = urlsplit(publisher)
+        streams = await asyncio.open_connection(url.hostname, url.port, ssl=self._tls, limit=1 << 20)
+        headers = f"Host: {url.netloc}\r\nAccept-Encoding: {encoding}\r\n{self._authorization}"
+        return Connection(*streams, headers)
 
 
 def question(kind: str, version: int, result: dict[str, Any], symbols: list[str]) -> tuple[str, Any]:
@@ -62,9 +67,9 @@ def question(kind: str, version: int, result: dict[str, Any], symbols: list[str]
 
 
 async def play(options: argparse.Namespace) -> dict[str, Any]:
-    cluster = as_cluster(options.cluster)
-    tls, tally = cluster.tls(), Tally()
-    watcher = await connect(cluster, cluster.publishers[0], tls, gzip=False)
+    dialer, tally = Dialer(options.credentials), Tally()
+    watcher = await dialer.connect(options.url, "identity")
+    publishers = json.loads((await watcher.get("/v1/cluster"))[1])["publishers"]
     symbols = json.loads((await watcher.get("/v1/symbols", view=options.view))[1])["active"]
     latest = json.loads((await watcher.get("/v1/latest", view=options.view))[1])
     start = time.monotonic() + options.warm_up
@@ -72,8 +77,7 @@ async def play(options: argparse.Namespace) -> dict[str, Any]:
 
     async def screen(number: int) -> None:
         await asyncio.sleep(random.uniform(0, options.warm_up / 2))
-        publisher = cluster.publishers[number % len(cluster.publishers)]
-        connection = await connect(cluster, publisher, tls, gzip=True)
+        connection = await dialer.connect(publishers[number % len(publishers)], "gzip")
         phase = 0 if options.together else random.uniform(0, options.every)
         while True:
             await asyncio.sleep((phase - time.monotonic()) % options.every)
@@ -105,7 +109,8 @@ async def play(options: argparse.Namespace) -> dict[str, Any]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--cluster", required=True)
+    parser.add_argument("url", help="of any publisher")
+    parser.add_argument("--credentials", type=Path, help="the cluster's folder of them")
     parser.add_argument("--view", default="", help="the first by default")
     parser.add_argument("--screens", type=int, default=200)
     parser.add_argument("--seconds", type=float, default=30)

@@ -18,6 +18,9 @@ void Tally::add_shown(const screen::Message& message, UnixNanos arrival) {
   using Type = screen::Message::Type;
   if (message.type == Type::kResult && measures(message.to)) {
     latency_.add(to_millis(arrival - message.to));
+    if (const auto decided = decided_ms(message)) {
+      delivery_.add(to_millis(arrival - message.to) - *decided);
+    }
     late_ += message.late ? 1 : 0;
   } else if (message.type == Type::kSkipped) {
     skipped_ +=
@@ -26,6 +29,17 @@ void Tally::add_shown(const screen::Message& message, UnixNanos arrival) {
   } else if (message.type == Type::kStale && arrival >= span_.first && message.to < span_.last) {
     ++stale_;
   }
+}
+
+std::optional<double> Tally::decided_ms(const screen::Message& result) {
+  const auto [known, is_new] = decided_ms_.try_emplace(result.to);
+  if (is_new && !result.head.empty()) {
+    const boost::json::object fields = screen::head_of(result);
+    if (const boost::json::value* times = fields.if_contains("stages_ms")) {
+      known->second = times->at("decided").to_number<double>();
+    }
+  }
+  return known->second;
 }
 
 void Tally::add_groups(Version version, std::uint64_t hash) { hashes_[version].insert(hash); }
@@ -52,6 +66,7 @@ void Tally::add_stages(const screen::Message& result, UnixNanos arrival) {
 
 void Tally::merge(const Tally& other) {
   latency_.merge(other.latency_);
+  delivery_.merge(other.delivery_);
   for (std::size_t stage = 0; stage < kStages.size(); ++stage) {
     stages_[stage].merge(other.stages_[stage]);
   }
@@ -86,6 +101,9 @@ std::string Tally::to_json(std::uint64_t screens, Duration clock_error) const {
                                     {"p99", at(latency_, 0.99, expected)},
                                     {"p999", at(latency_, 0.999, expected)},
                                     {"worst", at(latency_, 1, expected)}};
+  const boost::json::object delivery{{"p50", at(delivery_, 0.5, delivery_.samples())},
+                                     {"p90", at(delivery_, 0.9, delivery_.samples())},
+                                     {"p99", at(delivery_, 0.99, delivery_.samples())}};
   return screen::compact({{"screens", screens},
                           {"from", count(span_.first)},
                           {"to", count(span_.last)},
@@ -100,6 +118,7 @@ std::string Tally::to_json(std::uint64_t screens, Duration clock_error) const {
                           {"disagreements", disagreements()},
                           {"result_bytes", bytes_ / std::max<std::uint64_t>(messages_, 1)},
                           {"latency_ms", latency},
+                          {"delivery_ms", delivery},
                           {"stages_ms", stages},
                           {"clock_error_ms", screen::rounded(to_millis(clock_error), 2)}});
 }
@@ -122,7 +141,9 @@ std::string Tally::to_text(std::uint64_t screens, Duration clock_error) const {
     out += fmt::format("  {:10} {:8.1f} {:8.1f}\n", kStages[stage],
                        times.quantile(0.5, times.samples()), times.quantile(0.99, times.samples()));
   }
-  return out;
+  return out + fmt::format("decided to arrival, ms: p50 {:.1f}  p99 {:.1f}\n",
+                           delivery_.quantile(0.5, delivery_.samples()),
+                           delivery_.quantile(0.99, delivery_.samples()));
 }
 
 }  // namespace comove::crowd

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -54,9 +55,14 @@ class Tally {
 
   bool measures(Version version) const { return span_.first <= version && version <= span_.last; }
   std::uint64_t disagreements() const;
+  /// Milliseconds from its close until the result was decided, if it says.
+  std::optional<double> decided_ms(const screen::Message& result);
 
   Span span_;
   Histogram latency_;
+  /// The part of it after the result was decided.
+  Histogram delivery_;
+  std::map<Version, std::optional<double>> decided_ms_;
   std::array<Histogram, kStages.size()> stages_;
   std::map<Version, std::set<std::uint64_t>> hashes_;
   std::uint64_t messages_ = 0;
