@@ -16,6 +16,7 @@
 #include "files/quote_writer.hpp"
 #include "generator/describe.hpp"
 #include "generator/generator.hpp"
+#include "screen/json.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::cli {
@@ -134,7 +135,7 @@ void generate_to_file(const GenFlags& flags, generator::Options options) {
   generator::Generator source{std::move(options)};
   const std::uint64_t quotes = write_quote_file(flags.out, source);
   if (flags.send.json && flags.out != "-") {
-    fmt::print("{{\"quotes\": {}, \"start\": {}}}\n", quotes, start);
+    fmt::print("{}\n", screen::compact({{"quotes", quotes}, {"start", start}}));
   } else {
     fmt::print(stderr, "wrote {} quotes; history ends at {}\n", fmt::group_digits(quotes), start);
   }

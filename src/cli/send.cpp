@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "screen/json.hpp"
 #include "system/system_env.hpp"
 
 namespace comove::cli {
@@ -18,7 +19,7 @@ constexpr Duration kLastWait = 3s;
 
 void print_totals(std::span<const Sender> senders, bool json) {
   for (const Sender& sender : senders) {
-    fmt::print("{}\n", json ? sender.ledger.to_json() : sender.ledger.to_text());
+    fmt::print("{}\n", json ? screen::compact(sender.ledger.to_json()) : sender.ledger.to_text());
   }
   std::fflush(stdout);
 }

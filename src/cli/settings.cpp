@@ -5,13 +5,15 @@
 #include <spdlog/spdlog.h>
 
 #include <memory>
+#include <utility>
 
 #include "base/error.hpp"
 #include "cli/commands.hpp"
 #include "client/blocking.hpp"
 #include "cluster/cluster_file.hpp"
 #include "cluster/file_keys.hpp"
-#include "wire/view.hpp"
+#include "documents/documents.hpp"
+#include "screen/json.hpp"
 
 namespace comove::cli {
 namespace {
@@ -22,24 +24,17 @@ struct Options {
   bool json = false;
 };
 
-/// With the keys of the cluster file. Names need no escapes.
+/// With the keys of the cluster file.
 std::string settings_json(const wire::Head& head) {
   const wire::Settings& settings = head.settings();
-  std::string text = fmt::format(R"({{"after_version":{},)", head.version());
+  boost::json::object fields{{"after_version", head.version()}};
   for (const file_keys::Setting& setting : file_keys::kSettings) {
-    text += fmt::format(R"("{}":{},)", setting.key, (settings.*setting.get)());
+    fields[setting.key] = (settings.*setting.get)();
   }
-  std::vector<std::string> views;
-  for (const wire::View& view : settings.views()) {
-    views.push_back(fmt::format(R"({{"name":"{}","threshold":{},"market_neutral":{},"horizon":{},)"
-                                R"("window":{},"robust":{},"emerging":{}}})",
-                                view.name(), view.threshold_e4() / 1e4, view.market_neutral(),
-                                view.horizon(), wire::window_of(view, settings), view.robust(),
-                                view.emerging()));
-  }
-  return text + fmt::format(R"("max_spread":{},"trading_time":{},"lines":[{:?}],"views":[{}]}})",
-                            settings.max_spread_e4() / 1e4, settings.trading_time(),
-                            fmt::join(settings.lines(), ","), fmt::join(views, ","));
+  fields["max_spread"] = settings.max_spread_e4() / 1e4;
+  fields["trading_time"] = settings.trading_time();
+  fields["lines"] = screen::array_of(settings.lines());
+  return screen::compact(documents::with_settings(std::move(fields), settings));
 }
 
 /// The lines of the file's [tuning] that differ from those that a gateway runs with.

@@ -53,18 +53,19 @@ std::uint64_t Ledger::refused() const {
 
 std::uint64_t Ledger::acked() const { return through_ - std::min(through_, refused_); }
 
-std::string Ledger::to_json() const {
+boost::json::object Ledger::to_json() const {
   const std::scoped_lock lock{mutex_};
-  std::string text =
-      fmt::format(R"({{"acked": {}, "shift_s": {}, "sent": {}, "refused": {}, "live": {})", acked(),
-                  shift_.count(), sent_, refused_, live_);
+  boost::json::object fields{{"acked", acked()},
+                             {"shift_s", shift_.count()},
+                             {"sent", sent_},
+                             {"refused", refused_},
+                             {"live", live_}};
   for (const auto& [name, share] : kQuantiles) {
-    const double millis = latency_.quantile(share, live_);
-    text += fmt::format(R"(, "ack_{}_ms": {})", name,
-                        std::isinf(millis) ? "null" : fmt::to_string(millis));
+    boost::json::value& field = fields[fmt::format("ack_{}_ms", name)];
+    if (const double millis = latency_.quantile(share, live_); !std::isinf(millis)) field = millis;
   }
-  if (resumed_after_ != 0) text += fmt::format(R"(, "resumed_after": {})", resumed_after_);
-  return text + '}';
+  if (resumed_after_ != 0) fields["resumed_after"] = resumed_after_;
+  return fields;
 }
 
 std::string Ledger::to_text() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/json/object.hpp>
 #include <cstdint>
 #include <deque>
 #include <mutex>
@@ -26,7 +27,7 @@ class Ledger {
   std::uint64_t refused() const;
 
   /// One line. A live quote that was never acknowledged counts as infinitely late, null in JSON.
-  std::string to_json() const;
+  boost::json::object to_json() const;
   std::string to_text() const;
 
  private:

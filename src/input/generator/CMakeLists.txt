@@ -1,1 +1,1 @@
-comove_library(generator PUBLIC comove::base)
+comove_library(generator PUBLIC comove::base PRIVATE Boost::json)

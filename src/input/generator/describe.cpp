@@ -1,18 +1,23 @@
 #include "generator/describe.hpp"
 
-#include <fmt/ranges.h>
+#include <fmt/format.h>
+
+#include <boost/json/serialize.hpp>
+#include <boost/json/value_from.hpp>
 
 namespace comove::generator {
 
-// Invented symbols and names hold nothing that JSON or CSV would escape.
-
 std::string to_json(const PlantedGroup& group) {
-  return fmt::format(
-      R"({{"kind": "{}", "from": {}, "to": {}, "starts": {}, "ends": {}, "members": ["{}"]}})",
-      group.kind, count(group.from), count(group.to), count(group.starts), count(group.ends),
-      fmt::join(group.members, R"(", ")"));
+  return boost::json::serialize(
+      boost::json::object{{"kind", group.kind},
+                          {"from", count(group.from)},
+                          {"to", count(group.to)},
+                          {"starts", count(group.starts)},
+                          {"ends", count(group.ends)},
+                          {"members", boost::json::value_from(group.members)}});
 }
 
+/// Invented symbols and names hold nothing that CSV would escape.
 std::string names_csv(std::span<const Listing> listings) {
   std::string text = "symbol,name,sector\n";
   for (const Listing& listing : listings) {

@@ -13,6 +13,8 @@ struct Answer {
   std::string text;
   /// The API's name for that reason, if it has one.
   std::string cause;
+  /// The document compressed with gzip, if it is long and many will ask for it.
+  std::string gzipped;
 };
 
 /// Called once, perhaps before the query returns, unless the History is destroyed first.

@@ -46,7 +46,8 @@ class Scene {
   /// kNoColumn if the symbol has neither a slot nor a recent move.
   Column find_column(std::string_view symbol) const;
 
-  /// What `make` gives. That is called only if no answer is kept under this key.
+  /// What `make` gives, also compressed if it is long. That is called only if no answer is kept
+  /// under this key.
   Answer remember(const std::string& key, const std::function<Answer()>& make);
 
  private:

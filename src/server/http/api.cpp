@@ -73,12 +73,18 @@ history::Fallback fallback_of(const Target& target) {
 /// A CSV document is offered as the file `name`.csv.
 history::Reply reply_to(const Api::Caller& caller, Format format = Format::kJson,
                         const std::string& name = {}) {
-  return [respond = caller.respond, format, name](history::Answer answer) {
+  return [respond = caller.respond, takes_gzip = caller.takes_gzip, format,
+          name](history::Answer answer) {
     using Outcome = history::Answer::Status;
     if (answer.status != Outcome::kOk) {
       const bool missing = answer.status == Outcome::kNotFound;
       return respond(error_response(missing ? Status::not_found : Status::service_unavailable,
                                     answer.text, answer.cause));
+    }
+    if (takes_gzip && !answer.gzipped.empty()) {
+      Response response = json_response(std::move(answer.gzipped));
+      response.set(Field::content_encoding, "gzip");
+      return respond(std::move(response));
     }
     if (format == Format::kJson) {
       return respond(json_response(std::move(answer.text)));
@@ -156,6 +162,7 @@ void Api::handle(const Request& request, Caller caller) {
     };
   };
   caller.respond = respond_to({});
+  caller.takes_gzip = std::ranges::count(split(request, Field::accept_encoding, ','), "gzip") > 0;
   refuse_errors(caller, [&] {
     access_.check_source(request);
     caller.respond = respond_to(request[Field::origin]);

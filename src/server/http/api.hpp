@@ -31,6 +31,8 @@ class Api {
     std::function<void(const StreamRequest&)> stream;
     /// Whether there is room to hold an answer of this size until it is read. Empty means always.
     std::function<bool(std::size_t bytes)> has_room;
+    /// Set by handle().
+    bool takes_gzip = false;
   };
 
   Api(Env& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publisher);
