@@ -224,6 +224,10 @@ paths:
         - $ref: "#/components/parameters/version"
         - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/view"
+        - name: base
+          in: query
+          description: The version of an answer that the client holds, and would take edits of.
+          schema: { $ref: "#/components/schemas/Version" }
       responses:
         "200":
           description: In the order of the result's groups. A name appears at most once.
@@ -360,6 +364,10 @@ components:
       maximum: 4102444800
       description: The Unix second at which a window closed.
     Names: { type: array, items: { type: string } }
+    Edits:
+      type: array
+      description: How many of the base's names to keep (above 0) or drop (below 0), or a name to add.
+      items: { type: [integer, string] }
     Group:
       type: object
       required: [id, since, mean_correlation, return_bp, quiet]
@@ -370,10 +378,7 @@ components:
         id: { type: integer }
         since: { $ref: "#/components/schemas/Version" }
         members: { $ref: "#/components/schemas/Names" }
-        edits:
-          type: array
-          description: Only on a lean stream. Members to keep (above 0), drop (below 0) or add.
-          items: { type: [integer, string] }
+        edits: { $ref: "#/components/schemas/Edits" }
         mean_correlation: { type: number }
         return_bp: { type: number }
         quiet: { $ref: "#/components/schemas/Names" }
@@ -575,12 +580,18 @@ components:
         view: { type: string }
         version: { $ref: "#/components/schemas/Version" }
         threshold: { type: number }
+        base: { $ref: "#/components/schemas/Version" }
         groups:
           type: array
           items:
             type: object
-            required: [id, with, against]
+            required: [id]
+            oneOf:
+              - required: [with, against]
+              - required: [with_edits, against_edits]
             properties:
               id: { type: integer }
               with: { $ref: "#/components/schemas/Names" }
               against: { $ref: "#/components/schemas/Names" }
+              with_edits: { $ref: "#/components/schemas/Edits" }
+              against_edits: { $ref: "#/components/schemas/Edits" }

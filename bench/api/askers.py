@@ -58,10 +58,11 @@ class Dialer:
 
 def question(kind: str, version: int, result: dict[str, Any], symbols: list[str]) -> tuple[str, Any]:
     group = random.choice(result["groups"])["id"]
+    third = version - version % (3 * result["step"])
     return {
         "symbol": ("/v1/related", {"version": version, "symbol": random.choice(symbols)}),
         "group": ("/v1/related", {"version": version, "group": group}),
-        "followers": (f"/v1/results/{version}/followers", {}),
+        "followers": (f"/v1/results/{third}/followers", {"base": third - 3 * result["step"]}),
         "detail": (f"/v1/results/{version}/groups/{group}", {}),
     }[kind]
 

@@ -1,7 +1,9 @@
 """What moves with a name or a group, against numpy on the reference's series."""
 
 import csv
+import gzip
 import json
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlencode
 
@@ -119,6 +121,38 @@ def test_a_name_follows_or_opposes_only_its_closest_group(market, version, view)
             expected[rank]["with" if value > 0 else "against"].append(name)
     assert any(group["with"] for group in expected) and any(group["against"] for group in expected)
     assert get(market[0], f"/v1/results/{version}/followers", view=view)["groups"] == expected
+
+
+def edited(old, edits):
+    names = iter(old)
+    for edit in edits:
+        run = [edit] if isinstance(edit, str) else [next(names) for _ in range(abs(edit))]
+        yield from run if isinstance(edit, str) or edit > 0 else []
+
+
+def test_followers_come_as_edits_of_an_answer_that_the_publisher_still_holds(market):
+    cluster, _ = market
+    path, base = f"/v1/results/{LAST - 10}/followers", LAST - 25
+    whole = get(cluster, path)
+    assert get(cluster, path, base=base - 1) == whole
+    old = {group["id"]: group for group in get(cluster, f"/v1/results/{base}/followers")["groups"]}
+    lean = get(cluster, path, base=base)
+    assert lean.pop("base") == base and lean != whole
+    for group in lean["groups"]:
+        for side in {"with", "against"} - set(group):
+            group[side] = list(edited(old[group["id"]][side], group.pop(f"{side}_edits")))
+    assert lean == whole
+
+
+def test_a_long_answer_is_compressed_only_for_those_who_ask(market):
+    cluster, _ = market
+    group = get(cluster, f"/v1/results/{LAST}")["groups"][0]["id"]
+    path = f"/v1/results/{LAST}/groups/{group}"
+    url, headers = f"http://127.0.0.1:{cluster.port}{path}", {"Accept-Encoding": "br, gzip"}
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(urllib.request.Request(url, headers=headers)) as response:
+        assert response.headers["Content-Encoding"] == "gzip"
+        assert json.loads(gzip.decompress(response.read())) == get(cluster, path)
 
 
 def test_what_cannot_be_answered_says_why(market):

@@ -2,6 +2,7 @@
 
 #include <boost/json/array.hpp>
 #include <cstddef>
+#include <cstdint>
 #include <deque>
 #include <memory>
 #include <string>
@@ -11,6 +12,30 @@
 
 /// The lean stream, whose results give their groups as edits of the result before. See docs/api.md.
 namespace comove::screen {
+
+/// The edits that turn one list of names into another. They are right for any two lists, and short
+/// if both are sorted.
+template <typename Names>
+boost::json::array edits(const Names& from, const Names& to) {
+  boost::json::array list;
+  const auto extend_run = [&](std::int64_t sign) {
+    if (list.empty() || list.back().is_string() || list.back().get_int64() * sign < 0) {
+      list.emplace_back(0);
+    }
+    list.back().get_int64() += sign;
+  };
+  auto old = from.begin();
+  for (const std::string& name : to) {
+    for (; old != from.end() && *old < name; ++old) extend_run(-1);
+    if (old != from.end() && *old == name) {
+      extend_run(1);
+      ++old;
+    } else {
+      list.emplace_back(name);
+    }
+  }
+  return list;
+}
 
 /// Turns the groups of lean results into the text that a whole result would have had.
 ///

@@ -7,6 +7,7 @@
 
 #include "screen/encode.hpp"
 #include "screen/json.hpp"
+#include "screen/lean.hpp"
 #include "wire/view.hpp"
 
 namespace comove::documents {
@@ -18,35 +19,12 @@ using events::Gap;
 using screen::array_of;
 using screen::rounded;
 
-/// The edits that turn one group's members into another's. They are right for any two lists, and
-/// short because members are sorted.
-json::array edits(const wire::Group& from, const wire::Group& to) {
-  json::array list;
-  const auto extend_run = [&](std::int64_t sign) {
-    if (list.empty() || list.back().is_string() || list.back().get_int64() * sign < 0) {
-      list.emplace_back(0);
-    }
-    list.back().get_int64() += sign;
-  };
-  auto old = from.members().begin();
-  for (const std::string& member : to.members()) {
-    for (; old != from.members().end() && *old < member; ++old) extend_run(-1);
-    if (old != from.members().end() && *old == member) {
-      extend_run(1);
-      ++old;
-    } else {
-      list.emplace_back(member);
-    }
-  }
-  return list;
-}
-
 /// With edits in place of members, if `base` has a group of the same id.
 json::object group(const wire::Group& group, const wire::Result& base) {
   json::object fields{{"id", group.id()}, {"since", group.since()}};
   const auto old = std::ranges::find(base.groups(), group.id(), &wire::Group::id);
   if (old != base.groups().end()) {
-    fields["edits"] = edits(*old, group);
+    fields["edits"] = screen::edits(old->members(), group.members());
   } else {
     fields["members"] = array_of(group.members());
   }

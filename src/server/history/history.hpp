@@ -11,6 +11,7 @@
 #include "events/outline.hpp"
 #include "history/answer.hpp"
 #include "history/extent.hpp"
+#include "history/followers.hpp"
 #include "history/names.hpp"
 #include "history/range.hpp"
 #include "history/scene_builder.hpp"
@@ -63,7 +64,7 @@ class History {
                std::size_t limit, Reply reply);
   void related(const Subject& subject, Version version, std::uint64_t id, std::size_t limit,
                Reply reply);
-  void followers(const Subject& subject, Version version, Reply reply);
+  void followers(const Subject& subject, Version version, std::optional<Version> base, Reply reply);
 
  private:
   struct Query {
@@ -143,6 +144,8 @@ class History {
   std::size_t questions_ = 0;
   Instant last_asked_;
   Handle idle_timer_;
+  /// Only the question lane touches this, and the scenes once they are built.
+  Followers followers_;
   std::unique_ptr<Lane> lane_;
   std::unique_ptr<Lane> question_lane_;
 };

@@ -33,8 +33,12 @@ void History::related(const Subject& subject, Version version, std::uint64_t id,
        id});
 }
 
-void History::followers(const Subject& subject, Version version, Reply reply) {
-  ask(subject, version, {"followers", history::followers, std::move(reply)});
+void History::followers(const Subject& subject, Version version, std::optional<Version> base,
+                        Reply reply) {
+  ask(subject, version,
+      {fmt::format("followers {}", count(base.value_or(Version{}))),
+       [=, this](const Scene& scene) { return Answer{.text = followers_.describe(scene, base)}; },
+       std::move(reply)});
 }
 
 void History::ask(const Subject& subject, Version version, Question question) {
@@ -120,6 +124,7 @@ void History::answer(const std::shared_ptr<Scene>& scene, Question question) {
 void History::forget_windows() {
   stages_.clear();
   builder_.forget();
+  question_lane_->post([this] { followers_.clear(); }, {});
 }
 
 }  // namespace comove::history

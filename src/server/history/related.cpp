@@ -1,7 +1,6 @@
 #include "history/related.hpp"
 
 #include <algorithm>
-#include <cmath>
 #include <span>
 #include <utility>
 #include <vector>
@@ -19,14 +18,6 @@ using screen::rounded;
 constexpr int kDecimals = 4;
 /// A correlation smaller than this shows as 0, and belongs in neither list.
 constexpr float kLeastShown = 0.5e-4F;
-
-double threshold_of(const Scene& scene) { return scene.window().threshold_e4() / 1e4; }
-
-json::object heading(const Scene& scene) {
-  return {{"view", scene.result().view()},
-          {"version", scene.result().version()},
-          {"threshold", rounded(threshold_of(scene), kDecimals)}};
-}
 
 /// Of the correlations that have this sign.
 json::array strongest(const Scene& scene, std::span<const float> correlations, float sign,
@@ -72,7 +63,7 @@ Answer related_to_symbol(const Scene& scene, std::string_view symbol, std::size_
                     symbol, scene.result().version()),
         "no moves"};
   }
-  json::object fields = heading(scene);
+  json::object fields = scene.heading();
   fields["symbol"] = symbol;
   std::vector<Vertex> own;
   if (const std::optional<Vertex> v = scene.find_slot(symbol)) {
@@ -85,47 +76,10 @@ Answer related_to_symbol(const Scene& scene, std::string_view symbol, std::size_
 
 Answer related_to_group(const Scene& scene, std::uint64_t id, std::size_t limit) {
   const std::vector<Vertex>& members = scene.members(rank_of(scene.result(), id));
-  json::object fields = heading(scene);
+  json::object fields = scene.heading();
   fields["group"] = id;
   return with_lists(std::move(fields), scene, mean_direction(scene.window(), members), members,
                     limit);
-}
-
-Answer followers(const Scene& scene) {
-  const Window& window = scene.window();
-  const auto& groups = scene.result().groups();
-  std::vector<Direction> directions;
-  directions.reserve(groups.size());
-  for (int rank = 0; rank < groups.size(); ++rank) {
-    directions.push_back(mean_direction(window, scene.members(rank)));
-  }
-  const std::vector<std::vector<float>> correlations = scene.scanner().scan(directions);
-
-  struct Lists {
-    std::vector<std::string_view> with;
-    std::vector<std::string_view> against;
-  };
-  std::vector<Lists> lists(groups.size());
-  for (Vertex v = 0; v < window.instruments() && !groups.empty(); ++v) {
-    const auto closest = std::ranges::max_element(
-        correlations, {}, [v](const std::vector<float>& group) { return std::abs(group[v]); });
-    const float value = (*closest)[v];
-    if (scene.group_of(v) != nullptr || std::abs(value) < threshold_of(scene)) continue;
-    Lists& own = lists[closest - correlations.begin()];
-    (value > 0 ? own.with : own.against).emplace_back(window.symbols().names[v]);
-  }
-
-  json::object fields = heading(scene);
-  json::array& listed = fields["groups"].emplace_array();
-  for (int rank = 0; rank < groups.size(); ++rank) {
-    std::ranges::sort(lists[rank].with);
-    std::ranges::sort(lists[rank].against);
-    json::object entry{{"id", groups[rank].id()}};
-    entry["with"] = array_of(lists[rank].with);
-    entry["against"] = array_of(lists[rank].against);
-    listed.emplace_back(std::move(entry));
-  }
-  return {.text = screen::compact(fields)};
 }
 
 }  // namespace comove::history

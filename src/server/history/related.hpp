@@ -20,7 +20,4 @@ Answer related_to_symbol(const Scene& scene, std::string_view symbol, std::size_
 /// Throws Error if the result has no such group.
 Answer related_to_group(const Scene& scene, std::uint64_t id, std::size_t limit);
 
-/// The names that follow or oppose each of the result's groups.
-Answer followers(const Scene& scene);
-
 }  // namespace comove::history

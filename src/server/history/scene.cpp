@@ -80,6 +80,10 @@ Scene::Scene(Tape& tape, wire::Result result)
   }
 }
 
+boost::json::object Scene::heading() const {
+  return {{"view", result_.view()}, {"version", result_.version()}, {"threshold", threshold()}};
+}
+
 std::optional<Vertex> Scene::find_slot(std::string_view symbol) const {
   const auto found = slots_.find(symbol);
   return found != slots_.end() ? std::optional{found->second} : std::nullopt;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/json/object.hpp>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -36,6 +37,10 @@ class Scene {
   const wire::Result& result() const { return result_; }
   const Window& window() const { return *window_; }
   const Scanner& scanner() const { return scanner_; }
+
+  double threshold() const { return window_->threshold_e4() / 1e4; }
+  /// The view, version and threshold, with which answers begin.
+  boost::json::object heading() const;
 
   /// Of the group with this place in the result, in rising order of slot.
   const std::vector<Vertex>& members(std::size_t rank) const { return members_[rank]; }

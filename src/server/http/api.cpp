@@ -295,7 +295,8 @@ void Api::route_history(const Target& target, const Subject& subject, const Call
   }
   const Version version = to_version(parse_number("the version", parts[2], 0, kMaxVersion));
   if (is_followers) {
-    return history_.followers(subject, version, reply_to(caller));
+    return history_.followers(subject, version, version_parameter(target, "base"),
+                              reply_to(caller));
   }
   if (!is_group) {
     const auto name = fmt::format("comove-{}-{}", subject.view, count(version));
