@@ -22,6 +22,13 @@ constexpr std::size_t kFlipBatch = 2048;
 constexpr std::size_t bitmap_bytes(Vertex row) { return (row + 7) / 8; }
 
 char* write_number(char* out, std::uint32_t number) {
+  // Gaps take one byte or two in no pattern, so those two cases share a branch.
+  if (number < 0x4000) {
+    const std::uint32_t more = number >= 0x80 ? 1 : 0;
+    out[0] = static_cast<char>((number & 0x7f) | more << 7);
+    out[1] = static_cast<char>(number >> 7);
+    return out + 1 + more;
+  }
   for (; number >= 0x80; number >>= 7) *out++ = static_cast<char>(number | 0x80);
   *out++ = static_cast<char>(number);
   return out;
@@ -122,16 +129,38 @@ void EdgeSetWriter::add_row(Vertex row, std::span<const std::uint64_t> words) {
   }
   if (count == 0) return;
 
-  append_number(bytes_, row - next_row_);
-  next_row_ = row + 1;
+  start_row(row, end < limit ? count : 0);
   if (end < limit) {
-    append_number(bytes_, count);
     bytes_.append(gaps_.data(), end);
   } else {
-    append_number(bytes_, 0);
     bytes_.append(reinterpret_cast<const char*>(words.data()), bitmap_size);
     bytes_.back() = static_cast<char>(bytes_.back() & (0xff >> (bitmap_size * 8 - row)));
   }
+}
+
+void EdgeSetWriter::add_columns(Vertex row, std::span<const Vertex> columns) {
+  if (columns.empty()) return;
+  invariant(row >= next_row_ && columns.back() < row, "rows ascend, and columns are below them");
+  gaps_.resize(std::max(gaps_.size(), columns.size() * kMaxNumberBytes));
+  char* end = gaps_.data();
+  Vertex next_column = 0;
+  for (const Vertex column : columns) {
+    end = write_number(end, column - std::exchange(next_column, column + 1));
+  }
+  if (std::cmp_less(end - gaps_.data(), bitmap_bytes(row))) {
+    start_row(row, columns.size());
+    bytes_.append(gaps_.data(), end);
+    return;
+  }
+  std::vector<std::uint64_t> words(row / 64 + 1);
+  for (const Vertex column : columns) words[column / 64] |= std::uint64_t{1} << column % 64;
+  add_row(row, words);
+}
+
+void EdgeSetWriter::start_row(Vertex row, std::uint32_t count) {
+  append_number(bytes_, row - next_row_);
+  append_number(bytes_, count);
+  next_row_ = row + 1;
 }
 
 void EdgeSetWriter::append(const EdgeSetWriter& later) {

@@ -26,12 +26,17 @@ class EdgeSetWriter {
   /// stands for column c. `words` reaches column row - 1, and later bits are ignored.
   void add_row(Vertex row, std::span<const std::uint64_t> words);
 
+  /// The same from a list of columns, which ascend and are below `row`. The bytes are the same too.
+  void add_columns(Vertex row, std::span<const Vertex> columns);
+
   /// Adds the pairs of a writer whose rows are all greater than any added before.
   void append(const EdgeSetWriter& later);
 
   std::string finish() && { return std::move(bytes_); }
 
  private:
+  void start_row(Vertex row, std::uint32_t count);
+
   std::string bytes_;
   std::string gaps_;  // Scratch space for one row.
   Vertex next_row_ = 0;

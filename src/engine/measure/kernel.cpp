@@ -208,6 +208,15 @@ double sum_of_products(const float* a, const float* b, std::size_t places) {
   return hn::GetLane(hn::SumOfLanes(doubles, hn::Add(even, odd)));
 }
 
+void swap_for_changes(std::uint64_t* kept, std::span<std::uint64_t> words) {
+  const hn::CappedTag<std::uint64_t, 8> tag;
+  for (std::size_t i = 0; i < words.size(); i += hn::Lanes(tag)) {
+    const auto now = hn::LoadU(tag, &words[i]);
+    hn::StoreU(hn::Xor(now, hn::LoadU(tag, kept + i)), tag, &words[i]);
+    hn::StoreU(now, tag, kept + i);
+  }
+}
+
 /// Swaps the off-diagonal quarters of each square of 2 * kHalf bits a side.
 template <int kHalf>
 HWY_INLINE void swap_quarters(Line<std::uint64_t>& words) {
@@ -244,6 +253,7 @@ namespace comove::kernel {
 HWY_EXPORT(fill_cells);
 HWY_EXPORT(estimate);
 HWY_EXPORT(sum_of_products);
+HWY_EXPORT(swap_for_changes);
 HWY_EXPORT(transpose);
 
 void fill_cells(Line<std::int8_t>* cells, std::span<const Line<float>> rows, const float* series,
@@ -258,6 +268,10 @@ void estimate(std::span<const Line<std::int8_t>> cells, const Line<Vertex>& rows
 
 double sum_of_products(const float* a, const float* b, std::size_t places) {
   return HWY_DYNAMIC_DISPATCH(sum_of_products)(a, b, places);
+}
+
+void swap_for_changes(std::uint64_t* kept, std::span<std::uint64_t> words) {
+  HWY_DYNAMIC_DISPATCH(swap_for_changes)(kept, words);
 }
 
 void transpose(std::span<const std::uint64_t> columns, std::uint64_t* rows) {

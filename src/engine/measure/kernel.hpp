@@ -41,6 +41,10 @@ inline constexpr std::size_t kPlacesAtOnce = 16;
 /// sizes of the products add up to less than 2^53.
 double sum_of_products(const float* a, const float* b, std::size_t places);
 
+/// Makes `kept` a copy of `words`, and leaves in `words` the bits in which they differed. They are
+/// whole tiles long.
+void swap_for_changes(std::uint64_t* kept, std::span<std::uint64_t> words);
+
 /// Transposes each square of bits in `columns`. Word w of row i goes to rows[i * tiles + w].
 void transpose(std::span<const std::uint64_t> columns, std::uint64_t* rows);
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <cstddef>
+#include <cstdint>
+#include <span>
 #include <vector>
 
 #include "graph/stripes.hpp"
@@ -34,6 +36,19 @@ class SlotValues {
  private:
   std::vector<Line<float>> lines_;
 };
+
+/// Lists, in `room`, the columns whose word is not 0.
+inline std::span<const Vertex> list_columns(std::span<const std::uint64_t> words,
+                                            std::vector<Vertex>& room) {
+  room.resize(std::max(room.size(), words.size()));
+  Vertex* end = room.data();
+  // Those words come in no pattern, so a branch would be guessed wrong for each.
+  for (Vertex column = 0; column < words.size(); ++column) {
+    *end = column;
+    end += words[column] != 0 ? 1 : 0;
+  }
+  return {room.data(), end};
+}
 
 /// A block is kTile of a stripe's rows, from neighbouring bands, with the columns before them.
 struct BlockId {

@@ -57,9 +57,14 @@ void PairSketch::grow() {
   while (blocks_.size() < count_blocks(id_, slots)) {
     blocks_.push_back({.id = {id_, static_cast<std::uint32_t>(blocks_.size())}});
   }
+  std::size_t columns = 0;
+  for (const Block& block : blocks_) columns += block.id.tiles(slots) * kTile;
+  cells_.grow(columns * sizeof(Line<std::int8_t>));
+  auto* next = cells_.as<Line<std::int8_t>>();
   for (Block& block : blocks_) {
     for (Vertex i = 0; i < block.id.rows_before(slots); ++i) block.rows[i] = block.id.row(i);
-    if (block.anchor) block.cells.resize(block.id.tiles(slots) * kTile);
+    block.cells = {next, block.id.tiles(slots) * kTile};
+    next += block.cells.size();
   }
 }
 
@@ -106,7 +111,6 @@ void PairSketch::mend_replaced(Crew& crew) {
 
 /// Anchors the block in the present window, and gives it its next turn after `position`.
 void PairSketch::renew(Block& block, std::uint64_t position) {
-  block.cells.resize(block.id.tiles(series_.window().instruments()) * kTile);
   if (block.anchor != now_) now_->fill(block.cells, block.rows, series_);
   block.anchor = now_;
   block.due = position + period() - (position + block.id.index) % period();
@@ -165,16 +169,10 @@ std::size_t PairSketch::estimate(const Block& block, std::span<std::uint64_t> li
 
 void PairSketch::settle(const Block& block, std::span<const std::uint64_t> doubtful,
                         std::span<std::uint64_t> linked) const {
-  thread_local std::vector<Vertex> list;
-  list.resize(doubtful.size());
-  const std::span<Vertex> columns(list);
-  std::size_t count = 0;
-  for (Vertex column = 0; column < doubtful.size(); ++column) {
-    columns[count] = column;
-    count += doubtful[column] != 0 ? 1 : 0;
-  }
-  for (std::size_t at = 0; at < count; ++at) {
-    if (at + kFetchAhead < count) series_.prefetch(columns[at + kFetchAhead]);
+  thread_local std::vector<Vertex> room;
+  const std::span<const Vertex> columns = list_columns(doubtful, room);
+  for (std::size_t at = 0; at < columns.size(); ++at) {
+    if (at + kFetchAhead < columns.size()) series_.prefetch(columns[at + kFetchAhead]);
     const Vertex column = columns[at];
     linked[column] &= ~doubtful[column];
     for (std::uint64_t rest = doubtful[column]; rest != 0; rest &= rest - 1) {

@@ -41,7 +41,7 @@ class PairSketch {
     /// The slots of the rows. Slot 0 stands in for those that do not exist.
     Line<Vertex> rows{};
     /// By column.
-    std::vector<Line<std::int8_t>> cells;
+    std::span<Line<std::int8_t>> cells;
     /// Null if the cells mean nothing.
     std::shared_ptr<Anchor> anchor;
     /// The position for which the block should be renewed next.
@@ -66,6 +66,8 @@ class PairSketch {
   /// For the present window.
   std::shared_ptr<Anchor> now_;
   std::vector<Block> blocks_;
+  /// Those of each block in turn. Only the last block ever gains columns.
+  Pages cells_;
 };
 
 }  // namespace comove

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <new>
 #include <optional>
 #include <utility>
 
@@ -19,13 +18,6 @@ constexpr std::size_t kFreshShare = 16;
 
 /// The tiles of one task, so that it is worth handing to another thread.
 constexpr std::size_t kTaskTiles = 8;
-
-hwy::AlignedFreeUniquePtr<float[]> allocate_zeros(std::size_t count) {
-  auto memory = hwy::AllocateAligned<float>(count);
-  if (!memory) throw std::bad_alloc();
-  std::fill_n(memory.get(), count, 0);
-  return memory;
-}
 
 /// How many places `to` lies after `from`, if it is at most `most` and they share the others.
 std::optional<std::size_t> places_between(const Window& from, const Window& to, std::size_t most) {
@@ -62,7 +54,7 @@ bool SlotSeries::move_to(WindowPtr window, std::size_t max_steps, Crew& crew) {
   if (!slides) {
     replaced_.clear();
     steps_.clear();
-    if (before && before->length() != window_->length()) tiles_.clear();
+    if (before && before->length() != window_->length()) returns_ = {};
   }
   oldest_ = slides ? index(*shift) : 0;
   steps_.resize(steps_.size() + (slides ? *shift : 0));
@@ -70,7 +62,6 @@ bool SlotSeries::move_to(WindowPtr window, std::size_t max_steps, Crew& crew) {
   crew.for_each((tiles() + kTaskTiles - 1) / kTaskTiles, [&](std::size_t task) {
     const std::size_t end = std::min(tiles(), (task + 1) * kTaskTiles);
     for (std::size_t tile = task * kTaskTiles; tile < end; ++tile) {
-      if (!tiles_[tile]) tiles_[tile] = allocate_zeros(kTile * stride_);
       if (!slides) {
         copy_places(tile * kTile, std::min<Vertex>((tile + 1) * kTile, window_->instruments()));
       }
@@ -83,9 +74,9 @@ bool SlotSeries::move_to(WindowPtr window, std::size_t max_steps, Crew& crew) {
 void SlotSeries::grow() {
   using kernel::kPlacesAtOnce;
   stride_ = (window_->length() + kPlacesAtOnce - 1) / kPlacesAtOnce * kPlacesAtOnce;
-  tiles_.resize(count_tiles(window_->instruments()));
+  eligible_.resize(count_tiles(window_->instruments()));
+  returns_.grow(tiles() * kTile * stride_ * sizeof(float));
   loadings_.resize(tiles() * kTile);
-  eligible_.resize(tiles());
   for (Step& step : steps_) {
     step.entering.grow(tiles());
     step.leaving.grow(tiles());
@@ -136,6 +127,7 @@ void SlotSeries::prefetch(Vertex v) const {
   // The processor follows a longer series by itself.
   constexpr std::size_t kMostPlaces = 320;
   const float* const series = of(v);
+  hwy::Prefetch(&loadings_[v]);
   for (std::size_t t = 0; t < std::min(stride_, kMostPlaces); t += kernel::kPlacesAtOnce) {
     hwy::Prefetch(series + t);
   }

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <hwy/aligned_allocator.h>
-
 #include <cstdint>
 #include <span>
 #include <vector>
 
 #include "base/crew.hpp"
 #include "measure/line.hpp"
+#include "measure/pages.hpp"
 #include "view/exact.hpp"
 #include "view/window.hpp"
 
@@ -31,7 +30,7 @@ class SlotSeries {
   bool move_to(WindowPtr window, std::size_t max_steps, Crew& crew);
 
   const Window& window() const { return *window_; }
-  std::size_t tiles() const { return tiles_.size(); }
+  std::size_t tiles() const { return eligible_.size(); }
 
   /// Oldest first. The last leads to window().
   const std::vector<Step>& steps() const { return steps_; }
@@ -41,9 +40,9 @@ class SlotSeries {
   /// Their values in steps() are 0.
   std::span<const Vertex> replaced() const { return replaced_; }
 
-  /// A slot's returns, as a ring: that of the window's place t is at index(t). The slots of a tile
-  /// follow each other, stride() apart.
-  const float* of(Vertex v) const { return tiles_[v / kTile].get() + v % kTile * stride_; }
+  /// A slot's returns, as a ring: that of the window's place t is at index(t). The slots follow
+  /// each other, stride() apart, up to the end of the last tile.
+  const float* of(Vertex v) const { return returns_.as<float>() + v * stride_; }
   std::size_t index(std::size_t t) const { return (oldest_ + t) % window_->length(); }
   std::size_t stride() const { return stride_; }
   void prefetch(Vertex v) const;
@@ -60,7 +59,7 @@ class SlotSeries {
   bool are_linked(Vertex a, Vertex b) const;
 
  private:
-  float* ring(Vertex v) { return tiles_[v / kTile].get() + v % kTile * stride_; }
+  float* ring(Vertex v) { return returns_.as<float>() + v * stride_; }
   void grow();
   void take_tile(std::size_t tile, std::size_t steps);
   void copy_places(Vertex first, Vertex end);
@@ -68,7 +67,7 @@ class SlotSeries {
   WindowPtr window_;
   std::size_t stride_ = 0;
   std::size_t oldest_ = 0;
-  std::vector<hwy::AlignedFreeUniquePtr<float[]>> tiles_;
+  Pages returns_;
   std::vector<Step> steps_;
   std::vector<Vertex> replaced_;
   std::vector<Loading> loadings_;

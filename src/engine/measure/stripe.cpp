@@ -1,5 +1,6 @@
 #include "measure/stripe.hpp"
 
+#include <bit>
 #include <functional>
 #include <span>
 #include <utility>
@@ -12,8 +13,26 @@ namespace {
 
 using Words = std::vector<std::uint64_t>;
 
+/// With more pairs than this for each column, a block's bits are transposed and not listed.
+constexpr std::size_t kMostListedPairs = 1;
+
+void write_listed(EdgeSetWriter& writer, BlockId block, const Words& columns) {
+  thread_local std::vector<Vertex> room;
+  thread_local Line<std::vector<Vertex>> rows;
+  for (std::vector<Vertex>& row : rows) row.clear();
+  for (const Vertex column : list_columns(columns, room)) {
+    for (std::uint64_t rest = columns[column]; rest != 0; rest &= rest - 1) {
+      rows[std::countr_zero(rest)].push_back(column);
+    }
+  }
+  for (Vertex i = 0; i < kTile; ++i) writer.add_columns(block.row(i), rows[i]);
+}
+
 /// Writes the pairs of a block, which come as a word for each column.
 void write_block(EdgeSetWriter& writer, BlockId block, Vertex slots, const Words& columns) {
+  if (bit_matrix::count_bits(columns) <= kMostListedPairs * columns.size()) {
+    return write_listed(writer, block, columns);
+  }
   thread_local Words rows;
   rows.resize(columns.size());
   kernel::transpose(columns, rows.data());
@@ -55,7 +74,7 @@ wire::StripeUpdate Stripe::advance(WindowPtr window) {
     if (earlier_) keep_new(block, words);
     Words& edges = edges_[block];
     edges.resize(words.size());
-    for (std::size_t i = 0; i < words.size(); ++i) words[i] ^= std::exchange(edges[i], words[i]);
+    kernel::swap_for_changes(edges.data(), words);
     write_block(writer, {id_, block}, slots, words);
   };
   return describe(before.get(), write_blocks(edges_.size(), *crew_, write_flips));
