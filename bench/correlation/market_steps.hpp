@@ -3,12 +3,14 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <chrono>
+#include <cmath>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "generator/generator.hpp"
 #include "market/stepper.hpp"
+#include "view/window.hpp"
 #include "wire/settings.hpp"
 #include "wire/view.hpp"
 
@@ -63,12 +65,14 @@ class MarketSteps {
 
   wire::Step next() { return *steps_.next(); }
 
-  /// The next step, with a fall of the whole market by 30 of its standard deviations. `usual` is
-  /// each slot's move for one of those.
-  wire::Step crash(const std::vector<double>& usual) {
+  /// The step after `last`, with a fall of the whole market by about 30 standard deviations.
+  wire::Step crash(const Window& last) {
+    constexpr double kFall = 30 * 0.45;  // In a slot's own, at a usual market loading.
     wire::Step step = next();
-    for (std::size_t v = 0; v < usual.size(); ++v) {
-      step.set_returns(v, step.returns(v) - static_cast<std::int32_t>(30 * usual[v]));
+    for (Vertex v = 0; v < last.instruments(); ++v) {
+      const double usual = std::sqrt(static_cast<double>(last.moments(v).squares) / last.length());
+      const int slot = static_cast<int>(v);
+      step.set_returns(slot, step.returns(slot) - static_cast<std::int32_t>(kFall * usual));
     }
     return step;
   }

@@ -5,7 +5,6 @@
 #include <hwy/targets.h>
 #include <sys/resource.h>
 
-#include <cmath>
 #include <map>
 
 #include "../cpu_time.hpp"
@@ -72,16 +71,6 @@ class Subject {
   std::vector<Stripe> stripes_;
 };
 
-/// Each slot's move for one standard deviation of the market, roughly.
-std::vector<double> market_moves(const Window& window) {
-  constexpr double kUsualLoading = 0.45;
-  std::vector<double> moves;
-  for (Vertex v = 0; v < window.instruments(); ++v) {
-    moves.push_back(kUsualLoading * std::sqrt(window.moments(v).squares / window.length()));
-  }
-  return moves;
-}
-
 void run(const Options& options) {
   if (options.avx2) hwy::DisableTargets(HWY_AVX2 - 1);
   MarketSteps market(options.market);
@@ -99,7 +88,7 @@ void run(const Options& options) {
     fmt::print(R"(,"{}":{{"p50":{:.2f},"p99":{:.2f}}})", name, quantile(values, 0.5),
                quantile(values, 0.99));
   }
-  subject.take(market.crash(market_moves(*window)), crash);
+  subject.take(market.crash(*window), crash);
   for (int i = 0; i < 10; ++i) subject.take(market.next(), after);
   fmt::print(
       R"(,"crash":{{"step_ms":{:.1f},"prepare_ms":{:.1f},"edges":{},"worst_after_ms":{:.1f}}})",
