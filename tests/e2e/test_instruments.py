@@ -42,7 +42,7 @@ def test_churn_and_junk_block_no_listing_live_or_in_replay(tmp_path):
 
 
 def test_settings_that_do_not_fit_are_refused_with_a_remedy(tmp_path):
-    market = write_market(tmp_path / "market.csv", 3, lambda _: map(str, range(9000)))
+    market = write_market(tmp_path / "market.csv", 3, lambda _: map(str, range(15000)))
     with LocalCluster(tmp_path / "data", "--searchers", 1, "--window", 3000) as cluster:
         cluster.run("feed", market)
         wait_for(lambda: cluster.get(f"/v1/results/{START + 3}")[0] == 200)
@@ -51,7 +51,7 @@ def test_settings_that_do_not_fit_are_refused_with_a_remedy(tmp_path):
         cluster.file.write_text(text + views)
         done = cluster.run("settings", "--apply", check=False)
         assert done.returncode != 0
-        assert re.search("holds 7071 instruments, and there are 9000.*stripes = 2", done.stderr)
+        assert re.search("holds 14142 instruments, and there are 15000.*stripes = 2", done.stderr)
         assert "v0" not in cluster.run("settings").stdout
 
         cluster.file.write_text(text.replace("retention_bytes = 0", "retention_bytes = 5000"))
@@ -73,7 +73,7 @@ def test_plan_refuses_too_few_stripes_and_defaults_to_trading_time_for_days(tmp_
         done = comove("plan", "--hosts", hosts, "--out", tmp_path / name, *flags, check=False)
         return (tmp_path / name).read_text() if done.returncode == 0 else done.stderr
 
-    assert "stripes = 3" in plan("a", "--instruments", 30_000, "--stripes", 1)
+    assert "stripes = 3" in plan("a", "--instruments", 60_000, "--stripes", 1)
     assert not (tmp_path / "a").exists()
     assert "trading_time = true" in plan("b", "--step", 86400)
     assert "trading_time" not in plan("c", "--step", 86400, "--no-trading-time")

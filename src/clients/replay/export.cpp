@@ -6,6 +6,7 @@
 #include <numeric>
 #include <vector>
 
+#include "base/cores.hpp"
 #include "base/csv.hpp"
 #include "base/error.hpp"
 #include "graph/dimacs.hpp"
@@ -17,8 +18,8 @@
 namespace comove {
 namespace {
 
-/// A larger graph is computed in several stripes, which holds the sums to 256 MB.
-constexpr std::uint64_t kPairsAtOnce = 32 << 20;
+/// A larger graph is computed in several stripes, which holds their pairs to 256 MB.
+constexpr std::uint64_t kPairsAtOnce = 224 << 20;
 
 /// An instrument, with its returns side by side in memory.
 struct Series {
@@ -51,8 +52,9 @@ std::vector<Vertex> find_instruments(const Window& window, std::span<const std::
 void export_graph(std::ostream& out, const WindowPtr& window) {
   Graph graph(window->instruments());
   const std::uint32_t stripes = std::uint64_t{graph.size()} * graph.size() / 2 / kPairsAtOnce + 1;
+  Crew crew(count_cores());
   for (std::uint32_t i = 0; i < stripes; ++i) {
-    apply_edge_set(Stripe({i, stripes}).advance(window).flips(), graph);
+    apply_edge_set(Stripe({i, stripes}, crew).advance(window).flips(), graph);
   }
   const Symbols& symbols = window->symbols();
   out << fmt::format("c version {}\nc view {}\nc threshold {}\nc digest {:016x}\n",

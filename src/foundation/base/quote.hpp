@@ -9,7 +9,7 @@
 namespace comove {
 
 /// The most instruments that can have edges at one time.
-inline constexpr std::uint32_t kMaxInstruments = 65'536;
+inline constexpr std::uint32_t kMaxInstruments = 131'072;
 /// The most symbols in the table of one feed connection, and in that of the log.
 inline constexpr std::uint32_t kMaxLineSymbols = 262'144;
 inline constexpr std::uint32_t kMaxSymbols = 524'288;

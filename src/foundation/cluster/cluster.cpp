@@ -13,11 +13,11 @@
 namespace comove {
 namespace {
 
-/// 1.6 GB, and eight times what `plan` assigns to a stripe.
-constexpr double kMaxStripeSums = 200e6;
+/// Over all windows. That is 0.9 GB, and about what one core can keep up with at a step a second.
+constexpr double kMaxStripePairs = 800e6;
 
-/// An emerging view has two windows, and a sum for each.
-double sums_per_pair(const wire::Settings& settings) {
+/// An emerging view has two windows.
+double count_windows(const wire::Settings& settings) {
   return settings.views_size() + std::ranges::count_if(settings.views(), &wire::View::emerging);
 }
 
@@ -93,7 +93,7 @@ std::size_t Cluster::rank(const NodeSpec& node) const {
 }
 
 std::uint32_t Cluster::max_instruments(const wire::Settings& views) const {
-  const double fits = std::sqrt(2 * kMaxStripeSums * tuning.stripes / sums_per_pair(views));
+  const double fits = std::sqrt(2 * kMaxStripePairs * tuning.stripes / count_windows(views));
   return std::min(kMaxInstruments, static_cast<std::uint32_t>(fits));
 }
 
@@ -103,12 +103,12 @@ void Cluster::require_room(std::uint32_t instruments, const wire::Settings& view
     throw Error("{} instruments could have edges, and the limit is {}: raise min_moves",
                 instruments, kMaxInstruments);
   }
-  const double sums = 0.5 * instruments * instruments * sums_per_pair(views);
+  const double pairs = 0.5 * instruments * instruments * count_windows(views);
   throw Error(
       "with these views, stripes = {} holds {} instruments, and there are {}: use fewer views, or "
       "set stripes = {} in the cluster file, list at least as many correlators there and restart "
       "the nodes",
-      tuning.stripes, max_instruments(views), instruments, std::ceil(sums / kMaxStripeSums));
+      tuning.stripes, max_instruments(views), instruments, std::ceil(pairs / kMaxStripePairs));
 }
 
 wire::Hello Cluster::hello(std::string_view name, wire::Hello::Purpose purpose) const {

@@ -12,8 +12,12 @@ class FollowedTape {
   /// Takes what LogFollower's on_step is given. Returns the step's windows if they are to be
   /// computed, and none while it is still catching up with the newest step after a start.
   std::span<const WindowPtr> push(const wire::Step& step, bool more) {
+    if (!filled_ && more && !step.in_turn()) {
+      tape_.absorb(step);
+      return {};
+    }
     tape_.push(step);
-    filled_ = filled_ || !more || (step.in_turn() && tape_.is_whole());
+    filled_ = filled_ || !more || tape_.is_whole();
     return filled_ ? tape_.windows() : std::span<const WindowPtr>{};
   }
 

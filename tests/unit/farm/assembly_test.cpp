@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/error.hpp"
+#include "base/quote.hpp"
 #include "round/graph_copy.hpp"
 #include "unit/farm/history.hpp"
 #include "view/digest.hpp"
@@ -61,7 +62,7 @@ TEST(Assembly, RefusesMalformedUpdatesAndKeepsNothingOfThem) {
       [](auto& u) { u.set_stripe(1); },
       [](auto& u) { u.set_base(1); },
       [](auto& u) { u.set_instruments(3); },
-      [](auto& u) { u.set_instruments(70000); },
+      [](auto& u) { u.set_instruments(kMaxInstruments + 1); },
       [](auto& u) { u.set_groups(0); },
       [](auto& u) { u.set_view("a b"); },
       [](auto& u) { u.set_flips("\xff"); },

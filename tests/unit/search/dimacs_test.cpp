@@ -47,7 +47,7 @@ TEST(Dimacs, NamesTheFileLineAndCause) {
       {"p edge 3 1\ne 0 1\n", "g.clq:2: expected a vertex"},
       {"p edge 3 1\ne 1\n", "g.clq:2: expected a vertex"},
       {"p edge 3 1\ne 1 2x\n", "g.clq:2: expected a vertex"},
-      {"p edge 99999999999 1\n", "g.clq:1: expected a number of vertices from 0 to 65536"},
+      {"p edge 99999999999 1\n", "g.clq:1: expected a number of vertices from 0 to 131072"},
       {"p edge 3 0\np edge 3 0\n", "g.clq:2: a second p line"},
       {"p edge 3 3\ne 1 2\n", "g.clq:2: ends after 1 of its 3 edges"},
       {"c\nts,symbol\n", "g.clq:2: a DIMACS line starts with"},

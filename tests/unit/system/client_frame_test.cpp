@@ -32,7 +32,7 @@ Batch parse(const std::string& bytes) {
 }
 
 TEST(ClientFrame, TheLargestBatchPassesHoweverItIsEncoded) {
-  const std::string symbols = times(kMaxInstruments, field(2, "BRK.B"));
+  const std::string symbols = times(kMaxBatchQuotes, field(2, "BRK.B"));
   const std::string longest = times(9, "\xff") + "\x01";
   std::string packed;
   std::string unpacked;
@@ -46,7 +46,7 @@ TEST(ClientFrame, TheLargestBatchPassesHoweverItIsEncoded) {
                              batch(symbols) + batch(field(3, packed))};
   for (const std::string& bytes : encodings) {
     const Batch parsed = parse(bytes);
-    EXPECT_EQ(parsed.new_symbols_size(), kMaxInstruments);
+    EXPECT_EQ(parsed.new_symbols_size(), kMaxBatchQuotes);
     EXPECT_EQ(parsed.quotes().spread_size(), kMaxBatchQuotes);
   }
 }
