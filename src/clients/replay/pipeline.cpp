@@ -1,7 +1,6 @@
 #include "replay/pipeline.hpp"
 
 #include <boost/asio/post.hpp>
-#include <vector>
 
 #include "base/cores.hpp"
 #include "groups/naming.hpp"
@@ -23,24 +22,16 @@ Pipeline::Pipeline(const Options& options, std::function<void(const wire::Result
     : on_result_(std::move(on_result)),
       budget_(options.budget),
       crew_(std::min<unsigned>(count_cores(), Team::kSearches)),
-      round_(options.stripes, options.seed, crew_),
-      workers_(options.stripes) {
-  for (std::uint32_t i = 0; i < options.stripes; ++i) {
-    workers_[i].stripe = Stripe({i, options.stripes});
-  }
-}
+      round_(1, options.seed, crew_),
+      stripe_crew_(options.threads),
+      stripe_({}, stripe_crew_) {}
 
 void Pipeline::push(const WindowPtr& window) {
   if (results_.size() >= kMaxUnderWay) deliver_oldest();
-  std::vector<std::future<wire::StripeUpdate>> stripes;
-  stripes.reserve(workers_.size());
-  for (StripeWorker& worker : workers_) {
-    stripes.push_back(
-        start(worker.thread, [&stripe = worker.stripe, window] { return stripe.advance(window); }));
-  }
-  results_.push_back(start(search_thread_, [this, window, stripes = std::move(stripes)]() mutable {
+  auto flips = start(stripe_thread_, [this, window] { return stripe_.advance(window); });
+  results_.push_back(start(search_thread_, [this, window, flips = std::move(flips)]() mutable {
     wire::GraphUpdate update;
-    for (auto& stripe : stripes) add_part(update, stripe.get());
+    add_part(update, flips.get());
     return choose(window, update);
   }));
 }

@@ -12,16 +12,17 @@
 
 namespace comove {
 
-/// The correlators, the farm and the judge of one view, in one process. Each stripe has a thread
-/// and the search has a crew, so several versions are under way at once. The results depend on
-/// the windows, the seed and the budget, and not on the number of threads.
+/// The correlators, the farm and the judge of one view, in one process. The correlations have a
+/// crew and the search has another, so several versions are under way at once. The results depend
+/// on the windows, the seed and the budget, and not on the number of threads.
 class Pipeline {
  public:
   /// push() waits for the oldest version when this many are under way.
   static constexpr std::size_t kMaxUnderWay = 16;
 
   struct Options {
-    std::uint32_t stripes = 1;
+    /// Of the crew that correlates.
+    unsigned threads = 1;
     std::uint64_t seed = 1;
     Work budget = Round::kBudgetAlone;
   };
@@ -36,11 +37,6 @@ class Pipeline {
   void finish();
 
  private:
-  struct StripeWorker {
-    Stripe stripe;
-    boost::asio::thread_pool thread{1};
-  };
-
   wire::Result choose(const WindowPtr& window, const wire::GraphUpdate& update);
   void deliver_oldest();
 
@@ -51,8 +47,11 @@ class Pipeline {
   /// This and the next are the search thread's.
   Round round_;
   wire::Result previous_;
-  std::deque<StripeWorker> workers_;
-  /// Declared after the stripes, so that it stops first: it may be waiting for them.
+  Crew stripe_crew_;
+  /// The whole graph, as one stripe. It is the stripe thread's.
+  Stripe stripe_;
+  boost::asio::thread_pool stripe_thread_{1};
+  /// Declared after that thread, so that it stops first: it may be waiting for it.
   boost::asio::thread_pool search_thread_{1};
 };
 

@@ -49,9 +49,9 @@ class TwoSessions : public QuoteSource {
 };
 
 std::vector<wire::Result> replay(QuoteSource&& source, const wire::Settings& settings,
-                                 const Selection& selection, std::uint32_t stripes = 2) {
+                                 const Selection& selection, std::uint32_t threads = 2) {
   std::vector<wire::Result> results;
-  Pipeline pipeline({.stripes = stripes}, [&](const wire::Result& r) { results.push_back(r); });
+  Pipeline pipeline({.threads = threads}, [&](const wire::Result& r) { results.push_back(r); });
   read_windows(source, settings, selection, [&](const WindowPtr& w) { pipeline.push(w); });
   pipeline.finish();
   return results;
@@ -105,7 +105,7 @@ TEST(Replay, UnknownViewIsAnError) {
 
 TEST(Replay, FailureToDeliverStopsThePipelineCleanly) {
   TwoSessions source;
-  Pipeline pipeline({.stripes = 3}, [](const wire::Result&) { throw Error("closed"); });
+  Pipeline pipeline({.threads = 3}, [](const wire::Result&) { throw Error("closed"); });
   const auto push = [&](const WindowPtr& window) { pipeline.push(window); };
   EXPECT_THROW(read_windows(source, short_window(), {}, push), Error);
 }
