@@ -30,7 +30,7 @@ The prototype's market was the sum of the capped series. That is ruinous to keep
 cap changes the market at every step of the window, and so every other instrument's sums. The plain sum
 lets one misprint among 50 names swamp the market. So we cap each version across instruments, at 4 times
 that version's rounded median. It depends on one version alone. We expected to pay for that in quality,
-and did not: 2.7% and 0%, against the prototype's 3% and 0%. The factor 4 was the first that we tried.
+and did not: 2.7% in one run and 3.3% in another, and 0% later, against the prototype's 3% and 0%. The factor 4 was the first that we tried.
 
 ## Emerging
 
