@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "base/random.hpp"
 #include "log/replicated_log.hpp"
 #include "node/reception.hpp"
 #include "system/system_env.hpp"
@@ -21,6 +22,9 @@ namespace comove::log {
 namespace {
 
 using Clock = std::chrono::steady_clock;
+
+/// About the share of the bytes that steps and results have in a real log.
+constexpr std::uint64_t kEntriesPerMark = 200;
 
 struct Options {
   std::filesystem::path folder;
@@ -31,6 +35,7 @@ struct Options {
   std::uint64_t segment_bytes = Config{}.segment_bytes;
   int seconds = 10;
   double fill_gigabytes = 0;
+  double thin_gigabytes = 0;
 };
 
 /// What the replicas' threads share.
@@ -62,6 +67,7 @@ class Loaded final : public Role, public Listener {
     const Cluster& cluster = shared.cluster;
     Config config{
         .rank = rank, .cluster_id = cluster.id, .segment_bytes = shared.options.segment_bytes};
+    config.retention.unmarked.max_bytes = std::llround(shared.options.thin_gigabytes * 1e9);
     config.hello = cluster.hello(cluster.nodes[rank].name, wire::Hello::REPLICA);
     for (const NodeSpec& node : cluster.nodes) config.replicas.push_back({node.name, node.address});
     return config;
@@ -88,12 +94,20 @@ class Loaded final : public Role, public Listener {
     due_ = env_.now();
   }
 
+  /// The marked entries stand for steps and results, and do not compress.
+  Index append(std::size_t bytes) {
+    std::string payload(bytes, 'q');
+    if (++appended_ % kEntriesPerMark != 0) return log_->append(std::move(payload));
+    std::ranges::generate(payload, [this] { return static_cast<char>(random_.below(256)); });
+    return log_->append(std::move(payload), Mark{"steps", count(env_.wall_clock())});
+  }
+
   void feed() {
     const Options& options = shared_.options;
     const Duration spacing(std::llround(1e3 * options.entry_bytes / options.megabytes_per_s));
     while (leading_ && log_->pending_bytes() < (8 << 20) &&
            (shared_.filling || due_ <= env_.now())) {
-      if (log_->append(std::string(options.entry_bytes, 'q')) == 0) return;
+      if (append(options.entry_bytes) == 0) return;
       waiting_.push_back(env_.now());
       due_ = shared_.filling ? env_.now() : due_ + spacing;
     }
@@ -104,6 +118,8 @@ class Loaded final : public Role, public Listener {
   bool leading_ = false;
   Index applied_ = 0;
   Instant due_;
+  std::uint64_t appended_ = 0;
+  Random random_{1};
   std::deque<Instant> waiting_;
   std::unique_ptr<ReplicatedLog> log_;
   Reception reception_;
@@ -179,7 +195,7 @@ class Bench {
 
   bool is_level(std::size_t rank) {
     const Status status = running_[rank]->status();
-    return !status.gated && !status.catching_up;
+    return !status.gated && !status.catching_up && !status.copying_history;
   }
 
   void await_level(std::size_t rank) {
@@ -240,6 +256,7 @@ int main(int argc, char** argv) try {
   app.add_option("--segment-bytes", options.segment_bytes, "Small ones stand in for a long log");
   app.add_option("--seconds", options.seconds, "How long the steady phase lasts");
   app.add_option("--fill", options.fill_gigabytes, "GB to write first, as fast as possible");
+  app.add_option("--thin", options.thin_gigabytes, "GB of segments to keep whole; 0 for all");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::warn);
   comove::log::Bench(options).run();

@@ -3,6 +3,7 @@
 
 #include <iostream>
 #include <memory>
+#include <utility>
 
 #include "base/csv.hpp"
 #include "cli/commands.hpp"
@@ -24,10 +25,19 @@ class QuotePrinter {
         newest_(to_version(summary.head().version())) {}
 
   void start(const Archive::RecordsStart& start) {
-    if (!start.is_whole) {
-      spdlog::warn("retention has dropped the quotes up to version {}", count(start.sealed));
+    if (unconfirmed_quotes_) {
+      throw Error("the log has lost the seal that would confirm the symbols of the last quotes");
     }
+    if (start.is_after_loss && !std::exchange(is_in_loss_, true)) {
+      spdlog::warn("the log has lost some of the quotes that came after version {}",
+                   count(sealed_));
+    } else if (!start.is_whole) {
+      spdlog::warn("retention has dropped the quotes up to version {}, and any later ones that {}",
+                   count(start.sealed), "were stored ahead of the next seal");
+    }
+    awaits_seal_ = start.is_after_loss || !start.is_whole;
     sealed_ = start.sealed;
+    cells_.clear();
     for (const std::string& symbol : start.symbols) cells_.push_back(csv_cell(symbol));
   }
 
@@ -39,6 +49,9 @@ class QuotePrinter {
       cells_[batch.new_ids(i)] = csv_cell(batch.new_symbols(i));
     }
     unpack_quotes(batch.packed(), cells_.size(), quotes_);
+    is_in_loss_ = false;
+    awaits_seal_ = awaits_seal_ && !record.has_seal();
+    unconfirmed_quotes_ = awaits_seal_ && (unconfirmed_quotes_ || !quotes_.empty());
     text_.clear();
     for (const Quote& quote : quotes_) {
       text_ += fmt::format_int(count(quote.time)).c_str();
@@ -58,6 +71,12 @@ class QuotePrinter {
   std::chrono::seconds step_;
   Version newest_;
   Version sealed_;
+  /// A long loss takes several pages, and is reported once.
+  bool is_in_loss_ = false;
+  /// Names for a start in the middle of the log come from the next seal on. If entries are lost
+  /// before that seal, the names may have changed unseen.
+  bool awaits_seal_ = false;
+  bool unconfirmed_quotes_ = false;
   std::vector<std::string> cells_;
   std::vector<Quote> quotes_;
   std::string text_;

@@ -119,24 +119,3 @@ def test_a_dead_line_is_named_until_it_is_retired(tmp_path):
         assert re.search(r'no line "goen"; the lines are: \S+, gone$', misspelt.stderr.strip())
         cluster.run("retire", "gone")
         wait_for(lambda: (result := cluster.latest()) and not result["missing_lines"])
-
-
-def test_retention_never_makes_a_replay_of_part_of_a_window(tmp_path):
-    with LocalCluster(tmp_path / "data", *FLAGS) as cluster:
-        cluster.stop()
-        text = cluster.file.read_text()
-        cluster.file.write_text(text.replace("retention_bytes = 0", "retention_bytes = 70_000_000"))
-        cluster.start()
-        market = ["--profile", "small", "--rate", 20_000, "--history", 0, "--seconds", 1200]
-        market += ["--start", 1_700_000_000]
-        comove("gen", *market, "--out", tmp_path / "quotes.csv.zst")
-        cluster.run("feed", tmp_path / "quotes.csv.zst")
-        replay = ["replay", "--json", "--effort", 0.01]
-        whole = results_of(comove(*replay, tmp_path / "quotes.csv.zst", "--threshold", 0.4))
-        rest = wait_for(lambda: "retention" in (done := cluster.run(*replay)).stderr and done)
-        digests = [(result["version"], result["digest"]) for result in results_of(rest)]
-        assert 0 < len(digests) < len(whole)
-        assert digests == [(r["version"], r["digest"]) for r in whole[-len(digests):]]
-
-        refused = cluster.run("export", "graph", "--version", digests[0][0] - 1, check=False)
-        assert refused.returncode == 1 and "retention" in refused.stderr

@@ -124,13 +124,15 @@ Handle Archive::records(const wire::Summary& summary, Each<wire::Record> each, D
   query.set_kind(wire::Query::RECORDS);
   query.set_to(summary.last_position());
   query.set_all_symbols(with_symbols);
-  const auto unpack = [each = std::move(each), on_start = std::move(on_start)](
-                          wire::Page& page, Request& request) mutable {
-    if (on_start) {
+  const auto unpack = [each = std::move(each), on_start = std::move(on_start), is_first = true,
+                       ended_in_loss = false](wire::Page& page, Request& request) mutable {
+    const bool is_after_loss = std::exchange(ended_in_loss, page.ends_in_loss());
+    if ((std::exchange(is_first, false) || is_after_loss) && on_start) {
       RecordsStart start{.is_whole = page.starts_late_at() == 0,
+                         .is_after_loss = is_after_loss,
                          .sealed = to_version(page.sealed_before()),
                          .symbols = {page.symbols().begin(), page.symbols().end()}};
-      std::exchange(on_start, nullptr)(start);
+      on_start(start);
     }
     wire::Record record;
     request.give(page.records(), [&](const std::string& bytes) {
@@ -222,6 +224,7 @@ void Archive::take(Request& request, wire::Page page) {
   if (!is_last) {
     // The gateway reads the next page while this one is worked through.
     request.query.set_from(page.next());
+    request.query.set_after_loss(page.ends_in_loss());
     if (!page.steps().empty()) request.query.set_all_symbols(false);
     ask_for_page(request);
   }

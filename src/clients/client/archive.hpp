@@ -57,6 +57,8 @@ class Archive {
   struct RecordsStart {
     /// False if retention has dropped earlier ones.
     bool is_whole = true;
+    /// They go on after entries that the log has lost.
+    bool is_after_loss = false;
     /// The last version that was sealed before them, or 0.
     Version sealed;
     /// If asked for, the table that the oldest quotes refer to.
@@ -64,8 +66,8 @@ class Archive {
   };
 
   /// Every record up to the end of `summary` whose quotes are retained, in log order. LogStepper
-  /// turns them into steps. `on_start`, if given, is called first. With `with_symbols`, the query
-  /// fails where the log has lost entries, since later quotes could not be named.
+  /// turns them into steps. `on_start`, if given, is called first. With `with_symbols`, it is
+  /// called again wherever the log has lost entries, and the query fails if names are lost too.
   [[nodiscard]] Handle records(const wire::Summary& summary, Each<wire::Record> each, Done done,
                                Each<RecordsStart> on_start = nullptr, bool with_symbols = false);
 

@@ -82,12 +82,12 @@ class Log final : public ReplicatedLog {
   }
 
   Handle read(Index first, Index last, std::size_t max_bytes, ReadCallback callback,
-              AtLoss at_loss) override {
+              Losses losses) override {
     using enum Selection::Kind;
     return select({.first = first,
                    .last = last,
                    .max_bytes = max_bytes,
-                   .kind = at_loss == AtLoss::kFail ? kPayloadsAndLosses : kPayloads},
+                   .kind = losses == Losses::kReport ? kPayloadsAndLosses : kPayloads},
                   std::move(callback));
   }
 
@@ -319,15 +319,8 @@ class Log final : public ReplicatedLog {
     return reader_.select(std::move(selection), [callback = std::move(callback)](Found found) {
       ReadResult result{.more = found.more, .error = std::move(found.error)};
       for (const Entry& entry : found.entries) {
-        if (entry->barrier()) {
-          result.more = !result.records.empty();
-          if (!result.more) {
-            result.error =
-                fmt::format("the log has lost entries, from position {}", entry->index());
-          }
-          break;
-        }
-        result.records.push_back({entry->index(), entry->key(), entry->payload()});
+        result.records.push_back(
+            {entry->index(), entry->key(), entry->payload(), entry->barrier()});
       }
       callback(std::move(result));
     });

@@ -32,6 +32,8 @@ struct Record {
   Index index = 0;
   std::int64_t key = 0;  ///< Of its mark; 0 without one.
   std::string payload;
+  /// It has no payload, and stands for an entry that every replica has lost.
+  bool is_lost = false;
 };
 
 struct ReadResult {
@@ -172,13 +174,13 @@ class ReplicatedLog {
   virtual void save_checkpoint(Index index, std::string checkpoint,
                                std::optional<Mark> keep_from = {}) = 0;
 
-  /// What a read does on coming to entries that every replica has lost.
-  enum class AtLoss { kGoOn, kFail };
+  /// Whether a read gives a Record for each lost entry.
+  enum class Losses { kSkip, kReport };
 
   /// The applied entries in [first, last] from Status::first on, stopping once past `max_bytes`.
   /// Dropping the handle cancels the callback.
   [[nodiscard]] virtual Handle read(Index first, Index last, std::size_t max_bytes,
-                                    ReadCallback callback, AtLoss at_loss = AtLoss::kGoOn) = 0;
+                                    ReadCallback callback, Losses losses = Losses::kSkip) = 0;
 
   /// The same for the entries of `stream` with keys in [first_key, last_key], which may also come
   /// from the history. Entries before index `from` are left out.

@@ -1,18 +1,61 @@
+#include "log/storage/segment.hpp"
 #include "sim/gateway/rig.hpp"
 
 namespace comove {
 namespace {
 
-/// A step a minute, in which one of eight symbols is replaced. The parameter is retention_bytes.
-class ReusedNames : public testing::TestWithParam<std::uint64_t> {
+/// The log's quotes, named as `export quotes` names them.
+struct Named {
+  std::vector<Archive::RecordsStart> starts;
+  std::map<std::int64_t, std::string> symbol_of_bid;
+  std::optional<std::int64_t> before_first_seal;
+};
+
+std::optional<Named> name_quotes(Rig& rig) {
+  const wire::Summary summary =
+      rig.query<wire::Summary>(
+             [](Archive& archive, auto each, auto done) { return archive.summary(each, done); })
+          .value()[0];
+  EXPECT_LT(summary.symbols_size(), 85);
+  Named named;
+  std::vector<std::string> table;
+  std::vector<Quote> quotes;
+  const auto start = [&](const Archive::RecordsStart& at) {
+    table = named.starts.emplace_back(at).symbols;
+  };
+  const auto take = [&](const wire::Record& record) {
+    if (record.has_seal() && !named.before_first_seal) {
+      named.before_first_seal = record.seal().previous();
+    }
+    const wire::QuotesRecord& batch = record.quotes();
+    for (int i = 0; i < batch.new_ids_size(); ++i) {
+      table.resize(std::max<std::size_t>(table.size(), batch.new_ids(i) + 1));
+      table[batch.new_ids(i)] = batch.new_symbols(i);
+    }
+    unpack_quotes(batch.packed(), table.size(), quotes);
+    for (const Quote& quote : quotes) {
+      named.symbol_of_bid[quote.bid.nanos] = table[index(quote.symbol)];
+    }
+  };
+  const auto outcome = rig.query<wire::Record>([&](Archive& archive, auto /*each*/, auto done) {
+    return archive.records(summary, take, done, start, true);
+  });
+  return outcome ? std::optional(named) : std::nullopt;
+}
+
+enum class Past { kWhole, kDeleted, kThinned };
+
+/// A step a minute, in which one of eight symbols is replaced.
+class ReusedNames : public testing::TestWithParam<Past> {
  protected:
   ReusedNames()
       : rig(1, [](Cluster& cluster) {
           cluster.settings.set_step_s(60);
-          cluster.settings.set_window(GetParam() == 0 ? 4 : 70);
+          cluster.settings.set_window(GetParam() == Past::kDeleted ? 70 : 4);
           cluster.settings.set_min_moves(2);
           cluster.tuning.election_timeout = 1500ms;
-          cluster.tuning.retention_bytes = GetParam();
+          cluster.tuning.retention_bytes = GetParam() == Past::kDeleted ? 1 : 0;
+          cluster.tuning.retention_quote_bytes = GetParam() == Past::kThinned ? 1 : 0;
         }) {
     Producer& producer = rig.produce("a", {});
     producer.ticker.reset();
@@ -53,36 +96,82 @@ TEST_P(ReusedNames, AreThoseOfTheTimeWhereAReaderStarts) {
     EXPECT_TRUE(std::ranges::equal(steps[0].new_symbols(), names)) << version;
   }
   EXPECT_GE(starts, 70U);
-  EXPECT_EQ(starts == slots_at.size(), GetParam() == 0);
+  EXPECT_EQ(starts == slots_at.size(), GetParam() != Past::kDeleted);
 
-  const wire::Summary summary =
-      rig.query<wire::Summary>(
-             [](Archive& archive, auto each, auto done) { return archive.summary(each, done); })
-          .value()[0];
-  EXPECT_LT(summary.symbols_size(), 85);
-  std::vector<std::string> table;
-  const auto records =
-      rig.query<wire::Record>([&](Archive& archive, auto each, auto done) {
-           return archive.records(
-               summary, each, done, [&](const auto& start) { table = start.symbols; }, true);
-         })
-          .value();
-  std::size_t checked = 0;
-  std::vector<Quote> quotes;
-  for (const wire::Record& record : records) {
-    const wire::QuotesRecord& batch = record.quotes();
-    for (int i = 0; i < batch.new_ids_size(); ++i)
-      table.at(batch.new_ids(i)) = batch.new_symbols(i);
-    unpack_quotes(batch.packed(), table.size(), quotes);
-    for (const Quote& quote : quotes) {
-      ASSERT_EQ(table[index(quote.symbol)], symbol_of_bid[quote.bid.nanos]);
-      ++checked;
-    }
-  }
-  EXPECT_GE(checked, 70U * 24);
+  const Named named = name_quotes(rig).value();
+  EXPECT_EQ(named.starts.size(), 1U);
+  EXPECT_EQ(named.starts[0].is_whole, GetParam() == Past::kWhole);
+  EXPECT_EQ(count(named.starts[0].sealed), named.before_first_seal);
+  EXPECT_TRUE(std::ranges::includes(symbol_of_bid, named.symbol_of_bid));
+  EXPECT_GE(named.symbol_of_bid.size(), (GetParam() == Past::kThinned ? 14U : 70U) * 24);
 }
 
-INSTANTIATE_TEST_SUITE_P(Retention, ReusedNames, testing::Values(0, 1));
+INSTANTIATE_TEST_SUITE_P(Retention, ReusedNames,
+                         testing::Values(Past::kWhole, Past::kDeleted, Past::kThinned));
+
+/// A step a second, in which one of eight symbols is replaced. Entries are lost as on a lone
+/// gateway: every copy of the open segment is cut short behind its checkpoint.
+class LostEntries : public testing::Test {
+ protected:
+  LostEntries()
+      : rig(1,
+            [](Cluster& cluster) {
+              cluster.settings.set_window(4);
+              cluster.settings.set_min_moves(2);
+              cluster.settings.set_max_gap(2);
+            }),
+        producer(rig.produce("a", {})) {
+    producer.quoting = false;
+    quote_for(20);
+  }
+
+  void quote_for(int seconds) {
+    for (const int end = turn + 3 * seconds; turn < end; ++turn) {
+      for (int i = turn / 3; i < turn / 3 + 8; ++i) {
+        producer.send(producer.env.wall_clock(), "S" + std::to_string(i));
+        symbol_of_bid[producer.next_bid] = "S" + std::to_string(i);
+      }
+      rig.world.run_for(333ms);
+    }
+  }
+
+  void lose(int seconds) {
+    const auto open_segment = [this](const std::string& gateway) {
+      sim::Disk& disk = rig.world.machine(gateway).sim_disk();
+      return disk.open(log::list_segments(disk).back().text());
+    };
+    const std::uint64_t kept = open_segment("g1")->size();
+    quote_for(seconds);
+    rig.world.run_for(3s);
+    for (const auto& [name, node] : rig.gateways) rig.world.machine(name).kill();
+    for (const auto& [name, node] : rig.gateways) open_segment(name)->truncate(kept);
+    for (const auto& [name, node] : rig.gateways) rig.world.machine(name).reboot();
+    rig.world.run_for(2s);
+  }
+
+  Rig rig;
+  Producer& producer;
+  int turn = 0;
+  std::map<std::int64_t, std::string> symbol_of_bid;
+};
+
+TEST_F(LostEntries, DoNotMisnameANumberThatChangedHandsAmongThem) {
+  lose(15);
+  quote_for(10);
+  const Named named = name_quotes(rig).value();
+  ASSERT_EQ(named.starts.size(), 2U);
+  EXPECT_TRUE(named.starts[1].is_after_loss);
+  EXPECT_TRUE(std::ranges::includes(symbol_of_bid, named.symbol_of_bid));
+  EXPECT_GE(named.symbol_of_bid.size(), 28U * 24);
+}
+
+TEST_F(LostEntries, AreRefusedIfTheSealsThatWouldNameLaterQuotesAreLostToo) {
+  lose(15);
+  quote_for(10);
+  lose(15);
+  quote_for(10);
+  EXPECT_FALSE(name_quotes(rig).has_value());
+}
 
 TEST(Slots, InstrumentsBeyondWhatTheCorrelatorsHoldAreStoredAndLeftOut) {
   Rig rig(1, [](Cluster& cluster) { cluster.settings.set_min_moves(1); });

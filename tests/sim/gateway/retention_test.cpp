@@ -10,16 +10,17 @@ constexpr Duration kSegmentTime = 11min;
 /// A step a minute, and a line that sends little but heartbeats.
 class History : public testing::Test {
  protected:
-  void start(std::uint64_t retention_bytes, std::uint32_t window) {
+  void start(std::uint64_t retention_bytes, std::uint32_t window, std::uint64_t quote_bytes = 0) {
     rig.emplace(1, [&](Cluster& cluster) {
       cluster.settings.set_step_s(60);
       cluster.settings.set_window(window);
       cluster.tuning.election_timeout = 1500ms;
       cluster.tuning.retention_bytes = retention_bytes;
+      cluster.tuning.retention_quote_bytes = quote_bytes;
     });
-    Producer& producer = rig->produce("a", {});
+    producer = &rig->produce("a", {});
     rig->world.run_for(1s);
-    producer.ticker.reset();
+    producer->ticker.reset();
   }
 
   void lose_oldest_segment(const std::string& gateway) {
@@ -39,6 +40,7 @@ class History : public testing::Test {
   }
 
   std::optional<Rig> rig;
+  Producer* producer = nullptr;
 };
 
 TEST_F(History, RetentionKeepsTheNewestWindowAndNotMuchMore) {
@@ -58,6 +60,40 @@ TEST_F(History, RetentionKeepsTheNewestWindowAndNotMuchMore) {
   rig->world.run_for(5s);
   EXPECT_EQ(watcher.steps.size(), 30U);
   EXPECT_TRUE(watcher.is_current);
+}
+
+TEST_F(History, OutlivesItsQuotesAndTheLossOfEveryDiskInTurn) {
+  start(0, 20, 1);
+  const Watcher& watcher = rig->watch("watcher");
+  for (int minute = 0; minute < 55; ++minute) {
+    producer->send(rig->world.true_time());
+    rig->world.run_for(1min);
+  }
+  const auto is_ready = [&](const std::string& name) {
+    return rig->gateways.at(name).lock()->reception.status().ready();
+  };
+  for (const char* name : {"g1", "g2", "g3"}) {
+    sim::Machine& machine = rig->world.machine(name);
+    EXPECT_GT(log::list_segments(machine.sim_disk()).front().after.index, 1U);
+    machine.kill();
+    machine.sim_disk().restore({});
+    machine.reboot();
+    ASSERT_TRUE(rig->world.run_until([&] { return is_ready(name); }, 1min));
+  }
+  const auto same = [](const auto& a, const auto& b) {
+    return a.SerializeAsString() == b.SerializeAsString();
+  };
+  ASSERT_GE(watcher.results.size(), 40U);
+  EXPECT_TRUE(std::ranges::equal(stored_steps(), watcher.steps, same));
+  const auto results = rig->query<wire::Result>([](Archive& archive, auto each, auto done) {
+    return archive.results("default", {}, Version::max(), each, done);
+  });
+  EXPECT_TRUE(std::ranges::equal(results.value(), watcher.results, same));
+  const auto second = rig->query<wire::Result>([&](Archive& archive, auto each, auto done) {
+    return archive.newest_result("default", to_version(watcher.results[1].version() + 1), each,
+                                 done);
+  });
+  EXPECT_TRUE(same(second.value().at(0), watcher.results[1]));
 }
 
 TEST_F(History, AFollowerWaitsForAWholeWindowIfNoGatewayHasOne) {

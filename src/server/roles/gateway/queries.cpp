@@ -133,7 +133,7 @@ Handle name_symbols(wire::Page& first, log::ReplicatedLog& log, const Ledger& le
   const Version sealed = to_version(first.sealed_before());
   const auto done = [page = std::move(first), reply](PastNames& found) mutable {
     if (found.resumes_at != Version{}) {
-      found.error = "the log has lost entries that would name the symbols of its oldest quotes";
+      found.error = "the log has lost the entries that would name the symbols of some quotes";
     }
     if (!found.error.empty()) {
       page.Clear();
@@ -158,32 +158,51 @@ Handle find_sealed_before(wire::Page& first, log::Index start, log::ReplicatedLo
   return log.read_marked(kStepStream, 0, newest, 1, done, start);
 }
 
-Handle records(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,
-               const Reply& reply) {
-  const auto add = [](log::Record& stored, wire::Page& page) {
-    page.add_records(std::move(stored.payload));
-    page.set_next(stored.index + 1);
-  };
-  const auto read = [&](const Reply& next) {
-    using enum log::ReplicatedLog::AtLoss;
-    return log.read(query.from(), query.to(), page_bytes(query), paged(add, next),
-                    query.all_symbols() ? kFail : kGoOn);
-  };
-  if (query.from() != 0) return read(reply);
-  const log::Status before = log.status();
-  const Reply reply_if_unmoved = [start = before.first, &log, reply](wire::Page& page) {
-    if (log.status().first != start) page.set_error("retention moved the start of the log");
+/// Reads one page of records. One whose quotes are to be named ends where entries are lost.
+Handle read_records(const wire::Query& query, log::ReplicatedLog& log, const Reply& reply) {
+  const auto done = [reply](log::ReadResult result) {
+    wire::Page page;
+    page.set_error(result.error);
+    for (log::Record& stored : result.records) {
+      if (page.ends_in_loss() && !stored.is_lost) break;
+      page.set_ends_in_loss(stored.is_lost);
+      if (!stored.is_lost) page.add_records(std::move(stored.payload));
+      page.set_next(stored.index + 1);
+    }
+    if (!result.more && !page.ends_in_loss()) page.clear_next();
     reply(page);
   };
+  using enum log::ReplicatedLog::Losses;
+  return log.read(query.from(), query.to(), page_bytes(query), done,
+                  query.all_symbols() ? kReport : kSkip);
+}
+
+Handle records(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,
+               const Reply& reply) {
+  if (query.from() != 0 && !query.after_loss()) return read_records(query, log, reply);
+  const log::Status before = log.status();
+  const bool from_origin = query.from() == 0 && before.whole;
+  const log::Index start = std::max<log::Index>(query.from(), before.first);
+  const Reply finish = [start, query, &log, reply](wire::Page& page) {
+    if (query.from() == 0 && log.status().first != start) {
+      page.set_error("retention moved the start of the log");
+    }
+    reply(page);
+  };
+  const auto read = [&](const Reply& next) { return read_records(query, log, next); };
   const auto read_with_version = [&](const Reply& next) {
-    if (before.whole) return read(next);
-    return in_two_stages(read, [start = before.first, &log, &ledger, next](wire::Page& page) {
+    if (from_origin) return read(next);
+    return in_two_stages(read, [start, &log, &ledger, next](wire::Page& page) {
       return find_sealed_before(page, start, log, ledger, next);
     });
   };
-  if (!query.all_symbols()) return read_with_version(reply_if_unmoved);
-  return in_two_stages(read_with_version, [&log, &ledger, reply_if_unmoved](wire::Page& page) {
-    return name_symbols(page, log, ledger, reply_if_unmoved);
+  if (!query.all_symbols()) return read_with_version(finish);
+  return in_two_stages(read_with_version, [from_origin, &log, &ledger, finish](wire::Page& page) {
+    // From format 2 on, each record gives the numbers of the symbols that it adds.
+    wire::Record first;
+    const bool names_itself = from_origin && !page.records().empty() &&
+                              first.ParseFromString(page.records(0)) && first.format() > 1;
+    return names_itself ? reply_now(page, finish) : name_symbols(page, log, ledger, finish);
   });
 }
 
