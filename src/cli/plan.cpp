@@ -1,6 +1,8 @@
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <set>
 
@@ -10,6 +12,7 @@
 #include "cli/commands.hpp"
 #include "cluster/cluster_file.hpp"
 #include "cluster/credentials.hpp"
+#include "cluster/footprint.hpp"
 #include "cluster/hosts_file.hpp"
 
 namespace comove::cli {
@@ -27,13 +30,35 @@ struct Options {
   int valid_days = kMaxCertificateDays;
 };
 
-void print_summary(const Cluster& cluster, const std::string& file) {
+void print_roles(const Cluster& cluster) {
   for (const RoleKind role : kRoles) {
     std::set<std::string> hosts;
-    for (const Address& address : cluster.addresses(role)) hosts.insert(address.host);
-    fmt::print("{:<10} {:>5} on {} machine{}\n", to_string(role), cluster.with_role(role).size(),
-               hosts.size(), hosts.size() == 1 ? "" : "s");
+    std::size_t count = 0;
+    for (const NodeSpec* node : cluster.with_role(role)) {
+      hosts.insert(node->address.host);
+      count += node->searchers;
+    }
+    fmt::print("{:<10} {:>5} on {} machine{}\n", to_string(role), count, hosts.size(),
+               hosts.size() == 1 ? "" : "s");
   }
+}
+
+/// Machines that need about the same share a line.
+void print_memory(const Cluster& cluster, std::span<const Machine> machines, const Demand& demand) {
+  constexpr std::uint64_t kTenthOfGb = 100'000'000;
+  std::map<std::uint64_t, std::vector<std::string>, std::greater<>> hosts_needing;
+  for (const Machine& machine : machines) {
+    const std::uint64_t bytes = memory_needed(cluster, machine.host, demand);
+    hosts_needing[(bytes + kTenthOfGb - 1) / kTenthOfGb * kTenthOfGb].push_back(machine.host);
+  }
+  fmt::print("\nMemory for {} instruments, usually and in a market crash:\n", demand.instruments);
+  for (const auto& [bytes, hosts] : hosts_needing) {
+    fmt::print("{:>6.1f} GB {:>6.1f} GB  {}\n", bytes / 1e9, in_a_crash(bytes) / 1e9,
+               fmt::join(hosts, ", "));
+  }
+}
+
+void print_next_steps(const Cluster& cluster, const std::string& file) {
   fmt::print("\nWrote {}{}. Copy its folder to each machine, and run there:\n", file,
              cluster.credentials.secured() ? " and the credentials beside it" : "");
   fmt::print("  comove up --cluster {} --host HOST --data DIR\n", file);
@@ -48,6 +73,7 @@ void run(const Options& options) {
   cluster.tuning.fan_out = options.fan_out;
   lay_out(cluster, machines, options.demand);
   cluster.require_room(options.demand.instruments, cluster.settings);
+  require_fit(cluster, machines, options.demand);
 
   std::vector<std::string> hosts = options.aliases;
   std::ranges::for_each(hosts, require_host);
@@ -59,7 +85,9 @@ void run(const Options& options) {
   if (machines.size() < 3) {
     spdlog::warn("with fewer than three machines, the loss of one can stop the cluster");
   }
-  print_summary(cluster, options.out);
+  print_roles(cluster);
+  print_memory(cluster, machines, options.demand);
+  print_next_steps(cluster, options.out);
 }
 
 }  // namespace
@@ -68,7 +96,8 @@ void add_plan(CLI::App& app) {
   auto options = std::make_shared<Options>();
   Demand& demand = options->demand;
   CLI::App& command = *app.add_subcommand("plan", "Lay a cluster out over many machines");
-  command.add_option("--hosts", options->hosts, "A file with a host, and its cores, on each line")
+  command
+      .add_option("--hosts", options->hosts, "A file with a host, its cores and GB on each line")
       ->required();
   command.add_option("--out", options->out, "The cluster file to write [cluster.toml]");
   command.add_option("--cores", options->cores, "Cores of a host whose line gives none [4]")

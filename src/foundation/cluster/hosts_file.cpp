@@ -10,13 +10,15 @@
 namespace comove {
 namespace {
 
-unsigned parse_cores(const std::string& text) {
-  unsigned cores = 0;
+/// Empty if `text` is.
+std::optional<unsigned> parse_count(const std::string& text, std::string_view what, unsigned most) {
+  if (text.empty()) return std::nullopt;
+  unsigned count = 0;
   const char* end = text.data() + text.size();
-  if (std::from_chars(text.data(), end, cores).ptr != end || cores < 1 || cores > kMaxCores) {
-    throw Error("\"{}\" must be the machine's cores, from 1 to {}", text, kMaxCores);
+  if (std::from_chars(text.data(), end, count).ptr != end || count < 1 || count > most) {
+    throw Error("\"{}\" must be the machine's {}, from 1 to {}", text, what, most);
   }
-  return cores;
+  return count;
 }
 
 }  // namespace
@@ -30,14 +32,16 @@ std::vector<Machine> read_hosts(const std::filesystem::path& path, unsigned defa
     try {
       std::string host;
       std::string cores;
+      std::string memory;
       std::string rest;
-      std::istringstream(line.substr(0, line.find('#'))) >> host >> cores >> rest;
+      std::istringstream(line.substr(0, line.find('#'))) >> host >> cores >> memory >> rest;
       if (host.empty()) continue;
       require_host(host);
-      if (!rest.empty()) throw Error("a line has a host and its cores, and nothing else");
+      if (!rest.empty()) throw Error("a line has a host, its cores and its gigabytes, and no more");
       if (!seen.insert(host).second) throw Error("{} is listed twice", host);
       if (seen.size() > kMaxMachines) throw Error("a plan has at most {} hosts", kMaxMachines);
-      machines.push_back({host, cores.empty() ? default_cores : parse_cores(cores)});
+      machines.push_back({host, parse_count(cores, "cores", kMaxCores).value_or(default_cores),
+                          parse_count(memory, "gigabytes of memory", kMaxMemoryGb)});
     } catch (const Error& error) {
       throw Error("{}:{}: {}", path.string(), number, error.what());
     }

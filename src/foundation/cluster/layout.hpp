@@ -10,11 +10,15 @@
 namespace comove {
 
 inline constexpr unsigned kMaxCores = 1024;
+inline constexpr unsigned kMaxMemoryGb = 65'536;
+inline constexpr unsigned kUsualGbPerCore = 4;
 inline constexpr std::uint16_t kDefaultPort = 7400;
 
 struct Machine {
   std::string host;
   unsigned cores = 1;
+  /// If not given, kUsualGbPerCore for each core.
+  std::optional<unsigned> memory_gb;
 };
 
 /// What a cluster must carry.

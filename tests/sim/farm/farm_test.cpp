@@ -16,7 +16,9 @@ namespace comove::testing {
 namespace {
 
 constexpr std::uint32_t kStripes = 2;
-constexpr std::uint32_t kSearchers = 12;
+constexpr std::uint32_t kSearcherNodes = 12;
+/// The last node runs three.
+constexpr std::uint32_t kSearchers = kSearcherNodes + 2;
 
 /// Sends version V of its stripe at V seconds, or as soon after as its machine runs.
 class PlayedCorrelator : public Role {
@@ -76,7 +78,8 @@ class FarmTest : public ::testing::TestWithParam<std::uint64_t> {
     cluster.tuning.fan_out = 4;
     add(RoleKind::kCorrelator, 2 * kStripes);
     add(RoleKind::kRelay, 5);
-    add(RoleKind::kSearcher, kSearchers);
+    add(RoleKind::kSearcher, kSearcherNodes);
+    cluster.nodes.back().searchers = 3;
     add(RoleKind::kJudge, 1);
     for (const NodeSpec& spec : cluster.nodes) {
       world.machine(spec.name).boot([this, &spec](Env& env) {

@@ -102,6 +102,7 @@ TEST_F(ClusterFile, ReadsBackAThousandSearchersFromAFewLines) {
   std::vector<Machine> machines;
   for (int i = 1; i <= 64; ++i) machines.push_back({fmt::format("127.0.0.{}", i), 8});
   lay_out(cluster, machines, {.searchers = 1000});
+  std::ranges::find(cluster.nodes, "searcher-7", &NodeSpec::name)->searchers = 3;
   save_cluster(cluster, path);
 
   const Cluster loaded = load_cluster(path);
@@ -174,6 +175,8 @@ TEST_F(ClusterFile, HostsFileTakesCoresAndCommentsAndNamesABadLine) {
   EXPECT_THAT(read("# racks\r\na\t16 # big\r\n\r\nb\r\n"),
               testing::ElementsAre(testing::FieldsAre("a", 16), testing::FieldsAre("b", 4)));
   EXPECT_THAT([&] { read("a\na"); }, ThrowsMessage<Error>(HasSubstr("hosts:2: a is listed twice")));
+  EXPECT_EQ(read("a 4 16")[0].memory_gb, 16);
+  EXPECT_THAT([&] { read("a 4 16GB"); }, ThrowsMessage<Error>(HasSubstr("gigabytes of memory")));
   EXPECT_THAT([&] { read("a many"); }, ThrowsMessage<Error>(HasSubstr("hosts:1: \"many\"")));
   EXPECT_THAT([&] { read("\n"); }, ThrowsMessage<Error>(HasSubstr("lists no host")));
 }

@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/random.hpp"
+#include "cluster/footprint.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -98,6 +99,21 @@ TEST(Layout, ALargeMarketOnFewMachinesHasOneSearcherNodeOnEachThatRests) {
   EXPECT_EQ(spread(cluster, RoleKind::kSearcher, all), 5);
   EXPECT_THAT(cluster.with_role(RoleKind::kSearcher),
               testing::Each(testing::Field(&NodeSpec::searchers, 4)));
+}
+
+TEST(Layout, IsRefusedWithTheRemedyIfAMachineCannotCarryItsNodes) {
+  const Demand demand{.instruments = 40'000};
+  const auto check = [&](const std::vector<Machine>& machines) {
+    return [=] { require_fit(plan(machines, demand), machines, demand); };
+  };
+  const auto refusal = [](const char* text) {
+    return testing::ThrowsMessage<Error>(testing::HasSubstr(text));
+  };
+  std::vector<Machine> machines = alike(5, 8);
+  EXPECT_NO_THROW(check(machines)());
+  machines[3].memory_gb = 1;
+  EXPECT_THAT(check(machines), refusal("in a market crash, and has 1 GB: use more or larger"));
+  EXPECT_THAT(check(alike(1, 1)), refusal("host0 would need 2 cores to keep up, and has 1: add"));
 }
 
 TEST(Layout, OneMachineGetsEveryRoleOnPortsJustAboveTheScreen) {

@@ -111,6 +111,43 @@ TEST(Assembly, GivesTheTrueGraphWhileCopiesLagJumpAndLoseUpdates) {
   }
 }
 
+TEST(GraphCopy, IsTheSameWhenThreadsApplyItsStripesSparseOrDense) {
+  constexpr std::uint32_t kStripes = 5;
+  Random random(3);
+  Graph truth(1500);
+  const Symbols symbols = symbols_for(truth);
+  Crew crew(4);
+  GraphCopy copy(kStripes, crew);
+  for (const int flips : {3000, 400'000, 5000}) {
+    Graph change(truth.size());
+    flip_some(random, change, flips);
+    apply_edge_set(encode_edges(change), truth);
+    wire::GraphUpdate update;
+    update.set_base(count(copy.version()));
+    update.set_version(update.base() + 1);
+    update.set_instruments(truth.size());
+    for (std::uint32_t stripe = 0; stripe < kStripes; ++stripe) {
+      update.add_parts()->set_stripe(stripe);
+      update.mutable_parts(stripe)->set_flips(encode_edges(change, {stripe, kStripes}));
+    }
+    copy.apply(update, &symbols);
+    EXPECT_EQ(copy.hash(), hash_graph(truth, symbols));
+    EXPECT_EQ(copy.graph().edges(), truth.edges());
+    for (Vertex v = 0; v < truth.size(); ++v) {
+      ASSERT_TRUE(std::ranges::equal(copy.graph().row(v), truth.row(v)));
+      ASSERT_EQ(copy.graph().degree(v), truth.degree(v));
+    }
+  }
+}
+
+TEST(GraphCopy, RefusesAPartWithAnotherStripesRows) {
+  const History history(1, 2, 1);
+  wire::GraphUpdate update;
+  add_part(update, history.update(1, 0, 1));
+  update.mutable_parts(0)->set_stripe(0);
+  EXPECT_THROW(GraphCopy(2).apply(update), Error);
+}
+
 TEST(GraphCopy, IsDroppedByAMalformedUpdateAndRestoredByASnapshot) {
   const History history(1, 1, 2);
   Assembly assembly(1);

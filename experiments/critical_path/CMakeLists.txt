@@ -1,0 +1,2 @@
+add_executable(groups_critical_path critical_path.cpp)
+target_link_libraries(groups_critical_path PRIVATE groups_bench)

@@ -1,0 +1,96 @@
+#include "cluster/footprint.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/error.hpp"
+#include "cluster/correlator_memory.hpp"
+#include "wire/settings.hpp"
+#include "wire/view.hpp"
+
+namespace comove {
+namespace {
+
+// These are rounded up from running nodes; docs/performance/farm.md has the comparison.
+constexpr std::uint64_t kProcessBytes = 20'000'000;
+constexpr std::uint64_t kGatewayBytes = 40'000'000;
+constexpr std::uint64_t kGatewayBytesPerInstrument = 2500;
+constexpr std::uint64_t kSearchBytesPerInstrument = 400;
+constexpr std::uint64_t kSymbolBytes = 500;
+constexpr std::uint64_t kReturnBytes = 4;
+constexpr std::uint64_t kScreenBytes = 80'000;
+constexpr std::uint64_t kSearchesOfAJudge = 4;
+
+/// A correlator's time for one pair of one window in each step, and the share of a machine that
+/// its correlators may take.
+constexpr double kSecondsPerPair = 0.7e-9;
+constexpr double kMaxCorrelatorShare = 0.6;
+
+std::uint64_t node_bytes(const Cluster& cluster, const NodeSpec& node, const Demand& demand) {
+  const std::uint64_t instruments = demand.instruments;
+  const std::uint64_t views = cluster.settings.views_size();
+  const std::uint64_t graphs = views * instruments * instruments / 8;
+  const std::uint64_t search = views * instruments * kSearchBytesPerInstrument;
+  const std::uint64_t windows =
+      instruments * (views * kSymbolBytes + kReturnBytes * wire::reach(cluster.settings));
+  switch (node.role) {
+    case RoleKind::kGateway:
+      return kProcessBytes + kGatewayBytes + instruments * kGatewayBytesPerInstrument;
+    case RoleKind::kCorrelator:
+      return correlator_bytes(demand.instruments, cluster.tuning.stripes, cluster.settings);
+    case RoleKind::kRelay:
+      return kProcessBytes + graphs + graphs / 8;
+    case RoleKind::kSearcher:
+      return kProcessBytes + graphs + node.searchers * search;
+    case RoleKind::kJudge:
+      return kProcessBytes + graphs + graphs / 8 + windows + kSearchesOfAJudge * search;
+    case RoleKind::kPublisher:
+      // The others take over the screens of one that is lost.
+      const std::uint64_t left = cluster.with_role(RoleKind::kPublisher).size() - 1;
+      return kProcessBytes + windows +
+             kScreenBytes * demand.screens / std::max<std::uint64_t>(left, 1);
+  }
+  return 0;
+}
+
+double correlator_cores(const Cluster& cluster, const std::string& host, const Demand& demand) {
+  double windows = 0;
+  for (const wire::View& view : cluster.settings.views()) windows += view.emerging() ? 2 : 1;
+  const double pairs = 0.5 * demand.instruments * demand.instruments / cluster.tuning.stripes;
+  const auto here =
+      std::ranges::count(cluster.addresses(RoleKind::kCorrelator), host, &Address::host);
+  return static_cast<double>(here) * windows * pairs * kSecondsPerPair / cluster.settings.step_s();
+}
+
+}  // namespace
+
+std::uint64_t memory_needed(const Cluster& cluster, const std::string& host, const Demand& demand) {
+  std::uint64_t bytes = 0;
+  for (const NodeSpec& node : cluster.nodes) {
+    if (node.address.host == host) bytes += node_bytes(cluster, node, demand);
+  }
+  return bytes;
+}
+
+void require_fit(const Cluster& cluster, std::span<const Machine> machines, const Demand& demand) {
+  for (const Machine& machine : machines) {
+    const double cores = correlator_cores(cluster, machine.host, demand) / kMaxCorrelatorShare;
+    if (cores > machine.cores) {
+      throw Error(
+          "{} would need {} cores to keep up, and has {}: add machines, or use fewer views, fewer "
+          "instruments or a longer step",
+          machine.host, std::ceil(cores), machine.cores);
+    }
+    const double needed_gb =
+        static_cast<double>(in_a_crash(memory_needed(cluster, machine.host, demand))) / 1e9;
+    const unsigned has_gb = machine.memory_gb.value_or(kUsualGbPerCore * machine.cores);
+    if (needed_gb <= has_gb) continue;
+    throw Error(
+        "{} would need {:.1f} GB of memory in a market crash, and {} {} GB: {}{}", machine.host,
+        needed_gb, machine.memory_gb ? "has" : "is taken to have", has_gb,
+        machine.memory_gb ? "" : "write its gigabytes after its cores in the hosts file, or ",
+        "use more or larger machines, fewer views or fewer instruments");
+  }
+}
+
+}  // namespace comove

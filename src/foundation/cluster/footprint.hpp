@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "cluster/layout.hpp"
+
+namespace comove {
+
+/// About how much memory the nodes on `host` need together, in an ordinary market.
+std::uint64_t memory_needed(const Cluster& cluster, const std::string& host, const Demand& demand);
+
+/// The same through a market crash, whose updates hold most of the graph.
+constexpr std::uint64_t in_a_crash(std::uint64_t ordinary_bytes) { return ordinary_bytes * 3 / 2; }
+
+/// Throws Error, with the remedy, if some machine lacks the memory for a crash, or the cores to
+/// finish its stripes within a step.
+void require_fit(const Cluster& cluster, std::span<const Machine> machines, const Demand& demand);
+
+}  // namespace comove
