@@ -67,7 +67,8 @@ class Farm {
     }
     score_.mean("describe_ms", cpu_ms([&] {
                   const bool complete = judge_.finish();
-                  now_.result = draft_result(market.window(), graph, 0, judge_.groups(), complete);
+                  GroupStatistics statistics(market.window());
+                  now_.result = draft_result(statistics, graph, 0, judge_.groups(), complete);
                   name_groups(now_.result, before_.result);
                 }));
     now_.groups = judge_.groups();

@@ -16,10 +16,12 @@ void Team::search(const Graph& graph, GroupRules rules, std::span<const Clique> 
   crew_->for_each(kSearches, [&](std::size_t i) {
     if (i == 0) {
       searches_[i].begin(graph, rules, previous);
+      // Repairing every rank has taken a good part of its time.
+      searches_[i].run(work * 2 / 3);
     } else {
       searches_[i].begin(graph, {1, rules.min_size}, previous.first(previous.empty() ? 0 : 1));
+      searches_[i].run(work);
     }
-    searches_[i].run(work);
   });
   Groups firsts;
   for (const RankedSearch& search : std::span(searches_).subspan(1)) {

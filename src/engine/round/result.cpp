@@ -6,7 +6,6 @@
 
 #include "base/error.hpp"
 #include "view/digest.hpp"
-#include "view/statistics.hpp"
 
 namespace comove {
 namespace {
@@ -39,8 +38,9 @@ std::uint32_t count_too_few_moves(const Window& window) {
 
 }  // namespace
 
-wire::Result draft_result(const Window& window, const Graph& graph, std::uint64_t graph_hash,
+wire::Result draft_result(GroupStatistics& statistics, const Graph& graph, std::uint64_t graph_hash,
                           const Groups& groups, bool complete, Crew& crew) {
+  const Window& window = statistics.window();
   const wire::Step& step = window.step();
   wire::Result result;
   result.set_view(window.view().name());
@@ -62,7 +62,6 @@ wire::Result draft_result(const Window& window, const Graph& graph, std::uint64_
   result.mutable_lines()->Add(window.lines().begin(), window.lines().end());
   result.set_no_quotes(step.no_quotes());
   result.set_sealed_at_ns(step.sealed_at_ns());
-  GroupStatistics statistics(window);
   statistics.gather(groups, crew);
   for (std::size_t g = 0; g < groups.size(); ++g) result.add_groups();
   crew.for_each(2 * groups.size(), [&](std::size_t task) {

@@ -4,13 +4,14 @@
 
 #include "comove/result.pb.h"
 #include "groups/rules.hpp"
-#include "view/window.hpp"
+#include "view/statistics.hpp"
 
 namespace comove {
 
-/// Describes the `groups` of the window's `graph`. `complete` is what RankedSearch::finish() said.
-/// The caller adds `searchers` and the times after the seal, and calls name_groups().
-wire::Result draft_result(const Window& window, const Graph& graph, std::uint64_t graph_hash,
+/// Describes the `groups` of the `graph` of the statistics' window. `complete` is what
+/// RankedSearch::finish() said. The caller adds `searchers` and the times after the seal, and calls
+/// name_groups().
+wire::Result draft_result(GroupStatistics& statistics, const Graph& graph, std::uint64_t graph_hash,
                           const Groups& groups, bool complete, Crew& crew = Crew::alone());
 
 /// A result's groups as vertices. Members that `symbols` does not name are left out.

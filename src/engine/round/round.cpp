@@ -18,16 +18,17 @@ constexpr Work kColdStartBudgets = 8;
 void Round::move_to(WindowPtr window, const wire::GraphUpdate& update,
                     const wire::Result& previous) {
   // The searches remember vertices, which a smaller graph may not have.
-  if (stage_ == Stage::kNoGraph || window->instruments() < window_->instruments()) {
-    team_ = Team(seed_++, crew_);
-  }
+  const bool fresh = stage_ == Stage::kNoGraph || window->instruments() < window_->instruments();
+  if (fresh) team_ = Team(seed_++, crew_);
   stage_ = Stage::kNoGraph;
   if (GraphName::of(update) != GraphName{window->version(), window->id()}) {
     throw Error("the graph of version {} came from another window", update.version());
   }
-  window_ = std::move(window);
-  crew_.for_each(2, [&](std::size_t task) {
+  const WindowPtr last = std::exchange(window_, std::move(window));
+  if (fresh) statistics_.emplace(*window_);
+  crew_.for_each(3, [&](std::size_t task) {
     if (task == 0) return copy_.apply(update, &window_->symbols());
+    if (task == 1) return statistics_->move_to(*window_, crew_);
     previous_ = groups_of(previous, window_->symbols());
   });
   stage_ = Stage::kMoved;
@@ -39,7 +40,7 @@ wire::Result Round::decide(Work work) {
   team_.search(copy_.graph(), copy_.rules(), previous_,
                work * (previous_.empty() ? kColdStartBudgets : 1));
   const bool complete = team_.finish();
-  return draft_result(*window_, copy_.graph(), copy_.hash(), team_.groups(), complete, crew_);
+  return draft_result(*statistics_, copy_.graph(), copy_.hash(), team_.groups(), complete, crew_);
 }
 
 std::size_t Round::offer(std::vector<Clique> cliques) {
@@ -51,6 +52,7 @@ std::size_t Round::offer(std::vector<Clique> cliques) {
     team_.search(copy_.graph(), copy_.rules(), previous_, 0);
   }
   team_.offer(pool.best());
+  statistics_->gather(team_.groups(), crew_);
   return dropped;
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/crew.hpp"
@@ -9,6 +10,7 @@
 #include "comove/result.pb.h"
 #include "groups/team.hpp"
 #include "round/graph_copy.hpp"
+#include "view/statistics.hpp"
 
 namespace comove {
 
@@ -55,6 +57,7 @@ class Round {
   Stage stage_ = Stage::kNoGraph;
   GraphCopy copy_;
   WindowPtr window_;
+  std::optional<GroupStatistics> statistics_;
   Groups previous_;
   std::uint64_t seed_;
   Team team_;

@@ -1,8 +1,8 @@
 #include "view/statistics.hpp"
 
 #include <algorithm>
-#include <iterator>
 #include <numeric>
+#include <utility>
 
 #include "view/single_step.hpp"
 
@@ -11,9 +11,25 @@ namespace {
 
 /// Returns are padded with zeros to whole blocks, whose loops the compiler vectorises.
 constexpr std::size_t kBlock = 4;
-constexpr std::size_t kMembersAtOnce = 128;
+/// Members are read in tasks of at least this many, and in about this many tasks at most.
+constexpr std::size_t kLeastAtOnce = 32;
+constexpr std::size_t kMostTasks = 32;
+/// Members drop out of groups and come back, so each is kept for this many windows.
+constexpr std::uint32_t kMaxIdle = 16;
 
 std::size_t padded(std::size_t length) { return (length + kBlock - 1) / kBlock * kBlock; }
+
+/// By how many places `next` has moved on from `last`, if all its others are the very same slices.
+std::optional<std::size_t> places_moved(const Window& last, const Window& next) {
+  const std::uint64_t shift = next.position() - last.position();
+  if (next.length() != last.length() || shift >= last.length()) return std::nullopt;
+  const auto same = [](const Place& a, const Place& b) {
+    return a.returns == b.returns && a.step_returns == b.step_returns;
+  };
+  const auto kept = last.places().subspan(shift);
+  if (!std::ranges::equal(kept, next.places().first(kept.size()), same)) return std::nullopt;
+  return shift;
+}
 
 }  // namespace
 
@@ -24,52 +40,80 @@ std::optional<double> correlation(const Window& window, Vertex a, Vertex b) {
   return correlation(x, y, sum_of_products(window, a, b));
 }
 
+void GroupStatistics::move_to(const Window& next, Crew& crew) {
+  const Window& last = *std::exchange(window_, &next);
+  const std::optional<std::size_t> shift = places_moved(last, next);
+  std::erase_if(members_, [&](Member& member) {
+    const Vertex v = member.vertex;
+    return !shift || ++member.idle > kMaxIdle || v >= next.instruments() ||
+           next.symbols().columns[v] != last.symbols().columns[v] || next.cap(v) != last.cap(v);
+  });
+  places_.assign(next.instruments(), kAbsent);
+  if (!shift) return;
+  for (std::size_t i = 0; i < members_.size(); ++i) {
+    Member& member = members_[i];
+    places_[member.vertex] = i;
+    for (const Place& left : last.places().first(*shift)) {
+      member.step_sum -= last.step_at(left, member.vertex);
+    }
+  }
+  read(members_, next.length() - *shift, crew);
+}
+
 void GroupStatistics::gather(std::span<const Clique> groups, Crew& crew) {
   std::vector<Vertex> absent;
   for (const Clique& group : groups) {
-    std::ranges::copy_if(group, std::back_inserter(absent),
-                         [&](Vertex v) { return places_[v] == kAbsent; });
+    for (const Vertex v : group) {
+      if (places_[v] == kAbsent) {
+        absent.push_back(v);
+      } else {
+        members_[places_[v]].idle = 0;
+      }
+    }
   }
   // In rising order, neighbours find the lines that they share still in the cache.
   std::ranges::sort(absent);
+  absent.erase(std::unique(absent.begin(), absent.end()), absent.end());
   for (const Vertex v : absent) {
     places_[v] = members_.size();
-    members_.emplace_back();
+    members_.push_back({.vertex = v});
   }
-  crew.for_each((absent.size() + kMembersAtOnce - 1) / kMembersAtOnce, [&](std::size_t task) {
-    const auto rest = std::span(absent).subspan(task * kMembersAtOnce);
-    read(rest.first(std::min(kMembersAtOnce, rest.size())));
-  });
+  read(std::span(members_).last(absent.size()), 0, crew);
 }
 
-/// Reads a slice at a time, so that the cache misses of different members overlap.
-void GroupStatistics::read(std::span<const Vertex> vertices) {
+/// Changes nothing if the members are held already.
+void GroupStatistics::hold(const Clique& members) {
+  if (std::ranges::any_of(members, [&](Vertex v) { return places_[v] == kAbsent; })) {
+    gather({&members, 1});
+  }
+}
+
+/// Reads the places from `first_place` on. Each member has those before as its newest, and their
+/// sum. A task reads a slice at a time, so that the cache misses of its members overlap.
+void GroupStatistics::read(std::span<Member> members, std::size_t first_place, Crew& crew) const {
   const auto places = window_->places();
-  const bool plain = window_->view().horizon() == 1 && window_->clamped() == 0;
-  Member* const members = &members_[places_[vertices.front()]];
-  std::vector<std::size_t> summed_by_step;
-  for (std::size_t i = 0; i < vertices.size(); ++i) {
-    members[i].loading = loading(*window_, vertices[i]);
-    members[i].returns.resize(padded(places.size()));
-    if (plain && window_->cap(vertices[i]) == kReturnLimit) {
-      members[i].step_sum = window_->moments(vertices[i]).sum;
-    } else {
-      summed_by_step.push_back(i);
+  const std::size_t at_once = std::max(kLeastAtOnce, members.size() / kMostTasks);
+  crew.for_each((members.size() + at_once - 1) / at_once, [&](std::size_t task) {
+    const auto rest = members.subspan(task * at_once);
+    const auto some = rest.first(std::min(at_once, rest.size()));
+    for (Member& member : some) {
+      member.loading = loading(*window_, member.vertex);
+      member.returns.resize(padded(places.size()));
+      std::shift_left(member.returns.begin(), member.returns.begin() + std::ssize(places),
+                      std::ssize(places) - static_cast<std::ptrdiff_t>(first_place));
     }
-  }
-  for (std::size_t t = 0; t < places.size(); ++t) {
-    for (std::size_t i = 0; i < vertices.size(); ++i) {
-      members[i].returns[t] = window_->at(places[t], vertices[i]);
+    for (std::size_t t = first_place; t < places.size(); ++t) {
+      for (Member& member : some) {
+        member.returns[t] = window_->at(places[t], member.vertex);
+        member.step_sum += window_->step_at(places[t], member.vertex);
+      }
     }
-    for (const std::size_t i : summed_by_step) {
-      members[i].step_sum += window_->step_at(places[t], vertices[i]);
-    }
-  }
+  });
 }
 
 GroupStatistics::Cohesion GroupStatistics::cohesion(const Clique& members) {
   if (members.size() < 2) return {};
-  gather({&members, 1});
+  hold(members);
   // The variance of the sum of the standardised members is the sum of all their correlations,
   // each member's own 1 included.
   std::vector<double> sums(padded(window_->length()));
@@ -98,7 +142,7 @@ GroupStatistics::Cohesion GroupStatistics::cohesion(const Clique& members) {
 
 double GroupStatistics::return_bp(const Clique& members) {
   if (members.empty()) return 0;
-  gather({&members, 1});
+  hold(members);
   std::int64_t sum = 0;
   for (const Vertex v : members) sum += members_[places_[v]].step_sum;
   return static_cast<double>(sum) / (1000.0 * static_cast<double>(members.size()));

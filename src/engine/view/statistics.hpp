@@ -17,8 +17,8 @@ std::optional<double> correlation(const Window& window, Vertex a, Vertex b);
 /// Figures for groups of one window's instruments.
 ///
 /// A window is stored a version at a time, so reading one member misses the cache at every step.
-/// This copies each member's returns side by side the first time it is asked about, which is
-/// quicker for many groups at once. The figures are the same either way.
+/// This copies each member's returns side by side the first time it is asked about, and can carry
+/// the copies over to the next window. The figures are the same either way.
 class GroupStatistics {
  public:
   /// The window is borrowed.
@@ -26,6 +26,10 @@ class GroupStatistics {
       : window_(&window), places_(window.instruments(), kAbsent) {}
 
   const Window& window() const { return *window_; }
+
+  /// Borrows any other window instead, and keeps the members that were gathered lately if the two
+  /// overlap. The window that it leaves must outlive the call.
+  void move_to(const Window& next, Crew& crew = Crew::alone());
 
   /// Copies the returns of those members that it does not hold yet. Several threads may then ask
   /// about these groups at once.
@@ -48,12 +52,16 @@ class GroupStatistics {
   static constexpr std::uint32_t kAbsent = UINT32_MAX;
 
   struct Member {
+    Vertex vertex = 0;
+    /// Moves of the window since it was last gathered.
+    std::uint32_t idle = 0;
     Loading loading;
     std::vector<std::int32_t> returns;
     std::int64_t step_sum = 0;
   };
 
-  void read(std::span<const Vertex> vertices);
+  void hold(const Clique& members);
+  void read(std::span<Member> members, std::size_t first_place, Crew& crew) const;
 
   const Window* window_;
   /// Where each instrument is in `members_`.

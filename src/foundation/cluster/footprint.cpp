@@ -20,6 +20,8 @@ constexpr std::uint64_t kSymbolBytes = 500;
 constexpr std::uint64_t kReturnBytes = 4;
 constexpr std::uint64_t kScreenBytes = 80'000;
 constexpr std::uint64_t kSearchesOfAJudge = 4;
+/// A judge keeps a copy of the returns of those who were in a group lately.
+constexpr std::uint64_t kMembersOfAGroup = 600;
 
 /// A correlator's time for one pair of one window in each step, and the share of a machine that
 /// its correlators may take.
@@ -43,7 +45,9 @@ std::uint64_t node_bytes(const Cluster& cluster, const NodeSpec& node, const Dem
     case RoleKind::kSearcher:
       return kProcessBytes + graphs + node.searchers * search;
     case RoleKind::kJudge:
-      return kProcessBytes + graphs + graphs / 8 + windows + kSearchesOfAJudge * search;
+      return kProcessBytes + graphs + graphs / 8 + windows + kSearchesOfAJudge * search +
+             views * std::min(instruments, kMembersOfAGroup * cluster.settings.groups()) *
+                 kReturnBytes * cluster.settings.window();
     case RoleKind::kPublisher:
       // The others take over the screens of one that is lost.
       const std::uint64_t left = cluster.with_role(RoleKind::kPublisher).size() - 1;

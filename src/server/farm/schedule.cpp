@@ -19,7 +19,7 @@ Instant to_instant(std::int64_t reading_ns) {
 
 Work judge_work(const Tuning& tuning, std::int64_t instruments) {
   const std::int64_t size =
-      std::max(std::clamp<std::int64_t>(instruments, 4000, 16'000), instruments * 2 / 5);
+      std::max(std::clamp<std::int64_t>(instruments, 4000, 12'000), instruments * 3 / 10);
   return tuning.search_budget / 1ns * size / 4000;
 }
 

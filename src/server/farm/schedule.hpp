@@ -22,7 +22,7 @@ constexpr auto stretch(auto tuned, std::int64_t instruments) {
 }
 
 /// The work of each of a judge's searches on a new graph, a unit being about a nanosecond. It grows
-/// with the graph while the first group gets harder to settle, up to some 16,000 instruments, and
+/// with the graph while the first group gets harder to settle, up to some 12,000 instruments, and
 /// again from 40,000 on, where the rows have become long.
 Work judge_work(const Tuning& tuning, std::int64_t instruments);
 
