@@ -19,6 +19,8 @@ constexpr const char* kStream = "even";
 constexpr std::size_t kMaxPendingBytes = 16 << 10;
 constexpr Index kEnd = std::numeric_limits<Index>::max();
 
+std::size_t rank_at(const std::string& host) { return std::stoul(host.substr(1)); }
+
 }  // namespace
 
 /// A node whose whole state is a digest of the entries that it has applied.
@@ -28,12 +30,15 @@ class LogCluster::Process final : public Role, public Listener {
       : cluster_(cluster),
         rank_(rank),
         log_(ReplicatedLog::open(env, config, *this)),
-        reception_(env, cluster.cluster_, cluster.cluster_.nodes[rank], *this),
+        reception_(env, cluster.cluster_, {.name = host(rank), .address = {host(rank), 1}}, *this),
         worker_(env.every(5ms, [this] { work(); })),
         saver_(env.every(200ms, [this] { save(); })) {
     cluster_.nodes_[rank_].process = this;
   }
-  ~Process() override { cluster_.nodes_[rank_].process = nullptr; }
+  ~Process() override {
+    cluster_.roster();
+    cluster_.nodes_[rank_].process = nullptr;
+  }
 
   ReplicatedLog& log() { return *log_; }
   Index applied() const { return index_; }
@@ -54,6 +59,7 @@ class LogCluster::Process final : public Role, public Listener {
     log_->accept(std::move(link), hello);
   }
   void describe(wire::NodeStatus& /*status*/) const override {}
+  SharedRoster roster() const override { return log_->changed_roster(); }
 
   void on_restore(Index index, std::string_view checkpoint) override {
     std::istringstream(std::string(checkpoint)) >> digest_ >> count_;
@@ -77,7 +83,7 @@ class LogCluster::Process final : public Role, public Listener {
 
   void work() {
     Node& node = cluster_.nodes_[rank_];
-    if (node.damaged && !log_->status().gated) {
+    if (node.damaged && !log_->status().gated && log_->status().seated) {
       node.damaged = false;
       if (!cluster_.truth_.empty()) cluster_.audit(cluster_.truth_.rbegin()->first);
     }
@@ -108,27 +114,100 @@ Config LogCluster::small_config() {
 }
 
 LogCluster::LogCluster(std::uint64_t seed, std::size_t replicas, Config config,
-                       const std::function<void(Config&)>& adjust)
-    : config_(std::move(config)), nodes_(replicas), world_(seed) {
+                       std::function<void(Config&)> adjust)
+    : config_(std::move(config)), adjust_(std::move(adjust)), world_(seed) {
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();
   cluster_.id = config_.cluster_id = "test";
   for (std::size_t rank = 0; rank < replicas; ++rank) {
-    cluster_.nodes.push_back({.name = host(rank), .address = {host(rank), 1}});
     config_.replicas.push_back({host(rank), {host(rank), 1}});
   }
+  roster_ = Membership(config_).roster();
   network().inspector = [this](const auto& from, const auto& to, wire::Message& message) {
-    return !message.has_log() || inspect(from[1] - '0', to[1] - '0', *message.mutable_log());
+    return !message.has_log() || inspect(rank_at(from), rank_at(to), *message.mutable_log());
   };
   for (std::size_t rank = 0; rank < replicas; ++rank) {
-    machine(rank).boot([this, rank, adjust](Env& env) {
-      Config own = config_;
-      own.rank = rank;
-      own.hello = cluster_.hello(host(rank), wire::Hello::REPLICA);
-      if (adjust) adjust(own);
-      return std::make_shared<Process>(*this, rank, env, own);
-    });
+    nodes_.push_back({.seat = rank, .file = config_.replicas});
   }
+  for (std::size_t rank = 0; rank < replicas; ++rank) boot(rank);
+}
+
+void LogCluster::boot(std::size_t rank) {
+  machine(rank).boot([this, rank](Env& env) {
+    Config own = config_;
+    own.replicas = file(rank);
+    own.rank = seat_of(rank);
+    own.hello = cluster_.hello(replica(rank).name, wire::Hello::REPLICA);
+    if (adjust_) adjust_(own);
+    return std::make_shared<Process>(*this, rank, env, own);
+  });
+}
+
+std::size_t LogCluster::add_machine(std::size_t seat) {
+  std::vector<Replica> listed;
+  for (const std::size_t member : members()) listed.push_back(replica(member));
+  while (listed.size() <= seat || listed.size() % 2 == 0) {
+    listed.push_back({host(listed.size()), {"r99", 1}});
+  }
+  const std::size_t rank = size();
+  nodes_.push_back({.seat = seat, .file = std::move(listed)});
+  file(rank)[seat] = replica(rank);
+  boot(rank);
+  return rank;
+}
+
+void LogCluster::scrap(std::size_t rank) {
+  machine(rank).lose_power();
+  machine(rank).boot([](Env&) { return Handle(); });
+  nodes_[rank].damaged = is_member(rank);
+}
+
+const wire::Roster& LogCluster::roster() {
+  for (const Node& node : nodes_) {
+    const SharedRoster known = node.process ? node.process->log().changed_roster() : nullptr;
+    if (known) roster_ = wire::merge(roster_, *known);
+  }
+  return roster_;
+}
+
+std::vector<std::size_t> LogCluster::members() {
+  std::vector<std::size_t> ranks;
+  for (const wire::Seat& seat : roster().seats()) ranks.push_back(rank_at(seat.host()));
+  return ranks;
+}
+
+bool LogCluster::is_member(std::size_t rank) { return std::ranges::count(members(), rank) > 0; }
+
+bool LogCluster::votes(std::size_t rank) {
+  return is_member(rank) && voters_of(roster_)[seat_of(rank)];
+}
+
+std::string LogCluster::ask_to_seat(std::size_t rank) {
+  std::string obstacle;
+  for (std::size_t other = 0; other < size(); ++other) {
+    if (!is_running(other) || status(other).leader != seat_of(other)) continue;
+    obstacle = log(other).seat(seat_of(rank), replica(rank));
+  }
+  return obstacle;
+}
+
+bool LogCluster::seat(std::size_t rank, Duration limit) {
+  for (const Duration end = world_.elapsed() + limit; !votes(rank) && world_.elapsed() < end;) {
+    ask_to_seat(rank);
+    world_.run_for(10ms);
+  }
+  return votes(rank);
+}
+
+wire::Roster LogCluster::make_stand_in(std::size_t rank) {
+  nodes_[rank].damaged = true;
+  const Replica holder = replica(rank);
+  return roster_ =
+             wire::with_holder(roster(), seat_of(rank), make_seat(holder.name, holder.address));
+}
+
+bool LogCluster::is_running(std::size_t rank) {
+  return nodes_[rank].process != nullptr && !machine(rank).is_paused();
 }
 
 LogCluster::~LogCluster() = default;
@@ -149,7 +228,7 @@ std::optional<std::size_t> LogCluster::leader() {
 
 std::size_t LogCluster::settle() {
   const auto is_settled = [this] {
-    for (std::size_t rank = 0; rank < size(); ++rank) {
+    for (const std::size_t rank : members()) {
       if (machine(rank).is_up() && (status(rank).gated || status(rank).catching_up)) return false;
     }
     return leader().has_value();
@@ -165,10 +244,10 @@ bool LogCluster::commits(std::size_t count, Duration limit) {
 
 bool LogCluster::converges(Duration limit) {
   const Index goal = truth_.empty() ? 0 : truth_.rbegin()->first;
-  const auto has_applied = [goal](const Node& node) {
-    return node.process != nullptr && node.process->applied() >= goal;
+  const auto has_applied = [this, goal](std::size_t rank) {
+    return nodes_[rank].process != nullptr && nodes_[rank].process->applied() >= goal;
   };
-  return world_.run_until([&] { return std::ranges::all_of(nodes_, has_applied); }, limit);
+  return world_.run_until([&] { return std::ranges::all_of(members(), has_applied); }, limit);
 }
 
 Index LogCluster::append(std::size_t rank) { return nodes_[rank].process->append(); }
@@ -269,7 +348,19 @@ bool LogCluster::inspect(std::size_t from, std::size_t to, wire::LogMessage& mes
       leaders_.try_emplace(message.append().term(), from).first->second != from) {
     fail(fmt::format("term {} has two leaders", message.append().term()));
   }
-  return !tamper || tamper(from, to, message);
+  if (tamper && !tamper(from, to, message)) return false;
+  for (const wire::LogEntry& entry : message.append().entries()) {
+    if (entry.has_roster()) check_change(entry.roster());
+  }
+  return true;
+}
+
+void LogCluster::check_change(const wire::Roster& next) {
+  const std::uint64_t committed = roster().serial();
+  if (next.serial() <= committed) return;
+  if (next.serial() > committed + 1) fail("a change follows one that is not committed");
+  if ((voters_of(next) ^ voters_of(roster_)).count() > 1) fail("a change moves several votes");
+  changes_.emplace(next.serial(), voters_of(next));
 }
 
 void LogCluster::applied(std::size_t rank, Index index, const Committed& entry) {
@@ -283,12 +374,21 @@ void LogCluster::applied(std::size_t rank, Index index, const Committed& entry) 
   }
 }
 
+/// The majority may be of the committed roster, or of a change that some leader has in force.
 void LogCluster::audit(Index index) {
-  std::size_t copies = 0;
-  for (std::size_t rank = 0; rank < size(); ++rank) {
-    copies += nodes_[rank].damaged || holds(rank, index) ? 1 : 0;
+  Voters copies;
+  for (const std::size_t rank : members()) {
+    copies[seat_of(rank)] = nodes_[rank].damaged || holds(rank, index);
   }
-  if (copies <= size() / 2) fail(fmt::format("committed entry {} is on {} disks", index, copies));
+  const auto is_majority = [&](Voters voters) {
+    return (copies & voters).count() > voters.count() / 2;
+  };
+  const auto [first, last] = changes_.equal_range(roster_.serial() + 1);
+  if (is_majority(voters_of(roster_)) ||
+      std::any_of(first, last, [&](const auto& change) { return is_majority(change.second); })) {
+    return;
+  }
+  fail(fmt::format("committed entry {} is on {} disks", index, copies.count()));
 }
 
 bool LogCluster::holds(std::size_t rank, Index index) {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cluster/cluster.hpp"
-#include "log/replicated_log.hpp"
+#include "log/membership.hpp"
 #include "sim/world/world.hpp"
 
 namespace comove::log {
@@ -16,12 +16,15 @@ namespace comove::log {
 /// - an entry that is lost, changed, skipped or applied twice, or a checkpoint that is wrong;
 /// - two leaders in one term;
 /// - an entry that is applied, or a gate that opens, without a majority of disks holding the entry;
-/// - a read that gives a wrong or incomplete answer.
+/// - a read that gives a wrong or incomplete answer;
+/// - a change of membership that moves more than one vote, or follows one that is not committed.
+///
+/// A `rank` here numbers a machine. The founders' are their ranks in the log too.
 class LogCluster {
  public:
   /// `config` is completed for each replica, and then `adjust`, if given, may change it.
   LogCluster(std::uint64_t seed, std::size_t replicas, Config config = small_config(),
-             const std::function<void(Config&)>& adjust = {});
+             std::function<void(Config&)> adjust = {});
   ~LogCluster();
 
   /// Segments of a few dozen entries, so that every run seals and reads many.
@@ -34,17 +37,41 @@ class LogCluster {
   sim::Machine& machine(std::size_t rank) { return world_.machine(host(rank)); }
   sim::Disk& disk(std::size_t rank) { return machine(rank).sim_disk(); }
 
+  /// Starts another machine, for `seat`. Its cluster file lists the present holders and itself.
+  std::size_t add_machine(std::size_t seat);
+  /// The machine never runs a replica again.
+  void scrap(std::size_t rank);
+  /// The gateways that the machine's cluster file will list at its next start.
+  std::vector<Replica>& file(std::size_t rank) { return nodes_[rank].file; }
+  std::size_t seat_of(std::size_t rank) const { return nodes_[rank].seat; }
+  Replica replica(std::size_t rank) const { return {host(seat_of(rank)), {host(rank), 1}}; }
+
+  /// The newest roster that any replica has known to be committed, and the machines that it seats.
+  const wire::Roster& roster();
+  std::vector<std::size_t> members();
+  bool is_member(std::size_t rank);
+  bool votes(std::size_t rank);
+
+  /// Asks every leader to give the machine its seat. Returns what one of them is waiting for.
+  std::string ask_to_seat(std::size_t rank);
+  /// Does so until the machine votes, and returns whether that came within `limit`.
+  bool seat(std::size_t rank, Duration limit = 5s);
+  /// The roster in which the machine stands in for the holder of its seat. It counts as damaged.
+  wire::Roster make_stand_in(std::size_t rank);
+
+  /// Whether the machine's replica is up, and not paused.
+  bool is_running(std::size_t rank);
   /// The replica must be up.
   ReplicatedLog& log(std::size_t rank);
   Status status(std::size_t rank);
 
   /// The replica that leads the highest term, if any does.
   std::optional<std::size_t> leader();
-  /// Waits until every running replica has passed its gate and one leads, and returns that one.
+  /// Waits until every running member has passed its gate and one leads, and returns that one.
   std::size_t settle();
   /// Whether `count` more entries are committed within `limit`.
   bool commits(std::size_t count, Duration limit);
-  /// Whether every replica comes to have applied all that is now committed.
+  /// Whether every member comes to have applied all that is now committed.
   bool converges(Duration limit);
 
   /// Appends one entry at `rank`, if it leads.
@@ -77,6 +104,8 @@ class LogCluster {
   struct Node {
     Process* process = nullptr;
     bool damaged = false;
+    std::size_t seat = 0;
+    std::vector<Replica> file;
   };
   struct Committed {
     std::string payload;
@@ -86,8 +115,10 @@ class LogCluster {
     std::int64_t number = 0;
   };
 
+  void boot(std::size_t rank);
   void fail(const std::string& what);
   bool inspect(std::size_t from, std::size_t to, wire::LogMessage& message);
+  void check_change(const wire::Roster& next);
   void applied(std::size_t rank, Index index, const Committed& entry);
   void audit(Index index);
   bool holds(std::size_t rank, Index index);
@@ -95,6 +126,10 @@ class LogCluster {
 
   Cluster cluster_;
   Config config_;
+  std::function<void(Config&)> adjust_;
+  wire::Roster roster_;
+  /// By serial, the voters of each change that a leader has sent out.
+  std::multimap<std::uint64_t, Voters> changes_;
   std::vector<Node> nodes_;
   std::map<Index, Committed> truth_;
   std::map<std::uint64_t, std::size_t> leaders_;

@@ -5,7 +5,7 @@
 #include <cstdlib>
 #include <sstream>
 
-#include "sim/log/log_cluster.hpp"
+#include "sim/log/steward.hpp"
 
 namespace comove::log {
 namespace {
@@ -38,12 +38,12 @@ void draw_thinning(std::uint64_t seed, Config& config) {
 /// harmed only while no other replica is still copying its history.
 class Vandal {
  public:
-  Vandal(LogCluster& cluster, bool thins)
+  Vandal(LogCluster& cluster, Steward& steward, bool thins)
       : cluster_(cluster),
+        steward_(steward),
         thins_(thins),
         world_(cluster.world()),
         random_(world_.random()),
-        backups_(cluster.size()),
         rotting_(random_.below(cluster.size())) {}
 
   void run(Duration duration) {
@@ -53,7 +53,8 @@ class Vandal {
     const auto gap = one_of<Duration>(random_, {100ms, 400ms, 1s});
     for (const Duration end = world_.elapsed() + duration; world_.elapsed() < end;) {
       world_.run_for(world_.between(0s, gap));
-      const std::size_t any = random_.below(cluster_.size());
+      const std::vector<std::size_t> machines = steward_.machines();
+      const std::size_t any = machines[random_.below(machines.size())];
       const std::size_t rank = random_.chance(0.4) ? cluster_.leader().value_or(any) : any;
       if (random_.chance(0.3)) backups_[any].push_back(cluster_.disk(any).durable_image());
       cluster_.read_some(any);
@@ -139,18 +140,14 @@ class Vandal {
             disk.free_bytes() - std::min(disk.free_bytes(), random_.below(40'000));
         return later([&disk] { disk.faults.capacity_bytes = sim::Disk::Faults{}.capacity_bytes; });
       default:
-        if (machine.is_up() && !machine.is_paused()) cluster_.log(rank).hand_over();
+        if (cluster_.is_running(rank)) cluster_.log(rank).hand_over();
     }
   }
 
   void damage(std::size_t rank) {
     if (random_.chance(0.3)) return rot();
     if (thins_ && !others_have_history(rank)) return;
-    std::size_t others = 0;
-    for (std::size_t other = 0; other < cluster_.size(); ++other) {
-      others += other != rank && cluster_.is_damaged(other) ? 1 : 0;
-    }
-    if (others >= cluster_.size() / 2) return;
+    if (!steward_.can_lose(rank)) return;
     const auto kind = random_.below(3);
     spdlog::info("fault: damage {} on r{}", kind, rank);
     sim::DiskImage image;
@@ -189,20 +186,23 @@ class Vandal {
         in_history ? cluster_.history_files(rotting_) : cluster_.sealed_segments(rotting_);
     if (names.empty()) return;
     const std::string& name = names[random_.below(names.size())];
-    for (std::size_t rank = 0; rank < cluster_.size() && !in_history; ++rank) {
+    if (!steward_.can_rot()) return;
+    for (const std::size_t rank : in_history ? std::vector<std::size_t>() : cluster_.members()) {
       const std::vector<std::string> theirs = cluster_.sealed_segments(rank);
       if (cluster_.is_damaged(rank) || theirs.empty() || theirs.back() <= name) return;
     }
     spdlog::info("fault: rot in {} on r{}", name, rotting_);
+    steward_.note_rot();
     sim::Disk& disk = cluster_.disk(rotting_);
     disk.flip_bit(name, random_.below(disk.open(name)->size() * 8));
   }
 
   LogCluster& cluster_;
+  Steward& steward_;
   bool thins_;
   sim::World& world_;
   Random& random_;
-  std::vector<std::vector<sim::DiskImage>> backups_;
+  std::map<std::size_t, std::vector<sim::DiskImage>> backups_;
   std::size_t rotting_;
 };
 
@@ -215,24 +215,37 @@ std::string describe(LogCluster& cluster) {
                     rank, cluster.machine(rank).is_up(), s.gated, s.leading, s.term, s.first,
                     s.applied, s.damaged_segments, s.disk_error);
   }
+  for (const wire::Seat& seat : cluster.roster().seats()) {
+    text += fmt::format("\n{} at {}: votes {}", seat.name(), seat.host(), seat.votes());
+  }
   return text;
 }
 
-void run_seed(std::uint64_t seed, std::size_t replicas, bool thins, Duration trial) {
+struct Variant {
+  bool thins = false;
+  bool changes_members = false;
+  Duration trial = Config{}.trial;
+};
+
+void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
+  const bool thins = variant.thins;
   SCOPED_TRACE(fmt::format("COMOVE_SEEDS={}:1", seed));
   LogCluster cluster(seed, replicas, draw_config(seed), [=](Config& config) {
-    config.trial = trial;
+    config.trial = variant.trial;
     if (thins) draw_thinning(seed, config);
   });
   cluster.audit_share = 0.05;
   cluster.load_period = one_of<Duration>(cluster.world().random(), {3ms, 10ms, 100ms});
-  Vandal(cluster, thins).run(15s);
+  Steward steward(cluster);
+  if (variant.changes_members) steward.start();
+  Vandal(cluster, steward, thins).run(15s);
   ASSERT_EQ(cluster.violation(), "");
+  ASSERT_TRUE(steward.finish(20s)) << describe(cluster);
 
   ASSERT_TRUE(cluster.commits(10, 10s)) << describe(cluster);
   cluster.settle();
   ASSERT_TRUE(cluster.converges(10s)) << describe(cluster);
-  for (std::size_t rank = 0; rank < replicas; ++rank) {
+  for (const std::size_t rank : cluster.members()) {
     int tries = 0;
     const auto is_sound = [&] {
       return cluster.reads_everything(rank) && (!thins || cluster.reads_every_mark(rank));
@@ -240,33 +253,36 @@ void run_seed(std::uint64_t seed, std::size_t replicas, bool thins, Duration tri
     for (; tries < 100 && !is_sound(); ++tries) cluster.world().run_for(200ms);
     ASSERT_LT(tries, 100) << "r" << rank << " is never repaired" << describe(cluster);
   }
-  for (std::size_t down = 0; down < replicas / 2; ++down) {
+  for (std::size_t down = 0; down < cluster.members().size() / 2; ++down) {
     cluster.machine(cluster.settle()).lose_power();
     ASSERT_TRUE(cluster.commits(10, 10s)) << describe(cluster);
   }
   ASSERT_EQ(cluster.violation(), "") << describe(cluster);
 }
 
-void run_seeds(std::size_t replicas, bool thins, Duration trial = Config{}.trial) {
+void run_seeds(std::size_t replicas, Variant variant) {
   std::uint64_t first = 1;
   std::uint64_t count = 40;
   if (const char* seeds = std::getenv("COMOVE_SEEDS")) {
     char colon = 0;
     std::istringstream(seeds) >> first >> colon >> count;
   }
-  for (std::uint64_t seed = first; seed < first + count; ++seed)
-    run_seed(seed, replicas, thins, trial);
+  for (std::uint64_t seed = first; seed < first + count; ++seed) run_seed(seed, replicas, variant);
 }
 
 class RandomFaults : public testing::TestWithParam<std::size_t> {};
 
-TEST_P(RandomFaults, LoseNothingAndHeal) { run_seeds(GetParam(), false); }
+TEST_P(RandomFaults, LoseNothingAndHeal) { run_seeds(GetParam(), {}); }
 
-TEST_P(RandomFaults, LoseNoHistoryWhileThinning) { run_seeds(GetParam(), true); }
+TEST_P(RandomFaults, LoseNoHistoryWhileThinning) { run_seeds(GetParam(), {.thins = true}); }
 
 /// Few leaders outlast their trial under these faults. Without one, most elections are hurried, and
 /// many suspicions are false.
-TEST_P(RandomFaults, LoseNothingInHurriedElections) { run_seeds(GetParam(), false, 0s); }
+TEST_P(RandomFaults, LoseNothingInHurriedElections) { run_seeds(GetParam(), {.trial = 0s}); }
+
+TEST_P(RandomFaults, LoseNothingWhileMembersChange) {
+  run_seeds(GetParam(), {.changes_members = true});
+}
 
 INSTANTIATE_TEST_SUITE_P(Replicas, RandomFaults, testing::Values(3, 5),
                          testing::PrintToStringParamName());
