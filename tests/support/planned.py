@@ -23,10 +23,9 @@ class PlannedCluster(LocalCluster):
             self.start_machine(host)
         self.run("status", "--wait", 60, "--expect", "up")
 
-    def start_machine(self, host):
-        self.machines[host] = self.spawn(
-            "up", "--host", host, "--data", self.folder / host, stdout=None
-        )
+    def start_machine(self, host, file=None):
+        flags = ["--host", host, "--data", self.folder / host, "--cluster", file or self.file]
+        self.machines[host] = self._launch("up", *flags)
 
     def stop_machine(self, host):
         self.machines[host].send_signal(signal.SIGTERM)

@@ -1,15 +1,24 @@
 #include "runtime/gateway_dialers.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/error.hpp"
 #include "wire/roster.hpp"
 
 namespace comove {
+namespace {
+
+constexpr Duration kScoutReviewPeriod = 500ms;
+
+}  // namespace
 
 GatewayDialers::GatewayDialers(Env& env, const std::vector<Address>& addresses, wire::Hello hello,
                                MakeHandlers make_handlers)
-    : env_(env), hello_(std::move(hello)), make_handlers_(std::move(make_handlers)) {
+    : env_(env),
+      listed_(addresses),
+      hello_(std::move(hello)),
+      make_handlers_(std::move(make_handlers)) {
   if (addresses.empty()) throw Error("the cluster file lists no gateway");
   for (const Address& address : addresses) add(address);
 }
@@ -28,6 +37,7 @@ void GatewayDialers::add(const Address& address) {
 
 void GatewayDialers::follow(const wire::Roster& roster) {
   wire::validate(roster);
+  if (!scout_review_) scout_review_ = env_.every(kScoutReviewPeriod, [this] { review_scout(); });
   std::size_t rank = 0;
   for (const wire::Seat& seat : roster.seats()) {
     if (rank == size()) add(address_of(seat));
@@ -35,6 +45,17 @@ void GatewayDialers::follow(const wire::Roster& roster) {
     if (gateway.generation >= seat.generation()) continue;
     gateway.generation = seat.generation();
     gateway.dialer->move_to({address_of(seat)});
+  }
+}
+
+void GatewayDialers::review_scout() {
+  if (std::ranges::any_of(gateways_, [](const Gateway& each) { return each.dialer->is_open(); })) {
+    scout_.reset();
+  } else if (!scout_) {
+    wire::Hello hello = hello_;
+    hello.set_purpose(wire::Hello::CLOCK);  // It brings nothing but keepalives.
+    const Dialer::Handlers handlers{.on_roster = [this](const auto& roster) { follow(roster); }};
+    scout_ = std::make_unique<Dialer>(env_, listed_, hello, handlers);
   }
 }
 

@@ -14,6 +14,9 @@ namespace comove {
 /// A Dialer for each gateway, by rank. It starts from the cluster file's addresses, and follows
 /// what any gateway says of changes: a replaced gateway's link closes and opens again at the new
 /// address, and an added gateway gets the next rank. Do not destroy it from a handler.
+///
+/// It may be sent to gateways that are all gone, as when a backup is restored on other machines. So
+/// while it reaches none of them, it also asks for news at the cluster file's addresses.
 class GatewayDialers {
  public:
   /// Called once for each rank, in rising order: at first from the constructor, and later whenever
@@ -41,11 +44,15 @@ class GatewayDialers {
 
   void add(const Address& address);
   void follow(const wire::Roster& roster);
+  void review_scout();
 
   Env& env_;
+  std::vector<Address> listed_;
   wire::Hello hello_;
   MakeHandlers make_handlers_;
   std::vector<Gateway> gateways_;
+  std::unique_ptr<Dialer> scout_;
+  Handle scout_review_;
 };
 
 }  // namespace comove

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/error.hpp"
+#include "log/storage/segment.hpp"
 #include "sim/log/scripted.hpp"
 
 namespace comove::log {
@@ -252,18 +253,34 @@ TEST_P(Changing, ANewcomerWithTheLongestLogHoldsNobodyUp) {
   EXPECT_TRUE(cluster.commits(10, 3s));
 }
 
-TEST_P(Changing, ALeaverWithTheLongestLogHoldsNobodyUp) {
+TEST_P(Changing, ALeaverKeepsItsVoteUntilItsRemovalIsCommitted) {
   const std::size_t newcomer = cluster.add_machine(other(1));
-  drop = [&](std::size_t from, std::size_t to, const Message& message) {
-    return from == leader && to == other(0) && carries_change(message, 1);
-  };
+  starved = {other(0)};
+  cluster.append(leader);
+  ASSERT_TRUE(cluster.commits(1, 100ms));
   ASSERT_EQ(cluster.ask_to_seat(newcomer), "");
   run_for(30ms);
   restart_from(leader, {});
-  // With the entry that takes its vote, it would refuse the others theirs and not stand itself.
-  cluster.load_period = 5ms;
-  EXPECT_TRUE(cluster.commits(10, 3s));
-  EXPECT_TRUE(cluster.status(other(1)).votes);
+  // Only the leaver has the entry now, so only it may lead.
+  EXPECT_TRUE(await([&] { return cluster.leader() == other(1); }));
+}
+
+TEST_P(Changing, ANewVoterCommitsNothingAheadOfItsOwnVote) {
+  const std::size_t newcomer = cluster.add_machine(other(1));
+  hold = [&](std::size_t from, std::size_t, const Message&) { return from == newcomer; };
+  ASSERT_TRUE(admit(newcomer));
+  run_for(100ms);
+  starved = {other(0)};
+  cluster.append(leader);
+  run_for(30ms);
+  // The leader's disk has that entry, and will not get the one that gives the vote.
+  stall(leader, true);
+  hold = nullptr;
+  const std::size_t before = cluster.committed();
+  ASSERT_TRUE(await(
+      [&] { return cluster.status(newcomer).votes && !cluster.status(newcomer).gated; }, 600ms));
+  run_for(100ms);
+  EXPECT_EQ(cluster.committed(), before);
 }
 
 TEST_P(Changing, ALeaderInTheMiddleOfAChangeVouchesForNobody) {
@@ -282,26 +299,41 @@ TEST_P(Changing, ALeaderInTheMiddleOfAChangeVouchesForNobody) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Changing, testing::Range(1, 9));
 
+/// The serial of the last roster in the replica's sealed segments, or 0.
+std::uint64_t newest_sealed_change(LogCluster& cluster, std::size_t rank) {
+  std::uint64_t serial = 0;
+  const sim::DiskImage image = cluster.disk(rank).durable_image();
+  for (const std::string& name : cluster.sealed_segments(rank)) {
+    std::string_view bytes = image.at(name);
+    EXPECT_TRUE(Folder(cluster.disk(rank), "test").take_header(bytes, name));
+    const Index last = SegmentName::parse(name).value().last.value().index;
+    for (wire::LogEntry entry; entry.index() < last && take_block(bytes, entry);) {
+      serial = std::max(serial, entry.roster().serial());
+    }
+  }
+  return serial;
+}
+
 // The first change is also what turns a folder without a roster into one with.
 TEST(Membership, APowerCutAtAnyDiskCallOfAReplacementLosesNothing) {
-  for (int calls = 1; calls <= 40; ++calls) {
+  for (int calls = 1; calls <= 120; ++calls) {
     SCOPED_TRACE(calls);
-    LogCluster cluster(calls, 3);
+    LogCluster cluster(calls, 3, {.segment_bytes = 1});
     const std::size_t leader = cluster.settle();
-    ASSERT_TRUE(cluster.commits(50, 5s));
-    cluster.load_period.reset();
-    cluster.world().run_for(300ms);
+    ASSERT_TRUE(cluster.commits(10, 5s));
+    cluster.world().run_for(200ms);
     const std::size_t newcomer = cluster.add_machine((leader + 1) % 3);
     for (std::size_t rank = 0; rank < cluster.size(); ++rank) {
       cluster.disk(rank).faults.calls_until_power_cut = calls;
     }
-    cluster.seat(newcomer, 1s);
+    cluster.seat(newcomer, 300ms);
     for (std::size_t rank = 0; rank < cluster.size(); ++rank) {
       cluster.machine(rank).lose_power();
       cluster.disk(rank).faults = {};
+      const std::uint64_t sealed = newest_sealed_change(cluster, rank);
       cluster.machine(rank).reboot();
+      EXPECT_GE(cluster.log(rank).roster().serial(), sealed);
     }
-    cluster.load_period = 5ms;
     ASSERT_TRUE(cluster.seat(newcomer));
     ASSERT_TRUE(cluster.commits(10, 5s) && cluster.converges(5s));
     EXPECT_TRUE(cluster.reads_everything(newcomer));

@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "cluster/credentials.hpp"
+#include "cluster/gateway_tables.hpp"
 #include "cluster/hosts_file.hpp"
 #include "cluster/small_file.hpp"
 #include "wire/settings.hpp"
@@ -74,6 +75,33 @@ class ClusterFile : public testing::Test {
   fs::path folder = fs::path(testing::TempDir()) / fmt::format("cluster-file-{}", ::getpid());
   fs::path path = folder / "cluster.toml";
 };
+
+TEST_F(ClusterFile, TakesOtherGatewaysAndKeepsTheRestOfItsText) {
+  const std::string rest(kSmallest.substr(kSmallest.find("[[nodes]]\nrole = \"correlator\"")));
+  const fs::path file = folder / "edited.toml";
+  write_small_file(
+      file,
+      "format = 1\r\nid = \"test\"  # Ours.\r\n"
+      "[[nodes]]\r\nport = 200\r\nrole = 'gateway'\r\nhosts = [\r\n'127.0.0.1',\r\n]\r\n" +
+          rest + "[[nodes]]\nrole = 'gateway'\nhosts = ['::1']\nper_host = 2\nport = 200",
+      Readers::kEveryone);
+  const Cluster before = load_cluster(file);
+  std::vector<NodeSpec> gateways;
+  for (const NodeSpec* gateway : before.with_role(RoleKind::kGateway)) gateways.push_back(*gateway);
+  gateways[1].address.host = "127.0.0.9";
+  rewrite_gateways(file, gateways);
+
+  const Cluster after = load_cluster(file);
+  for (const NodeSpec& gateway : gateways) EXPECT_EQ(after.node(gateway.name), gateway);
+  EXPECT_EQ(after.nodes.size(), before.nodes.size());
+  const std::string text = read_small_file(file);
+  EXPECT_THAT(text, testing::AllOf(HasSubstr("# Ours."), HasSubstr(rest)));
+
+  gateways[1].address.host = "10.0.0.1";
+  EXPECT_THAT([&] { rewrite_gateways(file, gateways); },
+              ThrowsMessage<Error>(HasSubstr("[credentials]")));
+  EXPECT_EQ(read_small_file(file), text);
+}
 
 TEST_F(ClusterFile, NamesNodesInOrderAndFillsInDefaults) {
   const Cluster cluster = load(kSmallest);

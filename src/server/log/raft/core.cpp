@@ -207,17 +207,24 @@ void Core::install(std::size_t peer, const wire::LogAppend& append) {
 }
 
 void Core::receive(std::size_t peer, const wire::LogAppended& appended) {
-  // A rejection counts only as a sign of life: libraft stalls on one below the match index. So does
-  // a new voter's reply until it holds the entry that gives it its vote. Without that entry it
-  // could not stand, and so must not be left with the only copy of anything.
-  const Membership& members = store_.members();
-  const bool is_too_new = members.is_changing() && !voters_of(members.roster())[peer] &&
-                          appended.last().index() < members.change_index();
-  const bool counts = !appended.rejected() && !is_too_new;
+  // A rejection counts only as a sign of life: libraft stalls on one below the match index.
+  const bool counts = !appended.rejected() && !is_too_new(peer, appended.last().index());
   raft_message message{.type = RAFT_APPEND_ENTRIES_RESULT};
   message.append_entries_result = {.term = appended.term(),
                                    .last_log_index = counts ? appended.last().index() : 0};
   send_all(deliver(peer, message));
+}
+
+/// The gate takes no floor from a replica without a vote, and an uncommitted vote can be undone. So
+/// a new voter helps to commit nothing until it helps to commit the entry that gives it its vote.
+bool Core::is_too_new(std::size_t peer, Index acknowledged) const {
+  const Membership& members = store_.members();
+  if (!members.is_changing() || voters_of(members.roster())[peer]) return false;
+  Voters holders;
+  for (std::size_t rank = 0; rank < holders.size(); ++rank) {
+    holders[rank] = (rank == peer ? acknowledged : match(rank)) >= members.change_index();
+  }
+  return !holders[peer] || holders.count() <= voters_.count() / 2;
 }
 
 void Core::receive(std::size_t peer, const wire::LogVoteRequest& request, bool leader_is_alive) {

@@ -74,6 +74,7 @@ class Core {
  private:
   void start();
   Voters counted_voters() const;
+  bool is_too_new(std::size_t peer, Index acknowledged) const;
   Index submit(wire::LogEntry entry, raft_entry& submitted);
   wire::LogEntry make_barrier() const;
   void skip_committed(wire::LogAppend& append) const;

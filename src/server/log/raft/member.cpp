@@ -431,8 +431,8 @@ void Member::follow_members() {
   if (is_leader()) assign_shippers();
 }
 
-/// A replica is not sent the entry that takes its vote. With that entry it could have the longest
-/// log and yet be unable to stand.
+/// A replica is not sent the entry that takes its vote. That entry may yet be undone, and
+/// meanwhile the gate would overlook what only this replica holds.
 void Member::assign_shippers() {
   Voters served;
   for (const std::size_t peer : peers_.ranks()) {

@@ -1,0 +1,101 @@
+#include "wire/roster.hpp"
+
+#include <gmock/gmock.h>
+
+#include "base/error.hpp"
+#include "comove/log_files.pb.h"
+#include "log/storage/store.hpp"
+#include "sim/world/world.hpp"
+
+namespace comove::log {
+namespace {
+
+Config three() {
+  return {.replicas = {{"a", {"a", 1}}, {"b", {"b", 1}}, {"c", {"c", 1}}},
+          .cluster_id = "test",
+          .segment_bytes = 1};
+}
+
+/// The first change, which adds a seat.
+wire::Roster four() {
+  const Config config = three();
+  wire::Roster roster = wire::with_holder(Membership(config).roster(), 3, make_seat("d", {"d", 1}));
+  roster.set_serial(1);
+  return roster;
+}
+
+Entry make_entry(Index index, Term term, const std::optional<wire::Roster>& roster = {}) {
+  wire::LogEntry entry;
+  entry.set_index(index);
+  entry.set_term(term);
+  entry.set_barrier(true);
+  if (roster) *entry.mutable_roster() = *roster;
+  return share(std::move(entry));
+}
+
+TEST(Roster, AStandInOutlastsALaterChangeThatDidNotKnowOfIt) {
+  const Config config = three();
+  const wire::Roster moved =
+      wire::with_holder(Membership(config).roster(), 1, make_seat("b", {"spare", 1}));
+  for (const wire::Roster& merged : {wire::merge(moved, four()), wire::merge(four(), moved)}) {
+    EXPECT_EQ(merged.seats(1).host(), "spare");
+    EXPECT_EQ(merged.serial(), 1U);
+    EXPECT_EQ(voters_of(merged), Voters(0b0111));
+  }
+}
+
+TEST(Roster, AChangeCountsFromWhenItIsAppendedUntilItIsOverwritten) {
+  const Config config = three();
+  Membership members(config);
+  members.learn(four());
+  wire::Roster promoted = four();
+  promoted.set_serial(2);
+  promoted.mutable_seats(3)->set_votes(true);
+  members.put(make_entry(5, 2, promoted));
+  EXPECT_TRUE(members.votes(3));
+  EXPECT_EQ(members.roster().serial(), 1U);
+  members.put(make_entry(5, 3));
+  members.commit(5);
+  EXPECT_FALSE(members.votes(3));
+}
+
+TEST(Roster, OneOfANewerFormatIsRefusedAtStartUp) {
+  sim::World world(1);
+  sim::Machine& machine = world.machine("a");
+  machine.boot([](Env&) { return Handle(); });
+  wire::StoredVote vote;
+  *vote.mutable_roster() = four();
+  vote.mutable_roster()->set_format(wire::kRosterFormat + 1);
+  Folder(machine.disk(), "test").save("vote", vote);
+  const Config config = three();
+  EXPECT_THAT([&] { const Store store(machine, config, nullptr); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("run a newer comove")));
+}
+
+TEST(Roster, APowerCutAfterTheCommitNeverLosesAStoredChange) {
+  const Config config = three();
+  for (int seed = 0; seed < 200; ++seed) {
+    sim::World world(seed);
+    sim::Machine& machine = world.machine("a");
+    Store* store = nullptr;
+    machine.boot([&](Env& env) {
+      auto opened = std::make_shared<Store>(env, config, [] {});
+      store = opened.get();
+      return opened;
+    });
+    for (const Entry& entry : {make_entry(2, 1, four()), make_entry(3, 1), make_entry(4, 1)}) {
+      store->put(entry);
+      store->flush();
+      world.run_for(100ms);
+    }
+    store->commit(4);
+    store->flush();
+    world.run_for(world.between(0s, 2ms));
+    machine.lose_power();
+    machine.reboot();
+    ASSERT_TRUE(store->members().is_changing() || store->members().seats() == 4) << seed;
+  }
+}
+
+}  // namespace
+}  // namespace comove::log
