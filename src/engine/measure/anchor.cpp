@@ -66,13 +66,40 @@ void Anchor::follow(const SlotSeries& series) {
   for (const Vertex v : series.replaced()) take_loading(series, v);
 }
 
-std::optional<std::int8_t> Anchor::cell_for(Vertex a, Vertex b, double products) const {
-  const double shared = products - double{mean_[a]} * mean_[b] - double{market_[a]} * market_[b];
-  if (shared == 0) return cell::from(-threshold_);
-  const double spreads = double{spread_[a]} * spread_[b];
-  const double excess = shared - threshold_ * spreads;
-  if (std::abs(excess) >= cell::kLimit * spreads) return std::nullopt;
-  return cell::from(static_cast<float>(excess / spreads));
+Anchor::Loadings Anchor::loadings_of(const Line<Vertex>& slots) const {
+  Loadings found{};
+  for (Vertex i = 0; i < kTile; ++i) {
+    found.mean[i] = mean_[slots[i]];
+    found.market[i] = market_[slots[i]];
+    found.spread[i] = spread_[slots[i]];
+  }
+  return found;
+}
+
+Anchor::Loadings Anchor::loadings_of_tile(std::size_t tile) const {
+  return {mean_.lines()[tile], market_.lines()[tile], spread_.lines()[tile]};
+}
+
+Line<std::int8_t> Anchor::cells_for(Vertex a, const Loadings& others, const Line<double>& products,
+                                    std::uint64_t& beyond) const {
+  // The loops are plain so that the compiler vectorises them. The tiny divisor gives a slot without
+  // variance a correlation of 0 if its pairs' sums agree with that, and else one far out of range.
+  constexpr double kTiny = 0x1p-300;
+  const double mean = mean_[a], market = market_[a], spread = spread_[a];
+  Line<float> numbers{};
+  for (Vertex i = 0; i < kTile; ++i) {
+    const double shared = products[i] - mean * others.mean[i] - market * others.market[i];
+    numbers[i] = static_cast<float>(shared / (spread * others.spread[i] + kTiny) - threshold_);
+  }
+  Line<std::int8_t> cells{};
+  for (Vertex i = 0; i < kTile; ++i) cells[i] = cell::from(numbers[i]);
+  int misfits = 0;
+  for (Vertex i = 0; i < kTile; ++i) misfits += std::abs(numbers[i]) >= cell::kLimit ? 1 : 0;
+  beyond = 0;
+  for (Vertex i = 0; i < kTile && misfits > 0; ++i) {
+    beyond |= std::uint64_t{std::abs(numbers[i]) >= cell::kLimit} << i;
+  }
+  return cells;
 }
 
 std::vector<kernel::Term> Anchor::terms(const Anchor& now, const SlotSeries& series) const {

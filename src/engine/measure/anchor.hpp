@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -34,11 +33,19 @@ class Anchor {
             const SlotSeries& series) const;
 
   /// Makes room for new slots, and takes today's loadings for those that `series` has replaced. As
-  /// their past steps are 0, cell_for() their sums of today then makes the equation above true.
+  /// their past steps are 0, cells_for() their sums of today then makes the equation above true.
   void follow(const SlotSeries& series);
 
-  /// Empty if no cell can hold it.
-  std::optional<std::int8_t> cell_for(Vertex a, Vertex b, double products) const;
+  struct Loadings {
+    Line<float> mean, market, spread;
+  };
+  Loadings loadings_of(const Line<Vertex>& slots) const;
+  Loadings loadings_of_tile(std::size_t tile) const;
+
+  /// The cells for the pairs of `a` with each of `others`, from their exact sums of `products`.
+  /// Sets the bit in `beyond` of each pair that no cell can hold.
+  Line<std::int8_t> cells_for(Vertex a, const Loadings& others, const Line<double>& products,
+                              std::uint64_t& beyond) const;
 
   /// The terms of the margins in the window of `now`, which `series` is at.
   std::vector<kernel::Term> terms(const Anchor& now, const SlotSeries& series) const;

@@ -194,18 +194,52 @@ void estimate(std::span<const Line<std::int8_t>> cells, const Line<Vertex>& row_
   }
 }
 
+constexpr hn::CappedTag<double, kPlacesAtOnce / 2> kDoubles;
+using Doubles = hn::Vec<decltype(kDoubles)>;
+constexpr std::size_t kDoubleLanes = hn::MaxLanes(kDoubles);
+
+HWY_INLINE Doubles widen(const float* from) {
+  return hn::PromoteTo(kDoubles, hn::Load(hn::Rebind<float, decltype(kDoubles)>(), from));
+}
+
+HWY_INLINE double total(Doubles sums) { return hn::GetLane(hn::SumOfLanes(kDoubles, sums)); }
+
 double sum_of_products(const float* a, const float* b, std::size_t places) {
-  const hn::CappedTag<double, kPlacesAtOnce / 2> doubles;
-  const hn::Rebind<float, decltype(doubles)> floats;
-  constexpr std::size_t kHalf = hn::MaxLanes(doubles);
-  auto even = hn::Zero(doubles), odd = even;
-  for (std::size_t t = 0; t < places; t += 2 * kHalf) {
-    even = hn::MulAdd(hn::PromoteTo(doubles, hn::Load(floats, a + t)),
-                      hn::PromoteTo(doubles, hn::Load(floats, b + t)), even);
-    odd = hn::MulAdd(hn::PromoteTo(doubles, hn::Load(floats, a + t + kHalf)),
-                     hn::PromoteTo(doubles, hn::Load(floats, b + t + kHalf)), odd);
+  Doubles even = hn::Zero(kDoubles), odd = even;
+  for (std::size_t t = 0; t < places; t += 2 * kDoubleLanes) {
+    even = hn::MulAdd(widen(a + t), widen(b + t), even);
+    odd = hn::MulAdd(widen(a + t + kDoubleLanes), widen(b + t + kDoubleLanes), odd);
   }
-  return hn::GetLane(hn::SumOfLanes(doubles, hn::Add(even, odd)));
+  return total(hn::Add(even, odd));
+}
+
+/// Widening is what takes the time, so each widened vector is used for several pairs.
+template <std::size_t kFew>
+HWY_INLINE void multiply_series(const float* const* few, const Line<const float*>& many,
+                                std::size_t places, Line<double>* out) {
+  constexpr std::size_t kMany = kPatchVectors;
+  for (std::size_t first = 0; first < kTile; first += kMany) {
+    Doubles sums[kFew * kMany];
+#pragma GCC unroll 16
+    for (Doubles& sum : sums) sum = hn::Zero(kDoubles);
+    for (std::size_t t = 0; t < places; t += kDoubleLanes) {
+#pragma GCC unroll 16
+      for (std::size_t k = 0; k < kFew * kMany; ++k) {
+        sums[k] =
+            hn::MulAdd(widen(few[k / kMany] + t), widen(many[first + k % kMany] + t), sums[k]);
+      }
+    }
+#pragma GCC unroll 16
+    for (std::size_t k = 0; k < kFew * kMany; ++k)
+      out[k / kMany][first + k % kMany] = total(sums[k]);
+  }
+}
+
+void sums_of_products(std::span<const float* const> few, const Line<const float*>& many,
+                      std::size_t places, Line<double>* sums) {
+  std::size_t i = 0;
+  for (; i + 4 <= few.size(); i += 4) multiply_series<4>(&few[i], many, places, sums + i);
+  for (; i < few.size(); ++i) multiply_series<1>(&few[i], many, places, sums + i);
 }
 
 void swap_for_changes(std::uint64_t* kept, std::span<std::uint64_t> words) {
@@ -253,6 +287,7 @@ namespace comove::kernel {
 HWY_EXPORT(fill_cells);
 HWY_EXPORT(estimate);
 HWY_EXPORT(sum_of_products);
+HWY_EXPORT(sums_of_products);
 HWY_EXPORT(swap_for_changes);
 HWY_EXPORT(transpose);
 
@@ -268,6 +303,11 @@ void estimate(std::span<const Line<std::int8_t>> cells, const Line<Vertex>& rows
 
 double sum_of_products(const float* a, const float* b, std::size_t places) {
   return HWY_DYNAMIC_DISPATCH(sum_of_products)(a, b, places);
+}
+
+void sums_of_products(std::span<const float* const> few, const Line<const float*>& many,
+                      std::size_t places, Line<double>* sums) {
+  HWY_DYNAMIC_DISPATCH(sums_of_products)(few, many, places, sums);
 }
 
 void swap_for_changes(std::uint64_t* kept, std::span<std::uint64_t> words) {

@@ -41,6 +41,11 @@ inline constexpr std::size_t kPlacesAtOnce = 16;
 /// sizes of the products add up to less than 2^53.
 double sum_of_products(const float* a, const float* b, std::size_t places);
 
+/// The same for each of `few` with each of `many`: the sum for few[i] and many[j] goes to
+/// sums[i][j]. This is several times quicker for each pair.
+void sums_of_products(std::span<const float* const> few, const Line<const float*>& many,
+                      std::size_t places, Line<double>* sums);
+
 /// Makes `kept` a copy of `words`, and leaves in `words` the bits in which they differed. They are
 /// whole tiles long.
 void swap_for_changes(std::uint64_t* kept, std::span<std::uint64_t> words);

@@ -1,8 +1,8 @@
 #include "measure/pair_sketch.hpp"
 
 #include <algorithm>
-#include <atomic>
 #include <bit>
+#include <numeric>
 #include <set>
 #include <utility>
 
@@ -17,10 +17,13 @@ constexpr std::size_t kSettlingCost = 12;
 /// A column with doubtful pairs is fetched this many such columns before it is needed.
 constexpr std::size_t kFetchAhead = 3;
 
+/// When a block that keeps no cells is due.
+constexpr std::uint64_t kNever = INT64_MAX;
+
 constexpr std::uint64_t bit(Vertex i) { return std::uint64_t{1} << i % kTile; }
 
-/// A bit for each of the block's rows from number `first` on.
-constexpr std::uint64_t rows_from(Vertex first) { return first < kTile ? UINT64_MAX << first : 0; }
+/// The bits from number `first` up.
+constexpr std::uint64_t bits_from(Vertex first) { return first < kTile ? UINT64_MAX << first : 0; }
 
 }  // namespace
 
@@ -68,45 +71,65 @@ void PairSketch::grow() {
   }
 }
 
-/// Gives new cells to the pairs of the slots whose series were replaced.
+/// Gives new cells to the pairs of the slots whose series were replaced. Either loop reads each
+/// series once, and holds those that it is multiplied with in the cache.
 void PairSketch::mend_replaced(Crew& crew) {
-  const Window& window = series_.window();
+  std::vector<Vertex> rows;
+  for (const Vertex v : series_.replaced()) {
+    if (id_.has_row(v) && block_of(v).anchor) rows.push_back(v);
+  }
   std::vector<std::atomic<bool>> spoilt(blocks_.size());
-  const auto mend = [&](Block& block, Vertex i, Vertex column) {
-    const Vertex row = block.rows[i];
-    const auto cell = block.anchor->cell_for(row, column, series_.sum_of_products(row, column));
-    const auto is_held = [&](Vertex v) { return window.symbols().columns[v] != kNoColumn; };
-    if (cell) {
-      block.cells[column][i] = *cell;
-    } else if (is_held(row) && is_held(column)) {
+  crew.for_each(rows.empty() ? 0 : rows.back() / kTile + 1,
+                [&](std::size_t tile) { mend_rows(rows, tile, spoilt); });
+  crew.for_each(blocks_.size(), [&](std::size_t i) {
+    Block& block = blocks_[blocks_.size() - 1 - i];
+    if (block.anchor && (spoilt[block.id.index] || !mend_columns(block))) block.anchor = nullptr;
+  });
+}
+
+/// Mends one tile of these rows, and notes each block in which a pair fits no cell.
+void PairSketch::mend_rows(std::span<const Vertex> rows, std::size_t tile,
+                           std::span<std::atomic<bool>> spoilt) {
+  Line<Vertex> columns{};
+  std::iota(columns.begin(), columns.end(), tile * kTile);
+  rows = {std::ranges::upper_bound(rows, columns.front()), rows.end()};
+  const auto sums = series_.sums_of_products(rows, columns);
+  for (std::size_t k = 0; k < rows.size(); ++k) {
+    Block& block = block_of(rows[k]);
+    std::uint64_t beyond = 0;
+    const auto cells =
+        block.anchor->cells_for(rows[k], block.anchor->loadings_of_tile(tile), sums[k], beyond);
+    const Vertex i = block.id.rows_before(rows[k]);
+    for (Vertex c = 0; c < kTile; ++c) block.cells[columns[c]][i] = cells[c];
+    if (any_held(columns, beyond & ~bits_from(rows[k] - columns.front()))) {
       spoilt[block.id.index] = true;
     }
-  };
+  }
+}
 
-  // Either loop reads each series once, and holds those that it is multiplied with in the cache.
-  std::vector<std::pair<Block*, Vertex>> rows;
-  for (const Vertex v : series_.replaced()) {
-    if (!id_.has_row(v)) continue;
-    Block& block = blocks_[v / (kTile * id_.count)];
-    if (block.anchor) rows.emplace_back(&block, block.id.rows_before(v));
+/// Returns false if a pair fits no cell.
+bool PairSketch::mend_columns(Block& block) {
+  const std::span<const Vertex> columns(
+      series_.replaced().begin(), std::ranges::lower_bound(series_.replaced(), block.cells.size()));
+  const auto sums = series_.sums_of_products(columns, block.rows);
+  const Anchor::Loadings rows = block.anchor->loadings_of(block.rows);
+  const std::uint64_t existing = ~bits_from(block.id.rows_before(series_.window().instruments()));
+  for (std::size_t k = 0; k < columns.size(); ++k) {
+    std::uint64_t beyond = 0;
+    block.cells[columns[k]] = block.anchor->cells_for(columns[k], rows, sums[k], beyond);
+    const std::uint64_t pairs = existing & bits_from(block.id.rows_before(columns[k] + 1));
+    if (any_held(block.rows, beyond & pairs)) return false;
   }
-  crew.for_each(rows.empty() ? 0 : series_.tiles(), [&](std::size_t tile) {
-    for (Vertex column = tile * kTile; column < (tile + 1) * kTile; ++column) {
-      for (const auto& [block, i] : rows) {
-        if (column < block->rows[i]) mend(*block, i, column);
-      }
-    }
-  });
-  crew.for_each(blocks_.size(), [&](std::size_t index) {
-    Block& block = blocks_[index];
-    const Vertex end = block.anchor ? block.id.rows_before(window.instruments()) : 0;
-    for (const Vertex column : series_.replaced()) {
-      for (Vertex i = block.id.rows_before(column + 1); i < end; ++i) mend(block, i, column);
-    }
-  });
-  for (Block& block : blocks_) {
-    if (spoilt[block.id.index]) block.anchor = nullptr;
+  return true;
+}
+
+/// Whether any of the `chosen` slots has a holder.
+bool PairSketch::any_held(const Line<Vertex>& slots, std::uint64_t chosen) const {
+  for (; chosen != 0; chosen &= chosen - 1) {
+    if (series_.window().symbols().columns[slots[std::countr_zero(chosen)]] != kNoColumn)
+      return true;
   }
+  return false;
 }
 
 /// Anchors the block in the present window, and gives it its next turn after `position`.
@@ -142,31 +165,54 @@ void PairSketch::test_block(std::uint32_t index, std::vector<std::uint64_t>& lin
   settle(block, doubtful, linked);
 }
 
+void PairSketch::drop_linked(std::uint32_t index, std::span<std::uint64_t> pairs) {
+  Block& block = blocks_[index];
+  thread_local std::vector<std::uint64_t> linked;
+  // Cells that exist are cheaper to go on with than to make.
+  const std::size_t worth = block.anchor ? 8 * kSettlingCost : 2 * kSettlingCost;
+  if (bit_matrix::count_bits(pairs) * worth > pairs.size() * kTile) {
+    test_block(index, linked);
+  } else {
+    block.anchor = nullptr;
+    block.due = kNever;
+    linked.assign(pairs.begin(), pairs.end());
+    keep_eligible(block, {linked});
+    settle(block, linked, linked);
+  }
+  for (std::size_t column = 0; column < pairs.size(); ++column) pairs[column] &= ~linked[column];
+}
+
 /// Sets the bits of the pairs that seem linked, and of those that may not be what they seem.
 /// Returns how many those are.
 std::size_t PairSketch::estimate(const Block& block, std::span<std::uint64_t> linked,
                                  std::span<std::uint64_t> doubtful) const {
   kernel::estimate(block.cells, block.rows, block.anchor->terms(*now_, series_), linked.data(),
                    doubtful.data());
+  keep_eligible(block, {linked, doubtful});
+  return bit_matrix::count_bits(doubtful);
+}
+
+/// Clears the bits that stand for no pair, or for one that cannot be an edge.
+void PairSketch::keep_eligible(const Block& block,
+                               std::initializer_list<std::span<std::uint64_t>> sets) const {
   const auto is_eligible = [&](Vertex v) { return (series_.eligible(v / kTile) & bit(v)) != 0; };
   std::uint64_t rows = 0;
   for (Vertex i = 0; i < block.id.rows_before(series_.window().instruments()); ++i) {
     if (is_eligible(block.rows[i])) rows |= bit(i);
   }
   const Vertex first_row = block.id.row(0);
-  for (Vertex first = 0; first < linked.size(); first += kTile) {
+  for (Vertex first = 0; first < block.cells.size(); first += kTile) {
     const bool is_plain = (rows & series_.eligible(first / kTile)) == UINT64_MAX;
     if (is_plain && first + kTile <= first_row) continue;
     for (Vertex column = first; column < first + kTile; ++column) {
       std::uint64_t pairs = is_eligible(column) ? rows : 0;
-      if (column >= first_row) pairs &= rows_from(block.id.rows_before(column + 1));
-      linked[column] &= pairs;
-      doubtful[column] &= pairs;
+      if (column >= first_row) pairs &= bits_from(block.id.rows_before(column + 1));
+      for (const auto words : sets) words[column] &= pairs;
     }
   }
-  return bit_matrix::count_bits(doubtful);
 }
 
+/// Makes the doubtful pairs' bits in `linked` right. The two may be the same words.
 void PairSketch::settle(const Block& block, std::span<const std::uint64_t> doubtful,
                         std::span<std::uint64_t> linked) const {
   thread_local std::vector<Vertex> room;
@@ -174,8 +220,8 @@ void PairSketch::settle(const Block& block, std::span<const std::uint64_t> doubt
   for (std::size_t at = 0; at < columns.size(); ++at) {
     if (at + kFetchAhead < columns.size()) series_.prefetch(columns[at + kFetchAhead]);
     const Vertex column = columns[at];
-    linked[column] &= ~doubtful[column];
-    for (std::uint64_t rest = doubtful[column]; rest != 0; rest &= rest - 1) {
+    std::uint64_t rest = doubtful[column];
+    for (linked[column] &= ~rest; rest != 0; rest &= rest - 1) {
       const Vertex i = std::countr_zero(rest);
       linked[column] |= std::uint64_t{series_.are_linked(block.rows[i], column)} << i;
     }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
+#include <initializer_list>
 #include <memory>
 #include <span>
 #include <vector>
@@ -32,6 +34,11 @@ class PairSketch {
   /// every block after begin(), on any threads.
   void test_block(std::uint32_t index, std::vector<std::uint64_t>& linked);
 
+  /// May take the place of test_block(), for a caller that asks only about some `pairs`, given as
+  /// `linked` is. Clears the bits of those that are linked. While they are few, each is settled
+  /// exactly, and the block's cells are neither kept up nor written.
+  void drop_linked(std::uint32_t index, std::span<std::uint64_t> pairs);
+
   /// Renews one block that the next step would have to. Returns false if there was none.
   bool prepare();
 
@@ -50,7 +57,14 @@ class PairSketch {
 
   std::uint32_t period() const;
   void grow();
+  Block& block_of(Vertex row) { return blocks_[row / (kTile * id_.count)]; }
   void mend_replaced(Crew& crew);
+  void mend_rows(std::span<const Vertex> rows, std::size_t tile,
+                 std::span<std::atomic<bool>> spoilt);
+  bool mend_columns(Block& block);
+  bool any_held(const Line<Vertex>& slots, std::uint64_t chosen) const;
+  void keep_eligible(const Block& block,
+                     std::initializer_list<std::span<std::uint64_t>> sets) const;
   void renew(Block& block, std::uint64_t position);
   std::size_t estimate(const Block& block, std::span<std::uint64_t> linked,
                        std::span<std::uint64_t> doubtful) const;

@@ -13,8 +13,11 @@
 namespace comove {
 namespace {
 
-/// When more than one series in this many is replaced, starting afresh is cheaper than mending.
-constexpr std::size_t kFreshShare = 16;
+/// With more replaced series than this, starting afresh is cheaper than mending their pairs. In a
+/// short window, little of a pair's mending is the sum of its products.
+std::size_t most_replaced(const Window& window) {
+  return std::size_t{window.instruments()} * window.length() / (10 * window.length() + 1000);
+}
 
 /// The tiles of one task, so that it is worth handing to another thread.
 constexpr std::size_t kTaskTiles = 8;
@@ -50,7 +53,7 @@ bool SlotSeries::move_to(WindowPtr window, std::size_t max_steps, Crew& crew) {
   invariant(!before || before->instruments() <= window_->instruments(), "slots never shrink");
   const auto shift = before ? places_between(*before, *window_, max_steps) : std::nullopt;
   replaced_ = shift ? replaced_series(*before, *window_) : std::vector<Vertex>{};
-  const bool slides = shift && replaced_.size() <= window_->instruments() / kFreshShare;
+  const bool slides = shift && replaced_.size() <= most_replaced(*window_);
   if (!slides) {
     replaced_.clear();
     steps_.clear();
@@ -133,14 +136,22 @@ void SlotSeries::prefetch(Vertex v) const {
   }
 }
 
-double SlotSeries::sum_of_products(Vertex a, Vertex b) const {
-  return kernel::sum_of_products(of(a), of(b), stride_);
+std::vector<Line<double>> SlotSeries::sums_of_products(std::span<const Vertex> few,
+                                                       const Line<Vertex>& many) const {
+  const auto series_of = [this](Vertex v) { return of(v); };
+  std::vector<const float*> few_series(few.size());
+  Line<const float*> many_series{};
+  std::ranges::transform(few, few_series.begin(), series_of);
+  std::ranges::transform(many, many_series.begin(), series_of);
+  std::vector<Line<double>> sums(few.size());
+  kernel::sums_of_products(few_series, many_series, stride_, sums.data());
+  return sums;
 }
 
 bool SlotSeries::are_linked(Vertex a, Vertex b) const {
   const Loading& x = loadings_[a];
   const Loading& y = loadings_[b];
-  const double products = sum_of_products(a, b);
+  const double products = kernel::sum_of_products(of(a), of(b), stride_);
   const double margin = products - x.mean * y.mean - x.market * y.market -
                         window_->threshold_e4() * 1e-4 * x.spread * y.spread;
   // Each of those three products is within 2^-44 * sqrt(squares of a * squares of b) of the truth

@@ -52,8 +52,9 @@ class SlotSeries {
   /// A bit for each slot of the tile that can have edges: it has moved enough, and has variance.
   std::uint64_t eligible(std::size_t tile) const { return eligible_[tile]; }
 
-  /// Exact.
-  double sum_of_products(Vertex a, Vertex b) const;
+  /// The exact sum of products of few[i] and many[j], at [i][j].
+  std::vector<Line<double>> sums_of_products(std::span<const Vertex> few,
+                                             const Line<Vertex>& many) const;
 
   /// Whether two eligible slots' correlation reaches the window's threshold. Exact.
   bool are_linked(Vertex a, Vertex b) const;

@@ -83,9 +83,7 @@ wire::StripeUpdate Stripe::advance(WindowPtr window) {
 /// Keeps the links of a block that are new: in the earlier window both ends moved, and they were
 /// not linked.
 void Stripe::keep_new(std::uint32_t index, Words& linked) {
-  thread_local Words scratch;
-  Words& linked_before = scratch;
-  earlier_->test_block(index, linked_before);
+  earlier_->drop_linked(index, linked);
   const Window& earlier = *window_->earlier();
   const BlockId block{id_, index};
   std::uint64_t moving_rows = 0;
@@ -94,7 +92,7 @@ void Stripe::keep_new(std::uint32_t index, Words& linked) {
   }
   for (Vertex column = 0; column < linked.size(); ++column) {
     if (linked[column] == 0) continue;
-    linked[column] &= earlier.moves_enough(column) ? moving_rows & ~linked_before[column] : 0;
+    linked[column] &= earlier.moves_enough(column) ? moving_rows : 0;
   }
 }
 

@@ -10,6 +10,14 @@ Track::Track(const Shape& shape) : shape_(shape) {
   window_.symbols_ = std::make_shared<Symbols>();
 }
 
+[[gnu::always_inline]] inline void Track::add_moments(const Place& place, Vertex v, int sign) {
+  Moments& moments = window_.series_[v].moments;
+  const std::int64_t x = window_.at(place, v);
+  moments.sum += sign * x;
+  moments.squares += sign * x * x;
+  moments.with_market += static_cast<__int128_t>(sign * x) * place.market;
+}
+
 void Track::set_symbols(std::shared_ptr<const Symbols> symbols) {
   const auto before = std::exchange(window_.symbols_, std::move(symbols));
   const std::vector<Column>& columns = window_.symbols_->columns;
@@ -17,7 +25,7 @@ void Track::set_symbols(std::shared_ptr<const Symbols> symbols) {
   if (shape_.robust) sizes_.resize(columns.size());
   if (shape_.limit > kReturnLimit) large_.resize(columns.size());
   for (Vertex v = 0; v < columns.size(); ++v) {
-    if (v >= before->columns.size() || before->columns[v] != columns[v]) recount(v, kReturnLimit);
+    if (v >= before->columns.size() || before->columns[v] != columns[v]) recount(v);
   }
 }
 
@@ -32,8 +40,17 @@ void Track::slide(const std::deque<TapeEntry>& entries, std::size_t newest,
 }
 
 Window Track::window() {
+  std::vector<Vertex> recapped;
   for (Vertex v = 0; v < std::max(sizes_.size(), large_.size()); ++v) {
-    if (const std::int32_t cap = wanted_cap(v); cap != window_.cap(v)) recount(v, cap);
+    Window::Series& series = window_.series_[v];
+    if (const std::int32_t cap = wanted_cap(v); cap != series.cap) {
+      series = {.moves = series.moves, .cap = cap};
+      recapped.push_back(v);
+    }
+  }
+  // Every return is a cache miss. Taken a place at a time, many of those overlap.
+  for (const Place& place : window_.places_) {
+    for (const Vertex v : recapped) add_moments(place, v, 1);
   }
   return window_;
 }
@@ -87,21 +104,17 @@ void Track::accumulate(const Place& place, int sign) {
 }
 
 [[gnu::always_inline]] inline void Track::accumulate(const Place& place, Vertex v, int sign) {
-  Window::Series& series = window_.series_[v];
-  const std::int64_t x = window_.at(place, v);
-  series.moments.sum += sign * x;
-  series.moments.squares += sign * x * x;
-  series.moments.with_market += static_cast<__int128_t>(sign * x) * place.market;
-  series.moves += window_.step_at(place, v) != 0 ? sign : 0;
+  add_moments(place, v, sign);
+  window_.series_[v].moves += window_.step_at(place, v) != 0 ? sign : 0;
   if (!shape_.robust && large_.empty()) return;
   const std::int32_t uncapped = (*place.returns)[window_.symbols_->columns[v]];
   if (shape_.robust) sizes_[v].add(uncapped, sign);
   if (std::abs(uncapped) > kReturnLimit) large_[v] += sign;
 }
 
-/// Works out one slot's sums afresh, for a new holder or a new cap.
-void Track::recount(Vertex v, std::int32_t cap) {
-  window_.series_[v] = {.cap = cap};
+/// Works out one slot's sums afresh, for a new holder.
+void Track::recount(Vertex v) {
+  window_.series_[v] = {};
   if (shape_.robust) sizes_[v] = {};
   if (!large_.empty()) large_[v] = 0;
   for (const Place& place : window_.places_) {

@@ -60,7 +60,8 @@ class Track {
   std::int32_t wanted_cap(Vertex v) const;
   void accumulate(const Place& place, int sign);
   void accumulate(const Place& place, Vertex v, int sign);
-  void recount(Vertex v, std::int32_t cap);
+  void add_moments(const Place& place, Vertex v, int sign);
+  void recount(Vertex v);
 
   Shape shape_;
   Window window_;

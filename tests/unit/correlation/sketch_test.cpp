@@ -128,7 +128,13 @@ INSTANTIATE_TEST_SUITE_P(
                     ViewKind{"neutral", [](wire::View& view) { view.set_market_neutral(true); }},
                     ViewKind{"robust", [](wire::View& view) { view.set_robust(true); }},
                     ViewKind{"horizon", [](wire::View& view) { view.set_horizon(4); }},
-                    ViewKind{"emerging", wire::make_emerging}),
+                    ViewKind{"emerging", wire::make_emerging},
+                    ViewKind{"emerging_plain",
+                             [](wire::View& view) {
+                               view.set_emerging(true);
+                               view.set_window(20);
+                               view.set_threshold_e4(7500);
+                             }}),
     [](const auto& kind) { return kind.param.name; });
 
 TEST_P(Troubles, OutliersCrashesJumpsAndNewHoldersChangeNoEdge) {
@@ -194,6 +200,23 @@ TEST(NearTies, AreSettledBesideADriftThatDwarfsThem) {
 }
 
 TEST(NearTies, AreSettledWhenAnOutlierLeaves) { check_near_ties(300, 0, 987'654); }
+
+TEST(NearTies, AreSettledWhenTheWindowsSumsRoundOneWay) {
+  // In floats, a large product at the window's start makes each later small one round the same way.
+  constexpr std::uint32_t kWindow = 3000;
+  for (int size = 7000; size < 12'000; size += 500) {
+    Trial trial(settings_for({}, kWindow, 5000));
+    for (std::uint32_t t = 0; t < kWindow; ++t) {
+      Returns returns(60);
+      for (std::size_t v = 0; v < returns.size(); ++v) {
+        const int pattern = static_cast<int>((t + v) % 3) - 1;
+        returns[v] = (v % 2 == 0 ? 1 : -1) * pattern * (t < 3 ? size + static_cast<int>(v) : 2);
+      }
+      trial.push(trial.steps.next(returns));
+    }
+    ASSERT_NO_FATAL_FAILURE(trial.check());
+  }
+}
 
 TEST(Cell, IsWithinItsStatedError) {
   for (float size = 1e-9F; size < cell::kLimit; size *= 1.0001F) {
