@@ -1,6 +1,9 @@
+#include <linux/sched.h>
 #include <malloc.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -39,6 +42,23 @@ void yield_to_other_roles(const Tuning& tuning) {
   if (::sched_setscheduler(0, policy, &none) != 0) spdlog::warn("cannot lower the priority");
 }
 
+/// A gateway that waits a few milliseconds for a core delays every acknowledgement, and looks dead
+/// to its peers. A short time slice lets it take a core as soon as it wakes, though no larger a
+/// share. That needs no privilege, and kernels before Linux 6.12 ignore it.
+void ask_to_run_promptly() {
+  struct {
+    std::uint32_t size = sizeof *this;
+    std::uint32_t policy = SCHED_OTHER;
+    std::uint64_t flags = SCHED_FLAG_KEEP_POLICY;
+    std::int32_t nice = ::getpriority(PRIO_PROCESS, 0);
+    std::uint32_t priority = 0;
+    std::uint64_t slice_ns = Duration{300us}.count();
+    std::uint64_t deadline_ns = 0;
+    std::uint64_t period_ns = 0;
+  } attributes;
+  if (::syscall(SYS_sched_setattr, 0, &attributes, 0) != 0) spdlog::info("cannot set a time slice");
+}
+
 /// Neither a crowd of callers nor the end of whatever reads our log may stop the node.
 void prepare_process() {
   constexpr std::size_t kSockets = Reception::kMaxStrangers + 2 * Reception::kMaxClients;
@@ -73,6 +93,7 @@ void run(const Options& options) {
   SystemEnv env(cluster.credentials, options.data, &metrics);
   // Before the role starts its threads, which inherit this.
   if (spec.role == RoleKind::kSearcher) yield_to_other_roles(cluster.tuning);
+  if (spec.role == RoleKind::kGateway) ask_to_run_promptly();
   const auto role = make_role(env, cluster, spec);
   wire::NodeStatus identity;
   identity.set_pid(::getpid());

@@ -5,6 +5,8 @@ from collections import deque
 MIN_PATIENCE_S = 0.005
 SPELL_S = 0.1
 """A connection that stays stalled costs the patience again after each such spell."""
+SPELL_QUOTES = 10_000
+"""A spell also ends after this many, since copies weigh on a leader that is merely busy."""
 MEMORY = 8
 """The usual wait is a mean over about this many batches."""
 
@@ -18,6 +20,7 @@ class Hedge:
         self._sent = 0
         self._usual_wait_s = 0.02
         self._on_until = 0.0
+        self._on_through = 0
 
     def note_sent(self, through: int, now: float) -> None:
         if through > self._sent:
@@ -38,8 +41,8 @@ class Hedge:
 
     def is_on(self, now: float) -> bool:
         if (due := self.due()) is not None and now >= due:
-            self._on_until = now + SPELL_S
-        return now < self._on_until
+            self._on_until, self._on_through = now + SPELL_S, self._sent + SPELL_QUOTES
+        return now < self._on_until and self._sent < self._on_through
 
     def _patience_s(self) -> float:
         return max(MIN_PATIENCE_S, 2 * self._usual_wait_s)

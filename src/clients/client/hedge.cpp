@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kMinPatience = 5ms;
 /// A connection that stays stalled costs the patience again after each such spell.
 constexpr Duration kSpell = 100ms;
+/// A spell also ends after this many quotes, since copies weigh on a leader that is merely busy.
+constexpr std::uint64_t kSpellQuotes = 10'000;
 /// The usual wait is a mean over about this many batches.
 constexpr int kMemory = 8;
 
@@ -31,8 +33,11 @@ std::optional<Instant> Hedge::due() const {
 }
 
 bool Hedge::is_on(Instant now) {
-  if (const auto overdue_at = due(); overdue_at && now >= *overdue_at) on_until_ = now + kSpell;
-  return now < on_until_;
+  if (const auto overdue_at = due(); overdue_at && now >= *overdue_at) {
+    on_until_ = now + kSpell;
+    on_through_ = sent_ + kSpellQuotes;
+  }
+  return now < on_until_ && sent_ < on_through_;
 }
 
 Duration Hedge::patience() const { return std::max(kMinPatience, 2 * usual_wait_); }

@@ -35,6 +35,7 @@ class Hedge {
   std::uint64_t sent_ = 0;
   Duration usual_wait_ = 20ms;
   Instant on_until_;
+  std::uint64_t on_through_ = 0;
 };
 
 }  // namespace comove

@@ -44,7 +44,7 @@ TEST_P(Patience, GatewaysThatAreFarApartKeepTheirLeaderAndStillReplaceItQuickly)
   const std::uint64_t before = term();
   cluster.world().run_for(30s);
   EXPECT_EQ(term(), before);
-  EXPECT_THAT(announced, testing::AllOf(testing::Ge(20ms), testing::Le(30ms)));
+  EXPECT_THAT(announced, testing::AllOf(testing::Ge(15ms), testing::Le(30ms)));
   cluster.machine(cluster.settle()).lose_power();
   cluster.world().run_for(20ms);
   EXPECT_TRUE(cluster.commits(1, 200ms));
@@ -54,9 +54,9 @@ TEST_P(Patience, GrowsWhereLeadersStallOftenAndShrinksAgain) {
   const std::uint64_t before = term();
   stall_the_leader(50ms, 30s);
   EXPECT_EQ(term(), before);
-  EXPECT_GE(announced, 60ms);
+  EXPECT_GE(announced, 50ms);
   cluster.world().run_for(35s);
-  EXPECT_EQ(announced, 20ms);
+  EXPECT_EQ(announced, 15ms);
 }
 
 TEST_P(Patience, StallsThatBeginSuddenlyCostOneElection) {
@@ -66,6 +66,12 @@ TEST_P(Patience, StallsThatBeginSuddenlyCostOneElection) {
   EXPECT_EQ(term(), before + 1);
 }
 
+TEST_P(Patience, OneEpisodeIsSoonForgotten) {
+  stall_the_leader(50ms, 2s);
+  cluster.world().run_for(6s);
+  EXPECT_EQ(announced, 15ms);
+}
+
 TEST_P(Patience, OneSlowFollowerDoesNotChangeIt) {
   const std::size_t leader = cluster.settle();
   for (int round = 0; round < 30; ++round) {
@@ -73,7 +79,7 @@ TEST_P(Patience, OneSlowFollowerDoesNotChangeIt) {
     cluster.world().run_for(200ms);
   }
   EXPECT_EQ(cluster.leader(), leader);
-  EXPECT_EQ(announced, 20ms);
+  EXPECT_EQ(announced, 15ms);
 }
 
 TEST_P(Patience, AnIdleLeaderWithdrawsItAndBeatsSlowly) {

@@ -8,9 +8,11 @@
 namespace comove::log {
 namespace {
 
-constexpr int kMinPatienceBeats = 4;
+constexpr int kMinPatienceBeats = 3;
 constexpr Duration kPeakPeriod = 1s;
 constexpr Duration kMemory = 30s;
+/// Gaps that come within this time of each other may have one passing cause, such as a backfill.
+constexpr Duration kEpisode = 4s;
 /// A live feed makes an entry at least every second, which keeps the log from counting as idle.
 constexpr Duration kIdleAfter = 2500ms;
 /// An idle leader withdraws its short patience, and beats for this much longer.
@@ -53,11 +55,12 @@ Duration Cadence::patience() const {
   const Instant now = env_.now();
   if (!last_entry_ || now >= *last_entry_ + kIdleAfter || now < quick_since_ + config_.trial)
     return {};
-  const Duration wanted = std::max(2 * usual_gap_, kMinPatienceBeats * beat_period());
+  const Duration wanted = std::max(usual_gap_ * 3 / 2, kMinPatienceBeats * beat_period());
   return wanted < config_.election_timeout ? wanted : Duration{};
 }
 
-/// The usual gap is the second longest of the recent peaks: one hiccup is no habit.
+/// A gap is expected again while its episode may be going on, and after that only if another
+/// episode had one as long. So one hiccup does not slow the next election for long.
 void Cadence::learn(Duration gap) {
   // A longer gap is a fault, which it would have been wrong to wait for.
   if (gap > config_.election_timeout * 2 / 3) return;
@@ -70,11 +73,13 @@ void Cadence::learn(Duration gap) {
     return;
   }
   while (peaks_.front().since + kMemory < now) peaks_.pop_front();
-  Duration longest{};
   usual_gap_ = {};
   for (const Peak& peak : peaks_) {
-    usual_gap_ = std::max(usual_gap_, std::min(longest, peak.gap));
-    longest = std::max(longest, peak.gap);
+    if (now < peak.since + kEpisode) usual_gap_ = std::max(usual_gap_, peak.gap);
+    for (const Peak& later : peaks_) {
+      if (later.since < peak.since + kEpisode) continue;
+      usual_gap_ = std::max(usual_gap_, std::min(peak.gap, later.gap));
+    }
   }
 }
 
