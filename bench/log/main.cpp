@@ -36,6 +36,7 @@ struct Options {
   int seconds = 10;
   double fill_gigabytes = 0;
   double thin_gigabytes = 0;
+  double keep_gigabytes = 0;
 };
 
 /// What the replicas' threads share.
@@ -68,6 +69,7 @@ class Loaded final : public Role, public Listener {
     Config config{
         .rank = rank, .cluster_id = cluster.id, .segment_bytes = shared.options.segment_bytes};
     config.retention.unmarked.max_bytes = std::llround(shared.options.thin_gigabytes * 1e9);
+    config.retention.all.max_bytes = std::llround(shared.options.keep_gigabytes * 1e9);
     config.hello = cluster.hello(cluster.nodes[rank].name, wire::Hello::REPLICA);
     for (const NodeSpec& node : cluster.nodes) config.replicas.push_back({node.name, node.address});
     return config;
@@ -257,6 +259,7 @@ int main(int argc, char** argv) try {
   app.add_option("--seconds", options.seconds, "How long the steady phase lasts");
   app.add_option("--fill", options.fill_gigabytes, "GB to write first, as fast as possible");
   app.add_option("--thin", options.thin_gigabytes, "GB of segments to keep whole; 0 for all");
+  app.add_option("--keep", options.keep_gigabytes, "GB to keep at all; 0 for all");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::warn);
   comove::log::Bench(options).run();

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from reference import View, Window, read_returns
-from support import LocalCluster, comove, json_lines, wait_for
+from support import LocalCluster, json_lines, wait_for
 
 VIEWS = {"default": View(0.4), "neutral": View(0.3, horizon=2, market_neutral=True)}
 FLAGS = ["--threshold", 0.4, "--searchers", 2]

@@ -48,11 +48,12 @@ class Thinning : public testing::Test {
     std::size_t found = 0;
     for (std::int64_t key = 0; key < 2 * count; key += 2) {
       bool done = false;
-      const Handle read = cluster->log(rank).read_marked("even", key, key, 1, [&](auto result) {
-        EXPECT_NE(result.records.size() == 1, !result.error.empty()) << key;
-        found += result.records.size();
-        done = true;
-      });
+      const Handle read =
+          cluster->log(rank).read_marked("even", key, key, 1, [&](const auto& result) {
+            EXPECT_NE(result.records.size() == 1, !result.error.empty()) << key;
+            found += result.records.size();
+            done = true;
+          });
       cluster->world().run_until([&] { return done; }, 1s);
     }
     return found;
