@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <optional>
 #include <system_error>
 #include <utility>
 
@@ -17,6 +18,8 @@ namespace comove {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::uint64_t kFreeStepBytes = 2 << 20;
 
 /// Makes a system call, again if a signal interrupts it, and throws if it fails.
 template <typename Call>
@@ -42,11 +45,10 @@ class PosixFile final : public File {
 
   int fd() const { return fd_; }
 
-  std::uint64_t size() override {
-    struct stat status {};
-    checked("measure", path_, [&] { return ::fstat(fd_, &status); });
-    return status.st_size;
-  }
+  std::uint64_t size() override { return status().st_size; }
+
+  /// False once it has been removed, unless it has a hard link elsewhere, as in a backup.
+  bool has_name() const { return status().st_nlink > 0; }
 
   std::string read(std::uint64_t offset, std::size_t bytes) override {
     const std::uint64_t end = size();
@@ -80,6 +82,12 @@ class PosixFile final : public File {
   }
 
  private:
+  struct stat status() const {
+    struct stat found {};
+    checked("measure", path_, [&] { return ::fstat(fd_, &found); });
+    return found;
+  }
+
   fs::path path_;
   int fd_;
 };
@@ -136,7 +144,18 @@ class FolderDisk final : public Disk {
   }
 
   void remove(const std::string& name) override {
-    checked("remove", path_ / name, [&] { return ::unlinkat(lock_.fd(), name.c_str(), 0); });
+    const fs::path path = path_ / name;
+    std::optional<PosixFile> file;
+    if (::access(path.c_str(), R_OK | W_OK) == 0) file.emplace(path, O_RDWR);
+    checked("remove", path, [&] { return ::unlinkat(lock_.fd(), name.c_str(), 0); });
+    if (!file || file->size() <= kFreeStepBytes || file->has_name()) return;
+    // Freeing a large file at once holds up every sync on its file system, so it is shrunk in
+    // steps. Its name must be gone for good first.
+    sync_names();
+    for (std::uint64_t left = file->size(); left > kFreeStepBytes;) {
+      file->truncate(left -= kFreeStepBytes);
+      file->sync();
+    }
   }
 
   void sync_names() override { sync_folder(path_); }

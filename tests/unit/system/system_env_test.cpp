@@ -250,6 +250,20 @@ TEST_F(SystemEnvTest, LaneJobsRunInOrderOffTheLoopAndFinishOnIt) {
   EXPECT_THAT(finished, testing::ElementsAre(0, 1, 2));
 }
 
+TEST(FolderDisk, RemovesALargeFileWithoutHarmingALinkedCopy) {
+  const auto root = std::filesystem::path(testing::TempDir()) / fmt::format("link-{}", ::getpid());
+  {
+    SystemEnv env({}, root / "node");
+    const std::string content(5 << 20, 'x');
+    for (const char* name : {"alone", "linked"}) env.disk().create(name)->write(0, content);
+    std::filesystem::create_hard_link(root / "node" / "linked", root / "backup");
+    for (const char* name : {"alone", "linked"}) env.disk().remove(name);
+    EXPECT_THAT(env.disk().list(), testing::IsEmpty());
+    EXPECT_EQ(std::filesystem::file_size(root / "backup"), content.size());
+  }
+  std::filesystem::remove_all(root);
+}
+
 TEST(FolderDisk, KeepsFilesAndKeepsOthersOut) {
   const auto root = std::filesystem::path(testing::TempDir()) / fmt::format("disk-{}", ::getpid());
   {
