@@ -34,6 +34,7 @@ print(sent)
 def cluster(tmp_path):
     with PlannedCluster(tmp_path, "--threshold", 0.4) as running:
         shutil.copy(running.file, tmp_path / "old.toml")
+        running.founders = hosts(running)
         yield running
 
 
@@ -140,7 +141,7 @@ def test_every_gateway_is_replaced_under_load(cluster, load):
 def test_three_grow_to_five_under_load_and_then_survive_two_losses(cluster, load):
     certificate = cluster.credential("node.pem")
     change(cluster, "add", *SPARES[:2], hosts=SPARES[:2])
-    assert hosts(cluster) == cluster.HOSTS + SPARES[:2]
+    assert hosts(cluster) == cluster.founders + SPARES[:2]
     assert cluster.credential("node.pem") == certificate
     await_gateways(cluster)
 
@@ -154,14 +155,14 @@ def test_a_lost_machine_is_replaced_while_the_others_run(cluster):
     lost = leader(cluster)
     cluster.stop_machine(lost["host"])
     change(cluster, "replace", lost["name"], SPARES[0], hosts=SPARES[:1])
-    cluster.stop_machine(next(host for host in cluster.HOSTS if host != lost["host"]))
+    cluster.stop_machine(next(host for host in cluster.founders if host != lost["host"]))
     send(cluster, "AFTER")
     assert stored(cluster) == ["BEFORE", "AFTER"]
 
 
 @pytest.mark.parametrize("changed_before", [False, True])
 def test_a_cluster_restarts_without_a_gateway_that_is_gone(cluster, changed_before):
-    gone, *survivors = cluster.HOSTS
+    gone, *survivors = cluster.founders
     if changed_before:
         change(cluster, "replace", "gateway-3", SPARES[1], hosts=[SPARES[1]])
         survivors.append(SPARES[1])
@@ -188,15 +189,15 @@ def test_machines_restarted_with_the_old_file_or_an_empty_disk_do_no_harm(cluste
     send(cluster, "BEFORE")
     change(cluster, "add", *SPARES[:2], hosts=SPARES[:2])
     old_file = cluster.folder / "old.toml"
-    for host in cluster.HOSTS:
+    for host in cluster.founders:
         cluster.stop_machine(host)
-    for host in cluster.HOSTS[:2]:
+    for host in cluster.founders[:2]:
         shutil.rmtree(cluster.folder / host)
-    for host in cluster.HOSTS:
+    for host in cluster.founders:
         cluster.start_machine(host, old_file)
     await_gateways(cluster)
-    assert hosts(cluster, old_file) == cluster.HOSTS + SPARES[:2]
-    for host in cluster.HOSTS[:2]:
+    assert hosts(cluster, old_file) == cluster.founders + SPARES[:2]
+    for host in cluster.founders[:2]:
         cluster.stop_machine(host)
     send(cluster, "AFTER")
     assert stored(cluster) == ["BEFORE", "AFTER"]
@@ -206,7 +207,7 @@ def test_a_backup_is_restored_at_other_addresses(cluster):
     send(cluster, "KEPT")
     change(cluster, "replace", "gateway-1", SPARES[0], hosts=SPARES[:1])
     cluster.stop()
-    moved = {SPARES[0]: "127.0.0.8", cluster.HOSTS[1]: SPARES[1], cluster.HOSTS[2]: SPARES[2]}
+    moved = {SPARES[0]: "127.0.0.8", cluster.founders[1]: SPARES[1], cluster.founders[2]: SPARES[2]}
     shutil.copytree(cluster.folder / SPARES[0], cluster.folder / moved[SPARES[0]])
     text = cluster.file.read_text()
     for old, new in moved.items():
@@ -217,7 +218,7 @@ def test_a_backup_is_restored_at_other_addresses(cluster):
     wait_for(lambda: all(node["state"] == "no seat" for node in cluster.nodes("gateway")))
     for number, host in enumerate(moved.values(), 1):
         cluster.run("gateways", "replace", f"gateway-{number}", host, "--gone", "--wait", 60)
-    wait_for(lambda: all(node["state"] != "no gateway" for node in cluster.nodes("judge")))
+    wait_for(lambda: all(node["state"] != "no gateway" for node in cluster.nodes()))
     send(cluster, "AFTER")
     assert stored(cluster) == ["KEPT", "AFTER"]
 
@@ -226,7 +227,7 @@ def test_an_interrupted_command_is_given_again_and_keeps_the_rest_of_the_file(cl
     cluster.file.write_text("# Ours.\n" + cluster.file.read_text() + "\n# Also ours.\n")
     first = cluster.run("gateways", "add", *SPARES[:2], "--wait", 0, check=False)
     assert first.returncode == 1 and "gateway-4 does not answer" in first.stderr
-    assert hosts(cluster) == cluster.HOSTS
+    assert hosts(cluster) == cluster.founders
     text = cluster.file.read_text()
     change(cluster, "add", *SPARES[:2], hosts=SPARES[:2])
     cluster.run("gateways", "add", *SPARES[:2])
@@ -239,10 +240,10 @@ def test_mistakes_are_refused_and_change_nothing(cluster, tmp_path):
     text = cluster.file.read_text()
     for arguments, reason in [
         (["add", SPARES[0]], "name two hosts"),
-        (["add", SPARES[0], cluster.HOSTS[0]], "both listen on"),
+        (["add", SPARES[0], cluster.founders[0]], "both listen on"),
         (["replace", "gateway-9", SPARES[0]], "no gateway named"),
         (["replace", "gateway-1", "host:7400"], "without a port"),
-        (["replace", "gateway-1", cluster.HOSTS[1]], "both listen on"),
+        (["replace", "gateway-1", cluster.founders[1]], "both listen on"),
         (["replace", "gateway-1", SPARES[0], "--gone"], "still runs"),
     ]:
         refused = cluster.run("gateways", *arguments, check=False)
