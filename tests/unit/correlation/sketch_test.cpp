@@ -201,21 +201,16 @@ TEST(NearTies, AreSettledBesideADriftThatDwarfsThem) {
 
 TEST(NearTies, AreSettledWhenAnOutlierLeaves) { check_near_ties(300, 0, 987'654); }
 
-TEST(NearTies, AreSettledWhenTheWindowsSumsRoundOneWay) {
-  // In floats, a large product at the window's start makes each later small one round the same way.
-  constexpr std::uint32_t kWindow = 3000;
-  for (int size = 7000; size < 12'000; size += 500) {
-    Trial trial(settings_for({}, kWindow, 5000));
-    for (std::uint32_t t = 0; t < kWindow; ++t) {
-      Returns returns(60);
-      for (std::size_t v = 0; v < returns.size(); ++v) {
-        const int pattern = static_cast<int>((t + v) % 3) - 1;
-        returns[v] = (v % 2 == 0 ? 1 : -1) * pattern * (t < 3 ? size + static_cast<int>(v) : 2);
-      }
-      trial.push(trial.steps.next(returns));
-    }
-    ASSERT_NO_FATAL_FAILURE(trial.check());
+TEST(NearTies, AreSettledWhenEveryProductRoundsTheSameWay) {
+  // The first three steps give a correlation of 1/2, and the rest lift it by 0.00003. In floats,
+  // each of those is just too small to change the sum, which then falls short by 0.00005.
+  Trial trial(settings_for({}, 3000, 5000));
+  for (const Returns& returns : {Returns{5800, 2950}, {-5800, 0}, {0, -2950}}) {
+    trial.push(trial.steps.next(returns));
   }
+  for (int t = 3; t < 3000; ++t) trial.push(trial.steps.next(Returns(2, t % 2 == 0 ? 1 : -1)));
+  trial.check();
+  EXPECT_EQ(trial.edges, 1);
 }
 
 TEST(Cell, IsWithinItsStatedError) {

@@ -90,11 +90,14 @@ class Caller {
   }
 
   std::map<std::string, std::set<std::int64_t>> versions;
+  /// The view of each update.
+  std::vector<std::string> order;
   int snapshots = 0;
   int closes = 0;
 
  private:
   void take(const wire::StripeUpdate& update) {
+    order.push_back(update.view());
     Graph& graph = graphs_[update.view()];
     if (update.base() == 0) {
       graph = Graph();
@@ -195,6 +198,18 @@ TEST_F(CorrelatorTest, LongComputationDoesNotSilenceTheNode) {
   EXPECT_EQ(caller.closes, 0);
   EXPECT_TRUE(caller.versions["default"].contains(44));
   EXPECT_LT(caller.versions["default"].size(), 15);
+}
+
+TEST_F(CorrelatorTest, NewViewIsBuiltAfterTheRunningOnesHaveBeenSent) {
+  Caller caller = call(0);
+  world.run_for(15s);
+  wire::View& view = *steps.settings.add_views();
+  view = steps.settings.views(0);
+  view.set_name("new");
+  steps.settings.mutable_views()->SwapElements(0, 1);
+  caller.order.clear();
+  world.run_for(2s);
+  EXPECT_EQ(caller.order, (std::vector<std::string>{"default", "new", "new", "default"}));
 }
 
 /// A link whose backlog the test sets. It notes each update's base and version.

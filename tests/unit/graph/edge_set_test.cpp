@@ -57,6 +57,26 @@ TEST(EdgeSet, RewritesTheMatrixAlikeOnEveryInstructionSet) {
   hwy::SetSupportedTargetsForTest(0);
 }
 
+TEST(EdgeSet, ListedColumnsAndJoinedPiecesGiveTheSameBytes) {
+  Random random(5);
+  for (const double density : {0.0, 0.002, 0.12, 0.9}) {
+    const Graph graph = random_graph(random, 600, density);
+    EdgeSetWriter whole;
+    for (Vertex first = 0; first < graph.size(); first += 150) {
+      EdgeSetWriter piece;
+      for (Vertex row = first; row < first + 150; ++row) {
+        std::vector<Vertex> columns;
+        for (Vertex column = 0; column < row; ++column) {
+          if (graph.adjacent(row, column)) columns.push_back(column);
+        }
+        piece.add_columns(row, columns);
+      }
+      whole.append(piece);
+    }
+    EXPECT_EQ(std::move(whole).finish(), encode_edges(graph));
+  }
+}
+
 TEST(EdgeSet, TakesTwoBytesAFlipOrABitAPair) {
   Random random(2);
   const Graph sparse = random_graph(random, 4000, 0.004);
