@@ -1,5 +1,7 @@
 #include "cutter.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -180,6 +182,7 @@ void Cutter::ask_if_behind() {
 
 void Cutter::seal() {
   if (std::ranges::any_of(lines_, [](const Line& line) { return line.parts.empty(); })) return;
+  const UnixNanos began = env_.wall_clock();
   Note note;
   Sealed& sealed = *note.mutable_sealed();
   *sealed.mutable_cut() = chosen_.at(sealed_++);
@@ -193,6 +196,9 @@ void Cutter::seal() {
   }
   sealed.set_step(book_.seal(to_version(sealed.cut().version())).SerializeAsString());
   callers_.send_to_all(wire::Hello::READ, wrap(note));
+  spdlog::debug("parts in {:.1f} ms after the close, book took {:.1f} ms",
+                to_millis(began - to_version(sealed.cut().version())),
+                to_millis(env_.wall_clock() - began));
 }
 
 }  // namespace comove::quorum

@@ -45,7 +45,7 @@ void Keeper::take(Note& note) {
   }
   if (!beyond_gap_.empty()) want(beyond_gap_.begin()->first - 1, source_);
   if (batches_.size() >= wanted_) fetcher_.reset();
-  fold();
+  if (!folder_) fold();
 }
 
 void Keeper::synced(std::uint64_t number) {
@@ -62,14 +62,16 @@ void Keeper::synced(std::uint64_t number) {
 void Keeper::cut(std::uint64_t through) {
   cuts_.push_back(through);
   want(through, source_);
-  fold();
+  if (!folder_) fold();
 }
 
 void Keeper::fold() {
-  for (; !cuts_.empty() && cuts_.front() <= batches_.size(); cuts_.pop_front()) {
-    handlers_.on_part(fold_.cut(cuts_.front()));
-  }
-  fold_.work_ahead();
+  folder_.reset();
+  if (cuts_.empty() || cuts_.front() > batches_.size()) return fold_.work_ahead();
+  handlers_.on_part(fold_.cut(cuts_.front()));
+  cuts_.pop_front();
+  // A restart goes through every cut again, and has to store new batches meanwhile.
+  folder_ = env_.after(0s, [this] { fold(); });
 }
 
 void Keeper::want(std::uint64_t through, std::uint32_t source) {

@@ -54,6 +54,7 @@ class Keeper {
   Callers callers_;
   std::array<std::unique_ptr<Dialer>, kReplicas> peers_;
   Handle fetcher_;
+  Handle folder_;
   Handle receipt_;
 };
 

@@ -1,6 +1,7 @@
 // Quotes without consensus: `replica` is one of the servers, and `load` feeds them, times them and
 // checks their answers. journal/leader-or-quorum.md has the design and the figures.
 #include <fmt/ranges.h>
+#include <spdlog/cfg/env.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
@@ -101,6 +102,7 @@ int run(int argc, char** argv) {
   feed.add_flag("--stalls", load.stalls, "The first line misses every other close");
   CLI11_PARSE(app, argc, argv);
 
+  spdlog::cfg::load_env_levels();
   plan.start = to_version(start_s);
   const Credentials credentials = load_cluster(cluster_file).credentials;
   if (replica.parsed()) {
