@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <chrono>
 
 #include "files/quote_file.hpp"
@@ -61,6 +62,33 @@ void measure(std::span<const Quote> quotes, std::span<const std::string> symbols
   fmt::print("\n");
 }
 
+/// What a seal costs once every instrument has its slot. It lies between a close and its result.
+void measure_seals(generator::Profile profile) {
+  constexpr int kWarmUp = 30;
+  constexpr int kSeals = 200;
+  profile.rate = 0;
+  generator::Generator source({.profile = profile, .start = to_version(1'800'000'000)});
+  PriceBook book(wire::default_settings());
+  SymbolMap numbers;
+  std::vector<double> millis;
+  while (millis.size() < kWarmUp + kSeals) {
+    const auto block = source.next();
+    std::vector<Quote> quotes(block.begin(), block.end());
+    numbers.renumber(quotes, source.symbols(), book.symbols());
+    book.add(quotes);
+    while (book.first_open() <= quotes.back().time) {
+      wire::Trail trail;
+      const auto start = std::chrono::steady_clock::now();
+      book.seal(*book.first_open(), 0, &trail).SerializeAsString();
+      millis.push_back(to_millis(std::chrono::steady_clock::now() - start));
+    }
+  }
+  millis.erase(millis.begin(), millis.begin() + kWarmUp);
+  std::ranges::sort(millis);
+  fmt::print("a seal: median {:.2f} ms, worst {:.2f} ms\n", millis[millis.size() / 2],
+             millis.back());
+}
+
 }  // namespace
 }  // namespace comove
 
@@ -86,6 +114,7 @@ int main(int argc, char** argv) try {
   fmt::print(" batch  B sent  B stored  encode  decode    pack  unpack    book (ns)\n");
   for (const std::size_t batch_size : {64, 600, 8192})
     measure(quotes, source->symbols(), batch_size);
+  if (file.empty()) measure_seals(generator::find_profile(profile));
   return 0;
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());
