@@ -32,6 +32,7 @@ def parse_options() -> argparse.Namespace:
     add("--profile", default="desk")
     add("--seed", type=int, default=1)
     add("--rate", type=int, help="quotes a second, in place of the profile's")
+    add("--gen", default="", help="further flags for the generator, as in --gen='--tails 4'")
     add("--lines", type=int, default=1, help="feed lines that share the market")
     add("--seconds", type=int, default=60, help="windows to measure")
     add("--until", type=int, help="the Unix second to measure up to, in place of --seconds")

@@ -16,9 +16,8 @@ from commands import Comove, Json
 Results = dict[int, Json]
 
 TESTS = Path(__file__).parents[2] / "tests"
-EFFORT = 100
-# A long search runs over this many versions in a row, so that it too can carry groups over.
-RUN = 5
+# A replay's first version gets 8 times the work of a later one, so this is 100 times that work.
+EFFORT = 12.5
 
 
 def read_results(record: Path, first: int, last: int) -> Results:
@@ -70,13 +69,13 @@ def sizes(result: Json) -> list[int]:
 def quality(comove: Comove, results: Results, plants: list[Json], count: int) -> Json:
     report = planted.count_shown(results, plants)
 
-    def search_long(last: int) -> Results:
-        span = ["--from", last - RUN + 1, "--to", last]
-        return replay(comove, *span, "--stored-returns", "--effort", EFFORT, "--threads", 1)
+    def search_long(version: int) -> tuple[list[int], list[int]]:
+        span = ["--from", version, "--to", version, "--stored-returns"]
+        long = replay(comove, *span, "--effort", EFFORT, "--threads", 1)[version]
+        return sizes(results[version]), sizes(long)
 
-    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        runs = list(pool.map(search_long, spread(results, count // RUN)))
-    pairs = [(sizes(results[v]), sizes(run[v])) for run in runs for v in run if v in results]
+    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 2)) as pool:
+        pairs = list(pool.map(search_long, spread(results, count)))
     if pairs:
         shares = [min(1, sum(live) / max(1, sum(long))) for live, long in pairs]
         report["compared"] = len(pairs)

@@ -86,6 +86,7 @@ def measure(comove: Comove, options: argparse.Namespace, folder: Path) -> Json:
         gen = ["gen", "--json", "--profile", options.profile, "--seed", options.seed]
         gen += ["--start", int(time.time()) + 1]
         gen += ["--rate", options.rate] if options.rate else []
+        gen += options.gen.split()
         feeds = []
         for line in range(1, options.lines + 1):
             part = ["--line", f"line-{line}", "--part", f"{line}/{options.lines}"]
