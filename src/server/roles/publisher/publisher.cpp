@@ -19,6 +19,11 @@ using publisher::Moment;
 
 /// How soon screens hear that we have gone stale.
 constexpr Duration kTickPeriod = 100ms;
+/// A publisher can write faster than a network carries small packets away. So spare connections are
+/// written to at this pace, and only once the others have had as long. Otherwise their copies would
+/// queue in front of the first copies from the machine's other publishers.
+constexpr Duration kNetworkTimePerScreen = 50us;
+constexpr int kSparesAtOnce = 20;
 /// How far `after` may lead cluster time. Clocks that jump stay well within it.
 constexpr Duration kMaxAfterLead = 1h;
 /// A publisher that starts reads the results that it keeps, and those that their events depend on.
@@ -158,23 +163,51 @@ void Publisher::publish(const wire::Result& result) {
     return;
   }
   topic->channel.add(result, moment(), topic->recent.add(result, *settings_).events);
-  wake(result.view());
+  announce(result.view());
   if (const Moment now = moment(); topic->channel.is_current(now)) {
     env_.metrics().time("publish", *now.latest - to_time(result.decided_at_ns()));
     env_.metrics().time("close_to_screens", *now.latest - to_version(result.version()));
   }
 }
 
-void Publisher::wake(std::string_view view) {
-  for (const bool spare : {false, true}) {
-    // By index, because a screen that is woken may subscribe anew.
-    for (std::size_t index = 0; index < screens_.size(); ++index) {
-      const auto screen = screens_[index].lock();
-      if (screen && screen->spare_ == spare && (view.empty() || screen->view_ == view)) {
-        screen->wake_();
-      }
+// These two go by index, because a screen that is woken may subscribe anew.
+
+void Publisher::wake() {
+  for (std::size_t index = 0; index < screens_.size(); ++index) {
+    const auto screen = screens_[index].lock();
+    if (screen && !screen->waiting_) screen->wake_();
+  }
+}
+
+void Publisher::announce(std::string_view view) {
+  int woken = 0;
+  for (std::size_t index = 0; index < screens_.size(); ++index) {
+    const auto screen = screens_[index].lock();
+    if (!screen || screen->view_ != view) continue;
+    if (!screen->spare_) {
+      screen->wake_();
+      ++woken;
+    } else if (!std::exchange(screen->waiting_, true)) {
+      waiting_spares_.push_back(screen);
     }
   }
+  if (!spare_timer_ && !waiting_spares_.empty()) {
+    spare_timer_ = env_.after(woken * kNetworkTimePerScreen, [this] { wake_some_spares(); });
+  }
+}
+
+void Publisher::wake_some_spares() {
+  for (int turn = 0; turn < kSparesAtOnce && !waiting_spares_.empty(); ++turn) {
+    const auto screen = waiting_spares_.front().lock();
+    waiting_spares_.pop_front();
+    if (screen) {
+      screen->waiting_ = false;
+      screen->wake_();
+    }
+  }
+  spare_timer_ = waiting_spares_.empty() ? nullptr
+                                         : env_.after(kSparesAtOnce * kNetworkTimePerScreen,
+                                                      [this] { wake_some_spares(); });
 }
 
 void Publisher::tick() {
