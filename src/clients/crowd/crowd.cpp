@@ -5,6 +5,8 @@
 #include <boost/json/parse.hpp>
 #include <future>
 #include <list>
+#include <map>
+#include <mutex>
 #include <optional>
 #include <utility>
 
@@ -36,6 +38,13 @@ struct Run {
   std::atomic<Duration> offset;
   std::atomic<bool> abandoned = false;
   std::optional<RecordFile> record;
+  std::mutex mutex;
+  std::map<Version, UnixNanos> first_arrivals;
+
+  Duration after_first(Version version, UnixNanos arrival) {
+    const std::scoped_lock lock{mutex};
+    return arrival - first_arrivals.try_emplace(version, arrival).first->second;
+  }
 
   UnixNanos time(const Env& env) const {
     return UnixNanos{env.now().time_since_epoch() + offset.load()};
@@ -93,8 +102,9 @@ class Section {
   void shown(std::size_t index, const Message& message) {
     const UnixNanos arrival = run_.time(env_);
     tally_.add_shown(message, arrival);
-    if (index == 0 && message.type == Message::Type::kResult) {
-      tally_.add_stages(message, arrival);
+    if (message.type == Message::Type::kResult) {
+      tally_.add_spread(message.to, run_.after_first(message.to, arrival));
+      if (index == 0) tally_.add_stages(message, arrival);
     }
     const bool covers_last = message.from <= run_.span.last && run_.span.last <= message.to;
     finished_ += covers_last && message.type != Message::Type::kStale ? 1 : 0;

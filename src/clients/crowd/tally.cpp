@@ -42,6 +42,10 @@ std::optional<double> Tally::decided_ms(const screen::Message& result) {
   return known->second;
 }
 
+void Tally::add_spread(Version version, Duration after_first) {
+  if (measures(version)) spread_.add(to_millis(after_first));
+}
+
 void Tally::add_groups(Version version, std::uint64_t hash) { hashes_[version].insert(hash); }
 
 void Tally::add_bytes(Version version, std::size_t bytes) {
@@ -67,6 +71,7 @@ void Tally::add_stages(const screen::Message& result, UnixNanos arrival) {
 void Tally::merge(const Tally& other) {
   latency_.merge(other.latency_);
   delivery_.merge(other.delivery_);
+  spread_.merge(other.spread_);
   for (std::size_t stage = 0; stage < kStages.size(); ++stage) {
     stages_[stage].merge(other.stages_[stage]);
   }
@@ -89,21 +94,20 @@ std::string Tally::to_json(std::uint64_t screens, Duration clock_error) const {
   const auto at = [](const Histogram& times, double share, std::uint64_t total) {
     return screen::rounded(times.quantile(share, total), 1);
   };
-  boost::json::object stages;
-  for (std::size_t stage = 0; stage < kStages.size(); ++stage) {
-    const Histogram& times = stages_[stage];
-    stages[kStages[stage]] = {{"p50", at(times, 0.5, times.samples())},
-                              {"p99", at(times, 0.99, times.samples())}};
-  }
   const std::uint64_t expected = screens * span_.versions();
   const boost::json::object latency{{"p50", at(latency_, 0.5, expected)},
                                     {"p90", at(latency_, 0.9, expected)},
                                     {"p99", at(latency_, 0.99, expected)},
                                     {"p999", at(latency_, 0.999, expected)},
                                     {"worst", at(latency_, 1, expected)}};
-  const boost::json::object delivery{{"p50", at(delivery_, 0.5, delivery_.samples())},
-                                     {"p90", at(delivery_, 0.9, delivery_.samples())},
-                                     {"p99", at(delivery_, 0.99, delivery_.samples())}};
+  const auto summary = [&](const Histogram& times) {
+    return boost::json::object{{"p50", at(times, 0.5, times.samples())},
+                               {"p99", at(times, 0.99, times.samples())}};
+  };
+  boost::json::object stages;
+  for (std::size_t stage = 0; stage < kStages.size(); ++stage) {
+    stages[kStages[stage]] = summary(stages_[stage]);
+  }
   return screen::compact({{"screens", screens},
                           {"from", count(span_.first)},
                           {"to", count(span_.last)},
@@ -118,7 +122,8 @@ std::string Tally::to_json(std::uint64_t screens, Duration clock_error) const {
                           {"disagreements", disagreements()},
                           {"result_bytes", bytes_ / std::max<std::uint64_t>(messages_, 1)},
                           {"latency_ms", latency},
-                          {"delivery_ms", delivery},
+                          {"delivery_ms", summary(delivery_)},
+                          {"spread_ms", summary(spread_)},
                           {"stages_ms", stages},
                           {"clock_error_ms", screen::rounded(to_millis(clock_error), 2)}});
 }
@@ -136,14 +141,17 @@ std::string Tally::to_text(std::uint64_t screens, Duration clock_error) const {
       screens, span_.versions(), count(span_.first), count(span_.last), results(), expected, late_,
       skipped_, expected - results() - skipped_, stale_, disconnects_, disagreements(), at(0.5),
       at(0.9), at(0.99), at(0.999), at(1), to_millis(clock_error));
+  const auto add_row = [&](std::string_view name, const Histogram& times) {
+    out += fmt::format("  {:10} {:8.1f} {:8.1f}\n", name, times.quantile(0.5, times.samples()),
+                       times.quantile(0.99, times.samples()));
+  };
   for (std::size_t stage = 0; stage < kStages.size(); ++stage) {
-    const Histogram& times = stages_[stage];
-    out += fmt::format("  {:10} {:8.1f} {:8.1f}\n", kStages[stage],
-                       times.quantile(0.5, times.samples()), times.quantile(0.99, times.samples()));
+    add_row(kStages[stage], stages_[stage]);
   }
-  return out + fmt::format("decided to arrival, ms: p50 {:.1f}  p99 {:.1f}\n",
-                           delivery_.quantile(0.5, delivery_.samples()),
-                           delivery_.quantile(0.99, delivery_.samples()));
+  out += "ms to arrival, from when it was\n";
+  add_row("decided", delivery_);
+  add_row("first seen", spread_);
+  return out;
 }
 
 }  // namespace comove::crowd

@@ -34,6 +34,8 @@ class Tally {
 
   /// Counts a message that a screen showed at cluster time `arrival`.
   void add_shown(const screen::Message& message, UnixNanos arrival);
+  /// Counts how long after the first of all screens another one got a result.
+  void add_spread(Version version, Duration after_first);
   /// Compares a result's groups with all others of its version.
   void add_groups(Version version, std::uint64_t hash);
   /// Counts the length of a result as it was sent.
@@ -62,6 +64,7 @@ class Tally {
   Histogram latency_;
   /// The part of it after the result was decided.
   Histogram delivery_;
+  Histogram spread_;
   std::map<Version, std::optional<double>> decided_ms_;
   std::array<Histogram, kStages.size()> stages_;
   std::map<Version, std::set<std::uint64_t>> hashes_;

@@ -17,6 +17,9 @@ struct Answer {
   std::string gzipped;
 };
 
+/// The answer with `gzipped`, if it is long.
+Answer compressed(Answer answer);
+
 /// Called once, perhaps before the query returns, unless the History is destroyed first.
 using Reply = std::function<void(Answer)>;
 

@@ -97,12 +97,28 @@ std::optional<Extent> Extents::remembered(const std::string& view) const {
 }
 
 Handle Extents::read(const std::string& view, Archive::Each<Extent> each, Archive::Done done) {
-  const auto keep = [this, view, each = std::move(each)](Extent& extent) {
-    std::erase_if(known_, [this](const auto& entry) { return !remembered(entry.first); });
-    if (extent.last != Version{}) known_[view] = {extent, env_.now()};
-    each(extent);
-  };
-  return std::make_shared<Reading>(archive_, view, keep, std::move(done));
+  const auto asker = std::make_shared<Asker>(Asker{std::move(each), std::move(done)});
+  Pending& pending = pending_[view];
+  pending.askers.push_back(asker);
+  if (!pending.reading) {
+    pending.reading = std::make_shared<Reading>(
+        archive_, view, [&pending](Extent& extent) { pending.extent = extent; },
+        [this, view](const std::optional<Error>& error) { settle(view, error); });
+  }
+  return asker;
+}
+
+void Extents::settle(const std::string& view, const std::optional<Error>& error) {
+  auto node = pending_.extract(view);
+  Pending& pending = node.mapped();
+  std::erase_if(known_, [this](const auto& entry) { return !remembered(entry.first); });
+  if (!error && pending.extent.last != Version{}) known_[view] = {pending.extent, env_.now()};
+  for (const auto& each : pending.askers) {
+    if (const auto asker = each.lock()) {
+      if (!error) asker->each(pending.extent);
+      asker->done(error);
+    }
+  }
 }
 
 }  // namespace comove::history

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "client/archive.hpp"
 #include "runtime/env.hpp"
@@ -50,9 +51,23 @@ class Extents {
     Instant read_at;
   };
 
+  struct Asker {
+    Archive::Each<Extent> each;
+    Archive::Done done;
+  };
+  /// All who ask about a view while it is being read wait for that one reading.
+  struct Pending {
+    Handle reading;
+    Extent extent;
+    std::vector<std::weak_ptr<Asker>> askers;
+  };
+
+  void settle(const std::string& view, const std::optional<Error>& error);
+
   Env& env_;
   Archive& archive_;
   std::map<std::string, Known> known_;
+  std::map<std::string, Pending> pending_;
 };
 
 }  // namespace comove::history

@@ -17,8 +17,8 @@ namespace comove::history {
 /// its last findings, and gives a screen that holds one of those only the edits.
 class Followers {
  public:
-  /// Enough for a few versions of every view.
-  static constexpr std::size_t kKept = 32;
+  /// Enough for three versions of every view.
+  static constexpr std::size_t kKept = 24;
 
   /// The answer has edits of the one for `base` if that is given and still kept.
   std::string describe(const Scene& scene, std::optional<Version> base);

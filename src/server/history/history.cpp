@@ -20,6 +20,11 @@ json::value version_or_null(std::optional<Version> version) {
   return version ? json::value(count(*version)) : json::value();
 }
 
+std::string key_of(std::string_view kind, const Range& range) {
+  return fmt::format("{} {} {} {} {} {}", kind, range.view, range.in_force, count(range.last),
+                     count(range.from), count(range.to));
+}
+
 json::array sorted_names(std::vector<std::string> names) {
   std::erase(names, "");
   std::ranges::sort(names);
@@ -35,6 +40,7 @@ History::History(Env& env, const Cluster& cluster, std::string_view name, Publis
       names_(parse_names(cluster.names_csv)),
       archive_(env, cluster, name),
       extents_(env, archive_),
+      shared_(env),
       builder_(env, archive_),
       idle_timer_(env.every(kIdleTime / 10,
                             [this] {
@@ -83,7 +89,8 @@ void History::range(const Subject& subject, const Reply& reply) {
 }
 
 void History::symbols(Version version, Reply reply) {
-  const auto begun = begin(std::move(reply), true);
+  const auto begun =
+      begin_shared(fmt::format("symbols {}", count(version)), std::move(reply), true);
   if (!begun) {
     return;
   }
@@ -163,7 +170,7 @@ void History::results(const Range& range, Format format, Reply reply) {
 }
 
 void History::sizes(const Range& range, Reply reply) {
-  const auto begun = begin(std::move(reply), false);
+  const auto begun = begin_shared(key_of("sizes", range), std::move(reply), false);
   if (!begun) {
     return;
   }
@@ -177,7 +184,7 @@ void History::sizes(const Range& range, Reply reply) {
 }
 
 void History::events(const Range& range, Reply reply) {
-  const auto begun = begin(std::move(reply), false);
+  const auto begun = begin_shared(key_of("events", range), std::move(reply), false);
   if (!begun) {
     return;
   }
@@ -278,6 +285,7 @@ void History::notice_rewinds() {
   if (std::exchange(rewinds_, publisher_.rewinds()) != publisher_.rewinds()) {
     forget_windows();
     extents_.forget();
+    shared_.clear();
   }
 }
 
@@ -288,7 +296,17 @@ std::optional<History::QueryRef> History::begin(Reply reply, bool heavy) {
     return {};
   }
   notice_rewinds();
-  return queries_.insert(queries_.end(), {std::move(reply), heavy, rewinds_});
+  return queries_.insert(queries_.end(),
+                         {.reply = std::move(reply), .heavy = heavy, .rewinds = rewinds_});
+}
+
+std::optional<History::QueryRef> History::begin_shared(const std::string& key, Reply reply,
+                                                       bool heavy) {
+  notice_rewinds();
+  Reply to_all = shared_.join(key, std::move(reply));
+  const auto begun = to_all ? begin(std::move(to_all), heavy) : std::nullopt;
+  if (begun) (*begun)->shared = true;
+  return begun;
 }
 
 Archive::Done History::then(QueryRef query, std::function<void()> next) {
@@ -312,7 +330,10 @@ void History::run(Lane& lane, std::function<Answer()> make, Reply reply) {
 
 void History::compute(QueryRef query, std::function<std::string()> make) {
   run(
-      *lane_, [make = std::move(make)] { return Answer{.text = make()}; },
+      *lane_,
+      [make = std::move(make), shared = query->shared] {
+        return shared ? compressed({.text = make()}) : Answer{.text = make()};
+      },
       [this, query](Answer answer) { finish(query, std::move(answer)); });
 }
 

@@ -15,6 +15,7 @@
 #include "history/names.hpp"
 #include "history/range.hpp"
 #include "history/scene_builder.hpp"
+#include "history/shared_answers.hpp"
 #include "roles/publisher/publisher.hpp"
 #include "runtime/env.hpp"
 
@@ -36,7 +37,7 @@ class History {
   static constexpr std::size_t kMaxHeavyQueries = 8;
   /// Questions about windows have a bound of their own. All about one scene need just one query.
   static constexpr std::size_t kMaxQuestions = 2048;
-  static constexpr std::size_t kMaxScenes = 32;
+  static constexpr std::size_t kScenesPerTape = 2;
   /// Scenes and tapes are dropped when there has been no question for this long.
   static constexpr Duration kIdleTime = 5min;
   /// The longest ranges, in steps, that callers may ask for.
@@ -70,6 +71,8 @@ class History {
   struct Query {
     Reply reply;
     bool heavy = false;
+    /// Whether others may be given its answer.
+    bool shared = false;
     /// The publisher's count when the query began.
     std::uint64_t rewinds = 0;
     Handle reading;
@@ -105,6 +108,8 @@ class History {
 
   /// Empty, and answered, if there are too many.
   std::optional<QueryRef> begin(Reply reply, bool heavy);
+  /// The same, and also empty if another query with this key gives the answer.
+  std::optional<QueryRef> begin_shared(const std::string& key, Reply reply, bool heavy);
   /// Runs `next` if the reading succeeded, and otherwise ends the query.
   Archive::Done then(QueryRef query, std::function<void()> next);
   /// Ends the query with what `make` returns on the lane.
@@ -136,6 +141,7 @@ class History {
   Names names_;
   Archive archive_;
   Extents extents_;
+  SharedAnswers shared_;
   SceneBuilder builder_;
   std::list<Query> queries_;
   /// The last used is last.

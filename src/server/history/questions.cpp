@@ -63,7 +63,7 @@ void History::ask(const Subject& subject, Version version, Question question) {
 void History::prepare(const Subject& subject, const std::shared_ptr<Stage>& stage) {
   const auto release = [this, stage](const Answer& outcome) {
     if (stage->scene) {
-      make_room(room_for(stage->scene->window(), kMaxScenes));
+      make_room(kScenesPerTape * room_for(stage->scene->window()));
     } else {
       stages_.remove(stage);
     }

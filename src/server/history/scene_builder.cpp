@@ -139,7 +139,7 @@ void SceneBuilder::make_scene(JobRef job, const std::shared_ptr<Work>& work) {
                                  job->result.version()),
                      std::string{documents::history_cause(events::Gap::Cause::kNotKept)}});
     }
-    const std::size_t room = room_for(work->scene->window(), Tapes::kMaxTapes);
+    const std::size_t room = room_for(work->scene->window());
     for (const TapePtr& tape : {work->earlier, TapePtr{work->tape}}) {
       if (tape && !job->forgotten) tapes_.keep(tape, job->step, room);
     }

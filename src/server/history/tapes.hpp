@@ -11,15 +11,14 @@ namespace comove::history {
 
 using TapePtr = std::shared_ptr<const Tape>;
 
-/// How many tapes or scenes like this window's may be kept, at most `most`. It assumes that they
-/// share nothing, as is so when they lie far apart.
-std::size_t room_for(const Window& window, std::size_t most);
+/// How many tapes like this window's may be kept. It assumes that they share nothing, as is so when
+/// they lie far apart.
+std::size_t room_for(const Window& window);
 
 /// The whole tapes that were used last. Screens ask for one version after another, and a copy of an
 /// earlier tape lacks only the steps since. Copies share their returns.
 class Tapes {
  public:
-  static constexpr std::size_t kMaxTapes = 12;
   /// Of the tapes in each stretch of this many steps, the first is kept for those who step back.
   static constexpr int kStretchSteps = 32;
 

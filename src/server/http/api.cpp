@@ -147,7 +147,7 @@ Api::Api(Env& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publ
       publisher_(publisher),
       access_(cluster),
       history_(env, cluster, spec.name, publisher),
-      names_json_(history::names_json(history_.names())) {}
+      names_(history::compressed({.text = history::names_json(history_.names())})) {}
 
 void Api::handle(const Request& request, Caller caller) {
   const auto respond_to = [this, to = caller](std::string_view origin) {
@@ -194,7 +194,7 @@ void Api::route(const Request& request, const Caller& caller) {
   }
   const auto expiry = access_.authenticate(request, env_.wall_clock());
   if (path == "/v1/instruments") {
-    return caller.respond(json_response(names_json_));
+    return reply_to(caller)(names_);
   }
   if (path == "/v1/stream" && !boost::beast::websocket::is_upgrade(request)) {
     throw Refusal(Status::upgrade_required, "/v1/stream is a WebSocket; for GET see /v1/latest");

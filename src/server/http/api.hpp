@@ -59,7 +59,7 @@ class Api {
   Publisher& publisher_;
   Access access_;
   history::History history_;
-  std::string names_json_;
+  history::Answer names_;
 };
 
 }  // namespace comove::http

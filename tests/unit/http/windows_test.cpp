@@ -68,6 +68,15 @@ TEST_F(WindowsTest, TwoHundredScreensAskingAtOnceAreAllAnsweredFromOneReading) {
   EXPECT_LT(site.log.steps_sent, 2 * kRebuild);
 }
 
+TEST_F(WindowsTest, MoreScreensThanThereMayBeQueriesShareOneAnswer) {
+  for (const char* target : {"/v1/symbols", "/v1/events?from=1100", "/v1/sizes?from=1100"}) {
+    site.log.queries = 0;
+    const auto bodies = ask_at_once(std::vector<std::string>(200, target));
+    EXPECT_THAT(bodies, testing::Each(bodies.front()));
+    EXPECT_LT(site.log.queries, 20) << target;
+  }
+}
+
 TEST_F(WindowsTest, SteppingBackGivesWhatARebuildWouldAndReadsLess) {
   ask_at_once({detail(2000)});
   EXPECT_EQ(std::exchange(site.log.steps_sent, 0), kRebuild);

@@ -105,6 +105,23 @@ TEST_F(PublisherTest, StreamsResultsWithTheirTrueAgeWhateverItsOwnClockSays) {
   EXPECT_THAT(publisher->latest("default").json, HasSubstr(R"("late":false,"age_ms":50)"));
 }
 
+TEST_F(PublisherTest, SparesGetEveryResultAfterAllOthersAndNotAllAtOnce) {
+  run_to(1500ms);
+  std::deque<Screen> crowd(2000);
+  for (std::size_t index = 0; index < crowd.size(); ++index) {
+    Screen& one = crowd[index];
+    one.subscription = publisher->subscribe("default", {}, [&one] { one.pull(); });
+    if (index < 1000) one.subscription->make_spare();
+  }
+  run_to(2500ms);
+  const auto age = [&](std::size_t index) { return crowd[index].messages.back().age; };
+  EXPECT_LE(age(1999), 45ms);
+  EXPECT_GE(age(0), age(1999) + 40ms);
+  EXPECT_GE(age(999), age(0) + 40ms);
+  EXPECT_LE(age(999), age(1999) + 110ms);
+  for (Screen& one : crowd) EXPECT_EQ(one.take(), "1; 2; ");
+}
+
 TEST_F(PublisherTest, GoesStaleAStepAndASecondAfterTheLastVersionAndRecovers) {
   run_to(1500ms);
   attach();
