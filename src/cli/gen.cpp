@@ -30,6 +30,7 @@ constexpr seconds kFileLength = 60s;
 
 struct GenFlags {
   std::string profile = "desk";
+  bool crash = false;
   std::uint64_t seed = 1;
   std::optional<std::uint32_t> instruments;
   std::optional<std::uint32_t> rate;
@@ -71,6 +72,7 @@ generator::Options to_options(const GenFlags& flags) {
     options.profile = scaled(options.profile, *flags.instruments);
   }
   options.profile.rate = flags.rate.value_or(options.profile.rate);
+  options.profile.crashes |= flags.crash;
   flags.roughness.apply_to(options.profile);
   if (options.profile.instruments > kMaxInstruments) {
     throw Error("a market has at most {} instruments; give fewer with --instruments",
@@ -183,6 +185,7 @@ void add_gen(CLI::App& app) {
   command.add_option("--history", flags->history_s, "Seconds of history")
       ->check(CLI::Range(0, 86'400))
       ->capture_default_str();
+  command.add_flag("--crash", flags->crash, "Crash the market 20 s in, as the shock profile does");
   command.add_option("--part", flags->part, "One of N lines that carry the market between them")
       ->delimiter('/')
       ->type_name("I/N");
