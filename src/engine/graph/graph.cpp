@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "graph/members.hpp"
 #include "graph/stripes.hpp"
 
 namespace comove {
@@ -64,16 +65,10 @@ void Graph::rewrite(const std::function<void(std::uint64_t*)>& edit, Crew& crew)
 }
 
 bool Graph::is_clique(std::span<const Vertex> members) const {
-  std::vector<std::uint64_t> earlier(row_words_);
-  std::vector<std::uint32_t> words_in_use;
+  Members earlier(*this);
   for (const Vertex v : members) {
-    if (v >= size_) return false;
-    const auto neighbours = row(v);
-    std::uint64_t strangers = 0;
-    for (const std::uint32_t w : words_in_use) strangers |= earlier[w] & ~neighbours[w];
-    if (strangers != 0) return false;
-    if (earlier[v / 64] == 0) words_in_use.push_back(v / 64);
-    earlier[v / 64] |= std::uint64_t{1} << (v % 64);
+    if (v >= size_ || !earlier.are_all_in(row(v))) return false;
+    earlier.insert(v);
   }
   return true;
 }

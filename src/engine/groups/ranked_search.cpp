@@ -30,7 +30,17 @@ constexpr std::size_t kDivesPerVertex = 3;
 
 Work plain_turn(const Graph& graph) { return std::max(kMinTurn, kTurnPerVertex * graph.size()); }
 
+/// The work of going over `count` rows of the graph.
+Work row_work(const Graph& graph, std::size_t count) {
+  return count * (graph.row_words() / 2 + 10);
+}
+
 }  // namespace
+
+bool is_unwieldy(const Graph& graph, const Clique& group) {
+  constexpr std::size_t kPassesToStart = 8;
+  return row_work(graph, kPassesToStart * group.size()) > kMaxFocusTurns * plain_turn(graph);
+}
 
 void RankedSearch::begin(const Graph& graph, GroupRules rules, std::span<const Clique> previous) {
   const VertexSet all = VertexSet::all(graph);
@@ -110,6 +120,7 @@ bool RankedSearch::proven() const {
 }
 
 bool RankedSearch::promising() const {
+  if (manner_ == Manner::kFirstOnly && passes_over(0)) return false;
   const Work patience = std::max(kPatiencePerVertex * ranking_->graph().size(), spent_at_gain_);
   return (manner_ == Manner::kTireless || spent_ - spent_at_gain_ < patience) && !proven();
 }
@@ -129,16 +140,24 @@ bool RankedSearch::digs_at(std::size_t rank) const {
   return ordinary(rank) && (rank == 0 || !ordinary(rank - 1));
 }
 
+/// A search that is short of time leaves an unwieldy group as repair has made it.
+bool RankedSearch::passes_over(std::size_t rank) const {
+  return (manner_ == Manner::kMending || manner_ == Manner::kFirstOnly) && rank < groups().size() &&
+         is_unwieldy(ranking_->graph(), groups()[rank]);
+}
+
 void RankedSearch::start_turn() {
   if (std::exchange(may_focus_, true)) {
     for (std::size_t rank = 0; rank < groups().size(); ++rank) {
       const Clique& group = groups()[rank];
       if (group.size() < kSurroundingsSample || workers_[rank].focused_on == group) continue;
+      if (passes_over(rank)) continue;
       turn_ = prepare_focus(rank);
       return;
     }
   }
   if (next_rank_ > ranks_in_play() || manner_ == Manner::kFirstOnly) next_rank_ = 0;
+  while (passes_over(next_rank_)) ++next_rank_;
   const std::size_t rank = next_rank_++;
   spent_ += rows(rank + 1);
   turn_ = rank == ranks_in_play() ? prepare_scout() : prepare_rank(rank);
@@ -278,9 +297,6 @@ void RankedSearch::record_gain(const Clique& clique, std::size_t rank) {
   spent_at_gain_ = spent_;
 }
 
-/// The work of going over `count` rows of the graph.
-Work RankedSearch::rows(std::size_t count) const {
-  return count * (ranking_->graph().row_words() / 2 + 10);
-}
+Work RankedSearch::rows(std::size_t count) const { return row_work(ranking_->graph(), count); }
 
 }  // namespace comove

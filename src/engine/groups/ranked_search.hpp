@@ -24,6 +24,10 @@ enum class Manner {
   kFirstOnly,
 };
 
+/// Whether the group is so large, as after a crash, that just starting a turn on it costs more than
+/// the longest turn. That takes some 6,000 members.
+bool is_unwieldy(const Graph& graph, const Clique& group);
+
 /// The search for all the groups of one view, carried from version to version.
 ///
 /// First each group, from the top down, gets a short turn that is focused on the few vertices that
@@ -90,6 +94,7 @@ class RankedSearch {
 
   std::size_t ranks_in_play() const;
   bool digs_at(std::size_t rank) const;
+  bool passes_over(std::size_t rank) const;
   void start_turn();
   void end_turn();
   Turn prepare_rank(std::size_t rank);

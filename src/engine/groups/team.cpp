@@ -13,7 +13,8 @@ Team::Team(std::uint64_t seed, Crew& crew) : crew_(&crew) {
 
 void Team::search(const Graph& graph, GroupRules rules, std::span<const Clique> previous,
                   Work work) {
-  crew_->for_each(kSearches, [&](std::size_t i) {
+  at_work_ = !previous.empty() && is_unwieldy(graph, previous.front()) ? 1 : kSearches;
+  crew_->for_each(at_work_, [&](std::size_t i) {
     if (i == 0) {
       searches_[i].begin(graph, rules, previous);
       // Repairing every rank has taken a good part of its time.
@@ -24,7 +25,7 @@ void Team::search(const Graph& graph, GroupRules rules, std::span<const Clique> 
     }
   });
   Groups firsts;
-  for (const RankedSearch& search : std::span(searches_).subspan(1)) {
+  for (const RankedSearch& search : std::span(searches_).first(at_work_).subspan(1)) {
     // Ranking again is not free, so only news is offered.
     std::ranges::copy_if(search.groups(), std::back_inserter(firsts), [&](const Clique& first) {
       return groups().empty() || (first.size() >= groups()[0].size() && first != groups()[0]);
@@ -34,7 +35,7 @@ void Team::search(const Graph& graph, GroupRules rules, std::span<const Clique> 
 }
 
 void Team::offer(std::span<const Clique> cliques) {
-  crew_->for_each(kSearches, [&](std::size_t i) { searches_[i].offer(cliques); });
+  crew_->for_each(at_work_, [&](std::size_t i) { searches_[i].offer(cliques); });
 }
 
 }  // namespace comove

@@ -35,6 +35,8 @@ class Team {
   Crew* crew_;
   /// The first is the one for every rank.
   std::vector<RankedSearch> searches_;
+  /// How many of them have begun on the present graph.
+  std::size_t at_work_ = 0;
 };
 
 }  // namespace comove

@@ -2,28 +2,33 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 #include <vector>
 
+#include "graph/members.hpp"
 #include "search/exact.hpp"
 #include "search/sort.hpp"
 
 namespace comove {
 namespace {
 
-/// Reads the members' rows only until few vertices are left, and then tries those one by one. The
-/// rows of a large clique in a large graph would not fit in the cache.
+/// Reads the members' rows only while each rules out a vertex or more, and then tries those that
+/// are left one by one. The rows of a large clique in a large graph would not fit in the cache.
 VertexSet common_neighbours(const Graph& graph, VertexSet fitting, std::span<const Vertex> clique) {
   constexpr std::size_t kRowsAtOnce = 8;
   fitting.erase(clique);
-  while (4 * fitting.count() > clique.size() && !clique.empty()) {
+  for (std::size_t left = fitting.count(); left > 0 && !clique.empty();) {
     const std::size_t rows = std::min(kRowsAtOnce, clique.size());
     for (const Vertex member : clique.first(rows)) fitting.intersect(graph.row(member));
     clique = clique.subspan(rows);
+    const std::size_t before = std::exchange(left, fitting.count());
+    if (before - left < rows && left < clique.size()) break;
   }
   if (clique.empty()) return fitting;
+  Members rest(graph);
+  for (const Vertex member : clique) rest.insert(member);
   for (const Vertex v : fitting.members()) {
-    const auto adjacent = [&](Vertex member) { return graph.adjacent(v, member); };
-    if (!std::ranges::all_of(clique, adjacent)) fitting.erase(v);
+    if (!rest.are_all_in(graph.row(v))) fitting.erase(v);
   }
   return fitting;
 }

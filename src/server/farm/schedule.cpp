@@ -39,7 +39,7 @@ Duration hold_back(const Tuning& tuning, Duration period, std::int64_t instrumen
 }
 
 Duration report_time(const wire::GraphUpdate& update) {
-  return std::min<Duration>(update.period_ms() * 1ms, Cadence::kLongest) * 7 / 10;
+  return std::min<Duration>(update.period_ms() * 1ms, Cadence::kLongest) * 6 / 10;
 }
 
 void ParentClock::observe(std::int64_t sent_ns, Instant now) {
