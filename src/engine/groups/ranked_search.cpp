@@ -25,6 +25,8 @@ constexpr double kPayoffMemory = 0.8;
 /// Once it has done this much on a version, a tireless search gives one rank turns this long.
 constexpr Work kDiggingAfterPerVertex = 10'000;
 constexpr double kDiggingTurns = 200;
+/// In a smaller graph full turns are cheap, and still find a larger group elsewhere now and then.
+constexpr Vertex kLeastToSettle = 20'000;
 constexpr std::size_t kRisingVertices = 8;
 constexpr std::size_t kDivesPerVertex = 3;
 
@@ -62,6 +64,7 @@ void RankedSearch::begin(const Graph& graph, GroupRules rules, std::span<const C
   scout_.allowed.reset();
   turn_ = {};
   may_focus_ = true;
+  settled_ = false;
   // Searchers start from different ranks, so that a farm covers all even if no one searcher can.
   next_rank_ = groups().empty() ? 0 : random_.below(ranks_in_play() + 1);
   spent_ = spent_at_gain_ = 0;
@@ -120,7 +123,7 @@ bool RankedSearch::proven() const {
 }
 
 bool RankedSearch::promising() const {
-  if (manner_ == Manner::kFirstOnly && passes_over(0)) return false;
+  if (manner_ == Manner::kFirstOnly && (settled_ || passes_over(0))) return false;
   const Work patience = std::max(kPatiencePerVertex * ranking_->graph().size(), spent_at_gain_);
   return (manner_ == Manner::kTireless || spent_ - spent_at_gain_ < patience) && !proven();
 }
@@ -168,6 +171,7 @@ void RankedSearch::end_turn() {
   if (turn.search == &scout_.search) return;
   Worker& worker = workers_[turn.rank];
   if (turn.search == &focus_) {
+    settled_ = focus_.proven() && !turn.gained && ranking_->graph().size() >= kLeastToSettle;
     if (turn.rank < groups().size() && manner_ != Manner::kFirstOnly) {
       worker.focused_on = groups()[turn.rank];
     }

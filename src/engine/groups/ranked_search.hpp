@@ -20,7 +20,8 @@ enum class Manner {
   kTireless,
   /// For a search that is short of time: every group has its focused turn before any full turn.
   kMending,
-  /// For rules with one group: focused turns come again and again, and there is no scout.
+  /// For rules with one group: focused turns come again and again, until one proves that it
+  /// cannot gain, and there is no scout.
   kFirstOnly,
 };
 
@@ -120,6 +121,8 @@ class RankedSearch {
   /// Whose full turn is next. Past the last rank in play, it is the scout's.
   std::size_t next_rank_ = 0;
   bool may_focus_ = true;
+  /// Whether the last focused turn proved, in a large graph, that nothing near its group is larger.
+  bool settled_ = false;
   std::vector<std::uint32_t> last_degrees_;
   /// On this version.
   Work spent_ = 0;
