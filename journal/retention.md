@@ -84,7 +84,9 @@ that has another name is left alone. No other step size or file system was tried
   have lasted as long as the log. The export now asks for the names again after the hole, and fails only if the
   seals that would tell them are lost as well.
 - A file's quotes are stored far ahead of their seals. So "dropped up to version N" was not the whole truth, and
-  a test that stalled a replay at its 40th version found it already past the first segment.
+  a test that stalled a replay at its 40th version found it already past the first segment. For the same
+  reason the first segment may hold no seal at all, which made a test of deletion fail now and then. I first
+  blamed a race with retention.
 
 ## Tests
 

@@ -32,8 +32,7 @@ class QuotePrinter {
       spdlog::warn("the log has lost some of the quotes that came after version {}",
                    count(sealed_));
     } else if (!start.is_whole) {
-      spdlog::warn("retention has dropped the quotes up to version {}, and any later ones that {}",
-                   count(start.sealed), "were stored ahead of the next seal");
+      spdlog::warn(start.describe_dropped());
     }
     awaits_seal_ = start.is_after_loss || !start.is_whole;
     sealed_ = start.sealed;

@@ -55,6 +55,14 @@ def feed(cluster, path, last=LAST):
     return wait_for(lambda: (result := cluster.latest()) and result["version"] == last and result)
 
 
+def fill(cluster, folder, market):
+    """Returns the digest of every version."""
+    # A file's quotes are stored far ahead of its seals, so the first segment might hold no seal.
+    feed_thin_market(cluster, folder, START - 200, 200)
+    feed(cluster, market)
+    return digests(cluster.run(*REPLAY).stdout)
+
+
 def folders(cluster):
     return [Path(node["data"]) for node in cluster.nodes("gateway")]
 
@@ -79,10 +87,7 @@ def browse(cluster):
 
 def test_history_outlives_its_quotes(tmp_path, market):
     with LocalCluster(tmp_path / "data", *FLAGS) as cluster:
-        # A file's quotes are stored ahead of its seals. This puts some seals early in the log.
-        feed_thin_market(cluster, tmp_path, START - 200, 200)
-        feed(cluster, market)
-        whole = digests(cluster.run(*REPLAY).stdout)
+        whole = fill(cluster, tmp_path, market)
         before = browse(cluster)
         quotes = cluster.run("export", "quotes").stdout
 
@@ -117,10 +122,9 @@ def test_history_outlives_its_quotes(tmp_path, market):
 
 
 def test_a_replay_has_only_whole_windows_and_goes_on_after_a_longer_one(tmp_path, market):
-    whole = digests(comove(*REPLAY, market, "--threshold", 0.4, "--window", 60).stdout)
     with LocalCluster(tmp_path / "data", *FLAGS) as cluster:
+        whole = fill(cluster, tmp_path, market)
         restart_with(cluster, "retention_bytes", 1)
-        feed(cluster, market)
         wait_until_one_segment_is_left(cluster)
         rest = cluster.run(*REPLAY)
         left = digests(rest.stdout)

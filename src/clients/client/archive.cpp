@@ -118,6 +118,13 @@ Handle Archive::start_results(wire::Query query, Each<wire::Result> each, Done d
   return start(std::move(query), unpack, std::move(done));
 }
 
+std::string Archive::RecordsStart::describe_dropped() const {
+  if (sealed == Version{}) return "retention has dropped the oldest quotes";
+  return fmt::format(
+      "retention has dropped the quotes up to version {} and any later ones that were stored early",
+      count(sealed));
+}
+
 Handle Archive::records(const wire::Summary& summary, Each<wire::Record> each, Done done,
                         Each<RecordsStart> on_start, bool with_symbols) {
   wire::Query query;

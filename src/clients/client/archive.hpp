@@ -63,6 +63,9 @@ class Archive {
     Version sealed;
     /// If asked for, the table that the oldest quotes refer to.
     std::vector<std::string> symbols;
+
+    /// Tells a user what is gone, if they are not whole.
+    std::string describe_dropped() const;
   };
 
   /// Every record up to the end of `summary` whose quotes are retained, in log order. LogStepper

@@ -114,12 +114,12 @@ class LogReader {
   /// overtakes the replay, it goes on from the seals.
   void read_recomputed(const Selection& selection, Selector& selector) {
     LogStepper stepper;
-    std::optional<Version> dropped;
+    std::optional<std::string> dropped;
     Version reached;
     bool in_record = false;  // An error now is about a record, and not about reading the log.
     const auto on_start = [&](const Archive::RecordsStart& start) {
       if (start.is_whole) return;
-      dropped = start.sealed;
+      dropped = start.describe_dropped();
       env_.stop();
     };
     const auto wants_more = [&](const wire::Record& record) {
@@ -140,8 +140,7 @@ class LogReader {
       return read_rest(reached, selector);
     }
     if (!dropped) return;
-    spdlog::warn("retention has dropped the quotes up to version {}, so this replay starts from {}",
-                 count(*dropped), "the returns in the log's seals");
+    spdlog::warn("{}, so this replay starts from the returns in the log's seals", *dropped);
     read_stored(selection, selector);
   }
 
