@@ -177,13 +177,15 @@ TEST(Slots, InstrumentsBeyondWhatTheCorrelatorsHoldAreStoredAndLeftOut) {
   Rig rig(1, [](Cluster& cluster) { cluster.settings.set_min_moves(1); });
   Producer& a = rig.produce("a", {});
   a.quoting = false;
+  const std::uint32_t limit = rig.cluster.max_instruments(rig.cluster.settings);
   for (int second = 0; second < 2; ++second) {
-    for (int i = 0; i < 20'005; ++i) a.send(rig.world.true_time(), fmt::format("S{}", i));
+    for (std::uint32_t i = 0; i < limit + 5; ++i)
+      a.send(rig.world.true_time(), fmt::format("S{}", i));
     rig.world.run_for(2s);
   }
   const wire::Step last = rig.finish({&a}).steps.back();
-  EXPECT_EQ(last.instruments(), 20'005U);
-  EXPECT_EQ(last.returns_size(), 20'000);
+  EXPECT_EQ(last.instruments(), limit + 5);
+  EXPECT_EQ(static_cast<std::uint32_t>(last.returns_size()), limit);
   EXPECT_EQ(last.left_out(), 5U);
 }
 
