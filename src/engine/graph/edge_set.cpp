@@ -112,6 +112,10 @@ void flip_lesser_neighbours(EdgeSetReader& reader, std::uint64_t* row) {
 
 void EdgeSetWriter::add_row(Vertex row, std::span<const std::uint64_t> words) {
   invariant(row >= next_row_ && words.size() * 64 >= row, "rows are whole and ascend");
+  // A gap takes a byte at least.
+  if (bit_matrix::count_bits(words.first(row / 64)) > bitmap_bytes(row)) {
+    return add_bitmap(row, words);
+  }
   const std::size_t bitmap_size = bitmap_bytes(row);
   gaps_.resize(std::max(gaps_.size(), bitmap_size + 64 * kMaxNumberBytes));
   char* end = gaps_.data();
@@ -128,14 +132,16 @@ void EdgeSetWriter::add_row(Vertex row, std::span<const std::uint64_t> words) {
     }
   }
   if (count == 0) return;
+  if (end >= limit) return add_bitmap(row, words);
+  start_row(row, count);
+  bytes_.append(gaps_.data(), end);
+}
 
-  start_row(row, end < limit ? count : 0);
-  if (end < limit) {
-    bytes_.append(gaps_.data(), end);
-  } else {
-    bytes_.append(reinterpret_cast<const char*>(words.data()), bitmap_size);
-    bytes_.back() = static_cast<char>(bytes_.back() & (0xff >> (bitmap_size * 8 - row)));
-  }
+void EdgeSetWriter::add_bitmap(Vertex row, std::span<const std::uint64_t> words) {
+  const std::size_t size = bitmap_bytes(row);
+  start_row(row, 0);
+  bytes_.append(reinterpret_cast<const char*>(words.data()), size);
+  bytes_.back() = static_cast<char>(bytes_.back() & (0xff >> (size * 8 - row)));
 }
 
 void EdgeSetWriter::add_columns(Vertex row, std::span<const Vertex> columns) {
@@ -154,7 +160,7 @@ void EdgeSetWriter::add_columns(Vertex row, std::span<const Vertex> columns) {
   }
   std::vector<std::uint64_t> words(row / 64 + 1);
   for (const Vertex column : columns) words[column / 64] |= std::uint64_t{1} << column % 64;
-  add_row(row, words);
+  add_bitmap(row, words);
 }
 
 void EdgeSetWriter::start_row(Vertex row, std::uint32_t count) {
@@ -163,14 +169,21 @@ void EdgeSetWriter::start_row(Vertex row, std::uint32_t count) {
   next_row_ = row + 1;
 }
 
-void EdgeSetWriter::append(const EdgeSetWriter& later) {
-  std::string_view rest = later.bytes_;
-  if (rest.empty()) return;
-  const Vertex first_row = take_number(rest);
-  invariant(first_row >= next_row_, "rows ascend");
-  append_number(bytes_, first_row - next_row_);
-  bytes_.append(rest);
-  next_row_ = later.next_row_;
+std::string EdgeSetWriter::join(std::span<const EdgeSetWriter> pieces) {
+  std::size_t size = 0;
+  for (const EdgeSetWriter& piece : pieces) size += piece.bytes_.size();
+  std::string bytes;
+  bytes.reserve(size);
+  Vertex next_row = 0;
+  for (const EdgeSetWriter& piece : pieces) {
+    std::string_view rest = piece.bytes_;
+    if (rest.empty()) continue;
+    const Vertex first_row = take_number(rest);
+    invariant(first_row >= next_row, "rows ascend");
+    append_number(bytes, first_row - std::exchange(next_row, piece.next_row_));
+    bytes.append(rest);
+  }
+  return bytes;
 }
 
 bool EdgeSetReader::next() {

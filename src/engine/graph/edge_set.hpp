@@ -29,12 +29,13 @@ class EdgeSetWriter {
   /// The same from a list of columns, which ascend and are below `row`. The bytes are the same too.
   void add_columns(Vertex row, std::span<const Vertex> columns);
 
-  /// Adds the pairs of a writer whose rows are all greater than any added before.
-  void append(const EdgeSetWriter& later);
-
   std::string finish() && { return std::move(bytes_); }
 
+  /// The pairs of several writers, each of whose rows are greater than those of the one before.
+  static std::string join(std::span<const EdgeSetWriter> pieces);
+
  private:
+  void add_bitmap(Vertex row, std::span<const std::uint64_t> words);
   void start_row(Vertex row, std::uint32_t count);
 
   std::string bytes_;

@@ -6,8 +6,8 @@
 
 /// A cell is a number between -2 and 2 in one byte: a sign, four bits of exponent and three of
 /// mantissa. It is the finer the nearer the number is to 0. A number is cut off to those bits, and
-/// a cell stands for the middle of all that give it. So that is off by at most
-/// kRelativeError times its own size, plus kAbsoluteError.
+/// a cell stands for the middle of all that give it. So that is off by at most kRelativeError
+/// times the power of two at or below its size, plus kAbsoluteError.
 namespace comove::cell {
 
 inline constexpr float kLimit = 2;

@@ -158,10 +158,12 @@ HWY_INLINE void estimate_patch(const Line<std::int8_t>* HWY_RESTRICT cells, cons
 #pragma GCC unroll 16
   for (std::size_t i = 0; i < kPatchColumns * kPatchVectors; ++i) {
     const std::size_t c = first + i / kPatchVectors, row = first_row + i % kPatchVectors * kLanes;
-    const Floats kept =
-        hn::Mul(read_cells(cells[c][row]), hn::Mul(load(rows.scale[row]), splat(columns.scale[c])));
-    const Floats margin = hn::Add(sums[i / kPatchVectors][i % kPatchVectors], kept);
-    const Floats doubt = hn::MulAdd(hn::Abs(kept), splat(cell::kRelativeError),
+    const Floats kept = read_cells(cells[c][row]);
+    const Floats scale = hn::Mul(load(rows.scale[row]), splat(columns.scale[c]));
+    const Floats margin = hn::MulAdd(kept, scale, sums[i / kPatchVectors][i % kPatchVectors]);
+    // Infinity's bits are those of the exponent, so this is the power of two at or below the size.
+    const Floats power = hn::And(kept, splat(HUGE_VALF));
+    const Floats doubt = hn::MulAdd(hn::Mul(power, scale), splat(cell::kRelativeError),
                                     hn::Mul(load(rows.doubt[row]), splat(columns.doubt[c])));
     store_bits(hn::Gt(margin, hn::Zero(kFloats)), positive[c], row);
     store_bits(hn::Le(hn::Abs(margin), doubt), doubtful[c], row);

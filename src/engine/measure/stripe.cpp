@@ -48,9 +48,7 @@ std::string write_blocks(std::size_t blocks, Crew& crew,
   std::vector<EdgeSetWriter> pieces(blocks);
   // The last blocks are the longest. With those begun first, all threads finish together.
   crew.for_each(blocks, [&](std::size_t i) { write(blocks - 1 - i, pieces[blocks - 1 - i]); });
-  EdgeSetWriter whole;
-  for (const EdgeSetWriter& piece : pieces) whole.append(piece);
-  return std::move(whole).finish();
+  return EdgeSetWriter::join(pieces);
 }
 
 }  // namespace

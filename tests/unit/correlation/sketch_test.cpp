@@ -219,7 +219,7 @@ TEST(Cell, IsWithinItsStatedError) {
       const auto bits = static_cast<std::uint32_t>(cell::from(number) * (1 << cell::kShift));
       const auto read = std::bit_cast<float>((bits & cell::kOwnBits) | cell::kSharedBits);
       ASSERT_LE(std::abs(read - number),
-                cell::kRelativeError * std::abs(read) + cell::kAbsoluteError);
+                cell::kRelativeError * std::exp2(std::logb(read)) + cell::kAbsoluteError);
     }
   }
 }

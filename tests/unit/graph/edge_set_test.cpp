@@ -61,9 +61,9 @@ TEST(EdgeSet, ListedColumnsAndJoinedPiecesGiveTheSameBytes) {
   Random random(5);
   for (const double density : {0.0, 0.002, 0.12, 0.9}) {
     const Graph graph = random_graph(random, 600, density);
-    EdgeSetWriter whole;
+    std::vector<EdgeSetWriter> pieces;
     for (Vertex first = 0; first < graph.size(); first += 150) {
-      EdgeSetWriter piece;
+      EdgeSetWriter& piece = pieces.emplace_back();
       for (Vertex row = first; row < first + 150; ++row) {
         std::vector<Vertex> columns;
         for (Vertex column = 0; column < row; ++column) {
@@ -71,9 +71,8 @@ TEST(EdgeSet, ListedColumnsAndJoinedPiecesGiveTheSameBytes) {
         }
         piece.add_columns(row, columns);
       }
-      whole.append(piece);
     }
-    EXPECT_EQ(std::move(whole).finish(), encode_edges(graph));
+    EXPECT_EQ(EdgeSetWriter::join(pieces), encode_edges(graph));
   }
 }
 

@@ -14,17 +14,19 @@ namespace {
 
 /// How soon a slow caller is looked at again.
 constexpr Duration kDrainCheck = 20ms;
-/// By then the lane has let go of the sums of a view that has gone or shrunk.
+/// By then the lane has let go of the stripe of a view that has gone or shrunk.
 constexpr Duration kReleaseDelay = 500ms;
 /// How long after its flips have left a node begins on the next step's work. Until then the other
 /// roles on its machine are busy with those flips.
 constexpr Duration kPrepareDelay = 200ms;
+/// Beyond this many, waking the threads costs a small market more than they save.
+constexpr unsigned kMaxThreads = 8;
 
 /// The correlators of a machine all work at the same moment, so they divide its cores.
 unsigned count_threads(const Env& env, const Cluster& cluster, const NodeSpec& node) {
   const auto neighbours = std::ranges::count(cluster.addresses(RoleKind::kCorrelator),
                                              node.address.host, &Address::host);
-  return (env.cores() + neighbours - 1) / neighbours;
+  return std::min<unsigned>((env.cores() + neighbours - 1) / neighbours, kMaxThreads);
 }
 
 std::set<std::string> name_judges(const Cluster& cluster) {
