@@ -208,4 +208,3 @@ that later quotes can follow it on any date.
 - If the newest sealed segment is missing at start-up, the open one is discarded too, since nothing proves that the
   gap between them was committed.
 - A refill is not rate-limited. On a thin network it shares the leader's link with live traffic.
-- Membership is fixed: a replica can be replaced under its name, but three cannot become five.

@@ -32,6 +32,8 @@ place at a time. Nothing depends on clocks or on bounded delays.
    does not go back to.
 7. A candidate counts votes only once the voters have answered a poll sent after all of those votes came.
 
+[Membership](membership.md) says how these rules hold up while the replicas change.
+
 ## Five replicas
 
 The prototype had only "everyone", so any restart waited for a machine that was down. That is unavoidable

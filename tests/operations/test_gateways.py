@@ -10,7 +10,7 @@ import time
 
 import pytest
 
-from operations.test_procedures import await_gateways, send, stored
+from operations.test_procedures import await_gateways, restart_in_turn, send, stored
 from support import comove, json_lines, wait_for
 from support.planned import PlannedCluster
 from support.python_client import install_python_client
@@ -45,7 +45,7 @@ class Load:
         self.cluster = cluster
         self.record = cluster.folder / "screen.jsonl"
         site = install_python_client(cluster.folder / "client")
-        self.generator = cluster.spawn("gen", "--profile", "desk", "--seed", 1, "--instruments", 200)
+        self.generator = cluster.spawn("gen", "--seed", 1, "--instruments", 200)
         self.python = subprocess.Popen(
             [sys.executable, "-c", PYTHON_PRODUCER, cluster.folder / "old.toml"], text=True,
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, env={**os.environ, "PYTHONPATH": site},
@@ -154,8 +154,13 @@ def test_a_lost_machine_is_replaced_while_the_others_run(cluster):
     send(cluster, "BEFORE")
     lost = leader(cluster)
     cluster.stop_machine(lost["host"])
-    change(cluster, "replace", lost["name"], SPARES[0], hosts=SPARES[:1])
-    cluster.stop_machine(next(host for host in cluster.founders if host != lost["host"]))
+    cluster.file.write_text(cluster.file.read_text().replace(lost["host"], SPARES[0]))
+    cluster.start_machine(SPARES[0])
+    cluster.run("gateways", "replace", lost["name"], SPARES[0], "--wait", 60)
+    others = [host for host in cluster.founders if host != lost["host"]]
+    restart_in_turn(cluster, others)
+    cluster.run("status", "--wait", 60, "--expect", "up")
+    cluster.stop_machine(others[0])
     send(cluster, "AFTER")
     assert stored(cluster) == ["BEFORE", "AFTER"]
 

@@ -214,7 +214,8 @@ void Gateway::propose(wire::ArchiveMessage& proposal) {
 
 std::unique_ptr<Dialer> Gateway::dial_leader(const wire::Hello& hello, Dialer::Handlers handlers) {
   const std::optional<std::size_t> rank = log_->status().leader;
-  if (leader_ || !rank) return nullptr;
+  if (leader_ || !rank || std::cmp_greater_equal(*rank, log_->roster().seats_size()))
+    return nullptr;
   const wire::Seat& leader = log_->roster().seats(static_cast<int>(*rank));
   if (leader.name() == hello.name()) return nullptr;
   return std::make_unique<Dialer>(env_, std::vector{address_of(leader)}, hello,
