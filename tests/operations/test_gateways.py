@@ -1,6 +1,7 @@
 """`comove gateways`: replacing, adding and standing in, on clusters of real processes."""
 
 import contextlib
+import json
 import os
 import shutil
 import signal
@@ -11,7 +12,8 @@ import time
 import pytest
 
 from operations.test_procedures import await_gateways, restart_in_turn, send, stored
-from support import comove, json_lines, wait_for
+from operations.test_released_formats import RELEASES, like, observe, restore
+from support import LocalCluster, comove, json_lines, wait_for
 from support.planned import PlannedCluster
 from support.python_client import install_python_client
 
@@ -226,6 +228,62 @@ def test_a_backup_is_restored_at_other_addresses(cluster):
     wait_for(lambda: all(node["state"] != "no gateway" for node in cluster.nodes()))
     send(cluster, "AFTER")
     assert stored(cluster) == ["KEPT", "AFTER"]
+
+
+def test_a_new_gateway_may_start_from_a_backup_of_another(cluster):
+    send(cluster, "BEFORE")
+    source = cluster.founders[1]
+    cluster.stop_machine(source)
+    shutil.copytree(cluster.folder / source / "gateway-2", cluster.folder / SPARES[0] / "gateway-1")
+    cluster.start_machine(source)
+    send(cluster, "SINCE")
+    change(cluster, "replace", "gateway-1", SPARES[0], hosts=SPARES[:1])
+    cluster.stop_machine(source)
+    send(cluster, "AFTER")
+    assert stored(cluster) == ["BEFORE", "SINCE", "AFTER"]
+
+
+@pytest.mark.parametrize("release", RELEASES, ids=lambda path: path.name)
+def test_the_gateways_of_a_released_cluster_are_all_replaced(release, tmp_path):
+    expected = json.loads((release / "expected.json").read_text())
+    with restore(release, tmp_path, "nothing") as cluster:
+        for number in (1, 2, 3):
+            name, port = f"gateway-{number}", cluster.port + 50 + number
+            command = cluster.spawn("gateways", "replace", name, "127.0.0.1", "--port", port)
+            assert "now lists" in command.stdout.readline()
+            cluster.spawn("node", "--name", name, "--data", tmp_path / "new" / name)
+            assert command.wait(60) == 0
+        assert like(expected, observe(cluster)) == expected
+        cluster.stop()
+
+        # The log knows these ports now, so `up` may not change them.
+        moved = comove("up", "--data", tmp_path, "--port", cluster.port + 1, check=False)
+        assert "rewrites only a file of its own" in moved.stderr
+        for folder in (tmp_path / "new").iterdir():
+            shutil.rmtree(tmp_path / folder.name)
+            folder.rename(tmp_path / folder.name)
+        cluster.start()
+        await_gateways(cluster)
+        assert like(expected, observe(cluster)) == expected
+
+
+def test_a_single_gateway_becomes_three_while_it_is_stopped(tmp_path):
+    with LocalCluster(tmp_path) as cluster:
+        three = cluster.file.read_text()
+        cluster.stop()
+        for folder in tmp_path.glob("gateway-*"):
+            shutil.rmtree(folder)
+        cluster.file.write_text(three.replace("per_host = 3\n", "", 1))
+        cluster.start()
+        send(cluster, "ALONE")
+        refused = cluster.run("gateways", "add", *SPARES[:2], check=False)
+        assert "a single gateway cannot be changed while it runs" in refused.stderr
+        cluster.stop()
+        cluster.file.write_text(three)
+        cluster.start()
+        await_gateways(cluster)
+        send(cluster, "AFTER")
+        assert stored(cluster) == ["ALONE", "AFTER"]
 
 
 def test_an_interrupted_command_is_given_again_and_keeps_the_rest_of_the_file(cluster):
