@@ -26,7 +26,7 @@ struct Options {
   bool stored_returns = false;
   double effort = 1;
   // Beyond a few threads, the search is the slowest stage.
-  Pipeline::Options pipeline{.threads = std::clamp(count_cores() / 2, 1U, 8U)};
+  Pipeline::Options pipeline{.threads = std::clamp(count_cores(), 1U, 8U)};
 };
 
 /// Prints each result with its events, as a live stream would have them, or the events alone.
@@ -97,7 +97,7 @@ void add_replay(CLI::App& app) {
   command.add_option("--effort", options->effort, "Search this many times as long [1]")
       ->check(CLI::Range(0.01, 10'000.0));
   command.add_option("--seed", options->pipeline.seed, "The search's seed [1]");
-  command.add_option("--threads", options->pipeline.threads, "Threads that correlate")
+  command.add_option("--threads", options->pipeline.threads, "Threads for each of the two stages")
       ->check(CLI::Range(1, 256));
   command.callback([options] { run(*options); });
 }

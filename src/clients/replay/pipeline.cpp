@@ -2,7 +2,6 @@
 
 #include <boost/asio/post.hpp>
 
-#include "base/cores.hpp"
 #include "groups/naming.hpp"
 
 namespace comove {
@@ -21,7 +20,7 @@ auto start(boost::asio::thread_pool& thread, Job job) {
 Pipeline::Pipeline(const Options& options, std::function<void(const wire::Result&)> on_result)
     : on_result_(std::move(on_result)),
       budget_(options.budget),
-      crew_(std::min<unsigned>(count_cores(), Team::kSearches)),
+      crew_(std::min<unsigned>(options.threads, Team::kSearches)),
       round_(1, options.seed, crew_),
       stripe_crew_(options.threads),
       stripe_({}, stripe_crew_) {}

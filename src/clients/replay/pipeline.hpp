@@ -21,7 +21,7 @@ class Pipeline {
   static constexpr std::size_t kMaxUnderWay = 16;
 
   struct Options {
-    /// Of the crew that correlates.
+    /// Of the crew that correlates, and at most of the one that searches.
     unsigned threads = 1;
     std::uint64_t seed = 1;
     Work budget = Round::kBudgetAlone;

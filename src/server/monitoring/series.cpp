@@ -43,7 +43,7 @@ constexpr auto kCounters = std::to_array<Series>({
     {"snapshots_sent", "Whole graphs sent to children", kRelay},
     {"snapshots_requested", "Whole graphs or stripes asked for", kRelay | kSearcher | kJudge},
     {"foster_parents", "Times that another relay was used as a parent", kRelay | kSearcher},
-    {"report_deadlines", "Versions for which not all reports came in time", kRelay | kJudge},
+    {"report_deadlines", "Versions for which not all reports came in time", kRelay},
     {"late_reports", "Reports that came after their deadline", kRelay | kJudge},
     {"false_cliques", "Reported groups that were not cliques", kRelay | kJudge},
     {"report_bytes", "Bytes of reports sent up the tree", kSearcher},
@@ -76,7 +76,7 @@ constexpr auto kGauges = std::to_array<Series>({
     {"line_lag_seconds", "How far a line's own time is behind the cluster's clock"},
     {"line_silent", "1 if a line's producer runs, but has sent no usable quote for max_gap steps"},
     {"children", "Relays and searchers linked to this relay"},
-    {"searchers_heard", "Searchers that reported in time for the newest version"},
+    {"searchers_heard", "Searchers whose reports went into the newest version"},
     {"screens", "Screens connected to this publisher"},
     {"stale", "1 if the publisher has no current result"},
 });
