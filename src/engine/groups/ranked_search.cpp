@@ -151,7 +151,7 @@ bool RankedSearch::passes_over(std::size_t rank) const {
 
 void RankedSearch::start_turn() {
   if (std::exchange(may_focus_, true)) {
-    for (std::size_t rank = 0; rank < groups().size(); ++rank) {
+    for (std::size_t rank = share_.first; rank < groups().size(); rank += share_.stride) {
       const Clique& group = groups()[rank];
       if (group.size() < kSurroundingsSample || workers_[rank].focused_on == group) continue;
       if (passes_over(rank)) continue;

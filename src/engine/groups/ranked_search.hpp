@@ -44,6 +44,18 @@ class RankedSearch {
         focus_(random_(), Search::Terrain::kAroundOneGroup),
         scout_{Search(random_())} {}
 
+  /// The ranks that get focused turns: `first`, and every `stride`-th after it.
+  struct Share {
+    std::size_t first = 0;
+    std::size_t stride = 1;
+  };
+
+  /// Changes how the time is spent. Call begin() next.
+  void assign(Manner manner, Share share) {
+    manner_ = manner;
+    share_ = share;
+  }
+
   /// Moves to a new version of the graph, which is borrowed and must not change until the next
   /// begin(). Repairs the groups held so far. Ties go to `previous`, which may be any numbers.
   void begin(const Graph& graph, GroupRules rules, std::span<const Clique> previous);
@@ -112,6 +124,7 @@ class RankedSearch {
   Work rows(std::size_t count) const;
 
   Manner manner_;
+  Share share_;
   Random random_;
   std::optional<Ranking> ranking_;
   std::vector<Worker> workers_;

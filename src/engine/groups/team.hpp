@@ -13,8 +13,9 @@ namespace comove {
 /// The few searches that choose a view's groups in the moments after its graph has changed.
 ///
 /// Repair and one short turn bring the lower ranks within a percent of their best, but the first
-/// group has to be the largest exactly. So one search mends every rank, and the others spend all
-/// their time on the first. The groups depend on the seed and the calls, and not on the crew.
+/// group has to be the largest exactly. So some searches share out the ranks and mend them, and the
+/// others spend all their time on the first. The groups depend on the seed and the calls, and not
+/// on the crew.
 class Team {
  public:
   static constexpr std::size_t kSearches = 4;
@@ -33,7 +34,7 @@ class Team {
 
  private:
   Crew* crew_;
-  /// The first is the one for every rank.
+  /// The first holds the team's groups.
   std::vector<RankedSearch> searches_;
   /// How many of them have begun on the present graph.
   std::size_t at_work_ = 0;
