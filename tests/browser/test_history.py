@@ -83,6 +83,8 @@ def test_what_retention_has_deleted_says_so(page, tmp_path):
         page.press(Keys.ESCAPE, Keys.DOWN)
         page.await_text("#turnover .compared", "deleted by retention")
         assert page.element("#group .uncharted").is_displayed() and page.texts("#members li")
+        page.await_text("#related .empty", "deleted by retention")
+        page.await_text("#positions .followers-remark", "deleted by retention")
 
         page.press("l")
         page.await_text("#events .remarks", "deleted by retention")

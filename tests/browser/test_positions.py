@@ -118,8 +118,7 @@ def test_positions_are_not_stored_and_change_no_request(page):
         page.await_versions(4)
         for key in (Keys.DOWN, Keys.LEFT, Keys.UP):
             page.press(key)
-            wait_for(lambda: "as of" in page.text("#related .as-of") and page.texts("#members li"))
-            page.await_text(".followers-remark", "as of")
+            wait_for(lambda: all(page.texts(":is(#group, #related) .as-of")))
         return requests_of(page)
 
     without = browse()

@@ -46,8 +46,8 @@ def market(tmp_path_factory):
 
 
 def listed(page, side):
-    symbols, correlations = (page.texts(f"#related .{side} .{c}") for c in ("symbol", "correlation"))
-    return dict(zip(symbols, correlations))
+    texts = page.texts(f"#related .{side} :is(.correlation, .symbol)")
+    return dict(zip(texts[1::2], texts[::2]))
 
 
 def test_a_group_and_any_symbol_show_what_moves_with_and_against_them(market, page):
@@ -96,10 +96,9 @@ def test_exposure_counts_members_followers_and_opposers_once_each(market, page):
     page.open(market)
     page.offer_positions(BOOKS)
     page.use_positions()
-    page.await_text("#positions .followers-remark", "Followers as of")
+    wait_for(lambda: page.texts(".books .book-following") == ["33%", "25%", "40%"])
     assert page.texts(".books .book-name") == ["All books", "Alpha", "Beta"]
     assert page.texts(".books .book-grouped") == ["20%", "40%", "0%"]
-    assert page.texts(".books .book-following") == ["33%", "25%", "40%"]
     assert page.texts(".books .book-opposing") == ["10%", "20%", "0%"]
     page.element(".books li:nth-child(2) button").click()
     assert page.texts(FIRST_BAR) == ["+300", "+250", "−200", "75%"]
@@ -107,8 +106,9 @@ def test_exposure_counts_members_followers_and_opposers_once_each(market, page):
     assert page.texts(".bars .share") == ["75%", "10%"]
 
     page.press(Keys.LEFT)
-    wait_for(lambda: page.text(".followers-remark") == f"Followers as of {page.text('#clock .time')}.")
-    assert page.state() == "history" and page.texts(FIRST_BAR) == ["+300", "+250", "−200", "75%"]
+    page.await_text("#notices", "Not live")
+    wait_for(lambda: page.texts(FIRST_BAR) == ["+300", "+250", "−200", "75%"])
+    assert page.text("#positions .note") == f"as of {page.text('#clock .time')}"
 
 
 def test_followers_raise_the_share_alert_even_while_history_is_on_show(market, page):

@@ -1,7 +1,6 @@
 """Telling the views apart, and catching a crowd."""
 
 import pandas
-from selenium.webdriver.common.keys import Keys
 
 from support import LocalCluster, wait_for
 from support.small_market import ENERGY, START, write_prices
@@ -29,6 +28,6 @@ def test_each_view_is_put_in_words_and_a_new_crowd_is_announced_in_all(page, tmp
         assert "view=crowds" in page.driver.current_url
         assert page.text("#facts").startswith("New crowds: names that moved together over")
         assert "and not in the 5 min before" in page.text("#facts")
-        page.press("l", Keys.ESCAPE)
-        wait_for(lambda: page.state() == "live" and page.texts("#group-rows .new") == ["new"])
+        page.press("l")
+        wait_for(lambda: page.state() == "live" and "new" in page.texts("#group-rows .new"))
         assert "formed" in page.texts("#events [data-recent=true] .kind")

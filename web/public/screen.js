@@ -1,17 +1,15 @@
 // Joins the panels to the data. Any change redraws all of them, and each touches only what differs.
 
 import { reasonOf, signOut } from "./data/api.js";
-import { makeInquiries } from "./data/inquiries.js";
+import { Inquiries } from "./data/inquiries.js";
 import { Navigation } from "./data/navigation.js";
 import { Study } from "./data/study.js";
 import { FeedSymbols } from "./data/symbols.js";
-import { circlesOf } from "./model/circles.js";
-import { newlyFormed } from "./model/crowds.js";
+import { recentRises } from "./model/crowds.js";
 import { holds, whereIs } from "./model/members.js";
 import { formatPlace } from "./model/place.js";
-import { followersRemark, isOffLive } from "./model/status.js";
 import { AlertsPanel } from "./ui/alerts-panel.js";
-import { showCrowds } from "./ui/crowd-bell.js";
+import { showCrowd } from "./ui/crowd-bell.js";
 import { byId, onItem, setAttributes, setText } from "./ui/dom.js";
 import { EventList } from "./ui/event-list.js";
 import { showFooter } from "./ui/footer.js";
@@ -32,7 +30,6 @@ import { showWatched } from "./ui/watch-list.js";
 /** @import { Alert } from "./model/alerts.js" */
 /** @import { Directory } from "./model/members.js" */
 /** @import { Place } from "./model/place.js" */
-/** @import { Scene } from "./model/status.js" */
 /** @import { Context } from "./ui/context.js" */
 
 const LONG_STEP = 60;
@@ -101,7 +98,7 @@ export class Screen {
    */
   moveTo(api, cluster, directory) {
     this.#navigation.close();
-    for (const inquiry of Object.values(this.#source.inquiries)) inquiry.close();
+    this.#source.inquiries.close();
     history.replaceState(null, "", location.pathname);
     this.#source = this.#connect(api, cluster);
     this.#opensLargest = true;
@@ -142,47 +139,21 @@ export class Screen {
       forget: (symbol) => this.#stopWatching(symbol),
     });
     this.#time.show(place.at ?? result?.version);
-    const newIds = newlyFormed(events.events, result).map(({ id }) => id);
+    const isEmerging = cluster.views.some(({ name, emerging }) => emerging && name === place.view);
+    const newIds = recentRises(events.events, result)
+      .filter(({ kind }) => isEmerging || kind === "formed")
+      .map(({ id }) => id);
     this.#table.show(scene, place.group, newIds, context);
     this.#related.show(inquiries.related, scene, place.group, context);
     this.#group.show(study, scene, place.group, context);
     this.#events.show(events, scene, cluster.step);
     this.#search.show(scene, context);
-    this.#followLive();
-    this.#showExposure(scene);
-  }
-
-  /** Alerts and news of crowds go on whatever is on show. */
-  #followLive() {
-    const { cluster, inquiries } = this.#source;
-    const { scene } = this.#navigation.live;
-    const result = isOffLive(scene) ? undefined : scene.result;
-    inquiries.liveFollowers.follow(result, false, null);
-    const emerging = cluster.views.filter((view) => view.emerging).map(({ name }) => name);
-    const looksForCrowds = emerging.length > 0 && !scene.stale && !document.hidden;
-    inquiries.crowds.follow(looksForCrowds ? result : undefined, false, emerging);
-    const crowds = newlyFormed(inquiries.crowds.outcome?.answer ?? [], result);
-    const now = result?.version ?? 0;
-    showCrowds(crowds, now, ({ view, id, listed_at }) => {
-      // A crowd soon leaves its view, and is then shown as it was when it formed.
-      const isYoung = now - listed_at <= YOUNG_STEPS * cluster.step;
-      this.#goToGroup({ view, at: isYoung ? undefined : listed_at, group: id });
-    });
-    if (!result) return;
-    const circles = circlesOf(result.groups, inquiries.liveFollowers.outcome?.answer);
-    const interests = { books: this.#positions.books, watched: this.#context.watched };
-    this.#alerts.follow(result, circles, interests);
-  }
-
-  /** @param {Scene} scene */
-  #showExposure({ result, history, pending }) {
-    const { liveFollowers, pastFollowers } = this.#source.inquiries;
-    const isPast = history || isOffLive(this.#navigation.live.scene);
-    pastFollowers.follow(isPast && pending === undefined ? result : undefined, true, null);
-    const followers = isPast ? pastFollowers : liveFollowers;
-    const groups = this.#table.order.flatMap((id) => result?.groups.find((g) => g.id === id) ?? []);
-    const circles = result && circlesOf(groups, followers.outcome?.answer);
-    this.#positions.show(circles, result ? followersRemark(followers) : "", this.#context);
+    inquiries.follow(live.scene, scene);
+    this.#positions.show(inquiries.picture(scene), this.#table.order, context);
+    const { crowd, newest } = inquiries;
+    showCrowd(crowd, (chosen) => this.#visitCrowd(chosen));
+    const interests = { books: this.#positions.books, watched: context.watched };
+    if (newest) this.#alerts.follow(newest.result, newest.circles, interests);
   }
 
   get #navigation() {
@@ -204,7 +175,7 @@ export class Screen {
     const draw = () => this.draw();
     const navigation = new Navigation(api, cluster, draw);
     const [study, symbols] = [new Study(api, draw), new FeedSymbols(api, draw)];
-    const inquiries = makeInquiries(api, cluster, draw);
+    const inquiries = new Inquiries(api, cluster, draw);
     return { api, cluster, navigation, study, symbols, inquiries };
   }
 
@@ -289,6 +260,20 @@ export class Screen {
     const { result } = this.#navigation.live.scene;
     const isListed = result?.view === view && result.groups.some((group) => group.id === id);
     this.#goToGroup({ view, at: isListed ? undefined : version, group: id });
+  }
+
+  /**
+   * A young crowd changes its id as its pieces merge, but is its view's largest group. An older one
+   * may have left the view, and is shown as it was.
+   * @param {{view: string, id: number, listed_at: number, age: number}} crowd
+   */
+  #visitCrowd({ view, id, listed_at, age }) {
+    if (age > YOUNG_STEPS * this.#source.cluster.step) {
+      return this.#goToGroup({ view, at: listed_at, group: id });
+    }
+    this.#goToGroup({ view, at: undefined, group: undefined });
+    this.#opensLargest = true;
+    this.draw();
   }
 
   /** @param {Partial<Place>} place */

@@ -1,45 +1,105 @@
 // What the page keeps asking about the results that it has. None of it depends on positions: the
 // followers are read with or without a book, so that asking does not show that there is one.
 
-import { RECENT_STEPS } from "../model/crowds.js";
+import { circlesOf } from "../model/circles.js";
+import { RECENT_STEPS, recentRises } from "../model/crowds.js";
+import { followersRemark, isOffLive } from "../model/status.js";
 import { Inquiry } from "./inquiry.js";
 
+/** @import { Picture } from "../model/circles.js" */
+/** @import { Scene } from "../model/status.js" */
 /** @import { Api } from "./api.js" */
-/** @import { Cluster, Followers, GroupEvent, Related, Subject } from "./types.js" */
+/** @import { Cluster, Followers, GroupEvent, Related, Result, Subject } from "./types.js" */
 
 const PAUSE_MS = 3000;
 const CROWDS_PAUSE_MS = 2000;
 const RELATED_LIMIT = 40;
 
-/**
- * @param {Api} api
- * @param {Cluster} cluster
- * @param {() => void} changed
- */
-export function makeInquiries(api, cluster, changed) {
-  /** @returns {Inquiry<null, Followers[]>} */
-  const followers = () =>
-    new Inquiry(({ view, version }) => api.followers(view, version), PAUSE_MS, changed);
-  return {
-    /** Alerts need these also while history is on show. */
-    liveFollowers: followers(),
-    pastFollowers: followers(),
-    /** @type {Inquiry<Subject, Related>} */
-    related: new Inquiry(
+export class Inquiries {
+  /** @type {Inquiry<Subject, Related>} */
+  related;
+  /** @type {Inquiry<null, Followers[]>} Alerts need these also while history is on show. */
+  #liveFollowers;
+  /** @type {Inquiry<null, Followers[]>} */
+  #pastFollowers;
+  /** @type {Inquiry<string[], (GroupEvent & {view: string})[]>} The given views' recent events. */
+  #crowds;
+  /** @type {Result | undefined} The newest result, if there is a live feed. */
+  #live;
+  #cluster;
+
+  /**
+   * @param {Api} api
+   * @param {Cluster} cluster
+   * @param {() => void} changed
+   */
+  constructor(api, cluster, changed) {
+    this.#cluster = cluster;
+    const followers = (/** @type {Result} */ { view, version }) => api.followers(view, version);
+    this.#liveFollowers = new Inquiry(followers, PAUSE_MS, changed);
+    this.#pastFollowers = new Inquiry(followers, PAUSE_MS, changed);
+    this.related = new Inquiry(
       ({ view, version }, subject) => api.related(view, version, subject, RELATED_LIMIT),
       PAUSE_MS,
       changed,
-    ),
-    /** @type {Inquiry<string[], (GroupEvent & {view: string})[]>} The given views' recent events. */
-    crowds: new Inquiry(
-      async ({ version }, views) => {
-        const from = version - RECENT_STEPS * cluster.step;
-        const read = async (/** @type {string} */ view) =>
-          (await api.events(view, from, version)).events.map((event) => ({ ...event, view }));
+    );
+    this.#crowds = new Inquiry(
+      async ({ version, step }, views) => {
+        const read = async (/** @type {string} */ view) => {
+          const { events } = await api.events(view, version - RECENT_STEPS * step, version);
+          return events.map((event) => ({ ...event, view }));
+        };
         return (await Promise.all(views.map(read))).flat();
       },
       CROWDS_PAUSE_MS,
       changed,
-    ),
-  };
+    );
+  }
+
+  close() {
+    const all = [this.related, this.#liveFollowers, this.#pastFollowers, this.#crowds];
+    for (const inquiry of all) inquiry.close();
+  }
+
+  /**
+   * @param {Scene} live
+   * @param {Scene} shown
+   */
+  follow(live, { result, history, pending }) {
+    this.#live = isOffLive(live) ? undefined : live.result;
+    this.#liveFollowers.follow(this.#live, false, null);
+    this.#pastFollowers.follow(history && pending === undefined ? result : undefined, true, null);
+    const emerging = this.#cluster.views.filter((view) => view.emerging).map(({ name }) => name);
+    const looksForCrowds = emerging.length > 0 && !live.stale && !document.hidden;
+    this.#crowds.follow(looksForCrowds ? this.#live : undefined, false, emerging);
+  }
+
+  /** The last time that a crowd formed or grew in an emerging view, if that was recent. */
+  get crowd() {
+    const [event] = recentRises(this.#crowds.outcome?.answer ?? [], this.#live);
+    return event && this.#live ? { ...event, age: this.#live.version - event.version } : undefined;
+  }
+
+  /** The newest live result with the last followers that were read, as alerts must not wait. */
+  get newest() {
+    const [result, followers] = [this.#live, this.#liveFollowers.outcome?.answer];
+    return result && { result, circles: circlesOf(result.groups, followers) };
+  }
+
+  /**
+   * Groups come and go, so totals are right only if members and followers are of one version.
+   * @param {Scene} shown
+   * @returns {Picture | undefined}
+   */
+  picture({ result, history }) {
+    const followers = history ? this.#pastFollowers : this.#liveFollowers;
+    const { outcome } = followers;
+    if (!result) return undefined;
+    const { version, groups } = outcome?.answer ? outcome.result : result;
+    return {
+      version,
+      circles: circlesOf(groups, outcome?.answer),
+      remark: followersRemark(followers),
+    };
+  }
 }

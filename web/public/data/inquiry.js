@@ -12,7 +12,7 @@ const MAX_AGE_STEPS = 10;
  * @template Subject, Answer
  */
 export class Inquiry {
-  /** @type {{version: number, answer?: Answer, cause?: string} | null} */
+  /** @type {{result: Result, answer?: Answer, cause?: string} | null} */
   #outcome = null;
   /** Why the last attempt failed, or "". */
   problem = "";
@@ -35,11 +35,11 @@ export class Inquiry {
     this.#loading = new Paced(() => this.#load(), pauseMs);
   }
 
-  /** The version that was asked about, with the answer or the cause of there being none. */
+  /** The result that was asked about, with the answer or the cause of there being none. */
   get outcome() {
     if (!this.#outcome || !this.#wanted) return null;
     const { version, step } = this.#wanted.result;
-    return version - this.#outcome.version <= MAX_AGE_STEPS * step ? this.#outcome : null;
+    return version - this.#outcome.result.version <= MAX_AGE_STEPS * step ? this.#outcome : null;
   }
 
   /**
@@ -65,11 +65,10 @@ export class Inquiry {
   async #load() {
     if (!this.#wanted) return;
     const [key, { result, subject }] = [this.#key, this.#wanted];
-    const { version } = result;
     try {
       const found = await this.#ask(result, subject).then((answer) => ({ answer }), causeOf);
       if (key !== this.#key) return;
-      [this.#outcome, this.problem] = [{ version, ...found }, ""];
+      [this.#outcome, this.problem] = [{ result, ...found }, ""];
     } catch (error) {
       if (key !== this.#key) return;
       this.problem = reasonOf(error);

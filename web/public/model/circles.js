@@ -13,6 +13,13 @@
  */
 
 /**
+ * @typedef {object} Picture The circles of one version.
+ * @property {number} version
+ * @property {Circle[]} circles
+ * @property {string} remark Why the followers are not known, or "".
+ */
+
+/**
  * @typedef {object} Stake What a book holds in a circle.
  * @property {Exposure} members
  * @property {Exposure} following
@@ -22,8 +29,8 @@
  */
 
 /**
- * No name is in two circles. Live followers may be a few versions older than the groups, so any
- * that has since become a member is left out of them.
+ * No name is in two circles. An alert does not wait for its version's followers, and takes
+ * older ones. So any that has since become a member is left out of them.
  * @param {Group[]} groups
  * @param {Followers[] | undefined} followers
  * @returns {Circle[]}

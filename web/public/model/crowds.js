@@ -18,9 +18,9 @@ export function isRecent({ version }, result) {
  * @template {GroupEvent} Event
  * @param {Event[]} events
  * @param {Result | undefined} result
- * @returns {Event[]} Those of groups that have just formed, newest first.
+ * @returns {Event[]} Those of groups that have just formed or grown, newest first.
  */
-export function newlyFormed(events, result) {
-  const formed = events.filter((event) => event.kind === "formed" && isRecent(event, result));
-  return formed.sort((a, b) => b.version - a.version);
+export function recentRises(events, result) {
+  const rises = events.filter((event) => event.kind !== "broke_up" && isRecent(event, result));
+  return rises.sort((a, b) => b.version - a.version || b.size - a.size);
 }

@@ -103,13 +103,12 @@ export function noticesOf(scene) {
 }
 
 /**
- * Which version the followers on show are of, or why there are none.
- * @param {{outcome: {version: number, cause?: string} | null, problem: string}} inquiry
+ * Why no followers are on show, or "" if they are or soon will be.
+ * @param {{outcome: {cause?: string} | null, problem: string}} inquiry
  */
 export function followersRemark({ outcome, problem }) {
-  if (!outcome) return problem ? `Followers not read: ${problem}.` : "Reading the followers…";
-  if (outcome.cause !== undefined) return `Followers are not known: ${causeText(outcome.cause)}.`;
-  return `Followers as of ${clock(outcome.version)}.`;
+  if (!outcome) return problem && `Followers not read: ${problem}.`;
+  return outcome.cause === undefined ? "" : `Followers are not known: ${causeText(outcome.cause)}.`;
 }
 
 /** @param {number} version */

@@ -1,5 +1,5 @@
 import { stakeIn } from "../model/circles.js";
-import { counted, money, percent, signed, whole } from "../model/format.js";
+import { clock, counted, money, percent, signed, whole } from "../model/format.js";
 import { fullTime } from "../model/status.js";
 import { booksOf } from "../positions/book.js";
 import { FileError } from "../positions/table.js";
@@ -7,7 +7,7 @@ import { byId, onItem, part, reconcile, setAttributes, setText, setTexts } from 
 import { PositionsDialog } from "./positions-dialog.js";
 import { unmatchedText } from "./unmatched.js";
 
-/** @import { Circle, Stake } from "../model/circles.js" */
+/** @import { Circle, Picture, Stake } from "../model/circles.js" */
 /** @import { Book, Exposure } from "../positions/book.js" */
 /** @import { Context } from "./context.js" */
 /** @import { Holdings } from "./positions-dialog.js" */
@@ -53,11 +53,13 @@ export class PositionsPanel {
   }
 
   /**
-   * @param {Circle[] | undefined} circles In the table's order. Undefined if there is no result.
-   * @param {string} remark What must be said of their followers.
+   * @param {Picture | undefined} picture Undefined without a result.
+   * @param {number[]} order The ids of the table's groups, from the top.
    * @param {Context} context
    */
-  show(circles, remark, context) {
+  show(picture, order, context) {
+    const rank = (/** @type {Circle} */ { id }) => [...order, id].indexOf(id);
+    const circles = picture?.circles.toSorted((a, b) => rank(a) - rank(b));
     const { book, carried } = context;
     this.#dialog.show(carried);
     if (context !== this.#drawn) {
@@ -67,7 +69,10 @@ export class PositionsPanel {
         reading: this.holdings ? readingText(this.holdings) : "",
       });
     }
-    setText(part(this.#root, "followers-remark"), remark);
+    setTexts(this.#root, {
+      note: book && picture ? `as of ${clock(picture.version)}` : "",
+      "followers-remark": picture?.remark ?? "",
+    });
     const knowsFollowers = circles?.length === 0 || circles?.some(({ isKnown }) => isKnown);
     reconcile(
       part(this.#root, "books"),
@@ -81,8 +86,8 @@ export class PositionsPanel {
           "book-net": signed(net, money),
           "book-gross": money(gross),
           "book-grouped": circles ? shareOf(one, members.gross) : "–",
-          "book-following": knowsFollowers ? shareOf(one, following.gross) : "–",
-          "book-opposing": knowsFollowers ? shareOf(one, opposing.gross) : "–",
+          "book-following": knowsFollowers ? shareOf(one, following.gross) : "?",
+          "book-opposing": knowsFollowers ? shareOf(one, opposing.gross) : "?",
         });
         setAttributes(part(row, "book"), { "aria-pressed": one === book && this.books.length > 1 });
       },
@@ -109,7 +114,7 @@ export class PositionsPanel {
           "in-members": netOf(stake.members),
           "in-following": isKnown ? netOf(stake.following) : "?",
           "in-opposing": isKnown ? netOf(stake.opposing) : "?",
-          share: shareOf(book, stake.gross),
+          share: isKnown ? shareOf(book, stake.gross) : "?",
         });
         setAttributes(row, { title: stakeText(stake, isKnown) });
         for (const [side, parts] of Object.entries(sidesOf(stake))) {
@@ -147,13 +152,13 @@ export class PositionsPanel {
     this.books = booksOf(holdings?.positions ?? []);
     setAttributes(document.body, { "data-positions": holdings !== null });
     byId("change-columns").hidden = !this.#dialog.hasFile;
-    setTexts(this.#root, { note: holdings?.name ?? "", error: "" });
+    setText(part(this.#root, "error"), "");
   }
 }
 
 /** @param {Holdings} holdings */
-function readingText({ positions, loaded, meaning }) {
-  return `${counted(positions.length, "row")}, loaded ${fullTime(loaded)}. ${meaning}`;
+function readingText({ name, positions, loaded, meaning }) {
+  return `${name}: ${counted(positions.length, "row")}, loaded ${fullTime(loaded)}. ${meaning}`;
 }
 
 /**

@@ -47,11 +47,12 @@ export class RelatedPanel {
     setTexts(this.#root, {
       title: `With and against ${name}`,
       note: symbol ? aboutSymbol(symbol, related, context) : "",
-      "as-of": outcome ? `as of ${clock(outcome.version)}` : "",
+      "as-of": outcome ? `as of ${clock(outcome.result.version)}` : "",
     });
     setText(part(this.#root, "empty"), remark);
     for (const side of SIDES) {
       const list = part(this.#root, side);
+      setAttributes(list, { "data-none": related && !remark ? `Nothing moves ${side} it.` : "" });
       const names = related?.[side] ?? [];
       if (name !== this.#name) list.scrollTop = 0;
       reconcile(
