@@ -35,7 +35,7 @@ not read again.
 | Sealer: a new leader | It no longer showed that a silent line is ever given up | A test of its own: half a second after the change |
 | Tape | Only the new limit on a return was tried | The old limit too, under old settings |
 | A folder of files | With `Adj Close`, both files had the price 3, so they could be swapped | Different prices |
-| API: a later publisher | It had shown that a publisher which saw the results answers for events with no query. Gaps need three small ones, and the check went altogether. | It should count the results read, and not the queries. |
+| API: a later publisher | It had shown that a publisher which saw the results answers for events with no query. Gaps need three small ones, and the check went altogether. | It counts the results that are read, and allows three. |
 
 None of the tightened tests found a fault in the system.
 

@@ -109,7 +109,7 @@ def requests_of(page):
         if method.endswith(("WillBeSent", "webSocketCreated")) and "//" in request["url"][:8]:
             url = urlsplit(request["url"])
             assert (request["method"], url.hostname) == ("GET", "127.0.0.1")
-            asked.add(re.sub(r"\b\d{10}\b", "VERSION", f"{url.path}?{url.query}"))
+            asked.add(re.sub(r"(&base=)?\b\d{10}\b", "", f"{url.path}?{url.query}"))
     return {request for request in asked if request.startswith("/v1/")}
 
 

@@ -104,6 +104,11 @@ def test_exposure_counts_members_followers_and_opposers_once_each(market, page):
     assert page.texts(FIRST_BAR) == ["+300", "+250", "−200", "75%"]
     assert "a position of +750" in page.element(".bars li").get_attribute("title")
     assert page.texts(".bars .share") == ["75%", "10%"]
+    for _ in range(2):  # Later answers are edits of the one before.
+        as_of = page.text("#positions .note")
+        wait_for(lambda: page.text("#positions .note") != as_of)
+    assert any("base=" in event.get("request", {}).get("url", "") for _, event in page.traffic())
+    assert page.texts(FIRST_BAR) == ["+300", "+250", "−200", "75%"]
 
     page.press(Keys.LEFT)
     page.await_text("#notices", "Not live")

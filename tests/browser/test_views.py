@@ -6,12 +6,14 @@ from support import LocalCluster, wait_for
 from support.small_market import ENERGY, START, write_prices
 
 CROWD = [f"NEW{number}" for number in range(12)]
+# An emerging view takes out the market's move, so the crowd must be a small part of the market.
+OTHERS = [f"S{number}" for number in range(200)]
 VIEWS = ["--view", "sectors,market_neutral,robust", "--view", "crowds,emerging"]
 
 
 def test_each_view_is_put_in_words_and_a_new_crowd_is_announced_in_all(page, tmp_path):
-    apart = pandas.read_csv(write_prices(tmp_path / "apart.csv", [ENERGY], loners=CROWD))
-    together = pandas.read_csv(write_prices(tmp_path / "together.csv", [ENERGY, CROWD]))
+    apart = pandas.read_csv(write_prices(tmp_path / "apart.csv", [ENERGY], CROWD + OTHERS))
+    together = pandas.read_csv(write_prices(tmp_path / "together.csv", [CROWD]))
     apart.loc[400:, CROWD] = together.loc[400:, CROWD] - together.loc[400] + apart.loc[400]
     apart.to_csv(tmp_path / "prices.csv", index=False, float_format="%.4f")
     with LocalCluster(tmp_path / "cluster", "--searchers", 1, *VIEWS) as cluster:

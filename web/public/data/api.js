@@ -1,5 +1,7 @@
 // The publishers' HTTP interface. Every request that the page makes starts here or in stream.js.
 
+import { expandFollowers } from "./lean.js";
+
 /** @import { Cluster, Followers, Gap, GroupDetail, GroupEvent, Instrument } from "./types.js" */
 /** @import { Range, Related, Result, SizesAt, Subject } from "./types.js" */
 
@@ -145,10 +147,13 @@ export class Api {
   /**
    * @param {string} view
    * @param {number} version
+   * @param {{version: number, groups: Followers[]}} [base] An earlier answer, which saves bytes.
    * @returns {Promise<Followers[]>}
    */
-  async followers(view, version) {
-    return (await this.#json(`/v1/results/${version}/followers`, { view })).groups;
+  async followers(view, version, base) {
+    const query = { view, ...(base && { base: base.version }) };
+    const { groups } = await this.#json(`/v1/results/${version}/followers`, query);
+    return expandFollowers(groups, base?.groups ?? []);
   }
 
   /**

@@ -18,7 +18,7 @@ const RELATED_LIMIT = 40;
 export class Inquiries {
   /** @type {Inquiry<Subject, Related>} */
   related;
-  /** @type {Inquiry<null, Followers[]>} Alerts need these also while history is on show. */
+  /** @type {Inquiry<number, Followers[]>} Alerts need these also while history is on show. */
   #liveFollowers;
   /** @type {Inquiry<null, Followers[]>} */
   #pastFollowers;
@@ -26,6 +26,8 @@ export class Inquiries {
   #crowds;
   /** @type {Result | undefined} The newest result, if there is a live feed. */
   #live;
+  /** @type {Result | undefined} The live result whose followers are wanted. */
+  #shared;
   #cluster;
 
   /**
@@ -35,9 +37,20 @@ export class Inquiries {
    */
   constructor(api, cluster, changed) {
     this.#cluster = cluster;
-    const followers = (/** @type {Result} */ { view, version }) => api.followers(view, version);
-    this.#liveFollowers = new Inquiry(followers, PAUSE_MS, changed);
-    this.#pastFollowers = new Inquiry(followers, PAUSE_MS, changed);
+    this.#liveFollowers = new Inquiry(
+      ({ view, version }) => {
+        const last = this.#liveFollowers.outcome;
+        const base = last?.answer && { version: last.result.version, groups: last.answer };
+        return api.followers(view, version, base);
+      },
+      PAUSE_MS,
+      changed,
+    );
+    this.#pastFollowers = new Inquiry(
+      ({ view, version }) => api.followers(view, version),
+      PAUSE_MS,
+      changed,
+    );
     this.related = new Inquiry(
       ({ view, version }, subject) => api.related(view, version, subject, RELATED_LIMIT),
       PAUSE_MS,
@@ -67,7 +80,10 @@ export class Inquiries {
    */
   follow(live, { result, history, pending }) {
     this.#live = isOffLive(live) ? undefined : live.result;
-    this.#liveFollowers.follow(this.#live, false, null);
+    if (!this.#shared || !this.#live || isShared(this.#live, this.#shared))
+      this.#shared = this.#live;
+    // What was read before the log lost its tail is no base for what is read after.
+    this.#liveFollowers.follow(this.#shared, false, live.rewinds ?? 0);
     this.#pastFollowers.follow(history && pending === undefined ? result : undefined, true, null);
     const emerging = this.#cluster.views.filter((view) => view.emerging).map(({ name }) => name);
     const looksForCrowds = emerging.length > 0 && !live.stale && !document.hidden;
@@ -102,4 +118,15 @@ export class Inquiries {
       remark: followersRemark(followers),
     };
   }
+}
+
+/**
+ * All screens ask for the followers of the same few versions, so that a publisher works out and
+ * keeps only those. A screen that has missed such a version takes the one that it has.
+ * @param {Result} result
+ * @param {Result} last The one that was taken before.
+ */
+function isShared({ view, version, step }, last) {
+  const period = step * Math.ceil(PAUSE_MS / 1000 / step);
+  return view !== last.view || version % period === 0 || version - last.version > period;
 }

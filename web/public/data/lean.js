@@ -1,8 +1,10 @@
 // The lean stream gives a group's members as edits to those of the connection's previous result.
+// Followers come in the same way, as edits to an earlier answer.
 
-/** @import { Group, Result } from "./types.js" */
+/** @import { Followers, Group, Result } from "./types.js" */
 
-/** @typedef {Omit<Group, "members"> & {members?: string[], edits?: (number | string)[]}} LeanGroup */
+/** @typedef {(number | string)[]} Edits */
+/** @typedef {Omit<Group, "members"> & {members?: string[], edits?: Edits}} LeanGroup */
 /** @typedef {Omit<Result, "groups"> & {base?: number, groups: LeanGroup[]}} LeanResult */
 
 /**
@@ -24,8 +26,26 @@ export function expand({ base, ...lean }, previous) {
 }
 
 /**
+ * @param {(Followers & {with_edits?: Edits, against_edits?: Edits})[]} groups
+ * @param {Followers[]} bases
+ * @returns {Followers[]}
+ */
+export function expandFollowers(groups, bases) {
+  return groups.map((group) => {
+    const old = bases.find(({ id }) => id === group.id);
+    const whole = (/** @type {"with" | "against"} */ side) => {
+      const edits = group[`${side}_edits`];
+      const names = edits ? old && edited(old[side], edits) : group[side];
+      if (!names) throw new Error("the followers do not fit the last that were read");
+      return names;
+    };
+    return { id: group.id, with: whole("with"), against: whole("against") };
+  });
+}
+
+/**
  * @param {string[]} old
- * @param {(number | string)[]} edits
+ * @param {Edits} edits
  * @returns {string[] | null} Null if they pass the end of the old members.
  */
 function edited(old, edits) {

@@ -75,6 +75,7 @@ export class Live {
     } else if (message.type === "settings") {
       this.#adopt(message, now);
     } else {
+      scene.rewinds = (scene.rewinds ?? 0) + 1;
       scene.sizes = new Sizes();
       this.#sizesHaveGap = true;
       this.#ranging.now();

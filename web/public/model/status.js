@@ -15,6 +15,7 @@ import { causeText } from "./gaps.js";
  * @property {Skipped} [skipped]
  * @property {boolean} [unsearched] No searcher reported for this result or a recent one.
  * @property {boolean} [resettled] The view's settings have just changed.
+ * @property {number} [rewinds] How often the log has lost versions since the stream began.
  * @property {boolean} [history]
  * @property {string} [offLive] Why the newest version is shown as history, though live was wanted.
  * @property {number} [pending] The version that is being read. Any result is of another.
