@@ -44,7 +44,8 @@ one version, a few seconds old, and says which. Alerts still use the mixture, si
 **Following a crowd by its id.** The button for a new crowd opened the id of its `formed` event. In the first
 screenshot that was #340, with 10 names and "no longer listed", above a list headed by #345 with 55. A young crowd
 arrives in pieces, and the id that survives their merging is not always the first. The button now gives the size of
-the newest event, and opens the view's largest group.
+the newest event, and opens the view's largest group. A click in the first second still got a piece, so
+if that leaves the list, the group of the crowd's newest event takes its place.
 
 **Where to put related names.** A tab would have hidden them, so they have a panel under the open group. That
 first shrank the heat map until its labels could not be read on a screen 720 pixels high. It now has a floor.

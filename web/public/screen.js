@@ -5,7 +5,7 @@ import { Inquiries } from "./data/inquiries.js";
 import { Navigation } from "./data/navigation.js";
 import { Study } from "./data/study.js";
 import { FeedSymbols } from "./data/symbols.js";
-import { recentRises } from "./model/crowds.js";
+import { heirOf, recentRises } from "./model/crowds.js";
 import { holds, whereIs } from "./model/members.js";
 import { formatPlace } from "./model/place.js";
 import { AlertsPanel } from "./ui/alerts-panel.js";
@@ -43,6 +43,8 @@ export class Screen {
   #context;
   /** The largest group of a view opens by itself, once. */
   #opensLargest = true;
+  /** The open group was reached as a new crowd, and so gives way to the one that absorbs it. */
+  #followsCrowd = false;
   #isSignedOut = false;
   #positions;
   #alerts;
@@ -113,6 +115,7 @@ export class Screen {
     this.draw();
   }
 
+  /** @returns {void} */
   draw() {
     const { cluster, study, symbols, inquiries } = this.#source;
     const { place, events, live } = this.#navigation;
@@ -122,6 +125,8 @@ export class Screen {
       this.#open(place.group ?? result.groups[0].id);
       return;
     }
+    const heir = this.#followsCrowd ? heirOf(place.group, inquiries.crowd, result) : undefined;
+    if (heir !== undefined) return this.#open(heir);
     if (result) symbols.follow(result);
     if (result && live.range) {
       // Only the API tells the events of a window that is warming up from none.
@@ -272,12 +277,13 @@ export class Screen {
       return this.#goToGroup({ view, at: listed_at, group: id });
     }
     this.#goToGroup({ view, at: undefined, group: undefined });
-    this.#opensLargest = true;
+    this.#opensLargest = this.#followsCrowd = true;
     this.draw();
   }
 
   /** @param {Partial<Place>} place */
   #goToGroup(place) {
+    this.#followsCrowd = false;
     this.#learn({ asked: "" });
     this.#navigation.go(place);
   }
@@ -297,6 +303,7 @@ export class Screen {
    * @param {number | undefined} id
    */
   #choose(id) {
+    this.#followsCrowd = false;
     this.#context = { ...this.#context, asked: "" };
     this.#open(id);
   }

@@ -3,6 +3,7 @@ import { test } from "node:test";
 
 import { Alerts, REARM_RESULTS } from "../public/model/alerts.js";
 import { circlesOf, stakeIn } from "../public/model/circles.js";
+import { heirOf } from "../public/model/crowds.js";
 import {
   duration,
   inputTime,
@@ -189,6 +190,14 @@ test("a follower that has since joined a group is counted once", () => {
   );
   const { gross, bet } = stakeIn(bookOf({ A: 1, B: 10, C: 100, D: -1000, E: 10_000 })[0], circles);
   assert.deepEqual([gross, bet], [1111, 1111]);
+});
+
+test("a crowd's piece gives way to the whole only once it has left the list", () => {
+  const heir = (open, view, ...ids) =>
+    heirOf(open, { view: "a", id: 9 }, { view, groups: ids.map((id) => ({ id })) });
+  assert.equal(heir(7, "a", 9), 9);
+  const none = [heir(7, "a", 9, 7), heir(7, "a", 8), heir(7, "b", 9), heir(undefined, "a", 9)];
+  assert.deepEqual(none, Array(4).fill(undefined));
 });
 
 test("a place survives the address bar, and nonsense in it is named", () => {

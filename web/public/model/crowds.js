@@ -24,3 +24,15 @@ export function recentRises(events, result) {
   const rises = events.filter((event) => event.kind !== "broke_up" && isRecent(event, result));
   return rises.sort((a, b) => b.version - a.version || b.size - a.size);
 }
+
+/**
+ * The id under which a crowd has gone on, if the one that it had has left the list.
+ * @param {number | undefined} id
+ * @param {{view: string, id: number} | undefined} crowd The newest event of a crowd.
+ * @param {Result | undefined} result
+ */
+export function heirOf(id, crowd, result) {
+  if (id === undefined || !crowd || crowd.view !== result?.view) return undefined;
+  const ids = result.groups.map((group) => group.id);
+  return !ids.includes(id) && ids.includes(crowd.id) ? crowd.id : undefined;
+}

@@ -52,6 +52,9 @@ export class GroupTable {
       showFigures(row, group, scene, context);
       this.#showMembers(row, group, scene, context);
     });
+    // An emerging view uses up a few ids a second, so every panel's column of ids must widen.
+    const digits = String(Math.max(0, ...this.order)).length;
+    this.#rows.closest("main")?.style.setProperty("--id-digits", String(digits));
     byId("no-groups").hidden = !result || groups.size > 0;
     if (result) setText(byId("size-span"), `Last ${duration(SIZE_STEPS * result.step)}`);
   }
