@@ -27,6 +27,7 @@ export class Live {
   #ranging = new Paced(() => this.#loadRange(), RANGE_PAUSE_MS);
   #sizesHaveGap = true;
   #skippedAt = 0;
+  #wasSearched = false;
   #unsearchedAt = -Infinity;
   #resettledAt = -Infinity;
 
@@ -62,7 +63,9 @@ export class Live {
       scene.result = message;
       scene.stale = undefined;
       scene.sizes.advance(message);
-      if (message.searchers === 0) this.#unsearchedAt = now;
+      // A view's first results never have searchers, which is no reason for a lasting notice.
+      this.#wasSearched ||= message.searchers > 0;
+      if (message.searchers === 0 && this.#wasSearched) this.#unsearchedAt = now;
       scene.unsearched = now - this.#unsearchedAt <= NOTICE_MS;
       if (now - this.#skippedAt > NOTICE_MS) scene.skipped = undefined;
       if (this.#sizesHaveGap) this.#backfill.soon();
