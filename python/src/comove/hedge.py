@@ -19,7 +19,7 @@ class Hedge:
         self._waiting: deque[tuple[int, float]] = deque()  # The last quote's number, and the time.
         self._sent = 0
         self._usual_wait_s = 0.02
-        self._on_until = 0.0
+        self._moved_at = self._on_until = 0.0
         self._on_through = 0
 
     def note_sent(self, through: int, now: float) -> None:
@@ -29,6 +29,7 @@ class Hedge:
 
     def note_acknowledged(self, through: int, now: float) -> None:
         if self._waiting and self._waiting[0][0] <= through:
+            self._moved_at = now
             # A change of leader says little of the next receipt, so a long wait counts for little.
             wait_s = min(now - self._waiting[0][1], self._patience_s())
             self._usual_wait_s += (wait_s - self._usual_wait_s) / MEMORY
@@ -37,7 +38,10 @@ class Hedge:
 
     def due(self) -> float | None:
         """When the oldest batch will be overdue, if any is waiting."""
-        return self._waiting[0][1] + self._patience_s() if self._waiting else None
+        if not self._waiting:
+            return None
+        # While receipts keep coming, the wait is the leader's, and copies would only add to it.
+        return max(self._waiting[0][1] + self._patience_s(), self._moved_at + MIN_PATIENCE_S)
 
     def is_on(self, now: float) -> bool:
         if (due := self.due()) is not None and now >= due:

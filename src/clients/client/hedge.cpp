@@ -23,13 +23,16 @@ void Hedge::note_sent(std::uint64_t through, Instant now) {
 
 void Hedge::note_acknowledged(std::uint64_t through, Instant now) {
   if (waiting_.empty() || waiting_.front().through > through) return;
+  moved_at_ = now;
   // A change of leader says little of the next receipt, so one long wait counts for little.
   usual_wait_ += (std::min(now - waiting_.front().at, patience()) - usual_wait_) / kMemory;
   while (!waiting_.empty() && waiting_.front().through <= through) waiting_.pop_front();
 }
 
 std::optional<Instant> Hedge::due() const {
-  return waiting_.empty() ? std::nullopt : std::optional(waiting_.front().at + patience());
+  if (waiting_.empty()) return std::nullopt;
+  // While receipts keep coming, the wait is the leader's, and copies would only add to it.
+  return std::max(waiting_.front().at + patience(), moved_at_ + kMinPatience);
 }
 
 bool Hedge::is_on(Instant now) {

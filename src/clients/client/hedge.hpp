@@ -34,6 +34,7 @@ class Hedge {
   std::deque<Sent> waiting_;
   std::uint64_t sent_ = 0;
   Duration usual_wait_ = 20ms;
+  Instant moved_at_;
   Instant on_until_;
   std::uint64_t on_through_ = 0;
 };

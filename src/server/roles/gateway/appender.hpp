@@ -20,9 +20,9 @@ namespace comove {
 class Appender {
  public:
   /// A smaller batch costs less to pack than to pass to another thread.
-  static constexpr std::size_t kMinLaneQuotes = 2048;
+  static constexpr std::size_t kMinLaneQuotes = 512;
   /// Further batches that wait for their commit are unpacked again when it comes.
-  static constexpr std::size_t kMaxKeptBatches = 32;
+  static constexpr std::size_t kMaxKeptBatches = 96;
 
   Appender(Env& env, log::ReplicatedLog& log) : log_(log), lane_(env.make_lane("pack")) {}
 
