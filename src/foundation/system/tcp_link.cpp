@@ -6,12 +6,13 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
 #include <deque>
 #include <optional>
 
 #include "base/error.hpp"
 #include "base/time.hpp"
-#include "system/verify_node.hpp"
+#include "system/tls_codec.hpp"
 #include "wire/frame_reader.hpp"
 
 namespace comove {
@@ -24,6 +25,7 @@ using boost::system::error_code;
 constexpr Duration kLinger = 1s;
 constexpr Duration kClientTurn = 1ms;
 constexpr std::size_t kMaxFramesPerWrite = 64;
+constexpr std::size_t kMaxEncryptedPerWrite = 256 << 10;
 // Callers are sent keepalives, so this is how long a vanished one holds its place.
 constexpr unsigned kCallerTimeoutMs = 20'000;
 
@@ -37,19 +39,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
         socket_(std::move(socket)),
         resolver_(socket_.get_executor()),
         linger_(socket_.get_executor()) {
-    if (tls != nullptr) tls_.emplace(socket_, *tls);
+    if (tls != nullptr) tls_.emplace(socket_.get_executor(), *tls);
   }
 
   void dial(const Address& address) {
     peer = to_string(address);
-    if (tls_) tls_->set_verify_callback(verify_node(address.host));
-    resolver_.async_resolve(address.host, std::to_string(address.port),
-                            tcp::resolver::numeric_service,
-                            unless_failed([this](const auto& endpoints) {
-                              asio::async_connect(socket_, endpoints, unless_failed([this](auto&&) {
-                                                    shake_hands(asio::ssl::stream_base::client);
-                                                  }));
-                            }));
+    if (tls_) tls_->call(address.host);
+    resolver_.async_resolve(
+        address.host, std::to_string(address.port), tcp::resolver::numeric_service,
+        unless_failed([this](const auto& endpoints) {
+          asio::async_connect(socket_, endpoints, unless_failed([this](auto&&) { start(); }));
+        }));
   }
 
   void answer() {
@@ -58,7 +58,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     peer = to_string(Address{caller.address().to_string(), caller.port()});
     ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kCallerTimeoutMs,
                  sizeof kCallerTimeoutMs);
-    shake_hands(asio::ssl::stream_base::server);
+    start();
   }
 
   void send(wire::Frame frame) {
@@ -122,34 +122,50 @@ class Connection : public std::enable_shared_from_this<Connection> {
     asio::post(socket_.get_executor(), [self = shared_from_this(), action] { action(); });
   }
 
-  void with_stream(auto action) { tls_ ? action(*tls_) : action(socket_); }
-
-  void shake_hands(asio::ssl::stream_base::handshake_type side) {
+  void start() {
     error_code ignored;
     socket_.set_option(tcp::no_delay(true), ignored);  // NOLINT(bugprone-unused-return-value)
-    const auto start = [this] {
-      connected_ = true;
-      write();
-      read();
-    };
-    tls_ ? tls_->async_handshake(side, unless_failed(start)) : start();
+    connected_ = true;
+    if (tls_) return decrypt();
+    write();
+    read();
   }
 
   void read() {
-    if (!connected_ || reading_ || (paused_ && state_ == State::kOpen)) return;
+    if (!connected_ || reading_ || (paused_ && state_ == State::kOpen && !is_shaking_hands()))
+      return;
+    if (read_error_) return soon([this] { fail(describe(read_error_)); });
     reading_ = true;
-    const std::span<char> space = reader.space();
-    with_stream([&](auto& stream) {
-      stream.async_read_some(asio::buffer(space.data(), space.size()),
-                             unless_failed([this](std::size_t bytes) {
-                               reading_ = false;
-                               received_bytes += bytes;
-                               metrics_.add("received_bytes", bytes);
-                               // Closing with input unread would reset away our own last words.
-                               if (state_ == State::kOpen) reader.filled(bytes);
-                               deliver();
-                             }));
-    });
+    const std::span<char> space = tls_ ? tls_->space() : reader.space();
+    socket_.async_read_some(asio::buffer(space.data(), space.size()),
+                            unless_failed([this](std::size_t bytes) {
+                              reading_ = false;
+                              tls_ ? tls_->filled(bytes) : take(bytes);
+                              tls_ ? decrypt() : deliver();
+                            }));
+  }
+
+  bool is_shaking_hands() const { return tls_ && !has_shaken_hands_; }
+
+  /// An error waits until the messages that came before it have been delivered.
+  void decrypt() {
+    error_code status;
+    if (is_shaking_hands()) {
+      tls_->shake_hands(status);
+      has_shaken_hands_ = !status;
+    }
+    while (!status) take(tls_->decrypt(reader.space(), status));
+    if (status != asio::error::would_block) read_error_ = status;
+    write();
+    deliver();
+  }
+
+  void take(std::size_t bytes) {
+    if (bytes == 0) return;
+    received_bytes += bytes;
+    metrics_.add("received_bytes", bytes);
+    // Closing with input unread would reset away our own last words.
+    if (state_ == State::kOpen) reader.filled(bytes);
   }
 
   void deliver() {
@@ -179,23 +195,59 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void write() {
     if (!connected_ || writing_) return;
-    if (outbox_.empty()) {
+    const std::size_t encrypted = tls_ ? encrypt() : 0;
+    if (tls_ && !tls_->output().empty()) {
+      writing_ = true;
+      const auto bytes = std::make_shared<std::string>(std::exchange(tls_->output(), {}));
+      asio::async_write(socket_, asio::buffer(*bytes), whole,
+                        [self = shared_from_this(), bytes, encrypted](error_code error, auto) {
+                          self->wrote(error, encrypted);
+                        });
+    } else if (!tls_ && !outbox_.empty()) {
+      writing_ = true;
+      socket_.async_write_some(unwritten(),
+                               [self = shared_from_this()](error_code error, auto bytes) {
+                                 self->drop_written(bytes);
+                                 self->wrote(error, bytes);
+                               });
+    } else if (outbox_.empty() && state_ == State::kFinishing && !is_shaking_hands()) {
       error_code ignored;
-      if (state_ == State::kFinishing)
-        socket_.shutdown(tcp::socket::shutdown_send, ignored);  // NOLINT
-      return;
+      socket_.shutdown(tcp::socket::shutdown_send, ignored);  // NOLINT
     }
-    writing_ = true;
+  }
+
+  /// Asio would otherwise write 64 KiB in each turn.
+  static std::size_t whole(error_code error, std::size_t /*written*/) {
+    return error ? 0 : 2 * kMaxEncryptedPerWrite;
+  }
+
+  /// Moves bytes from the outbox to the codec's output, and returns how many.
+  std::size_t encrypt() {
+    std::size_t total = 0;
+    error_code status;
+    while (has_shaken_hands_ && !status && !outbox_.empty() && total < kMaxEncryptedPerWrite) {
+      const std::size_t bytes = tls_->encrypt(unwritten(), status);
+      drop_written(bytes);
+      total += bytes;
+    }
+    return total;
+  }
+
+  std::vector<asio::const_buffer> unwritten() const {
     std::vector<asio::const_buffer> buffers;
     for (std::size_t i = 0; i < std::min(outbox_.size(), kMaxFramesPerWrite); ++i) {
       buffers.push_back(asio::buffer(*outbox_[i]));
     }
     buffers.front() += front_written_;
-    with_stream([&](auto& stream) {
-      stream.async_write_some(buffers, [self = shared_from_this()](error_code error, auto bytes) {
-        self->wrote(error, bytes);
-      });
-    });
+    return buffers;
+  }
+
+  void drop_written(std::size_t bytes) {
+    front_written_ += bytes;
+    while (!outbox_.empty() && front_written_ >= outbox_.front()->size()) {
+      front_written_ -= outbox_.front()->size();
+      outbox_.pop_front();
+    }
   }
 
   void wrote(error_code error, std::size_t bytes) {
@@ -205,11 +257,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (error) return paused_ ? fail(describe(error)) : void();
     writing_ = false;
     backlog_bytes -= bytes;
-    front_written_ += bytes;
-    while (!outbox_.empty() && front_written_ >= outbox_.front()->size()) {
-      front_written_ -= outbox_.front()->size();
-      outbox_.pop_front();
-    }
     if (state_ != State::kClosed) write();
   }
 
@@ -230,14 +277,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   Metrics& metrics_;
   tcp::socket socket_;
-  std::optional<asio::ssl::stream<tcp::socket&>> tls_;
+  std::optional<TlsCodec> tls_;
   tcp::resolver resolver_;
   asio::steady_timer linger_;
   std::deque<wire::Frame> outbox_;
   std::size_t front_written_ = 0;
+  error_code read_error_;
   error_code write_error_;
   State state_ = State::kOpen;
   bool connected_ = false;
+  bool has_shaken_hands_ = false;
   bool reading_ = false;
   bool writing_ = false;
   bool paused_ = false;

@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "cluster/credentials.hpp"
 
 namespace {
 
@@ -44,7 +45,7 @@ wire::Message text(std::string content) {
 
 class SystemEnvTest : public testing::Test {
  protected:
-  SystemEnvTest() {
+  explicit SystemEnvTest(const Credentials& credentials = {}) : env(credentials) {
     listener = env.listen(address, [this](auto link) {
       server = std::move(link);
       server->set_max_frame_bytes(server_limit);
@@ -85,7 +86,40 @@ class SystemEnvTest : public testing::Test {
   };
 };
 
-TEST_F(SystemEnvTest, FramesOfAnySizeArriveInOrderAfterTheSenderHasGone) {
+class EitherLink : public SystemEnvTest, public testing::WithParamInterface<bool> {
+ protected:
+  EitherLink() : SystemEnvTest(GetParam() ? create_credentials({"127.0.0.1"}, 1) : Credentials{}) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(WithTls, EitherLink, testing::Bool());
+
+class TlsLink : public SystemEnvTest {
+ protected:
+  TlsLink() : SystemEnvTest(create_credentials({"127.0.0.1"}, 1)) {}
+};
+
+TEST_F(TlsLink, ACallerWithoutTlsIsDropped) {
+  tcp::socket socket(env.io());
+  socket.connect(endpoint);
+  boost::asio::write(socket, boost::asio::buffer(*wire::encode(text("in the clear"))));
+  run_until([&] { return !server_end.empty(); });
+  EXPECT_TRUE(heard.empty());
+}
+
+TEST_F(TlsLink, NothingIsSentToANodeOfAnotherAuthority) {
+  SystemEnv stranger(create_credentials({"127.0.0.1"}, 1));
+  const std::unique_ptr<Link> link = stranger.connect(address);
+  link->set_handlers({{}, [this](std::string_view reason) { client_end = reason; }});
+  link->send(text("a token"));
+  run_until([&] {
+    stranger.io().poll();
+    return !client_end.empty() && !server_end.empty();
+  });
+  EXPECT_THAT(client_end, HasSubstr("certificate verify failed"));
+  EXPECT_TRUE(heard.empty());
+}
+
+TEST_P(EitherLink, FramesOfAnySizeArriveInOrderAfterTheSenderHasGone) {
   const std::vector<std::string> sent{"a", std::string(3'000'000, 'b'), "", std::string(4093, 'c')};
   dial();
   for (const auto& each : sent) client->send(text(each));
@@ -95,7 +129,7 @@ TEST_F(SystemEnvTest, FramesOfAnySizeArriveInOrderAfterTheSenderHasGone) {
   EXPECT_EQ(server_end, "closed by the peer");
 }
 
-TEST_F(SystemEnvTest, AnErrorFromAHandlerReachesThePeerAsARefusal) {
+TEST_P(EitherLink, AnErrorFromAHandlerReachesThePeerAsARefusal) {
   on_message = [](wire::Message&) { throw Error("not today"); };
   dial();
   for (int i = 0; i < 100; ++i) client->send(text(std::string(100'000, 'x')));
@@ -104,7 +138,7 @@ TEST_F(SystemEnvTest, AnErrorFromAHandlerReachesThePeerAsARefusal) {
   EXPECT_EQ(server_end, "not today");
 }
 
-TEST_F(SystemEnvTest, AnOversizedFrameIsRefusedWithItsSize) {
+TEST_P(EitherLink, AnOversizedFrameIsRefusedWithItsSize) {
   server_limit = 100;
   dial();
   client->send(text(std::string(1000, 'x')));
@@ -121,7 +155,7 @@ TEST_F(SystemEnvTest, GarbageClosesTheLink) {
   EXPECT_THAT(server_end, HasSubstr("not a comove message"));
 }
 
-TEST_F(SystemEnvTest, APausedLinkBacksUpAndLosesNothing) {
+TEST_P(EitherLink, APausedLinkBacksUpAndLosesNothing) {
   starts_paused = true;
   dial();
   for (int i = 0; i < 64; ++i) client->send(text(std::string(1 << 20, 'x')));
@@ -202,7 +236,7 @@ TEST_F(SystemEnvTest, EntropyNeedsNoFile) {
   ::setrlimit(RLIMIT_NOFILE, &usual);
 }
 
-TEST_F(SystemEnvTest, ALinkMayBeDestroyedByItsOwnHandler) {
+TEST_P(EitherLink, ALinkMayBeDestroyedByItsOwnHandler) {
   on_message = [&](wire::Message& message) {
     server.reset();
     heard.push_back(message.status().detail());

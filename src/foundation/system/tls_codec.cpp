@@ -1,0 +1,54 @@
+#include "system/tls_codec.hpp"
+
+#include <algorithm>
+
+#include "system/verify_node.hpp"
+
+namespace comove {
+namespace {
+
+namespace asio = boost::asio;
+
+/// The buffer for input doubles between these sizes while reads keep filling it.
+constexpr std::size_t kMinInputBytes = 4 << 10;
+constexpr std::size_t kMaxInputBytes = 256 << 10;
+
+}  // namespace
+
+void TlsCodec::call(const std::string& host) {
+  side_ = asio::ssl::stream_base::client;
+  stream_.set_verify_callback(verify_node(host));
+}
+
+std::span<char> TlsCodec::space() {
+  const bool was_full = stream_.next_layer().unread.data() == input_.data() + input_.size();
+  if (was_full) input_.resize(std::clamp(2 * input_.size(), kMinInputBytes, kMaxInputBytes));
+  return input_;
+}
+
+void TlsCodec::shake_hands(Status& status) {
+  stream_.handshake(side_, status);  // NOLINT(bugprone-unused-return-value)
+}
+
+std::size_t TlsCodec::decrypt(std::span<char> into, Status& status) {
+  return stream_.read_some(asio::buffer(into.data(), into.size()), status);
+}
+
+std::size_t TlsCodec::encrypt(std::span<const asio::const_buffer> buffers, Status& status) {
+  return stream_.write_some(buffers, status);
+}
+
+std::size_t TlsCodec::Wire::read_some(asio::mutable_buffer into, Status& status) {
+  const std::size_t bytes = asio::buffer_copy(into, unread);
+  unread += bytes;
+  status = bytes == 0 ? asio::error::would_block : Status{};
+  return bytes;
+}
+
+std::size_t TlsCodec::Wire::write_some(asio::const_buffer from, Status& status) {
+  output.append(static_cast<const char*>(from.data()), from.size());
+  status = {};
+  return from.size();
+}
+
+}  // namespace comove

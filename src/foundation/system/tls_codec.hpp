@@ -1,0 +1,60 @@
+#pragma once
+
+#include <boost/asio/any_io_executor.hpp>
+#include <boost/asio/ssl.hpp>
+#include <cstddef>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+namespace comove {
+
+/// TLS between buffers, with no socket. Asio's own asynchronous stream moves one record of 16 KiB
+/// for each system call and turn of the loop, so a busy node could not write as fast as it read.
+class TlsCodec {
+ public:
+  using Status = boost::system::error_code;
+
+  TlsCodec(const boost::asio::any_io_executor& executor, boost::asio::ssl::context& context)
+      : stream_(Wire{executor}, context) {}
+
+  /// Makes this the side that dials, and that checks the other's certificate for `host`.
+  void call(const std::string& host);
+
+  /// Where to put bytes from the peer, once decrypt() has used up the last.
+  std::span<char> space();
+  void filled(std::size_t bytes) { stream_.next_layer().unread = {input_.data(), bytes}; }
+
+  /// These go as far as the bytes received allow. Their `status` is then would_block.
+  void shake_hands(Status& status);
+  std::size_t decrypt(std::span<char> into, Status& status);
+
+  /// Takes some of `buffers`, and returns how many bytes that was.
+  std::size_t encrypt(std::span<const boost::asio::const_buffer> buffers, Status& status);
+
+  /// The bytes for the peer that the calls above have made. The caller empties it.
+  std::string& output() { return stream_.next_layer().output; }
+
+ private:
+  /// What Asio's stream takes for its socket.
+  struct Wire {
+    using executor_type = boost::asio::any_io_executor;  // NOLINT(readability-identifier-naming)
+    using lowest_layer_type = Wire;                      // NOLINT(readability-identifier-naming)
+
+    Wire& lowest_layer() { return *this; }
+    executor_type get_executor() const { return executor; }
+    std::size_t read_some(boost::asio::mutable_buffer into, Status& status);
+    std::size_t write_some(boost::asio::const_buffer from, Status& status);
+
+    executor_type executor;
+    boost::asio::const_buffer unread;
+    std::string output;
+  };
+
+  boost::asio::ssl::stream<Wire> stream_;
+  boost::asio::ssl::stream_base::handshake_type side_ = boost::asio::ssl::stream_base::server;
+  std::vector<char> input_;
+};
+
+}  // namespace comove
