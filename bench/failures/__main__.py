@@ -44,7 +44,7 @@ def run_machine(options: argparse.Namespace) -> None:
     share = Share(options.binary, options.cluster, options.host, options.data)
     try:
         for turn in range(options.strikes if options.fault else 0):
-            close = options.start + turn * PERIOD_S
+            close = options.start + turn * PERIOD_S + options.lag / 1000
             sleep_until(close - 0.4)
             if not is_victim(share, options.fault, turn):
                 continue
@@ -97,13 +97,14 @@ def main() -> None:
     for command, run in ((machine, run_machine), (reporter, report)):
         command.set_defaults(run_command=run)
         command.add_argument("--start", type=int, required=True, help="of the first strike")
-        command.add_argument("--strikes", type=int, default=28)
+        command.add_argument("--strikes", type=int, default=24)
     add = machine.add_argument
     add("--binary", type=Path, default=Path(__file__).parents[2] / "build" / "comove")
     add("--cluster", type=Path, required=True)
     add("--host", required=True)
     add("--data", type=Path, required=True, help="a folder that does not exist yet")
     add("--fault", choices=FAULTS, help="without one, the machine only runs")
+    add("--lag", type=int, default=0, help="milliseconds by which the feed delays each seal")
     add("--linger", type=int, default=30, help="seconds to stay up for the checks at the end")
     reporter.add_argument("--run", type=Path, required=True, help="bench/end_to_end's --keep")
     options = parser.parse_args()

@@ -41,27 +41,25 @@ void ElectionTimer::stood(Term term) {
   deadline_ = env_.now() + patience_ / 8;
 }
 
-void ElectionTimer::give_way_to(std::size_t peer) {
-  if (!is_hurrying() || giving_way_to() == peer) return;
+bool ElectionTimer::meet_rival(std::size_t peer, std::strong_ordering their_log, bool is_standing) {
+  if (!is_hurrying() || giving_way_to() == peer) return true;
+  const Instant now = env_.now();
+  if (std::is_lt(their_log)) {
+    // It cannot have our vote, so there is no turn to wait for.
+    if (!giving_way_to()) deadline_ = std::min(deadline_, now);
+    return true;
+  }
+  if (std::is_eq(their_log) && is_standing && place_of(config_.rank) < place_of(peer)) return false;
+  // Two rivals that both won their pre-votes would split the vote.
+  if (now < gave_way_at_ + patience_ / 4) return false;
   giving_way_to_ = peer;
-  gave_way_at_ = env_.now();
-  deadline_ = std::max(deadline_, gave_way_at_ + config_.election_timeout / 2);
+  gave_way_at_ = now;
+  deadline_ = std::max(deadline_, now + config_.election_timeout / 2);
+  return true;
 }
 
 std::optional<std::size_t> ElectionTimer::giving_way_to() const {
   return env_.now() < gave_way_at_ + config_.election_timeout / 2 ? giving_way_to_ : std::nullopt;
-}
-
-bool ElectionTimer::has_just_backed_other_than(std::size_t peer) const {
-  return is_hurrying() && giving_way_to_ != peer && env_.now() < gave_way_at_ + patience_ / 4;
-}
-
-void ElectionTimer::skip_turn() {
-  if (is_hurrying() && !giving_way_to()) deadline_ = std::min(deadline_, env_.now());
-}
-
-bool ElectionTimer::goes_before(std::size_t peer) const {
-  return is_hurrying() && place_of(config_.rank) < place_of(peer);
 }
 
 void ElectionTimer::wait_for_election(Term term) {

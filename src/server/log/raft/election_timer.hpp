@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <cstddef>
 #include <optional>
 
@@ -32,17 +33,12 @@ class ElectionTimer {
   /// This replica has asked for pre-votes in `term`.
   void stood(Term term);
 
-  /// This replica has granted `peer` a pre-vote. In a hurry, it then leaves the field to that peer.
-  void give_way_to(std::size_t peer);
+  /// With the leader in doubt, `peer` asks for a pre-vote. `their_log` compares its log with ours.
+  /// Returns false if it is to get no answer, because another has the better claim.
+  bool meet_rival(std::size_t peer, std::strong_ordering their_log, bool is_standing);
+
+  /// The rival that has had our pre-vote in this hurry, and to which we leave the field.
   std::optional<std::size_t> giving_way_to() const;
-  /// Whether another peer has had our pre-vote so lately that it may be about to use it.
-  bool has_just_backed_other_than(std::size_t peer) const;
-
-  /// A rival has stood with too short a log. In a hurry, there is then no turn to wait for.
-  void skip_turn();
-
-  /// Whether, in a hurry, this replica's turn comes before `peer`'s.
-  bool goes_before(std::size_t peer) const;
 
   /// This process was not running, so the silence was its own.
   void excuse(Duration pause);

@@ -348,16 +348,9 @@ void Member::consider(std::size_t peer, const wire::LogVoteRequest& request) {
   // nothing.
   const bool is_promised = !request.pre_vote() && timer_.giving_way_to() == peer;
   const bool trusts_leader = timer_.trusts_leader() && !is_promised;
-  if (request.pre_vote() && !trusts_leader && !is_leader() && request.term() > core_->term()) {
-    if (theirs < store_.last()) {
-      timer_.skip_turn();
-    } else if (theirs == store_.last() && core_->is_candidate() && timer_.goes_before(peer)) {
-      return;  // It will give way to us.
-    } else if (timer_.has_just_backed_other_than(peer)) {
-      return;  // Two rivals that both won their pre-votes would split the vote.
-    } else {
-      timer_.give_way_to(peer);
-    }
+  if (request.pre_vote() && !trusts_leader && !is_leader() && request.term() > core_->term() &&
+      !timer_.meet_rival(peer, theirs <=> store_.last(), core_->is_candidate())) {
+    return;
   }
   core_->receive(peer, request, trusts_leader);
 }
