@@ -27,6 +27,7 @@ constexpr auto kCounters = std::to_array<Series>({
     {"quotes", "Quotes taken into the log while leading", kGateway},
     {"unusable_quotes", "Quotes that were stored but move no price", kGateway},
     {"refused_quotes", "Quotes that were not stored", kGateway},
+    {"copied_quotes", "Quotes that came a second time, and were dropped", kGateway},
     {"line_late_quotes", "A line's quotes that came after their window was sealed"},
     {"feed_pushbacks", "Times that producers were made to wait for the log", kGateway},
     {"leaderships", "Times that this gateway began to lead", kGateway},

@@ -104,7 +104,9 @@ std::optional<std::string> Leader::store(Session& session, const wire::LineState
     throw Error("a batch starts at quote {}, but the next of this run is {}", batch.first(), next);
   }
   const bool reaches_next = batch.first() + quotes_.size() >= next;
-  quotes_.erase(quotes_.begin(), quotes_.begin() + std::min(next - batch.first(), quotes_.size()));
+  const std::size_t copies = std::min(next - batch.first(), quotes_.size());
+  if (copies > 0) env_.metrics().add("copied_quotes", copies);
+  quotes_.erase(quotes_.begin(), quotes_.begin() + copies);
   if (line.ended() && !quotes_.empty()) throw Error("a batch has quotes after the line's end");
   if (line.ended() || !reaches_next) return std::nullopt;
 
