@@ -1,19 +1,17 @@
 #include "view/direction.hpp"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <numeric>
 
+#include "view/add_capped.hpp"
 #include "view/robust.hpp"
 
 namespace comove {
 namespace {
 
-/// Columns are scanned in blocks of a fixed length, whose loops the compiler vectorises and whose
-/// sums stay in the cache.
-constexpr std::size_t kBlock = 512;
-using Block = std::array<float, kBlock>;
+/// Columns are scanned in blocks of this many, so that their sums stay in the cache.
+constexpr std::size_t kBlock = 4096;
 
 /// What is left of a series after a fit, as a share of its length, is rounding if it is below this.
 constexpr double kRounding = 1e-10;
@@ -46,35 +44,6 @@ Direction standardised(const Window& window, Direction series) {
   market.reserve(window.length());
   for (const Place& place : window.places()) market.push_back(static_cast<double>(place.market));
   return standardised(std::move(series), standardised(std::move(market), {}));
-}
-
-/// The returns of one block of columns, which begins at `first`, within their caps.
-Block capped_returns(const Slice& slice, std::size_t first, const float* caps) {
-  const auto dense = slice.dense();
-  std::array<std::int32_t, kBlock> padded;
-  const std::int32_t* returns = padded.data();
-  if (first + kBlock <= dense.size()) {
-    returns = &dense[first];
-  } else {
-    padded.fill(0);
-    std::ranges::copy(dense.subspan(std::min(first, dense.size())), padded.begin());
-    const auto column = [](const auto& entry) { return index(entry.first); };
-    for (auto entry = std::ranges::lower_bound(slice.sparse(), first, {}, column);
-         entry != slice.sparse().end() && column(*entry) < first + kBlock; ++entry) {
-      padded[column(*entry) - first] = entry->second;
-    }
-  }
-  Block capped;
-  for (std::size_t i = 0; i < kBlock; ++i) {
-    const auto x = static_cast<float>(returns[i]);
-    const float low = x < caps[i] ? x : caps[i];
-    capped[i] = low > -caps[i] ? low : -caps[i];
-  }
-  return capped;
-}
-
-void add_multiple(float* __restrict sums, const float* __restrict returns, float weight) {
-  for (std::size_t i = 0; i < kBlock; ++i) sums[i] += weight * returns[i];
 }
 
 }  // namespace
@@ -116,7 +85,7 @@ double correlation(const Direction& a, const Direction& b) { return dot(a, b); }
 Scanner::Scanner(const Window& window) : window_(&window), scales_(window.instruments()) {
   for (Vertex v = 0; v < window.instruments(); ++v) {
     const std::size_t column = index(window.symbols().columns[v]);
-    caps_.resize(std::max(caps_.size(), (column / kBlock + 1) * kBlock));
+    caps_.resize(std::max(caps_.size(), column + 1));
     caps_[column] = static_cast<float>(window.cap(v));
     const double spread = window.moves_enough(v) ? loading(window, v).spread : 0;
     // The spread is in the unit of Window::at().
@@ -129,14 +98,22 @@ std::vector<std::vector<float>> Scanner::scan(std::span<const Direction> directi
   // A direction has no share in the mean or the market, so the other series need not lose theirs.
   const auto places = window_->places();
   std::vector<std::vector<float>> sums(directions.size(), std::vector<float>(caps_.size()));
+  const auto add = [&](std::size_t at, std::size_t first, std::span<const std::int32_t> returns) {
+    for (std::size_t d = 0; d < directions.size(); ++d) {
+      if (directions[d].empty()) continue;
+      add_capped(returns, &caps_[first], static_cast<float>(directions[d][at]), &sums[d][first]);
+    }
+  };
   for (std::size_t first = 0; first < caps_.size(); first += kBlock) {
     for (std::size_t at = 0; at < places.size(); ++at) {
-      if (places[at].returns->is_zero()) continue;
-      const Block returns = capped_returns(*places[at].returns, first, &caps_[first]);
-      for (std::size_t d = 0; d < directions.size(); ++d) {
-        if (directions[d].empty()) continue;
-        add_multiple(&sums[d][first], returns.data(), static_cast<float>(directions[d][at]));
-      }
+      const auto dense = places[at].returns->dense();
+      const std::size_t end = std::min({first + kBlock, dense.size(), caps_.size()});
+      if (first < end) add(at, first, dense.subspan(first, end - first));
+    }
+  }
+  for (std::size_t at = 0; at < places.size(); ++at) {
+    for (const auto& [column, value] : places[at].returns->sparse()) {
+      if (index(column) < caps_.size()) add(at, index(column), {&value, 1});
     }
   }
   for (std::vector<float>& by_column : sums) {

@@ -36,7 +36,7 @@ class Scanner {
 
  private:
   const Window* window_;
-  /// By column, padded to whole blocks: the bound on its returns.
+  /// By column: the bound on its returns.
   std::vector<float> caps_;
   /// By slot: what turns a sum of products with a direction into a correlation.
   std::vector<float> scales_;

@@ -17,7 +17,10 @@ constexpr std::size_t kPlentyOfMachines = 8;
 constexpr std::uint64_t kQuickPairsPerCore = 10'000'000;
 constexpr std::size_t kMachinesPerQuickStripe = 4;
 constexpr std::size_t kCopies = 2;
-constexpr std::size_t kScreensPerPublisher = 1000;
+/// A second publisher on a machine shares its network and keeps the same windows again, so it is
+/// added only beyond the second figure.
+constexpr std::size_t kScreensPerPublisher = 2000;
+constexpr std::size_t kMaxScreensPerPublisher = 5000;
 /// Searchers that share their machines with other roles take half the cores, up to this many.
 constexpr unsigned kMaxGuestSearchers = 8;
 constexpr std::size_t kSearchersWorthARelay = 4;
@@ -57,7 +60,9 @@ Counts count_roles(Cluster cluster, std::span<const Machine> machines, const Dem
       .gateways = demand.gateways.value_or(plenty ? 5 : 3),
       .stripes = demand.stripes.value_or(stripes),
       .judges = spares,
-      .publishers = std::max(spares, divide_up(demand.screens, kScreensPerPublisher) + 1),
+      .publishers = std::max(
+          {spares, divide_up(demand.screens, kMaxScreensPerPublisher) + 1,
+           std::min(machines.size(), divide_up(demand.screens, kScreensPerPublisher) + 1)}),
   };
 }
 

@@ -261,20 +261,23 @@ void History::read_outlines(QueryRef query, const Range& range, const std::funct
     query->outlines = std::move(known);
     return next();
   }
+  // An hour of outlines is a second of work, which the screens must not wait for.
+  const auto read = std::make_shared<std::vector<OutlinePtr>>();
+  const auto settings = std::make_shared<const wire::Settings>(publisher_.settings().value());
+  const auto take = [=, this](wire::Result& result) {
+    lane_->post(
+        [=, result = std::move(result)] { read->push_back(events::outline_of(result, *settings)); },
+        {});
+  };
   const auto join = [=, this] {
     events::Recent* recent = publisher_.recent(range.view);
-    if (recent != nullptr && query->rewinds == publisher_.rewinds()) {
-      recent->extend_back(query->outlines);
-    }
+    if (recent != nullptr && query->rewinds == publisher_.rewinds()) recent->extend_back(*read);
+    query->outlines = std::move(*read);
     query->outlines.insert(query->outlines.end(), known.begin(), known.end());
     next();
   };
-  query->reading = archive_.results(
-      range.view, range.from, unknown_to,
-      [query, settings = publisher_.settings().value()](wire::Result& result) {
-        query->outlines.push_back(events::outline_of(result, settings));
-      },
-      then(query, join));
+  query->reading = archive_.results(range.view, range.from, unknown_to, take,
+                                    then(query, [=, this] { lane_->post([] {}, join); }));
 }
 
 Answer History::too_many() {
@@ -331,8 +334,10 @@ void History::run(Lane& lane, std::function<Answer()> make, Reply reply) {
 void History::compute(QueryRef query, std::function<std::string()> make) {
   run(
       *lane_,
-      [make = std::move(make), shared = query->shared] {
-        return shared ? compressed({.text = make()}) : Answer{.text = make()};
+      [query, make = std::move(make)] {
+        Answer answer{.text = make()};
+        query->results.clear();  // Freeing many takes milliseconds, so it is done here.
+        return query->shared ? compressed(std::move(answer)) : std::move(answer);
       },
       [this, query](Answer answer) { finish(query, std::move(answer)); });
 }
