@@ -18,7 +18,12 @@ detect and nothing to elect, so no single fault showed in a step: the worst took
 acknowledgement 38 ms. On the same three machines on which the log fell behind at about 7 M quotes a second,
 it took 10 M with a p99 of 13 and 14 ms in two runs of three, and kept up with 20 M.
 
-But it is a prototype with no fencing, no defence against an old disk and none of the sealer's rules, and
+Quick election is good enough for the screens. Losing the leader costs a seal about 30 ms in place of 190,
+and the worst result took 94 ms against a target of 100. Its worst acknowledgements, 45 to 64 ms, are at or
+just over their target of 50.
+
+Quorum lines is only a prototype, with no fencing, no defence against an old disk and none of the sealer's rules,
+and
 [the rest](#what-the-prototype-leaves-out) is a rewrite of the log, the gateway and both producers. The log
 has passed the simulator and the campaigns, and keeps today's producers working. So the product keeps the
 log, with quick election. That is a choice of the proven design over the faster one, and it leaves the
@@ -93,7 +98,25 @@ out at once. In two runs of 21 strikes, nine of the last twelve delayed acknowle
 1.6 s, and steps by up to 635 ms. The row above has the first 15 strikes of each. We guessed that replaying
 in slices would cure it, and the second run had that: the worst fell only to 1.2 s. No answer was wrong.
 
-With 0.5% loss on the same machines, the log as it was before quick election acknowledged in
+### Against the log
+
+The log was measured with the whole pipeline and 200 screens on the same three machines as its gateways,
+which the prototype did not have to share. Each fault struck 24 times, three in four of them on the
+leader's machine. These are quick election's first figures, and a result is timed at the slowest screen.
+
+| Fault | 0.2.0: seal p99 / worst result / worst acknowledgement | Quick election: the same | Quorum lines: worst step / worst acknowledgement |
+|---|---|---|---|
+| None | | 6.6 / not taken / 34 | 8.7 / 21 |
+| Killed | 75 / 182 / 107 | not yet measured | 9.0 / 17 |
+| Paused | 194 / 279 / 217 | 36 / 76 / 56 | 7.5 / 30 |
+| Cut off both ways | 193 / 303 / 221 | 37 / 75 / 50 | 6.3 / 25 |
+| Cannot hear | | 43 / 94 / 64 | 9.3 / 38 |
+| Cannot be heard | | 37 / 74 / 45 | 11.2 / 30 |
+| 0.5% loss everywhere | | not taken / 55 / 24 | 8.2 / 22 |
+
+Quick election raised the leader from 0.44 to 0.49 of a core and its input by 15%, and left the disk as it was.
+
+With 0.5% loss on the prototype's machines, the log as it was before quick election acknowledged in
 5.2 / 9.3 / 178 / 218 ms. One lost packet can stall its one connection, where it takes two at once to
 stall a majority of three.
 
@@ -123,7 +146,8 @@ with its share of the instruments.
 |---|---|--:|---|---|---|--:|
 | The log of 0.2.0 | 3 M, 40,000 | 40 | 7.2 / 138 / 210 | not measured | 0.5 to 0.9 | 28 |
 | Quick election, an early build | 3 M, 40,000 | 40 | 7.0 / 185 / 293 | not measured | 0.6 to 0.9 | 31 |
-| | 10 M, 40,000 | 20 | fell behind, at about 7 M | | 0.6 to 1.1 | 71 |
+| The same build on other machines | 3 M, 40,000 | | 7.3 / 30 / 62 | not measured | | |
+| On the first machines again | 10 M, 40,000 | 20 | fell behind, at about 7 M | | 0.6 to 1.1 | 71 |
 | Quorum lines | 3 M, 40,000 | 30 | 5.6 / 9.2 / 20 | 30 / 60 | 0.9 | 56 |
 | | | 60 | 5.3 / 7.8 / 13 | 21 / 36 | 0.8 | 56 |
 | | 10 M, 100,000 | 30 | 7.6 / 13.4 / 30 | 68 / 91 | 1.8 to 2.0 | 178 |
@@ -134,7 +158,8 @@ with its share of the instruments.
 | Two groups of three 4-core replicas | 10 M, 100,000 | 30 | 6.5 / 10.7 / 23 | 45 / 59 | 0.8 to 1.0 | 178 |
 
 There were 3 lines at 3 M, 4 at 10 M and 6 at 20 M, and we tried nothing higher. The log's 7 M is
-estimated from the 41 MB/s that it stored. Its leader changed one to five times in each run, with no fault.
+estimated from the 41 MB/s that it stored. Its leader changed one to five times in each run on the first machines,
+with no fault.
 The prototype's slow run at 10 M had all its stalls in the first nine seconds, and we did not find their cause.
 
 **The producer becomes the limit.** A load machine with 4 cores could not send 10 M quotes a second three
