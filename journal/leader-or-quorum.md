@@ -18,13 +18,13 @@ detect and nothing to elect, so no single fault showed in a step: the worst took
 acknowledgement 38 ms. On the same three machines on which the log fell behind at about 7 M quotes a second,
 it took 10 M with a p99 of 13 and 14 ms in two runs of three, and kept up with 20 M.
 
-Quick election is good enough for the screens. Losing the leader costs a seal about 30 ms in place of 190,
+Quick election met the screens' target in the faults measured so far.
+Losing the leader costs a seal about 30 ms in place of 190,
 and the worst result took 94 ms against a target of 100. Its worst acknowledgements, 45 to 64 ms, are at or
 just over their target of 50.
 
-Quorum lines is only a prototype, with no fencing, no defence against an old disk and none of the sealer's rules,
-and
-[the rest](#what-the-prototype-leaves-out) is a rewrite of the log, the gateway and both producers. The log
+Quorum lines is only a prototype, with no fencing, no defence against an old disk and none of the sealer's
+rules, and [the rest](#what-the-prototype-leaves-out) is a rewrite of the log, the gateway and both producers. The log
 has passed the simulator and the campaigns, and keeps today's producers working. So the product keeps the
 log, with quick election. That is a choice of the proven design over the faster one, and it leaves the
 target of 10 M quotes a second unmet.
