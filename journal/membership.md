@@ -100,7 +100,7 @@ on to lose an entry.
 `LoseNothingWhileMembersChange` runs all the random faults of the log while an operator grows, replaces and
 stands in. Replaced machines may run on and be seated again, and most cluster files are left out of date. In
 40 runs of 15 simulated seconds there were 411 replacements, 142 stand-ins, 32 additions and 512 damaged disks.
-It passed 3,000 seeds starting from three replicas and 3,000 from five. It does not damage the disk of a
+It passed 5,000 seeds starting from three replicas and 5,000 from five. It does not damage the disk of a
 machine that has been replaced, nor thin the log.
 
 Real processes, TLS on loopback, `gen --profile desk` for 9 s, a log of 10 MB, three runs each:
