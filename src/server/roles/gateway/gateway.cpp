@@ -147,6 +147,12 @@ void Gateway::on_restore(log::Index index, std::string_view checkpoint) {
 void Gateway::on_apply(log::Index index, std::string_view payload) {
   wire::Record record;
   invariant(record.ParseFromArray(payload.data(), payload.size()), "a committed record parses");
+  // Applying a seal checks it, which takes milliseconds on a large market. Nobody need wait for
+  // that.
+  if (record.has_seal()) {
+    readers_.publish(record);
+    feeds_.acknowledge();
+  }
   if (const auto quotes = leader_ ? leader_->release_quotes(index) : std::nullopt) {
     committed_.apply(record.quotes(), *quotes);
   } else {
@@ -163,8 +169,9 @@ void Gateway::on_apply(log::Index index, std::string_view payload) {
                               ? to_version(step.reaches_from())
                               : wire::window_start(to_version(step.version()), settings);
     keep_from_ = {kStepStream, count(start - kSpareSteps * wire::step_of(settings))};
+  } else {
+    readers_.publish(record);
   }
-  readers_.publish(record);
   if (leader_ && !after_commits_) after_commits_ = env_.after(0s, [this] { after_commits(); });
 }
 

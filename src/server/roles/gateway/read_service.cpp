@@ -77,8 +77,10 @@ void ReadService::publish(wire::Record& record) {
   wire::Frame frame;
   if (is_step) {
     wire::Message message;
-    *message.mutable_archive()->mutable_step() = std::move(*record.mutable_seal());
+    wire::Step& step = *message.mutable_archive()->mutable_step();
+    step.Swap(record.mutable_seal());
     frame = wire::encode(message);
+    step.Swap(record.mutable_seal());
   } else if (is_result) {
     frame = remember(std::move(*record.mutable_result()));
   } else if (record.has_settings()) {
