@@ -1,6 +1,7 @@
 """Decides when a line sends its quotes by its spare way too."""
 
 from collections import deque
+from dataclasses import dataclass
 
 MIN_PATIENCE_S = 0.005
 SPELL_S = 0.1
@@ -11,29 +12,40 @@ MEMORY = 8
 """The usual wait is a mean over about this many batches."""
 
 
+@dataclass
+class _Sent:
+    through: int
+    at: float
+    by_both: bool
+    is_resent: bool = False
+    """It was sent again by the spare way, so its wait is partly of our own making."""
+
+
 class Hedge:
     """It is on from when a batch has waited twice as long as usual for its receipt, until a little
     after that last happened. It has no clock: `now` is monotonic seconds."""
 
     def __init__(self) -> None:
-        self._waiting: deque[tuple[int, float]] = deque()  # The last quote's number, and the time.
+        self._waiting: deque[_Sent] = deque()
         self._sent = 0
         self._usual_wait_s = 0.02
-        self._moved_at = self._on_until = 0.0
-        self._on_through = 0
+        self._moved_at = self._overdue_at = 0.0
+        self._overdue_sent = 0
 
     def note_sent(self, through: int, now: float) -> None:
         if through > self._sent:
+            self._waiting.append(_Sent(through, now, self._is_in_spell(now)))
             self._sent = through
-            self._waiting.append((through, now))
 
     def note_acknowledged(self, through: int, now: float) -> None:
-        if self._waiting and self._waiting[0][0] <= through:
-            self._moved_at = now
+        if not self._waiting or (oldest := self._waiting[0]).through > through:
+            return
+        self._moved_at = now
+        if not oldest.is_resent:
             # A change of leader says little of the next receipt, so a long wait counts for little.
-            wait_s = min(now - self._waiting[0][1], self._patience_s())
+            wait_s = min(now - oldest.at, self._patience_s())
             self._usual_wait_s += (wait_s - self._usual_wait_s) / MEMORY
-        while self._waiting and self._waiting[0][0] <= through:
+        while self._waiting and self._waiting[0].through <= through:
             self._waiting.popleft()
 
     def due(self) -> float | None:
@@ -41,12 +53,22 @@ class Hedge:
         if not self._waiting:
             return None
         # While receipts keep coming, the wait is the leader's, and copies would only add to it.
-        return max(self._waiting[0][1] + self._patience_s(), self._moved_at + MIN_PATIENCE_S)
+        return max(self._waiting[0].at + self._patience_s(), self._moved_at + MIN_PATIENCE_S)
 
     def is_on(self, now: float) -> bool:
         if (due := self.due()) is not None and now >= due:
-            self._on_until, self._on_through = now + SPELL_S, self._sent + SPELL_QUOTES
-        return now < self._on_until and self._sent < self._on_through
+            if not self._is_in_spell(now):
+                for batch in self._waiting:
+                    batch.is_resent = not batch.by_both
+            self._overdue_at, self._overdue_sent = now, self._sent
+        return self._is_in_spell(now)
+
+    def _is_in_spell(self, now: float) -> bool:
+        """A spell outlasts the backlog that began it, so that the usual wait is learnt from calm
+        times."""
+        if now < self._overdue_at + 2 * self._patience_s():
+            return True
+        return now < self._overdue_at + SPELL_S and self._sent < self._overdue_sent + SPELL_QUOTES
 
     def _patience_s(self) -> float:
         return max(MIN_PATIENCE_S, 2 * self._usual_wait_s)

@@ -17,15 +17,17 @@ constexpr int kMemory = 8;
 
 void Hedge::note_sent(std::uint64_t through, Instant now) {
   if (through <= sent_) return;
+  waiting_.push_back({through, now, is_in_spell(now)});
   sent_ = through;
-  waiting_.push_back({through, now});
 }
 
 void Hedge::note_acknowledged(std::uint64_t through, Instant now) {
   if (waiting_.empty() || waiting_.front().through > through) return;
   moved_at_ = now;
   // A change of leader says little of the next receipt, so one long wait counts for little.
-  usual_wait_ += (std::min(now - waiting_.front().at, patience()) - usual_wait_) / kMemory;
+  if (const Sent& oldest = waiting_.front(); !oldest.is_resent) {
+    usual_wait_ += (std::min(now - oldest.at, patience()) - usual_wait_) / kMemory;
+  }
   while (!waiting_.empty() && waiting_.front().through <= through) waiting_.pop_front();
 }
 
@@ -36,11 +38,20 @@ std::optional<Instant> Hedge::due() const {
 }
 
 bool Hedge::is_on(Instant now) {
-  if (const auto overdue_at = due(); overdue_at && now >= *overdue_at) {
-    on_until_ = now + kSpell;
-    on_through_ = sent_ + kSpellQuotes;
+  if (const auto time = due(); time && now >= *time) {
+    if (!is_in_spell(now)) {
+      for (Sent& batch : waiting_) batch.is_resent = !batch.by_both;
+    }
+    overdue_at_ = now;
+    overdue_sent_ = sent_;
   }
-  return now < on_until_ && sent_ < on_through_;
+  return is_in_spell(now);
+}
+
+/// A spell outlasts the backlog that began it, so that the usual wait is learnt from calm times.
+bool Hedge::is_in_spell(Instant now) const {
+  if (now < overdue_at_ + 2 * patience()) return true;
+  return now < overdue_at_ + kSpell && sent_ < overdue_sent_ + kSpellQuotes;
 }
 
 Duration Hedge::patience() const { return std::max(kMinPatience, 2 * usual_wait_); }

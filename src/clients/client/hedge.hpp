@@ -27,16 +27,21 @@ class Hedge {
   struct Sent {
     std::uint64_t through = 0;
     Instant at;
+    bool by_both = false;
+    /// It was sent again by the spare way, so its wait is partly of our own making.
+    bool is_resent = false;
   };
 
   Duration patience() const;
+  bool is_in_spell(Instant now) const;
 
   std::deque<Sent> waiting_;
   std::uint64_t sent_ = 0;
   Duration usual_wait_ = 20ms;
   Instant moved_at_;
-  Instant on_until_;
-  std::uint64_t on_through_ = 0;
+  /// When a batch was last overdue, and how many quotes had been sent by then.
+  Instant overdue_at_;
+  std::uint64_t overdue_sent_ = 0;
 };
 
 }  // namespace comove
