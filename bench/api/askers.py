@@ -51,12 +51,12 @@ class Dialer:
 
     async def connect(self, publisher: str, encoding: str) -> Connection:
         url = urlsplit(publisher)
-        streams = await asyncio.open_connection(url.hostname, url.port, ssl=self._tls, limit=1 << 20)
+        streams = await asyncio.open_connection(url.hostname, url.port, ssl=self._tls)
         headers = f"Host: {url.netloc}\r\nAccept-Encoding: {encoding}\r\n{self._authorization}"
         return Connection(*streams, headers)
 
 
-def question(kind: str, version: int, result: dict[str, Any], symbols: list[str]) -> tuple[str, Any]:
+def question(kind: str, version: int, result: Any, symbols: list[str]) -> tuple[str, Any]:
     group = random.choice(result["groups"])["id"]
     third = version - version % (3 * result["step"])
     return {
@@ -104,7 +104,7 @@ async def play(options: argparse.Namespace) -> dict[str, Any]:
     return {
         "statuses": tally.statuses,
         "mean_bytes": tally.received // len(times),
-        "ms": {name: round(times[int(share * (len(times) - 1))], 1) for name, share in shares.items()},
+        "ms": {name: round(times[int(at * (len(times) - 1))], 1) for name, at in shares.items()},
     }
 
 
@@ -116,7 +116,7 @@ def main() -> None:
     parser.add_argument("--screens", type=int, default=200)
     parser.add_argument("--seconds", type=float, default=30)
     parser.add_argument("--warm-up", type=float, default=3)
-    parser.add_argument("--every", type=float, default=1, help="seconds between a screen's questions")
+    parser.add_argument("--every", type=float, default=1, help="seconds between questions")
     parser.add_argument("--together", action="store_true", help="all ask at the same moment")
     parser.add_argument("--kinds", nargs="+", choices=KINDS, default=["symbol"])
     parser.add_argument("--browsing", type=int, default=0, help="how many ask about the past")

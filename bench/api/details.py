@@ -25,12 +25,13 @@ def main() -> None:
     targets = []
     for back, view in enumerate(each["name"] for each in timed("/v1/cluster")[1]["views"]):
         result = timed(f"/v1/results?view={view}")[1]["results"][-1 - back]
-        targets.append(f"/v1/results/{result['version']}/groups/{result['groups'][0]['id']}?view={view}")
+        version, group = result["version"], result["groups"][0]["id"]
+        targets.append(f"/v1/results/{version}/groups/{group}?view={view}")
     with ThreadPoolExecutor(len(targets)) as screens:
         details = [screens.submit(timed, target) for target in targets]
         others = []
         while not all(detail.done() for detail in details):
-            others.append(timed(f"/v1/results/{result['version']}?view={view}")[0])
+            others.append(timed(f"/v1/results/{version}?view={view}")[0])
             time.sleep(0.05)
     print("details, s:", *sorted(f"{detail.result()[0]:.2f}" for detail in details))
     print(f"the slowest of {len(others)} results meanwhile: {1000 * max(others):.0f} ms")

@@ -73,7 +73,8 @@ class Truth:
         self.series = dict(zip(returns.symbols, x.T))
 
     def mean_of(self, group):
-        return np.mean([self.series[name] / self.series[name].std() for name in group["members"]], 0)
+        members = [self.series[name] for name in group["members"]]
+        return np.mean([series / series.std() for series in members], 0)
 
     def correlations(self, series, without):
         names = [name for name, moves in self.moves.items() if moves >= RULES.min_moves]
@@ -81,11 +82,11 @@ class Truth:
 
     def check(self, answer, correlations, limit):
         for side, sign in ("with", 1), ("against", -1):
-            sizes = sorted((sign * c for c in correlations.values() if sign * c > 1e-4), reverse=True)
+            sizes = sorted(sign * c for c in correlations.values() if sign * c > 1e-4)[::-1]
             given = [sign * entry["correlation"] for entry in answer[side]]
             assert given[:len(sizes)] == pytest.approx(sizes[:limit], abs=1e-4)
             for entry in answer[side]:
-                assert entry["correlation"] == pytest.approx(correlations[entry["symbol"]], abs=1e-4)
+                assert abs(entry["correlation"] - correlations[entry["symbol"]]) < 1e-4
                 assert entry.get("group") == self.group_of.get(entry["symbol"])
 
 
