@@ -39,6 +39,7 @@ def parse_options() -> argparse.Namespace:
     add("--warm-up", type=int, default=10, help="seconds between the first result and measuring")
     add("--screens", type=int, default=200)
     add("--links", type=int, default=1, help="publishers that each screen listens to at once")
+    add("--screen-threads", type=int, default=0, help="0 leaves it to `comove screens`")
     add("--reference", type=int, default=3, help="results to recompute from the exported quotes")
     add("--quality", type=int, default=20, help="results to compare with a far longer search")
     add("--keep", type=Path, help="a folder in which to leave the records")

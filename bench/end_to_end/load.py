@@ -98,6 +98,7 @@ def measure(comove: Comove, options: argparse.Namespace, folder: Path) -> Json:
         if options.until:
             options.seconds = options.until - int(time.time()) - options.warm_up
         screens = ["screens", "--screens", options.screens, "--links", options.links]
+        screens += ["--threads", options.screen_threads]
         screens += ["--seconds", options.seconds, "--warm-up", options.warm_up]
         playing = stack.enter_context(ThreadPoolExecutor()).submit(
             comove.json, *screens, "--record", folder / "screens.jsonl"
