@@ -20,7 +20,7 @@ namespace comove {
 class Appender {
  public:
   /// A smaller batch costs less to pack than to pass to another thread.
-  static constexpr std::size_t kMinLaneQuotes = 512;
+  static constexpr std::size_t kMinLaneQuotes = 1024;
   /// Further batches that wait for their commit are unpacked again when it comes.
   static constexpr std::size_t kMaxKeptBatches = 96;
 

@@ -85,6 +85,7 @@ void FeedService::receive(Producer& producer, const wire::Message& outer) {
       producer.session = leader_->open(message.open());
       producer.receipt.reset();
       producer.timed.reset();
+      producer.offered = 0;
       acknowledge(producer);
     }
   } catch (const Error& error) {
@@ -111,12 +112,17 @@ void FeedService::forward(Producer& producer) {
 }
 
 void FeedService::take(Producer& producer, const wire::Batch& batch) {
-  if (const int size = batch.quotes().symbol_size(); size > 0 && !producer.timed) {
-    producer.timed = {batch.first() + size - 1, env_.now()};
+  if (const int size = batch.quotes().symbol_size(); size > 0) {
+    producer.offered = std::max(producer.offered, batch.first() + size - 1);
+    if (!producer.timed) producer.timed = {producer.offered, env_.now()};
   }
   if (const auto text = leader_->take(*producer.session, batch)) {
     producer.link->send(notice(*text, false));
   }
+  // The quotes may have been committed already, having come by another way.
+  const wire::LineState* line = committed_.find_line(producer.session->line);
+  if (line != nullptr && line->through() >= batch.first() && batch.has_quotes())
+    acknowledge(producer);
 }
 
 void FeedService::regulate() {
@@ -142,6 +148,10 @@ void FeedService::acknowledge(Producer& producer) {
   if (!producer.session) return;
   const wire::LineState* line = committed_.find_line(producer.session->line);
   if (line == nullptr || line->run() != producer.session->run) return;
+  if (producer.receipt && producer.receipt->through() < line->through() &&
+      producer.offered <= producer.receipt->through() && !line->ended()) {
+    return;
+  }
 
   wire::Message message;
   wire::Receipt& receipt = *message.mutable_feed()->mutable_receipt();

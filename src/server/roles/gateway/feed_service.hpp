@@ -37,7 +37,8 @@ class FeedService {
   /// Pauses or resumes each producer, as the leader has room.
   void regulate();
 
-  /// Sends a receipt to each producer whose line has moved in the committed ledger.
+  /// Sends a receipt by each connection whose line has moved in the committed ledger, unless all
+  /// that it has carried is acknowledged already. A spare way thus costs nothing until it is used.
   void acknowledge();
 
   void notify_all(const std::string& text);
@@ -53,6 +54,7 @@ class FeedService {
     std::optional<wire::Receipt> receipt;  ///< The last one sent in this session.
     std::optional<Arrival> timed;          ///< One batch at a time is timed to its receipt.
     std::unique_ptr<Dialer> upstream;      ///< To the leader, while forwarding.
+    std::uint64_t offered = 0;             ///< The last quote that has come by this connection.
     bool paused = false;
   };
 
