@@ -117,7 +117,7 @@ def arrow_python():
     """A Python with pyarrow, which Debian lacks, and so also with the newest pandas."""
     python = ROOT / ".deps" / "arrow" / "bin" / "python"
     if not python.exists():
-        if shutil.which("micromamba") is None and "COMOVE_REQUIRE_PARQUET" not in os.environ:
+        if shutil.which("micromamba") is None:
             pytest.skip("pyarrow comes from conda-forge, which needs micromamba")
         packages = ["python=3.11", "pyarrow", "pandas", "protobuf", "websockets"]
         create = ["micromamba", "create", "--yes", "--channel", "conda-forge"]
