@@ -26,6 +26,7 @@ def parse_options() -> argparse.Namespace:
     )
     add = parser.add_argument
     add("--binary", type=Path, default=BINARY)
+    add("--generator", type=Path, help="another build of comove, to feed the cluster with")
     add("--cluster", type=Path, help="a running cluster with threshold 0.4 and an empty log")
     add("--port", type=int, default=7400, help="for a cluster on this machine")
     add("--searchers", type=int, help="for a cluster on this machine")

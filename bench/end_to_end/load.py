@@ -87,11 +87,12 @@ def measure(comove: Comove, options: argparse.Namespace, folder: Path) -> Json:
         gen += ["--start", int(time.time()) + 1]
         gen += ["--rate", options.rate] if options.rate else []
         gen += options.gen.split()
+        producer = Comove(options.generator or comove.binary, comove.cluster)
         feeds = []
         for line in range(1, options.lines + 1):
             part = ["--line", f"line-{line}", "--part", f"{line}/{options.lines}"]
             truth = ["--truth", folder / "truth.jsonl"] if line == 1 else []
-            feeds.append(stack.enter_context(running(comove.command(*gen, *part, *truth))))
+            feeds.append(stack.enter_context(running(producer.command(*gen, *part, *truth))))
         comove.run("watch", "--count", 1)
 
         nodes = comove.json("status", "--wait", 60)
