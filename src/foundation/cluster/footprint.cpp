@@ -12,14 +12,18 @@ namespace comove {
 namespace {
 
 // These are rounded up from running nodes; docs/performance/farm.md has the comparison.
-constexpr std::uint64_t kProcessBytes = 20'000'000;
-constexpr std::uint64_t kGatewayBytes = 40'000'000;
-constexpr std::uint64_t kGatewayBytesPerInstrument = 2500;
-constexpr std::uint64_t kSearchBytesPerInstrument = 400;
+constexpr std::uint64_t kProcessBytes = 30'000'000;
+constexpr std::uint64_t kGatewayBytes = 100'000'000;
+constexpr std::uint64_t kGatewayBytesPerInstrument = 1500;
+/// A search packs the densest part of the graph for each rank, and that part stops growing.
+constexpr std::uint64_t kSearchBytesPerInstrument = 1000;
+constexpr std::uint64_t kMostInstrumentsPacked = 14'000;
+constexpr std::uint64_t kRanksThatDoubleASearch = 60;
 constexpr std::uint64_t kSymbolBytes = 500;
 constexpr std::uint64_t kReturnBytes = 4;
 constexpr std::uint64_t kScreenBytes = 80'000;
-constexpr std::uint64_t kSearchesOfAJudge = 4;
+/// Its four are short, and pack about half as much.
+constexpr std::uint64_t kSearchesOfAJudge = 2;
 /// A judge keeps a copy of the returns of those who were in a group lately.
 constexpr std::uint64_t kMembersOfAGroup = 600;
 
@@ -32,7 +36,9 @@ std::uint64_t node_bytes(const Cluster& cluster, const NodeSpec& node, const Dem
   const std::uint64_t instruments = demand.instruments;
   const std::uint64_t views = cluster.settings.views_size();
   const std::uint64_t graphs = views * instruments * instruments / 8;
-  const std::uint64_t search = views * instruments * kSearchBytesPerInstrument;
+  const std::uint64_t search =
+      views * std::min(instruments, kMostInstrumentsPacked) * kSearchBytesPerInstrument *
+      (kRanksThatDoubleASearch + cluster.settings.groups()) / kRanksThatDoubleASearch;
   const std::uint64_t windows =
       instruments * (views * kSymbolBytes + kReturnBytes * wire::reach(cluster.settings));
   switch (node.role) {
@@ -41,7 +47,7 @@ std::uint64_t node_bytes(const Cluster& cluster, const NodeSpec& node, const Dem
     case RoleKind::kCorrelator:
       return correlator_bytes(demand.instruments, cluster.tuning.stripes, cluster.settings);
     case RoleKind::kRelay:
-      return kProcessBytes + graphs + graphs / 8;
+      return kProcessBytes + graphs + graphs / 4;
     case RoleKind::kSearcher:
       return kProcessBytes + graphs + node.searchers * search;
     case RoleKind::kJudge:
