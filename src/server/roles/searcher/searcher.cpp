@@ -13,6 +13,8 @@ namespace comove {
 namespace {
 
 constexpr Work kSlice = 5'000'000;
+/// Graphs that come closer together than this are history, and are searched only within the duty.
+constexpr Duration kLeastLivePeriod = 400ms;
 /// Rests are saved up to this much, since waking costs more than going on.
 constexpr Duration kShortestRest = 60ms;
 
@@ -63,6 +65,7 @@ void Searcher::take_update(const wire::GraphUpdate& update, Instant started_at) 
   View& view = views_.find_or_add(update.view(), *this);
   view.started_at = started_at;
   view.report_at = started_at + report_time(update);
+  view.is_live = update.period_ms() * 1ms >= kLeastLivePeriod;
   view.stage = Stage::kResting;  // As it stays if the update is malformed.
   count_cpu("apply_seconds", [&] { view.copy.apply(update); });
   view.stage = Stage::kArrived;
@@ -102,7 +105,8 @@ void Searcher::work() {
   };
   View& view = std::ranges::min_element(views_, {}, urgency)->second;
   if (view.stage == Stage::kResting) return;
-  if (view.stage != Stage::kArrived && env_.now() < wake_at) return wake(wake_at - env_.now());
+  const bool is_urgent = view.stage == Stage::kArrived && view.is_live;
+  if (!is_urgent && env_.now() < wake_at) return wake(wake_at - env_.now());
   search(view);
   wake(0ns);
 }
@@ -124,7 +128,7 @@ void Searcher::search(View& view) {
   if (begins) {
     view.published.reset();
     view.stage = Stage::kSearching;
-    return;
+    if (view.is_live) return;
   }
   if (view.stage == Stage::kReported &&
       std::ranges::none_of(view.searches, &RankedSearch::promising)) {

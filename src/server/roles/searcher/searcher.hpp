@@ -44,6 +44,7 @@ class Searcher : public Role {
     Stage stage = Stage::kResting;
     Instant started_at;
     Instant report_at;
+    bool is_live = true;
     /// The groups published since the searches last began a version.
     std::optional<Groups> published;
     std::uint64_t last_slice = 0;
@@ -65,7 +66,7 @@ class Searcher : public Role {
   Crew crew_;
   ViewTable<View> views_;
   std::uint64_t slices_ = 0;
-  /// Only a graph that has just arrived is searched before then.
+  /// Only a live graph that has just arrived is searched before then.
   Instant rest_until_;
   Duration rest_owed_{};
   Uplink uplink_;
