@@ -72,7 +72,7 @@ def test_removed_views_give_their_memory_back(tmp_path):
     names = ["default", *"abcd"]
     with LocalCluster(tmp_path, *flags) as cluster:
         apply_views(cluster, names)
-        cluster.spawn("gen", "--profile", "small", "--instruments", 3000, "--history", 8)
+        cluster.spawn("gen", "--profile", "small", "--instruments", 8500, "--history", 8)
         wait_for(lambda: all((r := cluster.latest(name)) and r["edges"] for name in names))
         before = resident_mb("correlator")
         apply_views(cluster, ["default"])
