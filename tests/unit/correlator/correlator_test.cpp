@@ -33,11 +33,15 @@ class FakeGateway : public Role {
   }
   void describe(wire::NodeStatus& /*status*/) const override {}
 
+  /// Of the step with this many before it.
+  std::function<Returns(std::size_t)> returns = [this](std::size_t step) {
+    return random_returns(random_, 30 + step / 5, 1000);
+  };
+
  private:
   void seal() {
     wire::Message message;
-    *message.mutable_archive()->mutable_step() =
-        steps_.next(random_returns(random_, 30 + steps_.made.size() / 5, 1000));
+    *message.mutable_archive()->mutable_step() = steps_.next(returns(steps_.made.size()));
     for (Link* link : followers_) link->send(message);
   }
 
@@ -130,9 +134,12 @@ class CorrelatorTest : public testing::Test {
     cluster.tuning.stripes = 2;
     cluster.nodes = {{"gateway", RoleKind::kGateway, {"gateway", 1}},
                      {"a", RoleKind::kCorrelator, {"a", 1}},
-                     {"b", RoleKind::kCorrelator, {"b", 1}}};
+                     {"b", RoleKind::kCorrelator, {"b", 1}},
+                     {"judge", RoleKind::kJudge, {"judge", 1}}};
     world.machine("gateway").boot([&](Env& env) {
-      return std::make_shared<Hosted<FakeGateway>>(env, cluster, cluster.nodes[0], steps);
+      auto node = std::make_shared<Hosted<FakeGateway>>(env, cluster, cluster.nodes[0], steps);
+      gateway = &node->role;
+      return node;
     });
     for (const char* name : {"a", "b"}) {
       world.machine(name).boot([this, name](Env& env) {
@@ -147,6 +154,7 @@ class CorrelatorTest : public testing::Test {
 
   Steps steps{settings_for({}, 10, 4000)};
   Cluster cluster;
+  FakeGateway* gateway = nullptr;
   sim::World world{1};
 };
 
@@ -248,6 +256,29 @@ TEST_F(CorrelatorTest, SlowCallerHoldsNobodyUpAndGetsASnapshotOnceDrained) {
   world.run_for(1s);
   EXPECT_EQ(slow.sent, (std::vector<std::pair<int, int>>{{0, 1}, {1, 2}, {0, 5}, {5, 6}}));
   EXPECT_EQ(quick.versions["default"].size(), 6);
+}
+
+TEST_F(CorrelatorTest, LargeFrameReachesOtherCallersAfterTheJudgesOrAfterHalfASecond) {
+  world.machine("b").kill();
+  cluster.tuning.stripes = 1;
+  // All these instruments are linked from the second step on, and that takes over 4 MB.
+  gateway->returns = [](std::size_t step) { return Returns(8400, step % 2 == 0 ? 5 : -5); };
+  std::map<std::string, ClogLink*> links;
+  world.machine("a").boot([&](Env& env) {
+    auto node = std::make_shared<Hosted<Correlator>>(env, cluster, cluster.node("a"));
+    for (const char* name : {"relay", "judge"}) {
+      auto link = std::make_unique<ClogLink>();
+      links[name] = link.get();
+      node->role.accept(std::move(link), cluster.hello(name, wire::Hello::STRIPES));
+    }
+    return node;
+  });
+  links["judge"]->backlog = 1;
+  world.run_for(1800ms);
+  EXPECT_EQ(links["judge"]->sent.size(), 2);
+  EXPECT_EQ(links["relay"]->sent.size(), 1);
+  world.run_for(400ms);
+  EXPECT_EQ(links["relay"]->sent, links["judge"]->sent);
 }
 
 /// The versions that a correlator computes in 1,000 s if each takes it `cost_ms`.

@@ -19,6 +19,8 @@ constexpr Duration kReleaseDelay = 500ms;
 /// How long after its flips have left a node begins on the next step's work. Until then the other
 /// roles on its machine are busy with those flips.
 constexpr Duration kPrepareDelay = 200ms;
+/// The longest that a large frame is held back from the other callers while judges receive it.
+constexpr Duration kMaxHold = 500ms;
 /// Beyond this many, waking the threads costs a small market more than they save.
 constexpr unsigned kMaxThreads = 8;
 
@@ -202,7 +204,31 @@ void Correlator::send_flips(View& view, const wire::Frame& frame) {
     const auto link = callers_.find(caller);
     return link == callers_.end() || link->second.link->backlog_bytes() > kMaxCallerBacklogBytes;
   });
-  for (const CallerId caller : view.current) callers_.at(caller).link->send(frame);
+  for (const CallerId caller : view.current) send(caller, frame);
+}
+
+/// No result waits for a caller that is not a judge. So a crash's flips, which fill the network for
+/// a while, go to the judges first, and the other callers' frames wait their turn.
+void Correlator::send(CallerId caller, const wire::Frame& frame) {
+  const Caller& entry = callers_.at(caller);
+  if (entry.is_judge || (held_.empty() && frame->size() <= kMaxCallerBacklogBytes)) {
+    return entry.link->send(frame);
+  }
+  held_.emplace_back(caller, frame);
+  if (held_.size() == 1) send_held_by(env_.now() + kMaxHold);
+}
+
+void Correlator::send_held_by(Instant deadline) {
+  const auto is_receiving = [](const auto& caller) {
+    return caller.second.is_judge && caller.second.link->backlog_bytes() > 0;
+  };
+  if (env_.now() < deadline && std::ranges::any_of(callers_, is_receiving)) {
+    hold_ = env_.after(kDrainCheck, [=, this] { send_held_by(deadline); });
+    return;
+  }
+  for (const auto& [caller, frame] : std::exchange(held_, {})) {
+    if (callers_.contains(caller)) callers_.at(caller).link->send(frame);
+  }
 }
 
 void Correlator::send_snapshots(View& view) {
@@ -218,7 +244,7 @@ void Correlator::send_snapshots(View& view) {
     if (!view.snapshot) {
       view.snapshot = encode_update(view.stripe.snapshot());
     }
-    link->send(view.snapshot);
+    send(caller, view.snapshot);
     view.current.insert(entry.is_judge ? view.current.begin() : view.current.end(), caller);
     env_.metrics().add("correlator_snapshots", 1);
   }

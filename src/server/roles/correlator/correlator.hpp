@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/crew.hpp"
@@ -71,6 +72,8 @@ class Correlator : public Role {
   void compute(const std::shared_ptr<View>& view);
   void send_flips(View& view, const wire::Frame& frame);
   void send_snapshots(View& view);
+  void send(CallerId caller, const wire::Frame& frame);
+  void send_held_by(Instant deadline);
 
   Env& env_;
   StripeId id_;
@@ -86,6 +89,9 @@ class Correlator : public Role {
   std::map<CallerId, Caller> callers_;
   CallerId next_caller_ = 0;
   Handle retry_;
+  /// Frames that wait until the judges have theirs, in order.
+  std::vector<std::pair<CallerId, wire::Frame>> held_;
+  Handle hold_;
   /// Of the last step.
   int slots_ = 0;
   Handle release_;
