@@ -6,7 +6,7 @@ import signal
 import sys
 import threading
 
-from faults import report
+from faults import drill, report
 from faults.loads import Generated
 from faults.record import Record, read_timeline
 from faults.recorder import Recorder
@@ -25,6 +25,16 @@ def record(options):
         target.json_lines("status", "--wait", 300, "--expect", "ready")
         run.finish()
     print("recorded")
+
+
+def record_drill(options):
+    drill.record(options.cluster, options.spares, options.start, options.folder, options.seed)
+    print("recorded")
+
+
+def run_machine(options):
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    drill.run_machine(options.cluster, options.spares, options.start, options.host, options.data)
 
 
 def check(options):
@@ -48,6 +58,18 @@ def main():
     command.add_argument("--profile", default="busy")
     command.add_argument("--seed", type=int, default=1)
     command.add_argument("--screens", type=int, default=200)
+    shared = argparse.ArgumentParser(add_help=False)
+    shared.add_argument("--cluster", required=True, help="a copy that the drill may change")
+    shared.add_argument("--spares", nargs=3, required=True, metavar="HOST")
+    shared.add_argument("--start", type=int, required=True, help="the drill's first Unix second")
+    command = commands.add_parser("drill", parents=[shared], help="load and record the drill")
+    command.set_defaults(run=record_drill)
+    command.add_argument("folder")
+    command.add_argument("--seed", type=int, default=1)
+    command = commands.add_parser("machine", parents=[shared], help="be a machine in the drill")
+    command.set_defaults(run=run_machine)
+    command.add_argument("--host", required=True)
+    command.add_argument("--data", required=True)
     command = commands.add_parser("check", help="judge a record; needs no cluster")
     command.set_defaults(run=check)
     command.add_argument("folder")

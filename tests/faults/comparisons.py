@@ -63,6 +63,33 @@ class TapeComparison:
         return None
 
 
+class SplitComparison:
+    """For a stream beside tapes, all of whose symbols begin with `prefix`."""
+
+    def __init__(self, stream, tapes, prefix):
+        self.lines_by_symbol, self.usual_line = tapes.lines_by_symbol, stream.usual_line
+        self._stream, self._tapes, self._prefix = stream, tapes, prefix
+
+    def take(self, rows):
+        taped, others = split_rows(rows, self._prefix)
+        self._tapes.take(b"\n".join(taped))
+        self._stream.take(others)
+
+    def difference(self):
+        return self._stream.difference() or self._tapes.difference()
+
+
+def split_rows(block, prefix):
+    """Returns a list of the few rows whose symbols begin with `prefix`, and the text of the rest."""
+    chosen, others, at = [], [], 0
+    while (found := block.find(b"," + prefix.encode(), at)) >= 0:
+        first, last = block.rfind(b"\n", 0, found) + 1, block.index(b"\n", found)
+        others.append(block[at:first])
+        chosen.append(block[first:last])
+        at = last + 1
+    return chosen, b"".join([*others, block[at:]])
+
+
 def _symbol(row):
     return row.split(b",")[1].decode()
 

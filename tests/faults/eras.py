@@ -1,7 +1,7 @@
 """Which settings were in force at each version, as docs/concepts.md defines a change."""
 
 import itertools
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -16,20 +16,15 @@ class Era:
     after: int  # The last version of the era before.
     rules: Rules
     views: dict  # By name.
-    windows: dict  # By view.
     oldest: int = 0  # Returns of earlier versions count as 0, since no node remembered them.
 
     def reach(self, name=None):
         """How many versions decide a result of this view, or of any view."""
-        names = [name] if name else self.views
-        return max(self.windows[each] + self.views[each].horizon - 1 for each in names)
-
-    def _rules_for(self, name):
-        window = self.windows[name]
-        if window == self.rules.window:
-            return self.rules
-        min_moves = min(self.rules.min_moves, 2 * window // 3)
-        return replace(self.rules, window=window, min_moves=min_moves)
+        if not name:
+            return max(self.rules.window, *map(self.reach, self.views))
+        view = self.views[name]
+        earlier = self.rules.window if view.emerging else 0
+        return earlier + (view.window or self.rules.window) + view.horizon - 1
 
     def deciding(self, name, version):
         """The versions whose returns decide this result."""
@@ -49,7 +44,7 @@ class Era:
             kept |= returns.by_version[version] != 0
         newest = max(v for v in returns.quoted_at if v <= result["version"])
         return Returns(
-            self._rules_for(name), list(itertools.compress(returns.symbols, kept)),
+            self.rules, list(itertools.compress(returns.symbols, kept)),
             returns.joined[kept],
             {version: returns.by_version[version][kept] for version in versions},
             {newest: returns.quoted_at[newest][kept]},
@@ -62,16 +57,19 @@ def rules_of(settings):
     return Rules(max_spread_e4=spread, **{key: settings[key] for key in same})
 
 
+def _view_of(view, settings):
+    """The settings give every view's window, whether or not it is the view's own."""
+    same = ("threshold", "horizon", "market_neutral", "robust", "emerging")
+    own_window = 0 if view["window"] == settings["window"] else view["window"]
+    return View(window=own_window, **{key: view[key] for key in same})
+
+
 def eras_of(changes):
     """`changes` are what `comove settings --json` printed at the start, and at each change."""
     eras = []
     for settings in changes:
-        views = {
-            view["name"]: View(view["threshold"], view["horizon"], view["market_neutral"])
-            for view in settings["views"]
-        }
-        windows = {view["name"]: view["window"] for view in settings["views"]}
-        era = Era(settings["after_version"], rules_of(settings), views, windows)
+        views = {view["name"]: _view_of(view, settings) for view in settings["views"]}
+        era = Era(settings["after_version"], rules_of(settings), views)
         if eras:
             first = era.after + era.rules.step
             era.oldest = max(eras[-1].oldest, first - (eras[-1].reach() - 1) * era.rules.step)

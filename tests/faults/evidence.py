@@ -17,6 +17,7 @@ from decimal import Decimal
 import numpy as np
 import pandas as pd
 
+from faults.comparisons import split_rows
 from faults.eras import rules_of
 from faults.line import SECOND, SYMBOL_PREFIX
 from faults.target import label
@@ -120,13 +121,8 @@ def _map_blocks(exported, digest):
 
 
 def _digest_block(header, rules, lines, block):
-    probes, load, at = [], [], 0
-    while (found := block.find(b"," + SYMBOL_PREFIX.encode(), at)) >= 0:
-        first, last = block.rfind(b"\n", 0, found) + 1, block.index(b"\n", found)
-        load.append(block[at:first])
-        probes.append(block[first:last])
-        at = last + 1
-    rows = VERSION_CELL.sub(b"\n", b"".join([*load, block[at:]]))
+    probes, load = split_rows(block, SYMBOL_PREFIX)
+    rows = VERSION_CELL.sub(b"\n", load)
     cuts = _cuts(header + block, rules.step, **lines)
     live = as_file = read_closing_quotes(io.BytesIO(header + block), rules)
     if any(version != due for _, due, version, _ in cuts):

@@ -9,7 +9,8 @@ import signal
 import subprocess
 import time
 
-from faults.comparisons import StreamComparison, Tape, TapeComparison
+from faults.comparisons import SplitComparison, StreamComparison, Tape, TapeComparison
+from faults.exchange import Exchange
 from support import BINARY, comove
 
 LOAD_LINE = "load"
@@ -77,3 +78,35 @@ class RoughlyGenerated(Generated):
             table = comove(*self._again(until), "--part", f"{number}/{len(self.lines)}").stdout
             tapes[line] = Tape(table.encode().splitlines()[1:], is_exact=False)
         yield TapeComparison(tapes)
+
+
+class Mixed(Generated):
+    """A large line that lags, churns and has junk, beside small ones through each other client."""
+
+    TAPES_MS = {"tape.near": 20, "tape.piped": 60, "tape.far": 900}
+    LAG_MS, JITTER_MS = 150, 30
+
+    def __init__(self, profile, seed, instruments):
+        super().__init__(profile, seed)
+        self._market += [
+            "--instruments", instruments, "--history", 40, "--lag", self.LAG_MS,
+            "--jitter", self.JITTER_MS, "--churn", 2, "--junk", 1000,
+        ]
+        self.exchange = Exchange(["tape.piped"], **self.TAPES_MS)
+        self.lines, self.lag_ms = [LOAD_LINE, *self.exchange.lines], self.exchange.lag_ms
+
+    def start(self, recorder):
+        super().start(recorder)
+        self.exchange.start(recorder)
+
+    def has_given_up(self):
+        return super().has_given_up() or self.exchange.has_given_up()
+
+    def stop(self):
+        parts = super().stop(), self.exchange.stop()
+        return {key: sum(part[key] for part in parts) for key in parts[0]} if all(parts) else None
+
+    @contextlib.contextmanager
+    def comparison(self, until):
+        with super().comparison(until) as stream, self.exchange.comparison(until) as tapes:
+            yield SplitComparison(stream, tapes, "TAPE.")

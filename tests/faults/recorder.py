@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import json
+import os
 import re
 import signal
 import subprocess
@@ -41,7 +42,9 @@ class Recorder:
         assert not self._first_settings["after_version"], "recording needs an empty log"
         self.views = [view["name"] for view in self._first_settings["views"]]  # Removed ones stay.
         if self._uses_python_client:
-            self._site = install_python_client(self.folder / "client")
+            self._site = os.environ.get("COMOVE_PYTHON_SITE") or install_python_client(
+                self.folder / "client"
+            )
         with self._cleanup:
             self._journal = self._cleanup.enter_context(contextlib.closing(Journal(self.folder)))
             self.note = self._journal.note
@@ -80,7 +83,8 @@ class Recorder:
 
     def _python_command(self, *arguments):
         program = Path(__file__).with_name("python_client.py")
-        words = "env", f"PYTHONPATH={self._site}", sys.executable, "-P", program, *arguments
+        path = os.pathsep.join([str(self._site), *sys.path])
+        words = "env", f"PYTHONPATH={path}", sys.executable, "-P", program, *arguments
         return [*map(str, words), str(self.target.file)]
 
     def _spawn(self, command):
@@ -124,6 +128,7 @@ class Recorder:
         watch = self.target.command("watch", "--view", view, "--json")
         self._listen(watch, "message", f"watch/{view}", view)
         self.open_screen(f"roaming/{view}", view, publishers, stay_s=ROAMING_STAY_S, after=after)
+        self.open_screen(f"lean/{view}", view, publishers, after=after, lean=True)
         for address in publishers:
             self.open_screen(f"{label(address)}/{view}", view, [address], after=after)
 

@@ -17,15 +17,19 @@ POLL_INTERVAL_S = 0.1
 
 
 class Screen:
-    """A bare WebSocket that visits `publishers` in turn, resuming with `after` on each."""
+    """A bare WebSocket that visits `publishers` in turn, resuming with `after` on each.
+
+    If it is `lean`, it asks for the lean stream and notes each result as made whole.
+    """
 
     def __init__(
-        self, target, name, view, publishers, note, stay_s=None, buffer_bytes=None, after=None
+        self, target, name, view, publishers, note, stay_s=None, buffer_bytes=None, after=None,
+        lean=False,
     ):
         self.deaf = False  # Any thread may set it, to stop the screen from reading.
         self._target, self._view, self._publishers, self._stay_s = target, view, publishers, stay_s
         self._note = lambda kind, **fields: note(kind, screen=name, view=view, **fields)
-        self._buffer_bytes, self._after = buffer_bytes, after
+        self._buffer_bytes, self._after, self._lean = buffer_bytes, after, lean
 
     async def run(self):
         # A cancellation that meets a timeout comes out as the timeout, so it is looked for here.
@@ -49,7 +53,8 @@ class Screen:
 
     async def _visit(self, address):
         query = f"view={self._view}" + (f"&after={self._after}" if self._after else "")
-        dialed = time.time()
+        query += "&lean=true" if self._lean else ""
+        dialed, previous = time.time(), None
         socket = await websockets.connect(
             f"{'wss' if self._target.tls else 'ws'}://{label(address)}/v1/stream?{query}",
             ssl=self._target.tls, extra_headers=self._target.headers, open_timeout=SILENCE_S,
@@ -70,11 +75,35 @@ class Screen:
                     socket.transport.resume_reading()
                 async with asyncio.timeout(SILENCE_S):
                     message = json.loads(await socket.recv())
+                if self._lean and message["type"] == "result":
+                    message = previous = _made_whole(message, previous)
                 self._note("message", publisher=label(address), message=message, held=was_deaf,
                            dialed=dialed)
                 self._after = message.get("version") or message.get("to") or self._after
         finally:
             socket.transport.abort()
+
+
+def _made_whole(result, previous):
+    """Applies a lean result's edits. One that does not fit `previous` fails the recording."""
+    if "base" in result:
+        assert result.pop("base") == previous["version"], "a lean result has the wrong base"
+        before = {group["id"]: group["members"] for group in previous["groups"]}
+        for group in result["groups"]:
+            if "edits" in group:
+                group["members"] = list(_edited(before[group["id"]], group.pop("edits")))
+    return result
+
+
+def _edited(members, edits):
+    place = 0
+    for edit in edits:
+        if isinstance(edit, str):
+            yield edit
+            continue
+        yield from members[place:place + max(edit, 0)]
+        place += abs(edit)
+        assert place <= len(members), "an edit passes the end of the old members"
 
 
 async def listen(command, kind, name, view, note):

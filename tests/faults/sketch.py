@@ -20,6 +20,7 @@ class Sketch(Window):
         super().__init__(returns, result["version"], view)
 
     def _find_edges(self):
+        self.moved = np.count_nonzero(self.steps, 0) >= self.min_moves
         units, size = self._unit_series(), len(self.column)
         self.correlation, self.adjacent = np.zeros((size, size)), np.zeros((size, size), bool)
         least = self.view.threshold
@@ -35,11 +36,10 @@ class Sketch(Window):
 
     def _unit_series(self):
         """Rows whose dot products are the view's correlations, or 0 where there can be no edge."""
-        series = self.series - self.series.mean(0)
-        market = series.sum(1)
+        series, market = self.capped - self.capped.mean(0), self.market - self.market.mean()
         if self.view.market_neutral and market.any():
             series -= np.outer(market, market @ series / (market @ market))
-        series *= np.count_nonzero(self.steps, 0) >= self.rules.min_moves
+        series *= self.moved
         return np.ascontiguousarray((series / np.maximum(np.linalg.norm(series, axis=0), 1e-30)).T)
 
     @property

@@ -60,7 +60,8 @@ class Target:
             f"{heading}\n" + "".join(f"{key} = {json.dumps(table[key])}\n" for key in table)
             for heading, table in tables
         ))
-        [applied] = Target(copy).json_lines("settings", "--apply")
+        # The command also fails, once it has applied them, if the leader has another tuning.
+        [applied] = Target(copy).json_lines("settings", "--apply", check=False)
         return applied
 
     def http(self, address, timeout_s):
