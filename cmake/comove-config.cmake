@@ -1,5 +1,6 @@
 # Read by find_package(comove). It defines comove::client, the feed client.
 include(CMakeFindDependencyMacro)
+find_dependency(absl)
 find_dependency(Boost 1.81)
 find_dependency(fmt)
 find_dependency(OpenSSL)
