@@ -13,9 +13,14 @@ from faults.recorder import Recorder
 from faults.target import Target
 
 
-def record(options):
+def _set_by_sigterm():
     stop = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
+    return stop
+
+
+def record(options):
+    stop = _set_by_sigterm()
     target = Target(options.cluster)
     load = Generated(options.profile, options.seed)
     with Recorder(target, options.folder, load, options.screens) as run:
@@ -28,7 +33,8 @@ def record(options):
 
 
 def record_drill(options):
-    drill.record(options.cluster, options.spares, options.start, options.folder, options.seed)
+    drill.record(options.cluster, options.spares, options.start, options.folder, options.seed,
+                 _set_by_sigterm())
     print("recorded")
 
 

@@ -58,11 +58,6 @@ def _returns_with(name, who, damage):
     return Step(f"machine {who} returns with {name}", (who,), _do(Machine.return_damaged, damage), 9)
 
 
-def _power_loss(name):
-    """The timetable only leaves time for it. A machine that starts again goes on from there."""
-    return Step(name, (), seconds=40, single=False, holds_messages=True)
-
-
 def _settings(name, remove=(), add=(), **changes):
     def act(recorder):
         views = [each for each in recorder.target.views if each["name"] not in remove]
@@ -105,7 +100,6 @@ def _strikes_at_the_leader(size):
 
 
 STEPS = [
-    _power_loss("three: time for a loss of power"),
     Step("machine 3 is backed up", (3,), _do(Machine.copy_disk)),
     *_strikes_at_the_leader("three"),
     _settings("two views are added", add=[
@@ -133,7 +127,6 @@ STEPS = [
     _returns_with("a torn tail", 4, acts.tear_tail),
     _returns_with("an empty disk", 5, acts.wipe),
     _cut("five: three gateways are cut off", (1, 4, 6), single=False, seconds=9),
-    _power_loss("five: time for a loss of power"),
 ]
 
 
@@ -178,22 +171,32 @@ def run_machine(file, spares, start, host, data):
         machine.stop()
 
 
-def record(file, spares, start, folder, seed):
+def _play(recorder, start, stop):
+    """Yields each fault as it begins. Before and after the timetable, the operator may do any."""
+    yield Fault("the operator's own, with three", time.time(), start, False, True)
+    for at, step in _timetable(start):
+        begins, ends = at + LOOK_S + step.phase_s, at + step.seconds + LOOK_S
+        _sleep_until(begins)
+        yield Fault(step.name, begins, ends, step.single, step.holds_messages, step.lag_ms)
+        if RECORDER in step.who:
+            step.act(recorder)
+    _sleep_until(ends)
+    print("the timetable is over: SIGTERM ends the record", flush=True)
+    stop.wait()
+    yield Fault("the operator's own, with five", ends + LOOK_S, time.time(), False, True)
+
+
+def record(file, spares, start, folder, seed, stop):
     """Leaves a record and its timeline. All clients keep the cluster file that was planned."""
     target, hosts = Target(file), _hosts(Path(file), spares)
     target.gateways += [(host, target.gateways[0][1]) for host in spares]  # For the small lines.
     target.json_lines("status", "--wait", 60, "--expect", "up")
     recorder = Recorder(target, folder, Mixed("busy", seed, INSTRUMENTS), uses_python_client=True)
     with recorder, open(Path(folder) / "timeline.jsonl", "w") as timeline:
-        for at, step in _timetable(start):
-            begins, ends = at + LOOK_S + step.phase_s, at + step.seconds + LOOK_S
-            fault = Fault(step.name, begins, ends, step.single, step.holds_messages, step.lag_ms)
+        for fault in _play(recorder, start, stop):
+            print(f"{fault.start:.3f} {fault.name}", flush=True)
             print(json.dumps(dataclasses.asdict(fault)), file=timeline, flush=True)
-            _sleep_until(begins)
-            print(f"{time.time():.3f} {step.name}", flush=True)
-            if RECORDER in step.who:
-                step.act(recorder)
-        _sleep_until(ends)
+        # These only bring this copy of the file up to date, for `status`.
         for change in _replacement(hosts), _growth(hosts):
             subprocess.run(target.command("gateways", *change, "--wait", 120), check=True)
         target.json_lines("status", "--wait", 120, "--expect", "ready")
