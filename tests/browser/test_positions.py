@@ -134,8 +134,8 @@ def test_positions_are_not_stored_and_change_no_request(page):
     assert page.texts("#group-rows .gross") == ["2.00M", "–", "–"]
     wait_for(lambda: page.texts("#members .symbol")[:2] == ["XOM", "CVX"])
     # These two are asked on a timer, which may not have fired the first time.
-    timed = ("/v1/symbols?", "/v1/cluster?")
-    assert {request for request in browse() - without if not request.startswith(timed)} == set()
+    timed = r"/v1/(symbols|cluster)\?(&?(cluster=[0-9a-f]*|view=default|version=))*"
+    assert {request for request in browse() - without if not re.fullmatch(timed, request)} == set()
     assert page.run("return localStorage.length + sessionStorage.length + document.cookie") == "0"
 
 

@@ -129,7 +129,8 @@ def test_a_replay_has_only_whole_windows_and_goes_on_after_a_longer_one(tmp_path
         rest = cluster.run(*REPLAY)
         left = digests(rest.stdout)
         assert "retention" in rest.stderr and 0 < len(left) < len(whole)
-        assert left == whole[-len(left):]
+        as_file = digests(comove(*REPLAY, market, "--threshold", 0.4, "--window", 60).stdout)
+        assert left == whole[-len(left):] == as_file[-len(left):]
         refused = cluster.run("export", "graph", "--version", left[0][0] - 1, check=False)
         assert refused.returncode == 1 and "retention" in refused.stderr
 
