@@ -80,7 +80,7 @@ class SplitComparison:
 
 
 def split_rows(block, prefix):
-    """Returns a list of the few rows whose symbols begin with `prefix`, and the text of the rest."""
+    """Returns the few rows whose symbols begin with `prefix`, and the text of the rest."""
     chosen, others, at = [], [], 0
     while (found := block.find(b"," + prefix.encode(), at)) >= 0:
         first, last = block.rfind(b"\n", 0, found) + 1, block.index(b"\n", found)

@@ -55,7 +55,8 @@ def _cut(name, who, *arguments, **options):
 
 
 def _returns_with(name, who, damage):
-    return Step(f"machine {who} returns with {name}", (who,), _do(Machine.return_damaged, damage), 9)
+    act = _do(Machine.return_damaged, damage)
+    return Step(f"machine {who} returns with {name}", (who,), act, seconds=9)
 
 
 def _settings(name, remove=(), add=(), **changes):
@@ -83,6 +84,10 @@ def _replacement(hosts):
 
 def _growth(hosts):
     return "add", *hosts[4:]
+
+
+def _replace(machine, hosts):
+    machine.join(*_replacement(hosts))
 
 
 def _grow(machine, hosts):
@@ -119,7 +124,7 @@ STEPS = [
     _tapes("a line falls 3 s behind", feed_acts.lag_by("tape.near", 3000), 11, lag_ms=1500),
     _returns_with("an old disk", 3, acts.put_back),
     Step("three: every machine is killed", ALL[:3], _do(Machine.kill, 2), 10, AT_RESULT_S, False),
-    Step("a gateway is replaced", (4,), lambda machine, hosts: machine.join(*_replacement(hosts)), 9),
+    Step("a gateway is replaced", (4,), _replace, 9),
     Step("leader crashes after the replacement", (LEADER,), _do(Machine.crash, "gateway"), 5),
     Step("three gateways become five", (5, 6), _grow, 12),
     *_strikes_at_the_leader("five"),
@@ -175,7 +180,7 @@ def _play(recorder, start, stop):
     """Yields each fault as it begins. Before and after the timetable, the operator may do any."""
     yield Fault("the operator's own, with three", time.time(), start, False, True)
     for at, step in _timetable(start):
-        begins, ends = at + LOOK_S + step.phase_s, at + step.seconds + LOOK_S
+        begins, ends = at + LOOK_S + step.phase_s, at + step.seconds
         _sleep_until(begins)
         yield Fault(step.name, begins, ends, step.single, step.holds_messages, step.lag_ms)
         if RECORDER in step.who:
@@ -189,7 +194,9 @@ def _play(recorder, start, stop):
 def record(file, spares, start, folder, seed, stop):
     """Leaves a record and its timeline. All clients keep the cluster file that was planned."""
     target, hosts = Target(file), _hosts(Path(file), spares)
-    target.gateways += [(host, target.gateways[0][1]) for host in spares]  # For the small lines.
+    # The small lines do not learn of new gateways, which the certificate does not name either.
+    target.gateways += [(host, target.gateways[0][1]) for host in spares]
+    target.tls.check_hostname = False
     target.json_lines("status", "--wait", 60, "--expect", "up")
     recorder = Recorder(target, folder, Mixed("busy", seed, INSTRUMENTS), uses_python_client=True)
     with recorder, open(Path(folder) / "timeline.jsonl", "w") as timeline:
