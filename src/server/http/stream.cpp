@@ -72,6 +72,8 @@ class Stream : public std::enable_shared_from_this<Stream> {
                                   }));
   }
 
+  /// One of the publisher's helpers may call this while the loop stands still. Asio lets any thread
+  /// begin an operation, and completes it on the loop.
   void pump() {
     // After a closing frame Beast waits for the peer's end with no timeout, and so would a write.
     if (open_ && !peer_->websocket().is_open()) {

@@ -24,6 +24,10 @@ constexpr Duration kTickPeriod = 100ms;
 /// queue in front of the first copies from the machine's other publishers.
 constexpr Duration kNetworkTimePerScreen = 50us;
 constexpr int kSparesAtOnce = 20;
+/// A write with TLS takes about 20 us. More threads than this gain nothing on one machine's
+/// network.
+constexpr unsigned kMaxWriters = 4;
+constexpr std::size_t kScreensPerTask = 16;
 /// How far `after` may lead cluster time. Clocks that jump stay well within it.
 constexpr Duration kMaxAfterLead = 1h;
 /// A publisher that starts reads the results that it keeps, and those that their events depend on.
@@ -35,6 +39,7 @@ constexpr std::size_t kKeptOutlines = Publisher::kOutlineSteps + 2 * events::kEv
 Publisher::Publisher(Env& env, const Cluster& cluster, const NodeSpec& spec)
     : env_(env),
       cluster_id_(cluster.id),
+      writers_(std::min(env.cores(), kMaxWriters)),
       clock_(env, cluster.addresses(RoleKind::kGateway),
              cluster.hello(spec.name, wire::Hello::CLOCK)),
       follower_(env, cluster, spec.name,
@@ -170,29 +175,33 @@ void Publisher::publish(const wire::Result& result) {
   }
 }
 
-// These two go by index, because a screen that is woken may subscribe anew.
-
 void Publisher::wake() {
-  for (std::size_t index = 0; index < screens_.size(); ++index) {
-    const auto screen = screens_[index].lock();
+  for (const auto& each : screens_) {
+    const auto screen = each.lock();
     if (screen && !screen->waiting_) screen->wake_();
   }
 }
 
 void Publisher::announce(std::string_view view) {
-  int woken = 0;
-  for (std::size_t index = 0; index < screens_.size(); ++index) {
-    const auto screen = screens_[index].lock();
+  std::vector<std::shared_ptr<Subscription>> first;
+  for (const auto& each : screens_) {
+    auto screen = each.lock();
     if (!screen || screen->view_ != view) continue;
     if (!screen->spare_) {
-      screen->wake_();
-      ++woken;
+      first.push_back(std::move(screen));
     } else if (!std::exchange(screen->waiting_, true)) {
       waiting_spares_.push_back(screen);
     }
   }
+  writers_.for_each((first.size() + kScreensPerTask - 1) / kScreensPerTask, [&](std::size_t task) {
+    const std::size_t end = std::min(first.size(), (task + 1) * kScreensPerTask);
+    for (std::size_t index = task * kScreensPerTask; index < end; ++index) {
+      first[index]->wake_();
+    }
+  });
   if (!spare_timer_ && !waiting_spares_.empty()) {
-    spare_timer_ = env_.after(woken * kNetworkTimePerScreen, [this] { wake_some_spares(); });
+    spare_timer_ =
+        env_.after(std::ssize(first) * kNetworkTimePerScreen, [this] { wake_some_spares(); });
   }
 }
 
@@ -217,6 +226,8 @@ void Publisher::tick() {
   if (std::exchange(logged_trouble_, now) != now) {
     now.empty() ? spdlog::info("serving results") : spdlog::warn("stale: {}", now);
   }
+  if (const auto late = late_results_.exchange(0)) env_.metrics().add("late_results", late);
+  if (const auto skips = skip_notices_.exchange(0)) env_.metrics().add("skip_notices", skips);
   env_.metrics().set("screens", static_cast<double>(screens_.size()));
   env_.metrics().set("stale", now.empty() ? 0 : 1);
 }

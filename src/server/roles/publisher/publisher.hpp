@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -10,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/crew.hpp"
 #include "client/log_follower.hpp"
 #include "cluster/cluster.hpp"
 #include "events/recent.hpp"
@@ -110,7 +112,8 @@ class Publisher final : public Role {
 
   /// An empty `view` means the first, now or when the settings become known. A view that is not in
   /// force gives a stale stream until it is. `wake` is called whenever next() may have something
-  /// new, and may drop the subscription.
+  /// new. For a new result, the node's thread and a few helpers wake different screens at once, and
+  /// nothing else runs meanwhile. So `wake` may touch only its own screen and subscription.
   /// Throws Error if `after` lies in the future, where the screen would wait in vain.
   std::shared_ptr<Subscription> subscribe(const std::string& view, std::optional<Version> after,
                                           std::function<void()> wake);
@@ -165,6 +168,10 @@ class Publisher final : public Role {
   /// Runs for as long as any spare is waiting.
   Handle spare_timer_;
   std::string logged_trouble_;
+  /// Counted by any writer, and passed on to the metrics at each tick.
+  std::atomic<std::uint32_t> late_results_ = 0;
+  std::atomic<std::uint32_t> skip_notices_ = 0;
+  Crew writers_;
   ClusterClock clock_;
   LogFollower follower_;
   Handle timer_;

@@ -81,9 +81,9 @@ std::optional<Outgoing> Publisher::Subscription::news(const Moment& moment) {
   told_stale_.reset();
   std::optional<Outgoing> message = topic->channel.next(cursor_, *moment.latest, lean_);
   if (message && message->late) {
-    publisher_.env_.metrics().add("late_results", 1);
+    ++publisher_.late_results_;
   } else if (message && message->skip) {
-    publisher_.env_.metrics().add("skip_notices", 1);
+    ++publisher_.skip_notices_;
   }
   return message;
 }
