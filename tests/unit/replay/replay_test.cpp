@@ -158,10 +158,11 @@ TEST_F(UsMinutes, GivesTheKnownEdgesAndLargestCliques) {
 
 TEST_F(UsMinutes, SellOffReadsAsSectorsOnceTheMarketIsRemoved) {
   const wire::Result result = at(1644611400, {.market_neutral = true}, 5000);
-  EXPECT_THAT(result.groups(0).members(), testing::IsSupersetOf({"COP", "CVX", "HAL"}));
+  // Several cliques of 18 tie, and only some of them have CVX.
+  EXPECT_THAT(result.groups(0).members(), testing::IsSupersetOf({"COP", "EOG", "HAL"}));
   EXPECT_THAT(result.groups(1).members(), testing::IsSupersetOf({"AEP", "DUK", "ED"}));
   EXPECT_THAT(result.groups(2).members(), testing::IsSupersetOf({"BAC", "C", "JPM"}));
-  EXPECT_LT(result.groups(0).members_size(), 25);
+  EXPECT_EQ(result.groups(0).members_size(), 18);
 }
 
 }  // namespace
