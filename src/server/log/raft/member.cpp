@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/error.hpp"
+
 namespace comove::log {
 namespace {
 
@@ -13,12 +15,8 @@ constexpr int kTicksPerPoll = 9;
 constexpr std::size_t kMaxHeldMessages = 64;
 /// A write that takes this long makes a replica unfit to lead.
 constexpr Duration kMaxWriteLag = 1s;
-/// Barriers that replace lost entries are committed this many at a time.
-constexpr Index kMaxFillers = 4096;
 /// An unfit replica stands only if nobody else has won for this many election timeouts.
 constexpr int kUnfitPatience = 4;
-/// With this much in memory beyond the cache and a segment, a leader takes no more entries.
-constexpr std::uint64_t kMaxUnsealedBytes = 512 << 20;
 
 }  // namespace
 
@@ -45,7 +43,7 @@ void Member::receive(std::size_t peer, wire::LogMessage& message) {
     answer(peer, message.poll());
   } else if (message.has_answer()) {
     hear(peer, message.answer());
-  } else if (core_) {
+  } else if (standing_ != Standing::kAsking) {
     take_part(peer, message);
   }
   settle();
@@ -84,7 +82,7 @@ void Member::tick(bool can_apply) {
   const bool was_paused = gap > config_.election_timeout / 2;
   cadence_.note_lateness(gap - config_.election_timeout / kTicksPerTimeout);
   ++ticks_;
-  if (ticks_ % (gated_ ? kTicksPerHeartbeat : kTicksPerPoll) == 0) {
+  if (ticks_ % (is_gated() ? kTicksPerHeartbeat : kTicksPerPoll) == 0) {
     poll();
   }
   if (!cadence_.is_deaf() && (was_paused || ticks_ % kTicksPerHeartbeat == 0)) {
@@ -103,19 +101,6 @@ void Member::tick(bool can_apply) {
   if (is_leader()) review_leadership();
   if (is_leader() && usher_) usher_->promote(shippers_);
   settle();
-}
-
-std::string Member::seat(std::size_t rank, const Replica& holder) {
-  if (!usher_) return "no gateway leads";
-  if (members_.holds(rank, holder)) return usher_->obstacle(members_.voters());
-  if (rank == config_.rank && members_.seats() > 1) {
-    std::string waiting = usher_->obstacle(members_.voters().reset(rank));
-    if (waiting.empty()) hand_over();
-    return waiting;
-  }
-  std::string waiting = usher_->seat(rank, holder);
-  settle();
-  return waiting;
 }
 
 void Member::learn(const wire::Roster& roster) {
@@ -150,96 +135,6 @@ void Member::stand() {
   timer_.stood(core_->term());
 }
 
-/// Followers go on trusting a leader that they hear, though it cannot hear them. So a deaf leader
-/// tells them to elect another, and keeps quiet while they do. It leads on if an answer comes
-/// first.
-void Member::beat() {
-  next_beat_ = env_.now() + cadence_.beat_period();
-  const bool was_deaf = cadence_.is_deaf();
-  cadence_.count_beat();
-  const bool is_deaf = cadence_.is_deaf();
-  if (was_deaf && env_.now() < next_call_) return;
-  for (auto& [peer, shipper] : shippers_) shipper.beat();
-  if (!is_deaf) return;
-  next_call_ = env_.now() + cadence_.patience();
-  send_resignation();
-}
-
-Index Member::submit(wire::LogEntry entry) {
-  cadence_.note_entry();
-  return core_->submit(std::move(entry));
-}
-
-void Member::pump() {
-  if (wanted_round_ == next_round_) poll(false);
-  if (cadence_.is_deaf()) return;
-  for (auto& [peer, shipper] : shippers_) {
-    shipper.pump();
-  }
-  if (handover_ && shippers_.at(handover_->successor).has_sent_all() &&
-      !std::exchange(handover_->invited, true)) {
-    wire::LogMessage message;
-    message.mutable_invitation()->set_term(led_term_);
-    to_wire(store_.last(), message.mutable_invitation()->mutable_last());
-    peers_.send(handover_->successor, std::move(message));
-  }
-}
-
-void Member::review_leadership() {
-  const Duration patience = cadence_.patience();
-  env_.metrics().set("log_patience_seconds",
-                     to_millis(patience > 0s ? patience : config_.election_timeout) / 1000);
-  for (const auto& [peer, shipper] : shippers_) {
-    if (shipper.is_at_base() && health_.recent(peer) != nullptr) store_.pause_retention();
-  }
-  if (!is_fit()) {
-    if (env_.now() >= next_unfit_handover_ && start_handover(false)) {
-      next_unfit_handover_ = env_.now() + HandoverBrake::kMinSpacing;
-    }
-  } else if (brake_.release_if_vindicated()) {
-    announce({});
-  } else if (!brake_.holds() && start_handover(true)) {
-    announce(brake_.apply());
-  }
-}
-
-void Member::announce(wire::LogSlowLead lead) {
-  lead.set_term(led_term_);
-  wire::LogMessage message;
-  *message.mutable_slow_lead() = std::move(lead);
-  peers_.send_to_all(message);
-}
-
-bool Member::start_handover(bool only_to_quicker) {
-  std::optional<std::size_t> successor;
-  // Only one that is nearly level: no entry is taken until it has caught up.
-  Index best = std::min(store_.committed(), store_.stored().index);
-  for (const auto& [peer, shipper] : shippers_) {
-    const wire::LogAnswer* answer = health_.recent(peer);
-    if (answer != nullptr && answer->fit() && members_.votes(peer) &&
-        shipper.acknowledged() >= best && (!only_to_quicker || health_.is_far_quicker(peer))) {
-      best = shipper.acknowledged();
-      successor = peer;
-    }
-  }
-  if (!successor || handover_) return false;
-  spdlog::info("log: handing over to {}{}", members_.seat(*successor).name(),
-               only_to_quicker ? ", which reaches the others much sooner" : "");
-  handover_ = Handover{*successor, env_.now() + config_.election_timeout + health_.round_trip()};
-  settle();
-  return true;
-}
-
-bool Member::still_led_at(std::uint64_t round) const {
-  // A gated peer may have forgotten a vote for our successor.
-  const auto witnesses = std::ranges::count_if(peers_.ranks(), [&](std::size_t peer) {
-    const wire::LogAnswer* answer = health_.recent(peer);
-    return answer != nullptr && members_.votes(peer) && answer->round() >= round &&
-           !answer->gated() && answer->term() <= led_term_;
-  });
-  return is_leader() && std::cmp_greater_equal(witnesses, members_.voters().count() / 2);
-}
-
 std::string Member::disk_error() const {
   return store_.error().empty() ? health_.majority_disk_error() : store_.error();
 }
@@ -248,7 +143,7 @@ void Member::poll(bool timed) {
   wire::LogMessage message;
   message.mutable_poll()->set_boot(boot_);
   message.mutable_poll()->set_round(next_round_++);
-  message.mutable_poll()->set_gated(gated_);
+  message.mutable_poll()->set_gated(is_gated());
   if (timed) message.mutable_poll()->set_sent_ns(env_.now().time_since_epoch().count());
   peers_.send_to_all(message);
 }
@@ -264,7 +159,7 @@ void Member::answer(std::size_t peer, const wire::LogPoll& poll) {
   answer.set_round(poll.round());
   answer.set_term(store_.stored_vote().term);
   to_wire(store_.is_resetting() ? store_.base() : store_.stored(), answer.mutable_stored());
-  answer.set_gated(gated_);
+  answer.set_gated(is_gated());
   answer.set_leader(is_leader() && !members_.is_changing());
   answer.set_roster_serial(store_.stored_vote().roster_serial());
   answer.set_voteless(!members_.votes(config_.rank));
@@ -280,7 +175,7 @@ void Member::hear(std::size_t peer, const wire::LogAnswer& answer) {
     return;
   }
   health_.hear(peer, answer);
-  if (gated_) {
+  if (is_gated()) {
     return gate_.hear(peer, answer, next_round_) ? poll() : void();
   }
   wire::LogVote vote;
@@ -296,17 +191,18 @@ void Member::pass_gate() {
   if (!floor) {
     return;
   }
-  if (!core_) {
+  if (standing_ == Standing::kAsking) {
     // We may have voted in this term and forgotten for whom, so the vote is spent on ourselves.
     if (gate_.term() > store_.term() || store_.vote().voted_for == 0) {
       store_.set_vote(std::max(gate_.term(), store_.term()), config_.rank + 1);
     }
     core_.emplace(env_, config_, store_,
                   [this](std::size_t peer, wire::LogMessage out) { send(peer, std::move(out)); });
+    standing_ = Standing::kCatchingUp;
   }
   if (store_.stored() >= *floor && store_.stored_vote() == store_.vote()) {
     spdlog::info("log: rejoined at entry {} in term {}", store_.stored().index, core_->term());
-    gated_ = false;
+    standing_ = Standing::kAdmitted;
   }
 }
 
@@ -323,7 +219,7 @@ void Member::take_part(std::size_t peer, wire::LogMessage& message) {
     consider(peer, message.vote_request());
   } else if (message.has_vote()) {
     count(peer, message.vote());
-  } else if (message.has_invitation() && !gated_) {
+  } else if (message.has_invitation() && !is_gated()) {
     invitation_.emplace(peer, message.invitation());
   } else if (message.has_resignation()) {
     timer_.lost(peer);
@@ -343,7 +239,7 @@ void Member::follow(std::size_t peer, wire::LogAppend& append) {
 
 void Member::consider(std::size_t peer, const wire::LogVoteRequest& request) {
   const Position theirs = from_wire(request.last());
-  if (gated_ && theirs < *gate_.floor()) return;
+  if (is_gated() && theirs < *gate_.floor()) return;
   // A rival that has had our pre-vote has left its term, so the old leader's return changes
   // nothing.
   const bool is_promised = !request.pre_vote() && timer_.giving_way_to() == peer;
@@ -378,34 +274,40 @@ void Member::send(std::size_t peer, wire::LogMessage message) {
 /// Acts on whatever the last event has changed.
 void Member::settle() {
   follow_members();
-  if (gated_) {
+  if (is_gated()) {
     pass_gate();
   }
-  has_rejoined_ = has_rejoined_ || (!gated_ && store_.can_start_after(store_.base()));
+  has_rejoined_ = has_rejoined_ || (!is_gated() && store_.can_start_after(store_.base()));
   if (invitation_ && store_.stored() == store_.last()) {
     if (has_vote()) core_->receive(invitation_->first, invitation_->second);
     invitation_.reset();
   }
   if (is_leader()) {
-    return lead();
+    lead();
+  } else if (office() != Office::kNone) {
+    leave_office();
   }
-  if (std::exchange(led_term_, 0) == 0) {
-    return;
-  }
-  spdlog::info("log: no longer leading, in term {}", core_->term());
-  shippers_.clear();
-  reign_.reset();
-  usher_.reset();
-  handover_.reset();
-  cadence_.reset();
-  timer_.lost(config_.rank);
-  send_resignation();
+  check_invariants();
 }
 
-void Member::send_resignation() {
-  wire::LogMessage resignation;
-  resignation.mutable_resignation();
-  peers_.send_to_all(resignation);
+void Member::check_invariants() const {
+  invariant(core_.has_value() == (standing_ != Standing::kAsking),
+            "a replica takes part exactly once the gate has a floor");
+  invariant(!has_rejoined_ || !is_gated(), "the gate never closes again");
+  invariant(is_leader() == (office() != Office::kNone), "a replica holds office while it leads");
+  invariant(reign_.has_value() == usher_.has_value(), "each reign has an usher");
+  switch (office()) {
+    case Office::kNone:
+      return invariant(shippers_.empty() && !reign_ && !handover_,
+                       "a follower keeps nothing of a leader's");
+    case Office::kHandingOver:
+      invariant(!reign_, "a leader takes no entries while it hands over");
+      invariant(shippers_.contains(handover_->successor), "a successor is sent the log");
+      [[fallthrough]];
+    case Office::kHoldingBack:
+    case Office::kReigning:
+      return invariant(led_term_ == core_->term(), "a leader's term is the current one");
+  }
 }
 
 void Member::follow_members() {
@@ -424,54 +326,8 @@ void Member::follow_members() {
   if (is_leader()) assign_shippers();
 }
 
-/// A replica is not sent the entry that takes its vote. That entry may yet be undone, and
-/// meanwhile the gate would overlook what only this replica holds.
-void Member::assign_shippers() {
-  Voters served;
-  for (const std::size_t peer : peers_.ranks()) {
-    served[peer] = members_.votes(peer) || !members_.seat(peer).votes();
-    if (served[peer]) shippers_.try_emplace(peer, store_, reader_, peers_, cadence_, peer);
-  }
-  std::erase_if(shippers_, [&](const auto& shipper) { return !served[shipper.first]; });
-  if (handover_ && !served[handover_->successor]) handover_.reset();
-}
-
-void Member::lead() {
-  if (std::exchange(led_term_, core_->term()) == 0) {
-    spdlog::info("log: elected in term {}", led_term_);
-    env_.metrics().add("log_elections_won", 1);
-    assign_shippers();
-  }
-  timer_.heard(config_.rank, led_term_, cadence_.patience());
-  known_committed_ = std::max(known_committed_.value_or(0), store_.committed());
-  if (handover_ && env_.now() >= handover_->deadline) handover_.reset();
-  const std::uint64_t max_cached = config_.cache_bytes + config_.segment_bytes + kMaxUnsealedBytes;
-  if (handover_ || store_.cached_bytes() > max_cached) {
-    reign_.reset();
-    usher_.reset();
-  } else if (!reign_) {
-    begin_reign();
-  }
-}
-
-/// The log ends before its checkpoint if the only copy of its end was lost. Entries put there would
-/// never be applied, so barriers fill the gap first.
-void Member::begin_reign() {
-  const Index checkpoint = store_.checkpoints().latest()->index();
-  const Position last = store_.last();
-  if (last.index >= checkpoint) {
-    reign_ = core_->submit_barrier();
-    usher_.emplace(env_, config_, store_, health_, *core_, *reign_);
-  } else if (last.term != led_term_ || last.index == store_.committed()) {
-    const Index end = std::min(checkpoint, last.index + kMaxFillers);
-    spdlog::error("log: entries {} to {} are lost; going on from the checkpoint", last.index + 1,
-                  end);
-    while (store_.last().index < end) core_->submit_barrier();
-  }
-}
-
 bool Member::is_fit() const {
-  return !gated_ && can_apply_ && store_.error().empty() && store_.write_lag() < kMaxWriteLag;
+  return !is_gated() && can_apply_ && store_.error().empty() && store_.write_lag() < kMaxWriteLag;
 }
 
 }  // namespace comove::log

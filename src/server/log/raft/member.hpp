@@ -22,6 +22,15 @@ namespace comove::log {
 
 /// One replica's part in the agreement: it passes the gate, follows, votes, stands, leads and hands
 /// over. Its effect is that the Store grows and commits.
+///
+/// Its state has two parts. The Standing says how far it is through the rejoin Gate, and only moves
+/// forward. The Office says what it does as leader:
+///
+///     kNone --elected--> kReigning or kHoldingBack <--> kHandingOver
+///
+/// A leader moves between the middle two as its memory allows, and returns to them if a hand-over
+/// misses its deadline. Any office ends in kNone when libraft steps down. Every event that can
+/// change the state ends in settle(), which acts on the change and then checks the invariants.
 class Member {
  public:
   /// tick() is due this many times in an election timeout.
@@ -32,7 +41,7 @@ class Member {
   /// Takes any message but those of repair.
   void receive(std::size_t peer, wire::LogMessage& message);
 
-  /// As Peers::Handlers.
+  /// Our link to the peer has opened; its link to us has been replaced; or that has closed.
   void dialled(std::size_t peer);
   void accepted(std::size_t peer);
   void lost(std::size_t peer) { timer_.lost(peer); }
@@ -65,7 +74,7 @@ class Member {
 
   void hand_over() { start_handover(false); }
 
-  /// As ReplicatedLog::seat().
+  /// Works towards `holder` voting in that seat, and returns what that is waiting for.
   std::string seat(std::size_t rank, const Replica& holder);
 
   /// Takes in a committed roster from outside the log. Throws Error if it is malformed.
@@ -83,17 +92,50 @@ class Member {
   std::string disk_error() const;
 
  private:
+  enum class Standing {
+    /// The gate has no floor yet. The replica only sends and answers polls.
+    kAsking,
+    /// It copies entries, but does not stand, and votes for nobody whose log is below the floor.
+    kCatchingUp,
+    /// Its disk has reached the floor, so it takes part in full.
+    kAdmitted,
+  };
+
+  enum class Office {
+    /// It follows, or stands for election.
+    kNone,
+    /// It leads, but takes no entries: too many are in memory, or lost ones are being replaced.
+    kHoldingBack,
+    /// It leads and takes entries.
+    kReigning,
+    /// It takes no entries, so that its successor can catch up and stand.
+    kHandingOver,
+  };
+
   struct Handover {
     std::size_t successor = 0;
     Instant deadline;
     bool invited = false;
   };
 
+  bool is_gated() const { return standing_ != Standing::kAdmitted; }
+  bool is_leader() const { return core_ && core_->is_leader(); }
+  /// Whether it could lead well: it is past the gate, and its disk and its listener keep up.
+  bool is_fit() const;
+  bool has_vote() const {
+    return !is_gated() && members_.is_seated() && members_.votes(config_.rank);
+  }
+  Office office() const;
+  void settle();
+  void check_invariants() const;
+  void follow_members();
+
   /// Only a timed poll measures round trips, whose few samples must be spread out.
   void poll(bool timed = true);
   void answer(std::size_t peer, const wire::LogPoll& poll);
   void hear(std::size_t peer, const wire::LogAnswer& answer);
   void pass_gate();
+
   void take_part(std::size_t peer, wire::LogMessage& message);
   void follow(std::size_t peer, wire::LogAppend& append);
   void consider(std::size_t peer, const wire::LogVoteRequest& request);
@@ -101,16 +143,13 @@ class Member {
   void send(std::size_t peer, wire::LogMessage message);
   bool may_stand() const;
   void stand();
-  void beat();
-  void send_resignation();
-  void settle();
-  void follow_members();
+
   void lead();
-  void assign_shippers();
   void begin_reign();
-  bool is_leader() const { return core_ && core_->is_leader(); }
-  bool is_fit() const;
-  bool has_vote() const { return !gated_ && members_.is_seated() && members_.votes(config_.rank); }
+  void leave_office();
+  void send_resignation();
+  void assign_shippers();
+  void beat();
   void review_leadership();
   void announce(wire::LogSlowLead lead);
   /// False if no follower can take over, or none that is far quicker where that is asked.
@@ -132,7 +171,7 @@ class Member {
   PeerHealth health_;
   HandoverBrake brake_;
   Gate gate_;
-  bool gated_ = true;
+  Standing standing_ = Standing::kAsking;
   bool has_rejoined_ = false;
   /// Empty until the gate has a floor.
   std::optional<Core> core_;

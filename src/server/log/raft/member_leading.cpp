@@ -1,0 +1,192 @@
+// What a Member does while it leads. The gate, following and voting are in member.cpp.
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "log/raft/member.hpp"
+
+namespace comove::log {
+namespace {
+
+/// Barriers that replace lost entries are committed this many at a time.
+constexpr Index kMaxFillers = 4096;
+/// With this much in memory beyond the cache and a segment, a leader takes no more entries.
+constexpr std::uint64_t kMaxUnsealedBytes = 512 << 20;
+
+}  // namespace
+
+Member::Office Member::office() const {
+  if (led_term_ == 0) return Office::kNone;
+  if (handover_) return Office::kHandingOver;
+  return reign_ ? Office::kReigning : Office::kHoldingBack;
+}
+
+void Member::lead() {
+  if (std::exchange(led_term_, core_->term()) == 0) {
+    spdlog::info("log: elected in term {}", led_term_);
+    env_.metrics().add("log_elections_won", 1);
+    assign_shippers();
+  }
+  timer_.heard(config_.rank, led_term_, cadence_.patience());
+  known_committed_ = std::max(known_committed_.value_or(0), store_.committed());
+  if (handover_ && env_.now() >= handover_->deadline) handover_.reset();
+  const std::uint64_t max_cached = config_.cache_bytes + config_.segment_bytes + kMaxUnsealedBytes;
+  if (handover_ || store_.cached_bytes() > max_cached) {
+    reign_.reset();
+    usher_.reset();
+  } else if (!reign_) {
+    begin_reign();
+  }
+}
+
+/// The log ends before its checkpoint if the only copy of its end was lost. Entries put there would
+/// never be applied, so barriers fill the gap first.
+void Member::begin_reign() {
+  const Index checkpoint = store_.checkpoints().latest()->index();
+  const Position last = store_.last();
+  if (last.index >= checkpoint) {
+    reign_ = core_->submit_barrier();
+    usher_.emplace(env_, config_, store_, health_, *core_, *reign_);
+  } else if (last.term != led_term_ || last.index == store_.committed()) {
+    const Index end = std::min(checkpoint, last.index + kMaxFillers);
+    spdlog::error("log: entries {} to {} are lost; going on from the checkpoint", last.index + 1,
+                  end);
+    while (store_.last().index < end) core_->submit_barrier();
+  }
+}
+
+void Member::leave_office() {
+  led_term_ = 0;
+  spdlog::info("log: no longer leading, in term {}", core_->term());
+  shippers_.clear();
+  reign_.reset();
+  usher_.reset();
+  handover_.reset();
+  cadence_.reset();
+  timer_.lost(config_.rank);
+  send_resignation();
+}
+
+void Member::send_resignation() {
+  wire::LogMessage resignation;
+  resignation.mutable_resignation();
+  peers_.send_to_all(resignation);
+}
+
+/// A replica is not sent the entry that takes its vote. That entry may yet be undone, and
+/// meanwhile the gate would overlook what only this replica holds.
+void Member::assign_shippers() {
+  Voters served;
+  for (const std::size_t peer : peers_.ranks()) {
+    served[peer] = members_.votes(peer) || !members_.seat(peer).votes();
+    if (served[peer]) shippers_.try_emplace(peer, store_, reader_, peers_, cadence_, peer);
+  }
+  std::erase_if(shippers_, [&](const auto& shipper) { return !served[shipper.first]; });
+  if (handover_ && !served[handover_->successor]) handover_.reset();
+}
+
+Index Member::submit(wire::LogEntry entry) {
+  cadence_.note_entry();
+  return core_->submit(std::move(entry));
+}
+
+void Member::pump() {
+  if (wanted_round_ == next_round_) poll(false);
+  if (cadence_.is_deaf()) return;
+  for (auto& [peer, shipper] : shippers_) {
+    shipper.pump();
+  }
+  if (handover_ && shippers_.at(handover_->successor).has_sent_all() &&
+      !std::exchange(handover_->invited, true)) {
+    wire::LogMessage message;
+    message.mutable_invitation()->set_term(led_term_);
+    to_wire(store_.last(), message.mutable_invitation()->mutable_last());
+    peers_.send(handover_->successor, std::move(message));
+  }
+}
+
+/// Followers go on trusting a leader that they hear, though it cannot hear them. So a deaf leader
+/// tells them to elect another, and keeps quiet while they do. It leads on if an answer comes
+/// first.
+void Member::beat() {
+  next_beat_ = env_.now() + cadence_.beat_period();
+  const bool was_deaf = cadence_.is_deaf();
+  cadence_.count_beat();
+  const bool is_deaf = cadence_.is_deaf();
+  if (was_deaf && env_.now() < next_call_) return;
+  for (auto& [peer, shipper] : shippers_) shipper.beat();
+  if (!is_deaf) return;
+  next_call_ = env_.now() + cadence_.patience();
+  send_resignation();
+}
+
+bool Member::still_led_at(std::uint64_t round) const {
+  // A gated peer may have forgotten a vote for our successor.
+  const auto witnesses = std::ranges::count_if(peers_.ranks(), [&](std::size_t peer) {
+    const wire::LogAnswer* answer = health_.recent(peer);
+    return answer != nullptr && members_.votes(peer) && answer->round() >= round &&
+           !answer->gated() && answer->term() <= led_term_;
+  });
+  return is_leader() && std::cmp_greater_equal(witnesses, members_.voters().count() / 2);
+}
+
+std::string Member::seat(std::size_t rank, const Replica& holder) {
+  if (!usher_) return "no gateway leads";
+  if (members_.holds(rank, holder)) return usher_->obstacle(members_.voters());
+  if (rank == config_.rank && members_.seats() > 1) {
+    std::string waiting = usher_->obstacle(members_.voters().reset(rank));
+    if (waiting.empty()) hand_over();
+    return waiting;
+  }
+  std::string waiting = usher_->seat(rank, holder);
+  settle();
+  return waiting;
+}
+
+void Member::review_leadership() {
+  const Duration patience = cadence_.patience();
+  env_.metrics().set("log_patience_seconds",
+                     to_millis(patience > 0s ? patience : config_.election_timeout) / 1000);
+  for (const auto& [peer, shipper] : shippers_) {
+    if (shipper.is_at_base() && health_.recent(peer) != nullptr) store_.pause_retention();
+  }
+  if (!is_fit()) {
+    if (env_.now() >= next_unfit_handover_ && start_handover(false)) {
+      next_unfit_handover_ = env_.now() + HandoverBrake::kMinSpacing;
+    }
+  } else if (brake_.release_if_vindicated()) {
+    announce({});
+  } else if (!brake_.holds() && start_handover(true)) {
+    announce(brake_.apply());
+  }
+}
+
+void Member::announce(wire::LogSlowLead lead) {
+  lead.set_term(led_term_);
+  wire::LogMessage message;
+  *message.mutable_slow_lead() = std::move(lead);
+  peers_.send_to_all(message);
+}
+
+bool Member::start_handover(bool only_to_quicker) {
+  std::optional<std::size_t> successor;
+  // Only one that is nearly level: no entry is taken until it has caught up.
+  Index best = std::min(store_.committed(), store_.stored().index);
+  for (const auto& [peer, shipper] : shippers_) {
+    const wire::LogAnswer* answer = health_.recent(peer);
+    if (answer != nullptr && answer->fit() && members_.votes(peer) &&
+        shipper.acknowledged() >= best && (!only_to_quicker || health_.is_far_quicker(peer))) {
+      best = shipper.acknowledged();
+      successor = peer;
+    }
+  }
+  if (!successor || handover_) return false;
+  spdlog::info("log: handing over to {}{}", members_.seat(*successor).name(),
+               only_to_quicker ? ", which reaches the others much sooner" : "");
+  handover_ = Handover{*successor, env_.now() + config_.election_timeout + health_.round_trip()};
+  settle();
+  return true;
+}
+
+}  // namespace comove::log
