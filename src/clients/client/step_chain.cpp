@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "wire/settings.hpp"
+#include "wire/versions.hpp"
 
 namespace comove {
 namespace {
@@ -15,18 +16,12 @@ constexpr Duration kRefetchPause = 100ms;
 /// A backlog that no gateway had whole is asked for again after this.
 constexpr Duration kHolePause = 2s;
 
-/// The oldest version that the windows of a step, or of a head's version, depend on.
-Version reaches_from(const auto& message) {
-  if (message.reaches_from() != 0) return to_version(message.reaches_from());
-  return window_start(to_version(message.version()), message.settings());
-}
-
 }  // namespace
 
 void StepChain::note_newest(const auto& head_or_step) {
   if (to_version(head_or_step.version()) <= newest_) return;
   newest_ = to_version(head_or_step.version());
-  newest_reaches_from_ = reaches_from(head_or_step);
+  newest_reaches_from_ = wire::oldest_needed(head_or_step);
 }
 
 void StepChain::add(const wire::Head& head) {
@@ -109,7 +104,7 @@ void StepChain::deliver(const wire::Step& step) {
   delivered_ = LogWitness::mark_of(step);
   if (delivered() >= newest_) history_from_ = Version::max();
   // A window that grows does not take in again what an earlier one had let go.
-  needed_from_ = std::max(needed_from_, reaches_from(step));
+  needed_from_ = std::max(needed_from_, wire::oldest_needed(step));
   handlers_.on_step(step, delivered() < newest_ || !is_whole());
 }
 

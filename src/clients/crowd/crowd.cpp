@@ -17,6 +17,7 @@
 #include "screen/json.hpp"
 #include "system/open_files.hpp"
 #include "wire/settings.hpp"
+#include "wire/versions.hpp"
 
 namespace comove::crowd {
 namespace {
@@ -208,7 +209,7 @@ std::vector<Address> chosen_publishers(const Cluster& cluster, const std::string
 
 Span span_after(UnixNanos start, std::chrono::seconds duration, std::chrono::seconds step) {
   const auto second = std::chrono::floor<std::chrono::seconds>(start);
-  const Version first = second - second.time_since_epoch() % step + step;
+  const Version first = wire::floor_version(second, step) + step;
   return {first, first + (std::max(duration, step) / step - 1) * step, step};
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include "wire/versions.hpp"
 
 namespace comove::screen {
 namespace {
@@ -20,7 +21,7 @@ Merger::Merger(std::chrono::seconds step, std::size_t links, Instant now,
       trusted_until_(now),
       heard_(now) {
   if (after) {
-    covered_ = *after - after->time_since_epoch() % step;
+    covered_ = wire::floor_version(*after, step);
   }
 }
 

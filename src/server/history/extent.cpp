@@ -3,13 +3,9 @@
 #include <utility>
 
 #include "wire/settings.hpp"
+#include "wire/versions.hpp"
 
 namespace comove::history {
-
-Version oldest_needed(const wire::Step& step) {
-  return step.reaches_from() != 0 ? to_version(step.reaches_from())
-                                  : wire::window_start(to_version(step.version()), step.settings());
-}
 
 /// One extent's queries, made one after the other.
 class Extents::Reading {
@@ -58,7 +54,7 @@ class Extents::Reading {
     read_step(probe, [=, this]() mutable {
       if (!step_) {
         high = probe - 1s;
-      } else if (oldest_needed(*step_) > deleted_until_) {
+      } else if (wire::oldest_needed(*step_) > deleted_until_) {
         extent_.whole_from = to_version(step_->version());
         high = probe - wire::step_of(step_->settings());
       } else {

@@ -25,9 +25,6 @@ struct Extent {
   std::optional<Version> whole_from;
 };
 
-/// The oldest version that the step's windows depend on.
-Version oldest_needed(const wire::Step& step);
-
 /// Finds extents. Every screen asks, and retention moves slowly, so each is remembered for a
 /// moment.
 class Extents {

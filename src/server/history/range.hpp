@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "events/lineage.hpp"
+#include "wire/versions.hpp"
 
 namespace comove::history {
 
@@ -19,7 +20,7 @@ struct Subject {
   Version last;
 
   /// The newest version at or before a time.
-  Version floor(Version time) const { return time - time.time_since_epoch() % step; }
+  Version floor(Version time) const { return wire::floor_version(time, step); }
 };
 
 /// The versions of one view from `from` to `to`, both included.

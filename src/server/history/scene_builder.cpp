@@ -6,6 +6,7 @@
 
 #include "documents/documents.hpp"
 #include "history/extent.hpp"
+#include "wire/versions.hpp"
 
 namespace comove::history {
 
@@ -83,8 +84,8 @@ void SceneBuilder::rebuild(JobRef job) {
     read_steps(job, base, base ? base->version() + 1s : *start - Tapes::kStretchSteps * job->step);
   };
   job->reading = archive_.steps(
-      *start, *start, [=](wire::Step& step) { *start = oldest_needed(step); }, then(job, read),
-      false);
+      *start, *start, [=](wire::Step& step) { *start = wire::oldest_needed(step); },
+      then(job, read), false);
 }
 
 void SceneBuilder::read_steps(JobRef job, const TapePtr& base, Version from) {

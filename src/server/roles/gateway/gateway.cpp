@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "cluster/cluster_file.hpp"
 #include "wire/settings.hpp"
+#include "wire/versions.hpp"
 
 namespace comove {
 namespace {
@@ -164,11 +165,8 @@ void Gateway::on_apply(log::Index index, std::string_view payload) {
     env_.metrics().set("no_quotes", step.no_quotes() ? 1 : 0);
     env_.metrics().set("slots", step.returns_size());
     env_.metrics().set("instruments_left_out", step.left_out());
-    const wire::Settings& settings = step.settings();
-    const Version start = step.reaches_from() != 0
-                              ? to_version(step.reaches_from())
-                              : wire::window_start(to_version(step.version()), settings);
-    keep_from_ = {kStepStream, count(start - kSpareSteps * wire::step_of(settings))};
+    const Version start = wire::oldest_needed(step) - kSpareSteps * wire::step_of(step.settings());
+    keep_from_ = {kStepStream, count(start)};
   } else {
     readers_.publish(record);
   }

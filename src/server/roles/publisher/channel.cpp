@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "screen/encode.hpp"
+#include "wire/versions.hpp"
 
 namespace comove::publisher {
 namespace {
@@ -54,7 +55,7 @@ bool Channel::is_flowing(const Moment& moment) const {
 
 Channel::Cursor Channel::join(std::optional<Version> after) const {
   if (after) {
-    *after -= after->time_since_epoch() % step_;
+    after = wire::floor_version(*after, step_);
   }
   return {.covered = after, .joined = timely_};
 }
