@@ -11,6 +11,7 @@
 #include "graph/edge_set.hpp"
 #include "market_steps.hpp"
 #include "measure/stripe.hpp"
+#include "screen/json.hpp"
 #include "view/tape.hpp"
 
 namespace comove::bench {
@@ -82,21 +83,23 @@ void run(const Options& options) {
   subject.take(market.next(), rebuild);
   for (int i = 0; i < options.steps; ++i) subject.take(market.next(), usual);
   const WindowPtr window = subject.tape().windows().front();
-  fmt::print(R"({{"instruments":{},"edges":{})", window->instruments(), subject.edges());
-  fmt::print(R"(,"rebuild_ms":{:.1f})", rebuild["step_ms"][0]);
+  const auto ms = [](double value) { return screen::rounded(value, 2); };
+  boost::json::object figures{{"instruments", window->instruments()},
+                              {"edges", subject.edges()},
+                              {"rebuild_ms", ms(rebuild["step_ms"][0])}};
   for (const auto& [name, values] : usual) {
-    fmt::print(R"(,"{}":{{"p50":{:.2f},"p99":{:.2f}}})", name, quantile(values, 0.5),
-               quantile(values, 0.99));
+    figures[name] = {{"p50", ms(quantile(values, 0.5))}, {"p99", ms(quantile(values, 0.99))}};
   }
   subject.take(market.crash(*window), crash);
   for (int i = 0; i < 10; ++i) subject.take(market.next(), after);
-  fmt::print(
-      R"(,"crash":{{"step_ms":{:.1f},"prepare_ms":{:.1f},"edges":{},"worst_after_ms":{:.1f}}})",
-      crash["step_ms"][0], options.replay ? 0 : crash["prepare_ms"][0], subject.edges(),
-      quantile(after["step_ms"], 1));
+  figures["crash"] = {{"step_ms", ms(crash["step_ms"][0])},
+                      {"prepare_ms", ms(options.replay ? 0 : crash["prepare_ms"][0])},
+                      {"edges", subject.edges()},
+                      {"worst_after_ms", ms(quantile(after["step_ms"], 1))}};
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
-  fmt::print(",\"peak_mib\":{}}}\n", usage.ru_maxrss / 1024 - (options.replay ? 0 : kFlushMib));
+  figures["peak_mib"] = usage.ru_maxrss / 1024 - (options.replay ? 0 : kFlushMib);
+  fmt::print("{}\n", screen::compact(figures));
 }
 
 }  // namespace

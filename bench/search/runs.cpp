@@ -3,6 +3,7 @@
 #include <hwy/targets.h>
 
 #include <CLI/CLI.hpp>
+#include <boost/json.hpp>
 #include <cstdio>
 
 #include "base/error.hpp"
@@ -22,9 +23,11 @@ void run_once(const Graph& graph, std::uint64_t seed, std::uint32_t target, doub
     spent_s = cpu_seconds() - start;
   } while (search.best().size() < target && !search.proven() && spent_s < limit_s);
   invariant(graph.is_clique(search.best()), "the answer is a clique");
-  fmt::print(R"({{"size": {}, "cpu_seconds": {:.9f}, "selections": {}, "work": {}}})"
-             "\n",
-             search.best().size(), spent_s, search.selections(), search.work());
+  const boost::json::object line{{"size", search.best().size()},
+                                 {"cpu_seconds", spent_s},
+                                 {"selections", search.selections()},
+                                 {"work", search.work()}};
+  fmt::print("{}\n", boost::json::serialize(line));
   std::fflush(stdout);
 }
 
