@@ -36,7 +36,7 @@ class Feed {
   /// Without finish(), drops what is unacknowledged, and the line counts as missing.
   ~Feed();
 
-  /// As FeedClient's. A QuoteSource's symbols, given in order, keep their numbers.
+  /// The number by which quotes name a symbol: 0, 1, 2... in order of first use.
   SymbolId symbol(std::string_view name);
   void forget_symbols();
 
@@ -44,11 +44,11 @@ class Feed {
   /// text. A producer that continues its source from there leaves no gap and repeats nothing.
   std::string stored_cursor();
 
-  /// As FeedClient's. Blocks only while too many quotes are unacknowledged.
+  /// Queues quotes as FeedClient::send() does. Blocks only while too many are unacknowledged.
   void send(std::span<const Quote> quotes, std::string_view cursor = {});
   void send(const Quote& quote, std::string_view cursor = {}) { send({&quote, 1}, cursor); }
 
-  /// As FeedClient's.
+  /// These three tell of the source's time, and are explained in FeedClient.
   void heartbeat(UnixNanos time);
   void expect(UnixNanos time);
   void go_live();

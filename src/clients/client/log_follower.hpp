@@ -35,8 +35,8 @@ class LogFollower {
   /// Leave on_step or on_result empty to be sent none of those.
   struct Handlers {
     /// Forget all earlier steps. Called before the first step, and again if the follower fell more
-    /// than a window behind. The next step starts a new chain,
-    /// whatever its `previous`, and names the holder of every slot.
+    /// than a window behind. The next step starts a new chain, whatever its `previous`, and names
+    /// the holder of every slot.
     std::function<void()> on_restart;
     /// Each step names the one before as `previous`. `more` says that a newer one is committed, so
     /// this one need only be absorbed. Whenever it is false, the steps since the restart fill the

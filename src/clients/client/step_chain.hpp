@@ -24,7 +24,7 @@ class StepChain {
  public:
   enum class State { kFollowing, kFetching, kResting };
 
-  /// The first two are as LogFollower's.
+  /// These keep the promises that LogFollower::Handlers makes for the same names.
   struct Handlers {
     std::function<void()> on_restart;
     std::function<void(const wire::Step& step, bool more)> on_step;

@@ -10,7 +10,7 @@ namespace comove::feeding {
 /// whole. Unlike those of other sources, their times may step back.
 class FollowedFile : public QuoteSource {
  public:
-  /// `keep_waiting` is as FollowedInput's. When it says no, the source ends.
+  /// `keep_waiting` is asked while there is nothing to read. When it says no, the source ends.
   FollowedFile(const std::filesystem::path& path, const ReadOptions& options,
                std::function<bool()> keep_waiting)
       : input_(path, std::move(keep_waiting)), stream_(input_.name(), options) {}

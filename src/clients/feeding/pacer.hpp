@@ -40,7 +40,7 @@ struct Schedule {
   UnixNanos not_before = UnixNanos::min();
   Pace pace = Pace::kClock;
   Bookmarks bookmarks = Bookmarks::kNone;
-  /// As BookmarkKeeper's.
+  /// Anything besides the quotes that must be the same for a run to continue another.
   std::uint64_t playing = 0;
   /// Sees each block that is read, before any shift. May be empty.
   std::function<void(std::span<const Quote>)> on_read;

@@ -45,7 +45,7 @@ class Expander {
  public:
   /// One result's groups, whole.
   struct Groups {
-    /// As Message::groups.
+    /// The list as a whole result would write it, ready for Message::groups.
     std::string text;
     boost::json::array parsed;
   };

@@ -33,7 +33,7 @@ struct GroupOutline {
   double return_bp = 0;
   /// Null unless its outline has members.
   std::shared_ptr<const Members> members;
-  /// As in wire::Group.
+  /// The single step without which the group would not hold, or 0.
   Version rests_on;
 };
 

@@ -74,7 +74,7 @@ class RankedSearch {
   /// the default.
   bool finish();
 
-  /// As Ranking's. Empty before begin().
+  /// The best disjoint cliques so far, largest first. Empty before begin().
   const Groups& groups() const;
 
   /// Whether no rank can be improved.

@@ -27,7 +27,7 @@ class Team {
   /// about `work` on it.
   void search(const Graph& graph, GroupRules rules, std::span<const Clique> previous, Work work);
 
-  /// These are as RankedSearch's.
+  /// These three do for the team what the same calls do for one RankedSearch.
   void offer(std::span<const Clique> cliques);
   bool finish() { return searches_.front().finish(); }
   const Groups& groups() const { return searches_.front().groups(); }

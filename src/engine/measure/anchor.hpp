@@ -14,8 +14,8 @@ namespace comove {
 /// An anchor holds each slot's Loading in one window. With `products` for a pair's sum of products
 /// in that window, the pair's cell holds its correlation less the threshold:
 ///
-///     cell = (products - a.mean * b.mean - a.market * b.market) / (a.spread * b.spread) -
-///     threshold
+///     cell = (products - a.mean * b.mean - a.market * b.market) / (a.spread * b.spread)
+///            - threshold
 ///
 /// That can be solved for `products`, to which the steps since then add and from which they take.
 /// A pair is an edge now if what results is at least the same three products of today's loadings.

@@ -28,7 +28,7 @@ class GraphCopy {
   const Graph& graph() const { return graph_; }
   GroupRules rules() const { return {heading_.groups(), heading_.min_size()}; }
 
-  /// As in view/digest.hpp, if every update since the last snapshot came with symbols.
+  /// What hash_graph() would give, if every update since the last snapshot came with symbols.
   std::uint64_t hash() const { return hash_; }
 
   /// Takes a snapshot, or an update whose base is name(). If it is malformed or has another base,

@@ -12,7 +12,7 @@ namespace comove {
 struct GraphName {
   /// 0 for the empty graph, from which a snapshot starts.
   Version version;
-  /// As Window::id().
+  /// The Window::id() of the window that the graph was computed from.
   std::uint64_t window_id = 0;
 
   /// The graph that a StripeUpdate or a GraphUpdate leads to, and the one that it starts from.

@@ -62,7 +62,7 @@ class Slice {
   /// The greatest size of a return.
   std::int32_t largest() const { return largest_; }
 
-  /// As in digest.hpp.
+  /// A hash of the returns with their symbols: this version's share in a window's digest.
   std::uint64_t hash() const { return hash_; }
 
  private:

@@ -38,7 +38,7 @@ class GroupStatistics {
   struct Cohesion {
     /// Over all pairs. A member without variance counts as uncorrelated. 0 if there is no pair.
     double mean_correlation = 0;
-    /// As in single_step.hpp.
+    /// The single step without which the group would not hold, from find_single_step().
     std::optional<Version> rests_on;
   };
 

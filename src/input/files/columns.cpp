@@ -26,7 +26,7 @@ bool could_be_ticker(std::string_view heading) {
   return heading.size() <= 4 && std::ranges::all_of(heading, absl::ascii_isupper);
 }
 
-Column lettered_close(const Header& header) {
+FoundColumn lettered_close(const Header& header) {
   const auto has = [&](const char* letter) {
     return std::ranges::count(header.headings, letter) != 0;
   };
@@ -38,8 +38,8 @@ std::string listed(const Header& header) {
   return shown(fmt::to_string(fmt::join(header.headings, ", ")));
 }
 
-Column find_column(const Header& header, std::string_view flag, const std::string& given,
-                   Keys usual) {
+FoundColumn find_column(const Header& header, std::string_view flag, const std::string& given,
+                        Keys usual) {
   if (given.empty()) {
     return find_heading(header.keys, usual);
   }
@@ -54,16 +54,16 @@ Column find_column(const Header& header, std::string_view flag, const std::strin
     return number - 1;
   }
   const std::string key = heading_key(given);
-  if (const Column column = find_heading(header.keys, std::array{std::string_view{key}});
+  if (const FoundColumn column = find_heading(header.keys, std::array{std::string_view{key}});
       column && !key.empty()) {
     return column;
   }
   throw Error("{} {} is not among the headings {}", flag, shown(given), listed(header));
 }
 
-Column find_only_column(const Header& header, std::string_view flag, const std::string& given,
-                        Keys usual) {
-  const Column column = find_column(header, flag, given, usual);
+FoundColumn find_only_column(const Header& header, std::string_view flag, const std::string& given,
+                             Keys usual) {
+  const FoundColumn column = find_column(header, flag, given, usual);
   if (column && given.empty() && std::ranges::count(header.keys, header.keys[*column]) > 1) {
     throw Error("two columns are headed {}; give the right one's number to {}",
                 shown(header.headings[*column]), flag);
@@ -71,7 +71,7 @@ Column find_only_column(const Header& header, std::string_view flag, const std::
   return column;
 }
 
-Column find_ids(const Header& header, std::size_t time, Column date) {
+FoundColumn find_ids(const Header& header, std::size_t time, FoundColumn date) {
   const auto time_of = [&](const Row& row) { return row[time] + ' ' + row[date.value_or(time)]; };
   const std::size_t rows = header.sample.size();
   std::set<std::string> times;

@@ -10,8 +10,8 @@
 /// Questions about a file's columns, which every part of its layout asks.
 namespace comove {
 
-/// Counts from 0.
-using Column = std::optional<std::size_t>;
+/// A column's number, from 0, or nothing if the file has no such column.
+using FoundColumn = std::optional<std::size_t>;
 
 bool has_key(const Header& header, std::string_view key);
 
@@ -22,22 +22,22 @@ bool is_known(std::string_view key);
 bool could_be_ticker(std::string_view heading);
 
 /// The close of a bar whose fields are o, h, l and c. In capitals, all four are symbols.
-Column lettered_close(const Header& header);
+FoundColumn lettered_close(const Header& header);
 
 /// The headings, as a message shows them.
 std::string listed(const Header& header);
 
 /// The column that `flag` names with `given`, or else the best of `usual`. Throws Error.
-Column find_column(const Header& header, std::string_view flag, const std::string& given,
-                   Keys usual);
+FoundColumn find_column(const Header& header, std::string_view flag, const std::string& given,
+                        Keys usual);
 
 /// The same, but it is an Error if two columns have that usual heading.
-Column find_only_column(const Header& header, std::string_view flag, const std::string& given,
-                        Keys usual);
+FoundColumn find_only_column(const Header& header, std::string_view flag, const std::string& given,
+                             Keys usual);
 
 /// A column of whole numbers that seem to stand for instruments: the sample's times repeat, and
 /// most of them come once with each of its values.
-Column find_ids(const Header& header, std::size_t time, Column date);
+FoundColumn find_ids(const Header& header, std::size_t time, FoundColumn date);
 
 /// A cell's price with either decimal mark, or 0. It serves to judge a sample, never for a quote.
 double rough_price(std::string_view cell);

@@ -16,7 +16,7 @@ namespace comove {
 namespace {
 
 /// A column of changing words, in a file that seems to have no symbols, may well hold them.
-Column find_changing_words(const Header& header) {
+FoundColumn find_changing_words(const Header& header) {
   for (std::size_t column = 0; column < header.keys.size() && !header.sample.empty(); ++column) {
     const auto differs = [&](const Row& row) {
       const std::string& cell = row[column];
@@ -32,8 +32,10 @@ Column find_changing_words(const Header& header) {
 
 Layout::Series choose_prices(const Header& header, const ReadOptions& options) {
   if (options.price_column.empty()) {
-    const Column bid = find_only_column(header, "--bid-column", options.bid_column, headings::kBid);
-    const Column ask = find_only_column(header, "--ask-column", options.ask_column, headings::kAsk);
+    const FoundColumn bid =
+        find_only_column(header, "--bid-column", options.bid_column, headings::kBid);
+    const FoundColumn ask =
+        find_only_column(header, "--ask-column", options.ask_column, headings::kAsk);
     if (bid && ask) {
       return {*bid, *ask};
     }
@@ -42,11 +44,11 @@ Layout::Series choose_prices(const Header& header, const ReadOptions& options) {
                   bid ? "ask" : "bid", listed(header));
     }
   }
-  Column price =
+  FoundColumn price =
       find_only_column(header, "--price-column", options.price_column, headings::kAdjusted);
   const auto lacks_it = [&](const Row& row) { return is_missing(row[*price]); };
   if (!price || (options.price_column.empty() && std::ranges::all_of(header.sample, lacks_it))) {
-    const Column plain = find_only_column(header, "--price-column", "", headings::kPrice);
+    const FoundColumn plain = find_only_column(header, "--price-column", "", headings::kPrice);
     price = plain ? plain : price ? price : lettered_close(header);
   }
   if (!price) {
@@ -129,7 +131,7 @@ void choose_symbol(Layout& layout, bool is_member, const Header& header,
                            header.keys[*layout.symbol] == "instrumentid";
     return;
   }
-  Column column = is_member ? std::nullopt : find_changing_words(header);
+  FoundColumn column = is_member ? std::nullopt : find_changing_words(header);
   // One instrument may have several ticks at one time, but it has only one bar.
   if (!column && layout.holds_closes) column = find_ids(header, layout.time, layout.date);
   if (column) {

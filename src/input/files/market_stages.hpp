@@ -27,7 +27,7 @@ class MarketStages {
     table_.renumber(rows, census.symbols());
   }
 
-  /// As QuoteSource::symbols().
+  /// The symbols that the quotes so far refer to, by number.
   std::span<const std::string> symbols() const { return table_.symbols(); }
 
  private:

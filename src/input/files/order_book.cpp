@@ -11,7 +11,7 @@ using Words = std::initializer_list<std::string_view>;
 
 /// The first column with one of these headings that holds one of these values, or any if none is
 /// given.
-Column column_with(const Header& header, Words keys, Words values = {}) {
+FoundColumn column_with(const Header& header, Words keys, Words values = {}) {
   for (std::size_t column = 0; column < header.keys.size(); ++column) {
     const auto holds = [&](const Row& row) { return is_among(heading_key(row[column]), {values}); };
     if (is_among(header.keys[column], {keys}) &&
@@ -22,8 +22,8 @@ Column column_with(const Header& header, Words keys, Words values = {}) {
   return std::nullopt;
 }
 
-Column proof_of_book(const Header& header, bool has_sides) {
-  Column column = column_with(header, {"level", "booklevel", "pricelevel"}, {"2"});
+FoundColumn proof_of_book(const Header& header, bool has_sides) {
+  FoundColumn column = column_with(header, {"level", "booklevel", "pricelevel"}, {"2"});
   if (column || has_sides) return column;
   column = column_with(header, {"issnapshot", "updatetype", "updateaction", "mdupdateaction"});
   if (column) return column;
@@ -32,13 +32,13 @@ Column proof_of_book(const Header& header, bool has_sides) {
 }
 
 /// A few vendors' trades have these marks too.
-Column sign_of_book(const Header& header) {
+FoundColumn sign_of_book(const Header& header) {
   if (has_key(header, "tradeid")) return std::nullopt;
-  const Column side =
+  const FoundColumn side =
       column_with(header, {"side", "type", "bidask"}, {"bid", "bids", "ask", "asks", "offer"});
   if (side) return side;
   // Databento's trades have the sides A and B too, beside the action that says what they are.
-  const Column letters =
+  const FoundColumn letters =
       has_key(header, "action") ? std::nullopt : column_with(header, {"side"}, {"a"});
   return letters ? letters : column_with(header, {"orderid", "orderref", "orderno"});
 }
@@ -47,8 +47,8 @@ Column sign_of_book(const Header& header) {
 
 void refuse_order_book(const Header& header, const ReadOptions& options, bool has_sides) {
   if (!options.price_column.empty() || !options.bid_column.empty()) return;
-  const Column proof = proof_of_book(header, has_sides);
-  const Column column = proof || has_sides ? proof : sign_of_book(header);
+  const FoundColumn proof = proof_of_book(header, has_sides);
+  const FoundColumn column = proof || has_sides ? proof : sign_of_book(header);
   if (!column) return;
   throw Error(
       "the column {} shows that the rows are single levels or orders of an order book, and not the "

@@ -31,7 +31,7 @@ class QuoteStream {
   /// At the end of the input: the quotes of a last row that has no line end.
   std::span<const Quote> finish();
 
-  /// As QuoteSource::symbols().
+  /// The symbols that the quotes so far refer to, by number.
   std::span<const std::string> symbols() const;
   const ReadReport& report() const;
 

@@ -27,7 +27,7 @@ struct TimeStyle {
   DateOrder date_order = DateOrder::kUnknown;
   std::string format;
   std::int64_t unit_ns = 0;
-  /// As in ReadOptions.
+  /// If not 0, a number is a time of day of this many digits, such as HHMMSS.
   int clock_digits = 0;
 };
 

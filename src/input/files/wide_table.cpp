@@ -190,7 +190,7 @@ void choose_wide_columns(Layout& layout, bool is_member, const Header& header,
   layout.notes.push_back(
       fmt::format("a wide table: time from {}, and a symbol in each other column",
                   shown(header.headings[layout.time])));
-  std::set<Column> passed_over{layout.time, layout.date};
+  std::set<FoundColumn> passed_over{layout.time, layout.date};
   for (const std::string& ignored : options.ignored_columns) {
     // Only some of a folder's files may have the column.
     if (!is_member || has_key(header, heading_key(ignored)) ||
@@ -216,10 +216,10 @@ void choose_wide_columns(Layout& layout, bool is_member, const Header& header,
   }
   if (!header.fields.empty()) {
     choose_fields(layout, header, options);
-  } else if (const Column ids =
+  } else if (const FoundColumn ids =
                  options.shape == Shape::kDetect && layout.series.size() <= kFewColumns
                      ? find_ids(header, layout.time, layout.date)
-                     : Column{}) {
+                     : FoundColumn{}) {
     throw Error(
         "the column {0} tells rows with one time apart; give --symbol-column {0} and "
         "--price-column if it holds the symbols, or --layout wide",

@@ -25,7 +25,7 @@ class Courier {
   /// Nothing at the end.
   std::optional<Packet> next();
 
-  /// As a QuoteSource's.
+  /// The symbols that the quotes so far refer to, by number.
   std::span<const std::string> symbols() const { return source_.symbols(); }
 
  private:

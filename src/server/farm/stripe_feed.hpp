@@ -27,7 +27,7 @@ class StripeFeed {
   StripeFeed(Env& env, const Cluster& cluster, const NodeSpec& self, Assembly::Check check,
              std::function<void(const std::string& view)> on_change);
 
-  /// As Assembly's.
+  /// The view's graphs that have all their stripes and are yet to be taken, in rising order.
   std::vector<GraphName> complete(const std::string& view);
   wire::GraphUpdate take(const std::string& view, GraphName graph);
 

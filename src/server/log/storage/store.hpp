@@ -19,7 +19,7 @@ struct Vote {
   Term term = kOrigin.term;
   /// A rank plus one, or 0.
   std::uint64_t voted_for = 0;
-  /// As Membership::agreed(). It is kept with the vote because it, too, must reach the disk before
+  /// Null until the gateways are changed. Like the vote, a roster must reach the disk before
   /// the messages and entries that follow it.
   SharedRoster roster;
 
