@@ -105,22 +105,21 @@ TEST_F(PublisherTest, StreamsResultsWithTheirTrueAgeWhateverItsOwnClockSays) {
   EXPECT_THAT(publisher->latest("default").json, HasSubstr(R"("late":false,"age_ms":50)"));
 }
 
-TEST_F(PublisherTest, SparesGetAResultAfterAllOthers) {
+TEST_F(PublisherTest, SparesGetEveryResultAfterAllOthersAndNotAllAtOnce) {
   run_to(1500ms);
-  std::deque<Screen> crowd(40);
-  std::string order;
+  std::deque<Screen> crowd(2000);
   for (std::size_t index = 0; index < crowd.size(); ++index) {
     Screen& one = crowd[index];
-    const bool spare = index % 2 == 0;
-    one.subscription =
-        publisher->subscribe("default", sim::World::kStart + 1s, [&one, &order, spare] {
-          one.pull();
-          if (!one.take().empty()) order += spare ? 's' : 'f';
-        });
-    if (spare) one.subscription->make_spare();
+    one.subscription = publisher->subscribe("default", {}, [&one] { one.pull(); });
+    if (index < 1000) one.subscription->make_spare();
   }
   run_to(2500ms);
-  EXPECT_EQ(order, std::string(20, 'f') + std::string(20, 's'));
+  const auto age = [&](std::size_t index) { return crowd[index].messages.back().age; };
+  EXPECT_LE(age(1999), 45ms);
+  EXPECT_GE(age(0), age(1999) + 40ms);
+  EXPECT_GE(age(999), age(0) + 40ms);
+  EXPECT_LE(age(999), age(1999) + 110ms);
+  for (Screen& one : crowd) EXPECT_EQ(one.take(), "1; 2; ");
 }
 
 TEST_F(PublisherTest, GoesStaleAStepAndASecondAfterTheLastVersionAndRecovers) {

@@ -19,6 +19,11 @@ using publisher::Moment;
 
 /// How soon screens hear that we have gone stale.
 constexpr Duration kTickPeriod = 100ms;
+/// A publisher can write faster than a network carries small packets away. So spare connections are
+/// written to at this pace, and only once the others have had as long. Otherwise their copies would
+/// queue in front of the first copies from the machine's other publishers.
+constexpr Duration kNetworkTimePerScreen = 50us;
+constexpr int kSparesAtOnce = 20;
 /// A write with TLS takes about 20 us. More threads than this gain nothing on one machine's
 /// network.
 constexpr unsigned kMaxWriters = 4;
@@ -172,21 +177,46 @@ void Publisher::publish(const wire::Result& result) {
 
 void Publisher::wake() {
   for (const auto& each : screens_) {
-    if (const auto screen = each.lock()) screen->wake_();
+    const auto screen = each.lock();
+    if (screen && !screen->waiting_) screen->wake_();
   }
 }
 
 void Publisher::announce(std::string_view view) {
-  std::vector<std::shared_ptr<Subscription>> due;
+  std::vector<std::shared_ptr<Subscription>> first;
   for (const auto& each : screens_) {
-    if (auto screen = each.lock(); screen && screen->view_ == view)
-      due.push_back(std::move(screen));
+    auto screen = each.lock();
+    if (!screen || screen->view_ != view) continue;
+    if (!screen->spare_) {
+      first.push_back(std::move(screen));
+    } else if (!std::exchange(screen->waiting_, true)) {
+      waiting_spares_.push_back(screen);
+    }
   }
-  std::ranges::partition(due, [](const auto& screen) { return !screen->spare_; });
-  writers_.for_each((due.size() + kScreensPerTask - 1) / kScreensPerTask, [&](std::size_t task) {
-    const std::size_t end = std::min(due.size(), (task + 1) * kScreensPerTask);
-    for (std::size_t index = task * kScreensPerTask; index < end; ++index) due[index]->wake_();
+  writers_.for_each((first.size() + kScreensPerTask - 1) / kScreensPerTask, [&](std::size_t task) {
+    const std::size_t end = std::min(first.size(), (task + 1) * kScreensPerTask);
+    for (std::size_t index = task * kScreensPerTask; index < end; ++index) {
+      first[index]->wake_();
+    }
   });
+  if (!spare_timer_ && !waiting_spares_.empty()) {
+    spare_timer_ =
+        env_.after(std::ssize(first) * kNetworkTimePerScreen, [this] { wake_some_spares(); });
+  }
+}
+
+void Publisher::wake_some_spares() {
+  for (int turn = 0; turn < kSparesAtOnce && !waiting_spares_.empty(); ++turn) {
+    const auto screen = waiting_spares_.front().lock();
+    waiting_spares_.pop_front();
+    if (screen) {
+      screen->waiting_ = false;
+      screen->wake_();
+    }
+  }
+  spare_timer_ = waiting_spares_.empty() ? nullptr
+                                         : env_.after(kSparesAtOnce * kNetworkTimePerScreen,
+                                                      [this] { wake_some_spares(); });
 }
 
 void Publisher::tick() {

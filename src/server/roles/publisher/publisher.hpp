@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -55,8 +56,7 @@ class Publisher final : public Role {
     /// Lets results be sent as edits of the one before.
     void make_lean() { lean_ = true; }
 
-    /// The screen has another connection, so this one gets each result after all that are not
-    /// spare.
+    /// The screen has another connection, so this one waits its turn for each result.
     void make_spare() { spare_ = true; }
 
     /// Whether it began before the settings were known, and they turned out to lack its view. The
@@ -87,6 +87,8 @@ class Publisher final : public Role {
     bool tells_settings_ = false;
     bool lean_ = false;
     bool spare_ = false;
+    /// Whether it is among the publisher's waiting spares.
+    bool waiting_ = false;
     bool probed_ = false;
     bool unfounded_ = false;
   };
@@ -148,9 +150,11 @@ class Publisher final : public Role {
   void rewind();
   void publish(const wire::Result& result);
   void tick();
+  /// Wakes all screens but the spares that are waiting their turn.
   void wake();
-  /// Wakes the screens of a view that has a new result, on all the writers.
+  /// Wakes the screens of a view that has a new result, and makes its spares wait.
   void announce(std::string_view view);
+  void wake_some_spares();
 
   Env& env_;
   std::string cluster_id_;
@@ -160,6 +164,9 @@ class Publisher final : public Role {
   /// One for each view in force.
   std::map<std::string, std::shared_ptr<Topic>> topics_;
   std::vector<std::weak_ptr<Subscription>> screens_;
+  std::deque<std::weak_ptr<Subscription>> waiting_spares_;
+  /// Runs for as long as any spare is waiting.
+  Handle spare_timer_;
   std::string logged_trouble_;
   /// Counted by any writer, and passed on to the metrics at each tick.
   std::atomic<std::uint32_t> late_results_ = 0;
