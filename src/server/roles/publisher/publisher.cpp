@@ -21,7 +21,7 @@ using publisher::Moment;
 constexpr Duration kTickPeriod = 100ms;
 /// A publisher can write faster than a network carries small packets away. So spare connections are
 /// written to at this pace, and only once the others have had as long. Otherwise their copies would
-/// queue in front of the first copies from the machine's other publishers.
+/// double the burst in the machine's queue, which the cluster's own traffic shares.
 constexpr Duration kNetworkTimePerScreen = 50us;
 constexpr int kSparesAtOnce = 20;
 /// A write with TLS takes about 20 us. More threads than this gain nothing on one machine's
