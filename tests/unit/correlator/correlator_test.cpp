@@ -7,7 +7,7 @@
 #include "graph/edge_set.hpp"
 #include "node/reception.hpp"
 #include "sim/world/world.hpp"
-#include "unit/correlation/steps.hpp"
+#include "unit/view/steps.hpp"
 
 namespace comove::test {
 namespace {

@@ -8,7 +8,7 @@
 #include "replay/export.hpp"
 #include "replay/pipeline.hpp"
 #include "replay/windows.hpp"
-#include "unit/correlation/steps.hpp"
+#include "unit/view/steps.hpp"
 
 namespace comove::test {
 namespace {

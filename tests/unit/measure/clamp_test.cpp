@@ -8,7 +8,7 @@
 #include "base/error.hpp"
 #include "measure/stripe.hpp"
 #include "round/graph_copy.hpp"
-#include "unit/correlation/steps.hpp"
+#include "unit/view/steps.hpp"
 #include "view/statistics.hpp"
 #include "view/tape.hpp"
 

@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
-#include "unit/correlation/brute_force.hpp"
-#include "unit/correlation/steps.hpp"
+#include "unit/measure/brute_force.hpp"
+#include "unit/view/steps.hpp"
 #include "view/digest.hpp"
 #include "view/tape.hpp"
 #include "wire/settings.hpp"

@@ -11,7 +11,7 @@
 #include "graph/edge_set.hpp"
 #include "measure/cell.hpp"
 #include "measure/stripe.hpp"
-#include "unit/correlation/steps.hpp"
+#include "unit/view/steps.hpp"
 #include "view/exact.hpp"
 #include "view/tape.hpp"
 #include "wire/view.hpp"

@@ -8,8 +8,8 @@
 
 #include "measure/stripe.hpp"
 #include "round/graph_copy.hpp"
-#include "unit/correlation/brute_force.hpp"
-#include "unit/correlation/steps.hpp"
+#include "unit/measure/brute_force.hpp"
+#include "unit/view/steps.hpp"
 #include "view/digest.hpp"
 #include "view/statistics.hpp"
 #include "view/tape.hpp"

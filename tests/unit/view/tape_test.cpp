@@ -4,7 +4,7 @@
 
 #include "base/error.hpp"
 #include "measure/stripe.hpp"
-#include "unit/correlation/steps.hpp"
+#include "unit/view/steps.hpp"
 #include "view/digest.hpp"
 #include "view/statistics.hpp"
 #include "wire/settings.hpp"

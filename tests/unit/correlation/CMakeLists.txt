@@ -1,1 +1,0 @@
-comove_test(correlation comove::measure comove::round Boost::headers)

@@ -1,0 +1,1 @@
+comove_test(measure comove::measure comove::round Boost::headers)
