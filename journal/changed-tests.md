@@ -2,7 +2,7 @@
 
 The new rules for sealing, slots, files and history changed about 80 test files at once, each by whoever
 changed the code under it. A test that is edited until it passes proves little, so the differences were read
-again by someone who wrote neither. Two questions were put to each assertion that had gone or changed: did a
+again in a separate review. Two questions were put to each assertion that had gone or changed: did a
 new rule require that, and is what replaced it as strict? Tests that only moved were matched by name, and
 not read again.
 

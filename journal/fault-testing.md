@@ -199,7 +199,7 @@ not name it. The scenario had nothing to do with it. A live line's heartbeat com
 the close. `gen` and `feed` pace their quotes on another thread, and on a starved machine that one was later still. So the line passed a
 window whose last quotes it had not sent. They were stored and counted from the next version, with nothing on the screen to say so.
 
-The contract allows that, and we could have called the checker wrong: it assumes that the generator never passes what it has not sent.
+The promises allow that, and we could have called the checker wrong: it assumes that the generator never passes what it has not sent.
 But these producers know their next quote, so the assumption ought to hold. Pausing `gen` for 2.5 s showed the size of it: quotes counted
 up to two versions late, in three runs of three.
 

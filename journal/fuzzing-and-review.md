@@ -3,8 +3,8 @@
 ## The problem
 
 The simulator's faults are those of honest programs on bad machines. It never sends a malformed byte, and
-it runs neither Asio nor a real folder. It also cannot run for weeks. So three other checks were made by
-someone who had written none of the code: fuzzing, reading the code beside the source of what it calls, and
+it runs neither Asio nor a real folder. It also cannot run for weeks. So three other checks were made,
+apart from the writing of the code: fuzzing, reading the code beside the source of what it calls, and
 the end-to-end tests under sanitizers.
 
 ## The fuzzers

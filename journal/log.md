@@ -143,6 +143,7 @@ the price book had 18%, the kernel 19%, protobuf 12%, TLS 8%, zstd 7%, and one l
 | the same, 10 s | 534 | 307 | 47 / 450 |
 | `busy`, 3 gateways on one disk, 5 s: before | 435 | 234 | 3.9 / 8.2 |
 | with 1 to 4 | 345 | 196 | 3.6 / 7.2 |
+| `desk`, 3 gateways, afterwards | 370 | 200 | 3.6 / 6.9 |
 
 Loops are in CPU milliseconds for each second of the market, start-up included. Single runs on a shared
 machine; 1 to 4 were not measured apart.
@@ -162,7 +163,7 @@ The leader still adds every quote to two price books, the tentative one and the 
 
 ## A second reading
 
-The code was read again beside libraft 0.22.1 and the rules of `fdatasync`, by someone who had not written it,
+The code was read again beside libraft 0.22.1 and the rules of `fdatasync`, in a review apart from its writing,
 with an eye to what takes weeks to show. Nothing new was found in the use of libraft or in the gate. These
 were found, and each has a test that fails without its fix.
 

@@ -1,0 +1,97 @@
+# The journal
+
+Each entry records one design decision: the problem, the options with their figures, the choice, and what
+went wrong. An entry tells of the time when it was written, and a later one may overturn it.
+[`docs/`](../docs) describes the product as it is now, and [`experiments/`](../experiments) has the code of
+options that lost.
+
+## Feeds and sealing
+
+| Entry | About |
+|---|---|
+| [sealing](sealing.md) | Why the cut of a window is a record in the log, and where the plain rule for it goes wrong |
+| [line-time](line-time.md) | Sealing by each line's own measured time, and telling a quiet line from a stalled one |
+| [cursors](cursors.md) | What a producer may vouch for, and how a killed one resumes |
+| [quote-encoding](quote-encoding.md) | The two forms of a quote, on the wire and in the log |
+| [python-columns](python-columns.md) | Sending quotes from Python at a desk's rate |
+| [client-parity](client-parity.md) | Four faults that only the C++ clients had been cured of |
+
+## Files and the generator
+
+| Entry | About |
+|---|---|
+| [reading-files](reading-files.md) | Unsorted files, times with no zone, and what the reader may guess |
+| [market-files](market-files.md) | What a row means: venues, one-sided quotes, bars and splits |
+| [generator](generator.md) | How the synthetic market is made, and made hard to search |
+
+## Correlation and views
+
+| Entry | About |
+|---|---|
+| [arithmetic](arithmetic.md) | Why sums are exact integers, and how an edge is decided quickly |
+| [correlation-speed](correlation-speed.md) | What made a correlation step fast, and what was dropped |
+| [clamp](clamp.md) | Returns of over 10% |
+| [slots](slots.md) | Giving a row of the pair matrix only to instruments that can have an edge |
+| [views](views.md) | Market-neutral views, and longer horizons |
+| [measures](measures.md) | Robust and emerging views, and calibration against chance |
+| [view-owner](view-owner.md) | One owner for a view's state, and telling two histories of a version apart |
+
+## Searching
+
+| Entry | About |
+|---|---|
+| [search](search.md) | The phased local search for one clique |
+| [choosing-groups](choosing-groups.md) | From one clique to ten disjoint groups |
+| [continuation](continuation.md) | Whether continuing a search across versions beats starting again |
+| [farm](farm.md) | Getting graphs to hundreds of searchers, and their cliques back |
+| [search-ahead](search-ahead.md) | Letting the farm search the graph before, so that no result waits for it |
+| [sharing](sharing.md) | What searchers share, and how often |
+| [specialising](specialising.md) | Why searchers do not divide the ranks among them |
+| [flips-or-returns](flips-or-returns.md) | Sending searchers the flips, or the returns |
+| [upper-tiers](upper-tiers.md) | The whole graph against regions of it, at 12,000 and 40,000 instruments |
+| [one-graph-a-machine](one-graph-a-machine.md) | One copy of the graph for all of a machine's searchers |
+| [searcher-priority](searcher-priority.md) | What the searchers' scheduling class costs the gateways |
+
+## The log
+
+| Entry | About |
+|---|---|
+| [log](log.md) | The choice of Raft and of libraft, the storage, and what went wrong with them |
+| [rejoin-gate](rejoin-gate.md) | Rejoining safely with a disk that may be old or empty |
+| [leader-or-quorum](leader-or-quorum.md) | Quick elections against a design with no leader, which was better and was not shipped |
+| [lead-in-circles](lead-in-circles.md) | The brake on hand-overs between overloaded gateways |
+| [membership](membership.md) | Replacing and adding gateways |
+| [retention](retention.md) | Keeping steps and results after their quotes are deleted |
+
+## Screens
+
+| Entry | About |
+|---|---|
+| [staleness](staleness.md) | Keeping old results from looking fresh |
+| [subscriptions](subscriptions.md) | Keeping a subscriber to one cluster and one view |
+| [gaps](gaps.md) | Giving the true reason why a version has no result |
+| [events](events.md) | Events that noise does not raise |
+| [screen](screen.md) | A steady screen over results that change every second |
+| [positions](positions.md) | Reading a trader's sheet of positions without guessing |
+| [book](book.md) | Counting the names that follow or oppose a group |
+
+## Running a cluster
+
+| Entry | About |
+|---|---|
+| [layout-and-security](layout-and-security.md) | The cluster file, the placing of roles, and credentials |
+| [joining-and-expiry](joining-and-expiry.md) | Letting a machine join without a new certificate |
+| [network-edge](network-edge.md) | What one client can cost a node |
+| [scaling](scaling.md) | Following the bottleneck on real machines |
+
+## Testing
+
+| Entry | About |
+|---|---|
+| [simulator](simulator.md) | Running the real roles in a seeded simulator |
+| [rough-world](rough-world.md) | Lagging lines, churn and junk in the generator and the simulator |
+| [fault-testing](fault-testing.md) | Checking the promises from outside, on real processes |
+| [rough-campaigns](rough-campaigns.md) | Fault campaigns on rough feeds, changing views and lost tails |
+| [fault-runs-0.2.0](fault-runs-0.2.0.md) | The fault runs that release 0.2.0 was judged by |
+| [fuzzing-and-review](fuzzing-and-review.md) | Fuzzing, and reading the code against its libraries |
+| [changed-tests](changed-tests.md) | A review of the tests that changed with the rules |
