@@ -24,8 +24,7 @@ constexpr Duration kTickPeriod = 100ms;
 /// double the burst in the machine's queue, which the cluster's own traffic shares.
 constexpr Duration kNetworkTimePerScreen = 50us;
 constexpr int kSparesAtOnce = 20;
-/// A write with TLS takes about 20 us. More threads than this gain nothing on one machine's
-/// network.
+/// A write with TLS takes about 20 us, so this many threads write as fast as a network carries.
 constexpr unsigned kMaxWriters = 4;
 constexpr std::size_t kScreensPerTask = 16;
 /// How far `after` may lead cluster time. Clocks that jump stay well within it.
