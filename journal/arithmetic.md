@@ -17,7 +17,7 @@ other, because flips only mean something against the same base.
 | Recompute the window (numpy) | 97-127 ms here; prototype figures on a Xeon: 72-330 ms, pandas 12 s | No state, but 20 times the work, and unrounded returns would still depend on the BLAS. |
 | Running sums in float32 | 4.3 ms against 6.4 ms for doubles in the same runs, with no repair of drift | Needs an error bound that ages, and a second way to reach the exact sum. See `correlation-speed.md`. |
 | Running sums in int64 | Not built | Exact, but as many bytes, and AVX2 cannot convert them to doubles for the test. |
-| Whole numbers in doubles | 4.9 ms; prototype figure: 4.5-12 ms | Chosen. |
+| Whole numbers in doubles | 4.9 ms; prototype figure: 4.5-12 ms | Chosen, until memory mattered: see [before-the-close.md](before-the-close.md). |
 
 Returns are clamped to 10^6 and a window has at most 3,000 steps, so every sum is below 3 * 10^15,
 which is below 2^53. Doubles are then exact in any order, fused or not.

@@ -16,11 +16,6 @@ namespace {
 constexpr Duration kDrainCheck = 20ms;
 /// By then the lane has let go of the stripe of a view that has gone or shrunk.
 constexpr Duration kReleaseDelay = 500ms;
-/// How long after its flips have left a node begins on the next step's work. Until then the other
-/// roles on its machine are busy with those flips.
-constexpr Duration kPrepareDelay = 200ms;
-/// The longest that a large frame is held back from the other callers while judges receive it.
-constexpr Duration kMaxHold = 500ms;
 /// Beyond this many, waking the threads costs a small market more than they save.
 constexpr unsigned kMaxThreads = 8;
 

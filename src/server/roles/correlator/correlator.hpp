@@ -31,6 +31,11 @@ class Correlator : public Role {
   static constexpr std::size_t kMaxCallers = 256;
   /// A caller with more than this still to receive counts as slow.
   static constexpr std::size_t kMaxCallerBacklogBytes = 4 << 20;
+  /// How long after its flips have left a node begins on the next step's work. Until then the other
+  /// roles on its machine are busy with those flips.
+  static constexpr Duration kPrepareDelay = 200ms;
+  /// The longest that a large frame is held back from the other callers while judges receive it.
+  static constexpr Duration kMaxHold = 500ms;
 
   Correlator(Env& env, const Cluster& cluster, const NodeSpec& node);
 
