@@ -14,7 +14,7 @@ class Share:
         self.host = host
         self.log = data / "up.log"
         self._nodes = tomllib.loads(cluster.read_text())["nodes"]
-        self.hosts = sorted({name for nodes in self._nodes for name in nodes["hosts"]})
+        self.hosts: list[str] = sorted({name for nodes in self._nodes for name in nodes["hosts"]})
         self.addresses = [socket.gethostbyname(name) for name in self.hosts]
         ports = [nodes[key] for nodes in self._nodes for key in nodes if key.endswith("port")]
         self.ports = f"{min(ports)}-{max(ports)}"
