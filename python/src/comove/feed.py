@@ -156,6 +156,7 @@ class Feed:
         with self._line.changed:
             if self._line.phase is Phase.HISTORY:
                 self._line.phase = Phase.LIVE
+                self._outbox.marks = self._outbox.marks._replace(live=True)
                 self._line.pulse.basis = Basis.UNKNOWN
 
     def flush(self) -> Totals:

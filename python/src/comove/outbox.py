@@ -32,6 +32,7 @@ class Marks(NamedTuple):
     heartbeat_ns: int = 0
     cursor: bytes = b""
     ends: bool = False
+    live: bool = False
 
 
 @dataclass
@@ -139,6 +140,7 @@ class Outbox:
             if self.marks.heartbeat_ns != position.marks.heartbeat_ns:
                 batch.heartbeat_ns = self.marks.heartbeat_ns
             batch.cursor, batch.ends = self.marks.cursor, self.marks.ends
+            batch.live = self.marks.live
             position.marks = self.marks
         return batch
 

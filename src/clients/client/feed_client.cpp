@@ -89,7 +89,9 @@ void FeedClient::expect(UnixNanos time) {
 }
 
 void FeedClient::go_live() {
-  if (phase_ == Phase::kHistory) phase_ = Phase::kLive;
+  if (phase_ != Phase::kHistory) return;
+  phase_ = Phase::kLive;
+  outbox_.go_live();
 }
 
 void FeedClient::end() {

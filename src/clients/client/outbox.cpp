@@ -132,6 +132,7 @@ wire::Frame Outbox::define_symbols(Position& position, const Batch& batch) {
 void Outbox::write_changes(const Marks& before, const Marks& after, wire::Batch& batch) {
   if (after.heartbeat != before.heartbeat) batch.set_heartbeat_ns(count(after.heartbeat));
   if (after.cursor != before.cursor) batch.set_cursor(after.cursor);
+  batch.set_live(after.live);
   batch.set_ends(after.ends);
 }
 

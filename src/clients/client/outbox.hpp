@@ -28,6 +28,7 @@ class Outbox {
   struct Marks {
     UnixNanos heartbeat;
     std::string cursor;
+    bool live = false;
     bool ends = false;
     bool operator==(const Marks&) const = default;
   };
@@ -49,6 +50,7 @@ class Outbox {
   /// With a cursor, the quotes all go in one batch, so there must be kMaxBatchQuotes at most.
   void add(std::span<const Quote> quotes, std::string_view cursor);
   void set_heartbeat(UnixNanos time);
+  void go_live() { marks_.live = true; }
   void end();
 
   /// Closes the batch that is being filled, so that next() gives it out.

@@ -312,6 +312,29 @@ TEST(Feed, ALaggingLineIsWaitedForUpToALimitAndThenNamed) {
   EXPECT_GT(rig.finish({&a, &b}).late, 0);
 }
 
+TEST(Feed, ABusyLineThatStaysDelayedAfterItsHistoryDoesNotHoldTheOthers) {
+  Rig rig(1);
+  Producer& timely = rig.produce("a", {.line = "a", .clock_stamped = true});
+  Producer& delayed = rig.produce("b", {.line = "b", .history = true});
+  delayed.ticker = delayed.env.every(2ms, [&] {
+    if (delayed.quoting) delayed.send(rig.world.true_time() - 12s);
+  });
+  Watcher& watcher = rig.watch("watcher");
+  rig.world.run_for(15s);
+  EXPECT_GE(rig.world.true_time() - to_version(watcher.steps.back().version()), 12s);
+
+  delayed.client.go_live();
+  rig.world.run_for(8s);
+  watcher.worst_delay = {};
+  rig.run_to_next_close(-10ms);
+  rig.world.machine(rig.leader()).pause(1s);
+  rig.world.run_for(3s);
+  EXPECT_LT(watcher.worst_delay, 100ms);
+  EXPECT_LT(rig.world.true_time() - to_version(watcher.steps.back().version()), 1100ms);
+  EXPECT_THAT(watcher.steps.back().missing_lines(), ElementsAre("b"));
+  rig.finish({&timely, &delayed});
+}
+
 TEST(Feed, TheLeadersWrongClockChangesNothing) {
   for (const Duration error : {30s, -30s}) {
     Rig rig(1);

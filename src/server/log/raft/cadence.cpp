@@ -34,6 +34,7 @@ void Cadence::note_answer(std::size_t peer, std::size_t needed) {
   answered_at_[peer] = env_.now();
   if (needed == 0 || answered_at_.size() < needed) return;
   std::vector<Instant> times;
+  times.reserve(answered_at_.size());
   for (const auto& [any, time] : answered_at_) times.push_back(time);
   std::ranges::sort(times, std::greater{});
   const Instant before = std::exchange(majority_at_, times[needed - 1]);

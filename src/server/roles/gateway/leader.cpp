@@ -86,6 +86,9 @@ std::optional<std::string> Leader::take(Session& session, const wire::Batch& bat
   if (!quotes_.empty() || batch.heartbeat_ns() != 0 || batch.ends() || !batch.cursor().empty()) {
     notice = store(session, *line, batch);
   }
+  if (const auto clock = clock_.earliest(); clock && batch.live() && is_backfilling(*line)) {
+    sealer_.note_live(*line, ledger_.settings(), env_.now(), *clock);
+  }
   // A producer that has yet to resend some of what it numbered is not idle, whatever it says. Nor
   // is one whose later quotes have overtaken the word, by another way.
   if (const auto clock = clock_.earliest();

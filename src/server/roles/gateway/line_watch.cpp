@@ -16,10 +16,11 @@ constexpr Duration kBurstTime = 50ms;
 /// A line that has had a quote refused within this time does not show that it works by being idle.
 constexpr Duration kRefusalMemory = 1s;
 
-/// A line is given this long to work off a backlog of the cluster's making, and must gain at least
-/// a second on the clock in every kSlowestRecovery seconds.
+/// A line is given this long to work off a backlog of the cluster's making.
 constexpr Duration kRecoveryTime = 30s;
-constexpr int kSlowestRecovery = 10;
+/// A line gains on the clock if its lag falls by a second in this many.
+constexpr int kSlowestGain = 10;
+constexpr Duration kJudgingTime = 2s;
 
 std::uint64_t stored_quotes(const wire::LineState& line) { return line.through() - line.refused(); }
 
@@ -94,8 +95,23 @@ void LineWatch::note_held_up(const wire::LineState& line, Instant now) {
 }
 
 bool LineWatch::is_recovering(const wire::LineState& line, Instant now) const {
-  if (!setback_ || now >= setback_->at + kRecoveryTime) return false;
-  return lag_of(line) < setback_->lag - (now - setback_->at) / kSlowestRecovery;
+  return setback_ && now < setback_->at + kRecoveryTime && setback_->has_shrunk(line, now);
+}
+
+void LineWatch::note_live(const wire::LineState& line, Instant now) {
+  if (!live_lag_) {
+    // An earlier leader may have judged it already.
+    is_delayed_ = line.misses() > 0;
+  } else if (now >= live_lag_->at + kJudgingTime) {
+    is_delayed_ = !live_lag_->has_shrunk(line, now);
+  } else {
+    return;
+  }
+  live_lag_ = {now, lag_of(line)};
+}
+
+bool LineWatch::Lag::has_shrunk(const wire::LineState& line, Instant now) const {
+  return lag_of(line) < lag - (now - at) / kSlowestGain;
 }
 
 bool LineWatch::is_idle(Instant now) const { return idle_ && now <= idle_->at + kIdleLifetime; }
@@ -105,7 +121,7 @@ LineWatch::State LineWatch::classify(const wire::LineState& line, const wire::Se
   if (line.run() == 0) return State::kAwaited;
   if (line.ended()) return State::kEnded;
   // A producer says that it is idle only once its history is over.
-  if (is_backfilling(line) && !idle_) return State::kBackfilling;
+  if (is_backfilling(line) && !idle_ && !is_delayed_) return State::kBackfilling;
   if (is_untried(line) && now < moved_at_ + kStallPatience) return State::kStarting;
   return lag_of(line) <= lag_limit(settings) ? State::kTimely : State::kBehind;
 }

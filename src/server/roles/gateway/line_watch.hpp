@@ -31,6 +31,11 @@ class LineWatch {
   /// The producer held no quote at `now`, when the cluster's clock showed `clock`.
   void note_idle(Instant now, UnixNanos clock);
 
+  /// The producer says that its history is over. A source that is behind for good never catches up,
+  /// and may never be idle, so this is the only sign. It is believed once the line has stopped
+  /// gaining on the clock, since a pipe of history can run dry for a moment too.
+  void note_live(const wire::LineState& line, Instant now);
+
   /// The producer's connection has closed.
   void note_closed(Instant now) { lost_at_ = lost_at_.value_or(now); }
 
@@ -67,9 +72,12 @@ class LineWatch {
     UnixNanos clock;
   };
 
-  struct Setback {
+  struct Lag {
     Instant at;
     Duration lag;
+
+    /// Whether the line has gained on the clock since.
+    bool has_shrunk(const wire::LineState& line, Instant now) const;
   };
 
   void note_quotes(const wire::LineState& line, Instant now, UnixNanos clock);
@@ -84,7 +92,9 @@ class LineWatch {
   std::optional<Instant> lost_at_;
   Instant refused_at_;
   std::optional<Instant> backlog_since_;
-  std::optional<Setback> setback_;
+  std::optional<Lag> setback_;
+  std::optional<Lag> live_lag_;  ///< When it was last judged whether a live line gains.
+  bool is_delayed_ = false;      ///< It is live, and does not.
   /// The line's longest delay as of its last quotes, and when that last grew.
   Duration longest_delay_{};
   Instant delay_grew_at_;

@@ -60,6 +60,12 @@ class Sealer {
   void note_idle(const wire::LineState& line, const wire::Settings& settings, Instant now,
                  UnixNanos clock);
 
+  /// The line's producer says that its history is over.
+  void note_live(const wire::LineState& line, const wire::Settings& settings, Instant now,
+                 UnixNanos clock) {
+    watch(line, settings, now, clock).note_live(line, now);
+  }
+
   /// The connection of the line's present run has closed.
   void note_closed(const std::string& line, Instant now);
 
