@@ -162,11 +162,12 @@ class Line:
                 batches = [self.outbox.next_batch(route.position) for route in ready]
                 if ready and not any(batches):
                     batches = [self._take_idle()] * len(ready)
+                if routes:  # Quotes that a full link has not taken are waiting too.
+                    self._hedge.note_sent(self.outbox.sent, time.monotonic())
                 is_drained = all(self.outbox.is_drained(route.position) for route in ready)
             for route, batch in zip(ready, batches):
                 if batch:
                     route.link.send(Message(feed=FeedMessage(batch=batch)))
-                    self._hedge.note_sent(route.position.through, time.monotonic())
             if any(batches):
                 has_quotes = any(batch.HasField("quotes") for batch in batches if batch)
                 await asyncio.sleep(LINGER_S if is_drained and has_quotes else 0)

@@ -124,8 +124,9 @@ void FeedClient::pump() {
       link.send(std::move(frame));
     }
     if (link.backlog_bytes() >= kMaxBacklogBytes) pump_again_at(env_.now() + 1ms);
-    hedge_.note_sent(position.through, env_.now());
   }
+  // Batches that a full link has not taken are waiting too.
+  if (!ways.empty()) hedge_.note_sent(outbox_.cut_through(), env_.now());
   if (const auto due = hedge_.due(); due && !ways.empty() && ways.size() < routes_.size()) {
     pump_again_at(*due);
   }

@@ -65,6 +65,8 @@ class Outbox {
   void acknowledge(std::uint64_t through);
 
   std::uint64_t added() const { return added_; }
+  /// The number of the last quote that is in a closed batch.
+  std::uint64_t cut_through() const { return added_ - filling_.size(); }
   std::uint64_t acknowledged() const { return acknowledged_; }
 
  private:

@@ -149,6 +149,15 @@ TEST(Unnoticed, AProducerSendsEachQuoteOnceWhileNothingIsWrong) {
   EXPECT_NEAR(quotes_on_the_wire, stage.producer.sent.size() - before, 3);
 }
 
+TEST(Unnoticed, TheSpareWayIsStillUsedOnceTheStalledLinkIsFull) {
+  Stage stage(1, nullptr);
+  stage.cut("a", stage.rig.leader());
+  for (int round = 0; round < 100; ++round) {
+    for (int i = 0; i < 8000; ++i) stage.producer.send(stage.rig.world.true_time());
+    ASSERT_LE(stage.worst_wait_ms(12ms), 50) << "round " << round;
+  }
+}
+
 TEST(Unnoticed, AReceiptThatGoesBackByItsOwnWayEndsTheRun) {
   Stage stage(1, nullptr);
   stage.rig.world.network().inspector = [](auto&, const std::string& to, wire::Message& message) {
