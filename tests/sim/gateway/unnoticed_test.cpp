@@ -158,6 +158,28 @@ TEST(Unnoticed, TheSpareWayIsStillUsedOnceTheStalledLinkIsFull) {
   }
 }
 
+TEST(Unnoticed, ASpareWayFollowsTheLeadToAGatewayThatTheProducerCannotReach) {
+  Stage stage(1, nullptr);
+  const std::string first = stage.rig.leader();
+  std::string spare;
+  stage.rig.world.network().inspector = [&](const std::string& from, auto&,
+                                            wire::Message& message) {
+    if (from.starts_with('g') && message.feed().has_batch()) spare = from;
+    return true;
+  };
+  stage.rig.world.run_for(1100ms);
+  ASSERT_NE(spare, "");
+  for (const auto& [name, node] : stage.rig.gateways) {
+    if (name != first && name != spare) stage.cut("a", name);
+  }
+  // The spare gateway misses the last entries, so that the third has the longest log, and wins.
+  stage.cut(first, spare);
+  stage.rig.world.run_for(12ms);
+  stage.rig.world.machine(first).lose_power();
+  EXPECT_LE(stage.worst_wait_ms(1s), 100);
+  EXPECT_NE(stage.rig.leader(), spare);
+}
+
 TEST(Unnoticed, AReceiptThatGoesBackByItsOwnWayEndsTheRun) {
   Stage stage(1, nullptr);
   stage.rig.world.network().inspector = [](auto&, const std::string& to, wire::Message& message) {

@@ -202,6 +202,15 @@ TEST_F(LineTime, StragglersBehindAHeartbeatAreLateAndCostNoTime) {
   EXPECT_LE(worst_delay_ms(1, 9), 5);
 }
 
+TEST_F(LineTime, OneStragglerOnASparseLineDoesNotDiscreditItsHeartbeats) {
+  start_two_lines();
+  end("b");
+  beat_at(1005ms, "a", 1005ms);
+  quote("a", 400ms);
+  beat_at(2005ms, "a", 2005ms);
+  EXPECT_EQ(seals.back(), "2 at 2005");
+}
+
 TEST_F(LineTime, HeartbeatsThatRunAheadOfTheQuotesAreAllowedFor) {
   play({.line = "a", .lag = 400ms, .alive_until = 0s});
   for (Duration time = 1005ms; time < 3s; time += 1s) beat_at(time, "a", time);

@@ -60,6 +60,13 @@ void FeedService::set_leader(Leader* leader, std::uint64_t term) {
   }
 }
 
+void FeedService::follow(std::uint64_t term) {
+  if (std::exchange(followed_term_, term) == term) return;
+  for (Producer& producer : producers_) {
+    if (producer.upstream) forward(producer);
+  }
+}
+
 void FeedService::announce(Producer& producer) const {
   wire::Message message;
   message.mutable_feed()->mutable_leadership()->set_term(term_);

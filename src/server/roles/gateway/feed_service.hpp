@@ -34,6 +34,10 @@ class FeedService {
   /// Closes every line, and tells the producers. `leader` is null unless this gateway leads.
   void set_leader(Leader* leader, std::uint64_t term);
 
+  /// Another gateway leads `term`. If that is news, forwarded connections are joined to it, since
+  /// their producers may have no other way of hearing of it.
+  void follow(std::uint64_t term);
+
   /// Pauses or resumes each producer, as the leader has room.
   void regulate();
 
@@ -72,6 +76,7 @@ class FeedService {
   DialLeader dial_leader_;
   Leader* leader_ = nullptr;
   std::uint64_t term_ = 0;
+  std::uint64_t followed_term_ = 0;
   std::list<Producer> producers_;
 };
 

@@ -229,6 +229,7 @@ std::unique_ptr<Dialer> Gateway::dial_leader(const wire::Hello& hello, Dialer::H
 
 void Gateway::tick() {
   readers_.greet_followers();
+  if (const log::Status log = log_->status(); log.leader && !leader_) feeds_.follow(log.term);
   feeds_.regulate();
   if (leader_) leader_->poll();
 }

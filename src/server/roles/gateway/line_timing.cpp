@@ -89,9 +89,13 @@ void learn_from_quotes(wire::LineTiming& timing, const wire::QuotesRecord& recor
   timing.set_batches(std::min(timing.batches() + 1, kBatchesToKnow));
   note(*timing.mutable_disorder(), before - oldest, newest, kDisorderPeriod);
   // Only a line's newest quotes show that its heartbeats run ahead of it. An older quote that comes
-  // behind a heartbeat is a straggler, which the producer chose not to wait for.
+  // behind a heartbeat is a straggler, which the producer chose not to wait for. On a sparse line a
+  // straggler can be the newest too, so it takes a second one to be believed.
   if (timing.caught_up() && newest > before) {
-    note(*timing.mutable_breach(), to_time(timing.vouched_ns()) - newest, newest, kDelayPeriod);
+    const Duration breach = to_time(timing.vouched_ns()) - newest;
+    const bool recurs = allowance(timing.any_breach()) > 0s;
+    note(*timing.mutable_breach(), recurs ? breach : 0s, newest, kDelayPeriod);
+    note(*timing.mutable_any_breach(), breach, newest, kDelayPeriod);
   }
   if (!record.held_up()) {
     note(*timing.mutable_delay(), to_time(record.arrived_ns()) - oldest, newest, kDelayPeriod);
