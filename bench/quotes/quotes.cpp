@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <chrono>
+#include <ctime>
 
 #include "files/quote_file.hpp"
 #include "generator/generator.hpp"
@@ -14,6 +15,12 @@
 
 namespace comove {
 namespace {
+
+Duration processor_time() {
+  timespec now{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+  return std::chrono::seconds{now.tv_sec} + std::chrono::nanoseconds{now.tv_nsec};
+}
 
 std::vector<Quote> read_quotes(QuoteSource& source, std::size_t limit) {
   std::vector<Quote> quotes;
@@ -30,9 +37,9 @@ void measure(std::span<const Quote> quotes, std::span<const std::string> symbols
   enum Stage { kEncode, kDecode, kPack, kUnpack, kBook, kStages };
   std::array<Duration, kStages> taken{};
   const auto time = [&](Stage stage, const auto& work) {
-    const auto start = std::chrono::steady_clock::now();
+    const Duration start = processor_time();
     work();
-    taken[stage] += std::chrono::steady_clock::now() - start;
+    taken[stage] += processor_time() - start;
   };
   double sent_bytes = 0;
   double stored_bytes = 0;
@@ -62,31 +69,56 @@ void measure(std::span<const Quote> quotes, std::span<const std::string> symbols
   fmt::print("\n");
 }
 
+/// Pushes everything else out of the caches, as the farm does between two closes on a machine that
+/// it shares with a gateway.
+void evict_caches() {
+  static std::vector<std::uint64_t> ballast((128 << 20) / sizeof(std::uint64_t));
+  for (std::size_t i = 0; i < ballast.size(); i += 64 / sizeof(std::uint64_t)) ++ballast[i];
+}
+
+void print_millis(std::string_view what, std::vector<double> millis) {
+  std::ranges::sort(millis);
+  fmt::print("{}: median {:.2f} ms, worst {:.2f} ms\n", what, millis[millis.size() / 2],
+             millis.back());
+}
+
 /// What a seal costs once every instrument has its slot. It lies between a close and its result.
 void measure_seals(generator::Profile profile) {
-  constexpr int kWarmUp = 30;
-  constexpr int kSeals = 200;
-  profile.rate = 0;
-  generator::Generator source({.profile = profile, .start = to_version(1'800'000'000)});
+  constexpr std::size_t kWarmUp = 40;
+  constexpr std::size_t kSeals = 40;
+  // Quotes at random, as well as one for each instrument, so that they come in no fixed order.
+  profile.rate = std::min<decltype(profile.rate)>(profile.rate, 2 * profile.instruments);
+  generator::Generator source(
+      {.profile = profile, .start = to_version(1'800'000'000), .history = 0s});
   PriceBook book(wire::default_settings());
   SymbolMap numbers;
-  std::vector<double> millis;
-  while (millis.size() < kWarmUp + kSeals) {
+  std::vector<double> warm;
+  std::vector<double> cold;
+  std::size_t bytes = 0;
+  for (std::size_t seals = 0; cold.size() < kSeals;) {
     const auto block = source.next();
     std::vector<Quote> quotes(block.begin(), block.end());
     numbers.renumber(quotes, source.symbols(), book.symbols());
-    book.add(quotes);
-    while (book.first_open() <= quotes.back().time) {
-      wire::Trail trail;
-      const auto start = std::chrono::steady_clock::now();
-      book.seal(*book.first_open(), 0, &trail).SerializeAsString();
-      millis.push_back(to_millis(std::chrono::steady_clock::now() - start));
+    for (std::span<const Quote> rest = quotes; !rest.empty();) {
+      const auto batch = rest.first(std::min<std::size_t>(rest.size(), 600));
+      rest = rest.subspan(batch.size());
+      book.add(batch);
+      if (*book.first_open() > batch.back().time) continue;
+      const bool is_cold = ++seals > kWarmUp + kSeals;
+      if (is_cold) evict_caches();
+      const Duration start = processor_time();
+      wire::Record record;
+      *record.mutable_seal() = book.seal(*book.first_open(), 0, record.mutable_trail());
+      bytes = std::max(bytes, record.SerializeAsString().size());
+      if (seals > kWarmUp) (is_cold ? cold : warm).push_back(to_millis(processor_time() - start));
     }
   }
-  millis.erase(millis.begin(), millis.begin() + kWarmUp);
-  std::ranges::sort(millis);
-  fmt::print("a seal: median {:.2f} ms, worst {:.2f} ms\n", millis[millis.size() / 2],
-             millis.back());
+  print_millis("a seal, with warm caches", warm);
+  print_millis("a seal, with cold caches", cold);
+  fmt::print("the largest seal: {} bytes\n", bytes);
+  const Duration start = processor_time();
+  bytes = book.save().SerializeAsString().size();
+  fmt::print("a checkpoint: {:.2f} ms, {} bytes\n", to_millis(processor_time() - start), bytes);
 }
 
 }  // namespace
@@ -99,22 +131,26 @@ int main(int argc, char** argv) try {
   std::string file;
   app.add_option("--profile", profile);
   app.add_option("--file", file);
+  std::optional<std::uint32_t> instruments;
+  std::optional<double> tails;
+  app.add_option("--instruments", instruments);
+  app.add_option("--tails", tails);
   CLI11_PARSE(app, argc, argv);
 
+  generator::Profile market = generator::find_profile(profile);
+  if (instruments) market.instruments = *instruments;
+  if (tails) market.tails = tails;
   std::unique_ptr<QuoteSource> source;
   if (file.empty()) {
     source = std::make_unique<generator::Generator>(
-        generator::Options{.profile = generator::find_profile(profile),
-                           .start = to_version(1'800'000'000),
-                           .history = 0s});
+        generator::Options{.profile = market, .start = to_version(1'800'000'000), .history = 0s});
   } else {
     source = open_quote_file(file, {});
   }
   const std::vector<Quote> quotes = read_quotes(*source, 6'000'000);
   fmt::print(" batch  B sent  B stored  encode  decode    pack  unpack    book (ns)\n");
-  for (const std::size_t batch_size : {64, 600, 8192})
-    measure(quotes, source->symbols(), batch_size);
-  if (file.empty()) measure_seals(generator::find_profile(profile));
+  for (const std::size_t batch_size : {600, 8192}) measure(quotes, source->symbols(), batch_size);
+  if (file.empty()) measure_seals(market);
   return 0;
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());

@@ -1,5 +1,7 @@
 #include "fold.hpp"
 
+#include <algorithm>
+
 #include "base/error.hpp"
 #include "market/quote_codec.hpp"
 #include "wire/settings.hpp"
@@ -34,8 +36,10 @@ Part Fold::cut(std::uint64_t through) {
     const auto& names = batches_[i].new_symbols();
     part.new_symbols.insert(part.new_symbols.end(), names.begin(), names.end());
   }
+  std::vector<Tick> ticks = ahead_.windows.take(version_);
+  std::ranges::sort(ticks, {}, &Tick::turn);
   // A book keeps only the sum of the bid and the ask.
-  for (const Tick& tick : ahead_.windows.take(version_)) {
+  for (const Tick& tick : ticks) {
     part.quotes.push_back({tick.price == 0 ? version_ - 1ns : to_time(tick.time_ns), tick.symbol,
                            Price{tick.price / 2}, Price{tick.price - tick.price / 2}});
   }

@@ -14,9 +14,11 @@ constexpr std::int32_t kEarlierClamp = 1'000'000;
 
 }  // namespace
 
-bool is_recent(const Tick& tick, Version version, const wire::Settings& settings) {
-  return std::chrono::floor<std::chrono::seconds>(to_time(tick.time_ns)) >=
-         version - settings.max_gap() * wire::step_of(settings);
+std::int64_t recent_from_ns(Version version, const wire::Settings& settings) {
+  const Version from = version - settings.max_gap() * wire::step_of(settings);
+  // Nanoseconds reach only some 292 years from 1970. The lower bound still leaves out Tick::kNever.
+  constexpr std::int64_t kFurthest = std::numeric_limits<std::int64_t>::max() / 1'000'000'000;
+  return count(UnixNanos{to_version(std::clamp(count(from), -kFurthest, kFurthest))});
 }
 
 Listings::Listings(const wire::BookState& state) {
@@ -29,31 +31,51 @@ Listings::Listings(const wire::BookState& state) {
 }
 
 void Listings::save(wire::BookState& state) const {
+  write_ticks(listings_, *state.mutable_sealed(), &Listing::tick);
+  state.mutable_idle_s()->Reserve(listings_.size());
   for (const Listing& listing : listings_) {
-    write_tick(listing.tick, *state.mutable_sealed());
     state.add_idle_s(state.sealed().version() - count(listing.seen));
   }
 }
 
 std::vector<Move> Listings::update(std::span<const Tick> ticks, Version version,
                                    const wire::Settings& settings) {
-  // The prices that can start a return. A symbol may have several ticks, so moves come last.
-  std::vector<Tick> starts;
+  const std::int64_t recent_ns = recent_from_ns(version, settings);
+  const std::int32_t bound =
+      settings.whole_returns() ? std::numeric_limits<std::int32_t>::max() : kEarlierClamp;
+  // A symbol may have several ticks, so moves come last. These are the prices that they start from.
+  struct Start {
+    std::uint32_t position;
+    std::uint32_t turn;
+    std::int64_t price;
+  };
+  std::vector<Start> starts;
+  starts.reserve(ticks.size());
+  std::vector<Tick> unlisted;
   for (const Tick& tick : ticks) {
-    Listing& listing = list(tick.symbol);
-    if (listing.seen != version && is_recent(listing.tick, version, settings)) {
-      starts.push_back(listing.tick);
+    if (!has(tick.symbol)) [[unlikely]] {
+      unlisted.push_back(tick);
+      continue;
     }
-    listing.seen = version;
-    if (tick.time_ns >= listing.tick.time_ns) listing.tick = tick;
+    Listing& listing = listings_[position(tick.symbol)];
+    if (listing.seen != version && listing.tick.time_ns >= recent_ns) {
+      starts.push_back({position(tick.symbol), tick.turn, listing.tick.price});
+    }
+    listing.take(tick, version);
   }
-  std::vector<Move> moves;
-  for (const Tick& start : starts) {
-    const std::int64_t price = listings_[position(start.symbol)].tick.price;
-    std::int32_t value = price == start.price ? 0 : step_return(start.price, price);
-    if (!settings.whole_returns()) value = std::clamp(value, -kEarlierClamp, kEarlierClamp);
-    if (value != 0) moves.push_back({start.symbol, value});
+  std::ranges::sort(unlisted, {}, &Tick::turn);
+  for (const Tick& tick : unlisted) list(tick.symbol).take(tick, version);
+
+  std::vector<Move> moves(starts.size());
+  std::size_t moved = 0;
+  for (const Start& start : starts) {
+    const Tick& end = listings_[start.position].tick;
+    const std::int32_t value = std::clamp(step_return(start.price, end.price), -bound, bound);
+    // Whether a price has moved cannot be predicted, so this does without a branch.
+    moves[moved] = {end.symbol, value, start.turn};
+    moved += value != 0 ? 1 : 0;
   }
+  moves.resize(moved);
   return moves;
 }
 
@@ -62,8 +84,7 @@ void Listings::mark_all_seen(Version version) {
 }
 
 std::vector<SymbolId> Listings::delist(Version version, const wire::Settings& settings,
-                                       const Universe& universe,
-                                       std::span<const std::string> names) {
+                                       const Universe& universe, const SymbolTable& symbols) {
   // One with a price is kept for longer than returns need, so that a thinly quoted instrument does
   // not come and go between its quotes.
   const std::chrono::seconds step = wire::step_of(settings);
@@ -77,7 +98,7 @@ std::vector<SymbolId> Listings::delist(Version version, const wire::Settings& se
     }
   }
   remove(gone);
-  const std::vector<SymbolId> early = surplus(universe, names);
+  const std::vector<SymbolId> early = surplus(universe, symbols);
   remove(early);
   gone.insert(gone.end(), early.begin(), early.end());
   return gone;
@@ -86,11 +107,11 @@ std::vector<SymbolId> Listings::delist(Version version, const wire::Settings& se
 /// What must go to keep the bounds: first those that never had a usable quote, and then those that
 /// have been silent longest. So a flood of junk pushes out older junk, and not a new listing.
 std::vector<SymbolId> Listings::surplus(const Universe& universe,
-                                        std::span<const std::string> names) const {
+                                        const SymbolTable& symbols) const {
   std::size_t listed = listings_.size();
-  if (listed * kMaxSymbolBytes <= kMaxListedBytes) return {};
+  if (listed <= kMaxListed && symbols.bytes() <= kMaxListedBytes) return {};
   std::size_t bytes = 0;
-  for (const Listing& listing : listings_) bytes += names[index(listing.tick.symbol)].size();
+  for (const Listing& listing : listings_) bytes += symbols.name(listing.tick.symbol).size();
   const auto fits = [&] { return listed <= kMaxListed && bytes <= kMaxListedBytes; };
   if (fits()) return {};
 
@@ -105,7 +126,7 @@ std::vector<SymbolId> Listings::surplus(const Universe& universe,
     if (universe.has_slot(tick.symbol)) continue;
     chosen.push_back(tick.symbol);
     --listed;
-    bytes -= names[index(tick.symbol)].size();
+    bytes -= symbols.name(tick.symbol).size();
   }
   return chosen;
 }

@@ -8,12 +8,13 @@
 #include <vector>
 
 #include "market/open_windows.hpp"
+#include "market/symbol_table.hpp"
 #include "universe/universe.hpp"
 
 namespace comove {
 
-/// Whether `tick` is recent enough to start a return at `version`.
-bool is_recent(const Tick& tick, Version version, const wire::Settings& settings);
+/// The time of the oldest tick that is recent enough to start a return at `version`.
+std::int64_t recent_from_ns(Version version, const wire::Settings& settings);
 
 /// The instruments that are listed, with their prices as of the last sealed version.
 ///
@@ -31,6 +32,11 @@ class Listings {
   struct Listing {
     Tick tick;
     Version seen;  ///< The last version that one of its quotes counted for.
+
+    void take(const Tick& later, Version version) {
+      seen = version;
+      if (later.time_ns >= tick.time_ns) tick = later;
+    }
   };
 
   Listings() = default;
@@ -46,7 +52,7 @@ class Listings {
 
   /// Delists the instruments that are due to go at `version`, and returns them.
   std::vector<SymbolId> delist(Version version, const wire::Settings& settings,
-                               const Universe& universe, std::span<const std::string> names);
+                               const Universe& universe, const SymbolTable& symbols);
 
   /// In the order in which they were listed.
   std::span<const Listing> all() const { return listings_; }
@@ -60,7 +66,7 @@ class Listings {
 
   Listing& list(SymbolId symbol);
   void remove(std::span<const SymbolId> symbols);
-  std::vector<SymbolId> surplus(const Universe& universe, std::span<const std::string> names) const;
+  std::vector<SymbolId> surplus(const Universe& universe, const SymbolTable& symbols) const;
 
   std::vector<Listing> listings_;
   std::vector<std::uint32_t> position_of_;  ///< By symbol.

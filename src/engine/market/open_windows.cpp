@@ -1,5 +1,6 @@
 #include "market/open_windows.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/error.hpp"
@@ -9,25 +10,21 @@
 namespace comove {
 namespace {
 
-/// A tick is two dependent loads away, so each is started this many quotes before the next.
+/// A quote's place is seldom in the cache, so it is fetched this many quotes early.
 constexpr std::size_t kLookAhead = 24;
 
 }  // namespace
 
 Tick read_tick(const wire::PriceColumns& columns, int row) {
-  return {SymbolId{columns.symbol(row)}, columns.time_ns(row), columns.price(row)};
-}
-
-void write_tick(const Tick& tick, wire::PriceColumns& columns) {
-  columns.add_symbol(index(tick.symbol));
-  columns.add_time_ns(tick.time_ns);
-  columns.add_price(tick.price);
+  return {.symbol = SymbolId{columns.symbol(row)},
+          .time_ns = columns.time_ns(row),
+          .price = columns.price(row)};
 }
 
 OpenWindows::OpenWindows(const wire::BookState& state) : places_(state.symbols_size()) {
   for (const wire::PriceColumns& columns : state.open()) {
     const Version version = to_version(columns.version());
-    std::vector<Tick>& window = windows_[version];
+    Window& window = windows_[version];
     for (int row = 0; row < columns.symbol_size(); ++row) {
       const Tick tick = read_tick(columns, row);
       put(version, window, tick.symbol, tick.time_ns, tick.price);
@@ -36,10 +33,20 @@ OpenWindows::OpenWindows(const wire::BookState& state) : places_(state.symbols_s
 }
 
 void OpenWindows::save(wire::BookState& state) const {
+  std::map<Version, std::vector<Tick>> in_turn;
   for (const auto& [version, window] : windows_) {
+    std::vector<Tick>& ticks = in_turn[version];
+    ticks.resize(window.size);
+    for (const Tick& tick : window.displaced) ticks[tick.turn] = tick;
+  }
+  for (std::uint32_t i = 0; i < places_.size(); ++i) {
+    const Place& place = places_[i];
+    if (place.version != kEmpty) in_turn.at(place.version)[place.turn] = place.tick(SymbolId{i});
+  }
+  for (const auto& [version, ticks] : in_turn) {
     wire::PriceColumns& columns = *state.add_open();
     columns.set_version(count(version));
-    for (const Tick& tick : window) write_tick(tick, columns);
+    write_ticks(ticks, columns);
   }
 }
 
@@ -53,7 +60,7 @@ void OpenWindows::add(std::span<const Quote> quotes, std::size_t symbols,
   // Neighbouring quotes nearly always share a second, and so a window.
   Version second = Version::min();
   Version version;
-  std::vector<Tick>* window = nullptr;
+  Window* window = nullptr;
   for (std::size_t i = 0; i < quotes.size(); ++i) {
     const Quote& quote = quotes[i];
     const auto quote_second = std::chrono::floor<std::chrono::seconds>(quote.time);
@@ -61,16 +68,10 @@ void OpenWindows::add(std::span<const Quote> quotes, std::size_t symbols,
       second = quote_second;
       version = first_version(quote.time, sealed, wire::step_of(settings));
       window = &windows_[version];
-      if (window->size() > 2 * symbols) compact(version, *window);
+      if (window->size > 2 * symbols) compact(version, *window);
     }
-    if (i + 2 * kLookAhead < quotes.size()) {
-      __builtin_prefetch(&places_[index(quotes[i + 2 * kLookAhead].symbol)]);
-      const std::uint32_t position = places_[index(quotes[i + kLookAhead].symbol)].position;
-      if (position < window->size()) {
-        // It may lie across two cache lines.
-        __builtin_prefetch(&(*window)[position].time_ns);
-        __builtin_prefetch(&(*window)[position].price);
-      }
+    if (i + kLookAhead < quotes.size()) {
+      __builtin_prefetch(&places_[index(quotes[i + kLookAhead].symbol)]);
     }
     const bool usable = is_usable(quote, max_spread_e4);
     put(version, *window, quote.symbol, usable ? count(quote.time) : Tick::kNever,
@@ -79,40 +80,56 @@ void OpenWindows::add(std::span<const Quote> quotes, std::size_t symbols,
 }
 
 // It takes fields, because copying a Tick that has only just been built stalls the processor.
-[[gnu::always_inline]] inline void OpenWindows::put(Version version, std::vector<Tick>& window,
+[[gnu::always_inline]] inline void OpenWindows::put(Version version, Window& window,
                                                     SymbolId symbol, std::int64_t time_ns,
                                                     std::int64_t price) {
   Place& place = places_[index(symbol)];
   if (place.version != version) [[unlikely]] {
-    place.version = version;
-    place.position = window.size();
-    window.push_back({symbol, time_ns, price});
-    ++place.ticks;
-    ++size_;
-  } else if (Tick& held = window[place.position]; time_ns >= held.time_ns) {
-    held.time_ns = time_ns;
-    held.price = price;
+    claim(version, window, symbol);
+  } else if (time_ns < place.time_ns) {
+    return;
   }
+  place.time_ns = time_ns;
+  place.price = price;
+}
+
+/// Makes the symbol's place that of a new tick in this window.
+void OpenWindows::claim(Version version, Window& window, SymbolId symbol) {
+  Place& place = places_[index(symbol)];
+  if (place.version != kEmpty) windows_.at(place.version).displaced.push_back(place.tick(symbol));
+  place.version = version;
+  place.turn = window.size++;
+  ++place.ticks;
+  ++size_;
 }
 
 // Quotes that go back and forth between windows leave several ticks of a symbol in each.
-void OpenWindows::compact(Version version, std::vector<Tick>& window) {
-  const std::vector<Tick> ticks = std::exchange(window, {});
-  uncount(ticks);
-  for (const Tick& tick : ticks) places_[index(tick.symbol)].version = {};
+void OpenWindows::compact(Version version, Window& window) {
+  std::vector<Tick> ticks = drain(version, window);
+  std::ranges::sort(ticks, {}, &Tick::turn);
   for (const Tick& tick : ticks) put(version, window, tick.symbol, tick.time_ns, tick.price);
 }
 
 std::vector<Tick> OpenWindows::take(Version version) {
   const auto window = windows_.extract(version);
-  if (!window) return {};
-  uncount(window.mapped());
-  return std::move(window.mapped());
+  return window ? drain(version, window.mapped()) : std::vector<Tick>{};
 }
 
-void OpenWindows::uncount(std::span<const Tick> ticks) {
-  size_ -= ticks.size();
+/// Empties the window. The ticks that were still in their places come last, being the newest.
+std::vector<Tick> OpenWindows::drain(Version version, Window& window) {
+  auto [ticks, size] = std::exchange(window, {});
+  size_ -= size;
   for (const Tick& tick : ticks) --places_[index(tick.symbol)].ticks;
+  std::size_t found = ticks.size();
+  ticks.resize(size);
+  for (std::uint32_t i = 0; found < size; ++i) {
+    Place& place = places_[i];
+    if (place.version != version) continue;
+    ticks[found++] = place.tick(SymbolId{i});
+    place.version = kEmpty;
+    --place.ticks;
+  }
+  return std::move(ticks);
 }
 
 std::optional<Version> OpenWindows::first() const {

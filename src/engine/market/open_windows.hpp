@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <map>
 #include <optional>
@@ -19,14 +20,32 @@ struct Tick {
   static constexpr std::int64_t kNever = std::numeric_limits<std::int64_t>::min();
 
   SymbolId symbol{};
+  std::uint32_t turn = 0;  ///< How many ticks its window had before it.
   std::int64_t time_ns = kNever;
   std::int64_t price = 0;  ///< bid + ask
 };
 
 Tick read_tick(const wire::PriceColumns& columns, int row);
-void write_tick(const Tick& tick, wire::PriceColumns& columns);
+
+/// Writes the ticks of a range, or those that `to_tick` finds in its elements.
+template <typename Range, typename Projection = std::identity>
+void write_ticks(const Range& range, wire::PriceColumns& columns, Projection to_tick = {}) {
+  columns.mutable_symbol()->Reserve(range.size());
+  columns.mutable_time_ns()->Reserve(range.size());
+  columns.mutable_price()->Reserve(range.size());
+  for (const auto& element : range) {
+    const Tick& tick = std::invoke(to_tick, element);
+    columns.add_symbol(index(tick.symbol));
+    columns.add_time_ns(tick.time_ns);
+    columns.add_price(tick.price);
+  }
+}
 
 /// The latest price of each symbol in each version that is not yet sealed.
+///
+/// A symbol's tick lies in an array by symbol until a quote for another window displaces it. So a
+/// quote touches one cache line, and a seal gets most ticks in the order of their symbols, in which
+/// all that it looks up lies too.
 class OpenWindows {
  public:
   OpenWindows() = default;
@@ -38,7 +57,8 @@ class OpenWindows {
   void add(std::span<const Quote> quotes, std::size_t symbols, const wire::Settings& settings,
            Version sealed);
 
-  /// Removes a version's ticks. A symbol may have several, of which the later wins a tie.
+  /// Removes a version's ticks. A symbol may have several, of which the later wins a tie. Apart
+  /// from that, only their turns tell in which order they came.
   std::vector<Tick> take(Version version);
 
   std::optional<Version> first() const;
@@ -48,20 +68,33 @@ class OpenWindows {
   }
 
  private:
-  /// Where a symbol's last tick went, so that the next in the same window overwrites it.
-  struct Place {
-    Version version;
-    std::uint32_t position = 0;
+  /// The version of a place that holds no tick.
+  static constexpr Version kEmpty = Version::min();
+
+  /// A symbol's last tick, which the next quote in the same window overwrites.
+  struct alignas(32) Place {
+    Version version = kEmpty;
+    std::int64_t time_ns = 0;
+    std::int64_t price = 0;
+    std::uint32_t turn = 0;
     std::uint32_t ticks = 0;  ///< In all windows.
+
+    Tick tick(SymbolId symbol) const { return {symbol, turn, time_ns, price}; }
   };
 
-  void put(Version version, std::vector<Tick>& window, SymbolId symbol, std::int64_t time_ns,
+  struct Window {
+    std::vector<Tick> displaced;
+    std::uint32_t size = 0;  ///< With the ticks that are still in their places.
+  };
+
+  void put(Version version, Window& window, SymbolId symbol, std::int64_t time_ns,
            std::int64_t price);
-  void compact(Version version, std::vector<Tick>& window);
-  void uncount(std::span<const Tick> ticks);
+  void claim(Version version, Window& window, SymbolId symbol);
+  std::vector<Tick> drain(Version version, Window& window);
+  void compact(Version version, Window& window);
 
   std::vector<Place> places_;  ///< By symbol.
-  std::map<Version, std::vector<Tick>> windows_;
+  std::map<Version, Window> windows_;
   std::size_t size_ = 0;
 };
 

@@ -71,6 +71,20 @@ std::vector<std::string> PriceBook::slot_names() const {
   return names;
 }
 
+bool PriceBook::write_quiet(wire::Step& step, const auto& slot_of) const {
+  step.mutable_quiet()->resize((step.returns_size() + 7) / 8);
+  const std::int64_t recent_ns = recent_from_ns(sealed_, settings_);
+  std::size_t quiet = 0;
+  for (const auto& [tick, seen] : listings_.all()) {
+    if (tick.time_ns >= recent_ns) continue;
+    ++quiet;
+    if (const std::uint32_t slot = slot_of(tick.symbol); slot != Universe::kNoSlot) {
+      mark_quiet(step, slot);
+    }
+  }
+  return quiet == listings_.all().size();
+}
+
 wire::Step PriceBook::seal(Version version, std::uint32_t slot_limit, wire::Trail* trail) {
   wire::Step step = begin_step(version);
   step.set_slot_limit(slot_limit);
@@ -85,12 +99,13 @@ wire::Step PriceBook::seal(Version version, std::uint32_t slot_limit, wire::Trai
                     symbols_.names());
   const std::span<const SymbolId> after = universe_.slots();
   if (after.size() < before.size() || step.reassigned_size() > 0) reassigned_at_ = version;
-  write_quiet(step, after);
-  step.set_no_quotes(std::ranges::none_of(listings_.all(), [&](const Listings::Listing& listing) {
-    return is_recent(listing.tick, version, settings_);
-  }));
+  step.set_no_quotes(
+      write_quiet(step, [this](SymbolId symbol) { return universe_.slot_of(symbol); }));
+  for (std::uint32_t slot = 0; slot < after.size(); ++slot) {
+    if (after[slot] == kVacant) mark_quiet(step, slot);
+  }
 
-  universe_.forget(listings_.delist(version, settings_, universe_, symbols_.names()));
+  universe_.forget(listings_.delist(version, settings_, universe_, symbols_));
   step.set_instruments(listings_.all().size());
   const std::vector<SymbolId> unneeded = find_unneeded();
   if (trail != nullptr) *trail = make_trail(trail_turn_, before, after, unneeded, symbols_.names());
@@ -111,7 +126,7 @@ wire::Step PriceBook::seal_format_1(Version version) {
   }
   step.mutable_returns()->Resize(slots.size(), 0);
   for (const Move& move : moves) step.set_returns(listings_.position(move.symbol), move.value);
-  write_quiet(step, slots);
+  write_quiet(step, [this](SymbolId symbol) { return listings_.position(symbol); });
   return step;
 }
 
@@ -137,16 +152,6 @@ void PriceBook::leave_format_1() {
   }
   universe_ = Universe(sealed_, settings_, holders(), busy);
   listings_.mark_all_seen(sealed_);
-}
-
-void PriceBook::write_quiet(wire::Step& step, std::span<const SymbolId> slots) const {
-  step.mutable_quiet()->resize((slots.size() + 7) / 8);
-  for (std::uint32_t slot = 0; slot < slots.size(); ++slot) {
-    if (slots[slot] == kVacant ||
-        !is_recent(listings_.all()[listings_.position(slots[slot])].tick, sealed_, settings_)) {
-      mark_quiet(step, slot);
-    }
-  }
 }
 
 /// The symbols that are not listed, and have no quote in an open window either.

@@ -89,7 +89,8 @@ class PriceBook {
   wire::Step begin_step(Version version) const;
   std::vector<SymbolId> holders() const;
   void leave_format_1();
-  void write_quiet(wire::Step& step, std::span<const SymbolId> slots) const;
+  /// `slot_of` gives a listed symbol's slot, or Universe::kNoSlot. Returns whether all are quiet.
+  bool write_quiet(wire::Step& step, const auto& slot_of) const;
   std::vector<SymbolId> find_unneeded() const;
 
   wire::Settings settings_;

@@ -24,6 +24,7 @@ SymbolTable::SymbolTable(std::vector<std::string> names) : names_(std::move(name
       free_.push(SymbolId{i});
     } else {
       ids_.emplace(names_[i], SymbolId{i});
+      bytes_ += names_[i].size();
     }
   }
 }
@@ -44,6 +45,7 @@ SymbolId SymbolTable::intern(std::string_view name) {
   free_.pop();
   ids_.emplace(name, symbol);
   names_[index(symbol)] = name;
+  bytes_ += name.size();
   return symbol;
 }
 
@@ -51,6 +53,7 @@ void SymbolTable::release(std::span<const SymbolId> symbols) {
   if (symbols.empty()) return;
   ++generation_;
   for (const SymbolId symbol : symbols) {
+    bytes_ -= name(symbol).size();
     invariant(ids_.erase(std::exchange(names_[index(symbol)], {})) == 1, "the number was in use");
     free_.push(symbol);
   }

@@ -42,12 +42,15 @@ class SymbolTable {
   /// One more than the highest number in use.
   std::size_t size() const { return names_.size(); }
   std::size_t in_use() const { return ids_.size(); }
+  /// The length of all names together.
+  std::size_t bytes() const { return bytes_; }
 
  private:
   std::vector<std::string> names_;
   absl::flat_hash_map<std::string, SymbolId> ids_;
   /// The numbers below size() that are not in use, and some stale ones that lie beyond it.
   std::priority_queue<SymbolId, std::vector<SymbolId>, std::greater<>> free_;
+  std::size_t bytes_ = 0;
   std::uint64_t generation_ = 0;
 };
 

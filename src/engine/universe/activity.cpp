@@ -58,19 +58,31 @@ void Activity::assume_busy(SymbolId symbol) {
 
 void Activity::advance(const wire::Step& step, std::span<const Move> moves) {
   take_places(step, !moves.empty());
+  age_counters();
+  std::vector<Move> first_moves;
+  for (const Move& move : moves) {
+    if (this->moves(move.symbol) == 0) [[unlikely]] {
+      first_moves.push_back(move);
+    } else {
+      counters_[index(move.symbol)].add_move(tick_);
+    }
+  }
+  sort_by_turn(first_moves);
+  for (const Move& move : first_moves) counter(move.symbol).add_move(tick_);
+}
+
+/// Starts a new period if it is due, and drops the counts that have gone out of reach.
+void Activity::age_counters() {
   const bool period_ends = tick_ - period_start_ >= reach_;
   if (period_ends) period_start_ = tick_;
-  for (const SymbolId symbol : movers_) {
-    Counter& counted = counters_[index(symbol)];
+  const std::size_t places = places_.size();
+  std::size_t still_moving = 0;
+  for (Counter& counted : counters_) {
     if (period_ends) counted.before = std::exchange(counted.now, 0);
-    if (idle_ticks(counted) >= places_.size()) counted = {};
+    if (idle_ticks(counted) >= places) counted = {};
+    still_moving += counted.total() > 0 ? 1 : 0;
   }
-  drop_idle_movers();
-  for (const Move& move : moves) {
-    Counter& counted = counter(move.symbol);
-    ++counted.now;
-    counted.last = tick_;
-  }
+  if (still_moving < movers_.size()) drop_idle_movers();
 }
 
 void Activity::take_places(const wire::Step& step, bool has_moves) {
@@ -104,6 +116,7 @@ Activity::Counter& Activity::counter(SymbolId symbol) {
 }
 
 void Activity::forget(std::span<const SymbolId> symbols) {
+  if (symbols.empty()) return;
   for (const SymbolId symbol : symbols) {
     if (index(symbol) < counters_.size()) counters_[index(symbol)] = {};
   }

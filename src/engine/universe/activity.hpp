@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <span>
@@ -14,7 +15,13 @@ namespace comove {
 struct Move {
   SymbolId symbol{};
   std::int32_t value = 0;
+  /// Where the order of a version's moves matters, it is that of their turns, and then their own.
+  std::uint32_t turn = 0;
 };
+
+inline void sort_by_turn(std::span<Move> moves) {
+  std::ranges::stable_sort(moves, {}, &Move::turn);
+}
 
 /// Knows which versions the windows reach back to, and about how often each instrument moved in
 /// them.
@@ -59,9 +66,14 @@ class Activity {
     std::uint32_t last = 0;
 
     std::uint32_t total() const { return now + before; }
+    void add_move(std::int64_t tick) {
+      ++now;
+      last = tick;
+    }
   };
 
   void take_places(const wire::Step& step, bool has_moves);
+  void age_counters();
   Counter& counter(SymbolId symbol);
   std::uint32_t idle_ticks(const Counter& counter) const { return tick_ - counter.last; }
   void drop_idle_movers();

@@ -68,14 +68,25 @@ void Universe::advance(wire::Step& step, std::span<const Move> moves,
   invariant(held_ <= slots_.size() && slots_.size() <= limit, "the slots are within their limit");
 
   write_changes(step, before, names);
+  write_returns(step, moves, names);
+}
+
+void Universe::write_returns(wire::Step& step, std::span<const Move> moves,
+                             std::span<const std::string> names) const {
   step.mutable_returns()->Resize(slots_.size(), 0);
+  std::int32_t* const returns = step.mutable_returns()->mutable_data();
+  std::vector<Move> unslotted;
   for (const Move& move : moves) {
     if (const std::uint32_t slot = slot_of(move.symbol); slot != kNoSlot) {
-      step.set_returns(slot, move.value);
+      returns[slot] = move.value;
     } else {
-      step.add_unslotted_symbols(names[index(move.symbol)]);
-      step.add_unslotted_returns(move.value);
+      unslotted.push_back(move);
     }
+  }
+  sort_by_turn(unslotted);
+  for (const Move& move : unslotted) {
+    step.add_unslotted_symbols(names[index(move.symbol)]);
+    step.add_unslotted_returns(move.value);
   }
 }
 
@@ -100,8 +111,9 @@ void Universe::assign(std::uint32_t slot, SymbolId symbol) {
 }
 
 void Universe::vacate_below(std::uint32_t moves) {
-  for (std::uint32_t slot = 0; slot < slots_.size(); ++slot) {
-    if (activity_.moves(slots_[slot]) < moves) assign(slot, kVacant);
+  for (std::uint32_t i = 0; i < slot_of_.size(); ++i) {
+    if (activity_.moves(SymbolId{i}) < moves && slot_of_[i] != kNoSlot)
+      assign(slot_of_[i], kVacant);
   }
 }
 
@@ -120,6 +132,8 @@ void Universe::shrink_to(std::uint32_t size) {
 /// Gives the lowest vacant slots, and then new ones, to the instruments with that many moves.
 /// Returns how many found no room; the busiest are served first.
 std::uint32_t Universe::admit(std::uint32_t moves, std::uint32_t limit) {
+  // Only movers hold slots, so there is nobody to look for if they are as many.
+  if (activity_.movers().size() == held_) return 0;
   std::vector<SymbolId> waiting;
   for (const SymbolId symbol : activity_.movers()) {
     if (!has_slot(symbol) && activity_.moves(symbol) >= moves) waiting.push_back(symbol);
@@ -139,6 +153,7 @@ std::uint32_t Universe::admit(std::uint32_t moves, std::uint32_t limit) {
 
 void Universe::write_changes(wire::Step& step, std::span<const SymbolId> before,
                              std::span<const std::string> names) const {
+  if (std::ranges::equal(before, slots_)) return;
   for (std::uint32_t slot = 0; slot < slots_.size(); ++slot) {
     if (slot < before.size() && slots_[slot] == before[slot]) continue;
     std::string name = slots_[slot] == kVacant ? std::string() : names[index(slots_[slot])];

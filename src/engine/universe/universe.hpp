@@ -27,6 +27,8 @@ std::uint32_t moves_for_a_slot(const wire::Settings& settings);
 /// going, which costs the correlators a row each time.
 class Universe {
  public:
+  static constexpr std::uint32_t kNoSlot = std::numeric_limits<std::uint32_t>::max();
+
   Universe() = default;
   explicit Universe(const wire::UniverseState& state);
   wire::UniverseState save() const;
@@ -44,6 +46,9 @@ class Universe {
   /// The holder of each slot, or kVacant.
   std::span<const SymbolId> slots() const { return slots_; }
   void set_slots(std::span<const SymbolId> holders);
+  std::uint32_t slot_of(SymbolId symbol) const {
+    return index(symbol) < slot_of_.size() ? slot_of_[index(symbol)] : kNoSlot;
+  }
   bool has_slot(SymbolId symbol) const { return slot_of(symbol) != kNoSlot; }
 
   /// How many instruments have at least `moves` moves within reach, by Activity's count.
@@ -55,15 +60,12 @@ class Universe {
   void forget(std::span<const SymbolId> symbols) { activity_.forget(symbols); }
 
  private:
-  static constexpr std::uint32_t kNoSlot = std::numeric_limits<std::uint32_t>::max();
-
-  std::uint32_t slot_of(SymbolId symbol) const {
-    return index(symbol) < slot_of_.size() ? slot_of_[index(symbol)] : kNoSlot;
-  }
   void assign(std::uint32_t slot, SymbolId symbol);
   void vacate_below(std::uint32_t moves);
   void shrink_to(std::uint32_t size);
   std::uint32_t admit(std::uint32_t moves, std::uint32_t limit);
+  void write_returns(wire::Step& step, std::span<const Move> moves,
+                     std::span<const std::string> names) const;
   void write_changes(wire::Step& step, std::span<const SymbolId> before,
                      std::span<const std::string> names) const;
 
