@@ -82,6 +82,23 @@ void print_millis(std::string_view what, std::vector<double> millis) {
              millis.back());
 }
 
+/// A gateway takes a checkpoint on the loop that acknowledges quotes.
+void measure_checkpoints(const PriceBook& book) {
+  std::vector<double> millis(11);
+  for (double& each : millis) {
+    evict_caches();
+    const Duration start = processor_time();
+    {
+      google::protobuf::Arena arena;
+      auto& state = *google::protobuf::Arena::CreateMessage<wire::BookState>(&arena);
+      book.save(state);
+      state.SerializeAsString();
+    }
+    each = to_millis(processor_time() - start);
+  }
+  print_millis("a checkpoint, with cold caches", millis);
+}
+
 /// What a seal costs once every instrument has its slot. It lies between a close and its result.
 void measure_seals(generator::Profile profile) {
   constexpr std::size_t kWarmUp = 40;
@@ -92,6 +109,7 @@ void measure_seals(generator::Profile profile) {
       {.profile = profile, .start = to_version(1'800'000'000), .history = 0s});
   PriceBook book(wire::default_settings());
   SymbolMap numbers;
+  std::vector<double> first;
   std::vector<double> warm;
   std::vector<double> cold;
   std::size_t bytes = 0;
@@ -110,15 +128,17 @@ void measure_seals(generator::Profile profile) {
       wire::Record record;
       *record.mutable_seal() = book.seal(*book.first_open(), 0, record.mutable_trail());
       bytes = std::max(bytes, record.SerializeAsString().size());
-      if (seals > kWarmUp) (is_cold ? cold : warm).push_back(to_millis(processor_time() - start));
+      (is_cold           ? cold
+       : seals > kWarmUp ? warm
+                         : first)
+          .push_back(to_millis(processor_time() - start));
     }
   }
+  print_millis("the first seals, which give out the slots", first);
   print_millis("a seal, with warm caches", warm);
   print_millis("a seal, with cold caches", cold);
   fmt::print("the largest seal: {} bytes\n", bytes);
-  const Duration start = processor_time();
-  bytes = book.save().SerializeAsString().size();
-  fmt::print("a checkpoint: {:.2f} ms, {} bytes\n", to_millis(processor_time() - start), bytes);
+  measure_checkpoints(book);
 }
 
 }  // namespace

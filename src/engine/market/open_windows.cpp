@@ -11,7 +11,7 @@ namespace comove {
 namespace {
 
 /// A quote's place is seldom in the cache, so it is fetched this many quotes early.
-constexpr std::size_t kLookAhead = 24;
+constexpr std::size_t kLookAhead = 64;
 
 }  // namespace
 

@@ -37,18 +37,17 @@ PriceBook::PriceBook(const wire::BookState& state)
       reassigned_at_(to_version(state.reassigned_at())),
       trail_turn_(state.trail_turn()) {}
 
-wire::BookState PriceBook::save() const {
-  wire::BookState state;
+void PriceBook::save(wire::BookState& state) const {
   *state.mutable_settings() = settings_;
+  state.mutable_symbols()->Reserve(symbols_.size());
   for (const std::string& name : symbols_.names()) state.add_symbols(name);
   state.mutable_sealed()->set_version(count(sealed_));
   listings_.save(state);
   open_.save(state);
-  *state.mutable_universe() = universe_.save();
+  universe_.save(*state.mutable_universe());
   state.set_trail_from(count(trail_from_));
   state.set_reassigned_at(count(reassigned_at_));
   state.set_trail_turn(trail_turn_);
-  return state;
 }
 
 void PriceBook::set_settings(const wire::Settings& settings) {

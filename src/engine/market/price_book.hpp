@@ -30,7 +30,8 @@ class PriceBook {
  public:
   explicit PriceBook(wire::Settings settings);
   explicit PriceBook(const wire::BookState& state);
-  wire::BookState save() const;
+  /// Fills an empty state. One on an arena is several times as quick to fill and to drop.
+  void save(wire::BookState& state) const;
 
   const wire::Settings& settings() const { return settings_; }
   /// For quotes added and versions sealed from now on. The step cannot change.

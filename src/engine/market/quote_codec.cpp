@@ -28,10 +28,17 @@ std::int64_t wrapping_multiply(std::uint64_t a, std::uint64_t b) { return a * b;
 
 /// The fewest decimals, from `decimals` up, that write both of the quote's prices.
 std::uint32_t decimals_of(const Quote& quote, std::uint32_t decimals) {
+  constexpr std::int64_t kCent = kUnits[kMinDecimals];
+  if (quote.bid.nanos % kCent == 0 && quote.ask.nanos % kCent == 0) return decimals;
   while (quote.bid.nanos % kUnits[decimals] != 0 || quote.ask.nanos % kUnits[decimals] != 0) {
     ++decimals;
   }
   return decimals;
+}
+
+/// Most prices are whole cents, and a division by a constant is several times as quick.
+std::int64_t in_units(std::int64_t nanos, std::uint32_t decimals) {
+  return decimals == kMinDecimals ? nanos / kUnits[kMinDecimals] : nanos / kUnits[decimals];
 }
 
 template <typename Value>
@@ -157,10 +164,10 @@ std::string pack_quotes(std::span<const Quote> quotes) {
   for (std::size_t i = 0; i < quotes.size(); ++i) {
     const Quote& quote = quotes[i];
     decimals[i] = decimals_of(quote, kMinDecimals);
-    const std::int64_t unit = kUnits[decimals[i]];
+    const std::int64_t bid = in_units(quote.bid.nanos, decimals[i]);
     const std::int64_t previous = std::exchange(bids[index(quote.symbol)], quote.bid.nanos);
-    bid_delta[i] = wrapping_subtract(quote.bid.nanos / unit, previous / unit);
-    spread[i] = wrapping_subtract(quote.ask.nanos / unit, quote.bid.nanos / unit);
+    bid_delta[i] = wrapping_subtract(bid, in_units(previous, decimals[i]));
+    spread[i] = wrapping_subtract(in_units(quote.ask.nanos, decimals[i]), bid);
   }
   return compress(columns.SerializeAsString());
 }

@@ -33,6 +33,10 @@ void Activity::save(wire::UniverseState& state) const {
   for (const Version place : places_) {
     state.add_place_deltas((place - std::exchange(before, place)).count());
   }
+  for (auto* column : {state.mutable_symbol(), state.mutable_moves_now(),
+                       state.mutable_moves_before(), state.mutable_idle_ticks()}) {
+    column->Reserve(movers_.size());
+  }
   for (const SymbolId symbol : movers_) {
     const Counter& moves = counters_[index(symbol)];
     state.add_symbol(index(symbol));

@@ -41,11 +41,10 @@ void Universe::set_slots(std::span<const SymbolId> holders) {
   for (const SymbolId symbol : holders) assign(slots_.size(), symbol);
 }
 
-wire::UniverseState Universe::save() const {
-  wire::UniverseState state;
+void Universe::save(wire::UniverseState& state) const {
   activity_.save(state);
+  state.mutable_slots()->Reserve(slots_.size());
   for (const SymbolId symbol : slots_) state.add_slots(static_cast<std::int32_t>(symbol));
-  return state;
 }
 
 void Universe::advance(wire::Step& step, std::span<const Move> moves,

@@ -31,7 +31,7 @@ class Universe {
 
   Universe() = default;
   explicit Universe(const wire::UniverseState& state);
-  wire::UniverseState save() const;
+  void save(wire::UniverseState& state) const;
 
   /// For a start in the middle of a chain, after version `last`, whose step had these slots. Those
   /// in `busy` may have moved at any version so far, and the others at none.

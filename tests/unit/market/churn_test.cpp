@@ -8,9 +8,11 @@
 #include <set>
 
 #include "base/random.hpp"
+#include "log/replicated_log.hpp"
 #include "market/price_book.hpp"
 #include "market/reslotter.hpp"
 #include "market/trail.hpp"
+#include "wire/frame.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -33,6 +35,12 @@ wire::Settings settings_of(std::uint32_t window, std::uint32_t min_moves) {
 void add(PriceBook& book, const std::string& symbol, UnixNanos time, std::int64_t price) {
   const Quote quote{time, book.symbols().intern(symbol), {price}, {price}};
   book.add({&quote, 1});
+}
+
+wire::BookState saved(const PriceBook& book) {
+  wire::BookState state;
+  book.save(state);
+  return state;
 }
 
 /// Follows a chain of steps as a node does.
@@ -142,7 +150,7 @@ TEST(Churn, ChangesNoReturnAndLeavesNoEdgeWithoutASlot) {
         changed.set_trading_time(random.chance(0.3));
         book.set_settings(changed);
       }
-      PriceBook restored(book.save());
+      PriceBook restored(saved(book));
       const Version latest = std::max(book.sealed(), kT) + (1 + random.below(20)) * 1s;
       const Version version = std::min(latest, book.first_open().value_or(latest));
       const wire::Step step = book.seal(version);
@@ -220,6 +228,46 @@ TEST(Junk, InAFloodPushesOutOlderJunkAndNotANewListing) {
   EXPECT_THAT(book.slot_names(), testing::ElementsAre("S0", "S1"));
 }
 
+// Stored logs are checked against the steps that their quotes give, so this order must not change.
+TEST(Slots, AreGivenOutInTheOrderOfTheQuotesAndNotOfTheSymbols) {
+  PriceBook book(settings_of(10, 2));
+  for (const char* symbol : {"A", "B", "C"}) book.symbols().intern(symbol);
+  for (const char* symbol : {"C", "B", "A"}) add(book, symbol, kT, 1000);
+  book.seal(kT + 1s);
+  EXPECT_THAT(saved(book).sealed().symbol(), testing::ElementsAre(2, 1, 0));
+
+  for (const char* symbol : {"B", "C", "A"}) add(book, symbol, kT + 1s, 1001);
+  add(book, "A", kT + 2s, 1002);
+  add(book, "B", kT + 1s, 1003);
+  EXPECT_THAT(saved(book).open(0).symbol(), testing::ElementsAre(1, 2, 0));
+  EXPECT_THAT(book.seal(kT + 2s).unslotted_symbols(), testing::ElementsAre("B", "C", "A"));
+
+  for (const char* symbol : {"C", "B"}) add(book, symbol, kT + 2s, 1004);
+  EXPECT_THAT(book.seal(kT + 3s).new_symbols(), testing::ElementsAre("B", "C", "A"));
+}
+
+TEST(Slots, OfTheLargestMarketFitARecordAlsoWithLongNamesAndTheWidestReturns) {
+  constexpr std::size_t kNameBytes = Listings::kMaxListedBytes / kMaxInstruments;
+  PriceBook book(settings_of(10, 2));
+  std::vector<Quote> quotes(kMaxInstruments);
+  for (std::uint32_t i = 0; i < kMaxInstruments; ++i) {
+    quotes[i].symbol = book.symbols().intern(fmt::format("{:0{}}", i, kNameBytes));
+  }
+  // They are listed, move without slots and get slots. Then the machines shrink to one slot, so
+  // that both the step and the trail name them all.
+  for (int turn = 0; turn < 5; ++turn) {
+    const Price price{turn % 2 == 0 ? 1 : Price::kOne};
+    for (Quote& quote : quotes) quote = {kT + turn * 1s, quote.symbol, price, price};
+    book.add(quotes);
+    wire::Record record;
+    *record.mutable_seal() = book.seal(kT + (turn + 1) * 1s, turn / 4, record.mutable_trail());
+    EXPECT_LT(record.ByteSizeLong(), log::kMaxPayloadBytes);
+    if (turn != 3) continue;
+    EXPECT_EQ(record.seal().returns_size(), kMaxInstruments);
+    EXPECT_LT(record.seal().ByteSizeLong(), wire::kMaxClientFrameBytes / 4);
+  }
+}
+
 TEST(Slots, BeyondTheLimitAreLeftOutAndSaidToBe) {
   PriceBook book(settings_of(10, 4));
   wire::Step step;
@@ -263,14 +311,14 @@ TEST(Format1, GivesEveryInstrumentASlotAndThenLetsTheJunkGo) {
   EXPECT_THAT(follower.take(book.seal_format_1(kT + 2s)), testing::ElementsAre(testing::Key("A")));
   EXPECT_THAT(follower.names, testing::ElementsAre("junk", "A"));
 
-  wire::BookState old_checkpoint = book.save();
+  wire::BookState old_checkpoint = saved(book);
   old_checkpoint.clear_idle_s();
   old_checkpoint.clear_universe();
   PriceBook restored(old_checkpoint);
   follower.take(book.seal(kT + 3s));
   restored.seal(kT + 3s);
   EXPECT_THAT(follower.names, testing::ElementsAre("", "A"));
-  EXPECT_EQ(restored.save().SerializeAsString(), book.save().SerializeAsString());
+  EXPECT_EQ(saved(restored).SerializeAsString(), saved(book).SerializeAsString());
 }
 
 TEST(Trail, TellsTheNamesAtAnyVersionWithoutThePresentOnes) {

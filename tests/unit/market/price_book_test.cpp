@@ -43,6 +43,21 @@ TEST(StepReturn, RoundsHalfAwayFromZeroAndStaysUnder200Percent) {
   EXPECT_EQ(step_return(1'999'999'999'999'999'998, 2), -20'000'000);
 }
 
+TEST(StepReturn, IsExactOnBothSidesOfTheLimitsOf64Bits) {
+  for (int scale = 0; scale < 61; ++scale) {
+    for (int shift = 0; shift < 61; ++shift) {
+      for (const std::int64_t offset : {-1, 0}) {
+        const std::int64_t a = std::int64_t{2} << scale;
+        const std::int64_t difference = (std::int64_t{1} << shift) + offset;
+        const __int128_t sum = __int128_t{2} * a + difference;
+        const __int128_t error =
+            step_return(a, a + difference) * sum - __int128_t{difference} * 20'000'000;
+        ASSERT_TRUE(-sum < 2 * error && 2 * error <= sum) << a << " + " << difference;
+      }
+    }
+  }
+}
+
 TEST(Usable, NeedsAPositiveUncrossedNarrowQuote) {
   constexpr std::int64_t kLimit = Price::kOne * Price::kOne;
   EXPECT_TRUE(is_usable(spread(95, 105), 1000));

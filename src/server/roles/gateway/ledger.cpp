@@ -1,5 +1,7 @@
 #include "roles/gateway/ledger.hpp"
 
+#include <google/protobuf/arena.h>
+
 #include "base/error.hpp"
 #include "wire/settings.hpp"
 
@@ -18,9 +20,10 @@ Ledger::Ledger(std::string_view checkpoint) {
 }
 
 std::string Ledger::checkpoint() const {
-  wire::LedgerState state;
+  google::protobuf::Arena arena;
+  auto& state = *google::protobuf::Arena::CreateMessage<wire::LedgerState>(&arena);
   state.set_format(kRecordFormat);
-  *state.mutable_book() = book().save();
+  book().save(*state.mutable_book());
   lines_.save(state);
   for (const auto& [view, result] : results_) *state.add_results() = result;
   state.set_settings_serial(settings_serial_);
