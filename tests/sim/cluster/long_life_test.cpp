@@ -62,13 +62,24 @@ void expect_results_in_all_views(const History& history, const wire::Settings& s
   }
 }
 
-class RoughWorld : public Seeded {};
-class LostTail : public Seeded {};
+/// Gives each view a kind at random, so that a name may also change its kind.
+wire::Settings with_any_kinds(Random& random, wire::Settings settings) {
+  for (wire::View& view : *settings.mutable_views()) {
+    view.set_window(random.chance(0.5) ? 3 + random.below(20) : 0);
+    view.set_robust(random.chance(0.5));
+    view.set_emerging(view.window() != 0 && random.chance(0.5));
+  }
+  return settings;
+}
 
 /// Each seed leaves some kinds of trouble out, so that those that remain get further.
-TEST_P(RoughWorld, BreaksNoPromise) {
-  Random random{mix(GetParam())};
+void run_rough_world(std::uint64_t seed, bool has_all_kinds) {
+  Random random{mix(seed)};
+  const auto shaped = [&](const wire::Settings& settings) {
+    return has_all_kinds ? with_any_kinds(random, settings) : settings;
+  };
   Plan plan;
+  plan.settings = shaped(plan.settings);
   const Duration delay = random.chance(0.15) ? 15min : 0min;
   for (auto lines = 1 + random.below(3); lines > 0; --lines)
     plan.lines.push_back(draw_line(random, delay));
@@ -78,14 +89,15 @@ TEST_P(RoughWorld, BreaksNoPromise) {
   const double fault_chance = random.chance(0.3) ? 0 : 0.8;
   const double change_chance = random.chance(0.3) ? 0 : 0.4;
 
-  Scenario scenario(GetParam(), plan);
+  Scenario scenario(seed, plan);
   World& world = scenario.world;
   scenario.add_screen("screen-added", "view-0");
   const Duration longest_gap = random.chance(0.5) ? 1s : 4s;
   while (world.elapsed() < 30s) {
     world.run_for(world.between(0s, longest_gap));
     if (random.chance(fault_chance)) scenario.faults.inject_any();
-    if (random.chance(change_chance)) scenario.propose(draw_settings(random, plan.settings));
+    if (random.chance(change_chance))
+      scenario.propose(shaped(draw_settings(random, plan.settings)));
   }
   const wire::Settings last =
       with_views(plan.settings, {0, static_cast<int>(1 + random.below(kViewNames - 1))});
@@ -96,8 +108,16 @@ TEST_P(RoughWorld, BreaksNoPromise) {
   // A delayed feed follows its slowest line, while a timely one waits for 1.5 s at most.
   const Duration lag = delay + (delay > 0s ? 14s : 1500ms);
   expect_recovery_and_promises(scenario, lag);
-  if (!HasFatalFailure()) expect_results_in_all_views(scenario.history, last, lag);
+  if (!testing::Test::HasFatalFailure()) expect_results_in_all_views(scenario.history, last, lag);
 }
+
+class RoughWorld : public Seeded {};
+class EveryKindOfView : public Seeded {};
+class LostTail : public Seeded {};
+
+TEST_P(RoughWorld, BreaksNoPromise) { run_rough_world(GetParam(), false); }
+
+TEST_P(EveryKindOfView, BreaksNoPromise) { run_rough_world(GetParam(), true); }
 
 /// One gateway finds damage in its open segment, or all of them are restored from older disks. The
 /// correlators, judges and publishers that run on have then seen steps that the log no longer has.
@@ -148,6 +168,7 @@ TEST_P(LostTail, PublishesNothingFalseAndRecovers) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, RoughWorld, seeds(60), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seed, EveryKindOfView, seeds(30), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seed, LostTail, seeds(20), testing::PrintToStringParamName());
 
 TEST(AView, ComesBackAfterManyOthersAndARestartOfTheJudges) {

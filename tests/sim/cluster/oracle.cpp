@@ -1,6 +1,7 @@
 #include "sim/cluster/oracle.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <boost/multiprecision/cpp_int.hpp>
 #include <numeric>
 
@@ -44,9 +45,32 @@ std::int64_t return_between(const SentQuote& old, const SentQuote& now, std::int
   return static_cast<std::int64_t>(size) * (b > a ? 1 : -1);
 }
 
+std::uint32_t window_of(const wire::View& view, const wire::Settings& settings) {
+  return view.window() != 0 ? view.window() : settings.window();
+}
+
+std::size_t reach_of(const wire::View& view, const wire::Settings& settings) {
+  const std::uint32_t earlier = view.emerging() ? settings.window() : 0;
+  return earlier + window_of(view, settings) + view.horizon() - 1;
+}
+
 std::size_t reach_of(const wire::Settings& settings) {
-  return settings.window() - 1 +
-         std::ranges::max(settings.views(), {}, &wire::View::horizon).horizon();
+  std::size_t reach = settings.window();
+  for (const wire::View& view : settings.views()) reach = std::max(reach, reach_of(view, settings));
+  return reach;
+}
+
+/// Clamps the values to `times` the median size of those that are not 0, taken as a power of two.
+Series capped(Series values, std::int64_t times) {
+  std::vector<std::uint64_t> sizes;
+  for (const std::int64_t value : values) {
+    if (value != 0) sizes.push_back(std::abs(value));
+  }
+  if (sizes.empty()) return values;
+  std::ranges::sort(sizes);
+  const auto cap = times * static_cast<std::int64_t>(std::bit_ceil(sizes[(sizes.size() - 1) / 2]));
+  for (std::int64_t& value : values) value = std::clamp(value, -cap, cap);
+  return values;
 }
 
 }  // namespace
@@ -135,7 +159,7 @@ std::set<std::string> Oracle::unfaithful_lines(std::int64_t version, const wire:
   const Sealed& sealed = sealed_.at(version);
   std::set<std::string> lines;
   if (sealed.remembered.empty()) return lines;
-  const std::size_t reach = sealed.settings.window() + view.horizon() - 1;
+  const std::size_t reach = reach_of(view, sealed.settings);
   const std::int64_t oldest = sealed.remembered[std::min(reach, sealed.remembered.size()) - 1];
   for (const std::string& symbol : ever_late_) {
     const std::vector<std::size_t>& places = by_symbol_.at(symbol);
@@ -157,34 +181,45 @@ std::set<std::string> Oracle::unfaithful_lines(std::int64_t version, const wire:
   return lines;
 }
 
-Oracle::Graph Oracle::graph(std::int64_t version, const wire::View& view) const {
-  const Sealed& sealed = sealed_.at(version);
-  const wire::Settings& settings = sealed.settings;
-  const std::int64_t window = settings.window();
-  Graph graph;
-  for (const std::int64_t at : sealed.remembered) {
-    if (!sealed_.contains(at)) continue;
-    for (const auto& [symbol, unused] : sealed_.at(at).returns) graph.symbols.insert(symbol);
-  }
-  Series market(window);
-  std::vector<std::uint64_t> hashes(window + 1);
+struct Oracle::Window {
+  /// One for each version, oldest first.
+  std::vector<std::uint64_t> hashes;
+  /// The series of the symbols that moved enough to have edges.
   std::map<std::string, Series> active;
-  for (const std::string& symbol : graph.symbols) {
+  /// Each edge once, in the order of the symbols.
+  std::set<std::pair<std::string, std::string>> edges;
+};
+
+/// The view's window as if it were not emerging, ending `lag` places before the sealed version.
+Oracle::Window Oracle::window(const Sealed& sealed, const std::set<std::string>& symbols,
+                              const wire::View& view, std::int64_t lag) const {
+  const std::int64_t size = window_of(view, sealed.settings);
+  const std::uint32_t usual_moves = sealed.settings.min_moves();
+  const std::uint32_t min_moves =
+      view.window() != 0 ? std::min(usual_moves, 2 * view.window() / 3) : usual_moves;
+  Window window{.hashes = std::vector<std::uint64_t>(size)};
+  std::vector<Series> across(size);
+  for (const std::string& symbol : symbols) {
     const auto steps_ago = [&](std::int64_t age) {
       return age < std::ssize(sealed.remembered) ? one_step(symbol, sealed.remembered[age]) : 0;
     };
-    Series x(window);
+    Series x(size);
     std::uint32_t moves = 0;
-    for (std::int64_t i = 0; i < window; ++i) {
-      const std::int64_t age = window - 1 - i;
+    for (std::int64_t i = 0; i < size; ++i) {
+      const std::int64_t age = lag + size - 1 - i;
       for (std::int64_t k = 0; k < view.horizon(); ++k)
         x[i] += std::clamp(steps_ago(age + k), -kClamp, kClamp);
       x[i] = std::clamp(x[i], -kClamp, kClamp);
       moves += steps_ago(age) != 0 ? 1 : 0;
-      market[i] += x[i];
-      hashes[i] ^= x[i] != 0 ? mix(fold(symbol) + x[i]) : 0;
+      across[i].push_back(x[i]);
+      window.hashes[i] ^= x[i] != 0 ? mix(fold(symbol) + x[i]) : 0;
     }
-    if (moves >= settings.min_moves()) active[symbol] = x;
+    if (moves >= min_moves) window.active[symbol] = view.robust() ? capped(x, 3) : x;
+  }
+  Series market;
+  for (Series& all : across) {
+    if (view.robust()) all = capped(all, 4);
+    market.push_back(std::reduce(all.begin(), all.end()));
   }
 
   const Wide market_variance = view.market_neutral() ? covariance(market, market) : 0;
@@ -193,16 +228,42 @@ Oracle::Graph Oracle::graph(std::int64_t version, const wire::View& view) const 
     return covariance(x, y) * market_variance - covariance(x, market) * covariance(y, market);
   };
   const Wide t = view.threshold_e4();
-  for (const auto& [a, x] : active) {
-    for (const auto& [b, y] : active) {
+  for (const auto& [a, x] : window.active) {
+    for (const auto& [b, y] : window.active) {
       if (a == b) break;
       const Wide p = partial(x, y);
       if (p <= 0 || 100'000'000 * p * p < t * t * partial(x, x) * partial(y, y)) continue;
-      graph.edges.insert({{a, b}, {b, a}});
-      hashes.back() ^= mix(fold(a) + fold(b));
+      window.edges.emplace(b, a);
     }
   }
-  graph.digest = fold(hashes);
+  return window;
+}
+
+Oracle::Graph Oracle::graph(std::int64_t version, const wire::View& view) const {
+  const Sealed& sealed = sealed_.at(version);
+  Graph graph;
+  for (const std::int64_t at : sealed.remembered) {
+    if (!sealed_.contains(at)) continue;
+    for (const auto& [symbol, unused] : sealed_.at(at).returns) graph.symbols.insert(symbol);
+  }
+  Window own = window(sealed, graph.symbols, view, 0);
+  if (view.emerging()) {
+    wire::View earlier_view = view;
+    earlier_view.clear_window();
+    earlier_view.set_threshold_e4(3000);
+    const Window earlier = window(sealed, graph.symbols, earlier_view, std::ssize(own.hashes));
+    std::erase_if(own.edges, [&](const auto& edge) {
+      return earlier.edges.contains(edge) || !earlier.active.contains(edge.first) ||
+             !earlier.active.contains(edge.second);
+    });
+    own.hashes.insert(own.hashes.begin(), earlier.hashes.begin(), earlier.hashes.end());
+  }
+  std::uint64_t& of_edges = own.hashes.emplace_back(0);
+  for (const auto& [a, b] : own.edges) {
+    graph.edges.insert({{a, b}, {b, a}});
+    of_edges ^= mix(fold(a) + fold(b));
+  }
+  graph.digest = fold(own.hashes);
   return graph;
 }
 

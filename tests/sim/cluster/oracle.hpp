@@ -61,6 +61,10 @@ class Oracle {
   std::set<std::string> unfaithful_lines(std::int64_t version, const wire::View& view) const;
 
  private:
+  struct Window;
+
+  Window window(const Sealed& sealed, const std::set<std::string>& symbols, const wire::View& view,
+                std::int64_t lag) const;
   void seal(const wire::Step& step);
   std::vector<std::int64_t> remember(std::int64_t version, const Sealed& sealed) const;
   std::int64_t one_step(const std::string& symbol, std::int64_t version) const;
