@@ -47,3 +47,27 @@ be "never computed" unnoticed. It now requires a result for every bar, and no ga
 Of 19 new made-up positions sheets, 6 were read rightly with no question, 11 asked one or two, and 2 were refused
 with their line (`80k`, and `DR` or `CR`). None was misread. One of the six has a fund named only on its first row,
 and shows the rest under "No book".
+
+## The tests that changed with the log, the correlator, the judge and the publishers
+
+Another reader, who wrote none of those changes, put the same two questions to every assertion that they removed
+or altered.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Retention never makes a replay of part of a window | Moved, and now also lengthens the window | **Looser:** what was left was compared with the cluster's own earlier replay, and no longer with the file's. It is now compared with both. |
+| The browser's privacy test | Two requests that run on a timer were excused | **Looser:** they were excused with any query, which could have held a position. Only their known parameters pass now. |
+| Slots: instruments beyond the limit | The limit is asked of the cluster, and is no longer 20,000 | Sound. The formula could now be wrong unseen here, but a test on real processes pins it at 14,142. |
+| Settings that do not fit, `plan`'s stripes, DIMACS, a malformed update | Larger numbers | Required by the larger limits, and still exact or just past them. |
+| Layout | The bound on pairs in a stripe became "the plan holds the instruments" | Required: a stripe is no longer bounded by pairs. |
+| Farm: when a version's reports are looked at | 950 ms after it, not 500 | Required: searchers now report shortly before the next version. At 500 ms the test of a lying searcher fails on all four seeds. No result waits for these reports. |
+| Collector: a stalled reporter | It is waited for every time, and not only once | Required for the same reason. The test now also checks the count, and that a report of an old version ends no wait. |
+| Tree: a relay's patience | Bounded by `report_wait`, and not by the judge's | The judge no longer waits. Parents must still outwait their children. |
+| The log's random faults | Damage is rationed by a steward, and a majority is that of the roster | With no change of members the ration is the old one. Seeds, durations and limits are the same. A committed entry may now be on a majority of the next roster, which is the design's rule. |
+| Reused names | Quotes are compared through a map | As strict, with two more cases. |
+| Replay with several stripes | Several threads | A replay now has one stripe. |
+| The sell-off reads as sectors | `CVX` became `EOG`, and "under 25" became exactly 18 | Sound, and stricter. An exhaustive search finds five cliques of 18: four have `CVX`, and all have `COP`, `EOG` and `HAL`. |
+| Removed views give their memory back | 8,500 instruments, not 3,000 | A view is smaller now, and the assertion is the same. |
+| The largest batch | Sized by the batch's limit, not the instruments' | It is the same 65,536 as before. |
+| The Parquet example | CI no longer fails where it is skipped | **Looser, and left so:** Debian has no way to install pyarrow. The manual says that it is skipped. |
+| API: a bad escape, a group's detail | Another message; one step is read where two were | As exact. |
