@@ -32,9 +32,8 @@ class Screen:
         self._buffer_bytes, self._after, self._lean = buffer_bytes, after, lean
 
     async def run(self):
-        # A cancellation that meets a timeout comes out as the timeout, so it is looked for here.
         for address in itertools.cycle(self._publishers):
-            if asyncio.current_task().cancelling():
+            if _is_cancelled():
                 return
             try:
                 await self._visit(address)
@@ -66,7 +65,7 @@ class Screen:
         leave_at = time.monotonic() + (self._stay_s or float("inf"))
         was_deaf = False
         try:
-            while time.monotonic() < leave_at:
+            while time.monotonic() < leave_at and not _is_cancelled():
                 if self.deaf:
                     was_deaf = True
                     socket.transport.pause_reading()
@@ -82,6 +81,11 @@ class Screen:
                 self._after = message.get("version") or message.get("to") or self._after
         finally:
             socket.transport.abort()
+
+
+def _is_cancelled():
+    """A cancellation is not raised if it meets a timeout, or the end of a handshake."""
+    return asyncio.current_task().cancelling()
 
 
 def _made_whole(result, previous):
