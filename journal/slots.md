@@ -90,3 +90,50 @@ now keeps the cluster's choice for such steps.
 
 I had expected about 1.23 for the year, from the number of pairs alone. I did not profile the difference.
 With daily bars no scheme can meet the target, since a delisted instrument really can have edges for 280 days.
+
+## What a seal costs
+
+The [prototype without a leader](leader-or-quorum.md) spent 16 to 26 ms in the book at each close for 40,000
+instruments, and 34 to 84 ms for 100,000, where the benchmark showed 2.5 ms for 40,000. A seal went through
+the window's ticks in the order of their arrival. Listings, counters and slots each lie in another order, so
+every look-up was a cache miss behind another. No step could change, because stored logs are checked by
+sealing them again.
+
+| Option | Outcome |
+|---|---|
+| Prefetching in the old loops | Not measured. It leaves every pass random, and a quote still takes two dependent loads. |
+| Working out the return at each quote | Not built. At 3 M quotes a second it divides 75 times for each return that is needed. |
+| Ticks in an array by symbol, each with its turn | Chosen. A quote touches one cache line, and a seal runs forwards through its arrays. |
+
+The order of arrival shows in three places only: the order of new listings, of first moves, and of moves
+without a slot. Those are few in a settled market, so they alone are sorted by turn. Returns also use 64-bit
+division where that is exact, and the passes that can change nothing are skipped.
+
+Three alternating runs on an otherwise idle 8-core VM, with the caches emptied first. Each figure is the
+middle one of the three medians.
+
+| | 40,000, before / after | 100,000, before / after |
+|---|---|---|
+| A seal, ms | 2.9 / 1.1 | 8.1 / 2.9 |
+| The worst seal of all runs, ms | 10.3 / 1.7 | 19.3 / 4.2 |
+| The first seals, ms | 4.1 / 7.7 | 23 / 22 |
+| A checkpoint, ms | 8.6 / 2.4 | 49 / 6.4 |
+| Booking a quote, ns | 6.3 / 5.1 | 8.6 / 5.5 |
+| Packing a quote, ns | 39 / 33 | 45 / 40 |
+
+The first seals gained nothing, and at 40,000 they may have lost: the runs gave 3.7 to 6.8 ms before and 4.0
+to 7.9 after. Until an instrument has its slot, its moves are sorted and travel by name.
+
+**I expected cold caches to bring back the prototype's figures, and they did not.** The old seal took
+2.6 to 3.6 ms on that VM, and 3.3 to 7.0 on a shared machine at a load of 30. The prototype's time also
+covers adding every price to the book, on a machine busy with its lines, and I did not run it again.
+
+The larger stall was one that I was not looking for. A checkpoint allocated and freed a string for every
+name, every 2 s, on the loop that acknowledges quotes. It is now built on an arena, with its columns reserved.
+
+Decoding and unpacking are as they were. They are mostly the varints of Protocol Buffers and zstd, so a gain
+there needs [another format](quote-encoding.md).
+
+To check that nothing changed, the old and the new book were given the same 600 random markets, with churn,
+disorder, slot limits, new settings, seals of format 1 and restarts. All 81,952 steps, their trails, the
+checkpoints and the packed quotes had the same hash.
