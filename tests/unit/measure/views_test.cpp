@@ -55,6 +55,7 @@ struct Model {
     Series market;
     for (std::size_t age = lag; age < lag + length; ++age) {
       std::vector<int> across;
+      across.reserve(all.size());
       for (const std::string& name : all) across.push_back(view_return(name, age));
       const int cap = view.robust() ? 4 * rounded_median(across) : kReturnLimit;
       market.emplace_back();
