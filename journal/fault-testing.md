@@ -214,3 +214,49 @@ A producer of truly live quotes cannot know its next one, so for it `grace_ms` i
 After this cure every campaign passed on two cores, and a model that had written none of it recorded both real clusters
 once more, with no breach. It also stalled only the pacing thread for 3 s, through a pipe: none of 6.5 million quotes was late. The
 price is that such a stall now holds the line, so screens go stale or name it as missing. That is the truth.
+
+## A drill that can be run again
+
+The log's elections, membership and retention, the producers' second way, the correlator, the judge and the publishers
+had all been rewritten, and were still changing. So this audit, again by a model that wrote none of them, had to be one
+that could be repeated on the last commit in minutes. The earlier ones had been driven by hand.
+
+| Question | Chosen | Why not the other |
+|---|---|---|
+| Who breaks the machines | Each follows one timetable by its own clock, and asks `status` whether it leads | A conductor needs a way to run commands on the machines, which a cut also cuts. |
+| The load | One large line that lags and churns, beside three small ones that are compared row by row | The rough generator's lines are held in memory, which suits only a small market. |
+| How to check quotes that retention deletes | The first gateway keeps them, and the others thin | `export quotes` has no range, so reading them before they go means the whole export each time. |
+| How to show that history needs no quotes | Afterwards that gateway's disk is emptied, and history and replay are read again | With it, no lookup has to use a history file. |
+| Power | Cut by hand, before and after the timetable | No script on a machine can do that to itself. |
+
+The checker now knows own-window, robust and emerging views, and makes the lean stream whole from the API's text. The
+simulator's oracle knows those views too: 120 seeds passed at once, and with the earlier window's threshold at 0.35 in
+place of 0.3, seeds failed.
+
+**The system broke no promise.** `docs/guarantees.md` has the last run. The two before it held 65.8 and 67.3 million
+quotes, and 1,512 and 1,528 results. After the first, with no quotes left for its first 160 s, both publishers and a replay
+still gave all 1,512. All thirteen campaigns passed as well, twelve of them on idle four-core machines.
+
+| Looked wrong | Was |
+|---|---|
+| Two single faults cost 3.8 and 4.3 s | The next fault, an outage. A window waits 0.9 s for its slowest line, so the timeline had given its first version to the fault before. |
+| Receipts of up to 17 s once gateways had changed | The recorder's small line, which checked the certificate's names. New gateways are not among them. |
+| A campaign's screen had results that the export lacked | The recorder. Python's `wait_for` swallows a cancellation that meets the end of a handshake, so the screen ran on: 24 times in 300 tries that were aimed at it, and none now. |
+
+The slowest line hides part of what a fault costs: a leader that is replaced within its 0.9 s costs nothing. The drill
+is therefore a test of the promises, and not the measure of a failover.
+
+**The manual promised more than the design.** A replaced gateway that missed its replacement counts as a lost disk. Only the
+page on storage said so, and the assumptions now do too.
+
+### The upgrade from 0.2.0
+
+Three secured machines, on loopback addresses of one shared machine, were upgraded by the changelog's steps. 0.2.0's generator, Python
+producer and subscriber, `watch` and C++ example ran throughout. All 5.1 million acknowledged quotes were stored once, no version was
+skipped, and the slowest took 784 ms. The 61 older results, a group's detail and an exported graph were unchanged.
+
+- **No program could be built against the installed C++ client.** Its library had come to link Abseil, and the package did not look for that.
+- A 0.2.0 file states `search_budget_ms = 15`, which now delays every result by as much. The steps did not say to delete it.
+- A rolling restart, which the changelog forbids and 0.2.0's manual prescribes, stopped the log for 8 s and lost nothing.
+- Of 0.2.0's own tests of commands, procedures and the Python client, 93 runs passed against the new program and two did not. One feeds a
+  file with no usable price, which is now refused. The other keeps screens live with heartbeats alone, which the changelog now mentions.

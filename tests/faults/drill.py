@@ -86,6 +86,10 @@ def _growth(hosts):
     return "add", *hosts[4:]
 
 
+def _cut_from_clients(machine, hosts):
+    machine.cut(["input"], f"ip saddr != {{ {', '.join(hosts)} }}")
+
+
 def _replace(machine, hosts):
     machine.join(*_replacement(hosts))
 
@@ -113,6 +117,9 @@ STEPS = [
     _cut("leader's machine hears nothing", (LEADER,), ["input"], phase_s=0.1),
     _cut("leader's machine is not heard", (LEADER,), ["output"]),
     _cut("leader's machine loses 2% of packets", (LEADER,), ["input"], "numgen random mod 50 == 0"),
+    # The small line knows no way through a follower, so windows wait for it as for one that lags.
+    Step("leader's machine hears no client", (LEADER,), _cut_from_clients, 7,
+         holds_messages=True, lag_ms=1500),
     _settings("a view is removed, and the window shortened", remove=["neutral"], window=45),
     Step("machine 2's farm crashes", (2,), _do(Machine.crash, "corr|relay|search|judge"), 4),
     Step("machine 3's farm is paused", (3,), _do(Machine.pause, "corr|relay|search|publ"), 5,
