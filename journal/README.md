@@ -30,6 +30,7 @@ options that lost.
 |---|---|
 | [arithmetic](arithmetic.md) | Why sums are exact integers, and how an edge is decided quickly |
 | [correlation-speed](correlation-speed.md) | What made a correlation step fast, and what was dropped |
+| [before-the-close](before-the-close.md) | One byte for each pair, and what a correlator can do before a window closes |
 | [clamp](clamp.md) | Returns of over 10% |
 | [slots](slots.md) | Giving a row of the pair matrix only to instruments that can have an edge |
 | [views](views.md) | Market-neutral views, and longer horizons |
@@ -70,6 +71,8 @@ options that lost.
 | [staleness](staleness.md) | Keeping old results from looking fresh |
 | [subscriptions](subscriptions.md) | Keeping a subscriber to one cluster and one view |
 | [gaps](gaps.md) | Giving the true reason why a version has no result |
+| [lean-stream](lean-stream.md) | Reaching ten thousand screens by sending only what changed |
+| [related-names](related-names.md) | Answering what moves with any name, for many screens at once |
 | [events](events.md) | Events that noise does not raise |
 | [screen](screen.md) | A steady screen over results that change every second |
 | [positions](positions.md) | Reading a trader's sheet of positions without guessing |

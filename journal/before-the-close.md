@@ -106,3 +106,17 @@ a heavily shared machine.
 - We expected replay to get quicker at every size. It did at 40,000, but 64 MB of exact sums at 4,000
   instruments were cheap, and a renewal costs in proportion to the window. Replay's correlation there now
   takes more processor time, and much more at a window of 3,000.
+
+## Replay against release 0.2.0
+
+These replays have one quote a second for each instrument and the least search, by the commands in
+[the performance page](../docs/performance/correlation.md#replay). The two releases gave the same digest for
+every version.
+
+| Market | Versions | Wall time | In 0.2.0 | Peak memory | In 0.2.0 |
+|---|---|---|---|---|---|
+| `desk` | 901 | 6.1-6.6 s | 5.9-6.7 s | 104 MB | 145 MB |
+| `desk`, `--window 3000` | 3,601 | 92 s | 86 s | 223 MB | 221 MB |
+| `stress` | 361 | 62 s | 75 s | 1.9 GB | 7.4 GB |
+
+The `desk` runs took 55 to 80% more processor time than in 0.2.0, and `stress` 9% less.

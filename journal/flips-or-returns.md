@@ -54,3 +54,6 @@ returns would be the cheaper way for that one second.
 
 Not tried: correlating once for each machine on all its cores. It would divide the time by four on
 our VMs at best, since a step is bound by memory, and leave the memory as it is.
+
+In short, `build/send_returns --cluster F --way returns` took a sixth to a twentieth of the bytes, for 6 to 33
+times the processor time and 6 to 28 times the memory.

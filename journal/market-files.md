@@ -94,3 +94,17 @@ are now refused, files with an adjusted close use it, names lost their year, and
 ticks, Binance's klines and Tardis's snapshots now give prices. The recorded Indian ticks and US
 minute bars kept their digests. One yfinance file has adjusted closes that are negative or over 10^9,
 which the report now says.
+
+## Speed against release 0.2.0
+
+| `build/bench_files read FILE` | 0.2.0: M quotes/s | CPU seconds | Now: M quotes/s | CPU seconds |
+|---|---|---|---|---|
+| 9 million `desk` quotes | 14.1 | 1.98 | 13.2 | 2.18 |
+| The same in zstd | 8.3 | 2.48 | 7.7 | 2.74 |
+| The same, each row given one of four venues | 15.7, ignoring the venues | 2.06 | 6.0 | 5.17 |
+| A week of minute bars, as a wide table in gzip | 15.8 | 0.58 | 16.6 | 0.56 |
+| A day of ticks, a file a symbol in tar.gz | 5.2 | 0.36 | 5.2 | 0.36 |
+
+These are medians of five alternating runs on 32 cores that were shared, at a load of 74 to 86, so the
+CPU seconds say more than the rates. Venues are joined on one thread, after the sort, and so miss the
+target of 10 M quotes a second.

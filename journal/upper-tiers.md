@@ -91,3 +91,6 @@ short of.
 
 Regions are the next step if memory runs short, as it would with eight views at 40,000 instruments:
 1.6 GB for each searcher.
+
+In short, regions gave the same quality in a hundredth of the memory, but the relay took 4 ms to cut each
+one: `build/groups_regions --profile stress --design standard region-4096 --searchers 16 --work 20`.
