@@ -8,6 +8,7 @@ import secrets
 import threading
 import time
 from dataclasses import dataclass, field
+from weakref import WeakKeyDictionary
 
 from comove.cluster import Cluster
 from comove.error import Error
@@ -50,8 +51,6 @@ class _Route:
 
     link: Link
     is_forwarded: bool
-    floor: int
-    """No receipt by this way may be for less. One by another way may have overtaken it."""
     position: Position = field(default_factory=Position)
 
 
@@ -82,6 +81,9 @@ class Line:
         self._link = LeaderLink(cluster, self)
         self._status = Status.SEEKING
         self._routes: dict[Link, _Route] = {}
+        # No receipt of this term by that way may be for less, though one by another may have
+        # overtaken it. These outlast a route, whose OpenLine can be answered after the next began.
+        self._floors: WeakKeyDictionary[Link, int] = WeakKeyDictionary()
         self._hedge = Hedge()
         self._idle_is_due = False
         self._stalled_s = 0.0
@@ -95,7 +97,10 @@ class Line:
         self._routes.pop(link, None)
         if not self._routes:
             self._enter(Status.OPENING, "the leader has not confirmed it")
-        self._routes[link] = _Route(link, leadership.forwarded, self.outbox.receipt.through)
+        self._routes[link] = _Route(link, leadership.forwarded)
+        if leadership.term != self._request.term:
+            self._floors.clear()
+        self._floors.setdefault(link, self.outbox.receipt.through)
         self._request.term = leadership.term
         self._request.resumes = self.stored_cursor is not None
         link.send(Message(feed=FeedMessage(open=self._request)))
@@ -114,7 +119,7 @@ class Line:
     def on_message(self, link: Link, message: FeedMessage) -> None:
         assert self._status is not Status.SEEKING
         if message.HasField("receipt") and message.receipt.term == self._request.term:
-            self._take_receipt(self._routes[link], message.receipt)
+            self._take_receipt(link, message.receipt)
             if self._status is Status.OPENING:
                 self._enter(Status.OPEN, "the leader is not acknowledging")
         elif message.notice.fatal:
@@ -127,12 +132,12 @@ class Line:
         assert (status is Status.OPEN) == bool(self._routes)
         self._status, self.trouble = status, trouble
 
-    def _take_receipt(self, route: _Route, receipt: Receipt) -> None:
+    def _take_receipt(self, link: Link, receipt: Receipt) -> None:
         acked = self.outbox.receipt.through
-        if not route.floor <= receipt.through <= self.outbox.sent:
+        if not self._floors[link] <= receipt.through <= self.outbox.sent:
             raise Error(f"the gateway has {receipt.through} quotes of this run, but {acked} were "
                         f"acknowledged and {self.outbox.sent} sent")
-        route.floor = receipt.through
+        self._floors[link] = receipt.through
         if receipt.through < acked:
             return
         self._hedge.note_acknowledged(receipt.through, time.monotonic())

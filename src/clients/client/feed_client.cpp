@@ -182,8 +182,9 @@ void FeedClient::open_by(LeaderLink::Way way, const wire::Leadership& leadership
   routes_.erase(way);
   invariant(term == term_ || routes_.empty(), "all ways lead to one leader");
   if (routes_.empty()) enter(Status::kOpening, "the leader has not answered");
-  term_ = term;
-  routes_[way] = {.is_forwarded = leadership.forwarded(), .floor = acked()};
+  if (std::exchange(term_, term) != term) floors_.clear();
+  floors_.try_emplace(way, acked());
+  routes_[way] = {.is_forwarded = leadership.forwarded()};
   wire::Message message;
   wire::OpenLine& open = *message.mutable_feed()->mutable_open();
   open.set_line(options_.line);
@@ -207,7 +208,7 @@ void FeedClient::lose(const std::string& reason, bool denied) {
 void FeedClient::receive(LeaderLink::Way way, const wire::FeedMessage& message) {
   if (status_ == Status::kFinished) return;
   if (message.has_receipt()) {
-    if (message.receipt().term() == term_) take_receipt(routes_.at(way), message.receipt());
+    if (message.receipt().term() == term_) take_receipt(way, message.receipt());
   } else if (message.has_notice()) {
     if (message.notice().fatal()) return finish(message.notice().text());
     if (std::exchange(trouble_, message.notice().text()) != message.notice().text()) {
@@ -216,14 +217,14 @@ void FeedClient::receive(LeaderLink::Way way, const wire::FeedMessage& message) 
   }
 }
 
-void FeedClient::take_receipt(Route& route, const wire::Receipt& receipt) {
+void FeedClient::take_receipt(LeaderLink::Way way, const wire::Receipt& receipt) {
   invariant(status_ != Status::kSeeking, "receipts come only from the leader");
-  if (receipt.through() < route.floor || receipt.through() > sent() || receipt.step_s() == 0) {
+  if (receipt.through() < floors_.at(way) || receipt.through() > sent() || receipt.step_s() == 0) {
     return finish(
         fmt::format("the gateway has {} quotes of this run, but {} were acknowledged and {} sent",
                     receipt.through(), acked(), sent()));
   }
-  route.floor = receipt.through();
+  floors_[way] = receipt.through();
   if (receipt.through() < acked()) return;
   hedge_.note_acknowledged(receipt.through(), env_.now());
   const std::vector<wire::RefusedQuotes> refusals = new_refusals(receipt, acked(), refused_);

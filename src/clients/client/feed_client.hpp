@@ -101,8 +101,6 @@ class FeedClient {
   /// The line as it is open by one way. The leader stores what comes first, and drops copies.
   struct Route {
     bool is_forwarded = false;
-    /// No receipt by this way may be for less. One by another way may have overtaken it.
-    std::uint64_t floor = 0;
     Outbox::Position position;
   };
 
@@ -111,7 +109,7 @@ class FeedClient {
   void open_by(LeaderLink::Way way, const wire::Leadership& leadership);
   void lose(const std::string& reason, bool denied);
   void receive(LeaderLink::Way way, const wire::FeedMessage& message);
-  void take_receipt(Route& route, const wire::Receipt& receipt);
+  void take_receipt(LeaderLink::Way way, const wire::Receipt& receipt);
   void finish(const std::optional<std::string>& error);
 
   std::vector<LeaderLink::Way> ways_in_use();
@@ -137,6 +135,9 @@ class FeedClient {
   LeaderLink link_;
   std::uint64_t term_ = 0;
   std::map<LeaderLink::Way, Route> routes_;
+  /// No receipt of this term by that way may be for less, though one by another may have overtaken
+  /// it. These outlast a route, since the answer to its OpenLine can come after the next has begun.
+  std::map<LeaderLink::Way, std::uint64_t> floors_;
 
   Handle linger_timer_;
   Instant pump_at_;

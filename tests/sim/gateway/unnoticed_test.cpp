@@ -180,6 +180,32 @@ TEST(Unnoticed, ASpareWayFollowsTheLeadToAGatewayThatTheProducerCannotReach) {
   EXPECT_NE(stage.rig.leader(), spare);
 }
 
+/// A way is announced again, and an answer that was given before then comes after it.
+TEST(Unnoticed, AnOvertakenReceiptByAWayThatHasBegunAgainIsHarmless) {
+  std::optional<wire::Message> announcement;
+  std::optional<wire::Message> old_receipt;
+  std::string spare;
+  int step = 0;
+  Stage stage(1, [&](const std::string& from, const std::string& to, wire::Message& message) {
+    if (to != "a") return true;
+    if (message.feed().leadership().forwarded() && !announcement) {
+      announcement = message;
+      spare = from;
+    } else if (from == spare && message.feed().has_receipt() && step == 0) {
+      old_receipt = message;
+    } else if (from == spare && (step == 1 || step == 2)) {
+      message = step++ == 1 ? *announcement : *old_receipt;
+    }
+    return true;
+  });
+  stage.rig.world.run_for(500ms);
+  ASSERT_TRUE(old_receipt);
+  step = 1;
+  stage.rig.world.run_for(1s);
+  EXPECT_EQ(step, 3);
+  stage.rig.finish({&stage.producer});
+}
+
 TEST(Unnoticed, AReceiptThatGoesBackByItsOwnWayEndsTheRun) {
   Stage stage(1, nullptr);
   stage.rig.world.network().inspector = [](auto&, const std::string& to, wire::Message& message) {
