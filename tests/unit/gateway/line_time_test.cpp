@@ -103,6 +103,15 @@ TEST_F(LineTime, ALineThatFallsQuietMakesNoResultLateAndIsNamedOnlyWhileItMayHav
   EXPECT_TRUE(step(28).lines(1).silent());
 }
 
+TEST_F(LineTime, ALineThatHasRecoveredFromAnOutageMakesNoResultLateWhenItFallsQuiet) {
+  play({.line = "a"});
+  play({.line = "b", .lag = 900ms, .until = 12'500ms, .pause = {4500ms, 7s}});
+  run_until(4500ms);
+  change_leader(6800ms);
+  run_until(25s);
+  EXPECT_LE(worst_delay_ms(10, 24), 1500);
+}
+
 TEST_F(LineTime, ALineThatNeverQuotesSoonStopsCostingTime) {
   play({.line = "a"});
   play({.line = "b", .until = -1s});

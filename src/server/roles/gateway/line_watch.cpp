@@ -60,6 +60,8 @@ void LineWatch::observe(const wire::LineState& line, const wire::Settings& setti
     lost_at_.reset();
   }
   state_ = classify(line, settings, now);
+  // It has caught up, so whatever delays it from here on is not of the cluster's making.
+  if (state_ == State::kTimely) setback_.reset();
 
   passed_ =
       std::max({passed_, passed_version(line, settings), version_passed_at(cleared_, settings)});
