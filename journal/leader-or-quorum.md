@@ -18,9 +18,9 @@ detect and nothing to elect, so no single fault showed in a step: the worst took
 acknowledgement 38 ms. On the same three machines on which the log fell behind at about 7 M quotes a second,
 it took 10 M with a p99 of 13 and 14 ms in two runs of three, and kept up with 20 M.
 
-Quick election met the screens' target in the faults measured so far.
+Quick election met the screens' target in all runs but one, a loss of power on the slowest machines (133 ms).
 Losing the leader costs a seal about 30 ms in place of 190,
-and the worst result took 94 ms against a target of 100. Its worst acknowledgements, 45 to 64 ms, are at or
+and the worst result of the others took 94 ms against a target of 100. Its worst acknowledgements, 45 to 64 ms, are at or
 just over their target of 50.
 
 Quorum lines is only a prototype, with no fencing, no defence against an old disk and none of the sealer's
@@ -103,15 +103,16 @@ in slices would cure it, and the second run had that: the worst fell only to 1.2
 The log was measured with the whole pipeline and 200 screens on the same three machines as its gateways,
 which the prototype did not have to share. Each fault struck 24 times, three in four of them on the
 leader's machine. These are quick election's first figures, and a result is timed at the slowest screen.
+[Failures](../docs/performance/failures.md) has the final ones, and [its own entry](failover.md) the story.
 
 | Fault | 0.2.0: seal p99 / worst result / worst acknowledgement | Quick election: the same | Quorum lines: worst step / worst acknowledgement |
 |---|---|---|---|
 | None | | 6.6 / not taken / 34 | 8.7 / 21 |
-| Killed | 75 / 182 / 107 | not yet measured | 9.0 / 17 |
+| Killed | 75 / 182 / 107 | 44 / 87 / 61 | 9.0 / 17 |
 | Paused | 194 / 279 / 217 | 36 / 76 / 56 | 7.5 / 30 |
 | Cut off both ways | 193 / 303 / 221 | 37 / 75 / 50 | 6.3 / 25 |
-| Cannot hear | | 43 / 94 / 64 | 9.3 / 38 |
-| Cannot be heard | | 37 / 74 / 45 | 11.2 / 30 |
+| Cannot hear | 213 / 307 / 245 | 43 / 94 / 64 | 9.3 / 38 |
+| Cannot be heard | 208 / 299 / 222 | 37 / 74 / 45 | 11.2 / 30 |
 | 0.5% loss everywhere | | not taken / 55 / 24 | 8.2 / 22 |
 
 Quick election raised the leader from 0.44 to 0.49 of a core and its input by 15%, and left the disk as it was.
@@ -148,6 +149,8 @@ with its share of the instruments.
 | Quick election, an early build | 3 M, 40,000 | 40 | 7.0 / 185 / 293 | not measured | 0.6 to 0.9 | 31 |
 | The same build on other machines | 3 M, 40,000 | | 7.3 / 30 / 62 | not measured | | |
 | On the first machines again | 10 M, 40,000 | 20 | fell behind, at about 7 M | | 0.6 to 1.1 | 71 |
+| Quick election with quicker seals | 3 M, 40,000 | 50 | 5.6 / 8.1 / 58 | not measured | | |
+| | 10 M, 40,000 | 50 | 22 / 1,784 / 1,987 | not measured | | |
 | Quorum lines | 3 M, 40,000 | 30 | 5.6 / 9.2 / 20 | 30 / 60 | 0.9 | 56 |
 | | | 60 | 5.3 / 7.8 / 13 | 21 / 36 | 0.8 | 56 |
 | | 10 M, 100,000 | 30 | 7.6 / 13.4 / 30 | 68 / 91 | 1.8 to 2.0 | 178 |
