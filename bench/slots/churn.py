@@ -18,7 +18,8 @@ from typing import NamedTuple
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "tests"))
 
-from support import BINARY, LocalCluster, comove, wait_for  # noqa: E402
+# The tests' helpers have no annotations.
+from support import BINARY, LocalCluster, comove, wait_for  # type: ignore[import]  # noqa: E402
 
 INSTRUMENTS = 4000
 START = 1_700_000_000

@@ -6,7 +6,7 @@ import operator
 import os
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sized
 from types import TracebackType
 from typing import TypeVar
 
@@ -30,7 +30,8 @@ def _listed(column: Iterable[_Value]) -> list[_Value]:
 def _check_columns(
     symbols: list[str], bids: list[int], asks: list[int], times_ns: list[int] | None, cursor: bytes
 ) -> None:
-    lengths = [len(column) for column in (symbols, bids, asks, times_ns) if column is not None]
+    columns: list[Sized | None] = [symbols, bids, asks, times_ns]
+    lengths = [len(column) for column in columns if column is not None]
     if len(set(lengths)) > 1:
         raise ValueError(f"the columns must be equally long, but have {lengths} values")
     if times_ns:
