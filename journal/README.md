@@ -35,6 +35,7 @@ options that lost.
 | [slots](slots.md) | Giving a row of the pair matrix only to instruments that can have an edge |
 | [views](views.md) | Market-neutral views, and longer horizons |
 | [measures](measures.md) | Robust and emerging views, and calibration against chance |
+| [end-to-end](end-to-end.md) | Why parts that each met their share missed the targets together; the runs that were not kept |
 | [view-owner](view-owner.md) | One owner for a view's state, and telling two histories of a version apart |
 
 ## Searching

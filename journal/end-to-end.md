@@ -11,7 +11,7 @@ At `stress` the nodes use 7 of 40 cores on average, and a stripe still takes abo
 Giving the second copy of each stripe a lower priority moved the median by 1 ms, and was dropped.
 
 So work before the close bought the memory (8.4 GB, against 12.8 GB for the sums alone) and a sixth of the
-machines, and what is left is a burst that is still too wide. The next things to try are to let one copy of
+cores, and what is left is a burst that is still too wide. The next things to try are to let one copy of
 each stripe start a few milliseconds late and be cancelled when the other's result is seen, and to apply
 stripes at the judge as they arrive.
 
