@@ -36,6 +36,7 @@ options that lost.
 | [views](views.md) | Market-neutral views, and longer horizons |
 | [measures](measures.md) | Robust and emerging views, and calibration against chance |
 | [end-to-end](end-to-end.md) | Why parts that each met their share missed the targets together; the runs that were not kept |
+| [baseline-0.2.0](baseline-0.2.0.md) | Release 0.2.0 against the first complete version, on one machine |
 | [view-owner](view-owner.md) | One owner for a view's state, and telling two histories of a version apart |
 
 ## Searching
@@ -61,6 +62,7 @@ options that lost.
 | [log](log.md) | The choice of Raft and of libraft, the storage, and what went wrong with them |
 | [rejoin-gate](rejoin-gate.md) | Rejoining safely with a disk that may be old or empty |
 | [leader-or-quorum](leader-or-quorum.md) | Quick elections against a design with no leader, which was better and was not shipped |
+| [failover](failover.md) | Hiding a single fault: a patience that the leader measures, and producers that hedge |
 | [lead-in-circles](lead-in-circles.md) | The brake on hand-overs between overloaded gateways |
 | [membership](membership.md) | Replacing and adding gateways |
 | [retention](retention.md) | Keeping steps and results after their quotes are deleted |

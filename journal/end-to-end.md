@@ -89,7 +89,7 @@ Screens listened to two publishers. No version was skipped.
 | `stress`, 200 screens | Each gateway paused for 3 s, then power cut to a machine with correlators and a publisher | 70 | 395 | 407 | 2,000 | 324 |
 
 A leader's silent loss stops commits for about a quarter of a second, so it delays a result only if it
-comes just before one. These faults were not timed to; those in [Guarantees](../guarantees.md#measured) were.
+comes just before one. These faults were not timed to; those in [the fault runs](fault-runs-0.2.0.md) were.
 
 ### An hour on three machines
 
@@ -118,7 +118,6 @@ comove plan --hosts hosts --threshold 0.4 --searchers 500 --out plan/cluster.tom
 comove up --cluster plan/cluster.toml --host HOST --data DIR             # on each machine
 python3 bench/end_to_end --cluster plan/cluster.toml --profile desk --seed 45 \
   --seconds 300 --reference 0 --quality 40 --keep run                    # on one more
-python3 bench/end_to_end/plot.py stages.svg desk=run/report.json
 ```
 
 For `market` and `stress`, plan with `--instruments` and `--screens` instead of `--searchers`, and run
