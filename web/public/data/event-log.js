@@ -61,7 +61,7 @@ export class EventLog {
    */
   follow(version, range, own) {
     if (own && this.to && version === this.to + this.#step && !this.#isReading) {
-      [this.events, this.to] = [[...own.toReversed(), ...this.events], version];
+      [this.events, this.to] = [[...own].reverse().concat(this.events), version];
       this.#trim();
     }
     this.#first = Math.min(range.first ?? 0, version);
