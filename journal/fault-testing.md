@@ -233,18 +233,21 @@ The checker now knows own-window, robust and emerging views, and makes the lean 
 simulator's oracle knows those views too: 120 seeds passed at once, and with the earlier window's threshold at 0.35 in
 place of 0.3, seeds failed.
 
-**The system broke no promise.** `docs/guarantees.md` has the last run. The two before it held 65.8 and 67.3 million
-quotes, and 1,512 and 1,528 results. After the first, with no quotes left for its first 160 s, both publishers and a replay
-still gave all 1,512. All thirteen campaigns passed as well, twelve of them on idle four-core machines.
+**The system broke no promise.** `docs/guarantees.md` has the last run, at `d68b01c`. The three before it held 65.8, 67.3
+and 73.8 million quotes, and 1,512, 1,528 and 1,658 results. The first had no loss of power under load. After it, with no quotes left
+for its first 160 s, both publishers and a replay still gave all 1,512. On earlier commits all thirteen campaigns passed on idle
+machines, as did 1,100 new seeds of the simulated cluster and 1,480 of the log.
 
 | Looked wrong | Was |
 |---|---|
 | Two single faults cost 3.8 and 4.3 s | The next fault, an outage. A window waits 0.9 s for its slowest line, so the timeline had given its first version to the fault before. |
 | Receipts of up to 17 s once gateways had changed | The recorder's small line, which checked the certificate's names. New gateways are not among them. |
+| Receipts of 3.5 s while the leader heard no client | The small line again, which knows no way through a follower. In the run where we looked, no line of our own clients had a late quote then. |
 | A campaign's screen had results that the export lacked | The recorder. Python's `wait_for` swallows a cancellation that meets the end of a handshake, so the screen ran on: 24 times in 300 tries that were aimed at it, and none now. |
 
 The slowest line hides part of what a fault costs: a leader that is replaced within its 0.9 s costs nothing. The drill
-is therefore a test of the promises, and not the measure of a failover.
+is therefore a test of the promises, and not the measure of a failover. It does not try `--gone`, a delayed feed, `trading_time`,
+or a full disk. Nor does the checker judge related names, followers or events.
 
 **The manual promised more than the design.** A replaced gateway that missed its replacement counts as a lost disk. Only the
 page on storage said so, and the assumptions now do too.
