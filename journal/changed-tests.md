@@ -71,3 +71,10 @@ or altered.
 | The largest batch | Sized by the batch's limit, not the instruments' | It is the same 65,536 as before. |
 | The Parquet example | CI no longer fails where it is skipped | **Looser, and left so:** Debian has no way to install pyarrow. The manual says that it is skipped. |
 | API: a bad escape, a group's detail | Another message; one step is read where two were | As exact. |
+
+## Two tests that failed in the last full run, and were wrong
+
+| Test | What happened | Now |
+|---|---|---|
+| Retention: whole windows | The cluster is fed a thin file and then the market, and was compared with a replay of the market alone. They differ while the window holds the return from one file to the next. Retention usually deletes past that; this time it kept one such version. A replay of both files gave the cluster's digest. | Both files are replayed, and every version is compared. |
+| The demo shows groups | The first result after `ready` had no groups. By the nodes' log it came while the demo's history was being computed from its first, empty window. The result itself was not recorded. | The first live result that it sees must have groups. |

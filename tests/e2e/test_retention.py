@@ -122,15 +122,20 @@ def test_history_outlives_its_quotes(tmp_path, market):
 
 
 def test_a_replay_has_only_whole_windows_and_goes_on_after_a_longer_one(tmp_path, market):
+    # The market's first returns start from the thin market's last prices, so both are replayed.
+    fed = tmp_path / "fed"
+    fed.mkdir()
+    shutil.copy(market, fed)
     with LocalCluster(tmp_path / "data", *FLAGS) as cluster:
-        whole = fill(cluster, tmp_path, market)
+        whole = fill(cluster, fed, market)
         restart_with(cluster, "retention_bytes", 1)
         wait_until_one_segment_is_left(cluster)
         rest = cluster.run(*REPLAY)
         left = digests(rest.stdout)
         assert "retention" in rest.stderr and 0 < len(left) < len(whole)
-        as_file = digests(comove(*REPLAY, market, "--threshold", 0.4, "--window", 60).stdout)
-        assert left == whole[-len(left):] == as_file[-len(left):]
+        as_file = digests(comove(*REPLAY, fed, "--threshold", 0.4, "--window", 60).stdout)
+        assert whole == as_file
+        assert left == whole[-len(left):]
         refused = cluster.run("export", "graph", "--version", left[0][0] - 1, check=False)
         assert refused.returncode == 1 and "retention" in refused.stderr
 

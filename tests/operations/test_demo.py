@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -27,10 +28,17 @@ def demo(tmp_path):
 
 
 def test_the_demo_shows_groups_and_leaves_nothing_however_often_it_is_interrupted(demo, tmp_path):
+    started = int(time.time())
     [file] = wait_for(lambda: list(tmp_path.glob("demo-data/*/cluster.toml")))
     comove("status", "--cluster", file, "--wait", 60, "--expect", "ready")
-    messages = json_lines(comove("watch", "--cluster", file, "--json", "--count", 1).stdout)
-    assert any(message.get("groups") for message in messages)
+
+    def live_results():
+        """The demo's history has results too, and its first windows are empty."""
+        messages = json_lines(comove("watch", "--cluster", file, "--json", "--count", 1).stdout)
+        return [m for m in messages if m["type"] == "result" and m["version"] >= started]
+
+    [result] = wait_for(live_results)
+    assert result["groups"]
 
     nodes = json_lines(comove("status", "--cluster", file, "--json").stdout)
 
