@@ -135,3 +135,10 @@ The runs are at commit `a3e5a87`, whose nodes are the same as today's, except:
 
 - † `649b1d3`, which differs only in how a publisher recovers after gateways restart.
 - ‡ `eef6873`, in release 0.1.0, with clocks set only at the start.
+
+## An hour is worse than a hundred windows
+
+A run of 100 windows at `market` gave a p99 of 135 ms for the slowest view, and 26 ms for acknowledgements. The hour, at
+`5bee512`, gave 172 and 52, and those are the figures in the manual. The first view's p99 by tenths of the hour was 119, 110,
+110, 123, 147, 132, 114, 129, 132 and 175, with flat medians and nearly flat memory. The hosts were shared, so one run cannot
+tell a neighbour from a slow drift. Nobody has yet looked into why screens' links broke 1,443 times.
