@@ -50,9 +50,11 @@ struct Archive::Request : std::enable_shared_from_this<Request> {
   }
 };
 
-Archive::Archive(Env& env, const Cluster& cluster, std::string_view name, Duration patience)
+Archive::Archive(Env& env, const Cluster& cluster, std::string_view name, Duration patience,
+                 Results results)
     : env_(env),
       patience_(patience),
+      results_(results),
       gateways_(env, cluster.addresses(RoleKind::kGateway), cluster.hello(name, wire::Hello::READ),
                 [this](std::size_t rank) { return handlers_for(rank); }),
       preferred_(env.entropy() % gateways_.size()) {}
@@ -112,6 +114,7 @@ Handle Archive::newest_result(std::string_view view, Version version, Each<wire:
 }
 
 Handle Archive::start_results(wire::Query query, Each<wire::Result> each, Done done) {
+  query.set_groups_first(results_ == Results::kGroupsFirst);
   const auto unpack = [each = std::move(each)](wire::Page& page, Request& request) {
     request.give(*page.mutable_results(), each);
   };

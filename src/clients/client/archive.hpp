@@ -30,7 +30,12 @@ class Archive {
   template <typename Item>
   using Each = std::function<void(Item& item)>;
 
-  Archive(Env& env, const Cluster& cluster, std::string_view name, Duration patience = 5s);
+  /// Which results its queries give: the whole ones, or also those that lack their graph.
+  enum class Results { kWhole, kGroupsFirst };
+  static constexpr Duration kPatience = 5s;
+
+  Archive(Env& env, const Cluster& cluster, std::string_view name, Duration patience = kPatience,
+          Results results = Results::kWhole);
 
   /// The settings, the newest version, the extent of the log and its table of symbols.
   [[nodiscard]] Handle summary(Each<wire::Summary> each, Done done);
@@ -90,6 +95,7 @@ class Archive {
 
   Env& env_;
   Duration patience_;
+  Results results_;
   GatewayDialers gateways_;
   std::size_t preferred_;
   std::uint64_t next_id_ = 1;

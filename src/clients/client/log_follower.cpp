@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "wire/result.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -26,7 +27,7 @@ LogFollower::LogFollower(Env& env, const Cluster& cluster, std::string_view name
     : env_(env),
       handlers_(std::move(handlers)),
       recent_results_(recent_results),
-      archive_(env, cluster, name),
+      archive_(env, cluster, name, Archive::kPatience, Archive::Results::kGroupsFirst),
       dialers_(env, cluster.addresses(RoleKind::kGateway),
                cluster.hello(name, purpose_for(cluster)),
                [this](std::size_t rank) { return add_gateway(rank); }) {
@@ -55,6 +56,7 @@ void LogFollower::greet(Gateway& gateway) {
   wire::Follow& follow = *message.mutable_archive()->mutable_follow();
   follow.set_steps(handlers_.on_step != nullptr);
   follow.set_results(handlers_.on_result ? recent_results_ : 0);
+  follow.set_groups_first(true);
   dialers_[gateway.rank].send(message);
 }
 
@@ -96,7 +98,7 @@ void LogFollower::take_verdict(Gateway& gateway, LogWitness::Verdict verdict) {
   } catch (const Error& error) {
     return dialers_[gateway.rank].redial(error.what());
   }
-  for (const auto& [view, proposal] : proposals_) dialers_[gateway.rank].send(proposal);
+  offer_all();
 }
 
 void LogFollower::start_afresh() {
@@ -110,6 +112,7 @@ void LogFollower::start_afresh() {
   steps_.emplace(env_, archive_, StepChain::Handlers{handlers_.on_restart, on_step});
   chains_.clear();
   proposals_.clear();
+  reports_.clear();
 }
 
 void LogFollower::take(wire::ArchiveMessage& message) {
@@ -138,8 +141,11 @@ void LogFollower::take_head(const wire::Head& head) {
 }
 
 ResultChain& LogFollower::chain_of(const std::string& view) {
-  const auto deliver = [this](const wire::Result& result) { take_result(result); };
-  return chains_.try_emplace(view, env_, archive_, recent_results_, deliver).first->second;
+  const auto on_graph = [this](const wire::GraphReport& report) {
+    if (handlers_.on_graph) handlers_.on_graph(report);
+  };
+  const ResultChain::Handlers handlers{std::bind_front(&LogFollower::take_result, this), on_graph};
+  return chains_.try_emplace(view, env_, archive_, recent_results_, handlers).first->second;
 }
 
 void LogFollower::take_result(const wire::Result& result) {
@@ -147,6 +153,8 @@ void LogFollower::take_result(const wire::Result& result) {
     return entry.first == result.view() &&
            entry.second.archive().result().follows() < result.version();
   });
+  // A report that came before its result was ignored.
+  offer_reports(result.view());
   handlers_.on_result(result);
 }
 
@@ -154,18 +162,48 @@ void LogFollower::propose(const wire::Result& result) {
   if (to_version(result.follows()) < chain_of(result.view()).delivered()) return;
   wire::Message& message = proposals_[result.view()];
   *message.mutable_archive()->mutable_result() = result;
+  offer_reports(result.view());
   send_to_all(message);
+  keep_offering();
+}
+
+void LogFollower::propose(const wire::GraphReport& report) {
+  auto& reports = reports_[report.view()];
+  *reports[to_version(report.version())].mutable_archive()->mutable_graph() = report;
+  if (reports.size() > wire::kMaxPendingGraphs) reports.erase(reports.begin());
+  offer_reports(report.view());
+  keep_offering();
+}
+
+/// They all go, and in order, so that none overtakes an earlier one that was lost on its way.
+void LogFollower::offer_reports(const std::string& view) {
+  const auto found = reports_.find(view);
+  if (found == reports_.end()) return;
+  auto& reports = found->second;
+  reports.erase(reports.begin(), reports.upper_bound(chain_of(view).newest_final()));
+  for (const auto& [version, report] : reports) send_to_all(report);
+}
+
+void LogFollower::offer_all() {
+  for (const auto& [view, reports] : reports_) offer_reports(view);
+  std::erase_if(reports_, [](const auto& entry) { return entry.second.empty(); });
+  for (const auto& [view, proposal] : proposals_) send_to_all(proposal);
+}
+
+void LogFollower::keep_offering() {
   if (resend_) return;
   resend_ = env_.every(kResendPeriod, [this] {
-    for (const auto& [view, proposal] : proposals_) send_to_all(proposal);
-    if (proposals_.empty()) resend_.reset();
+    offer_all();
+    if (proposals_.empty() && reports_.empty()) resend_.reset();
   });
 }
 
 void LogFollower::withdraw_all_but(std::span<const std::string> views) {
-  std::erase_if(proposals_, [&](const auto& entry) {
+  const auto is_other = [&](const auto& entry) {
     return std::ranges::find(views, entry.first) == views.end();
-  });
+  };
+  std::erase_if(proposals_, is_other);
+  std::erase_if(reports_, is_other);
 }
 
 /// Every gateway keeps the proposal, so one that comes to lead logs it at once.

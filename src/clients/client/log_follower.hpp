@@ -45,8 +45,12 @@ class LogFollower {
     std::function<void(const wire::Step& step, bool more)> on_step;
     /// In rising order for each view, and independent of the steps: a result may come before its
     /// step. After a loss of all gateways only the newest `recent_results` are made up for, and
-    /// only if the log can be read: `follows` shows what is left out.
+    /// only if the log can be read: `follows` shows what is left out. A result may be
+    /// `graph_pending`, or be known already to be `graph_missing`.
     std::function<void(const wire::Result& result)> on_result;
+    /// For each result that was delivered as `graph_pending`, in rising order: what its graph adds,
+    /// or that it is `missing` for good. Left out only if the log cannot be read. Optional.
+    std::function<void(const wire::GraphReport& report)> on_graph;
     /// Called once the settings are known, before any step or result, and when they change.
     std::function<void(const wire::Settings& settings)> on_settings;
     /// The log has lost some of what was delivered. Drop everything: settings, steps and results
@@ -62,6 +66,10 @@ class LogFollower {
   /// Offers a result to the log, again and again if need be, until on_result delivers one of that
   /// view that is later than `result.follows()`. It replaces the view's earlier proposal.
   void propose(const wire::Result& result);
+
+  /// Offers a report, until the log has made that version or a later one final. The log takes it
+  /// only while the version's result is `graph_pending`, and then gives up all earlier graphs.
+  void propose(const wire::GraphReport& report);
 
   /// Delivers the view's recent results once more, with its next one. For a caller that dropped
   /// them while the view was not in force. Do not call it from on_result.
@@ -100,6 +108,9 @@ class LogFollower {
   void take_head(const wire::Head& head);
   void take_result(const wire::Result& result);
   ResultChain& chain_of(const std::string& view);
+  void offer_reports(const std::string& view);
+  void offer_all();
+  void keep_offering();
   void send_to_all(const wire::Message& message);
 
   Env& env_;
@@ -112,6 +123,7 @@ class LogFollower {
   std::optional<StepChain> steps_;
   std::map<std::string, ResultChain, std::less<>> chains_;
   std::map<std::string, wire::Message, std::less<>> proposals_;
+  std::map<std::string, std::map<Version, wire::Message>, std::less<>> reports_;
   std::deque<Gateway> gateways_;
   GatewayDialers dialers_;
   Handle resend_;

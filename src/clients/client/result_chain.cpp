@@ -3,7 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <optional>
+
+#include "wire/result.hpp"
 
 namespace comove {
 namespace {
@@ -14,16 +15,26 @@ constexpr Duration kGreetingWait = 20ms;
 }  // namespace
 
 void ResultChain::add(const wire::Result& result, std::chrono::seconds step) {
+  view_ = result.view();
   hold(result);
   release(step);
 }
 
 void ResultChain::hold(const wire::Result& result) {
   const Version version = to_version(result.version());
-  if (version > delivered_) waiting_.try_emplace(version, result);
+  if (version > delivered_) {
+    wire::Result& held = waiting_.try_emplace(version, result).first->second;
+    if (held.graph_pending() && !result.graph_pending()) held = result;
+  }
+  if (result.graph_pending()) return;
+  newest_final_ = std::max(newest_final_, version);
+  if (const auto graph = graphs_.find(version); graph != graphs_.end()) {
+    graph->second = wire::report_of(result);
+  }
 }
 
 void ResultChain::release(std::chrono::seconds step) {
+  release_graphs();
   while (!waiting_.empty()) {
     const Version follows = to_version(waiting_.begin()->second.follows());
     if (follows > delivered_ && follows != asked_until_ && waiting_.size() < depth_) {
@@ -32,7 +43,8 @@ void ResultChain::release(std::chrono::seconds step) {
     }
     const auto next = waiting_.extract(waiting_.begin());
     delivered_ = next.key();
-    deliver_(next.mapped());
+    if (next.mapped().graph_pending()) graphs_.try_emplace(delivered_);
+    handlers_.on_result(next.mapped());
   }
   fetch_.reset();
 }
@@ -51,6 +63,28 @@ void ResultChain::fetch(std::chrono::seconds step) {
   };
   fetch_ = archive_.results(
       result.view(), from, to, [this](const wire::Result& older) { hold(older); }, done);
+}
+
+/// The log makes results final in order, so one that a later one has overtaken was left out.
+void ResultChain::release_graphs() {
+  while (!graphs_.empty() && graphs_.begin()->second) {
+    handlers_.on_graph(*graphs_.extract(graphs_.begin()).mapped());
+  }
+  if (graphs_.empty() || graphs_.begin()->first > newest_final_) return graph_fetch_.reset();
+  if (!graph_fetch_) graph_fetch_ = env_.after(kGreetingWait, [this] { fetch_graphs(); });
+}
+
+void ResultChain::fetch_graphs() {
+  const Version to = std::min(newest_final_, graphs_.rbegin()->first);
+  const auto done = [this, to](const std::optional<Error>& error) {
+    if (error) spdlog::warn("fetching graphs: {}", error->what());
+    graph_fetch_.reset();
+    std::erase_if(graphs_, [to](const auto& graph) { return graph.first <= to && !graph.second; });
+    release_graphs();
+  };
+  graph_fetch_ = archive_.results(
+      view_, graphs_.begin()->first, to, [this](const wire::Result& result) { hold(result); },
+      done);
 }
 
 }  // namespace comove

@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <functional>
 #include <map>
+#include <optional>
+#include <string>
 #include <utility>
 
 #include "base/time.hpp"
@@ -13,35 +15,51 @@
 
 namespace comove {
 
-/// Puts one view's results in order, and fetches those that were left out. A gateway greets a
-/// follower with the results that it has in memory, which after a restart are only a few.
+/// Puts one view's results in order, and then the graphs of those that lacked them. It fetches what
+/// was left out: a gateway greets a follower with the results that it has in memory, which after a
+/// restart are only a few.
 class ResultChain {
  public:
-  using Deliver = std::function<void(const wire::Result& result)>;
+  struct Handlers {
+    /// Once for each version, in whichever form its result has by then.
+    std::function<void(const wire::Result& result)> on_result;
+    /// For a result that was delivered as `graph_pending`, once it has its final form.
+    std::function<void(const wire::GraphReport& report)> on_graph;
+  };
 
   /// Gaps are filled among the newest `depth` results. One that the archive cannot fill is left.
-  ResultChain(Env& env, Archive& archive, std::size_t depth, Deliver deliver)
-      : env_(env), archive_(archive), depth_(depth), deliver_(std::move(deliver)) {}
+  ResultChain(Env& env, Archive& archive, std::size_t depth, Handlers handlers)
+      : env_(env), archive_(archive), depth_(depth), handlers_(std::move(handlers)) {}
 
-  /// Takes results in any order, and repeats too. `step` is the time between versions.
+  /// Takes results in any order and form, and repeats too. `step` is the time between versions.
   void add(const wire::Result& result, std::chrono::seconds step);
 
   /// The version of the last result delivered, or 0.
   Version delivered() const { return delivered_; }
 
+  /// The newest version that is known to have its final form, or 0.
+  Version newest_final() const { return newest_final_; }
+
  private:
   void hold(const wire::Result& result);
   void release(std::chrono::seconds step);
   void fetch(std::chrono::seconds step);
+  void release_graphs();
+  void fetch_graphs();
 
   Env& env_;
   Archive& archive_;
   std::size_t depth_;
-  Deliver deliver_;
+  Handlers handlers_;
+  std::string view_;
   Version delivered_;
   Version asked_until_;  ///< The end of the last fetch, which is not made twice.
   std::map<Version, wire::Result> waiting_;
   Handle fetch_;  ///< The query, or the wait before it.
+  /// The results that were delivered as `graph_pending`, with their reports if those have come.
+  std::map<Version, std::optional<wire::GraphReport>> graphs_;
+  Version newest_final_;
+  Handle graph_fetch_;  ///< As `fetch_`.
 };
 
 }  // namespace comove

@@ -190,7 +190,7 @@ void Gateway::on_leadership(bool leading) {
   }
   leader_.emplace(env_, *log_, clock_, committed_, cluster_, [this] { feeds_.regulate(); });
   feeds_.set_leader(&*leader_, term);
-  for (const auto& [view, result] : proposals_.proposals()) leader_->propose(result);
+  proposals_.for_each([this](const auto& proposal) { leader_->propose(proposal); });
   leader_->poll();
   env_.metrics().add("leaderships", 1);
 }
@@ -210,6 +210,10 @@ void Gateway::propose(wire::ArchiveMessage& proposal) {
       return proposal.set_refusal(error.what());
     }
     return leader_->propose(proposal.settings());
+  }
+  if (proposal.has_graph()) {
+    if (leader_) leader_->propose(proposal.graph());
+    return proposals_.add(proposal.graph());
   }
   wire::Result& result = *proposal.mutable_result();
   if (wire::find_view(settings, result.view()) == nullptr) return;

@@ -161,7 +161,7 @@ bool Leader::may_send(const Session& session) const {
 
 void Leader::propose(wire::Result result) {
   if (wire::find_view(ledger_.settings(), result.view()) == nullptr ||
-      to_version(result.follows()) != ledger_.last_result(result.view()) ||
+      to_version(result.follows()) != ledger_.results().last(result.view()) ||
       result.version() <= result.follows() ||
       to_version(result.version()) > ledger_.book().sealed()) {
     return;
@@ -169,10 +169,23 @@ void Leader::propose(wire::Result result) {
   // Never our own clock: a stamp from the future would keep publishers from going stale.
   result.set_decided_at_ns(count(clock_.earliest().value_or(to_version(result.version()))));
   ledger_.gaps().explain(result);
-  log::Mark mark{result_stream(result.view()), result.version()};
-  wire::Record record;
-  *record.mutable_result() = std::move(result);
-  apply_and_append(record, std::move(mark));
+  append_results(ledger_.results().records_for(std::move(result)));
+}
+
+void Leader::propose(wire::GraphReport report) {
+  report.set_whole_at_ns(count(clock_.earliest().value_or(to_version(report.version()))));
+  append_results(ledger_.results().records_for(report));
+}
+
+/// Only final results are marked, so queries and history find each version once.
+void Leader::append_results(std::vector<wire::Record> records) {
+  for (wire::Record& record : records) {
+    std::optional<log::Mark> mark;
+    if (record.has_result()) {
+      mark = {result_stream(record.result().view()), record.result().version()};
+    }
+    apply_and_append(record, std::move(mark));
+  }
 }
 
 void Leader::propose(const wire::Settings& settings) {

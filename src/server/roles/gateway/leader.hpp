@@ -61,6 +61,9 @@ class Leader {
   /// Logs the result if it follows the last one of its view, and otherwise ignores it.
   void propose(wire::Result result);
 
+  /// Logs the whole result if its version waits for its graph, and otherwise ignores the report.
+  void propose(wire::GraphReport report);
+
   /// `settings` must be valid, and keep the step.
   void propose(const wire::Settings& settings);
 
@@ -70,6 +73,7 @@ class Leader {
  private:
   std::optional<std::string> store(Session& session, const wire::LineState& line,
                                    const wire::Batch& batch);
+  void append_results(std::vector<wire::Record> records);
   void apply_and_append(wire::Record& record, std::optional<log::Mark> mark = {});
   std::optional<Duration> seal_due_versions();
   void seal(const Sealer::Seal& seal, UnixNanos clock);

@@ -13,7 +13,7 @@ Ledger::Ledger(std::string_view checkpoint) {
   require_record_format("checkpoint", state.format());
   stepper_ = LogStepper(state.book());
   lines_ = Lines(state);
-  for (const wire::Result& result : state.results()) results_[result.view()] = result;
+  results_ = ResultBook(state);
   settings_serial_ = state.settings_serial();
   gaps_ = GapBook{state.gaps()};
   in_turn_reaches_.assign(state.in_turn_reaches().begin(), state.in_turn_reaches().end());
@@ -25,7 +25,7 @@ std::string Ledger::checkpoint() const {
   state.set_format(kRecordFormat);
   book().save(*state.mutable_book());
   lines_.save(state);
-  for (const auto& [view, result] : results_) *state.add_results() = result;
+  results_.save(state);
   state.set_settings_serial(settings_serial_);
   *state.mutable_gaps() = gaps_.state();
   state.mutable_in_turn_reaches()->Add(in_turn_reaches_.begin(), in_turn_reaches_.end());
@@ -46,8 +46,8 @@ void Ledger::apply(const wire::Record& record) {
     case wire::Record::kSeal:
       return note_seal(record.seal());
     case wire::Record::kResult:
-      results_[record.result().view()] = record.result();
-      return;
+    case wire::Record::kEarlyResult:
+      return results_.apply(record);
     case wire::Record::KIND_NOT_SET:
       invariant(false, "a record has a kind");
   }
@@ -87,11 +87,6 @@ wire::Head Ledger::head() const {
   *head.mutable_settings() = settings();
   head.set_settings_serial(settings_serial_);
   return head;
-}
-
-Version Ledger::last_result(std::string_view view) const {
-  const auto found = results_.find(view);
-  return to_version(found == results_.end() ? 0 : found->second.version());
 }
 
 }  // namespace comove

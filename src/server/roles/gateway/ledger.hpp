@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <deque>
-#include <map>
 #include <span>
 #include <string>
 #include <string_view>
@@ -12,6 +11,7 @@
 #include "market/stepper.hpp"
 #include "roles/gateway/gap_book.hpp"
 #include "roles/gateway/lines.hpp"
+#include "roles/gateway/result_book.hpp"
 
 namespace comove {
 
@@ -23,8 +23,6 @@ inline std::string result_stream(const std::string& view) { return "result/" + v
 /// Records are checked before they are logged, and applying one cannot fail.
 class Ledger {
  public:
-  using Results = std::map<std::string, wire::Result, std::less<>>;
-
   Ledger() = default;
   /// Throws Error for a checkpoint in a newer format.
   explicit Ledger(std::string_view checkpoint);
@@ -52,9 +50,7 @@ class Ledger {
   const Lines& lines() const { return lines_; }
   const wire::LineState* find_line(std::string_view name) const { return lines_.find(name); }
 
-  /// The last result of each view.
-  const Results& results() const { return results_; }
-  Version last_result(std::string_view view) const;
+  const ResultBook& results() const { return results_; }
   const GapBook& gaps() const { return gaps_; }
 
  private:
@@ -62,7 +58,7 @@ class Ledger {
 
   LogStepper stepper_;
   Lines lines_;
-  Results results_;
+  ResultBook results_;
   GapBook gaps_;
   /// How far back each of the newest committed steps reaches, for as long as they are `in_turn`.
   std::deque<std::int64_t> in_turn_reaches_;

@@ -20,7 +20,7 @@ bool is_asked_for(const Ledger& ledger, Version version) {
 Version slowest_result(const Ledger& ledger) {
   Version slowest = Version::max();
   for (const wire::View& view : ledger.settings().views()) {
-    slowest = std::min(slowest, ledger.last_result(view.name()));
+    slowest = std::min(slowest, ledger.results().last(view.name()));
   }
   return slowest;
 }

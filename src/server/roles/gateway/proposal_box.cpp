@@ -2,6 +2,9 @@
 
 #include <utility>
 
+#include "wire/result.hpp"
+#include "wire/settings.hpp"
+
 namespace comove {
 namespace {
 
@@ -10,12 +13,31 @@ constexpr Duration kPatience = 12ms;
 /// Judges repeat a proposal a little less often than this, so each try finds whoever leads by then.
 constexpr Duration kLinkLife = 150ms;
 
+void put(wire::ArchiveMessage& message, const wire::Result& result) {
+  *message.mutable_result() = result;
+}
+void put(wire::ArchiveMessage& message, const wire::GraphReport& report) {
+  *message.mutable_graph() = report;
+}
+
 }  // namespace
 
 void ProposalBox::add(wire::Result result) {
-  wire::Result& kept = proposals_[result.view()];
+  wire::Result& kept = views_[result.view()].result;
   if (result.follows() < kept.follows()) return;
   kept = std::move(result);
+  check_soon();
+}
+
+void ProposalBox::add(const wire::GraphReport& report) {
+  if (wire::find_view(committed_.settings(), report.view()) == nullptr) return;
+  auto& reports = views_[report.view()].reports;
+  reports.try_emplace(to_version(report.version()), report);
+  if (reports.size() > wire::kMaxPendingGraphs) reports.erase(reports.begin());
+  check_soon();
+}
+
+void ProposalBox::check_soon() {
   if (check_) return;
   check_ = env_.after(kPatience, [this] {
     check_.reset();
@@ -23,22 +45,18 @@ void ProposalBox::add(wire::Result result) {
   });
 }
 
-bool ProposalBox::is_pending(const wire::Result& result) const {
-  return to_version(result.follows()) >= committed_.last_result(result.view());
-}
-
 void ProposalBox::pass_on() {
-  for (const auto& [view, result] : proposals_) {
-    if (!is_pending(result)) continue;
-    if (!leader_) {
+  const bool was_dialled = leader_ != nullptr;
+  for_each([&](const auto& proposal) {
+    if (was_dialled) {
+      wire::Message message;
+      put(*message.mutable_archive(), proposal);
+      leader_->send(message);
+    } else if (!leader_) {
       leader_ = dial_leader_({.on_open = [this] { pass_on(); }});
       hang_up_ = env_.after(kLinkLife, [this] { leader_.reset(); });
-      return;
     }
-    wire::Message message;
-    *message.mutable_archive()->mutable_result() = result;
-    leader_->send(message);
-  }
+  });
 }
 
 }  // namespace comove

@@ -1,11 +1,14 @@
 #include "roles/gateway/queries.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "base/error.hpp"
 #include "roles/gateway/past_names.hpp"
+#include "wire/result.hpp"
 
 namespace comove {
 namespace {
@@ -103,28 +106,85 @@ void add_result(log::Record& stored, wire::Page& page) {
   page.set_next(stored.key + 1);
 }
 
-/// The log reads only forwards. But the first result after the version names the one before it.
-Handle newest_result(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,
-                     const Reply& reply) {
-  const std::int64_t last = count(ledger.last_result(query.view()));
-  if (query.to() >= last) {
-    wire::Page page;
-    if (last != 0) *page.add_results() = ledger.results().at(query.view());
-    return reply_now(page, reply);
+/// The view's early results that the query counts, up to the end of its range.
+std::vector<ResultBook::Shared> early_results(const wire::Query& query, const Ledger& ledger) {
+  std::vector<ResultBook::Shared> found;
+  for (const ResultBook::Shared& result : ledger.results().view(query.view()).early) {
+    if (query.groups_first() && result->version() <= query.to()) found.push_back(result);
   }
-  const std::string stream = result_stream(query.view());
-  const auto reading = std::make_shared<Handle>();
-  const auto reply_once = [reply](wire::Page& page) {
-    page.clear_next();
+  return found;
+}
+
+/// Final results come from the log and early ones from the ledger, both as they are at the call.
+Handle results(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,
+               const Reply& reply) {
+  const Reply finish = [query, early = early_results(query, ledger), reply](wire::Page& page) {
+    auto& found = *page.mutable_results();
+    if (!query.groups_first()) {
+      found.erase(std::remove_if(found.begin(), found.end(), std::not_fn(wire::is_whole)),
+                  found.end());
+    }
+    for (const ResultBook::Shared& result : early) {
+      if (page.next() != 0 || !page.error().empty()) break;
+      if (result->version() < query.from()) continue;
+      *found.Add() = *result;
+      if (page.ByteSizeLong() >= page_bytes(query)) page.set_next(result->version() + 1);
+    }
     reply(page);
   };
-  const auto read_previous = [&log, stream, reply_once, slot = reading.get()](wire::Page& page) {
-    if (page.results().empty()) return reply_once(page);
-    const std::int64_t version = page.results(0).follows();
-    *slot = log.read_marked(stream, version, version, 1, paged(add_result, reply_once));
-  };
-  *reading = log.read_marked(stream, query.to() + 1, last, 1, paged(add_result, read_previous));
-  return reading;
+  const std::int64_t to = std::min(query.to(), count(ledger.results().last_final(query.view())));
+  if (query.from() > to) {
+    wire::Page page;
+    return reply_now(page, finish);
+  }
+  return log.read_marked(result_stream(query.view()), query.from(), to, page_bytes(query),
+                         paged(add_result, finish));
+}
+
+/// Replies with the oldest final result of the query's view from `from` to `to`, if there is one.
+Handle read_result(const wire::Query& query, std::int64_t from, std::int64_t to,
+                   log::ReplicatedLog& log, const Reply& reply) {
+  return log.read_marked(result_stream(query.view()), from, to, 1,
+                         paged(add_result, [reply](wire::Page& page) {
+                           page.clear_next();
+                           reply(page);
+                         }));
+}
+
+/// The log reads only forwards. But the first result after the version names the one before it.
+Handle newest_final_result(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,
+                           const Reply& reply) {
+  const std::int64_t last = count(ledger.results().last_final(query.view()));
+  if (query.to() >= last) {
+    wire::Page page;
+    if (last != 0) *page.add_results() = *ledger.results().view(query.view()).last_final;
+    return reply_now(page, reply);
+  }
+  return in_two_stages(
+      [&](const Reply& next) { return read_result(query, query.to() + 1, last, log, next); },
+      [query, &log, reply](wire::Page& page) {
+        if (page.results().empty()) return reply_now(page, reply);
+        const std::int64_t version = page.results(0).follows();
+        return read_result(query, version, version, log, reply);
+      });
+}
+
+Handle newest_result(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,
+                     const Reply& reply) {
+  if (const auto early = early_results(query, ledger); !early.empty()) {
+    wire::Page page;
+    *page.add_results() = *early.back();
+    return reply_now(page, reply);
+  }
+  return in_two_stages(
+      [&](const Reply& next) { return newest_final_result(query, log, ledger, next); },
+      [query, &log, reply](wire::Page& page) {
+        if (query.groups_first() || page.results().empty() || wire::is_whole(page.results(0))) {
+          return reply_now(page, reply);
+        }
+        const std::int64_t version = page.results(0).whole_before();
+        return read_result(query, version, version, log, reply);
+      });
 }
 
 /// Adds the table of symbols, as it stood at the page's first record.
@@ -216,7 +276,8 @@ std::int64_t known_until(const wire::Query& query, const log::Status& status,
       return count(ledger.book().sealed());
     case wire::Query::RESULTS:
     case wire::Query::NEWEST_RESULT:
-      return count(ledger.last_result(query.view()));
+      return count(query.groups_first() ? ledger.results().last(query.view())
+                                        : ledger.results().last_final(query.view()));
     case wire::Query::RECORDS:
       return status.applied;
     default:
@@ -270,8 +331,7 @@ Handle read(const wire::Query& query, log::ReplicatedLog& log, const Ledger& led
     case wire::Query::STEPS:
       return steps(query, log, ledger, reply);
     case wire::Query::RESULTS:
-      return log.read_marked(result_stream(query.view()), query.from(), query.to(),
-                             page_bytes(query), paged(add_result, reply));
+      return results(query, log, ledger, reply);
     case wire::Query::NEWEST_RESULT:
       return newest_result(query, log, ledger, reply);
     case wire::Query::RECORDS:

@@ -5,8 +5,22 @@
 
 #include "base/error.hpp"
 #include "roles/gateway/queries.hpp"
+#include "wire/result.hpp"
 
 namespace comove {
+namespace {
+
+wire::Frame encode_result(wire::Result result) {
+  wire::Message message;
+  *message.mutable_archive()->mutable_result() = std::move(result);
+  return wire::encode(message);
+}
+
+bool takes(const wire::Follow& follow, bool is_whole) {
+  return follow.results() > 0 && (is_whole || follow.groups_first());
+}
+
+}  // namespace
 
 void ReadService::accept(std::unique_ptr<Link>&& link, bool may_propose) {
   if (readers_.size() == kMaxReaders)
@@ -27,7 +41,7 @@ void ReadService::receive(Reader& reader, wire::ArchiveMessage& message) {
     reader.greeted = false;
     return greet(reader);
   }
-  if (!message.has_result() && !message.has_settings()) {
+  if (!message.has_result() && !message.has_graph() && !message.has_settings()) {
     throw Error("a reader may send only Follow, Query and proposals");
   }
   if (!reader.may_propose) throw Error("proposing results or settings needs the node token");
@@ -73,7 +87,8 @@ bool ReadService::is_hoarding(const Reader& reader) const {
 
 void ReadService::publish(wire::Record& record) {
   const bool is_step = record.has_seal();
-  const bool is_result = record.has_result();
+  const bool is_result = record.has_result() || record.has_early_result();
+  const bool is_whole = record.has_result() && wire::is_whole(record.result());
   wire::Frame frame;
   if (is_step) {
     wire::Message message;
@@ -81,7 +96,9 @@ void ReadService::publish(wire::Record& record) {
     step.Swap(record.mutable_seal());
     frame = wire::encode(message);
     step.Swap(record.mutable_seal());
-  } else if (is_result) {
+  } else if (record.has_early_result()) {
+    frame = encode_result(std::move(*record.mutable_early_result()));
+  } else if (record.has_result()) {
     frame = remember(std::move(*record.mutable_result()));
   } else if (record.has_settings()) {
     frame = head();
@@ -91,7 +108,7 @@ void ReadService::publish(wire::Record& record) {
   for (Reader& reader : readers_) {
     if (reader.link->backlog_bytes() > kMaxBacklogBytes) reader.greeted = false;
     if (!reader.greeted || (is_step && !reader.follow->steps()) ||
-        (is_result && reader.follow->results() == 0)) {
+        (is_result && !takes(*reader.follow, is_whole))) {
       continue;
     }
     reader.link->send(frame);
@@ -100,7 +117,9 @@ void ReadService::publish(wire::Record& record) {
 
 void ReadService::restart() {
   recent_results_.clear();
-  for (const auto& [view, result] : committed_.results()) remember(result);
+  for (const auto& [name, view] : committed_.results().views()) {
+    if (view.last_final) remember(*view.last_final);
+  }
   for (Reader& reader : readers_) reader.greeted = false;
 }
 
@@ -116,20 +135,24 @@ void ReadService::greet(Reader& reader) {
   if (status.gated || status.catching_up || !status.leader || !committed_.is_started()) return;
   reader.greeted = true;
   reader.link->send(head());
-  for (const auto& [view, frames] : recent_results_) {
-    const std::size_t wanted = std::min<std::size_t>(reader.follow->results(), frames.size());
-    for (auto frame = frames.end() - wanted; frame != frames.end(); ++frame) {
-      reader.link->send(*frame);
+  for (const auto& [view, results] : recent_results_) {
+    const std::size_t wanted = std::min<std::size_t>(reader.follow->results(), results.size());
+    for (auto result = results.end() - wanted; result != results.end(); ++result) {
+      if (takes(*reader.follow, result->is_whole)) reader.link->send(result->frame);
     }
+  }
+  if (!takes(*reader.follow, false)) return;
+  for (const auto& [name, view] : committed_.results().views()) {
+    for (const ResultBook::Shared& result : view.early) reader.link->send(encode_result(*result));
   }
 }
 
 wire::Frame ReadService::remember(wire::Result result) {
-  std::deque<wire::Frame>& frames = recent_results_[result.view()];
-  if (frames.size() == kRecentResults) frames.pop_front();
-  wire::Message message;
-  *message.mutable_archive()->mutable_result() = std::move(result);
-  return frames.emplace_back(wire::encode(message));
+  std::deque<FinalResult>& results = recent_results_[result.view()];
+  if (results.size() == kRecentResults) results.pop_front();
+  const bool is_whole = wire::is_whole(result);
+  results.push_back({encode_result(std::move(result)), is_whole});
+  return results.back().frame;
 }
 
 wire::Frame ReadService::head() const {

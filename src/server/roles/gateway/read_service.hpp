@@ -31,8 +31,8 @@ class ReadService {
   static constexpr std::size_t kMaxTotalBacklogBytes = 256 << 20;
   static constexpr std::size_t kRecentResults = 64;
 
-  /// Takes a proposed result or settings. Throws Error if it is malformed, and sets the message's
-  /// refusal for settings that cannot be put in force.
+  /// Takes a proposed result, graph report or settings. Throws Error if it is malformed, and sets
+  /// the message's refusal for settings that cannot be put in force.
   using Propose = std::function<void(wire::ArchiveMessage&)>;
 
   /// `tuning` is the text that summaries carry.
@@ -63,6 +63,11 @@ class ReadService {
     std::map<std::uint64_t, Handle> queries;
   };
 
+  struct FinalResult {
+    wire::Frame frame;
+    bool is_whole = false;
+  };
+
   void receive(Reader& reader, wire::ArchiveMessage& message);
   void query(Reader& reader, const wire::Query& query);
   bool is_hoarding(const Reader& reader) const;
@@ -74,7 +79,7 @@ class ReadService {
   const Ledger& committed_;
   std::string tuning_;
   Propose propose_;
-  std::map<std::string, std::deque<wire::Frame>> recent_results_;
+  std::map<std::string, std::deque<FinalResult>> recent_results_;
   std::list<Reader> readers_;
 };
 

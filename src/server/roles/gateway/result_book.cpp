@@ -1,0 +1,98 @@
+#include "roles/gateway/result_book.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "wire/result.hpp"
+
+namespace comove {
+namespace {
+
+ResultBook::Shared share(const wire::Result& result) {
+  return std::make_shared<const wire::Result>(result);
+}
+
+}  // namespace
+
+ResultBook::ResultBook(const wire::LedgerState& state) {
+  for (const wire::Result& result : state.results()) {
+    views_[result.view()].last_final = share(result);
+  }
+  for (const wire::Result& result : state.early_results()) {
+    views_[result.view()].early.push_back(share(result));
+  }
+}
+
+void ResultBook::save(wire::LedgerState& state) const {
+  for (const auto& [name, view] : views_) {
+    if (view.last_final) *state.add_results() = *view.last_final;
+    for (const Shared& result : view.early) *state.add_early_results() = *result;
+  }
+}
+
+void ResultBook::apply(const wire::Record& record) {
+  if (record.has_early_result()) {
+    views_[record.early_result().view()].early.push_back(share(record.early_result()));
+    return;
+  }
+  View& view = views_[record.result().view()];
+  view.last_final = share(record.result());
+  std::erase_if(view.early,
+                [&](const Shared& early) { return early->version() <= record.result().version(); });
+}
+
+const ResultBook::View& ResultBook::view(std::string_view name) const {
+  static const View none;
+  const auto found = views_.find(name);
+  return found == views_.end() ? none : found->second;
+}
+
+Version ResultBook::last(std::string_view name) const {
+  const std::deque<Shared>& early = view(name).early;
+  return early.empty() ? last_final(name) : to_version(early.back()->version());
+}
+
+Version ResultBook::last_final(std::string_view name) const {
+  const Shared& result = view(name).last_final;
+  return to_version(result ? result->version() : 0);
+}
+
+std::vector<wire::Record> ResultBook::records_for(wire::Result result) const {
+  const View& own = view(result.view());
+  std::vector<wire::Record> records;
+  if (!result.graph_pending()) {
+    records = give_up_before(own, result.version());
+    *records.emplace_back().mutable_result() = std::move(result);
+    return records;
+  }
+  if (own.early.size() >= wire::kMaxPendingGraphs) {
+    records = give_up_before(own, own.early[1]->version());
+  }
+  *records.emplace_back().mutable_early_result() = std::move(result);
+  return records;
+}
+
+std::vector<wire::Record> ResultBook::records_for(const wire::GraphReport& report) const {
+  const View& own = view(report.view());
+  const auto early = std::ranges::find(own.early, report.version(), &wire::Result::version);
+  if (early == own.early.end() || report.missing()) return {};
+  std::vector<wire::Record> records = give_up_before(own, report.version());
+  wire::settle(*records.emplace_back().mutable_result() = **early, report);
+  return records;
+}
+
+std::vector<wire::Record> ResultBook::give_up_before(const View& view, std::int64_t version) {
+  wire::GraphReport none;
+  none.set_missing(true);
+  const wire::Result& last = view.last_final ? *view.last_final : wire::Result::default_instance();
+  std::vector<wire::Record> records;
+  for (const Shared& early : view.early) {
+    if (early->version() >= version) break;
+    wire::Result& result = *records.emplace_back().mutable_result() = *early;
+    wire::settle(result, none);
+    result.set_whole_before(last.graph_missing() ? last.whole_before() : last.version());
+  }
+  return records;
+}
+
+}  // namespace comove

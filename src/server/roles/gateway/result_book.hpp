@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.hpp"
+#include "comove/record.pb.h"
+
+namespace comove {
+
+/// Each view's newest results, and the rule by which they reach their final form.
+///
+///     early --its GraphReport--> whole
+///       |
+///       +--a later version becomes whole, or too many are early--> graph missing
+///
+/// An early result has only its groups. The log holds it as an `early_result`, which retention
+/// treats like quotes, and this book keeps it until it is logged again as a `result`. So a view's
+/// final results lie in the log in the order of their versions, and all early ones are later.
+class ResultBook {
+ public:
+  /// Results never change, so copies of the book and queries in progress share them.
+  using Shared = std::shared_ptr<const wire::Result>;
+
+  struct View {
+    Shared last_final;         ///< Null if there is none.
+    std::deque<Shared> early;  ///< Oldest first.
+  };
+
+  ResultBook() = default;
+  explicit ResultBook(const wire::LedgerState& state);
+  void save(wire::LedgerState& state) const;
+
+  /// Takes a record that holds a result or an early one.
+  void apply(const wire::Record& record);
+
+  const std::map<std::string, View, std::less<>>& views() const { return views_; }
+  const View& view(std::string_view name) const;
+
+  /// The version of a view's newest result in any form, and of its newest final one. 0 for none.
+  Version last(std::string_view name) const;
+  Version last_final(std::string_view name) const;
+
+  /// The records that put the view's next result into the log.
+  std::vector<wire::Record> records_for(wire::Result result) const;
+
+  /// The records that make the report's version whole. None unless its result is early.
+  std::vector<wire::Record> records_for(const wire::GraphReport& report) const;
+
+ private:
+  /// Gives up waiting for the graphs of the versions before `version`.
+  static std::vector<wire::Record> give_up_before(const View& view, std::int64_t version);
+
+  std::map<std::string, View, std::less<>> views_;
+};
+
+}  // namespace comove
