@@ -70,7 +70,7 @@ def test_a_new_connection_gets_the_symbols_the_unacknowledged_and_the_marks():
 
 def test_symbols_and_cursors_hold_through_churn():
     outbox, chance, sent = Outbox(), random.Random(1), []
-    for size in [1, 9000, 1, MAX_BATCH_QUOTES, 1, 0, 30_000, 30_000, 1, 30_000]:
+    for size in [1, 9000, 1, MAX_BATCH_QUOTES, 1, 0, 30_000, 30_000, 1, *[60_000] * 5]:
         names = [f"S{chance.randrange(chance.choice([50, 10**9, 10**9]))}" for _ in range(size)]
         sent += names
         if size == 1:
@@ -84,6 +84,13 @@ def test_symbols_and_cursors_hold_through_churn():
         stored += [table[place] for place in batch.quotes.symbol]
         assert batch.cursor == (b"%d" % len(stored) if batch.quotes.symbol else b"")
     assert stored == sent and len(set(sent)) > TABLE_SYMBOLS
+
+
+def test_each_symbol_of_the_largest_market_is_defined_once():
+    outbox, ones = Outbox(), [1] * 8192
+    for first in [*range(0, 131_072, 8192)] * 2:
+        outbox.add_columns([f"S{first + i}" for i in range(8192)], ones, ones, ones)
+    assert sum(len(batch.new_symbols) for batch in drain(outbox, Position())) == 131_072
 
 
 def test_only_a_line_that_stamps_every_quote_vouches_for_its_clock():

@@ -13,7 +13,7 @@ BATCH_QUOTES = 10_000
 """A batch is cut at this size, unless a cursor covers more."""
 MAX_BATCH_QUOTES = 65_536
 BATCH_SYMBOLS = 10_000
-TABLE_SYMBOLS = 65_536
+TABLE_SYMBOLS = 262_144
 """When a connection's table of symbols is this full, the next batch starts an empty one."""
 
 

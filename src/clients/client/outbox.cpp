@@ -12,9 +12,8 @@ namespace {
 /// A batch is cut at this size, unless a cursor covers more.
 constexpr std::size_t kBatchQuotes = 8192;
 constexpr std::size_t kBatchSymbols = 8192;
-/// A table is full at this size, which keeps it small on both sides of a connection.
-constexpr std::size_t kTableSymbols = 65'536;
-static_assert(kTableSymbols <= kMaxLineSymbols, "a gateway takes a full table");
+/// A new table defines every symbol again, so it is as large as a gateway takes.
+constexpr std::size_t kTableSymbols = kMaxLineSymbols;
 static_assert(kMaxBatchQuotes <= kTableSymbols, "any batch fits in an empty table");
 
 }  // namespace

@@ -26,7 +26,7 @@ struct Connection {
     last = message.feed().batch();
     if (last.forgets_symbols()) table.clear();
     table.insert(table.end(), last.new_symbols().begin(), last.new_symbols().end());
-    EXPECT_LE(table.size(), 65'536U);
+    EXPECT_LE(table.size(), kMaxLineSymbols);
     std::vector<Quote> quotes;
     from_columns(last.quotes(), table.size(), quotes);
     for (std::size_t i = 0; i < quotes.size(); ++i) {
@@ -66,7 +66,7 @@ TEST(Outbox, SymbolsAndCursorsHoldThroughChurnAndNewConnections) {
     Connection connection;
     std::vector<std::string> sent;
     std::vector<std::string> stored;
-    for (int round = 0; round < 60; ++round) {
+    for (int round = 0; round < 120; ++round) {
       std::vector<std::string> names(round % 20 == 7 ? kMaxBatchQuotes : random.below(9000));
       for (std::string& name : names) {
         name = fmt::format("S{}", random.chance(0.3) ? random.below(50) : random());
@@ -89,6 +89,19 @@ TEST(Outbox, SymbolsAndCursorsHoldThroughChurnAndNewConnections) {
     EXPECT_TRUE(stored == sent) << stored.size() << " of " << sent.size();
     EXPECT_TRUE(connection.last.ends());
   }
+}
+
+TEST(Outbox, DefinesEachSymbolOfTheLargestMarketOnce) {
+  std::vector<std::string> names;
+  for (std::uint32_t i = 0; i < kMaxInstruments; ++i) names.push_back(fmt::format("S{}", i));
+  Outbox outbox;
+  for (int round = 0; round < 3; ++round) add(outbox, names, false);
+  outbox.end();
+  std::size_t defined = 0;
+  for (Connection connection; connection.read(outbox);) {
+    defined += connection.last.new_symbols_size();
+  }
+  EXPECT_EQ(defined, names.size());
 }
 
 TEST(Outbox, MarksFollowTheirQuotesAndAreToldToEveryConnection) {
