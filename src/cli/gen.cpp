@@ -126,7 +126,7 @@ void generate_to_cluster(const GenFlags& flags, generator::Options options) {
   if (!options.profile.delivery.is_prompt() || options.profile.silence.length > 0s) {
     return send_lines(send, cluster, options, schedule.not_before);
   }
-  generator::Generator source{std::move(options)};
+  generator::Generator source{options};
   send_to_cluster(send, cluster, source, schedule);
 }
 
@@ -134,7 +134,7 @@ void generate_to_file(const GenFlags& flags, generator::Options options) {
   options.start = flags.start ? to_version(*flags.start) : kFileStart;
   options.length = options.length.value_or(kFileLength);
   const std::int64_t start = count(options.start);
-  generator::Generator source{std::move(options)};
+  generator::Generator source{options};
   const std::uint64_t quotes = write_quote_file(flags.out, source);
   if (flags.send.json && flags.out != "-") {
     fmt::print("{}\n", screen::compact({{"quotes", quotes}, {"start", start}}));
@@ -176,7 +176,7 @@ void add_gen(CLI::App& app) {
   command.add_option("--names", flags->names, "Write the names and sectors here, as CSV");
   command.add_option("--instruments", flags->instruments, "Scale the profile, its rate included")
       ->check(CLI::Range(1U, kMaxInstruments));
-  command.add_option("--rate", flags->rate, "Quotes a second")->check(CLI::Range(0, 20'000'000));
+  command.add_option("--rate", flags->rate, "Quotes a second")->check(CLI::Range(0, 100'000'000));
   command.add_option("--seconds", flags->length_s,
                      "After history. Default: endless, 60 for a file");
   command

@@ -23,7 +23,10 @@ class Random {
 
   static constexpr result_type min() { return 0; }
   static constexpr result_type max() { return std::numeric_limits<result_type>::max(); }
-  result_type operator()() { return mix(state_ += 0x9e3779b97f4a7c15); }
+  result_type operator()() { return mix(state_ += kIncrement); }
+
+  /// Passes over that many numbers, at the cost of one addition.
+  void skip(std::uint64_t numbers) { state_ += numbers * kIncrement; }
 
   /// Uniform in [0, bound).
   std::uint64_t below(std::uint64_t bound) {
@@ -36,6 +39,8 @@ class Random {
   bool chance(double probability) { return unit() < probability; }
 
  private:
+  static constexpr std::uint64_t kIncrement = 0x9e3779b97f4a7c15;
+
   std::uint64_t state_;
 };
 

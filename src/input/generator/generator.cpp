@@ -1,7 +1,7 @@
 #include "generator/generator.hpp"
 
 #include <algorithm>
-#include <cmath>
+#include <utility>
 
 #include "base/error.hpp"
 #include "generator/factor_market.hpp"
@@ -32,10 +32,10 @@ std::unique_ptr<Model> make_model(const Options& options, std::span<const Listin
   return std::make_unique<FactorMarket>(options.profile, listings, first_crash, random);
 }
 
-std::int32_t mid_of(const Listing& listing, double drift) {
-  // Below a hundred ticks the spread would make quotes unusable.
-  const double half_ticks = std::clamp(2 * listing.price_in_ticks() * std::exp(drift), 200.0, 1e9);
-  return static_cast<std::int32_t>(std::lround(half_ticks));
+const Options& checked(const Options& options) {
+  invariant(options.part < options.parts && options.parts <= options.profile.instruments,
+            "every part has an instrument");
+  return options;
 }
 
 }  // namespace
@@ -44,18 +44,14 @@ std::uint32_t Options::lines() const {
   return parts > 1 ? parts : std::max<std::uint32_t>(profile.delivery.lags.size(), 1);
 }
 
-Generator::Generator(Options options)
-    : options_(std::move(options)),
+Generator::Generator(const Options& options)
+    : options_(checked(options)),
       origin_(options_.start - options_.history),
       listings_(make_listings(options_.profile, random_for(options_.seed, Stream::kListings))),
       roster_(listings_, options_.profile.churn, random_for(options_.seed, Stream::kRoster)),
-      model_(make_model(options_, listings_)),
-      traffic_(options_.profile),
-      random_(random_for(options_.seed, Stream::kQuotes)),
-      moves_(listings_.size()),
-      drifts_(listings_.size()) {
-  invariant(options_.part < options_.parts && options_.parts <= listings_.size(),
-            "every part has an instrument");
+      closes_(make_model(options_, listings_), listings_, options_.part, options_.parts),
+      traffic_(options_.profile, options_.part, options_.parts),
+      random_(random_for(options_.seed, Stream::kQuotes)) {
   for (const Listing& listing : listings_) {
     const std::size_t later = listings_.size() - 1 - books_.size();
     books_.push_back(
@@ -73,7 +69,7 @@ std::span<const Quote> Generator::next() {
       open_second(millisecond_ / 1000);
     }
     fill_millisecond();
-    keep_own_quotes();
+    drop_silent_line();
     roster_.name(block_);
     add_junk();
     ++millisecond_;
@@ -83,16 +79,14 @@ std::span<const Quote> Generator::next() {
 }
 
 void Generator::open_second(std::int64_t second) {
-  // A pull of hours toward the first price, too slow to show in a window, keeps long runs sane.
-  constexpr double kPull = 1.0 / 20'000;
-  if (const Planting* planting = model_->step(second, moves_)) {
+  const auto [mids, planting] = closes_.next();
+  if (planting) {
     announce(*planting);
     roster_.keep(planting->members, planting->to);
   }
   roster_.churn(second);
-  for (std::size_t i = 0; i < books_.size(); ++i) {
-    drifts_[i] += listings_[i].volatility * moves_[i] - kPull * drifts_[i];
-    books_[i].opening_mid = std::exchange(books_[i].closing_mid, mid_of(listings_[i], drifts_[i]));
+  for (std::size_t i = options_.part; i < books_.size(); i += options_.parts) {
+    books_[i].opening_mid = std::exchange(books_[i].closing_mid, mids[i]);
   }
   closed_ = 0;
 }
@@ -124,36 +118,59 @@ void Generator::fill_millisecond() {
   const std::int64_t live_ms = millisecond_ - milliseconds{options_.history}.count();
   const std::uint32_t due = live_ms < 0 ? 0 : traffic_.quotes_in(live_ms);
 
-  for (std::uint32_t made = closing; made < due; ++made) {
-    const std::uint32_t instrument = traffic_.draw_instrument(random_);
+  const std::uint32_t drawn = std::max(due, closing) - closing;
+  const std::span<const Pick> picks = pick_own(drawn);
+
+  // The whole market's quotes share out the millisecond, and each falls at random within its share.
+  const std::uint32_t places = drawn + closing;
+  const Duration share = Duration{1ms} / std::max(places, 1U);
+  const UnixNanos start = origin_ + milliseconds{millisecond_};
+  const auto time_of = [&](std::uint32_t place) {
+    Random random = random_;
+    random.skip(place);
+    return start + place * share + Duration{random.below(share.count())};
+  };
+
+  for (auto [random, place, ticket] : picks) {
+    const std::uint32_t instrument = traffic_.holder(ticket);
     const Book& book = books_[instrument];
     std::int64_t mid = book.closing_mid;
     if (instrument >= closed_) {
       const std::int64_t move = book.closing_mid - book.opening_mid;
-      const auto flicker = static_cast<std::int64_t>(random_.below(5)) - 2;
+      const auto flicker = static_cast<std::int64_t>(random.below(5)) - 2;
       mid = book.opening_mid + move * at_ms / (book.closes_at_ms + 1) + flicker;
     }
-    block_.push_back(make_quote(instrument, mid, random_.below(3)));
+    add_quote(time_of(place), instrument, mid, random.below(3));
   }
-  for (const std::uint32_t end = closed_ + closing; closed_ < end; ++closed_) {
-    block_.push_back(make_quote(closed_, books_[closed_].closing_mid, 0));
+  for (std::uint32_t place = drawn; place < places; ++place, ++closed_) {
+    if (closed_ % options_.parts != options_.part) continue;
+    add_quote(time_of(place), closed_, books_[closed_].closing_mid, 0);
   }
-
-  // Each quote falls at random within its own share of the millisecond.
-  const Duration share = Duration{1ms} / std::max<std::int64_t>(std::ssize(block_), 1);
-  UnixNanos time = origin_ + milliseconds{millisecond_};
-  for (Quote& quote : block_) {
-    quote.time = time + Duration{random_.below(share.count())};
-    time += share;
-  }
+  random_.skip(places);
 }
 
-void Generator::keep_own_quotes() {
+/// All parts read one stream of random numbers. A quote takes one for its ticket, one for its
+/// spread, and one for its flicker unless it has closed. So the ticket alone says where the next
+/// quote's numbers begin, and another part's quote costs one number and no branch.
+std::span<const Generator::Pick> Generator::pick_own(std::uint32_t quotes) {
+  if (quotes == 0) return {};
+  if (picks_.size() < quotes) picks_.resize(quotes);
+  const std::uint32_t first_open = traffic_.first_ticket(closed_);
+  Random random = random_;
+  std::size_t own = 0;
+  for (std::uint32_t place = 0; place < quotes; ++place) {
+    const std::uint32_t ticket = Traffic::draw_ticket(random);
+    picks_[own] = {random, place, ticket};
+    own += traffic_.is_own(ticket) ? 1 : 0;
+    random.skip(ticket >= first_open ? 2 : 1);
+  }
+  random_ = random;
+  return std::span{picks_}.first(own);
+}
+
+void Generator::drop_silent_line() {
   const std::uint32_t lines = options_.lines();
   const auto line_of = [lines](const Quote& quote) { return index(quote.symbol) % lines; };
-  if (options_.parts > 1) {
-    std::erase_if(block_, [&](const Quote& quote) { return line_of(quote) != options_.part; });
-  }
   const auto& [length, period] = options_.profile.silence;
   const milliseconds live = milliseconds{millisecond_} - options_.history;
   if (live >= 0s && live % period >= period - length) {
@@ -174,14 +191,17 @@ void Generator::add_junk() {
   }
 }
 
-Quote Generator::make_quote(std::uint32_t instrument, std::int64_t mid,
-                            std::uint64_t widening) const {
+void Generator::add_quote(UnixNanos time, std::uint32_t instrument, std::int64_t mid,
+                          std::uint64_t widening) {
   // A mid between two ticks needs an odd spread, and one on a tick an even one.
   const std::int64_t spread = 2 - mid % 2 + 2 * static_cast<std::int64_t>(widening);
   const std::int64_t tick = books_[instrument].tick_nanos;
-  return {.symbol = SymbolId{instrument},
-          .bid = Price{(mid - spread) / 2 * tick},
-          .ask = Price{(mid + spread) / 2 * tick}};
+  // Field by field, because copying a Quote that has only just been built stalls the processor.
+  Quote& quote = block_.emplace_back();
+  quote.time = time;
+  quote.symbol = SymbolId{instrument};
+  quote.bid = Price{(mid - spread) / 2 * tick};
+  quote.ask = Price{(mid + spread) / 2 * tick};
 }
 
 }  // namespace comove::generator

@@ -2,13 +2,13 @@
 
 #include <cstdint>
 #include <functional>
-#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/first_use.hpp"
 #include "base/quote_source.hpp"
+#include "generator/closes.hpp"
 #include "generator/listing.hpp"
 #include "generator/model.hpp"
 #include "generator/profile.hpp"
@@ -40,7 +40,7 @@ struct Options {
   /// How long to go on after `start`. Without it, for ever.
   std::optional<std::chrono::seconds> length;
   /// Hands out only every `parts`th instrument, from number `part`. The parts together are the
-  /// whole.
+  /// whole, and each does little work for the others' quotes.
   std::uint32_t part = 0;
   std::uint32_t parts = 1;
   /// Called as each group is planted, before any of the quotes that show it.
@@ -57,7 +57,7 @@ struct Options {
 /// quotes alone, so it gives the very returns that the full rate would, and so does any other rate.
 class Generator final : public QuoteSource {
  public:
-  explicit Generator(Options options);
+  explicit Generator(const Options& options);
 
   /// About a millisecond of quotes.
   std::span<const Quote> next() override;
@@ -76,25 +76,34 @@ class Generator final : public QuoteSource {
     std::int32_t closes_at_ms = 0;
   };
 
+  /// A quote that falls to this part.
+  struct Pick {
+    /// The stream just after its ticket.
+    Random random{0};
+    /// Among the whole market's quotes in the millisecond.
+    std::uint32_t place = 0;
+    std::uint32_t ticket = 0;
+  };
+
   void open_second(std::int64_t second);
   void announce(const Planting& planting) const;
   void fill_millisecond();
-  /// Leaves out of the block what belongs to other parts, or to a line that is silent.
-  void keep_own_quotes();
+  /// Draws the instruments of the whole market's next `quotes`.
+  std::span<const Pick> pick_own(std::uint32_t quotes);
+  void drop_silent_line();
   void add_junk();
-  Quote make_quote(std::uint32_t instrument, std::int64_t mid, std::uint64_t widening) const;
+  void add_quote(UnixNanos time, std::uint32_t instrument, std::int64_t mid,
+                 std::uint64_t widening);
 
   Options options_;
   Version origin_;
   std::vector<Listing> listings_;
   Roster roster_;
-  std::unique_ptr<Model> model_;
+  Closes closes_;
   Traffic traffic_;
   Random random_;
   std::vector<Book> books_;
-  std::vector<double> moves_;
-  /// The logarithm of each price over its first.
-  std::vector<double> drifts_;
+  std::vector<Pick> picks_;
   /// Since the origin.
   std::int64_t millisecond_ = 0;
   /// The instruments below this have had their closing quote in this second.

@@ -22,7 +22,8 @@ constexpr auto kBursts =
 
 }  // namespace
 
-Traffic::Traffic(const Profile& profile) : rate_(profile.rate), bursts_(profile.busy) {
+Traffic::Traffic(const Profile& profile, std::uint32_t part, std::uint32_t parts)
+    : rate_(profile.rate), bursts_(profile.busy) {
   std::vector<double> cumulative;
   double usual_total = 0;
   double total = 0;
@@ -36,7 +37,12 @@ Traffic::Traffic(const Profile& profile) : rate_(profile.rate), bursts_(profile.
   for (std::size_t ticket = 0; ticket < kLotteryTickets; ++ticket) {
     const double place = (static_cast<double>(ticket) + 0.5) / kLotteryTickets * total;
     lottery_.push_back(std::ranges::lower_bound(cumulative, place) - cumulative.begin());
+    own_[ticket] = lottery_.back() % parts == part;
   }
+}
+
+std::uint32_t Traffic::first_ticket(std::uint32_t instrument) const {
+  return std::ranges::lower_bound(lottery_, instrument) - lottery_.begin();
 }
 
 std::uint32_t Traffic::quotes_in(std::int64_t millisecond) {

@@ -121,14 +121,20 @@ TEST(Generator, HistoryHasTheClosingPricesOfTheFullRate) {
 }
 
 TEST(Generator, ThePartsTogetherAreTheWhole) {
-  Options options = options_for("small", 50, 3s);
-  const auto whole = run(options);
-  std::vector<Named> joined;
-  for (options.parts = 3; options.part < options.parts; ++options.part) {
-    std::ranges::copy(run(options), std::back_inserter(joined));
+  // The largest works out its closing prices on a thread.
+  for (Options options : {options_for("small", 50, 3s), options_for("busy", 200, 4s),
+                          options_for("stress", 9000, 1s)}) {
+    options.history = 2s;
+    const auto whole = run(options);
+    std::vector<Named> joined;
+    for (options.parts = 3; options.part < options.parts; ++options.part) {
+      const auto part = run(options);
+      EXPECT_GT(part.size(), whole.size() / 4);
+      const auto added = joined.insert(joined.end(), part.begin(), part.end());
+      std::inplace_merge(joined.begin(), added, joined.end());
+    }
+    EXPECT_TRUE(joined == whole) << options.profile.name;
   }
-  std::sort(joined.begin(), joined.end());
-  EXPECT_TRUE(joined == whole);
 }
 
 TEST(Generator, PlantedGroupsAreCliquesWhenTheTruthSaysAndThenDissolve) {
@@ -174,7 +180,7 @@ TEST(Generator, ACrashMakesTheGraphDenseInOneSecondAndComesAgain) {
 }
 
 TEST(Traffic, BurstsReachTheirRatesAndOneStraddlesAClose) {
-  Traffic traffic{find_profile("busy")};
+  Traffic traffic{find_profile("busy"), 0, 1};
   std::vector<std::uint32_t> due(14'000);
   for (int millisecond = 0; millisecond < 14'000; ++millisecond) {
     due[millisecond] = traffic.quotes_in(millisecond);

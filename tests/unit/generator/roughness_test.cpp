@@ -196,11 +196,12 @@ TEST(RoughMarket, SkewsTheRatesAsAsked) {
 
 TEST(World, GivesEveryInstrumentItsShareOfTheTraffic) {
   const Profile world = find_profile("world");
-  const Traffic traffic{world};
+  const Traffic traffic{world, 0, 1};
   Random random{1};
   int to_the_busiest_hundred = 0;
   for (int i = 0; i < 10'000; ++i) {
-    to_the_busiest_hundred += traffic.draw_instrument(random) >= world.instruments - 100 ? 1 : 0;
+    const std::uint32_t instrument = traffic.holder(Traffic::draw_ticket(random));
+    to_the_busiest_hundred += instrument >= world.instruments - 100 ? 1 : 0;
   }
   EXPECT_NEAR(to_the_busiest_hundred, 1770, 150);
 }
