@@ -126,7 +126,9 @@ class Feed:
         It is several times faster. One bad value raises before any row is queued. A cursor covers
         all the rows, of which there may then be 65,536 at most, or none.
         """
-        with self._holding_quotes():
+        # Quotes that are yet to be stamped cannot be older than a heartbeat that goes meanwhile.
+        is_by_clock = times_ns is None and self._line.pulse.basis is Basis.CLOCK
+        with contextlib.nullcontext() if is_by_clock else self._holding_quotes():
             names = _listed(symbols)
             bid_nanos = list(map(to_nanos, _listed(bids)))
             ask_nanos = bid_nanos if asks is None else list(map(to_nanos, _listed(asks)))
@@ -150,6 +152,7 @@ class Feed:
         with self._line.changed:
             self._require_open()
             self._outbox.marks = self._outbox.marks._replace(heartbeat_ns=time_ns)
+            self._loop.call_soon_threadsafe(self._line.urgent.set)
             self._wake()
 
     def go_live(self) -> None:

@@ -22,6 +22,8 @@ from comove.pulse import Pulse
 
 LINGER_S = 0.002
 """How long a quote waits for others to share its batch."""
+TIMER_SLACK_S = 0.0015
+"""How late the event loop's timers may be, since it waits in whole milliseconds."""
 WATCH_PERIOD_S = 0.3
 QUIET_WAIT_S = 2.0
 """How long the line waits for the cluster before it says why. An election is shorter."""
@@ -75,6 +77,8 @@ class Line:
         self.trouble = "no gateway has answered"
         self.work = asyncio.Event()
         """To be set, on the loop, when the outbox has something new."""
+        self.urgent = asyncio.Event()
+        """To be set as well if that is a heartbeat, which does not wait to share a batch."""
         self._request = OpenLine(
             line=name, run=secrets.randbits(64) | 1, history=history, every_version=every_version
         )
@@ -153,7 +157,6 @@ class Line:
                             refused.first, refused.last, refused.reason)
         with self.changed:
             self.outbox.take_receipt(receipt)
-            self.pulse.grace_ns = receipt.grace_ms * 10**6
             if self.stored_cursor is None:
                 self.stored_cursor = receipt.cursor
             self.changed.notify_all()
@@ -161,6 +164,7 @@ class Line:
     async def _pump(self) -> None:
         while True:
             self.work.clear()
+            self.urgent.clear()
             with self.changed:
                 routes = self._routes_in_use()
                 ready = [route for route in routes if not route.link.is_backed_up()]
@@ -175,7 +179,7 @@ class Line:
                     route.link.send(Message(feed=FeedMessage(batch=batch)))
             if any(batches):
                 has_quotes = any(batch.HasField("quotes") for batch in batches if batch)
-                await asyncio.sleep(LINGER_S if is_drained and has_quotes else 0)
+                await (self._linger() if is_drained and has_quotes else asyncio.sleep(0))
             elif len(ready) < len(routes):
                 await asyncio.sleep(LINGER_S)
             else:
@@ -190,6 +194,11 @@ class Line:
         routes = sorted(self._routes.values(), key=lambda route: route.is_forwarded)
         is_settled = self.outbox.receipt.through == self.outbox.sent
         return routes if self._hedge.is_on(time.monotonic()) or is_settled else routes[:1]
+
+    async def _linger(self) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(LINGER_S):
+                await self.urgent.wait()
 
     async def _await_work(self, hedge_at: float | None) -> None:
         has_spare = hedge_at is not None and len(self._routes) > 1
@@ -206,7 +215,7 @@ class Line:
 
     async def _beat(self) -> None:
         while True:
-            await asyncio.sleep(self.pulse.until_beat_s(time.time_ns()))
+            await self._await_beat()
             # Quotes are stamped under this lock too, so none is older than an earlier heartbeat.
             with self.changed:
                 now, clock_ns = time.monotonic(), time.time_ns()
@@ -215,8 +224,19 @@ class Line:
                     continue
                 if self.pulse.take_heartbeat(now, clock_ns):
                     self.outbox.marks = self.outbox.marks._replace(heartbeat_ns=clock_ns)
+                    self.urgent.set()
                 self._idle_is_due = True
             self.work.set()
+
+    async def _await_beat(self) -> None:
+        """A heartbeat's delay is that of every result, so the loop itself waits out the end."""
+        clock_ns = time.time_ns()
+        wait_s = self.pulse.until_beat_s(clock_ns)
+        if not self.pulse.vouches_at_next_beat(clock_ns):
+            return await asyncio.sleep(wait_s)
+        due = time.monotonic() + wait_s
+        await asyncio.sleep(wait_s - TIMER_SLACK_S)
+        time.sleep(max(due - time.monotonic(), 0))
 
     async def _watch(self) -> None:
         """Warns of a wait even if no call is blocked, as send() is not until it is full."""

@@ -26,13 +26,15 @@ class Pulse:
 
     def __init__(self) -> None:
         self.basis = Basis.UNKNOWN
-        self.grace_ns = 0
         self._vouched_second = 0
         self._beat_at = self._sent_at = self._held_at = 0.0
 
     def until_beat_s(self, clock_ns: int) -> float:
-        """One beat falls at the moment when each window can first be passed."""
-        return (PERIOD_NS - (clock_ns - self.grace_ns) % PERIOD_NS) / 1e9
+        """One beat falls on each whole second, and so on each window's close."""
+        return (PERIOD_NS - clock_ns % PERIOD_NS) / 1e9
+
+    def vouches_at_next_beat(self, clock_ns: int) -> bool:
+        return self.basis is Basis.CLOCK and clock_ns % 10**9 >= 10**9 - PERIOD_NS
 
     def note_quotes(self, now: float, basis: Basis) -> None:
         self._sent_at = now
@@ -50,7 +52,7 @@ class Pulse:
 
     def take_heartbeat(self, now: float, clock_ns: int) -> bool:
         """Whether to vouch for `clock_ns`, which is so at most once for each second."""
-        second = (clock_ns - self.grace_ns) // 10**9
+        second = clock_ns // 10**9
         if self.basis is not Basis.CLOCK or now - self._held_at < QUIET_S:
             return False
         is_new, self._vouched_second = second != self._vouched_second, second

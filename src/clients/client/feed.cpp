@@ -148,8 +148,10 @@ class Feed::Worker {
   /// A caller that waits here is not reading its source, where quotes may be piling up.
   bool holds_quotes() {
     if (handlers_.holds_quotes && handlers_.holds_quotes()) return true;
+    // What is in the inbox goes ahead of this beat's heartbeat, and need not put it off.
+    drain();
     const std::lock_guard lock(mutex_);
-    return std::exchange(has_caller_waited_, is_caller_waiting_) || !inbox_.quotes.empty();
+    return std::exchange(has_caller_waited_, is_caller_waiting_);
   }
 
   void run() {

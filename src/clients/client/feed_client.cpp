@@ -85,7 +85,7 @@ void FeedClient::heartbeat(UnixNanos time) {
 void FeedClient::expect(UnixNanos time) {
   check_time(options_, time);
   pulse_.expect(time);
-  vouch_if_due();
+  vouch_if_due(env_.wall_clock());
 }
 
 void FeedClient::go_live() {
@@ -142,17 +142,19 @@ void FeedClient::pump_again_at(Instant time) {
 }
 
 void FeedClient::beat() {
-  beat_timer_ = env_.after(pulse_.until_beat(env_.wall_clock()), [this] {
+  beat_timer_ = env_.after(Pulse::until_beat(env_.wall_clock()), [this] {
+    // The clock is read first, since the caller may hand over its quotes when it is asked.
+    const UnixNanos clock = env_.wall_clock();
     pulse_.beat(env_.now(), is_full() || (handlers_.holds_quotes && handlers_.holds_quotes()));
-    vouch_if_due();
+    vouch_if_due(clock);
     if (phase_ == Phase::kLive && pulse_.is_idle(env_.now())) say_idle();
     beat();
   });
 }
 
-void FeedClient::vouch_if_due() {
+void FeedClient::vouch_if_due(UnixNanos clock) {
   if (phase_ != Phase::kLive || !has_opened()) return;
-  if (const auto time = pulse_.take_heartbeat(env_.now(), env_.wall_clock())) heartbeat(*time);
+  if (const auto time = pulse_.take_heartbeat(env_.now(), clock)) heartbeat(*time);
 }
 
 /// It is true only of this moment, so it is never kept for later or queued behind a backlog.
@@ -230,7 +232,6 @@ void FeedClient::take_receipt(LeaderLink::Way way, const wire::Receipt& receipt)
   const std::vector<wire::RefusedQuotes> refusals = new_refusals(receipt, acked(), refused_);
   outbox_.acknowledge(receipt.through());
   refused_ = receipt.refused();
-  pulse_.set_grace(std::chrono::milliseconds{receipt.grace_ms()});
   if (!has_opened()) stored_cursor_ = receipt.cursor();
   if (status_ == Status::kOpening) enter(Status::kOpen, "the leader is not acknowledging");
   link_.keep_spare();

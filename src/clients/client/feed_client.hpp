@@ -116,7 +116,7 @@ class FeedClient {
   void pump();
   void pump_again_at(Instant time);
   void beat();
-  void vouch_if_due();
+  void vouch_if_due(UnixNanos clock);
   void say_idle();
 
   Env& env_;

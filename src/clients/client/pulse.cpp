@@ -12,9 +12,7 @@ constexpr Duration kLongestGap = 100ms;
 
 }  // namespace
 
-Duration Pulse::until_beat(UnixNanos clock) const {
-  return kPeriod - (clock - grace_).time_since_epoch() % kPeriod;
-}
+Duration Pulse::until_beat(UnixNanos clock) { return kPeriod - clock.time_since_epoch() % kPeriod; }
 
 void Pulse::beat(Instant now, bool is_held) {
   if (is_held || now - beat_at_ > kLongestGap) held_at_ = now;
@@ -30,7 +28,7 @@ std::optional<UnixNanos> Pulse::take_heartbeat(Instant now, UnixNanos clock) {
   if (basis_ == Basis::kSource) return std::nullopt;
   if (basis_ == Basis::kClock && now - held_at_ < kQuiet) return std::nullopt;
   const UnixNanos time = basis_ == Basis::kSchedule ? std::min(clock, expected_) : clock;
-  const Version second = std::chrono::floor<std::chrono::seconds>(time - grace_);
+  const Version second = std::chrono::floor<std::chrono::seconds>(time);
   // Any change counts, so that a wall clock that is set back does not silence the line.
   if (second == vouched_) return std::nullopt;
   vouched_ = second;

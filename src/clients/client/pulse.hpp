@@ -25,11 +25,8 @@ class Pulse {
 
   explicit Pulse(Basis basis) : basis_(basis) {}
 
-  /// How long after a window's close a line's time must be for it to have passed that window.
-  void set_grace(Duration grace) { grace_ = grace; }
-
-  /// The wait until the next beat. One falls at the moment when each window can first be passed.
-  Duration until_beat(UnixNanos clock) const;
+  /// The wait until the next beat. One falls on each whole second, and so on each window's close.
+  static Duration until_beat(UnixNanos clock);
 
   /// `is_held` says that the caller has quotes which the line has yet to take.
   void beat(Instant now, bool is_held);
@@ -42,7 +39,6 @@ class Pulse {
 
  private:
   Basis basis_;
-  Duration grace_{};
   UnixNanos expected_;
   Version vouched_;  ///< The newest whole second that a heartbeat has passed.
   Instant beat_at_;

@@ -213,7 +213,11 @@ void Pacer::send_by_clock() {
     if (const Duration wait = limit - now(); wait > 0ns) {
       std::this_thread::sleep_for(std::min(wait, kLongestSleep));
     }
-    if (limit <= now()) send_before(limit, next);
+    if (limit > now()) continue;
+    send_before(limit, next);
+    if (taken_ == block_.size() && source_.complete_until() + schedule_.shift >= limit) {
+      feed_.expect(limit);
+    }
   }
 }
 

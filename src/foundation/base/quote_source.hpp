@@ -17,6 +17,10 @@ class QuoteSource {
 
   /// The text of every SymbolId returned so far, valid until the next call of next().
   virtual std::span<const std::string> symbols() const = 0;
+
+  /// No later block has a quote stamped before this. A source that can tell lets a paced line vouch
+  /// for a window without waiting for the next block to be made.
+  virtual UnixNanos complete_until() const { return {}; }
 };
 
 }  // namespace comove

@@ -61,6 +61,9 @@ class Generator final : public QuoteSource {
 
   /// About a millisecond of quotes.
   std::span<const Quote> next() override;
+  UnixNanos complete_until() const override {
+    return origin_ + std::chrono::milliseconds{millisecond_};
+  }
   std::span<const std::string> symbols() const override { return table_.symbols(); }
 
   /// Of the whole market, whatever the part.

@@ -46,8 +46,8 @@ TEST_F(QuietLine, VouchesOnlyForWhatItsCallerDoes) {
 
 TEST_F(QuietLine, VouchesForTheClockThatStampsItsQuotes) {
   start("a", {.clock_stamped = true});
-  rig.run_to_next_close(30ms);
-  EXPECT_GT(vouched, rig.world.true_time() - 30ms);
+  rig.run_to_next_close(2ms);
+  EXPECT_GE(vouched, rig.world.true_time() - 2ms);
 }
 
 TEST_F(QuietLine, SaysNothingDuringHistory) {

@@ -9,12 +9,18 @@ using testing::IsEmpty;
 
 using SealerTest = SealBench;
 
-TEST_F(SealerTest, AVersionWaitsForEveryLineToPassItsGrace) {
+TEST_F(SealerTest, AVersionIsSealedAsSoonAsEveryLineHasVouchedForIt) {
   start_two_lines();
-  beat_at(1005ms, "a", 1005ms);
-  beat_at(1010ms, "b", 1005ms - 1ns);
-  beat_at(1100ms, "b", 1005ms);
-  EXPECT_THAT(seals, ElementsAre("1 at 1100"));
+  beat_at(1s, "a", 1s);
+  beat_at(1s, "b", 1s - 1ns);
+  beat_at(1001ms, "b", 1s);
+  EXPECT_THAT(seals, ElementsAre("1 at 1001"));
+}
+
+TEST_F(SealerTest, QuotesPassAVersionOnlyByItsGrace) {
+  play({.line = "a", .every = 1ms, .alive_until = 0s});
+  run_until(10'100ms);
+  EXPECT_EQ(seals.back(), "10 at 10005");
 }
 
 TEST_F(SealerTest, NothingIsSealedBeforeTheFirstQuoteOrWhileNoLinePasses) {
@@ -118,7 +124,7 @@ TEST_F(SealerTest, ALongResendAfterAnOutageIsNotSealedOut) {
   quote("a", 500ms);
   beat("a", 1005ms);
   for (int i = 1; i <= 6; ++i) beat_at(3s + i * 200ms, "b", i * 200ms);
-  EXPECT_THAT(seals, ElementsAre("1 at 4200"));
+  EXPECT_THAT(seals, ElementsAre("1 at 4000"));
 }
 
 class AfterALongElection : public SealBench {

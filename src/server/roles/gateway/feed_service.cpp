@@ -167,7 +167,6 @@ void FeedService::acknowledge(Producer& producer) {
   receipt.set_refused(line->refused());
   receipt.set_ended(line->ended());
   receipt.set_step_s(committed_.settings().step_s());
-  receipt.set_grace_ms(committed_.settings().grace_ms());
   const std::optional<wire::Receipt> last = std::exchange(producer.receipt, receipt);
   if (last && last->SerializeAsString() == receipt.SerializeAsString()) return;
   if (!last || last->refused() != line->refused()) *receipt.mutable_refusals() = line->refusals();

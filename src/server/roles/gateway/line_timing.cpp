@@ -92,7 +92,8 @@ void learn_from_quotes(wire::LineTiming& timing, const wire::QuotesRecord& recor
   // behind a heartbeat is a straggler, which the producer chose not to wait for. On a sparse line a
   // straggler can be the newest too, so it takes a second one to be believed.
   if (timing.caught_up() && newest > before) {
-    const Duration breach = to_time(timing.vouched_ns()) - newest;
+    const Duration breach =
+        std::chrono::floor<std::chrono::seconds>(to_time(timing.vouched_ns())) - newest;
     const bool recurs = allowance(timing.any_breach()) > 0s;
     note(*timing.mutable_breach(), recurs ? breach : 0s, newest, kDelayPeriod);
     note(*timing.mutable_any_breach(), breach, newest, kDelayPeriod);
@@ -140,7 +141,8 @@ Version reached_version(const wire::LineState& line, const wire::Settings& setti
   if (line.reached_ns() == 0) return {};
   const UnixNanos reached = to_time(line.reached_ns());
   if (line.ended()) return first_version(reached, {}, wire::step_of(settings));
-  return version_passed_at(reached, settings);
+  return std::max(version_passed_at(reached, settings),
+                  version_at(to_time(line.timing().vouched_ns()), settings));
 }
 
 Version passed_version(const wire::LineState& line, const wire::Settings& settings) {
@@ -149,7 +151,7 @@ Version passed_version(const wire::LineState& line, const wire::Settings& settin
   const UnixNanos by_quotes =
       to_time(timing.newest_ns()) - allowance(timing.disorder()) - caution(timing);
   const UnixNanos by_heartbeats = to_time(timing.vouched_ns()) - allowance(timing.breach());
-  return version_passed_at(std::max(by_quotes, by_heartbeats), settings);
+  return std::max(version_passed_at(by_quotes, settings), version_at(by_heartbeats, settings));
 }
 
 Duration longest_delay(const wire::LineState& line) {
