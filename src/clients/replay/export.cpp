@@ -24,6 +24,7 @@ constexpr std::uint64_t kPairsAtOnce = 224 << 20;
 /// An instrument, with its returns side by side in memory.
 struct Series {
   std::string field;
+  Vertex slot = 0;
   Loading loading;
   std::vector<std::int64_t> returns;
 };
@@ -70,7 +71,7 @@ void export_correlations(std::ostream& out, const Window& window,
                          std::span<const std::string> symbols, double least) {
   std::vector<Series> all;
   for (const Vertex v : find_instruments(window, symbols)) {
-    Series series{csv_cell(window.symbols().names[v]), loading(window, v)};
+    Series series{csv_cell(window.symbols().names[v]), v, loading(window, v)};
     for (const Place& place : window.places()) series.returns.push_back(window.at(place, v));
     if (series.loading.spread > 0) all.push_back(std::move(series));
   }
@@ -81,7 +82,7 @@ void export_correlations(std::ostream& out, const Window& window,
     for (auto b = a + 1; b != all.end(); ++b) {
       const std::int64_t products = std::transform_reduce(a->returns.begin(), a->returns.end(),
                                                           b->returns.begin(), std::int64_t{0});
-      const double value = correlation(a->loading, b->loading, products);
+      const double value = correlation(window, a->slot, a->loading, b->slot, b->loading, products);
       if (value < least) continue;
       fmt::format_to(fmt::appender(rows), FMT_COMPILE("{},{},{}\n"), a->field, b->field, value);
     }

@@ -1,1 +1,2 @@
-comove_library(market PUBLIC comove::wire comove::universe absl::flat_hash_map PRIVATE PkgConfig::zstd)
+comove_library(market PUBLIC comove::wire comove::universe absl::btree absl::flat_hash_map
+               PRIVATE PkgConfig::xxhash PkgConfig::zstd)

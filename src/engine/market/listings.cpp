@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "market/prices.hpp"
 #include "wire/settings.hpp"
@@ -38,7 +39,7 @@ void Listings::save(wire::BookState& state) const {
   }
 }
 
-std::vector<Move> Listings::update(std::span<const Tick> ticks, Version version,
+Listings::Changes Listings::update(std::span<const Tick> ticks, Version version,
                                    const wire::Settings& settings) {
   const std::int64_t recent_ns = recent_from_ns(version, settings);
   const std::int32_t bound =
@@ -52,6 +53,7 @@ std::vector<Move> Listings::update(std::span<const Tick> ticks, Version version,
   std::vector<Start> starts;
   starts.reserve(ticks.size());
   std::vector<Tick> unlisted;
+  std::vector<Resumption> resumed;
   for (const Tick& tick : ticks) {
     if (!has(tick.symbol)) [[unlikely]] {
       unlisted.push_back(tick);
@@ -60,11 +62,17 @@ std::vector<Move> Listings::update(std::span<const Tick> ticks, Version version,
     Listing& listing = listings_[position(tick.symbol)];
     if (listing.seen != version && listing.tick.time_ns >= recent_ns) {
       starts.push_back({position(tick.symbol), tick.turn, listing.tick.price});
+    } else if (listing.seen != version) {
+      resumed.push_back({tick.symbol, tick.turn, listing.tick.price});
     }
     listing.take(tick, version);
   }
   std::ranges::sort(unlisted, {}, &Tick::turn);
-  for (const Tick& tick : unlisted) list(tick.symbol).take(tick, version);
+  for (const Tick& tick : unlisted) {
+    if (!has(tick.symbol)) resumed.push_back({tick.symbol, tick.turn});
+    list(tick.symbol).take(tick, version);
+  }
+  std::ranges::stable_sort(resumed, {}, &Resumption::turn);
 
   std::vector<Move> moves(starts.size());
   std::size_t moved = 0;
@@ -76,29 +84,29 @@ std::vector<Move> Listings::update(std::span<const Tick> ticks, Version version,
     moved += value != 0 ? 1 : 0;
   }
   moves.resize(moved);
-  return moves;
+  return {std::move(moves), std::move(resumed)};
 }
 
 void Listings::mark_all_seen(Version version) {
   for (Listing& listing : listings_) listing.seen = version;
 }
 
-std::vector<SymbolId> Listings::delist(Version version, const wire::Settings& settings,
-                                       const Universe& universe, const SymbolTable& symbols) {
+std::vector<Tick> Listings::delist(Version version, const wire::Settings& settings,
+                                   const Universe& universe, const SymbolTable& symbols) {
   // One with a price is kept for longer than returns need, so that a thinly quoted instrument does
   // not come and go between its quotes.
   const std::chrono::seconds step = wire::step_of(settings);
   const Version priceless_due = version - settings.max_gap() * step;
   const Version priced_due = std::min(priceless_due, version - wire::reach(settings) * step);
-  std::vector<SymbolId> gone;
+  std::vector<Tick> gone;
   for (const auto& [tick, seen] : listings_) {
     if (seen <= (tick.price == 0 ? priceless_due : priced_due) &&
         universe.activity().moves(tick.symbol) == 0) {
-      gone.push_back(tick.symbol);
+      gone.push_back(tick);
     }
   }
   remove(gone);
-  const std::vector<SymbolId> early = surplus(universe, symbols);
+  const std::vector<Tick> early = surplus(universe, symbols);
   remove(early);
   gone.insert(gone.end(), early.begin(), early.end());
   return gone;
@@ -106,8 +114,7 @@ std::vector<SymbolId> Listings::delist(Version version, const wire::Settings& se
 
 /// What must go to keep the bounds: first those that never had a usable quote, and then those that
 /// have been silent longest. So a flood of junk pushes out older junk, and not a new listing.
-std::vector<SymbolId> Listings::surplus(const Universe& universe,
-                                        const SymbolTable& symbols) const {
+std::vector<Tick> Listings::surplus(const Universe& universe, const SymbolTable& symbols) const {
   std::size_t listed = listings_.size();
   if (listed <= kMaxListed && symbols.bytes() <= kMaxListedBytes) return {};
   std::size_t bytes = 0;
@@ -120,11 +127,11 @@ std::vector<SymbolId> Listings::surplus(const Universe& universe,
     return std::tuple(listing.tick.price != 0, listing.seen,
                       universe.activity().moves(listing.tick.symbol));
   });
-  std::vector<SymbolId> chosen;
+  std::vector<Tick> chosen;
   for (const auto& [tick, seen] : candidates) {
     if (fits()) break;
     if (universe.has_slot(tick.symbol)) continue;
-    chosen.push_back(tick.symbol);
+    chosen.push_back(tick);
     --listed;
     bytes -= symbols.name(tick.symbol).size();
   }
@@ -140,9 +147,9 @@ Listings::Listing& Listings::list(SymbolId symbol) {
   return listings_[position(symbol)];
 }
 
-void Listings::remove(std::span<const SymbolId> symbols) {
-  if (symbols.empty()) return;
-  for (const SymbolId symbol : symbols) position_of_[index(symbol)] = kUnlisted;
+void Listings::remove(std::span<const Tick> ticks) {
+  if (ticks.empty()) return;
+  for (const Tick& tick : ticks) position_of_[index(tick.symbol)] = kUnlisted;
   std::erase_if(listings_, [this](const Listing& listing) { return !has(listing.tick.symbol); });
   for (std::uint32_t i = 0; i < listings_.size(); ++i) {
     position_of_[index(listings_[i].tick.symbol)] = i;

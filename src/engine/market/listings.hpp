@@ -20,7 +20,7 @@ std::int64_t recent_from_ns(Version version, const wire::Settings& settings);
 ///
 /// A symbol is listed by the first version that one of its quotes counts for. It is delisted once
 /// its price is too old to start a return and it has no move within reach, which therefore changes
-/// no return.
+/// no return. The book keeps its price apart, for the gap if it comes back.
 class Listings {
  public:
   /// Beyond either bound, instruments without a slot are delisted early. The second bound keeps a
@@ -43,16 +43,27 @@ class Listings {
   explicit Listings(const wire::BookState& state);
   void save(wire::BookState& state) const;
 
-  /// Takes the ticks that count for `version`, and returns the moves that they make.
-  std::vector<Move> update(std::span<const Tick> ticks, Version version,
-                           const wire::Settings& settings);
+  /// An instrument that was quoted when it had no price, or one too old to start a return.
+  struct Resumption {
+    SymbolId symbol{};
+    std::uint32_t turn = 0;
+    /// 0 if it had none.
+    std::int64_t price_before = 0;
+  };
+  struct Changes {
+    std::vector<Move> moves;
+    std::vector<Resumption> resumed;
+  };
+
+  /// Takes the ticks that count for `version`.
+  Changes update(std::span<const Tick> ticks, Version version, const wire::Settings& settings);
 
   /// Takes it that every instrument had a quote for `version`.
   void mark_all_seen(Version version);
 
-  /// Delists the instruments that are due to go at `version`, and returns them.
-  std::vector<SymbolId> delist(Version version, const wire::Settings& settings,
-                               const Universe& universe, const SymbolTable& symbols);
+  /// Delists the instruments that are due to go at `version`, and returns their last ticks.
+  std::vector<Tick> delist(Version version, const wire::Settings& settings,
+                           const Universe& universe, const SymbolTable& symbols);
 
   /// In the order in which they were listed.
   std::span<const Listing> all() const { return listings_; }
@@ -65,8 +76,8 @@ class Listings {
   static constexpr std::uint32_t kUnlisted = std::numeric_limits<std::uint32_t>::max();
 
   Listing& list(SymbolId symbol);
-  void remove(std::span<const SymbolId> symbols);
-  std::vector<SymbolId> surplus(const Universe& universe, const SymbolTable& symbols) const;
+  void remove(std::span<const Tick> ticks);
+  std::vector<Tick> surplus(const Universe& universe, const SymbolTable& symbols) const;
 
   std::vector<Listing> listings_;
   std::vector<std::uint32_t> position_of_;  ///< By symbol.

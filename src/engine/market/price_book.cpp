@@ -32,6 +32,8 @@ PriceBook::PriceBook(const wire::BookState& state)
       open_(state),
       listings_(state),
       universe_(state.universe()),
+      hours_(state.hours()),
+      past_prices_(state),
       sealed_(to_version(state.sealed().version())),
       trail_from_(to_version(state.trail_from())),
       reassigned_at_(to_version(state.reassigned_at())),
@@ -45,6 +47,8 @@ void PriceBook::save(wire::BookState& state) const {
   listings_.save(state);
   open_.save(state);
   universe_.save(*state.mutable_universe());
+  hours_.save(*state.mutable_hours());
+  past_prices_.save(state);
   state.set_trail_from(count(trail_from_));
   state.set_reassigned_at(count(reassigned_at_));
   state.set_trail_turn(trail_turn_);
@@ -85,6 +89,16 @@ bool PriceBook::write_quiet(wire::Step& step, const auto& slot_of) const {
 }
 
 wire::Step PriceBook::seal(Version version, std::uint32_t slot_limit, wire::Trail* trail) {
+  return seal(version, slot_limit, trail, false);
+}
+
+wire::Step PriceBook::seal_format_2(Version version, std::uint32_t slot_limit) {
+  return seal(version, slot_limit, nullptr, true);
+}
+
+/// A seal of format 2 leaves the hours and the past prices empty, as its checkpoints have them.
+wire::Step PriceBook::seal(Version version, std::uint32_t slot_limit, wire::Trail* trail,
+                           bool is_format_2) {
   wire::Step step = begin_step(version);
   step.set_slot_limit(slot_limit);
   if (trail_from_ == Version{}) {
@@ -94,8 +108,12 @@ wire::Step PriceBook::seal(Version version, std::uint32_t slot_limit, wire::Trai
   sealed_ = version;
 
   const std::vector<SymbolId> before = holders();
-  universe_.advance(step, listings_.update(open_.take(version), version, settings_),
-                    symbols_.names());
+  const auto [moves, resumed] = listings_.update(open_.take(version), version, settings_);
+  if (!is_format_2) {
+    write_gaps(step, resumed);
+    step.set_after_hours(hours_.is_after_hours(version, moves, symbols_.names()));
+  }
+  universe_.advance(step, moves, symbols_.names());
   const std::span<const SymbolId> after = universe_.slots();
   if (after.size() < before.size() || step.reassigned_size() > 0) reassigned_at_ = version;
   step.set_no_quotes(
@@ -104,7 +122,13 @@ wire::Step PriceBook::seal(Version version, std::uint32_t slot_limit, wire::Trai
     if (after[slot] == kVacant) mark_quiet(step, slot);
   }
 
-  universe_.forget(listings_.delist(version, settings_, universe_, symbols_));
+  std::vector<SymbolId> gone;
+  for (const Tick& last : listings_.delist(version, settings_, universe_, symbols_)) {
+    gone.push_back(last.symbol);
+    if (last.price != 0 && !is_format_2)
+      past_prices_.remember(symbols_.name(last.symbol), last.price);
+  }
+  universe_.forget(gone);
   step.set_instruments(listings_.all().size());
   const std::vector<SymbolId> unneeded = find_unneeded();
   if (trail != nullptr) *trail = make_trail(trail_turn_, before, after, unneeded, symbols_.names());
@@ -118,7 +142,7 @@ wire::Step PriceBook::seal_format_1(Version version) {
   wire::Step step = begin_step(version);
   sealed_ = version;
   const std::size_t known = listings_.all().size();
-  const std::vector<Move> moves = listings_.update(open_.take(version), version, settings_);
+  const std::vector<Move> moves = listings_.update(open_.take(version), version, settings_).moves;
   const std::vector<SymbolId> slots = holders();
   for (const SymbolId symbol : std::span{slots}.subspan(known)) {
     step.add_new_symbols(symbols_.name(symbol));
@@ -127,6 +151,19 @@ wire::Step PriceBook::seal_format_1(Version version) {
   for (const Move& move : moves) step.set_returns(listings_.position(move.symbol), move.value);
   write_quiet(step, [this](SymbolId symbol) { return listings_.position(symbol); });
   return step;
+}
+
+void PriceBook::write_gaps(wire::Step& step, std::span<const Listings::Resumption> resumed) {
+  for (const auto& [symbol, turn, price_before] : resumed) {
+    const std::int64_t to = listings_.all()[listings_.position(symbol)].tick.price;
+    if (to == 0) continue;
+    const std::string& name = symbols_.name(symbol);
+    const std::int64_t from = price_before != 0 ? price_before : past_prices_.take(name);
+    if (const std::int32_t gap = from != 0 ? step_return(from, to) : 0; gap != 0) {
+      step.add_gap_symbols(name);
+      step.add_gap_returns(gap);
+    }
+  }
 }
 
 wire::Step PriceBook::begin_step(Version version) const {

@@ -10,7 +10,9 @@
 #include "base/quote.hpp"
 #include "comove/record.pb.h"
 #include "market/listings.hpp"
+#include "market/market_hours.hpp"
 #include "market/open_windows.hpp"
+#include "market/past_prices.hpp"
 #include "market/prices.hpp"
 #include "market/symbol_table.hpp"
 #include "universe/universe.hpp"
@@ -76,6 +78,9 @@ class PriceBook {
   /// caller. A `slot_limit` of 0 stands for kMaxInstruments.
   wire::Step seal(Version version, std::uint32_t slot_limit = 0, wire::Trail* trail = nullptr);
 
+  /// The same as a log of format 2 did it, which knew no gaps and no hours.
+  wire::Step seal_format_2(Version version, std::uint32_t slot_limit);
+
   /// The same as a log of format 1 did it, with a slot for every instrument and nothing forgotten.
   /// Only before the first seal().
   wire::Step seal_format_1(Version version);
@@ -87,6 +92,8 @@ class PriceBook {
   Version reassigned_at() const { return reassigned_at_; }
 
  private:
+  wire::Step seal(Version version, std::uint32_t slot_limit, wire::Trail* trail, bool is_format_2);
+  void write_gaps(wire::Step& step, std::span<const Listings::Resumption> resumed);
   wire::Step begin_step(Version version) const;
   std::vector<SymbolId> holders() const;
   void leave_format_1();
@@ -99,6 +106,8 @@ class PriceBook {
   OpenWindows open_;
   Listings listings_;
   Universe universe_;
+  MarketHours hours_;
+  PastPrices past_prices_;
   Version sealed_;
   Version trail_from_;
   Version reassigned_at_;

@@ -21,7 +21,9 @@ bool is_same_market(const wire::Step& a, const wire::Step& b) {
          std::ranges::equal(a.new_symbols(), b.new_symbols()) &&
          std::ranges::equal(a.reassigned(), b.reassigned(), same_change) &&
          std::ranges::equal(a.unslotted_symbols(), b.unslotted_symbols()) &&
-         std::ranges::equal(a.unslotted_returns(), b.unslotted_returns());
+         std::ranges::equal(a.unslotted_returns(), b.unslotted_returns()) &&
+         std::ranges::equal(a.gap_symbols(), b.gap_symbols()) &&
+         std::ranges::equal(a.gap_returns(), b.gap_returns()) && a.after_hours() == b.after_hours();
 }
 
 }  // namespace
@@ -95,8 +97,10 @@ void LogStepper::check_seal(const wire::Record& record) {
       (is_old && book_->trail_from() != Version{})) {
     throw Error("the log seals version {} out of order", logged.version());
   }
-  const wire::Step step =
-      is_old ? book_->seal_format_1(version) : book_->seal(version, logged.slot_limit());
+  const wire::Step step = is_old ? book_->seal_format_1(version)
+                          : record.format() == 2
+                              ? book_->seal_format_2(version, logged.slot_limit())
+                              : book_->seal(version, logged.slot_limit());
   if (!is_same_market(step, logged)) {
     throw Error("the log's quotes do not give the returns sealed as version {}", logged.version());
   }

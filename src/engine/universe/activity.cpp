@@ -61,6 +61,7 @@ void Activity::assume_busy(SymbolId symbol) {
 }
 
 void Activity::advance(const wire::Step& step, std::span<const Move> moves) {
+  if (wire::is_passed_over(step)) moves = {};
   take_places(step, !moves.empty());
   age_counters();
   std::vector<Move> first_moves;

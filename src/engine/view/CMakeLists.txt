@@ -1,3 +1,3 @@
-comove_library(view PUBLIC comove::graph comove::wire PRIVATE Boost::headers)
+comove_library(view PUBLIC comove::graph comove::wire absl::flat_hash_map PRIVATE Boost::headers)
 # A fused multiply and add would round differently from one processor to the next.
 set_source_files_properties(add_capped.cpp PROPERTIES COMPILE_OPTIONS -ffp-contract=off)

@@ -64,6 +64,13 @@ Direction direction_of(const Window& window, Column column) {
   return standardised(window, std::move(series));
 }
 
+Direction direction_of(const Window& window, Vertex v) {
+  Direction series;
+  series.reserve(window.length());
+  for (const Place& place : window.places()) series.push_back(window.at(place, v));
+  return standardised(window, std::move(series));
+}
+
 Direction mean_direction(const Window& window, std::span<const Vertex> members) {
   // Taking out the mean and the market is linear, so it is done once, to the sum.
   std::vector<double> weights;
@@ -87,7 +94,9 @@ Scanner::Scanner(const Window& window) : window_(&window), scales_(window.instru
     const std::size_t column = index(window.symbols().columns[v]);
     caps_.resize(std::max(caps_.size(), column + 1));
     caps_[column] = static_cast<float>(window.cap(v));
-    const double spread = window.moves_enough(v) ? loading(window, v).spread : 0;
+    const Loading own = window.moves_enough(v) ? loading(window, v) : Loading{};
+    const double spread = own.spread;
+    if (spread > 0 && is_faint(window, v, own)) faint_.push_back(v);
     // The spread is in the unit of Window::at().
     const int unit = window.cap(v) > kReturnLimit ? kWholeReturnLimit / kReturnLimit : 1;
     if (spread > 0) scales_[v] = static_cast<float>(1 / (spread * unit));
@@ -123,6 +132,13 @@ std::vector<std::vector<float>> Scanner::scan(std::span<const Direction> directi
       by_slot[v] = std::clamp(sum * scales_[v], -1.0F, 1.0F);
     }
     by_column = std::move(by_slot);
+  }
+  for (const Vertex v : faint_) {
+    const Direction own = direction_of(*window_, v);
+    for (std::size_t d = 0; d < directions.size(); ++d) {
+      const bool is_known = !own.empty() && !directions[d].empty();
+      sums[d][v] = is_known ? static_cast<float>(correlation(own, directions[d])) : 0;
+    }
   }
   return sums;
 }

@@ -15,8 +15,11 @@ namespace comove {
 /// if the series has no variance.
 using Direction = std::vector<double>;
 
-/// Of an instrument in this window's view, whether or not it holds a slot.
+/// Of an instrument in this window's view that holds no slot.
 Direction direction_of(const Window& window, Column column);
+
+/// Of a slot's holder, from the very series that decides its edges.
+Direction direction_of(const Window& window, Vertex v);
 
 /// Of the members' mean standardised return.
 Direction mean_direction(const Window& window, std::span<const Vertex> members);
@@ -40,6 +43,8 @@ class Scanner {
   std::vector<float> caps_;
   /// By slot: what turns a sum of products with a direction into a correlation.
   std::vector<float> scales_;
+  /// The slots that are too faint for sums in single precision.
+  std::vector<Vertex> faint_;
 };
 
 }  // namespace comove

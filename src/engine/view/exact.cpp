@@ -80,9 +80,19 @@ std::vector<double> market_direction(const Window& window) {
   return direction;
 }
 
-double correlation(const Loading& a, const Loading& b, std::int64_t products) {
-  const double shared = static_cast<double>(products) - a.mean * b.mean - a.market * b.market;
-  return std::clamp(shared / (a.spread * b.spread), -1.0, 1.0);
+bool is_faint(const Window& window, Vertex v, const Loading& loading) {
+  return 256 * loading.spread * loading.spread < static_cast<double>(window.moments(v).squares);
+}
+
+double correlation(const Window& window, Vertex a, const Loading& x, Vertex b, const Loading& y,
+                   std::int64_t products) {
+  double shared = static_cast<double>(products) - x.mean * y.mean - x.market * y.market;
+  if (is_faint(window, a, x) || is_faint(window, b, y)) {
+    const double market = std::max(1.0, static_cast<double>(market_scatter(window)));
+    shared = residual(window, window.moments(a), window.moments(b), products).convert_to<double>() /
+             (market * window.length());
+  }
+  return std::clamp(shared / (x.spread * y.spread), -1.0, 1.0);
 }
 
 }  // namespace comove

@@ -31,7 +31,12 @@ Loading loading(const Window& window, Vertex v);
 /// All 0 if the market has no variance.
 std::vector<double> market_direction(const Window& window);
 
-/// In floating point, for people to read. Both have variance.
-double correlation(const Loading& a, const Loading& b, std::int64_t products);
+/// Whether the mean and the market are so nearly all of the series that little precision would be
+/// left, were they taken out of a sum of products in floating point.
+bool is_faint(const Window& window, Vertex v, const Loading& loading);
+
+/// In floating point, for people to read. Both have variance, and `products` is as above.
+double correlation(const Window& window, Vertex a, const Loading& x, Vertex b, const Loading& y,
+                   std::int64_t products);
 
 }  // namespace comove

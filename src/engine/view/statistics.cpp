@@ -1,7 +1,7 @@
 #include "view/statistics.hpp"
 
 #include <algorithm>
-#include <numeric>
+#include <cmath>
 #include <utility>
 
 #include "view/single_step.hpp"
@@ -37,7 +37,7 @@ std::optional<double> correlation(const Window& window, Vertex a, Vertex b) {
   const Loading x = loading(window, a);
   const Loading y = loading(window, b);
   if (x.spread == 0 || y.spread == 0) return std::nullopt;
-  return correlation(x, y, sum_of_products(window, a, b));
+  return correlation(window, a, x, b, y, sum_of_products(window, a, b));
 }
 
 void GroupStatistics::move_to(const Window& next, Crew& crew) {
@@ -50,13 +50,7 @@ void GroupStatistics::move_to(const Window& next, Crew& crew) {
   });
   places_.assign(next.instruments(), kAbsent);
   if (!shift) return;
-  for (std::size_t i = 0; i < members_.size(); ++i) {
-    Member& member = members_[i];
-    places_[member.vertex] = i;
-    for (const Place& left : last.places().first(*shift)) {
-      member.step_sum -= last.step_at(left, member.vertex);
-    }
-  }
+  for (std::size_t i = 0; i < members_.size(); ++i) places_[members_[i].vertex] = i;
   read(members_, next.length() - *shift, crew);
 }
 
@@ -88,8 +82,8 @@ void GroupStatistics::hold(const Clique& members) {
   }
 }
 
-/// Reads the places from `first_place` on. Each member has those before as its newest, and their
-/// sum. A task reads a slice at a time, so that the cache misses of its members overlap.
+/// Reads the places from `first_place` on. Each member has those before as its newest. A task reads
+/// a slice at a time, so that the cache misses of its members overlap.
 void GroupStatistics::read(std::span<Member> members, std::size_t first_place, Crew& crew) const {
   const auto places = window_->places();
   const std::size_t at_once = std::max(kLeastAtOnce, members.size() / kMostTasks);
@@ -103,10 +97,7 @@ void GroupStatistics::read(std::span<Member> members, std::size_t first_place, C
                       std::ssize(places) - static_cast<std::ptrdiff_t>(first_place));
     }
     for (std::size_t t = first_place; t < places.size(); ++t) {
-      for (Member& member : some) {
-        member.returns[t] = window_->at(places[t], member.vertex);
-        member.step_sum += window_->step_at(places[t], member.vertex);
-      }
+      for (Member& member : some) member.returns[t] = window_->at(places[t], member.vertex);
     }
   });
 }
@@ -133,18 +124,24 @@ GroupStatistics::Cohesion GroupStatistics::cohesion(const Clique& members) {
       for (std::size_t i = 0; i < kBlock; ++i) sums[at + i] += member.returns[at + i] * weight;
     }
   }
-  const double squares = std::inner_product(sums.begin(), sums.end(), sums.begin(), 0.0);
+  // The mean and the market go before anything is squared. Where they are nearly all of a series,
+  // a difference of squares would have no digits left.
+  const std::vector<double> direction = market_direction(*window_);
+  const double level = mean / std::sqrt(window_->length());
+  double squares = 0;
+  for (std::size_t t = 0; t < direction.size(); ++t) {
+    sums[t] -= level + market * direction[t];
+    squares += sums[t] * sums[t];
+  }
   const auto pairs = static_cast<double>(members.size() * (members.size() - 1));
-  const double value =
-      std::clamp((squares - mean * mean - market * market - varying) / pairs, -1.0, 1.0);
+  const double value = std::clamp((squares - varying) / pairs, -1.0, 1.0);
   return {value, find_single_step(*window_, series, sums, value)};
 }
 
-double GroupStatistics::return_bp(const Clique& members) {
+double GroupStatistics::return_bp(const Clique& members) const {
   if (members.empty()) return 0;
-  hold(members);
   std::int64_t sum = 0;
-  for (const Vertex v : members) sum += members_[places_[v]].step_sum;
+  for (const Vertex v : members) sum += window_->price_change(v);
   return static_cast<double>(sum) / (1000.0 * static_cast<double>(members.size()));
 }
 

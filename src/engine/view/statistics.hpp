@@ -45,8 +45,8 @@ class GroupStatistics {
   /// In time proportional to members times window.
   Cohesion cohesion(const Clique& members);
 
-  /// The members' mean sum of one-step returns over the window, in basis points.
-  double return_bp(const Clique& members);
+  /// The members' mean Window::price_change(), in basis points.
+  double return_bp(const Clique& members) const;
 
  private:
   static constexpr std::uint32_t kAbsent = UINT32_MAX;
@@ -57,7 +57,6 @@ class GroupStatistics {
     std::uint32_t idle = 0;
     Loading loading;
     std::vector<std::int32_t> returns;
-    std::int64_t step_sum = 0;
   };
 
   void hold(const Clique& members);

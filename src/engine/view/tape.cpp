@@ -42,6 +42,7 @@ std::shared_ptr<const wire::Step> without_returns(const wire::Step& step) {
   head->set_slot_limit(step.slot_limit());
   head->set_left_out(step.left_out());
   head->set_in_turn(step.in_turn());
+  head->set_after_hours(step.after_hours());
   return head;
 }
 
@@ -51,6 +52,15 @@ bool is_all_quiet(const wire::Step& step) {
   int quiet = 0;
   for (const unsigned char byte : step.quiet()) quiet += std::popcount(byte);
   return quiet >= step.returns_size();
+}
+
+std::vector<Jump> gaps_of(const wire::Step& step) {
+  std::vector<Jump> gaps;
+  gaps.reserve(step.gap_symbols_size());
+  for (int i = 0; i < step.gap_symbols_size(); ++i) {
+    gaps.push_back({symbol_key(step.gap_symbols(i)), step.gap_returns(i)});
+  }
+  return gaps;
 }
 
 }  // namespace
@@ -124,7 +134,8 @@ void Tape::check(const wire::Step& step) const {
   const auto is_slot = [&](const auto& change) { return change.slot() < slots; };
   if (slots > kMaxInstruments || named > slots || slots > known + named ||
       !std::ranges::all_of(step.reassigned(), is_slot) ||
-      step.unslotted_symbols_size() != step.unslotted_returns_size()) {
+      step.unslotted_symbols_size() != step.unslotted_returns_size() ||
+      step.gap_symbols_size() != step.gap_returns_size()) {
     throw Error("step {} has {} returns, which do not fit its symbols", version, slots);
   }
   const std::int32_t limit = step.settings().whole_returns() ? kWholeReturnLimit : kReturnLimit;
@@ -201,18 +212,34 @@ void Tape::take_places(const wire::Step& step, SlicePtr slice) {
   if (!trading_time) {
     const std::int64_t since = previous == Version{} ? INT64_MAX : (version - previous) / stride;
     for (auto back = std::min(since - 1, std::ssize(entries_)); back > 0; --back) {
-      append(version - back * stride, Slice::zero());
+      append({version - back * stride});
     }
   }
-  if (!trading_time || !slice->is_zero()) append(version, std::move(slice));
+  if (trading_time && (slice->is_zero() || step.after_hours())) {
+    pass_over(*slice, gaps_of(step));
+  } else {
+    append({version, std::move(slice), add_jumps({}, gaps_of(step))});
+  }
   // Late quotes in a step that takes no place belong to an earlier one, so they go with the last.
   for (const wire::LineReport& line : step.lines()) {
     if (line.late_quotes() > 0) entries_.back().late_quotes[line.name()] += line.late_quotes();
   }
 }
 
-void Tape::append(Version version, SlicePtr slice) {
-  entries_.push_back({version, std::move(slice)});
+/// Keeps the changes of price of a step that takes no place, with the last one that did.
+void Tape::pass_over(const Slice& slice, std::vector<Jump> changes) {
+  slice.for_each_move([&](Column column, std::int32_t value) {
+    changes.push_back({columns_.keys()[index(column)], value});
+    columns_.release(column);
+  });
+  TapeEntry& last = entries_.back();
+  if (changes.empty() || last.version == Version{}) return;
+  last.passed_over = add_jumps(last.passed_over, std::move(changes));
+  for (auto& [name, view] : views_) view.recent.set_passed_over(last.passed_over);
+}
+
+void Tape::append(TapeEntry entry) {
+  entries_.push_back(std::move(entry));
   ++position_;
   for (auto& [name, view] : views_) {
     view.recent.slide(entries_, entries_.size() - 1, columns_.keys());

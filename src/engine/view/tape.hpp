@@ -64,7 +64,8 @@ class Tape {
   void assign_slots(const wire::Step& step);
   SlicePtr make_slice(const wire::Step& step);
   void take_places(const wire::Step& step, SlicePtr slice);
-  void append(Version version, SlicePtr slice);
+  void pass_over(const Slice& slice, std::vector<Jump> changes);
+  void append(TapeEntry entry);
   void drop_oldest();
   void fit_reach(const wire::Settings& settings);
   void apply_settings();

@@ -24,9 +24,19 @@ void Track::set_symbols(std::shared_ptr<const Symbols> symbols) {
   window_.series_.resize(columns.size());
   if (shape_.robust) sizes_.resize(columns.size());
   if (shape_.limit > kReturnLimit) large_.resize(columns.size());
+  for (Vertex v = 0; v < before->columns.size(); ++v) {
+    if (v >= columns.size() || before->columns[v] != columns[v]) slots_.erase(before->keys[v]);
+  }
   for (Vertex v = 0; v < columns.size(); ++v) {
     if (v >= before->columns.size() || before->columns[v] != columns[v]) recount(v);
   }
+}
+
+void Track::set_passed_over(Jumps jumps) {
+  Jumps& held = window_.places_.back().passed_over;
+  accumulate(held, -1);
+  held = std::move(jumps);
+  accumulate(held, 1);
 }
 
 void Track::slide(const std::deque<TapeEntry>& entries, std::size_t newest,
@@ -44,7 +54,8 @@ Window Track::window() {
   for (Vertex v = 0; v < std::max(sizes_.size(), large_.size()); ++v) {
     Window::Series& series = window_.series_[v];
     if (const std::int32_t cap = wanted_cap(v); cap != series.cap) {
-      series = {.moves = series.moves, .cap = cap};
+      series.moments = {};
+      series.cap = cap;
       recapped.push_back(v);
     }
   }
@@ -64,6 +75,8 @@ Place Track::make_place(const std::deque<TapeEntry>& entries, std::size_t at,
                         std::span<const std::uint64_t> keys) {
   const TapeEntry& entry = entries[at];
   Place place{entry.version, entry.returns, entry.returns};
+  place.gaps = entry.gaps;
+  place.passed_over = entry.passed_over;
   if (shape_.horizon > 1 || entry.returns->largest() > shape_.limit) {
     const auto add = [&](const Slice& slice, int sign) {
       slice.for_each_move([&](Column c, std::int32_t x) {
@@ -96,7 +109,17 @@ void Track::clamp_returns(Place& place, std::span<const std::uint64_t> keys) {
   place.returns = Slice::make(returns, keys);
 }
 
+void Track::accumulate(const Jumps& jumps, int sign) {
+  if (!jumps) return;
+  for (const Jump& jump : *jumps) {
+    const auto slot = slots_.find(jump.key);
+    if (slot != slots_.end()) window_.series_[slot->second].price_change += sign * jump.value;
+  }
+}
+
 void Track::accumulate(const Place& place, int sign) {
+  accumulate(place.gaps, sign);
+  accumulate(place.passed_over, sign);
   if (place.returns->is_zero() && place.step_returns->is_zero()) return;
   window_.market_.sum += sign * place.market;
   window_.market_.squares += static_cast<__int128_t>(sign * place.market) * place.market;
@@ -105,7 +128,9 @@ void Track::accumulate(const Place& place, int sign) {
 
 [[gnu::always_inline]] inline void Track::accumulate(const Place& place, Vertex v, int sign) {
   add_moments(place, v, sign);
-  window_.series_[v].moves += window_.step_at(place, v) != 0 ? sign : 0;
+  const std::int64_t step = window_.step_at(place, v);
+  window_.series_[v].moves += step != 0 ? sign : 0;
+  window_.series_[v].price_change += sign * step;
   if (!shape_.robust && large_.empty()) return;
   const std::int32_t uncapped = (*place.returns)[window_.symbols_->columns[v]];
   if (shape_.robust) sizes_[v].add(uncapped, sign);
@@ -117,7 +142,11 @@ void Track::recount(Vertex v) {
   window_.series_[v] = {};
   if (shape_.robust) sizes_[v] = {};
   if (!large_.empty()) large_[v] = 0;
+  if (window_.symbols_->columns[v] == kNoColumn) return;
+  const std::uint64_t key = window_.symbols_->keys[v];
+  slots_[key] = v;
   for (const Place& place : window_.places_) {
+    window_.series_[v].price_change += jump_of(place.gaps, key) + jump_of(place.passed_over, key);
     if (!place.returns->is_zero() || !place.step_returns->is_zero()) accumulate(place, v, 1);
   }
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -17,6 +19,9 @@ namespace comove {
 struct TapeEntry {
   Version version;
   SlicePtr returns = Slice::zero();
+  /// As in Place.
+  Jumps gaps;
+  Jumps passed_over;
   /// By line.
   std::map<std::string, std::uint64_t> late_quotes;
 };
@@ -50,6 +55,9 @@ class Track {
   void slide(const std::deque<TapeEntry>& entries, std::size_t newest,
              std::span<const std::uint64_t> keys);
 
+  /// Replaces Place::passed_over of the newest place.
+  void set_passed_over(Jumps jumps);
+
   /// The series and sums as they stand. The Tape fills in the rest.
   Window window();
 
@@ -60,11 +68,14 @@ class Track {
   std::int32_t wanted_cap(Vertex v) const;
   void accumulate(const Place& place, int sign);
   void accumulate(const Place& place, Vertex v, int sign);
+  void accumulate(const Jumps& jumps, int sign);
   void add_moments(const Place& place, Vertex v, int sign);
   void recount(Vertex v);
 
   Shape shape_;
   Window window_;
+  /// The slot of each holder, by its key.
+  absl::flat_hash_map<std::uint64_t, Vertex> slots_;
   /// By column: the returns over the horizon, before the clamp.
   std::vector<std::int64_t> totals_;
   /// By slot, in a robust view: the sizes of the returns before their cap.

@@ -21,6 +21,22 @@ bool Window::warming_up() const {
   return is_thin(*this) || (earlier_ && is_thin(*earlier_));
 }
 
+bool Window::warming_up(std::span<const Vertex> members) const {
+  const std::size_t stretches = std::max<std::size_t>(length() / 10, std::min(length(), 10U));
+  std::size_t idle_places = 0;
+  for (std::size_t i = 0; i < stretches; ++i) {
+    const std::size_t first = i * length() / stretches;
+    const auto stretch = places().subspan(first, (i + 1) * length() / stretches - first);
+    std::size_t trading = 0;
+    for (auto v = members.begin(); v != members.end() && 3 * trading <= members.size(); ++v) {
+      const auto moved = [&](const Place& place) { return step_at(place, *v) != 0; };
+      trading += std::ranges::any_of(stretch, moved) ? 1 : 0;
+    }
+    if (3 * trading <= members.size()) idle_places += stretch.size();
+  }
+  return 10 * idle_places > length() || (earlier_ && earlier_->warming_up(members));
+}
+
 std::uint64_t Window::clamped() const {
   std::uint64_t total = earlier_ ? earlier_->clamped() : 0;
   for (const Place& place : places_) total += place.clamped;
@@ -30,6 +46,10 @@ std::uint64_t Window::clamped() const {
 std::string Window::notice() const {
   if (step_->left_out() > 0) return wire::crowding_notice(*step_);
   const std::chrono::seconds step = wire::step_of(settings());
+  if (wire::is_passed_over(*step_)) {
+    return "only a few instruments are moving, so the market counts as closed and the window "
+           "stands still";
+  }
   if (spacing_ <= step || !warming_up()) return {};
   std::string advice = fmt::format("use a step of {} s", spacing_.count());
   if (spacing_ > 24h) {

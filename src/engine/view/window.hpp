@@ -10,6 +10,7 @@
 #include "base/time.hpp"
 #include "comove/step.pb.h"
 #include "graph/graph.hpp"
+#include "view/jumps.hpp"
 #include "view/slice.hpp"
 
 namespace comove {
@@ -50,6 +51,10 @@ struct Place {
   std::int64_t market = 0;
   /// How many of `returns` were clamped.
   std::uint32_t clamped = 0;
+  /// The changes of price at this version that follow a gap.
+  Jumps gaps;
+  /// In trading time, all changes of price in the versions passed over since this one.
+  Jumps passed_over;
 };
 
 class Window;
@@ -102,6 +107,9 @@ class Window {
   /// How many of the instrument's one-step returns are not 0.
   std::uint32_t moves(Vertex v) const { return series_[v].moves; }
 
+  /// How far its price has moved since the step before the first place, gaps included.
+  std::int64_t price_change(Vertex v) const { return series_[v].price_change; }
+
   /// Whether it has moved often enough in this window to have edges.
   bool moves_enough(Vertex v) const { return moves(v) >= moves_needed_; }
 
@@ -124,6 +132,10 @@ class Window {
   /// Whether under 90% of the places, here or in earlier(), hold a price move.
   bool warming_up() const;
 
+  /// Whether these instruments traded in under 90% of this window or of earlier(), whatever the
+  /// others did. They trade in a stretch of some ten places if over a third of them move in it.
+  bool warming_up(std::span<const Vertex> members) const;
+
   /// How many returns were clamped, here and in earlier().
   std::uint64_t clamped() const;
 
@@ -141,6 +153,7 @@ class Window {
     Moments moments;
     std::uint32_t moves = 0;
     std::int32_t cap = kReturnLimit;
+    std::int64_t price_change = 0;
   };
 
   std::shared_ptr<const wire::Step> step_;

@@ -48,6 +48,11 @@ std::uint32_t reach(const Settings& settings);
 /// The oldest of those versions.
 Version window_start(Version version, const Settings& settings);
 
+/// Whether the step has moves that take no place in any window.
+inline bool is_passed_over(const Step& step) {
+  return step.after_hours() && step.settings().trading_time();
+}
+
 /// What to tell the user if the step leaves instruments out for lack of room, and otherwise empty.
 std::string crowding_notice(const Step& step);
 

@@ -28,8 +28,7 @@ std::vector<Vertex> sample(const Symbols& symbols, std::vector<Vertex> shown, st
 /// The matrix is symmetric, so each pair is worked out once.
 json::array correlations(const Window& window, std::span<const Vertex> shown) {
   std::vector<Direction> directions;
-  for (const Vertex v : shown)
-    directions.push_back(direction_of(window, window.symbols().columns[v]));
+  for (const Vertex v : shown) directions.push_back(direction_of(window, v));
   std::vector<json::array> cells(shown.size(), json::array(shown.size()));
   for (std::size_t row = 0; row < shown.size(); ++row) {
     for (std::size_t column = 0; column <= row; ++column) {
@@ -41,19 +40,23 @@ json::array correlations(const Window& window, std::span<const Vertex> shown) {
   return array_of(cells);
 }
 
-/// How many steps into the window each point of a path lies, from 0 to the last.
-std::vector<std::size_t> path_points(std::size_t steps) {
+/// How many steps into the window each point of a path lies, from 0 to the last. Prices that have
+/// changed since the last place, in versions that were passed over, make one point more.
+std::vector<std::size_t> path_points(const Window& window) {
+  const std::size_t steps = window.length();
   const std::size_t stride = (steps + kMaxPathSteps - 1) / kMaxPathSteps;
   std::vector<std::size_t> points;
   for (std::size_t point = 0; point < steps; point += stride) {
     points.push_back(point);
   }
   points.push_back(steps);
+  if (window.places().back().passed_over) points.push_back(steps + 1);
   return points;
 }
 
-/// The start of the window, and the end of each of its places. In trading time these pass over a
-/// closed market, and places before the data began are counted back from the first that has a time.
+/// The start of the window, and the end of each of its places, and its version. In trading time
+/// these pass over a closed market, and places before the data began are counted back from the
+/// first that has a time.
 std::vector<Version> point_times(const Window& window) {
   std::vector<Version> times(window.length() + 1);
   Version later = window.version() + wire::step_of(window.settings());
@@ -61,7 +64,17 @@ std::vector<Version> point_times(const Window& window) {
     const Version own = point > 0 ? window.places()[point - 1].version : Version{};
     later = times[point] = own != Version{} ? own : later - wire::step_of(window.settings());
   }
+  times.push_back(window.version());
   return times;
+}
+
+/// How far a price moved from point `step` to the next.
+std::int64_t change_into(const Window& window, std::size_t step, Vertex v) {
+  const auto places = window.places();
+  const std::uint64_t key = window.symbols().keys[v];
+  const std::int64_t before = step > 0 ? jump_of(places[step - 1].passed_over, key) : 0;
+  if (step == places.size()) return before;
+  return before + jump_of(places[step].gaps, key) + window.step_at(places[step], v);
 }
 
 json::array mean_path(const Window& window, std::span<const Vertex> members,
@@ -70,7 +83,7 @@ json::array mean_path(const Window& window, std::span<const Vertex> members,
   std::size_t step = 0;
   return array_of(points, [&](std::size_t point) {
     for (; step < point; ++step) {
-      for (const Vertex member : members) total += window.step_at(window.places()[step], member);
+      for (const Vertex member : members) total += change_into(window, step, member);
     }
     return rounded(static_cast<double>(total) / static_cast<double>(members.size()) / kUnitsPerBp,
                    2);
@@ -85,8 +98,7 @@ std::string detail_json(const Scene& scene, std::uint64_t id, std::size_t limit)
   const wire::Group& group = scene.result().groups(static_cast<int>(rank));
   const std::vector<Vertex>& members = scene.members(rank);
   const std::vector<Vertex> shown = sample(window.symbols(), members, limit);
-  const std::size_t steps = window.length();
-  const std::vector<std::size_t> points = path_points(steps);
+  const std::vector<std::size_t> points = path_points(window);
   const auto name = [&](Vertex member) { return window.symbols().names[member]; };
   const std::vector<Version> times = point_times(window);
   const auto time = [&](std::size_t point) { return count(times[point]); };

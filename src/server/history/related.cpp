@@ -71,7 +71,9 @@ Answer related_to_symbol(const Scene& scene, std::string_view symbol, std::size_
     if (const wire::Group* group = scene.group_of(*v)) fields["group"] = group->id();
   }
   fields["moves"] = moves;
-  return with_lists(std::move(fields), scene, direction_of(scene.window(), column), own, limit);
+  const Direction direction =
+      own.empty() ? direction_of(scene.window(), column) : direction_of(scene.window(), own[0]);
+  return with_lists(std::move(fields), scene, direction, own, limit);
 }
 
 Answer related_to_group(const Scene& scene, std::uint64_t id, std::size_t limit) {
