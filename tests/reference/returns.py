@@ -101,7 +101,9 @@ def returns_from(closing_quotes, rules):
     for version, rows in quotes.groupby("version", sort=True):
         rows = rows[(rows.ts > NEVER) & (rows.ts >= stamped[rows.column])]
         returns = np.zeros(len(symbols), np.int64)
-        oldest = (version - rules.max_gap * rules.step) * SECOND
+        shut_from = next(reversed(result.by_version), version) + rules.step
+        aged_to = min(version, shut_from) if rules.step == 86_400 else version
+        oldest = (aged_to - rules.max_gap * rules.step) * SECOND
         for column, b in zip(rows.column.tolist(), rows.price.tolist()):
             if stamped[column] >= oldest:
                 returns[column] = one_step(int(price[column]), b)

@@ -41,7 +41,7 @@ void Listings::save(wire::BookState& state) const {
 
 Listings::Changes Listings::update(std::span<const Tick> ticks, Version version,
                                    const wire::Settings& settings) {
-  const std::int64_t recent_ns = recent_from_ns(version, settings);
+  const std::int64_t recent_ns = recent_from_ns(aged_to(version, settings), settings);
   const std::int32_t bound =
       settings.whole_returns() ? std::numeric_limits<std::int32_t>::max() : kEarlierClamp;
   // A symbol may have several ticks, so moves come last. These are the prices that they start from.
@@ -87,6 +87,14 @@ Listings::Changes Listings::update(std::span<const Tick> ticks, Version version,
   return {std::move(moves), std::move(resumed)};
 }
 
+Version Listings::aged_to(Version version, const wire::Settings& settings) const {
+  if (!settings.skips_shut_days() || settings.step_s() != wire::kDailyStepS || listings_.empty()) {
+    return version;
+  }
+  const Version last_open = std::ranges::max(listings_, {}, &Listing::seen).seen;
+  return std::min(version, last_open + wire::step_of(settings));
+}
+
 void Listings::mark_all_seen(Version version) {
   for (Listing& listing : listings_) listing.seen = version;
 }
@@ -96,6 +104,7 @@ std::vector<Tick> Listings::delist(Version version, const wire::Settings& settin
   // One with a price is kept for longer than returns need, so that a thinly quoted instrument does
   // not come and go between its quotes.
   const std::chrono::seconds step = wire::step_of(settings);
+  version = aged_to(version, settings);
   const Version priceless_due = version - settings.max_gap() * step;
   const Version priced_due = std::min(priceless_due, version - wire::reach(settings) * step);
   std::vector<Tick> gone;

@@ -75,6 +75,9 @@ class Listings {
  private:
   static constexpr std::uint32_t kUnlisted = std::numeric_limits<std::uint32_t>::max();
 
+  /// The version by which a price's age is judged at `version`. It is earlier only at a step of a
+  /// day, by the days since any instrument had a quote: a holiday is no gap.
+  Version aged_to(Version version, const wire::Settings& settings) const;
   Listing& list(SymbolId symbol);
   void remove(std::span<const Tick> ticks);
   std::vector<Tick> surplus(const Universe& universe, const SymbolTable& symbols) const;

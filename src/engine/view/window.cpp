@@ -57,7 +57,8 @@ std::string Window::notice() const {
     // enough that a return may span them. Months differ in length, and holidays delay a bar.
     const std::int64_t days = std::chrono::ceil<std::chrono::days>(spacing_).count();
     const std::int64_t max_gap = days + days / 8 + 7;
-    if (step == 24h && settings().trading_time() && settings().max_gap() >= max_gap) return {};
+    const bool is_spanned = settings().skips_shut_days() || settings().max_gap() >= max_gap;
+    if (step == 24h && settings().trading_time() && is_spanned) return {};
     advice = fmt::format("use --step 86400 --max-gap {}, in trading time", max_gap);
   } else if (settings().trading_time() && spacing_ < settings().max_gap() * step) {
     return {};

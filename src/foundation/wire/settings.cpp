@@ -39,6 +39,7 @@ Settings default_settings() {
   settings.set_grace_ms(5);
   settings.set_max_wait_ms(250);
   settings.set_whole_returns(true);
+  settings.set_skips_shut_days(true);
   View& view = *settings.add_views();
   view.set_name("default");
   view.set_threshold_e4(5000);

@@ -81,6 +81,37 @@ TEST_F(PriceBookTest, ReturnsAreClampedOnlyUnderTheSettingsOfAnEarlierRelease) {
   EXPECT_THAT(book.seal(kT + 2s).returns(), ElementsAre(-1'000'000));
 }
 
+/// The returns of A and B on the day after a holiday of 20 days, in which no quote came or else
+/// only those of A. `is_live` seals each day, as a cluster does whose line is idle.
+std::vector<std::int32_t> returns_after_holiday(bool skips, bool is_a_open, bool is_live) {
+  wire::Settings settings = one_move_settings();
+  settings.set_step_s(wire::kDailyStepS);
+  settings.set_window(5);
+  settings.set_skips_shut_days(skips);
+  PriceBook daily{settings};
+  wire::Step step;
+  for (int day = 0; day <= 21; ++day) {
+    const Version start = to_version(std::int64_t{20'000 + day} * wire::kDailyStepS);
+    const bool is_open = day == 0 || day == 21;
+    const Price price{(day == 21 ? 101 : 100) * Price::kOne};
+    for (const std::string_view symbol : {"A", "B"}) {
+      if (!is_open && !(is_a_open && symbol == "A")) continue;
+      const Quote quote{start, daily.symbols().intern(symbol), price, price};
+      daily.add({&quote, 1});
+    }
+    if (is_open || is_a_open || is_live) step = daily.seal(start + 24h);
+  }
+  return {step.returns().begin(), step.returns().end()};
+}
+
+TEST(Holiday, IsNoGapButAHaltIsAndEarlierSettingsKeepTheirReturns) {
+  for (const bool is_live : {false, true}) {
+    EXPECT_THAT(returns_after_holiday(true, false, is_live), ElementsAre(99'502, 99'502));
+    EXPECT_THAT(returns_after_holiday(true, true, is_live), ElementsAre(99'502));
+    EXPECT_THAT(returns_after_holiday(false, false, is_live), ElementsAre());
+  }
+}
+
 TEST_F(PriceBookTest, AQuoteAtTheCloseBelongsToTheNextWindow) {
   add("A", kT - 1ns, 10'000);
   add("A", kT, 10'001);
