@@ -80,7 +80,8 @@ Handle give_back_freed_memory(Env& env, RoleKind role) {
 }
 
 void run(const Options& options) {
-  const Cluster cluster = load_cluster(options.cluster);
+  const Cluster whole = load_cluster(options.cluster);
+  const Cluster cluster = whole.at_site(whole.node(options.name).site);
   require_node_credentials(cluster);
   const NodeSpec& spec = cluster.node(options.name);
   spdlog::set_default_logger(spdlog::default_logger()->clone(spec.name));

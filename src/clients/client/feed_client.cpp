@@ -47,7 +47,7 @@ FeedClient::FeedClient(Env& env, const Cluster& cluster, FeedOptions options, Ha
       run_(env.entropy() | 1),
       phase_(starts_with_history(options_) ? Phase::kHistory : Phase::kLive),
       pulse_(options_.clock_stamped ? Pulse::Basis::kClock : Pulse::Basis::kSource),
-      link_(env, cluster, options_.line,
+      link_(env, cluster.for_line(options_.line), options_.line,
             {[this](LeaderLink::Way way, const auto& leadership) { open_by(way, leadership); },
              [this](LeaderLink::Way way) { routes_.erase(way); },
              [this](LeaderLink::Way way, const auto& message) { receive(way, message); },

@@ -115,6 +115,17 @@ std::vector<Tick> OpenWindows::take(Version version) {
   return window ? drain(version, window.mapped()) : std::vector<Tick>{};
 }
 
+std::vector<Tick> OpenWindows::peek(Version version) const {
+  const auto window = windows_.find(version);
+  if (window == windows_.end()) return {};
+  std::vector<Tick> ticks = window->second.displaced;
+  ticks.reserve(window->second.size);
+  for (std::uint32_t i = 0; ticks.size() < window->second.size; ++i) {
+    if (places_[i].version == version) ticks.push_back(places_[i].tick(SymbolId{i}));
+  }
+  return ticks;
+}
+
 /// Empties the window. The ticks that were still in their places come last, being the newest.
 std::vector<Tick> OpenWindows::drain(Version version, Window& window) {
   auto [ticks, size] = std::exchange(window, {});

@@ -61,6 +61,9 @@ class OpenWindows {
   /// from that, only their turns tell in which order they came.
   std::vector<Tick> take(Version version);
 
+  /// The same ticks in the same order, which stay.
+  std::vector<Tick> peek(Version version) const;
+
   std::optional<Version> first() const;
   std::size_t size() const { return size_; }
   bool holds(SymbolId symbol) const {

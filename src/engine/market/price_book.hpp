@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -49,10 +50,14 @@ class PriceBook {
   /// The symbol of each slot of the last step, with empty text for a vacant one.
   std::vector<std::string> slot_names() const;
 
-  /// Quotes may come in any order of time. One whose window is sealed counts for the next.
-  void add(std::span<const Quote> quotes) {
-    open_.add(quotes, symbols_.size(), settings_, sealed_);
+  /// Quotes may come in any order of time. One whose window is sealed counts for the next. None
+  /// counts for a version before `earliest`.
+  void add(std::span<const Quote> quotes, Version earliest = {}) {
+    open_.add(quotes, symbols_.size(), settings_, std::max(sealed_, earliest - 1s));
   }
+
+  /// The prices that count for a version that is not sealed.
+  std::vector<Tick> open_ticks(Version version) const { return open_.peek(version); }
 
   /// The newest sealed version, or 0.
   Version sealed() const { return sealed_; }

@@ -10,6 +10,7 @@
 
 #include "base/error.hpp"
 #include "comove/record.pb.h"
+#include "market/symbol_table.hpp"
 
 namespace comove {
 namespace {
@@ -170,6 +171,22 @@ std::string pack_quotes(std::span<const Quote> quotes) {
     spread[i] = wrapping_subtract(in_units(quote.ask.nanos, decimals[i]), bid);
   }
   return compress(columns.SerializeAsString());
+}
+
+std::string pack_names(std::string_view lines) {
+  static_assert(kMaxPackedNames * (kMaxSymbolBytes + 1) <= kMaxPackedBytes);
+  return lines.empty() ? std::string() : compress(lines);
+}
+
+std::vector<std::string> unpack_names(std::string_view packed) {
+  std::vector<std::string> names;
+  const std::string lines = packed.empty() ? std::string() : decompress(packed);
+  for (std::size_t start = 0, end = 0; start < lines.size(); start = end + 1) {
+    end = lines.find('\n', start);
+    if (end == std::string::npos) throw_damaged();
+    validate_symbol(names.emplace_back(lines, start, end - start));
+  }
+  return names;
 }
 
 void unpack_quotes(std::string_view packed, std::size_t symbols, std::vector<Quote>& quotes) {

@@ -33,4 +33,11 @@ std::string pack_quotes(std::span<const Quote> quotes);
 /// Replaces `quotes`, and throws as from_columns does.
 void unpack_quotes(std::string_view packed, std::size_t symbols, std::vector<Quote>& quotes);
 
+/// The compressed form of up to kMaxPackedNames symbols, each of which ends in a line feed.
+inline constexpr std::size_t kMaxPackedNames = 16'384;
+std::string pack_names(std::string_view lines);
+
+/// Throws Error if the bytes are damaged, or hold an invalid symbol.
+std::vector<std::string> unpack_names(std::string_view packed);
+
 }  // namespace comove

@@ -68,7 +68,7 @@ std::optional<wire::Step> LogStepper::apply(const wire::Record& record) {
   if (record.has_quotes()) {
     define_symbols(record.quotes());
     unpack_quotes(record.quotes().packed(), book_->symbols().size(), quotes_);
-    book_->add(quotes_);
+    book_->add(quotes_, to_version(record.quotes().site().version()));
   }
   if (!record.has_seal()) return std::nullopt;
   check_seal(record);
@@ -77,7 +77,7 @@ std::optional<wire::Step> LogStepper::apply(const wire::Record& record) {
 
 void LogStepper::apply(const wire::QuotesRecord& record, std::span<const Quote> quotes) {
   define_symbols(record);
-  book_->add(quotes);
+  book_->add(quotes, to_version(record.site().version()));
 }
 
 void LogStepper::define_symbols(const wire::QuotesRecord& record) {

@@ -36,8 +36,8 @@ RoleKind parse_role(std::string_view name) {
               "gateway, correlator, relay, searcher, judge or publisher");
 }
 
-std::string node_name(RoleKind role, std::size_t rank) {
-  return fmt::format("{}-{}", to_string(role), rank + 1);
+std::string node_name(RoleKind role, std::size_t rank, std::string_view site) {
+  return fmt::format("{}{}{}-{}", site, site.empty() ? "" : "-", to_string(role), rank + 1);
 }
 
 void require_host(const std::string& host) {
@@ -67,10 +67,29 @@ std::vector<Address> listeners(const NodeSpec& node) {
   return found;
 }
 
+Cluster Cluster::at_site(std::string_view name) const {
+  if (!name.empty()) require_site(sites, name);
+  Cluster seen = *this;
+  seen.site = name;
+  return seen;
+}
+
+wire::Settings Cluster::own_settings(const wire::Settings& main) const {
+  if (site.empty()) return main;
+  wire::Settings own = main;
+  own.set_site(site);
+  own.clear_lines();
+  for (const std::string& line : main.lines()) {
+    if (site_of(sites, line) == site) own.add_lines(line);
+  }
+  return own;
+}
+
 std::vector<const NodeSpec*> Cluster::with_role(RoleKind role) const {
   std::vector<const NodeSpec*> found;
   for (const NodeSpec& spec : nodes) {
-    if (spec.role == role) found.push_back(&spec);
+    if (spec.role != role || (role == RoleKind::kGateway && spec.site != site)) continue;
+    found.push_back(&spec);
   }
   return found;
 }
@@ -114,7 +133,7 @@ void Cluster::require_room(std::uint32_t instruments, const wire::Settings& view
 wire::Hello Cluster::hello(std::string_view name, wire::Hello::Purpose purpose) const {
   wire::Hello greeting;
   greeting.set_protocol(wire::kProtocol);
-  greeting.set_cluster_id(id);
+  greeting.set_cluster_id(log_id());
   greeting.set_name(std::string(name));
   greeting.set_purpose(purpose);
   const bool feeds = purpose == wire::Hello::FEED || credentials.view_token.empty();

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/time.hpp"
+#include "cluster/site.hpp"
 #include "comove/settings.pb.h"
 #include "runtime/link.hpp"
 
@@ -25,8 +26,8 @@ std::string_view to_string(RoleKind role);
 /// Throws Error, listing the roles, for any other word.
 RoleKind parse_role(std::string_view name);
 
-/// "relay-1" for the relay of rank 0.
-std::string node_name(RoleKind role, std::size_t rank);
+/// "relay-1" for the relay of rank 0, and "tokyo-gateway-1" for a site's first gateway.
+std::string node_name(RoleKind role, std::size_t rank, std::string_view site = {});
 
 /// Throws Error unless `host` is written as a DNS name or an IP address that others can dial.
 void require_host(const std::string& host);
@@ -45,6 +46,8 @@ struct NodeSpec {
   std::uint16_t metrics_port = 0;
   /// How many searchers a searcher node runs, as threads that share one copy of each graph.
   std::uint32_t searchers = 1;
+  /// For a gateway, the site whose log it keeps. Empty for the main log.
+  std::string site;
 
   bool operator==(const NodeSpec&) const = default;
 };
@@ -104,8 +107,20 @@ struct Cluster {
   std::vector<NodeSpec> nodes;
   /// The text of the optional file of names and sectors, whose header is symbol,name,sector.
   std::string names_csv;
+  std::vector<Site> sites;
+  /// The site whose log is meant by "the gateways" and "the log", or empty for the main log. So
+  /// whatever runs, feeds or reads a log does the same for a site, given at_site().
+  std::string site;
 
-  /// In file order, as are addresses().
+  /// The same cluster with `site` set. Throws Error, listing the sites, if there is no such one.
+  Cluster at_site(std::string_view name) const;
+  /// The same, at the site that stores this feed line.
+  Cluster for_line(std::string_view line) const { return at_site(site_of(sites, line)); }
+  std::string log_id() const { return log_id_of(id, site); }
+  /// The settings of this log, if `main` are those of the main log.
+  wire::Settings own_settings(const wire::Settings& main) const;
+
+  /// In file order, as are addresses(). Of the gateways, only those of this log.
   std::vector<const NodeSpec*> with_role(RoleKind role) const;
   std::vector<Address> addresses(RoleKind role) const;
 

@@ -8,7 +8,9 @@
 
 namespace comove {
 
+/// A file with sites says the second, so that no earlier client takes their gateways for its own.
 inline constexpr int kClusterFormat = 1;
+inline constexpr int kClusterFormatWithSites = 2;
 inline constexpr std::size_t kMaxNodes = 20'000;
 
 /// Throws Error, with the likely file, if a folder was given in place of a cluster file.
@@ -32,6 +34,9 @@ std::string format_settings(const wire::Settings& settings);
 
 /// The [tuning] table, with one key on each line.
 std::string format_tuning(const Tuning& tuning);
+
+/// One [[sites]] table, after an empty line.
+std::string format_site(const Site& site);
 
 /// The [[nodes]] tables, each after an empty line.
 std::string format_nodes(const std::vector<NodeSpec>& nodes);

@@ -109,6 +109,14 @@ void read_credentials(TomlSection section, const fs::path& folder, Credentials& 
   if (!credentials.secured()) throw section.error("authority", "authority is missing");
 }
 
+void read_sites(std::vector<TomlSection> sections, std::vector<Site>& sites) {
+  for (TomlSection& section : sections) {
+    sites.push_back({section.text("name").value_or(""), section.texts("lines")});
+    section.refuse_unknown_keys();
+    section.checking("name", [&] { validate(sites); });
+  }
+}
+
 /// Expands [[nodes]] tables into named nodes, and sees that no two share a port.
 class NodeReader {
  public:
@@ -127,7 +135,9 @@ class NodeReader {
     const std::int64_t http_port = role == RoleKind::kPublisher ? first_port("http_port") : 0;
     const std::uint32_t searchers =
         role == RoleKind::kSearcher ? section.integer("searchers", 1, 1024).value_or(1) : 1;
+    const std::string site = role == RoleKind::kGateway ? section.text("site").value_or("") : "";
     section.refuse_unknown_keys();
+    if (!site.empty()) section.checking("site", [&] { require_site(cluster_.sites, site); });
     if (hosts.empty()) throw section.error("hosts", "hosts must name at least one host");
     if (port == 0) throw section.error("port", "port is missing");
     if (role == RoleKind::kPublisher && http_port == 0) {
@@ -137,12 +147,13 @@ class NodeReader {
       section.checking("hosts", [&] { check_host(host); });
       for (std::int64_t i = 0; i < per_host; ++i) {
         const auto nth = [i](std::int64_t first) -> std::uint16_t { return first ? first + i : 0; };
-        add(section, {.name = node_name(role, counts_[role]++),
+        add(section, {.name = node_name(role, counts_[{role, site}]++, site),
                       .role = role,
                       .address = {host, nth(port)},
                       .http_port = nth(http_port),
                       .metrics_port = nth(metrics_port),
-                      .searchers = searchers});
+                      .searchers = searchers,
+                      .site = site});
       }
     }
   }
@@ -169,18 +180,23 @@ class NodeReader {
   }
 
   Cluster& cluster_;
-  std::map<RoleKind, std::size_t> counts_;
+  std::map<std::pair<RoleKind, std::string>, std::size_t> counts_;
   std::map<Address, std::string> owners_;
 };
+
+void check_gateways(const Cluster& cluster) {
+  const std::size_t gateways = cluster.with_role(RoleKind::kGateway).size();
+  if (gateways % 2 == 1 && gateways <= 5) return;
+  throw Error("there are {} gateways{}, but the log needs 1, 3 or 5", gateways,
+              cluster.site.empty() ? "" : " at site " + cluster.site);
+}
 
 void check_roles(const Cluster& cluster) {
   for (const RoleKind role : {RoleKind::kGateway, RoleKind::kJudge, RoleKind::kPublisher}) {
     if (cluster.with_role(role).empty()) throw Error("the cluster needs a {}", to_string(role));
   }
-  const std::size_t gateways = cluster.with_role(RoleKind::kGateway).size();
-  if (gateways % 2 == 0 || gateways > 5) {
-    throw Error("there are {} gateways, but the log needs 1, 3 or 5", gateways);
-  }
+  check_gateways(cluster);
+  for (const Site& site : cluster.sites) check_gateways(cluster.at_site(site.name));
   const std::size_t correlators = cluster.with_role(RoleKind::kCorrelator).size();
   if (correlators < cluster.tuning.stripes) {
     throw Error("{} stripes need as many correlators, but there are {}", cluster.tuning.stripes,
@@ -218,9 +234,11 @@ Cluster parse_cluster(const std::string& text, const fs::path& path) {
   const toml::table document = parse(text, path);
   const fs::path folder = path.parent_path();
   TomlSection root(document);
-  if (root.integer("format", 0, INT32_MAX) != kClusterFormat) {
-    throw root.error("format", fmt::format("this comove reads cluster files that say format = {}",
-                                           kClusterFormat));
+  const auto format = root.integer("format", 0, INT32_MAX);
+  if (format != kClusterFormat && format != kClusterFormatWithSites) {
+    throw root.error("format",
+                     fmt::format("this comove reads cluster files that say format = {} or {}",
+                                 kClusterFormat, kClusterFormatWithSites));
   }
   Cluster cluster{.id = root.text("id").value_or(""), .settings = wire::default_settings()};
   if (!wire::is_name(cluster.id)) {
@@ -233,13 +251,19 @@ Cluster parse_cluster(const std::string& text, const fs::path& path) {
   const auto views = root.sections("views");
   const auto tuning = root.section("tuning");
   const auto credentials = root.section("credentials");
+  const auto sites = root.sections("sites");
   auto nodes = root.sections("nodes");
   root.refuse_unknown_keys();
+  if (!sites.empty() && format != kClusterFormatWithSites) {
+    throw root.error(
+        "format", fmt::format("a file with sites must say format = {}", kClusterFormatWithSites));
+  }
 
   if (settings) read_settings(*settings, cluster.settings);
   read_views(views, cluster.settings);
   if (tuning) read_tuning(*tuning, cluster.tuning);
   if (credentials) read_credentials(*credentials, folder, cluster.credentials);
+  read_sites(sites, cluster.sites);
   NodeReader reader(cluster);
   for (TomlSection& section : nodes) reader.read(section);
   root.checking("nodes", [&] { check_roles(cluster); });

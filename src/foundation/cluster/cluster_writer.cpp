@@ -18,10 +18,11 @@ struct NodeRun {
   int per_host = 1;
 
   /// What the node at `index` on each host has, apart from its name and host.
-  std::tuple<RoleKind, int, int, int, std::uint32_t> shape(int index) const {
+  std::tuple<RoleKind, int, int, int, std::uint32_t, std::string> shape(int index) const {
     const auto nth = [index](int port) { return port == 0 ? 0 : port + index; };
-    return {first.role, nth(first.address.port), nth(first.http_port), nth(first.metrics_port),
-            first.searchers};
+    return {first.role,           nth(first.address.port),
+            nth(first.http_port), nth(first.metrics_port),
+            first.searchers,      first.site};
   }
 };
 
@@ -66,6 +67,7 @@ std::string format_run(const NodeRun& run) {
   const NodeSpec& first = run.first;
   std::string text = fmt::format("\n[[nodes]]\nrole = \"{}\"\nhosts = {}\n", to_string(first.role),
                                  format_list(run.hosts));
+  if (!first.site.empty()) text += fmt::format("site = \"{}\"\n", first.site);
   if (run.per_host > 1) text += fmt::format("per_host = {}\n", run.per_host);
   if (first.searchers > 1) text += fmt::format("searchers = {}\n", first.searchers);
   text += fmt::format("port = {}\n", first.address.port);
@@ -113,6 +115,11 @@ std::string format_tuning(const Tuning& tuning) {
   return text;
 }
 
+std::string format_site(const Site& site) {
+  return fmt::format("\n[[sites]]\nname = \"{}\"\nlines = {}\n", site.name,
+                     format_list(site.lines));
+}
+
 std::string format_nodes(const std::vector<NodeSpec>& nodes) {
   std::string text;
   for (const NodeRun& run : runs_of(nodes)) text += format_run(run);
@@ -121,7 +128,8 @@ std::string format_nodes(const std::vector<NodeSpec>& nodes) {
 
 std::string format_cluster(const Cluster& cluster) {
   std::string text = "# A comove cluster. Paths are relative to this file.\n";
-  text += fmt::format("format = {}\nid = \"{}\"\n", kClusterFormat, cluster.id);
+  text += fmt::format("format = {}\nid = \"{}\"\n",
+                      cluster.sites.empty() ? kClusterFormat : kClusterFormatWithSites, cluster.id);
   if (!cluster.names_csv.empty()) text += fmt::format("names = \"{}\"\n", file_keys::kNamesFile);
   text +=
       "\n# A new log starts with these settings and views. `comove settings` changes them later.\n";
@@ -132,6 +140,10 @@ std::string format_cluster(const Cluster& cluster) {
       text += fmt::format("{} = \"{}\"\n", credential.key, credential.file);
     }
   }
+  if (!cluster.sites.empty()) {
+    text += "\n# Each site stores the feed lines that it lists. The main log stores all others.";
+  }
+  for (const Site& site : cluster.sites) text += format_site(site);
   text += "\n# Each table puts per_host nodes on each host, with ports counting up. The nodes of\n";
   text += "# a role are named ROLE-1, ROLE-2 and so on, in the order of this file.";
   return text + format_nodes(cluster.nodes);

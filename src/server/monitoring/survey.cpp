@@ -42,6 +42,7 @@ void Survey::call_next() {
   });
   wire::Message hello;
   *hello.mutable_hello() = cluster_.hello("status", wire::Hello::STATUS);
+  hello.mutable_hello()->set_cluster_id(log_id_of(cluster_.id, spec.site));
   call.link->send(hello);
   call.timeout = env_.every(patience_ / kChecksPerPatience, [this, node] {
     if (++calls_.at(node).checks < kChecksPerPatience) return;

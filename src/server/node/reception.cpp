@@ -117,9 +117,9 @@ void Reception::check(const wire::Message& first) const {
                 hello.protocol());
   }
   check_token(hello, cluster_.credentials);
-  if (hello.cluster_id() != cluster_.id) {
+  if (hello.cluster_id() != cluster_.log_id()) {
     throw Error("{} belongs to another cluster, {}; check the cluster file", identity_.name(),
-                cluster_.id);
+                cluster_.log_id());
   }
   if (!wire::is_name(hello.name())) {
     throw Error("a caller's name is 1 to 64 letters, digits, dots, dashes or underscores");

@@ -143,7 +143,7 @@ TEST_F(ClusterFile, ReadsBackAThousandSearchersFromAFewLines) {
 }
 
 TEST_F(ClusterFile, ErrorsNameTheLineAndTheCause) {
-  EXPECT_THAT(error_with("format = 1", "format = 2"), HasSubstr("cluster.toml:1: this comove"));
+  EXPECT_THAT(error_with("format = 1", "format = 3"), HasSubstr("cluster.toml:1: this comove"));
   EXPECT_THAT(error_with("port = 100", "prot = 100"), HasSubstr(":6: unknown key \"prot\""));
   EXPECT_THAT(error_with("port = 100", "port = 70000"), HasSubstr(":6: port must be a whole"));
   EXPECT_THAT(error_with("port = 100", "port = "), HasSubstr("cluster.toml:6: "));

@@ -11,6 +11,7 @@ struct Appender::Job {
   /// These belong to the lane until `ready`.
   wire::Record record;
   std::vector<Quote> quotes;
+  std::function<void(wire::Record&)> complete;
   std::string payload;
 
   std::optional<log::Mark> mark;
@@ -20,6 +21,7 @@ struct Appender::Job {
   void encode() {
     record.set_format(kRecordFormat);
     if (!quotes.empty()) record.mutable_quotes()->set_packed(pack_quotes(quotes));
+    if (complete) complete(record);
     payload = record.SerializeAsString();
   }
 };
@@ -32,13 +34,26 @@ void Appender::append(wire::Record record, std::optional<log::Mark> mark,
                                                                    .mark = std::move(mark),
                                                                    .bytes = bytes}));
   waiting_bytes_ += bytes;
-  const auto finish = [this, job] {
-    job->ready = true;
-    drain();
-  };
-  if (job->quotes.size() >= kMinLaneQuotes) return lane_->post([job] { job->encode(); }, finish);
+  if (job->quotes.size() >= kMinLaneQuotes) {
+    return lane_->post([job] { job->encode(); }, [this, job] { finish(*job); });
+  }
   job->encode();
-  finish();
+  finish(*job);
+}
+
+void Appender::append_later(wire::Record record, log::Mark mark, std::size_t bytes,
+                            std::function<void(wire::Record&)> complete) {
+  const auto job = waiting_.emplace_back(std::make_shared<Job>(Job{.record = std::move(record),
+                                                                   .complete = std::move(complete),
+                                                                   .mark = std::move(mark),
+                                                                   .bytes = bytes}));
+  waiting_bytes_ += bytes;
+  lane_->post([job] { job->encode(); }, [this, job] { finish(*job); });
+}
+
+void Appender::finish(Job& job) {
+  job.ready = true;
+  drain();
 }
 
 void Appender::drain() {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -30,6 +31,10 @@ class Appender {
   /// ending, and it takes no later one either.
   void append(wire::Record record, std::optional<log::Mark> mark, std::vector<Quote> quotes = {});
 
+  /// The same for a record of about `bytes` that `complete` has yet to fill in, on another thread.
+  void append_later(wire::Record record, log::Mark mark, std::size_t bytes,
+                    std::function<void(wire::Record&)> complete);
+
   /// Bytes given to append() and not yet applied. The caller bounds this.
   std::size_t pending_bytes() const { return waiting_bytes_ + log_.pending_bytes(); }
 
@@ -39,6 +44,7 @@ class Appender {
  private:
   struct Job;
 
+  void finish(Job& job);
   void drain();
 
   log::ReplicatedLog& log_;

@@ -25,7 +25,7 @@ log::Config log_config(const Cluster& cluster, const NodeSpec& spec) {
     config.replicas.push_back({gateway->name, gateway->address});
   }
   config.rank = cluster.rank(spec);
-  config.cluster_id = cluster.id;
+  config.cluster_id = cluster.log_id();
   config.hello = cluster.hello(spec.name, wire::Hello::REPLICA);
   config.election_timeout = cluster.tuning.election_timeout;
   config.retention.unmarked.max_bytes = cluster.tuning.retention_quote_bytes;
@@ -77,6 +77,8 @@ Gateway::Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec)
                  std::bind_front(&Gateway::dial_leader, this,
                                  cluster.hello(spec.name, wire::Hello::PROPOSE))),
       seats_(*log_, *this),
+      sites_(committed_),
+      uplink_(SiteUplink::of(env, cluster, spec, *log_, committed_)),
       ticker_(env.every(kTickPeriod, [this] { tick(); })),
       reporter_(env.every(kReportPeriod, [this] { report(); })) {}
 
@@ -91,6 +93,8 @@ void Gateway::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
       return readers_.accept(std::move(link), hello.purpose() == wire::Hello::PROPOSE);
     case wire::Hello::SEATS:
       return seats_.accept(std::move(link));
+    case wire::Hello::SITE:
+      return sites_.accept(std::move(link), hello);
     default:
       throw Error("this node is a gateway, and serves only replicas, producers and readers");
   }
@@ -101,7 +105,7 @@ void Gateway::describe(wire::NodeStatus& status) const {
   status.set_leader(leader_.has_value());
   if (committed_.is_started()) {
     status.set_version(count(committed_.book().sealed()));
-    status.set_detail(describe_lines(committed_));
+    status.set_detail(describe_lines(committed_) + (uplink_ ? "; " + uplink_->describe() : ""));
     if (const auto clock = clock_.earliest(); clock && leader_) {
       const auto lines =
           committed_.lines().reports(*clock, committed_.book().sealed(), committed_.settings());
@@ -160,6 +164,7 @@ void Gateway::on_apply(log::Index index, std::string_view payload) {
     committed_.apply(record);
   }
   applied_ = index;
+  if (record.has_prices() && uplink_) uplink_->offer(std::move(*record.mutable_prices()));
   if (record.has_seal()) {
     const wire::Step& step = record.seal();
     env_.metrics().set("no_quotes", step.no_quotes() ? 1 : 0);
@@ -176,6 +181,7 @@ void Gateway::on_apply(log::Index index, std::string_view payload) {
 void Gateway::after_commits() {
   after_commits_.reset();
   feeds_.acknowledge();
+  sites_.acknowledge();
   if (leader_) leader_->poll();
 }
 
@@ -185,11 +191,18 @@ void Gateway::on_leadership(bool leading) {
   feeds_.acknowledge();
   if (!leading) {
     feeds_.set_leader(nullptr, term);
+    sites_.set_leader(nullptr, term);
+    if (uplink_) uplink_->set_leader(nullptr);
     leader_.reset();
     return;
   }
-  leader_.emplace(env_, *log_, clock_, committed_, cluster_, [this] { feeds_.regulate(); });
+  leader_.emplace(env_, *log_, clock_, committed_, cluster_, [this] {
+    feeds_.regulate();
+    sites_.regulate();
+  });
   feeds_.set_leader(&*leader_, term);
+  sites_.set_leader(&*leader_, term);
+  if (uplink_) uplink_->set_leader(&*leader_);
   proposals_.for_each([this](const auto& proposal) { leader_->propose(proposal); });
   leader_->poll();
   env_.metrics().add("leaderships", 1);
@@ -245,6 +258,7 @@ void Gateway::report() {
   env_.metrics().set("log_history_bytes", log.history_bytes);
   env_.metrics().set("log_damaged_files", log.damaged_segments);
   if (applied_ == checkpointed_) return;
+  if (uplink_) keep_from_ = uplink_->keep_from();
   log_->save_checkpoint(checkpointed_ = applied_, committed_.checkpoint(), keep_from_);
   env_.metrics().set("instruments", committed_.book().listings().all().size());
   env_.metrics().set("missing_lines",

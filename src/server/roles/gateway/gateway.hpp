@@ -14,6 +14,8 @@
 #include "roles/gateway/proposal_box.hpp"
 #include "roles/gateway/read_service.hpp"
 #include "roles/gateway/seat_service.hpp"
+#include "roles/gateway/sites/site_service.hpp"
+#include "roles/gateway/sites/uplink.hpp"
 #include "runtime/cluster_clock.hpp"
 #include "runtime/env.hpp"
 #include "runtime/role.hpp"
@@ -59,6 +61,8 @@ class Gateway : public Role, private log::Listener {
   std::optional<Leader> leader_;
   ProposalBox proposals_;
   SeatService seats_;
+  SiteService sites_;
+  std::unique_ptr<SiteUplink> uplink_;  ///< Only at a site.
   Handle after_commits_;
   Handle ticker_;
   Handle reporter_;

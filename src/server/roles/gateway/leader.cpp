@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "market/quote_codec.hpp"
 #include "roles/gateway/line_timing.hpp"
+#include "roles/gateway/sites/site_line.hpp"
 #include "roles/gateway/stamps.hpp"
 #include "wire/settings.hpp"
 
@@ -44,7 +45,7 @@ Leader::Leader(Env& env, log::ReplicatedLog& log, const ClusterClock& clock, Led
       intake_(env.metrics(), cluster, ledger_),
       on_room_(std::move(on_room)),
       sealer_(env.now()) {
-  if (!ledger_.is_started()) propose(cluster.settings);
+  if (!ledger_.is_started()) propose(cluster.own_settings(cluster.settings));
 }
 
 Leader::Session Leader::open(const wire::OpenLine& request) {
@@ -54,6 +55,9 @@ Leader::Session Leader::open(const wire::OpenLine& request) {
   if (request.run() == 0) throw Error("a run must not be 0: draw a random number");
   const wire::LineState* line = ledger_.find_line(request.line());
   if (line == nullptr && request.existing()) throw_unknown(request.line(), ledger_.lines());
+  if (line != nullptr && line->has_site() && !request.existing()) {
+    throw Error("the line \"{}\" stands for a site; choose another name", request.line());
+  }
   if (line == nullptr || line->run() != request.run()) {
     if (request.resumes() ||
         (line != nullptr && std::ranges::count(line->fenced_runs(), request.run()) > 0)) {
@@ -151,7 +155,7 @@ bool Leader::may_send(const Session& session) const {
   if (is_congested() || !clock_.latest()) return false;
   const PriceBook& book = ledger_.book();
   const wire::LineState* line = ledger_.find_line(session.line);
-  if (!Sealer::is_full(book) || line == nullptr) return true;
+  if (line == nullptr || !(Sealer::is_full(book) || has_many_notes(*line, book))) return true;
   // Only its first batch shows whether a run is ahead. There is room for one from each line.
   if (line->reached_ns() == 0) {
     return book.open_prices() <= Sealer::kMaxOpenPrices + ledger_.lines().size() * kMaxBatchQuotes;
@@ -226,10 +230,12 @@ void Leader::seal(const Sealer::Seal& seal, UnixNanos clock) {
       spdlog::warn("sealing version {} without line {}", count(seal.version), line);
     }
   }
+  std::vector<PricePart> parts = cut_into_parts(ledger_.book(), seal.version);
   wire::Record record;
   *record.mutable_seal() = ledger_.seal(seal.version, seal.missing_lines, clock,
                                         intake_.slot_limit(), record.mutable_trail());
   record.mutable_seal()->set_in_turn(seal.in_turn);
+  pass_up(std::move(parts), record.seal());
   appender_.append(std::move(record), log::Mark{kStepStream, count(seal.version)});
   if (ledger_.lines().is_live()) env_.metrics().time("seal", clock - seal.version);
 }

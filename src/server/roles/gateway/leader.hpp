@@ -13,6 +13,7 @@
 #include "roles/gateway/intake.hpp"
 #include "roles/gateway/ledger.hpp"
 #include "roles/gateway/sealer.hpp"
+#include "roles/gateway/sites/price_parts.hpp"
 #include "runtime/cluster_clock.hpp"
 #include "runtime/env.hpp"
 
@@ -67,6 +68,16 @@ class Leader {
   /// `settings` must be valid, and keep the step.
   void propose(const wire::Settings& settings);
 
+  /// On the main log: logs a part of a site's prices, if it is the next. Throws Error if it is
+  /// malformed, or cannot be stored now. The clock must be known.
+  void take(const std::string& site_line, const wire::SitePrices& prices);
+  /// On the main log: notes how a site's lines stand. Throws Error as the above.
+  void take(const std::string& site_line, const wire::SitePulse& pulse);
+  /// On the main log: the site has no connection left.
+  void lose_site(const std::string& site_line) { sealer_.note_closed(site_line, env_.now()); }
+  /// On a site: how its lines stand. Empty while the clock is unknown.
+  std::optional<wire::SitePulse> pulse() const;
+
   /// Seals what is due. Call it whenever the log has committed.
   void poll();
 
@@ -77,6 +88,10 @@ class Leader {
   void apply_and_append(wire::Record& record, std::optional<log::Mark> mark = {});
   std::optional<Duration> seal_due_versions();
   void seal(const Sealer::Seal& seal, UnixNanos clock);
+  /// These two, and the public methods for sites, are in sites/leading.cpp.
+  void store_from_site(const std::string& site_line, const wire::SitePart& part,
+                       std::vector<std::string> names, std::vector<Quote> quotes);
+  void pass_up(std::vector<PricePart> parts, const wire::Step& step);
   bool is_congested() const { return appender_.pending_bytes() > kMaxPendingBytes; }
 
   Env& env_;

@@ -16,6 +16,7 @@ Ledger::Ledger(std::string_view checkpoint) {
   results_ = ResultBook(state);
   settings_serial_ = state.settings_serial();
   gaps_ = GapBook{state.gaps()};
+  site_ = SiteBook{state.site()};
   in_turn_reaches_.assign(state.in_turn_reaches().begin(), state.in_turn_reaches().end());
 }
 
@@ -28,6 +29,7 @@ std::string Ledger::checkpoint() const {
   results_.save(state);
   state.set_settings_serial(settings_serial_);
   *state.mutable_gaps() = gaps_.state();
+  site_.save(*state.mutable_site());
   state.mutable_in_turn_reaches()->Add(in_turn_reaches_.begin(), in_turn_reaches_.end());
   return state.SerializeAsString();
 }
@@ -42,12 +44,15 @@ void Ledger::apply(const wire::Record& record) {
     case wire::Record::kRun:
       return lines_.start_run(record.run(), settings());
     case wire::Record::kQuotes:
+      site_.take(record.quotes().line(), stepper_.quotes(), book().sealed(), settings());
       return lines_.take(record.quotes(), stepper_.quotes(), book().sealed(), settings());
     case wire::Record::kSeal:
       return note_seal(record.seal());
     case wire::Record::kResult:
     case wire::Record::kEarlyResult:
       return results_.apply(record);
+    case wire::Record::kPrices:
+      return site_.take(record.prices().part());
     case wire::Record::KIND_NOT_SET:
       invariant(false, "a record has a kind");
   }
@@ -55,6 +60,7 @@ void Ledger::apply(const wire::Record& record) {
 
 void Ledger::apply(const wire::QuotesRecord& record, std::span<const Quote> quotes) {
   stepper_.apply(record, quotes);
+  site_.take(record.line(), quotes, book().sealed(), settings());
   lines_.take(record, quotes, book().sealed(), settings());
 }
 
@@ -62,7 +68,11 @@ wire::Step Ledger::seal(Version version, std::span<const std::string> missing_li
                         UnixNanos sealed_at, std::uint32_t slot_limit, wire::Trail* trail) {
   wire::Step step = stepper_.book().seal(version, slot_limit, trail);
   gaps_.add(step);
-  step.mutable_missing_lines()->Add(missing_lines.begin(), missing_lines.end());
+  for (const std::string& name : missing_lines) {
+    const wire::LineState* line = find_line(name);
+    *(line != nullptr && line->has_site() ? step.add_missing_sites() : step.add_missing_lines()) =
+        name;
+  }
   step.set_sealed_at_ns(count(sealed_at));
   lines_.seal(step);
   return step;

@@ -12,11 +12,14 @@
 #include "roles/gateway/gap_book.hpp"
 #include "roles/gateway/lines.hpp"
 #include "roles/gateway/result_book.hpp"
+#include "roles/gateway/sites/site_book.hpp"
 
 namespace comove {
 
 /// The log's streams of marks, keyed by version.
 inline const std::string kStepStream = "step";
+/// A site's prices are keyed by their numbers instead.
+inline const std::string kPriceStream = "prices";
 inline std::string result_stream(const std::string& view) { return "result/" + view; }
 
 /// All that the log's records add up to. It depends on nothing else, so every replica has the same.
@@ -45,6 +48,7 @@ class Ledger {
   bool is_started() const { return stepper_.is_started(); }
   const PriceBook& book() const { return stepper_.book(); }
   const wire::Settings& settings() const { return book().settings(); }
+  std::uint64_t settings_serial() const { return settings_serial_; }
   wire::Head head() const;
 
   const Lines& lines() const { return lines_; }
@@ -52,6 +56,8 @@ class Ledger {
 
   const ResultBook& results() const { return results_; }
   const GapBook& gaps() const { return gaps_; }
+  /// Empty unless this is the log of a site.
+  const SiteBook& site() const { return site_; }
 
  private:
   void note_seal(wire::Step step);
@@ -60,6 +66,7 @@ class Ledger {
   Lines lines_;
   ResultBook results_;
   GapBook gaps_;
+  SiteBook site_;
   /// How far back each of the newest committed steps reaches, for as long as they are `in_turn`.
   std::deque<std::int64_t> in_turn_reaches_;
   std::uint64_t settings_serial_ = 0;

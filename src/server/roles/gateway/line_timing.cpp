@@ -139,6 +139,7 @@ Version version_passed_at(UnixNanos time, const wire::Settings& settings) {
 
 Version reached_version(const wire::LineState& line, const wire::Settings& settings) {
   if (line.reached_ns() == 0) return {};
+  if (line.has_site()) return to_version(line.site().version());
   const UnixNanos reached = to_time(line.reached_ns());
   if (line.ended()) return first_version(reached, {}, wire::step_of(settings));
   return std::max(version_passed_at(reached, settings),
@@ -146,7 +147,7 @@ Version reached_version(const wire::LineState& line, const wire::Settings& setti
 }
 
 Version passed_version(const wire::LineState& line, const wire::Settings& settings) {
-  if (line.ended()) return reached_version(line, settings);
+  if (line.ended() || line.has_site()) return reached_version(line, settings);
   const wire::LineTiming& timing = line.timing();
   const UnixNanos by_quotes =
       to_time(timing.newest_ns()) - allowance(timing.disorder()) - caution(timing);

@@ -48,6 +48,7 @@ inline Duration lag_of(const wire::LineState& line) { return Duration{line.timin
 
 /// Whether the run was opened to send history, and has yet to reach the present.
 inline bool is_backfilling(const wire::LineState& line) {
+  if (line.has_site()) return line.site().lines().backfilling();
   return line.history() && !line.timing().caught_up();
 }
 

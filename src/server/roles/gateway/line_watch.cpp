@@ -72,6 +72,7 @@ void LineWatch::observe(const wire::LineState& line, const wire::Settings& setti
   const bool idles = idle_ && state_ != State::kStarting && state_ != State::kEnded;
   passed_idle_ =
       idles ? version_at(idle_time(line, settings, idle_->clock, cleared_), settings) : Version{};
+  if (idles) passed_idle_ = std::min(passed_idle_, idle_->until);
 }
 
 /// While a line flows as usual, a quote that is older than its longest delay is not coming. On a
@@ -87,6 +88,16 @@ void LineWatch::note_quotes(const wire::LineState& line, Instant now, UnixNanos 
 void LineWatch::note_idle(Instant now, UnixNanos clock) {
   idle_ = {now, clock};
   if (now > refused_at_ + kRefusalMemory) lost_at_.reset();
+}
+
+void LineWatch::note_heard(Instant now, UnixNanos clock, Version empty_until) {
+  lost_at_.reset();
+  if (empty_until > passed_) {
+    idle_ = {now, clock, empty_until};
+  } else {
+    idle_.reset();
+    moved_at_ = now;
+  }
 }
 
 void LineWatch::note_held_up(const wire::LineState& line, Instant now) {

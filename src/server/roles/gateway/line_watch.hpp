@@ -31,6 +31,10 @@ class LineWatch {
   /// The producer held no quote at `now`, when the cluster's clock showed `clock`.
   void note_idle(Instant now, UnixNanos clock);
 
+  /// For a site: one of its lines was heard from. If `empty_until` is news, the site counts as idle
+  /// up to that version.
+  void note_heard(Instant now, UnixNanos clock, Version empty_until);
+
   /// The producer says that its history is over. A source that is behind for good never catches up,
   /// and may never be idle, so this is the only sign. It is believed once the line has stopped
   /// gaining on the clock, since a pipe of history can run dry for a moment too.
@@ -70,6 +74,7 @@ class LineWatch {
   struct Idle {
     Instant at;
     UnixNanos clock;
+    Version until = Version::max();
   };
 
   struct Lag {

@@ -4,6 +4,7 @@
 
 #include "market/price_book.hpp"
 #include "roles/gateway/line_timing.hpp"
+#include "roles/gateway/sites/site_line.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -65,6 +66,17 @@ void Lines::save(wire::LedgerState& state) const {
 void Lines::declare(const wire::Settings& settings) {
   std::erase_if(lines_, [](const auto& entry) { return entry.second.run() == 0; });
   for (const std::string& name : settings.lines()) lines_[name].set_name(name);
+  leave_to_sites();
+}
+
+/// A declared line that has connected to a site is awaited there, and no longer here.
+void Lines::leave_to_sites() {
+  for (const auto& [name, site] : lines_) {
+    for (const wire::SiteLine& line : site.site().lines().lines()) {
+      const auto awaited = lines_.find(line.name());
+      if (awaited != lines_.end() && awaited->second.run() == 0) lines_.erase(awaited);
+    }
+  }
 }
 
 void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes, Version sealed,
@@ -73,6 +85,11 @@ void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes
   line.set_through(record.through());
   line.set_reached_ns(std::max(line.reached_ns(), record.reached_ns()));
   line.set_ended(record.ends());
+  if (record.has_site()) {
+    take_from_site(line, record, sealed);
+    if (record.reached_ns() != 0) live_ = lag_of(line) <= kMaxLag;
+    return leave_to_sites();
+  }
   if (!record.cursor().empty()) line.set_cursor(record.cursor());
   learn(*line.mutable_timing(), record, quotes);
   if (record.reached_ns() != 0) live_ = lag_of(line) <= kMaxLag;
@@ -98,15 +115,21 @@ void Lines::seal(wire::Step& step) {
   const Version version = to_version(step.version());
   const UnixNanos sealed_at = to_time(step.sealed_at_ns());
   for (auto& [name, line] : lines_) {
-    const bool missing = std::ranges::count(step.missing_lines(), name) > 0;
+    const auto& absent = line.has_site() ? step.missing_sites() : step.missing_lines();
+    const bool missing = std::ranges::count(absent, name) > 0;
     line.set_misses(missing ? std::min(line.misses() + 1, kMissesWhenDead) : 0);
     if (line.quoted_ns() == 0) line.set_quoted_ns(count(UnixNanos{version}));
     count_seal(line);
+    if (line.has_site()) continue;
     if (line.ended() && line.unreported_late_quotes() == 0) continue;
     wire::LineReport& report = *step.add_lines() =
         report_of(line, sealed_at, version, step.settings());
     report.set_late_quotes(line.unreported_late_quotes());
     line.clear_unreported_late_quotes();
+  }
+  for (auto& [name, line] : lines_) {
+    if (!line.has_site()) continue;
+    seal_site(line, report_of(line, sealed_at, version, step.settings()), step);
   }
 }
 
@@ -115,6 +138,11 @@ std::vector<wire::LineReport> Lines::reports(UnixNanos clock, Version sealed,
   std::vector<wire::LineReport> reports;
   for (const auto& [name, line] : lines_) {
     if (line.ended()) continue;
+    if (line.has_site()) {
+      std::ranges::copy(site_reports(line, report_of(line, clock, sealed, settings), sealed),
+                        std::back_inserter(reports));
+      continue;
+    }
     reports.push_back(report_of(line, clock, sealed, settings));
     reports.back().set_late_quotes(line.late_quotes());
   }
@@ -138,6 +166,7 @@ void Lines::start_run(const wire::RunRecord& record, const wire::Settings& setti
   fresh.set_every_version(record.every_version());
   *fresh.mutable_timing() = habits_of(line.timing());
   if (!line.cursor().empty()) fresh.set_cursor(line.cursor());
+  if (record.site() || line.has_site()) *fresh.mutable_site() = line.site();
   fresh.set_late_quotes(line.late_quotes());
   fresh.set_unreported_late_quotes(line.unreported_late_quotes());
   *fresh.mutable_fenced_runs() = line.fenced_runs();
@@ -169,9 +198,15 @@ bool is_declared(std::string_view line, const wire::Settings& settings) {
   return std::ranges::find(settings.lines(), line) != settings.lines().end();
 }
 
+bool is_declared(const wire::LineState& line, const wire::Settings& settings) {
+  const auto by_name = [&](const auto& each) { return is_declared(each.name(), settings); };
+  return by_name(line) || std::ranges::any_of(line.site().lines().lines(), by_name);
+}
+
 const wire::LineState* Lines::deadest_line(const wire::Settings& settings) const {
   const wire::LineState* deadest = nullptr;
   for (const auto& [name, line] : lines_) {
+    if (line.has_site()) continue;
     if (is_declared(name, settings) || !(line.ended() || line.misses() >= kMissesWhenDead))
       continue;
     if (deadest == nullptr || line.reached_ns() < deadest->reached_ns()) deadest = &line;

@@ -51,6 +51,7 @@ class Lines {
   bool empty() const { return lines_.empty(); }
 
  private:
+  void leave_to_sites();
   void evict(const wire::LineState& line);
   const wire::LineState* deadest_line(const wire::Settings& settings) const;
 
@@ -61,5 +62,7 @@ class Lines {
 
 /// Whether the settings name the line, so that it is waited for before it connects.
 bool is_declared(std::string_view line, const wire::Settings& settings);
+/// The same. A site counts as declared if one of its lines is.
+bool is_declared(const wire::LineState& line, const wire::Settings& settings);
 
 }  // namespace comove

@@ -7,7 +7,6 @@
 #include "wire/settings.hpp"
 
 namespace comove {
-namespace {
 
 bool is_asked_for(const Ledger& ledger, Version version) {
   return std::ranges::any_of(ledger.lines(), [&](const auto& entry) {
@@ -16,6 +15,8 @@ bool is_asked_for(const Ledger& ledger, Version version) {
            reached_version(line, ledger.settings()) >= version;
   });
 }
+
+namespace {
 
 Version slowest_result(const Ledger& ledger) {
   Version slowest = Version::max();

@@ -9,6 +9,9 @@
 
 namespace comove {
 
+/// Whether a line asks for a result at this version.
+bool is_asked_for(const Ledger& ledger, Version version);
+
 /// Slows the sealing of history to the pace of its results, for lines that ask for a result at
 /// every version. One lives as long as one leadership.
 class Pacer {

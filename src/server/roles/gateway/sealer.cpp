@@ -71,11 +71,12 @@ Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clo
     const LineWatch& watch = watches_.at(name);
     if (watch.passed() >= *version) continue;
     if (is_missing(line, watch, settings, *version, now)) seal.missing_lines.push_back(name);
-    due = std::max(due, wait_for_line(line, ledger, window));
+    due = std::max(due, wait_for_line(line, ledger, window) + (line.has_site() ? kSiteMargin : 0s));
   }
   if (due > now) return {.wait = due - now};
 
-  if (!timely_since_) {
+  // A site has no results to wait for. The main log paces its history.
+  if (!timely_since_ && settings.site().empty()) {
     const Pacer::Turn turn = pacer_.take_turn(ledger, *version, now);
     if (turn == Pacer::Turn::kWait) return {};
     seal.in_turn = turn == Pacer::Turn::kInTurn;
@@ -104,7 +105,7 @@ LineWatch& Sealer::watch(const wire::LineState& line, const wire::Settings& sett
       return name != line.name() && other.state() != State::kAwaited &&
              other.state() != State::kEnded && now < other.heard_at() + kMaxLag;
     };
-    if (!is_declared(line.name(), settings) && is_untried(line) &&
+    if (!is_declared(line, settings) && is_untried(line) &&
         std::ranges::none_of(watches_, is_active)) {
       gathering_ = {line.name(), now};
     }
@@ -179,11 +180,11 @@ Instant Sealer::wait_for_line(const wire::LineState& line, const Ledger& ledger,
                               const Window& window) const {
   const wire::Settings& settings = ledger.settings();
   const LineWatch& watch = watches_.at(line.name());
-  Instant until = is_declared(line.name(), settings) ? wait_for_declared(watch, window) : kNoWait;
+  Instant until = is_declared(line, settings) ? wait_for_declared(watch, window) : kNoWait;
   if (watch.state() == State::kEnded) return until;
 
   const bool is_back = watch.state() == State::kTimely && watch.passed() >= ledger.book().sealed();
-  if (line.misses() < kMissesTolerated || is_back) {
+  if (line.misses() < (line.has_site() ? 1 : kMissesTolerated) || is_back) {
     until = std::max(until, window.passed_at + max_wait(settings));
   }
   return std::max(until, wait_for_progress(line, settings, window));

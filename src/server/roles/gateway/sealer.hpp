@@ -30,6 +30,9 @@ class Sealer {
   static constexpr Duration kReconnectPatience = 500ms;
   /// A line that has missed this many seals in a row is not waited for until it is back.
   static constexpr std::uint32_t kMissesTolerated = 2;
+  /// A site waits for its lines by these same rules, so it is waited for this much longer than they
+  /// would be: time for it to commit its seal, and for the prices to cross an ocean.
+  static constexpr Duration kSiteMargin = 300ms;
   /// An empty window that closed longer ago than this is sealed as part of a range.
   static constexpr Duration kLiveEmptyAge = 2s;
   /// A book with more prices than this is full, and lines that are ahead are held back.
@@ -65,6 +68,15 @@ class Sealer {
                  UnixNanos clock) {
     watch(line, settings, now, clock).note_live(line, now);
   }
+
+  /// For the line of a site, as LineWatch::note_heard().
+  void note_heard(const wire::LineState& line, const wire::Settings& settings, Instant now,
+                  UnixNanos clock, Version empty_until) {
+    watch(line, settings, now, clock).note_heard(now, clock, empty_until);
+  }
+
+  /// By line, as of the last decision.
+  const std::map<std::string, LineWatch>& watches() const { return watches_; }
 
   /// The connection of the line's present run has closed.
   void note_closed(const std::string& line, Instant now);

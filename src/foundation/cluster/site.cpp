@@ -1,0 +1,79 @@
+#include "cluster/site.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+#include "base/error.hpp"
+#include "base/quoted.hpp"
+#include "wire/settings.hpp"
+
+namespace comove {
+namespace {
+
+/// An entry of Site::lines without its star.
+std::string_view stem(std::string_view entry) {
+  return entry.ends_with('*') ? entry.substr(0, entry.size() - 1) : entry;
+}
+
+/// 0 if the entry does not match, and otherwise higher the closer it does.
+std::size_t closeness(std::string_view entry, std::string_view line) {
+  if (entry == line) return line.size() + 2;
+  return entry.ends_with('*') && line.starts_with(stem(entry)) ? entry.size() : 0;
+}
+
+}  // namespace
+
+Site make_site(const std::string& name) { return {name, {name, name + "-*"}}; }
+
+void require_site_name(std::string_view name) {
+  if (wire::is_name(name) && name.size() <= kMaxSiteNameBytes) return;
+  throw Error("the site {} must be 1 to {} letters, digits, dots, dashes or underscores",
+              in_quotes(name), kMaxSiteNameBytes);
+}
+
+void validate(std::span<const Site> sites) {
+  if (sites.size() > kMaxSites) throw Error("a cluster has at most {} sites", kMaxSites);
+  std::map<std::string, std::string> owners;
+  for (const Site& site : sites) {
+    require_site_name(site.name);
+    if (std::ranges::count(sites, site.name, &Site::name) > 1) {
+      throw Error("there are two sites named {}", site.name);
+    }
+    if (site.lines.empty()) throw Error("site {} must list the lines that it stores", site.name);
+    for (const std::string& entry : site.lines) {
+      if (entry != "*" && !wire::is_name(stem(entry))) {
+        throw Error("site {} lists {}, which must be a line's name, or its start and then a *",
+                    site.name, in_quotes(entry));
+      }
+      if (const std::string& owner = owners.emplace(entry, site.name).first->second;
+          owner != site.name) {
+        throw Error("the sites {} and {} both list {}", owner, site.name, in_quotes(entry));
+      }
+    }
+  }
+}
+
+void require_site(std::span<const Site> sites, std::string_view name) {
+  if (std::ranges::find(sites, name, &Site::name) != sites.end()) return;
+  if (sites.empty()) throw Error("the cluster file has no site {}, nor any other", in_quotes(name));
+  throw Error("the cluster file has no site {}; its sites are: {}", in_quotes(name),
+              fmt::join(std::views::transform(sites, &Site::name), ", "));
+}
+
+std::string site_of(std::span<const Site> sites, std::string_view line) {
+  std::string found;
+  std::size_t closest = 0;
+  for (const Site& site : sites) {
+    for (const std::string& entry : site.lines) {
+      if (closeness(entry, line) <= closest) continue;
+      closest = closeness(entry, line);
+      found = site.name;
+    }
+  }
+  return found;
+}
+
+}  // namespace comove

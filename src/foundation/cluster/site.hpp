@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace comove {
+
+inline constexpr std::size_t kMaxSites = 16;
+inline constexpr std::size_t kMaxSiteNameBytes = 32;
+
+/// A group of gateways that stores some feed lines in a log of its own, and passes each version's
+/// last prices to the main log. Its gateways are the nodes that name it.
+struct Site {
+  std::string name;
+  /// Each is a line's name, or the start of names and then a star.
+  std::vector<std::string> lines;
+
+  bool operator==(const Site&) const = default;
+};
+
+/// A site that stores the line `name`, and those that start with `name` and a dash.
+Site make_site(const std::string& name);
+
+/// Throws Error unless the name is valid for a site.
+void require_site_name(std::string_view name);
+
+/// Throws Error unless all names are valid, and no site or entry of `lines` is there twice.
+void validate(std::span<const Site> sites);
+
+/// Throws Error, listing the sites, unless one has this name.
+void require_site(std::span<const Site> sites, std::string_view name);
+
+/// The name of the site that stores a line, or empty text for the main log. The entry that spells
+/// out most of the line's name decides.
+std::string site_of(std::span<const Site> sites, std::string_view line);
+
+/// The line that stands for a site in the main log.
+inline std::string line_of_site(const std::string& site) { return "site." + site; }
+
+/// What callers and stored files know a log by. It keeps the logs of one cluster apart.
+inline std::string log_id_of(const std::string& cluster_id, const std::string& site) {
+  return site.empty() ? cluster_id : cluster_id + "/" + site;
+}
+
+}  // namespace comove

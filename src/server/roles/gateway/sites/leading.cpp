@@ -1,0 +1,235 @@
+// What a Leader does for sites. A site's leader logs each version's last prices ahead of its seal,
+// and says how its lines stand. The main log's leader stores both on the line of that site.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.hpp"
+#include "roles/gateway/leader.hpp"
+#include "roles/gateway/line_timing.hpp"
+#include "roles/gateway/stamps.hpp"
+#include "wire/settings.hpp"
+
+namespace comove {
+namespace {
+
+using Watches = std::map<std::string, LineWatch>;
+
+/// A line that was heard from within this time has just been heard from.
+constexpr Duration kJustHeard = 60ms;
+/// A site that is still behind its own parts in the main log after this long has been restored.
+constexpr Duration kRestoredAfter = 5s;
+
+wire::SiteLines describe_lines(const Ledger& ledger, const Watches& watches, Version sealed) {
+  wire::SiteLines lines;
+  lines.set_active(ledger.book().first_open().has_value());
+  for (const auto& [name, line] : ledger.lines()) {
+    if (line.run() == 0) continue;
+    wire::SiteLine& each = *lines.add_lines();
+    each.set_name(name);
+    each.set_ended(line.ended());
+    if (!line.ended()) lines.set_active(true);
+    // History that has ended is still history until its last version has been passed up.
+    const auto watch = watches.find(name);
+    const bool backfills =
+        line.ended() || watch == watches.end()
+            ? is_backfilling(line) && reached_version(line, ledger.settings()) > sealed
+            : watch->second.state() == LineWatch::State::kBackfilling;
+    if (backfills) lines.set_backfilling(true);
+  }
+  return lines;
+}
+
+/// Adds what the step says of each line, and the lines' `counts` of quotes.
+void add_reports(wire::SiteLines& lines, const wire::Step& step, const SiteBook::Counts& counts) {
+  const auto line_named = [&](const std::string& name) -> wire::SiteLine& {
+    const auto found = std::ranges::find(*lines.mutable_lines(), name, &wire::SiteLine::name);
+    if (found != lines.lines().end()) return *found;
+    // It has lost its place in the ledger.
+    wire::SiteLine& gone = *lines.add_lines();
+    gone.set_name(name);
+    gone.set_ended(true);
+    return gone;
+  };
+  for (const auto& [name, quotes] : counts) line_named(name).set_quotes(quotes);
+  for (const wire::LineReport& report : step.lines()) {
+    if (report.late_quotes() > 0) line_named(report.name()).set_late_quotes(report.late_quotes());
+  }
+  for (wire::SiteLine& line : *lines.mutable_lines()) {
+    line.set_missing(std::ranges::count(step.missing_lines(), line.name()) > 0);
+    const auto report = std::ranges::find(step.lines(), line.name(), &wire::LineReport::name);
+    if (report == step.lines().end()) continue;
+    line.set_silent(report->silent());
+    line.set_lag_ms(report->lag_ms());
+  }
+}
+
+void validate(const wire::SiteLines& lines) {
+  // Beside those that it holds, a version may have quotes of lines that have lost their places.
+  if (lines.lines_size() > 16 * wire::kMaxLines) throw Error("a site lists too many lines");
+  for (const wire::SiteLine& line : lines.lines()) {
+    if (!wire::is_name(line.name())) throw Error("a site lists a line with an invalid name");
+  }
+}
+
+bool stand_alike(const wire::SiteLines& a, const wire::SiteLines& b) {
+  const auto alike = [](const wire::SiteLine& x, const wire::SiteLine& y) {
+    return x.name() == y.name() && x.ended() == y.ended();
+  };
+  return a.active() == b.active() && a.backfilling() == b.backfilling() &&
+         std::ranges::equal(a.lines(), b.lines(), alike);
+}
+
+const wire::SiteState& state_of(const wire::LineState* line) {
+  return line == nullptr ? wire::SiteState::default_instance() : line->site();
+}
+
+}  // namespace
+
+/// The parts go into the log ahead of the seal. If a leader is lost between them, the next one
+/// seals the version again and passes up all its prices, which repeats some and loses none.
+void Leader::pass_up(std::vector<PricePart> parts, const wire::Step& step) {
+  if (parts.empty()) return;
+  const Version version = to_version(step.version());
+  wire::SitePart head;
+  head.set_version(step.version());
+  head.set_follows(step.previous());
+  head.set_paced(is_asked_for(ledger_, version));
+  head.set_step_s(step.settings().step_s());
+  *head.mutable_lines() = describe_lines(ledger_, sealer_.watches(), version - 1s);
+  add_reports(*head.mutable_lines(), step, ledger_.site().counts(version));
+  for (PricePart& part : parts) {
+    head.set_previous(ledger_.site().number());
+    head.set_number(std::max(head.previous() + 1, step.sealed_at_ns()));
+    head.set_closes(&part == &parts.back());
+    wire::Record record;
+    record.set_format(kRecordFormat);
+    *record.mutable_prices()->mutable_part() = head;
+    ledger_.apply(record);
+    const std::size_t bytes = record.ByteSizeLong() + part.names.size() * 2;
+    appender_.append_later(
+        std::move(record), {kPriceStream, head.number()}, bytes,
+        [part = std::move(part)](wire::Record& whole) { part.pack(*whole.mutable_prices()); });
+  }
+}
+
+std::optional<wire::SitePulse> Leader::pulse() const {
+  const std::optional<UnixNanos> clock = clock_.earliest();
+  if (!clock) return std::nullopt;
+  const PriceBook& book = ledger_.book();
+  const Instant now = env_.now();
+  wire::SitePulse pulse;
+  pulse.set_after(ledger_.site().number());
+  pulse.set_at_ns(count(*clock));
+  *pulse.mutable_lines() = describe_lines(ledger_, sealer_.watches(), book.sealed());
+  Version empty_until =
+      book.first_open() ? *book.first_open() - wire::step_of(book.settings()) : Version::max();
+  // A site with prices still to seal is not lost, whatever became of its producers.
+  bool is_lost = !book.first_open();
+  for (const auto& [name, line] : ledger_.lines()) {
+    if (line.run() == 0) continue;
+    const auto found = sealer_.watches().find(name);
+    if (found == sealer_.watches().end() || found->second.run() != line.run()) return std::nullopt;
+    const LineWatch& watch = found->second;
+    if (now < watch.heard_at() + kJustHeard) pulse.set_heard(true);
+    if (line.ended()) continue;
+    is_lost = is_lost && watch.lost_at();
+    // How far to trust an idle run that has sent nothing is left to the main log, which sees seals.
+    if (line.reached_ns() != 0 || !watch.is_idle(now)) {
+      empty_until = std::min(empty_until, watch.passed());
+    }
+  }
+  pulse.set_lost(is_lost);
+  if (!pulse.lines().backfilling()) pulse.set_empty_until(count(empty_until));
+  return pulse;
+}
+
+void Leader::take(const std::string& site_line, const wire::SitePrices& prices) {
+  const wire::SitePart& part = prices.part();
+  const std::int64_t stored = state_of(ledger_.find_line(site_line)).number();
+  // A part after a gap was meant for an earlier leadership. The site has been told, and resends.
+  if (part.number() <= stored || part.previous() > stored) return;
+  const std::uint32_t step_s = ledger_.settings().step_s();
+  if (part.step_s() != step_s || part.version() <= 0 || part.version() % step_s != 0) {
+    throw Error("the site's step is {} s, but that of the main log is {} s", part.step_s(), step_s);
+  }
+  if (to_version(part.version()) >
+      std::chrono::floor<std::chrono::seconds>(*clock_.latest() + kMaxLead)) {
+    throw Error("the site's clock is more than a second ahead of that of the main log");
+  }
+  std::vector<Quote> quotes;
+  std::vector<std::string> names = unpack_prices(prices, quotes);
+  store_from_site(site_line, part, std::move(names), std::move(quotes));
+  if (part.closes() && part.number() < count(*clock_.latest())) {
+    env_.metrics().time("site_transit", *clock_.latest() - to_time(part.number()));
+  }
+  poll();
+}
+
+void Leader::take(const std::string& site_line, const wire::SitePulse& pulse) {
+  const std::optional<UnixNanos> clock = clock_.earliest();
+  if (!clock) return;
+  const wire::LineState* line = ledger_.find_line(site_line);
+  const wire::SiteState& site = state_of(line);
+  // What a pulse says of the site's lines holds only once all that came before it is here.
+  const bool is_current = pulse.after() == site.number() ||
+                          (pulse.after() < site.number() &&
+                           to_time(pulse.at_ns()) - kRestoredAfter > to_time(site.number()));
+  const bool is_over = line == nullptr || line->ended();
+  if (is_current &&
+      (!stand_alike(pulse.lines(), site.lines()) || is_over == pulse.lines().active())) {
+    wire::SitePart news;
+    news.set_closes(true);
+    *news.mutable_lines() = pulse.lines();
+    store_from_site(site_line, news, {}, {});
+    line = ledger_.find_line(site_line);
+  }
+  if (line == nullptr || line->ended()) return;
+  if (pulse.heard()) {
+    sealer_.note_heard(*line, ledger_.settings(), env_.now(), *clock,
+                       is_current ? to_version(pulse.empty_until()) : Version{});
+  } else if (pulse.lost() && is_current) {
+    lose_site(site_line);
+  }
+  poll();
+}
+
+/// The line has a run for each stretch of time in which the site is active.
+void Leader::store_from_site(const std::string& site_line, const wire::SitePart& part,
+                             std::vector<std::string> names, std::vector<Quote> quotes) {
+  validate(part.lines());
+  const wire::LineState* line = ledger_.find_line(site_line);
+  if (line != nullptr && !line->has_site() && !line->ended()) {
+    throw Error("a producer has the line \"{}\", which the site needs; retire it", site_line);
+  }
+  if (line == nullptr || line->ended()) {
+    if (!ledger_.lines().has_room_for(site_line, ledger_.settings())) {
+      throw Error("the main log has {} lines already, and a site needs one", wire::kMaxLines);
+    }
+    spdlog::info("line {} starts a new run", site_line);
+    wire::Record record;
+    record.mutable_run()->set_line(site_line);
+    record.mutable_run()->set_run(env_.entropy() | 1);
+    record.mutable_run()->set_site(true);
+    apply_and_append(record);
+    line = ledger_.find_line(site_line);
+  }
+  wire::Record record;
+  wire::QuotesRecord& logged = *record.mutable_quotes();
+  logged.set_line(site_line);
+  logged.set_through(line->through() + quotes.size());
+  logged.set_ends(part.closes() && !part.lines().active());
+  logged.set_arrived_ns(count(*clock_.latest()));
+  *logged.mutable_site() = part;
+  Intake::Symbols symbols{.names = std::move(names)};
+  intake_.sift(symbols, line->through() + 1, *clock_.latest(), quotes, logged);
+  for (const wire::RefusedQuotes& refusal : logged.refusals()) {
+    spdlog::warn("line {}: prices were refused: {}", site_line, refusal.reason());
+  }
+  logged.set_reached_ns(part.closes() ? count(UnixNanos{to_version(part.version())}) : 0);
+  ledger_.apply(logged, quotes);
+  appender_.append(std::move(record), {}, std::move(quotes));
+}
+
+}  // namespace comove

@@ -1,0 +1,55 @@
+#include "roles/gateway/sites/site_book.hpp"
+
+#include <algorithm>
+
+#include "market/prices.hpp"
+#include "wire/settings.hpp"
+
+namespace comove {
+
+SiteBook::SiteBook(const wire::SiteBookState& state) : number_(state.number()) {
+  for (const wire::SiteBookState::Count& each : state.counts()) {
+    counts_[to_version(each.version())][each.line()] = each.quotes();
+  }
+}
+
+void SiteBook::save(wire::SiteBookState& state) const {
+  state.set_number(number_);
+  for (const auto& [version, lines] : counts_) {
+    for (const auto& [line, quotes] : lines) {
+      wire::SiteBookState::Count& each = *state.add_counts();
+      each.set_version(count(version));
+      each.set_line(line);
+      each.set_quotes(quotes);
+    }
+  }
+}
+
+void SiteBook::take(const std::string& line, std::span<const Quote> quotes, Version sealed,
+                    const wire::Settings& settings) {
+  if (settings.site().empty()) return;
+  const std::chrono::seconds step = wire::step_of(settings);
+  // Neighbouring quotes nearly always count for the same version.
+  for (auto first = quotes.begin(); first != quotes.end();) {
+    const Version version = first_version(first->time, sealed, step);
+    const UnixNanos from = version - step <= sealed ? UnixNanos::min() : UnixNanos{version - step};
+    const auto end = std::find_if(first + 1, quotes.end(), [&](const Quote& quote) {
+      return quote.time < from || quote.time >= UnixNanos{version};
+    });
+    counts_[version][line] += end - first;
+    first = end;
+  }
+}
+
+void SiteBook::take(const wire::SitePart& part) {
+  number_ = part.number();
+  if (part.closes())
+    counts_.erase(counts_.begin(), counts_.upper_bound(to_version(part.version())));
+}
+
+SiteBook::Counts SiteBook::counts(Version version) const {
+  const auto found = counts_.find(version);
+  return found == counts_.end() ? Counts{} : found->second;
+}
+
+}  // namespace comove

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+
+#include "base/quote.hpp"
+#include "comove/site.pb.h"
+
+namespace comove {
+
+/// What the ledger of a site holds beyond that of any log: the number of its newest part, and how
+/// many quotes each line has for each open version. The main log sees only prices, and needs those
+/// counts to say whose quotes were late if the version is.
+class SiteBook {
+ public:
+  using Counts = std::map<std::string, std::uint64_t>;
+
+  SiteBook() = default;
+  explicit SiteBook(const wire::SiteBookState& state);
+  void save(wire::SiteBookState& state) const;
+
+  /// Notes a batch that was stored when `sealed` was the newest sealed version. Does nothing unless
+  /// the settings are a site's.
+  void take(const std::string& line, std::span<const Quote> quotes, Version sealed,
+            const wire::Settings& settings);
+  void take(const wire::SitePart& part);
+
+  std::int64_t number() const { return number_; }
+  /// By line.
+  Counts counts(Version version) const;
+
+ private:
+  std::int64_t number_ = 0;
+  std::map<Version, Counts> counts_;
+};
+
+}  // namespace comove

@@ -1,0 +1,168 @@
+#include "roles/gateway/sites/site_line.hpp"
+
+#include <algorithm>
+#include <string>
+
+#include "roles/gateway/line_timing.hpp"
+
+namespace comove {
+namespace {
+
+constexpr int kMaxNotes = 1024;
+
+/// The element with that name, or null.
+auto* find_named(auto& elements, const std::string& name) {
+  const auto found =
+      std::ranges::find_if(elements, [&](auto& each) { return each.name() == name; });
+  return found == elements.end() ? nullptr : &*found;
+}
+
+wire::SiteNote* last_note(wire::SiteState& site, const std::string& line) {
+  auto& notes = *site.mutable_notes();
+  const auto found = std::find_if(notes.rbegin(), notes.rend(),
+                                  [&](const wire::SiteNote& note) { return note.line() == line; });
+  return found == notes.rend() ? nullptr : &*found;
+}
+
+/// The version was sealed without this part, so all the version's quotes count as late. They are
+/// counted once, but each step that takes in some of their prices names their lines.
+void note_late_part(wire::SiteState& site, const wire::SitePart& part) {
+  const bool is_counted = site.late_version() == part.version();
+  site.set_late_version(part.version());
+  for (const wire::SiteLine& line : part.lines().lines()) {
+    if (line.quotes() == 0) continue;
+    wire::SiteNote* note = last_note(site, line.name());
+    if (note == nullptr || note->until() != 0) {
+      note = site.add_notes();
+      note->set_line(line.name());
+    }
+    const std::uint64_t late = note->late_quotes() + (is_counted ? 0 : line.quotes());
+    note->set_late_quotes(std::max<std::uint64_t>(late, 1));
+  }
+}
+
+/// Keeps what the site said of a version until the main log seals that.
+void note_version(wire::SiteState& site, const wire::SitePart& part) {
+  for (const wire::SiteLine& line : part.lines().lines()) {
+    if (!line.missing() && !line.silent() && line.late_quotes() == 0) continue;
+    wire::SiteNote* note = last_note(site, line.name());
+    const bool goes_on = note != nullptr && note->until() == part.follows() &&
+                         note->missing() == line.missing() && note->silent() == line.silent() &&
+                         note->late_quotes() == 0;
+    if (!goes_on) {
+      note = site.add_notes();
+      note->set_line(line.name());
+      // Before its first version a site knows nothing of its lines.
+      note->set_after(part.follows() != 0 ? part.follows() : part.version() - 1);
+      note->set_missing(line.missing());
+      note->set_silent(line.silent());
+    }
+    note->set_until(part.version());
+    note->set_late_quotes(line.late_quotes());
+  }
+}
+
+void replace_lines(wire::SiteState& site, const wire::SitePart& part) {
+  wire::SiteLines lines = part.lines();
+  for (wire::SiteLine& line : *lines.mutable_lines()) {
+    const wire::SiteLine* known = find_named(site.lines().lines(), line.name());
+    line.set_late_quotes(known == nullptr ? 0 : known->late_quotes());
+    if (known != nullptr && part.number() == 0) line.set_lag_ms(known->lag_ms());
+  }
+  *site.mutable_lines() = std::move(lines);
+}
+
+/// While the site stands still, its lines are at least as far behind as it is.
+std::int64_t lag_ms(const wire::LineState& site, const wire::SiteLine& line,
+                    const wire::LineReport& own, Version sealed) {
+  const bool is_behind = to_version(site.site().version()) < sealed;
+  return is_behind ? std::max(own.lag_ms(), line.lag_ms()) : line.lag_ms();
+}
+
+/// A line that has moved between logs may have a report already.
+wire::LineReport& report_for(wire::Step& step, const std::string& name) {
+  wire::LineReport* report = find_named(*step.mutable_lines(), name);
+  if (report == nullptr) (report = step.add_lines())->set_name(name);
+  return *report;
+}
+
+void name_missing(wire::Step& step, const std::string& name) {
+  if (std::ranges::count(step.missing_lines(), name) == 0) step.add_missing_lines(name);
+}
+
+}  // namespace
+
+void take_from_site(wire::LineState& line, const wire::QuotesRecord& record, Version sealed) {
+  const wire::SitePart& part = record.site();
+  wire::SiteState& site = *line.mutable_site();
+  replace_lines(site, part);
+  if (part.number() == 0) return;
+
+  site.set_number(part.number());
+  if (part.closes()) site.set_version(std::max(site.version(), part.version()));
+  if (part.paced()) site.set_paced_until(std::max(site.paced_until(), part.version()));
+  line.set_every_version(to_version(site.paced_until()) > sealed);
+  line.set_history(line.every_version());
+
+  const UnixNanos version = to_version(part.version());
+  wire::LineTiming& timing = *line.mutable_timing();
+  timing.set_vouched_ns(line.reached_ns());
+  timing.set_lag_ns(std::max<std::int64_t>(record.arrived_ns() - count(version), 0));
+  if (lag_of(line) <= kMaxLag) timing.set_caught_up(true);
+
+  if (version <= sealed) {
+    note_late_part(site, part);
+  } else if (part.closes()) {
+    note_version(site, part);
+  }
+}
+
+void seal_site(wire::LineState& line, const wire::LineReport& own, wire::Step& step) {
+  wire::SiteState& site = *line.mutable_site();
+  const Version version = to_version(step.version());
+  bool names_any = false;
+  for (const wire::SiteLine& each : site.lines().lines()) {
+    if (each.ended() || line.ended()) continue;
+    report_for(step, each.name()).set_lag_ms(lag_ms(line, each, own, version));
+    if (line.misses() > 0) name_missing(step, each.name());
+    names_any = true;
+  }
+  // Its lines have ended, but their last quotes have yet to come.
+  if (line.misses() > 0 && !names_any) name_missing(step, line.name());
+
+  for (const wire::SiteNote& note : site.notes()) {
+    if (note.after() < step.version() && step.version() <= note.until()) {
+      if (note.missing()) name_missing(step, note.line());
+      if (note.silent()) report_for(step, note.line()).set_silent(true);
+    }
+    if (note.until() > step.version() || note.late_quotes() == 0) continue;
+    wire::LineReport& report = report_for(step, note.line());
+    report.set_late_quotes(report.late_quotes() + note.late_quotes());
+    if (auto* known = find_named(*site.mutable_lines()->mutable_lines(), note.line())) {
+      known->set_late_quotes(known->late_quotes() + note.late_quotes());
+    }
+  }
+  auto& notes = *site.mutable_notes();
+  const auto is_told = [&](const wire::SiteNote& note) { return note.until() <= step.version(); };
+  notes.erase(std::remove_if(notes.begin(), notes.end(), is_told), notes.end());
+}
+
+std::vector<wire::LineReport> site_reports(const wire::LineState& line, const wire::LineReport& own,
+                                           Version sealed) {
+  std::vector<wire::LineReport> reports;
+  for (const wire::SiteLine& each : line.site().lines().lines()) {
+    if (each.ended()) continue;
+    wire::LineReport& report = reports.emplace_back();
+    report.set_name(each.name());
+    report.set_lag_ms(lag_ms(line, each, own, sealed));
+    report.set_late_quotes(each.late_quotes());
+    report.set_silent(each.silent() && line.misses() == 0);
+  }
+  return reports;
+}
+
+bool has_many_notes(const wire::LineState& line, const PriceBook& book) {
+  return line.site().notes_size() > kMaxNotes && book.first_open().has_value();
+}
+
+}  // namespace comove

@@ -1,0 +1,177 @@
+#include "roles/gateway/sites/uplink.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.hpp"
+#include "wire/settings.hpp"
+
+namespace comove {
+namespace {
+
+constexpr Duration kPulsePeriod = 20ms;
+/// Parts wait in the log, not in the link, while the link has more than this to send.
+constexpr std::size_t kMaxBacklogBytes = 4 << 20;
+constexpr std::size_t kPageBytes = 1 << 20;
+/// The pause after a read that gave nothing to send.
+constexpr Duration kRereadPause = 250ms;
+/// Parts that no replica has sent for this long are taken to be lost to all of them.
+constexpr Duration kGapPatience = 10s;
+
+wire::Hello site_hello(const Cluster& cluster, const NodeSpec& spec) {
+  wire::Hello hello = cluster.at_site({}).hello(spec.name, wire::Hello::SITE);
+  hello.set_site(cluster.site);
+  return hello;
+}
+
+}  // namespace
+
+std::unique_ptr<SiteUplink> SiteUplink::of(Env& env, const Cluster& cluster, const NodeSpec& spec,
+                                           log::ReplicatedLog& log, const Ledger& committed) {
+  if (cluster.site.empty()) return nullptr;
+  return std::make_unique<SiteUplink>(env, cluster, spec, log, committed);
+}
+
+SiteUplink::SiteUplink(Env& env, const Cluster& cluster, const NodeSpec& spec,
+                       log::ReplicatedLog& log, const Ledger& committed)
+    : env_(env),
+      cluster_(cluster),
+      log_(log),
+      committed_(committed),
+      gateways_(env, cluster.at_site({}).addresses(RoleKind::kGateway), site_hello(cluster, spec),
+                [this](std::size_t rank) { return add_gateway(rank); }),
+      ticker_(env.every(kPulsePeriod, [this] { tick(); })) {}
+
+Dialer::Handlers SiteUplink::add_gateway(std::size_t rank) {
+  const auto on_close = [this, rank](std::string_view reason) {
+    // Why the leader would not go on says more than why a follower cannot be reached.
+    if (claims_.erase(rank) > 0 || !trouble_.starts_with(kRefusedPrefix)) trouble_ = reason;
+    retarget();
+  };
+  const auto on_message = [this, rank](wire::Message& message) {
+    if (message.site().has_receipt()) take_receipt(rank, message.site().receipt());
+  };
+  return {.on_message = on_message, .on_close = on_close};
+}
+
+void SiteUplink::take_receipt(std::size_t gateway, const wire::SiteReceipt& receipt) {
+  if (receipt.leads()) {
+    wire::validate(receipt.settings());
+    claims_[gateway] = receipt;
+  } else {
+    claims_.erase(gateway);
+    trouble_ = "no gateway leads";
+  }
+  retarget();
+}
+
+void SiteUplink::retarget() {
+  const auto newest =
+      std::ranges::max_element(claims_, {}, [](const auto& claim) { return claim.second.term(); });
+  const std::optional<Target> before = std::exchange(target_, std::nullopt);
+  if (newest != claims_.end()) target_ = {newest->first, newest->second.term()};
+  if (target_ != before) {
+    reading_.reset();
+    sent_ = 0;
+  }
+  if (!target_) return;
+  if (std::exchange(acknowledged_, newest->second.number()) != acknowledged_ || target_ != before) {
+    gap_since_.reset();
+    read_again_at_ = {};
+  }
+  // Another replica may have been quicker.
+  sent_ = std::max(sent_, acknowledged_);
+  catch_up();
+}
+
+void SiteUplink::offer(wire::SitePrices prices) {
+  const wire::SitePart& part = prices.part();
+  if (has_room() && part.previous() <= sent_ && sent_ < part.number()) send(std::move(prices));
+}
+
+void SiteUplink::tick() {
+  catch_up();
+  env_.metrics().set("site_linked", target_ ? 1 : 0);
+  env_.metrics().set("site_backlog_seconds", backlog() / 1.0s);
+  if (leader_ == nullptr || !has_room()) return;
+  follow_settings();
+  if (std::optional<wire::SitePulse> pulse = leader_->pulse()) {
+    wire::Message message;
+    *message.mutable_site()->mutable_pulse() = std::move(*pulse);
+    gateways_[target_->gateway].send(message);
+  }
+}
+
+void SiteUplink::catch_up() {
+  const std::int64_t newest = committed_.site().number();
+  if (reading_ || !has_room() || sent_ >= newest || env_.now() < read_again_at_) return;
+  reading_ = log_.read_marked(kPriceStream, sent_ + 1, newest, kPageBytes,
+                              [this](const log::ReadResult& page) { take_page(page); });
+}
+
+void SiteUplink::take_page(const log::ReadResult& page) {
+  const Handle done = std::exchange(reading_, nullptr);
+  const std::int64_t before = sent_;
+  for (const log::Record& stored : page.records) {
+    if (stored.key <= sent_) continue;
+    wire::Record record;
+    invariant(record.ParseFromString(stored.payload), "a stored record parses");
+    wire::SitePart& part = *record.mutable_prices()->mutable_part();
+    if (part.previous() > sent_) {
+      if (!may_give_up_on_gap()) break;
+      spdlog::warn("the main log lacks prices from before version {} that this site no longer has",
+                   part.version());
+      part.clear_previous();
+    }
+    send(std::move(*record.mutable_prices()));
+  }
+  const bool was_overtaken = !page.records.empty() && page.records.back().key <= sent_;
+  if (sent_ == before && !was_overtaken) read_again_at_ = env_.now() + kRereadPause;
+  catch_up();
+}
+
+/// A replica that was rebuilt may lack old parts, which the others then send. If none does, as when
+/// the main log was restored to before what the site has retained, the leader goes on without them.
+bool SiteUplink::may_give_up_on_gap() {
+  if (!gap_since_) gap_since_ = env_.now();
+  return leader_ != nullptr && env_.now() >= *gap_since_ + kGapPatience &&
+         !log_.status().copying_history;
+}
+
+void SiteUplink::send(wire::SitePrices prices) {
+  sent_ = prices.part().number();
+  gap_since_.reset();
+  wire::Message message;
+  *message.mutable_site()->mutable_prices() = std::move(prices);
+  wire::Frame frame = wire::encode(message);
+  env_.metrics().add("site_bytes_sent", frame->size());
+  gateways_[target_->gateway].send(std::move(frame));
+}
+
+void SiteUplink::follow_settings() {
+  const wire::Settings& main = claims_.at(target_->gateway).settings();
+  // The main log refuses the prices of a site with another step, and says why.
+  if (!committed_.is_started() || main.step_s() != committed_.settings().step_s()) return;
+  leader_->propose(cluster_.own_settings(main));
+}
+
+bool SiteUplink::has_room() const {
+  return target_ && gateways_[target_->gateway].backlog_bytes() < kMaxBacklogBytes;
+}
+
+/// Numbers are times. It is unknown, and given as 0, until the main log has had a part.
+Duration SiteUplink::backlog() const {
+  if (acknowledged_ == 0) return 0s;
+  return std::max(Duration{committed_.site().number() - acknowledged_}, Duration{});
+}
+
+std::string SiteUplink::describe() const {
+  if (!target_) return fmt::format("CUT OFF from the main log ({})", trouble_);
+  // A version that is on its way is a step ahead.
+  if (backlog() <= wire::step_of(committed_.settings()) + 2s) return "linked to the main log";
+  return fmt::format("the main log is {:.0f} s behind", backlog() / 1.0s);
+}
+
+}  // namespace comove

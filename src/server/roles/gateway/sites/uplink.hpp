@@ -1,0 +1,93 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "cluster/cluster.hpp"
+#include "log/replicated_log.hpp"
+#include "roles/gateway/leader.hpp"
+#include "roles/gateway/ledger.hpp"
+#include "runtime/gateway_dialers.hpp"
+
+namespace comove {
+
+/// Passes a site's committed prices to the leader of the main log. Every replica of the site has
+/// one and sends everything, so the loss of a replica costs no timeout. While its gateway leads, it
+/// also sends pulses, and brings the main log's settings into the site's.
+///
+/// It holds no prices. What cannot be sent at once is read from the log later, so a site that is
+/// cut off or held back needs only its disk. It is in one of these states:
+///
+///     unlinked     no gateway of the main log has said that it leads
+///     catching up  the log has parts after `sent_`, and is read a page at a time
+///     in step      each part is sent as it is committed
+///
+/// Whenever another leadership begins, `sent_` becomes the number that its first receipt gives.
+/// Nothing else is remembered, so either log may have been restored meanwhile.
+class SiteUplink {
+ public:
+  /// Null unless the cluster is seen from a site.
+  static std::unique_ptr<SiteUplink> of(Env& env, const Cluster& cluster, const NodeSpec& spec,
+                                        log::ReplicatedLog& log, const Ledger& committed);
+
+  SiteUplink(Env& env, const Cluster& cluster, const NodeSpec& spec, log::ReplicatedLog& log,
+             const Ledger& committed);
+
+  /// Null unless this gateway leads the site.
+  void set_leader(Leader* leader) { leader_ = leader; }
+
+  /// Takes each part as it is committed.
+  void offer(wire::SitePrices prices);
+
+  /// What retention must keep, since the main log may lack it.
+  log::Mark keep_from() const { return {kPriceStream, acknowledged_}; }
+
+  /// For the gateway's status.
+  std::string describe() const;
+
+ private:
+  /// A leadership of the main log.
+  struct Target {
+    std::size_t gateway = 0;
+    std::uint64_t term = 0;
+    bool operator==(const Target&) const = default;
+  };
+
+  Dialer::Handlers add_gateway(std::size_t rank);
+  void take_receipt(std::size_t gateway, const wire::SiteReceipt& receipt);
+  void retarget();
+  void tick();
+  void catch_up();
+  void take_page(const log::ReadResult& page);
+  void send(wire::SitePrices prices);
+  void follow_settings();
+  bool may_give_up_on_gap();
+  bool has_room() const;
+  Duration backlog() const;
+
+  Env& env_;
+  const Cluster& cluster_;
+  log::ReplicatedLog& log_;
+  const Ledger& committed_;
+  Leader* leader_ = nullptr;
+
+  /// The last receipt of each gateway that says that it leads.
+  std::map<std::size_t, wire::SiteReceipt> claims_;
+  std::optional<Target> target_;
+  std::int64_t sent_ = 0;  ///< The target has, or has been sent, all parts up to this number.
+  std::int64_t acknowledged_ = 0;
+  /// Since when this replica has lacked the part after `sent_`.
+  std::optional<Instant> gap_since_;
+  Instant read_again_at_;
+  std::string trouble_ = "no gateway has answered";
+
+  GatewayDialers gateways_;
+  Handle reading_;
+  Handle ticker_;
+};
+
+}  // namespace comove
