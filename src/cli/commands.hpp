@@ -13,6 +13,7 @@ void add_gateways(CLI::App& app);
 void add_gen(CLI::App& app);
 void add_node(CLI::App& app);
 void add_plan(CLI::App& app);
+void add_read(CLI::App& app);
 void add_retire(CLI::App& app);
 void add_screens(CLI::App& app);
 void add_settings(CLI::App& app);

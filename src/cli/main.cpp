@@ -28,6 +28,7 @@ int main(int argc, char** argv) try {
   comove::cli::add_gen(app);
   comove::cli::add_node(app);
   comove::cli::add_plan(app);
+  comove::cli::add_read(app);
   comove::cli::add_replay(app);
   comove::cli::add_retire(app);
   comove::cli::add_screens(app);

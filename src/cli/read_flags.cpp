@@ -47,6 +47,12 @@ void add_column_flags(CLI::App& group, ReadOptions& options) {
       .add_option("--ignore-column", options.ignored_columns,
                   "A wide table's column that holds no prices")
       ->allow_extra_args(false);
+  group.add_option("--where", options.where, "Read only the rows that have this: SERIES=EQ")
+      ->check([](const std::string& text) {
+        return text.find('=', 1) == std::string::npos || text.starts_with('=')
+                   ? "write it as COLUMN=VALUE"
+                   : "";
+      });
   group.add_option("--header", options.header, "Headings for a file with none: ts,symbol,bid,ask");
   group.add_option("--symbol", options.symbol, "The symbol of a file with no symbol column");
   group.add_option("--symbol-pattern", options.symbol_pattern,
@@ -72,8 +78,18 @@ void add_value_flags(CLI::App& group, ReadOptions& options) {
       ->excludes("--time-unit", "--time-format");
   group
       .add_option("--bar-seconds", options.bar_seconds,
-                  "The length of bars that are stamped with their start; 0 if with their end")
+                  "The length of bars, so that each counts when it ends; 0 takes times as written")
       ->check(CLI::Range(0, 86'400));
+  group
+      .add_option("--next-day-from", options.next_day_from,
+                  "The hour from which a daily bar belongs to the next date; 24 for none")
+      ->check(CLI::Range(1, 24));
+  add_choice<RepeatRule>(group, "--repeats", options.repeats,
+                         {{"first", RepeatRule::kFirst}, {"last", RepeatRule::kLast}},
+                         "Which of two different bars of one symbol and time counts");
+  add_choice<JumpRule>(
+      group, "--jumps", options.jumps, {{"keep", JumpRule::kKeep}, {"rescale", JumpRule::kRescale}},
+      "Bars that jump several times over are true moves, or splits and changes of unit");
   add_choice<RowOrder>(
       group, "--row-order", options.row_order,
       {{"oldest-first", RowOrder::kOldestFirst}, {"newest-first", RowOrder::kNewestFirst}},
@@ -95,6 +111,7 @@ void add_value_flags(CLI::App& group, ReadOptions& options) {
 
 void fit_to(ReadOptions& options, const wire::Settings& settings) {
   options.step = wire::step_of(settings);
+  options.max_gap = settings.max_gap();
   options.max_spread_e4 = settings.max_spread_e4();
 }
 

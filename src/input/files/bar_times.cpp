@@ -19,41 +19,44 @@ bool may_be_eve(Stamp stamp) {
 
 }  // namespace
 
-std::optional<DailyCalendar> DailyCalendar::of(std::span<const Stamp> sample,
-                                               std::chrono::seconds step,
+std::optional<DailyCalendar> DailyCalendar::of(std::span<const Stamp> sample, bool one_a_day,
+                                               const ReadOptions& options,
                                                std::optional<absl::TimeZone> zone) {
   std::set<UnixNanos> times;
   std::set<std::chrono::sys_days> dates;
-  std::set<unsigned> eves;
+  std::map<Duration, std::set<unsigned>> eves;
   for (const Stamp stamp : sample) {
     const auto date = std::chrono::floor<days>(stamp.local());
     times.insert(stamp.local());
     dates.insert(date);
-    if (may_be_eve(stamp)) eves.insert(std::chrono::weekday{date}.iso_encoding());
+    if (may_be_eve(stamp))
+      eves[clock_of(stamp.time)].insert(std::chrono::weekday{date}.iso_encoding());
   }
   const std::size_t midnights = std::ranges::count(times, 0s, clock_of);
   // A download made during the day ends with a bar that has the time of the download.
   const bool at_midnight = midnights >= 2 && midnights * 2 > times.size();
-  const bool one_a_day = times.size() == dates.size() && (dates.size() >= 2 || midnights == 1);
-  if (!at_midnight && !(one_a_day && step == days{1})) {
+  if (!at_midnight && !(one_a_day && (dates.size() >= 2 || (midnights == 1 && times.size() == 1)) &&
+                        options.step == days{1})) {
     return std::nullopt;
   }
   DailyCalendar calendar;
   calendar.zone_ = zone;
+  calendar.next_day_from_ = std::chrono::hours{options.next_day_from.value_or(24)};
   // A week whose bars start on Sunday evening is one whose first date is Monday.
-  calendar.on_the_eve_ = eves.contains(7) && !eves.contains(6);
+  calendar.on_the_eve_ = !eves.empty() && std::ranges::all_of(eves, [](const auto& hour) {
+    return hour.second.contains(7) && !hour.second.contains(6);
+  });
   return calendar;
 }
 
 UnixNanos DailyCalendar::place(Stamp stamp) const {
-  if (stamp.offset != 0s || clock_of(stamp.time) == 0s) {
-    return std::max(stamp.local(), UnixNanos{});
+  if (zone_ && stamp.offset == 0s && clock_of(stamp.time) != 0s) {
+    stamp.offset = std::chrono::seconds{zone_->At(absl::FromUnixNanos(count(stamp.time))).offset};
   }
-  if (zone_) {
-    const int offset = zone_->At(absl::FromUnixNanos(count(stamp.time))).offset;
-    return std::max(stamp.time + std::chrono::seconds{offset}, UnixNanos{});
-  }
-  return on_the_eve_ && may_be_eve(stamp) ? std::chrono::ceil<days>(stamp.time) : stamp.time;
+  const UnixNanos local = std::max(stamp.local(), UnixNanos{});
+  const bool is_eve =
+      clock_of(local) >= next_day_from_ || (!zone_ && on_the_eve_ && may_be_eve(stamp));
+  return is_eve ? std::chrono::ceil<days>(local) : local;
 }
 
 void BarLength::add(UnixNanos time, std::optional<UnixNanos> neighbour) {

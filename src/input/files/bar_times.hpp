@@ -25,15 +25,17 @@ struct Stamp {
 /// Puts daily bars on the UTC day that has their own date, so that one date is one version.
 class DailyCalendar {
  public:
-  /// Nothing unless the sample is of daily bars. `zone` is the market's, if it is known and the
-  /// times are written in UTC.
-  static std::optional<DailyCalendar> of(std::span<const Stamp> sample, std::chrono::seconds step,
+  /// Nothing unless the sample is of daily bars. `one_a_day` says that no symbol has two times on
+  /// one date. `zone` is the market's, if it is known and the times are written in UTC.
+  static std::optional<DailyCalendar> of(std::span<const Stamp> sample, bool one_a_day,
+                                         const ReadOptions& options,
                                          std::optional<absl::TimeZone> zone);
 
   UnixNanos place(Stamp stamp) const;
 
  private:
   std::optional<absl::TimeZone> zone_;
+  Duration next_day_from_{};
   /// The times are an eastern midnight written in UTC, and so fall on the day before their date.
   bool on_the_eve_ = false;
 };
@@ -47,14 +49,14 @@ class BarLength {
   void add(const BarLength& other);
 
   std::uint64_t bars() const { return bars_; }
+  /// 0 if the rows are too irregular to be bars within a day.
+  Duration usual_gap() const;
 
   /// How far to move the bars' times so that none counts before it ends. It is 0 if bars and
   /// steps line up, or if the rows are too irregular to be bars.
   Duration delay(const ReadOptions& options) const;
 
  private:
-  Duration usual_gap() const;
-
   std::uint64_t bars_ = 0;
   /// The greatest number of nanoseconds that divides every time.
   std::int64_t grid_ns_ = 0;

@@ -78,12 +78,20 @@ class BatchParser {
 
   void parse_row(Cells cells) {
     check_width(cells);
+    if (layout_.wanted && cells[layout_.wanted->first] != layout_.wanted->second) {
+      return skip(Skip::kUnwanted);
+    }
     auto time = times_.parse(cells[layout_.time], layout_.date ? cells[*layout_.date] : "");
     if (!time) {
       return skip(Skip::kNoTime);
     }
     if (*time < kEarliestRealTime && layout_.time_style.unit_ns % kSpreadsheetDayNs == 0) {
       return skip(Skip::kDated1970);
+    }
+    if (layout_.is_stamped_at_end && options_.bar_seconds > 0) {
+      // It goes back to its start, or into its own date, and is then like any other bar.
+      time = std::chrono::ceil<std::chrono::seconds>(*time) -
+             std::chrono::seconds{layout_.calendar ? 1 : *options_.bar_seconds};
     }
     if (layout_.calendar) {
       time = layout_.calendar->place({*time, times_.written_offset()});
@@ -165,7 +173,9 @@ class BatchParser {
       const double change = std::abs(
           std::log(static_cast<double>(quote.bid.nanos) / static_cast<double>(other.price.nanos)));
       const double expected = std::abs(std::log(ratio));
-      if (expected > std::log(1.2) && std::abs(change - expected) < expected / 2) {
+      const bool is_rescaled =
+          options_.jumps == JumpRule::kRescale && change >= std::log(kLeastJump);
+      if (expected > std::log(1.2) && !is_rescaled && std::abs(change - expected) < expected / 2) {
         batch_.unadjusted = {rows_.line(), quote.symbol};
       }
     }
@@ -222,7 +232,8 @@ class BatchParser {
   PriceCell price_in(Cells cells, std::size_t column) const try {
     return parse_price(cells[column], layout_.price_style);
   } catch (const Error& error) {
-    throw Error("under {}: {}", shown(layout_.headings[column]), error.what());
+    throw Error("under {}: {}{}", shown(layout_.headings[column]), error.what(),
+                layout_.is_wide ? ", or give --ignore-column if the column holds no prices" : "");
   }
 
   void check_width(Cells cells) const {

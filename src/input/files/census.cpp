@@ -27,6 +27,8 @@ void note_lookalikes(std::span<const std::string> symbols, ReadReport& report) {
 void Census::start_file(const Layout& layout, std::uint64_t header_lines) {
   lines_before_ = header_lines;
   has_parts_ |= layout.has_parts();
+  if (layout.kind != RowKind::kQuote)
+    (layout.is_stamped_at_end ? ended_file_ : started_file_) = layout.file;
   ++report_.files;
   for (const std::string& note : layout.notes) {
     report_.note(note);
@@ -44,9 +46,8 @@ void Census::take(const Layout& layout, Batch& batch) {
     const auto [line, listing] = *batch.unadjusted;
     throw Error(
         "{}: {} splits here, and its prices are not adjusted for that; export the adjusted close "
-        "too, or give --price-column {} to count the split as a move",
-        place(layout, line), shown(batch.listings[index(listing)].symbol()),
-        shown(layout.headings[layout.series[0].bid]));
+        "too, or give --jumps keep to count the split as a move",
+        place(layout, line), shown(batch.listings[index(listing)].symbol()));
   }
   if (!batch.quotes.empty()) {
     count_times(layout, batch);
@@ -55,7 +56,7 @@ void Census::take(const Layout& layout, Batch& batch) {
   lone_bids_ += batch.lone_bids;
   lone_asks_ += batch.lone_asks;
   if (options_.in_order) check_sides();
-  renumber(batch);
+  renumber(layout, batch);
   lines_before_ += batch.lines;
 }
 
@@ -135,11 +136,12 @@ void Census::check_sides() const {
   }
 }
 
-void Census::renumber(Batch& batch) {
+void Census::renumber(const Layout& layout, Batch& batch) {
   std::vector<SymbolId> ids;
   ids.reserve(batch.listings.size());
   for (const Batch::Listing& listing : batch.listings) {
     const SymbolId symbol = symbol_of_[index(ids.emplace_back(enter(listing)))];
+    kinds_[index(ids.back())] = layout.kind;
     Health& health = health_[index(symbol)];
     health.has_price |= listing.has_price;
     for (std::size_t fault = 0; fault < kPriceFaults; ++fault) {
@@ -167,11 +169,19 @@ SymbolId Census::enter(const Batch::Listing& listing) {
       health_.emplace_back();
     }
     symbol_of_.push_back(symbol->second);
+    kinds_.emplace_back();
   }
   return entry->second;
 }
 
 Duration Census::bar_delay() const {
+  if (!ended_file_.empty() && !started_file_.empty() && !options_.bar_seconds) {
+    throw Error(
+        "{} has bars that are stamped with their end, and {} may not; give --bar-seconds {} if "
+        "those are that long and stamped with their start, or --bar-seconds 0 if with their end",
+        ended_file_, started_file_,
+        (bars_.usual_gap() != 0s ? bars_.usual_gap() : options_.step) / 1s);
+  }
   const Duration delay = bars_.delay(options_);
   if (delay == 0s || bars_.bars() == 0) return 0s;
   if (bars_.bars() != report_.quotes) {

@@ -44,6 +44,11 @@ class Census {
   /// By listing. While no file has_parts(), a listing's number is its symbol's.
   std::span<const SymbolId> symbol_of() const { return symbol_of_; }
   bool has_parts() const { return has_parts_; }
+  bool has_bars() const { return !ended_file_.empty() || !started_file_.empty(); }
+  RowKind kind_of(SymbolId listing) const { return kinds_[index(listing)]; }
+  const std::string& name_of(SymbolId listing) const {
+    return symbols_[index(symbol_of_[index(listing)])];
+  }
 
   /// How far every time must move so that no bar counts before it ends.
   Duration bar_delay() const;
@@ -61,7 +66,7 @@ class Census {
   void check_zones(const Layout& layout, const Batch& batch);
   void count_times(const Layout& layout, const Batch& batch);
   void check_daily_ids(const Layout& layout, const Batch& batch);
-  void renumber(Batch& batch);
+  void renumber(const Layout& layout, Batch& batch);
   SymbolId enter(const Batch::Listing& listing);
   std::string place(const Layout& layout, std::uint64_t line) const;
 
@@ -73,6 +78,7 @@ class Census {
   std::vector<std::string> symbols_;
   std::vector<Health> health_;  ///< By symbol.
   std::vector<SymbolId> symbol_of_;
+  std::vector<RowKind> kinds_;  ///< By listing.
   absl::flat_hash_map<std::string, SymbolId> symbol_ids_;
   absl::flat_hash_map<std::string, SymbolId> listing_ids_;
   NamedFiles named_files_;
@@ -83,6 +89,9 @@ class Census {
   bool assumed_utc_ = false;
   bool saw_absolute_ = false;
   BarLength bars_;
+  /// A file of bars that are stamped with their end, and one of other bars, if there is any.
+  std::string ended_file_;
+  std::string started_file_;
   bool has_parts_ = false;
   std::uint64_t lone_bids_ = 0;
   std::uint64_t lone_asks_ = 0;

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <charconv>
-#include <set>
 
 #include "base/error.hpp"
 #include "files/csv.hpp"
@@ -69,28 +68,6 @@ FoundColumn find_only_column(const Header& header, std::string_view flag, const 
                 shown(header.headings[*column]), flag);
   }
   return column;
-}
-
-FoundColumn find_ids(const Header& header, std::size_t time, FoundColumn date) {
-  const auto time_of = [&](const Row& row) { return row[time] + ' ' + row[date.value_or(time)]; };
-  const std::size_t rows = header.sample.size();
-  std::set<std::string> times;
-  for (const Row& row : header.sample) times.insert(time_of(row));
-  if (times.size() * 3 > rows * 2) return std::nullopt;
-  for (std::size_t column = 0; column < header.keys.size(); ++column) {
-    if (column == time || column == date || is_known(header.keys[column])) continue;
-    std::set<std::string> ids;
-    std::set<std::string> pairs;
-    for (const Row& row : header.sample) {
-      if (!std::ranges::all_of(row[column], absl::ascii_isdigit)) break;
-      ids.insert(row[column]);
-      pairs.insert(time_of(row) + ' ' + row[column]);
-    }
-    if (pairs.size() == rows && ids.size() * 3 <= rows * 2 && ids.size() > 1 &&
-        ids.size() * times.size() <= 2 * rows)
-      return column;
-  }
-  return std::nullopt;
 }
 
 double rough_price(std::string_view cell) try {

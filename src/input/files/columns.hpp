@@ -35,10 +35,6 @@ FoundColumn find_column(const Header& header, std::string_view flag, const std::
 FoundColumn find_only_column(const Header& header, std::string_view flag, const std::string& given,
                              Keys usual);
 
-/// A column of whole numbers that seem to stand for instruments: the sample's times repeat, and
-/// most of them come once with each of its values.
-FoundColumn find_ids(const Header& header, std::size_t time, FoundColumn date);
-
 /// A cell's price with either decimal mark, or 0. It serves to judge a sample, never for a quote.
 double rough_price(std::string_view cell);
 

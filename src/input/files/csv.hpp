@@ -71,6 +71,10 @@ std::optional<std::size_t> find_heading(std::span<const std::string> keys,
 /// Whether a cell says that it has no value: empty, NaN, null, N/A, kdb+'s 0n and the like.
 bool is_missing(std::string_view cell);
 
+inline bool has_digit(std::string_view cell) {
+  return cell.find_first_of("0123456789") != cell.npos;
+}
+
 /// A cell as a message shows it: in quotes, cut short, with control characters escaped.
 std::string shown(std::string_view cell);
 

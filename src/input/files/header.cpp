@@ -24,8 +24,6 @@ Row keys_of(const Row& row) {
 
 Row row_of(const CsvRows& rows) { return {rows.cells().begin(), rows.cells().end()}; }
 
-bool has_digit(std::string_view cell) { return cell.find_first_of("0123456789") != cell.npos; }
-
 /// A number, a date or a clock time. A symbol can be all digits, so this settles nothing alone.
 bool starts_with_digit(std::string_view cell) { return has_digit(cell.substr(0, 1)); }
 
@@ -158,9 +156,10 @@ std::size_t first_row_cells(const Header& header) {
   return header.headings.size() + row.size() - std::ranges::count(row, "");
 }
 
-Row first_row(std::string_view start) {
+Row first_row(std::string_view start, const ReadOptions& options) {
   Row widest;
-  for (const char separator : kSeparators) {
+  for (const char separator :
+       options.separator ? std::string_view{&*options.separator, 1} : kSeparators) {
     if (CsvRows rows{start, separator}; rows.next() && rows.cells().size() > widest.size()) {
       widest = row_of(rows);
     }
@@ -171,16 +170,24 @@ Row first_row(std::string_view start) {
 }  // namespace
 
 std::string why_no_header(std::string_view start, const ReadOptions& options) {
-  const Row row = first_row(start);
+  const Row row = first_row(start, options);
   if (row.empty()) return "is empty";
   if (!is_text(start)) return std::string{kNotText};
   if (start.find_first_of("{[<") == 0 && start.find_first_of("\"?") <= 3) {
     return "is JSON or XML; export it as CSV";
   }
   const std::string line = shown(start.substr(0, start.find('\n')));
-  if (row.size() == 1 && !options.separator) {
+  if (row.size() == 1) {
+    CsvRows words{start, ' '};
+    const std::size_t first = words.next() ? words.cells().size() : 0;
+    const bool is_even = first > 1 && words.next() && words.cells().size() == first;
     return fmt::format(
-        "has no table at or below {}; for cells between spaces, give --separator space", line);
+        "has no table at or below {}; {}", line,
+        !options.separator && (is_even || find_with(start, ' ', options))
+            ? "for cells between spaces, give --separator space"
+            : "for cells of fixed width, pick out the time, the symbol and the price with `cut -c "
+              "1-8,9-20,21-30 --output-delimiter=,` and their own places, and read that with "
+              "--header time,symbol,price");
   }
   if (std::ranges::any_of(row, is_value)) {
     return fmt::format(
@@ -201,7 +208,7 @@ std::optional<Header> find_header(std::string_view file, std::string_view start,
   }
   if (options.header.empty() && starts_with_digit(start)) {
     const Row usual = absl::StrSplit(header_for_name(file), ',');
-    if (usual.size() > 1 && usual.size() == first_row(start).size()) {
+    if (usual.size() > 1 && usual.size() == first_row(start, options).size()) {
       return make_header(start, ',', CsvRows{start, ','}, usual);
     }
   }

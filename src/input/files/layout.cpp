@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/error.hpp"
 #include "files/columns.hpp"
@@ -15,16 +16,19 @@
 namespace comove {
 namespace {
 
-/// A column of changing words, in a file that seems to have no symbols, may well hold them.
+/// In ticks that seem to have no symbols, a column of changing words may well hold them. So may
+/// one of codes such as 600001.SH, if they recur as references do not.
 FoundColumn find_changing_words(const Header& header) {
-  for (std::size_t column = 0; column < header.keys.size() && !header.sample.empty(); ++column) {
-    const auto differs = [&](const Row& row) {
+  for (std::size_t column = 0; column < header.keys.size(); ++column) {
+    std::set<std::string_view> seen;
+    for (const Row& row : header.sample) {
       const std::string& cell = row[column];
-      return !is_missing(cell) && absl::ascii_isalpha(cell.front()) &&
-             cell != header.sample.front()[column];
-    };
-    if (!is_known(header.keys[column]) && std::ranges::any_of(header.sample, differs)) {
-      return column;
+      if (is_missing(cell) || is_known(header.keys[column])) continue;
+      const bool is_code = cell.find_first_not_of("0123456789 +-.,:/%eETZ") != std::string::npos;
+      const bool recurs = !seen.insert(cell).second;
+      if (seen.size() > 1 && (absl::ascii_isalpha(cell.front()) || (is_code && recurs))) {
+        return column;
+      }
     }
   }
   return std::nullopt;
@@ -131,15 +135,19 @@ void choose_symbol(Layout& layout, bool is_member, const Header& header,
                            header.keys[*layout.symbol] == "instrumentid";
     return;
   }
-  FoundColumn column = is_member ? std::nullopt : find_changing_words(header);
-  // One instrument may have several ticks at one time, but it has only one bar.
-  if (!column && layout.holds_closes) column = find_ids(header, layout.time, layout.date);
-  if (column) {
+  // Bars need no such sign: those of several instruments show as two bars at one time.
+  if (const FoundColumn column =
+          is_member || layout.holds_closes ? std::nullopt : find_changing_words(header)) {
     throw Error("found no symbol column; give --symbol-column {}, or --symbol for the whole file",
                 shown(header.headings[*column]));
   }
   layout.series[0].symbol = symbol_in_name(layout.file);
   layout.is_named_for_symbol = true;
+  if (layout.series[0].symbol.empty()) {
+    throw Error(
+        "found no symbol among the headings {}; give --symbol-column, or --symbol for all rows",
+        listed(header));
+  }
 }
 
 void choose_long_columns(Layout& layout, bool is_member, const Header& header,
@@ -156,7 +164,8 @@ void choose_long_columns(Layout& layout, bool is_member, const Header& header,
   const bool is_adjusted = is_among(price, {headings::kAdjusted});
   layout.holds_closes = is_adjusted || price == "c" || price.find("close") != std::string::npos;
   choose_symbol(layout, is_member, header, options);
-  if (series.bid == series.ask && !is_adjusted && options.price_column.empty()) {
+  if (series.bid == series.ask && !is_adjusted && options.price_column.empty() &&
+      options.jumps != JumpRule::kKeep) {
     layout.split = find_heading(header.keys, headings::kSplit);
   }
 
@@ -169,6 +178,9 @@ void choose_long_columns(Layout& layout, bool is_member, const Header& header,
           ? "price from " + heading(series.bid)
           : fmt::format("bid from {}, ask from {}", heading(series.bid), heading(series.ask))));
   if (series.bid != series.ask) {
+    if (const FoundColumn other = find_heading(header.keys, headings::kPrice)) {
+      layout.notes.back() += fmt::format(" (or give --price-column {})", heading(*other));
+    }
     choose_parts(layout, header, options);
   }
 }
@@ -192,7 +204,7 @@ char choose_decimal_mark(std::span<const std::string_view> prices, char separato
   // Semicolons come from the countries where 1.234 is over a thousand.
   const std::string_view unclear = separator == ';' ? ",." : ",";
   for (const std::string_view price : prices) {
-    if (price.find_first_of(unclear) != price.npos && !is_missing(price)) {
+    if (price.find_first_of(unclear) != price.npos && has_digit(price)) {
       throw Error("the price {} can be read in two ways; give --decimal point or comma",
                   shown(price));
     }
@@ -219,7 +231,12 @@ Layout choose_layout(std::string_view file, bool is_member, const Header& header
                      const ReadOptions& options) try {
   Layout layout{
       .file = std::string{file}, .separator = header.separator, .headings = header.headings};
-  if (choose_shape(header, options) == Shape::kWide) {
+  if (const std::size_t equals = options.where.find('='); equals != std::string::npos) {
+    layout.wanted = {find_column(header, "--where", options.where.substr(0, equals), {}).value(),
+                     options.where.substr(equals + 1)};
+  }
+  layout.is_wide = choose_shape(header, options) == Shape::kWide;
+  if (layout.is_wide) {
     choose_wide_columns(layout, is_member, header, options);
   } else {
     choose_long_columns(layout, is_member, header, options);

@@ -15,6 +15,8 @@
 
 namespace comove {
 
+enum class RowKind : std::uint8_t { kQuote, kBar, kDailyBar };
+
 /// How one file's rows become quotes. Columns count from 0.
 struct Layout {
   /// One quote of each row. A long file has one, and a wide table one for each symbol.
@@ -33,6 +35,9 @@ struct Layout {
   std::optional<std::size_t> symbol;
   std::optional<std::size_t> suffix;
   std::vector<Series> series;
+  bool is_wide = false;
+  /// If it is set, only rows that have this text in this column are read.
+  std::optional<std::pair<std::size_t, std::string>> wanted;
   TimeStyle time_style;
   PriceStyle price_style;
 
@@ -49,8 +54,10 @@ struct Layout {
   /// A column of split ratios, beside prices that may not have been adjusted for them.
   std::optional<std::size_t> split;
 
+  RowKind kind = RowKind::kQuote;
   /// The prices are the closes of bars, and so were not known at the bars' start.
   bool holds_closes = false;
+  bool is_stamped_at_end = false;
   /// Set for daily bars.
   std::optional<DailyCalendar> calendar;
   bool newest_first = false;

@@ -150,7 +150,7 @@ PriceCell parse_price(std::string_view text, PriceStyle style) {
     }
   }
   // A spreadsheet's failed formulas start with #.
-  if (text.empty() || text.starts_with('#') || is_sentinel(text) || is_missing(text)) {
+  if (!has_digit(text) || text.starts_with('#') || is_sentinel(text) || is_missing(text)) {
     return {PriceStatus::kMissing};
   }
   if (const auto number = parse_decimal(text, style.decimal_mark)) {
@@ -162,6 +162,10 @@ PriceCell parse_price(std::string_view text, PriceStyle style) {
                 shown(text), point ? "comma" : "point", point ? "point" : "comma");
   }
   throw Error("{} is not a price; write a number alone, such as 123.45", shown(text));
+}
+
+bool is_number(std::string_view text) {
+  return parse_decimal(text, '.') || parse_decimal(text, ',');
 }
 
 std::optional<char> proven_decimal_mark(std::string_view text) {

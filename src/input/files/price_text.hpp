@@ -25,9 +25,12 @@ struct PriceCell {
 };
 
 /// Reads a decimal exactly, cutting digits after the ninth place. Takes a sign, an exponent,
-/// a currency sign and thousands marks. Throws Error for any other text that is not a known way to
-/// say "no price".
+/// a currency sign and thousands marks. Text with no digit is no price, however it says so. Throws
+/// Error for any other that is not a vendor's way to say that.
 PriceCell parse_price(std::string_view text, PriceStyle style);
+
+/// With either decimal mark.
+bool is_number(std::string_view text);
 
 /// The decimal mark that a number proves: "1,5" and "1.234,567" prove a comma, "1,234" nothing.
 std::optional<char> proven_decimal_mark(std::string_view text);

@@ -17,36 +17,33 @@ bool can_reread(const fs::path& path) {
 
 class OrderedFile : public QuoteFile {
  public:
-  OrderedFile(const fs::path& path, ReadOptions options) {
-    scan_.emplace(path, options);
-    if (options.in_order) {
-      return;
-    }
-    sorter_.emplace(std::uint64_t{options.memory_mib} << 20);
-    if (load(can_reread(path))) {
-      return;
-    }
-    // Too large to hold, and in order so far. If it stays so, it needs no sorting and no disk.
-    sorter_.reset();
-    while (scan_->report().steps_back == 0 && !scan_->next().empty()) {
-    }
-    if (scan_->report().steps_back == 0) {
-      checked_ = scan_->report();
-      stages_.emplace(scan_->census());
-      options.in_order = true;
-      options.on_progress = nullptr;
-      scan_.emplace(path, options);
-    } else {
-      scan_.emplace(path, options);
-      sorter_.emplace(std::uint64_t{options.memory_mib} << 20);
+  OrderedFile(const fs::path& path, ReadOptions options) : options_(std::move(options)) {
+    scan_.emplace(path, options_);
+    if (options_.in_order) return;
+    if (!load(can_reread(path))) {
+      // Too large to hold, and in order so far. If it stays so, it needs no sorting and no disk.
+      sorter_.reset();
+      while (needs_no_sorter() && !scan_->next().empty()) {
+      }
+      if (needs_no_sorter()) {
+        checked_ = scan_->report();
+        stages_.emplace(scan_->census());
+        options_.in_order = true;
+        options_.on_progress = nullptr;
+        scan_.emplace(path, options_);
+        return;
+      }
+      scan_.emplace(path, options_);
       load(false);
     }
+    if (scan_->census().has_bars()) check_bars(path);
   }
 
   std::span<const Quote> next() override {
     do {
       block_ = sorter_ ? sorter_->next() : scan_->next();
       if (block_.empty()) break;
+      if (!sorter_ && scan_->census().has_bars()) bar_check_.apply(block_, scan_->census());
       if (!stages_) stages_.emplace(scan_->census());
       stages_->apply(block_, scan_->census());
     } while (block_.empty());
@@ -59,20 +56,38 @@ class OrderedFile : public QuoteFile {
   const ReadReport& report() const override { return checked_ ? *checked_ : scan_->report(); }
 
  private:
-  /// Gives the sorter the whole scan, unless it may give up on a sorted one that overflows memory.
+  bool needs_no_sorter() { return scan_->report().steps_back == 0 && !scan_->census().has_bars(); }
+  std::unique_ptr<Sorter> new_sorter() const {
+    return std::make_unique<Sorter>(std::uint64_t{options_.memory_mib} << 20);
+  }
+
+  /// Gives a sorter the whole scan, unless it may give up on a sorted one that overflows memory.
   bool load(bool may_give_up) {
+    sorter_ = new_sorter();
     for (auto quotes = scan_->next(); !quotes.empty(); quotes = scan_->next()) {
-      if (may_give_up && sorter_->full() && scan_->report().steps_back == 0) {
-        return false;
-      }
+      if (may_give_up && sorter_->full() && needs_no_sorter()) return false;
       sorter_->add(std::move(quotes));
     }
     return true;
   }
 
+  /// Bars can be checked only in time order, so they pass from one sorter into another.
+  void check_bars(const fs::path& path) try {
+    const std::unique_ptr<Sorter> unchecked = std::exchange(sorter_, new_sorter());
+    for (auto rows = unchecked->next(); !rows.empty(); rows = unchecked->next()) {
+      bar_check_.apply(rows, scan_->census());
+      sorter_->add(std::move(rows));
+    }
+  } catch (const UnclearBar& bar) {
+    if (!can_reread(path)) throw;
+    throw Error("{}", explain(bar, path, options_));
+  }
+
+  ReadOptions options_;
+  BarCheck bar_check_{options_};
   std::optional<Scan> scan_;
   /// Without it, quotes come straight from the scan.
-  std::optional<Sorter> sorter_;
+  std::unique_ptr<Sorter> sorter_;
   /// The report of the first pass, if there are two.
   std::optional<ReadReport> checked_;
   std::optional<MarketStages> stages_;

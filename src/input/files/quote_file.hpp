@@ -19,6 +19,7 @@ namespace comove {
 ///     parse_batch    reads a block's times and prices, and puts daily bars on their dates
 ///     Census         numbers the symbols, writes the report, and refuses what is unclear
 ///     Sorter         orders the rows by time
+///     BarCheck       refuses bars that repeat, jump or are stamped unlike the rest
 ///     MarketStages   moves bars to their end, and joins sides and venues into one quote
 class QuoteFile : public QuoteSource {
  public:

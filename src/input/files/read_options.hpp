@@ -15,6 +15,11 @@ enum class DateOrder { kUnknown, kDayFirst, kMonthFirst };
 /// What a row means by a bid or an ask that is empty or 0.
 enum class MissingSide { kDetect, kUnchanged, kWithdrawn };
 enum class RowOrder { kDetect, kOldestFirst, kNewestFirst };
+/// Which of two different bars of one symbol and time counts.
+enum class RepeatRule { kAsk, kFirst, kLast };
+/// What to do where a bar is kLeastJump times the one before it, or as many times less.
+enum class JumpRule { kAsk, kKeep, kRescale };
+inline constexpr double kLeastJump = 1.8;
 
 /// As a time's unit, this stands for a spreadsheet's day numbers, in which 45699.5 is noon on
 /// 11 February 2025.
@@ -34,6 +39,8 @@ struct ReadOptions {
   std::string venue_column;
   /// Columns of a wide table that hold no prices.
   std::vector<std::string> ignored_columns;
+  /// COLUMN=VALUE: only such rows are read.
+  std::string where;
   /// The headings of a file that has none, separated by commas.
   std::string header;
 
@@ -53,8 +60,10 @@ struct ReadOptions {
   /// If not 0, a time that is a number is HHMM, HHMMSS or HHMMSS and a fraction, of this many
   /// digits once its leading zeros are put back.
   int clock_digits = 0;
-  /// How long after its row's time a price is known: the length of a bar stamped with its start.
+  /// The length of a bar, so that it counts when it ends. With 0, times are taken as written.
   std::optional<std::int64_t> bar_seconds;
+  /// Daily bars stamped at this hour or later belong to the next date.
+  std::optional<int> next_day_from;
   RowOrder row_order = RowOrder::kDetect;
 
   std::optional<char> separator;
@@ -62,10 +71,13 @@ struct ReadOptions {
   /// Prices are written in units of 10^-price_decimals.
   std::optional<int> price_decimals;
   MissingSide missing_side = MissingSide::kDetect;
+  RepeatRule repeats = RepeatRule::kAsk;
+  JumpRule jumps = JumpRule::kAsk;
 
   /// The settings that the quotes are read for. The step decides whether a bar's time must move,
-  /// and the spread which quotes are reported as unusable.
+  /// the gap which jumps make a return, and the spread which quotes are reported as unusable.
   std::chrono::seconds step{1};
+  std::uint32_t max_gap = 10;
   std::uint32_t max_spread_e4 = 1'000;
 
   /// Count rows that cannot be understood instead of stopping at the first.

@@ -16,6 +16,7 @@ constexpr std::array<std::string_view, kSkipKinds> kReasons = {
     "with no symbol",
     "dated 1970 or before (times of day need --date or --date-column)",
     "of comments, trailers or repeated headings",
+    "that --where leaves out",
     "that could not be read",
     "that held no table of quotes",
 };
@@ -39,11 +40,11 @@ std::string counted(std::uint64_t count, std::string_view noun) {
   return fmt::format("{} {}{}", fmt::group_digits(count), noun, count == 1 ? "" : "s");
 }
 
+}  // namespace
+
 std::string in_utc(UnixNanos time) {
   return fmt::format("{:%F %T}", fmt::gmtime(count(std::chrono::floor<Version::duration>(time))));
 }
-
-}  // namespace
 
 void ReadReport::Symbols::add(std::string_view symbol) {
   if (count++ < kMaxNamed) {

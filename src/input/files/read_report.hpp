@@ -11,7 +11,7 @@
 namespace comove {
 
 /// Why a row, a cell or a file gave no quote.
-enum class Skip { kNoPrice, kNoTime, kNoSymbol, kDated1970, kNotData, kBadRow, kFile };
+enum class Skip { kNoPrice, kNoTime, kNoSymbol, kDated1970, kNotData, kUnwanted, kBadRow, kFile };
 inline constexpr std::size_t kSkipKinds = static_cast<std::size_t>(Skip::kFile) + 1;
 
 /// Why a quote moves no price.
@@ -61,6 +61,8 @@ struct ReadReport {
   void note(std::string_view text);
   void skip(Skip why, std::uint64_t count, std::string_view where);
 };
+
+std::string in_utc(UnixNanos time);
 
 /// A few lines for a person, each ending in a newline.
 std::string to_string(const ReadReport& report);

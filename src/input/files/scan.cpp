@@ -3,8 +3,37 @@
 #include <algorithm>
 
 #include "base/cores.hpp"
+#include "files/columns.hpp"
+#include "files/csv.hpp"
 
 namespace comove {
+namespace {
+
+/// The advice for two rows of one symbol and time: a column of text in which they differ, or else
+/// one of whole numbers that is no known field.
+std::string tell_apart(const Layout& layout, const Row& first, const Row& second) {
+  FoundColumn text;
+  FoundColumn number;
+  for (std::size_t column = std::min({layout.headings.size(), first.size(), second.size()});
+       column-- > 0;) {
+    const std::string& heading = layout.headings[column];
+    if (first[column] == second[column] || heading.empty() || column == layout.time) continue;
+    const bool is_price = !layout.is_wide && column == layout.series[0].bid;
+    const bool is_whole = (first[column] + second[column]).find_first_of(".,") == std::string::npos;
+    if (!is_number(first[column]) && !is_number(second[column])) text = column;
+    if (is_whole && !is_price && !is_known(heading_key(heading))) number = column;
+  }
+  if (!text && !number) return "";
+  const std::size_t column = text ? *text : *number;
+  const std::string& heading = layout.headings[column];
+  return fmt::format(
+      "; the column {} tells them apart, so give {}", shown(heading),
+      layout.symbol ? fmt::format("--where {} to read only the rows of one kind",
+                                  shown(heading + '=' + first[column]))
+                    : fmt::format("--symbol-column {} if it holds the symbols", shown(heading)));
+}
+
+}  // namespace
 
 Scan::Scan(const std::filesystem::path& path, ReadOptions options)
     : options_(std::move(options)),
@@ -89,6 +118,47 @@ DateOrder find_date_order(const std::filesystem::path& path, const ReadOptions& 
     if (order != DateOrder::kUnknown) return order;
   }
   return DateOrder::kUnknown;
+}
+
+std::string explain(const UnclearBar& bar, const std::filesystem::path& path,
+                    const ReadOptions& options) {
+  ReadReport unused;
+  BlockReader blocks{path, options, unused};
+  std::uint64_t lines = 0;
+  std::string first_place;
+  Row first;
+  while (const auto block = blocks.next({})) {
+    const Layout& layout = *block->layout;
+    const auto holds_bar = [&](const Batch& batch) {
+      return std::ranges::any_of(batch.quotes, [&](const Quote& quote) {
+        return quote.time == bar.time && batch.listings[index(quote.symbol)].symbol() == bar.symbol;
+      });
+    };
+    const std::string_view text = block->text;
+    const Batch batch = parse_batch(layout, text, options);
+    lines = block->header_lines.value_or(lines);
+    CsvRows rows{holds_bar(batch) ? text : "", layout.separator};
+    for (std::size_t from = 0; rows.next(); from = rows.bytes_read()) {
+      const Row row{rows.cells().begin(), rows.cells().end()};
+      if (row == first ||
+          !holds_bar(parse_batch(layout, text.substr(from, rows.bytes_read() - from), options)))
+        continue;
+      const std::string place = fmt::format("{}:{}", layout.file, lines + rows.line());
+      if (!bar.is_repeat) return fmt::format("{}: {}", place, bar.what());
+      if (!first.empty()) {
+        std::string cause = bar.what();
+        cause.insert(cause.rfind(';'),
+                     layout.is_wide && !first_place.starts_with(layout.file)
+                         ? "; give --price-column if each file holds one instrument"
+                         : tell_apart(layout, first, row));
+        return fmt::format("{} and {}: {}", first_place, place, cause);
+      }
+      first = row;
+      first_place = place;
+    }
+    lines += batch.lines;
+  }
+  return fmt::format("{}: {}", path.string(), bar.what());
 }
 
 }  // namespace comove

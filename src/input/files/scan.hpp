@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "files/bar_check.hpp"
 #include "files/batch.hpp"
 #include "files/blocks.hpp"
 #include "files/census.hpp"
@@ -22,7 +23,7 @@ class Scan {
   std::vector<Quote> next();
 
   /// Of what next() has returned.
-  const Census& census() const { return census_; }
+  Census& census() { return census_; }
   const ReadReport& report() const { return census_.report(); }
 
  private:
@@ -46,5 +47,10 @@ class Scan {
 
 /// Reads until a date such as 13/02/2025 shows whether the input has its days or its months first.
 DateOrder find_date_order(const std::filesystem::path& path, const ReadOptions& options);
+
+/// The bar's message with its file and line, and with the column that tells two bars apart if one
+/// does. Quotes do not carry their rows, so this reads the input again.
+std::string explain(const UnclearBar& bar, const std::filesystem::path& path,
+                    const ReadOptions& options);
 
 }  // namespace comove

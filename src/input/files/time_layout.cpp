@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/error.hpp"
 #include "files/columns.hpp"
@@ -67,6 +68,8 @@ struct SampleTimes {
   std::vector<Stamp> stamps;
   DateOrder proven_order = DateOrder::kUnknown;
   bool are_absolute = false;
+  /// No symbol has prices at two times of one date.
+  bool one_a_day = true;
 };
 
 SampleTimes read_sample(const Layout& layout, const Header& header) {
@@ -74,11 +77,21 @@ SampleTimes read_sample(const Layout& layout, const Header& header) {
   TimeParser parser{layout.time_style};
   // A file whose every row is bad would otherwise pay for thousands of exceptions.
   int failures_left = 20;
+  std::map<std::pair<std::string_view, std::chrono::sys_days>, UnixNanos> days;
   for (auto row = header.sample.begin(); row != header.sample.end() && failures_left > 0; ++row) {
     try {
       const auto time = parser.parse((*row)[layout.time],
                                      layout.date ? std::string_view{(*row)[*layout.date]} : "");
-      if (time >= kEarliestRealTime) sample.stamps.push_back({*time, parser.written_offset()});
+      if (time < kEarliestRealTime) continue;
+      const UnixNanos local =
+          sample.stamps.emplace_back(Stamp{*time, parser.written_offset()}).local();
+      for (const Layout::Series& series : layout.series) {
+        if (!sample.one_a_day || !has_digit((*row)[series.bid])) continue;
+        const std::string& symbol = layout.symbol ? (*row)[*layout.symbol] : series.symbol;
+        sample.one_a_day =
+            days.try_emplace({symbol, std::chrono::floor<std::chrono::days>(local)}, local)
+                .first->second == local;
+      }
     } catch (const Error&) {
       --failures_left;  // The row is reported when it is parsed for its quote.
     }
@@ -133,8 +146,8 @@ void choose_times(Layout& layout, const Header& header, const ReadOptions& optio
     sample = read_sample(layout, header);
   }
   const auto zone = choose_zone(layout, header, options);
-  layout.calendar =
-      DailyCalendar::of(sample.stamps, options.step, sample.are_absolute ? zone : std::nullopt);
+  layout.calendar = DailyCalendar::of(sample.stamps, sample.one_a_day, options,
+                                      sample.are_absolute ? zone : std::nullopt);
   if (layout.calendar) {
     layout.notes.emplace_back("daily bars: each counts on its own calendar date");
   } else {
@@ -144,8 +157,15 @@ void choose_times(Layout& layout, const Header& header, const ReadOptions& optio
   // A wide table does not say what its prices are. Rows this far apart are nearly always closes,
   // and if they are not, counting them late at least uses no price before it was known.
   layout.holds_closes |= layout.series.size() > 1 && least_gap(sample.stamps) >= 15min;
-  const bool is_stamped_at_end = header.keys[layout.time] == "closetime";
-  layout.holds_closes = options.bar_seconds || (layout.holds_closes && !is_stamped_at_end);
+  if (!layout.has_parts() && (layout.calendar || layout.holds_closes || layout.is_wide)) {
+    layout.kind = layout.calendar ? RowKind::kDailyBar : RowKind::kBar;
+  }
+  // No bar starts in the last second of a minute.
+  const auto ends_minute = [](Stamp stamp) { return stamp.time.time_since_epoch() % 1min >= 59s; };
+  layout.is_stamped_at_end = header.keys[layout.time] == "closetime" ||
+                             (layout.holds_closes && !layout.calendar && sample.stamps.size() > 1 &&
+                              std::ranges::all_of(sample.stamps, ends_minute));
+  layout.holds_closes = options.bar_seconds || (layout.holds_closes && !layout.is_stamped_at_end);
   layout.newest_first = options.row_order == RowOrder::kDetect
                             ? runs_backwards(sample.stamps)
                             : options.row_order == RowOrder::kNewestFirst;

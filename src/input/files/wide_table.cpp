@@ -17,9 +17,6 @@ namespace {
 /// No vendor's long file is wider, and among so many symbols some are spelled like headings.
 constexpr std::size_t kMaxLongColumns = 128;
 
-/// A table of so few columns may well be the fields of one instrument, or a long file.
-constexpr std::size_t kFewColumns = 8;
-
 bool holds_clock(const Header& header, std::size_t column) {
   const std::string cell = header.sample.empty() ? "" : header.sample.front()[column];
   const bool is_packed = cell.size() >= 4 && std::ranges::all_of(cell, absl::ascii_isdigit);
@@ -77,23 +74,29 @@ bool are_named_like_fields(std::span<const Layout::Series> all) {
 }
 
 /// Whether four neighbouring columns are an open, a high, a low and a close, in any language: one
-/// is never under the others, one is never over them, and all lie close together.
+/// is never under the others and one never over them, though all lie within a few moves.
 bool hold_a_bar(std::span<const Layout::Series> four, const Header& header) {
-  std::set<std::size_t> highs{0, 1, 2, 3};
-  std::set<std::size_t> lows = highs;
+  std::set<int> highs{0, 1, 2, 3};
+  std::set<int> lows = highs;
+  double ranges = 0;
+  double moves = 0;
+  std::optional<double> before;
   for (const Row& row : header.sample) {
     std::array<double, 4> prices{};
     std::ranges::transform(four, prices.begin(),
                            [&](const auto& series) { return rough_price(row[series.bid]); });
     const double low = std::ranges::min(prices);
     const double high = std::ranges::max(prices);
-    std::erase_if(highs, [&](std::size_t i) { return prices[i] < high; });
-    std::erase_if(lows, [&](std::size_t i) { return prices[i] > low; });
-    if (highs.empty() || lows.empty() || high > 1.5 * low) return false;
+    if (low <= 0) continue;
+    std::erase_if(highs, [&](int i) { return prices[i] < high; });
+    std::erase_if(lows, [&](int i) { return prices[i] > low; });
+    if (highs.empty() || lows.empty()) return false;
+    ranges += high - low;
+    moves += std::abs(low - std::exchange(before, low).value_or(low));
   }
   // Every bar has its high and its low side by side, as four symbols seldom would.
   return header.sample.size() >= 5 && highs.size() == 1 && lows.size() == 1 &&
-         *highs.begin() + 1 == *lows.begin();
+         std::abs(*highs.begin() - *lows.begin()) == 1 && ranges < 10 * moves;
 }
 
 bool has_lower_case(const Layout::Series& series) {
@@ -101,31 +104,23 @@ bool has_lower_case(const Layout::Series& series) {
       series.symbol, [](char c) { return absl::ascii_islower(c) || !absl::ascii_isascii(c); });
 }
 
-bool may_be_fields(const Layout& layout, bool is_member, const Header& header) {
-  const std::span<const Layout::Series> all = layout.series;
-  if (all.size() == 1) {
-    // Were "Date,Value" a table, all such files in a folder would be the one instrument Value.
-    return is_member && has_lower_case(all[0]) &&
-           heading_key(layout.file).find(heading_key(all[0].symbol)) == std::string::npos;
-  }
-  if (all.size() <= kFewColumns && std::ranges::all_of(all, has_lower_case)) {
-    for (std::size_t first = 0; first + 4 <= all.size(); ++first) {
-      if (hold_a_bar(all.subspan(first, 4), header)) return true;
-    }
+bool may_be_fields(std::span<const Layout::Series> all, const Header& header) {
+  for (std::size_t first = 0; first + 4 <= all.size() && all.size() <= kMaxLongColumns; ++first) {
+    const auto four = all.subspan(first, 4);
+    if (std::ranges::all_of(four, has_lower_case) && hold_a_bar(four, header)) return true;
   }
   return are_named_like_fields(all);
 }
 
-/// Whether the column has words and no number.
+/// Whether the column has text, and no number.
 bool holds_text(const Header& header, std::size_t column) {
-  bool words = false;
-  for (const Row& row : header.sample) {
+  const auto is_text = [&](const Row& row) {
     const std::string& cell = row[column];
-    if (is_missing(cell) || cell.starts_with('#')) continue;
-    if (!absl::ascii_isalpha(cell.front())) return false;
-    words = true;
-  }
-  return words;
+    return !is_missing(cell) && !cell.starts_with('#') && !is_number(cell);
+  };
+  return std::ranges::any_of(header.sample, is_text) &&
+         std::ranges::none_of(header.sample,
+                              [&](const Row& row) { return is_number(row[column]); });
 }
 
 /// With two rows of headings: each symbol's column of the wanted field, or its best close.
@@ -134,7 +129,7 @@ void choose_fields(Layout& layout, const Header& header, const ReadOptions& opti
       options.price_column.empty() ? "close" : heading_key(options.price_column);
   std::map<std::string_view, std::size_t> adjusted;
   for (const Layout::Series& series : layout.series) {
-    const auto has_price = [&](const Row& row) { return !is_missing(row[series.bid]); };
+    const auto has_price = [&](const Row& row) { return has_digit(row[series.bid]); };
     if (options.price_column.empty() &&
         is_among(header.fields[series.bid], {headings::kAdjusted}) &&
         std::ranges::any_of(header.sample, has_price)) {
@@ -205,10 +200,11 @@ void choose_wide_columns(Layout& layout, bool is_member, const Header& header,
     if (is_among(header.keys[column], {headings::kRemark}) &&
         (is_text || (!could_be_ticker(symbol)))) {
       layout.notes.push_back(fmt::format("the column {} was passed over", shown(symbol)));
-    } else if (is_text) {
+    } else if (is_text && options.shape == Shape::kDetect) {
       throw Error(
-          "the column {0} holds words; give --ignore-column {0} if the other columns are "
-          "symbols, or --symbol-column {0} if it holds the symbols",
+          "the column {0} holds words; give --price-column if the file holds one instrument, "
+          "--symbol-column {0} if they are the symbols, --ignore-column {0} if the other columns "
+          "are, or --layout wide if the words stand for missing prices",
           shown(symbol));
     } else {
       layout.series.push_back({column, column, symbol});
@@ -216,15 +212,7 @@ void choose_wide_columns(Layout& layout, bool is_member, const Header& header,
   }
   if (!header.fields.empty()) {
     choose_fields(layout, header, options);
-  } else if (const FoundColumn ids =
-                 options.shape == Shape::kDetect && layout.series.size() <= kFewColumns
-                     ? find_ids(header, layout.time, layout.date)
-                     : FoundColumn{}) {
-    throw Error(
-        "the column {0} tells rows with one time apart; give --symbol-column {0} and "
-        "--price-column if it holds the symbols, or --layout wide",
-        shown(header.headings[*ids]));
-  } else if (options.shape == Shape::kDetect && may_be_fields(layout, is_member, header)) {
+  } else if (options.shape == Shape::kDetect && may_be_fields(layout.series, header)) {
     throw Error(
         "the headings {} may be fields and not symbols; give --price-column if the file "
         "holds one instrument, or --layout wide if each column is one",

@@ -1,0 +1,75 @@
+#include <fmt/format.h>
+
+#include <array>
+#include <iostream>
+#include <memory>
+
+#include "base/error.hpp"
+#include "cli/commands.hpp"
+#include "cli/read_flags.hpp"
+#include "files/quote_file.hpp"
+#include "files/quote_writer.hpp"
+#include "wire/settings.hpp"
+
+namespace comove::cli {
+namespace {
+
+struct Options {
+  std::string file;
+  std::uint32_t step_s = 1;
+  bool packed = false;
+  ReadOptions read;
+};
+
+/// Four 64-bit integers for each quote: its time, its symbol's number, its bid and its ask. Then
+/// the symbols, a line each, and last the number of quotes as one more integer.
+void write_packed(QuoteSource& source) {
+  const auto write = [](auto values) {
+    std::cout.write(reinterpret_cast<const char*>(values.data()), values.size_bytes());
+  };
+  std::int64_t total = 0;
+  std::vector<std::array<std::int64_t, 4>> rows;
+  for (auto quotes = source.next(); !quotes.empty(); quotes = source.next()) {
+    rows.clear();
+    for (const Quote& quote : quotes) {
+      rows.push_back({count(quote.time), index(quote.symbol), quote.bid.nanos, quote.ask.nanos});
+    }
+    write(std::span{rows});
+    total += std::ssize(rows);
+  }
+  for (const std::string& symbol : source.symbols()) std::cout << symbol << '\n';
+  write(std::span{&total, 1});
+  if (!std::cout.flush()) throw Error("cannot write to standard output");
+}
+
+void read(Options& options) {
+  wire::Settings settings = wire::default_settings();
+  settings.set_step_s(options.step_s);
+  wire::validate(settings);
+  fit_to(options.read, settings);
+  const auto quotes = open_quote_file(options.file, options.read);
+  if (options.packed) {
+    write_packed(*quotes);
+  } else {
+    write_quote_file("-", *quotes);
+  }
+  fmt::print(stderr, "{}", to_string(quotes->report()));
+}
+
+}  // namespace
+
+void add_read(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  CLI::App& command =
+      *app.add_subcommand("read", "Print the quotes that a file gives, as plain CSV");
+  command
+      .add_option("file", options->file, "A file, an archive, a folder, or - for standard input")
+      ->required();
+  command.add_option("--step", options->step_s, "The step that bars are placed for [1]");
+  command.add_flag("--packed", options->packed,
+                   "Print the binary form that the Python client takes");
+  add_read_flags(command, options->read);
+  command.callback([options] { read(*options); });
+}
+
+}  // namespace comove::cli
