@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from support import BINARY
 from support.planned import PlannedCluster
 from support.python_client import install_python_client
 
@@ -18,6 +19,7 @@ def pytest_configure(config):
     site = str(install_python_client(work))
     sys.path.insert(0, site)
     os.environ["PYTHONPATH"] = site
+    os.environ["PATH"] = f"{BINARY.parent}{os.pathsep}{os.environ['PATH']}"
 
 
 @pytest.fixture

@@ -155,12 +155,34 @@ def test_a_cursor_is_stored_without_quotes_and_a_send_too_large_for_one_is_refus
             assert feed.stored_cursor() == b"filtered"
 
 
-def test_the_kafka_example_resumes_from_the_stored_offset(cluster):
+def kafka_example(cluster):
+    """A producer for the topic "quotes", and the command that relays it."""
     # librdkafka runs a mock broker inside this producer, on a port of loopback.
     kafka = confluent_kafka.Producer({"test.mock.num.brokers": 1})
     (broker,) = kafka.list_topics("quotes", timeout=60).brokers.values()
     address = f"{broker.host}:{broker.port}"
-    command = [sys.executable, EXAMPLES / "kafka_feed.py", cluster.file, address, "quotes", "0"]
+    return kafka, [sys.executable, EXAMPLES / "kafka_feed.py", cluster.file, address, "quotes"]
+
+
+def test_the_kafka_example_keeps_partitions_abreast_and_passes_over_tombstones(cluster):
+    kafka, command = kafka_example(cluster)
+    # The first partition has far more to read, so the second passes every window long before it.
+    for second in range(60):
+        for partition, repeats in ((0, 500), (1, 1)):
+            quote = {"ts": START_NS + second * 10**9, "symbol": f"S{partition}", "bid": 1, "ask": 1}
+            for value in [json.dumps(quote)] * repeats + [None, b"{", b"{}"]:
+                kafka.produce("quotes", value, key="k", partition=partition)
+    kafka.flush(60)
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as relay:
+        try:
+            wait_for(lambda: sum(bool(row["version"]) for row in stored(cluster)) == 60 * 501)
+        finally:
+            relay.kill()
+    assert {int(row["version"]) - int(row["ts"]) // 10**9 for row in stored(cluster)} == {1}
+
+
+def test_the_kafka_example_resumes_from_the_stored_offset(cluster):
+    kafka, command = kafka_example(cluster)
     bid = 0
 
     def produce(count):

@@ -11,7 +11,10 @@ import pandas as pd
 import pytest
 
 import comove
-from support import BINARY, LocalCluster, wait_for
+from support import BINARY, LocalCluster, json_lines
+from support import comove as run
+
+pytestmark = pytest.mark.filterwarnings("error::UserWarning")
 
 ROOT = Path(__file__).parents[2]
 ZONE = "America/New_York"
@@ -57,24 +60,91 @@ def test_every_shape_of_frame_replays_alike():
         long.set_index("ts").rename_axis(index=None),
         quotes.assign(ts=quotes.ts.map(lambda time: time.value)),
         pd.concat([quotes, quotes.assign(bid=np.nan)]),
+        long.rename(columns={"price": "close", "symbol": "Ticker", "ts": "Datetime"}),
+        long.assign(symbol=long.symbol.str.encode("utf-8")),
+        long.astype({"symbol": "category", "price": "Float64"}).assign(tags=[[1, 2]] * len(long)),
+        wide.rename_axis(index="Zeit"),
+        pd.concat({"Close": wide, "Volume": wide * 0 + 7}, axis=1),
     ):
         assert replay(frame).digest.tolist() == groups.digest.tolist()
     none = replay(wide.iloc[:50])
     assert none.empty and none.columns.tolist() == groups.columns.tolist()[:len(none.columns)]
 
 
+def test_tickers_may_be_spelled_like_fields():
+    wide = closes().rename(columns={"V": "LOW", "W": "OPEN"})
+    assert {"LOW", "OPEN"} <= set(replay(wide).members.iloc[0])
+
+
+def hourly_bars():
+    wide = closes(90).iloc[:, :3]
+    return wide.set_axis(pd.date_range("2022-02-11 09:30", periods=90, freq="60min", tz=ZONE))
+
+
+def test_hourly_bars_count_once_they_have_closed_as_in_a_file(tmp_path):
+    wide = hourly_bars()
+    wide.to_csv(tmp_path / "bars.csv")
+    flags = ["--json", "--step", 3600, "--window", 20, "--min-moves", 5]
+    from_file = json_lines(run("replay", tmp_path / "bars.csv", *flags).stdout)
+    with pytest.warns(UserWarning, match="count when they end"):
+        groups = comove.replay(wide, step=3600, window=20, min_moves=5)
+    assert len(groups) and list(zip(groups.version, groups.digest)) == [
+        (result["version"], result["digest"]) for result in from_file if result["groups"]
+    ]
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1, "--step", 3600) as cluster:
+        with comove.Feed(cluster.file, history=True) as feed, pytest.warns(UserWarning):
+            comove.send_frame(feed, wide.iloc[:0])
+            comove.send_frame(feed, wide)
+        first = next(csv.DictReader(cluster.run("export", "quotes").stdout.splitlines()))
+    assert int(first["ts"]) == pd.Timestamp("2022-02-11 10:30", tz=ZONE).value - 1
+
+
+@pytest.mark.parametrize("form", ["zoned", "utc", "wide"])
+def test_daily_bars_of_several_zones_count_on_their_own_dates(form):
+    dates = pd.bdate_range("2022-02-07", periods=40)
+    prices = 100 + np.random.default_rng(2).normal(0, 1, 40).cumsum()
+    zones = {"NY": ZONE, "DE": "Europe/Berlin", "JP": "Asia/Tokyo"}
+    frame = pd.concat(
+        pd.DataFrame({"ts": dates.tz_localize(zone), "symbol": symbol, "price": prices})
+        for symbol, zone in zones.items()
+    )
+    if form != "zoned":
+        frame = frame.assign(ts=pd.to_datetime(frame.ts, utc=True))
+    if form == "wide":
+        frame = frame.pivot(index="ts", columns="symbol", values="price")
+    last = comove.replay(frame, step=86_400, window=20, min_moves=5).iloc[-1]
+    assert (sorted(last.members), last.time.date()) == (
+        sorted(zones), (dates[-1] + pd.Timedelta(days=1)).date()
+    )
+    assert last.mean_correlation == pytest.approx(1)
+
+
 @pytest.mark.parametrize("change, cause", [
-    (lambda frame: frame.assign(ts=frame.ts.dt.tz_localize(None)), "no zone"),
-    (lambda frame: frame.assign(ts=1_644_589_800_000), "nanoseconds"),
-    (lambda frame: frame.assign(ts="2022-02-11"), "datetimes"),
-    (lambda frame: frame.assign(symbol=None), "no symbol"),
-    (lambda frame: frame.rename(columns={"price": "last"}), "needs the columns"),
-    (lambda frame: frame.set_index("ts")[[]].assign(Open=1, Close=2), "not symbols"),
-    (lambda frame: frame.set_index("ts")[[]].assign(bid_px=1, ask_px=2), "not symbols"),
+    (lambda frame: frame.assign(symbol=None), "with no symbol"),
+    (lambda frame: frame.rename(columns={"price": "kurs"}), "is the keyword bid_column="),
+    (lambda frame: frame.set_index("ts")[[]].assign(Open=1, Close=2), "found no symbol"),
+    (lambda frame: frame.set_index("ts")[[]].assign(bid_px=1, ask_px=2), "found no symbol"),
+    (lambda frame: frame.assign(symbol="A").rename(columns={"price": "close"}), "different bars"),
 ])
 def test_an_unclear_frame_is_refused(change, cause):
-    with pytest.raises((ValueError, TypeError), match=cause):
+    with pytest.raises(ValueError, match=cause):
         replay(change(long_form(closes(3))))
+
+
+def test_what_the_program_remarks_on_is_a_warning():
+    with pytest.warns(UserWarning, match="use a step of 60 s"):
+        assert comove.replay(closes(30)).empty
+    with pytest.warns(UserWarning, match="no zone"):
+        replay(closes(30).tz_localize(None))
+
+
+def test_a_setting_can_be_turned_off():
+    wide = closes(90).iloc[:, :8].set_axis(pd.bdate_range("2022-02-07", periods=90))
+    digests = [
+        comove.replay(wide, step=86_400, window=20, min_moves=5, **off).digest.iloc[0]
+        for off in ({}, {"trading_time": True}, {"trading_time": False})
+    ]
+    assert digests[0] == digests[1] != digests[2]
 
 
 def test_replay_passes_on_the_programs_errors():
@@ -90,11 +160,13 @@ def test_a_sent_frame_is_fetched_as_it_replays(tmp_path):
         with comove.Feed(cluster.file, every_version=True) as feed:
             comove.send_frame(feed, wide)
         last = int(wide.index[-1].timestamp()) + 60
-        wait_for(lambda: cluster.get(f"/v1/results/{last}")[0] == 200)
+        assert cluster.get(f"/v1/results/{last}")[0] == 200
         os.kill(cluster.nodes("publisher")[0]["pid"], 9)
         groups = comove.fetch_groups(cluster.file, "2022-02-11", zone=ZONE)
         events = comove.fetch_events(cluster.file, "2022-02-11", zone=ZONE)
         hour = comove.fetch_groups(cluster.file, "2022-02-11 12:30", "2022-02-11 13:30", zone=ZONE)
+        with pytest.warns(UserWarning, match="not yet"):
+            assert comove.fetch_groups(cluster.file, "2022-02-12", zone=ZONE).empty
         with pytest.raises(comove.Error, match="view"):
             comove.fetch_groups(cluster.file, "2022-02-11", view="absent")
     assert groups.groupby("version").digest.first().equals(
@@ -103,6 +175,19 @@ def test_a_sent_frame_is_fetched_as_it_replays(tmp_path):
     assert [gap["cause"] for gap in groups.attrs["gaps"]] == ["no quotes", "not yet"]
     assert hour.time.dt.strftime("%H:%M").unique()[[0, -1]].tolist() == ["12:30", "13:29"]
     assert list(zip(events.kind, events.time.dt.hour)) == [("formed", 11), ("broke_up", 14)]
+
+
+def test_fetched_groups_name_the_lines_whose_quotes_came_late(tmp_path):
+    wide = closes().iloc[:200]
+    with cluster_for_bars(tmp_path) as cluster:
+        with comove.Feed(cluster.file, "bars", every_version=True) as feed:
+            comove.send_frame(feed, wide.iloc[:190])
+        with comove.Feed(cluster.file, "bars", every_version=True) as feed:
+            comove.send_frame(feed, wide.iloc[180:181, :1])
+            comove.send_frame(feed, wide.iloc[190:])
+        groups = comove.fetch_groups(cluster.file, "2022-02-11", zone=ZONE)
+    assert (groups.late_quotes.iloc[0], groups.late_quotes.iloc[-1]) == ({}, {"bars": 1})
+    assert groups.missing_lines.iloc[-1] == []
 
 
 def test_a_secured_cluster_is_fetched_from_with_its_view_token(secured):
@@ -125,20 +210,35 @@ def arrow_python():
     return python
 
 
+def send_parquet(python, cluster, folder, quotes):
+    """Runs the example on a file that always has the same name."""
+    quotes.to_csv(folder / "quotes.csv", index=False)
+    convert = (
+        "import pandas; frame = pandas.read_csv('quotes.csv', keep_default_na=False);"
+        "frame['ts'] = pandas.to_datetime(frame.ts, utc=True).dt.as_unit('ms');"
+        "frame.to_parquet('quotes.parquet')"
+    )
+    subprocess.run([python, "-c", convert], cwd=folder, check=True)
+    command = [python, ROOT / "python/examples/parquet_feed.py", cluster.file, "quotes.parquet"]
+    subprocess.run(command, cwd=folder, check=True, timeout=300)
+
+
+def test_the_parquet_example_sends_a_new_file_of_an_old_name_in_time_order(tmp_path, arrow_python):
+    quotes = long_form(closes(6100))
+    old, new = quotes[:1200], quotes[1200:].sort_values("symbol", kind="stable")
+    with cluster_for_bars(tmp_path / "cluster") as cluster:
+        for file in (old, new):
+            send_parquet(arrow_python, cluster, tmp_path, file)
+        stored = list(csv.DictReader(cluster.run("export", "quotes").stdout.splitlines()))
+    assert [int(row["ts"]) for row in stored] == [ts.value for ts in quotes.ts]
+    assert {int(row["version"]) - int(row["ts"]) // 10**9 for row in stored} == {60}
+
+
 def test_the_parquet_example_sends_each_row_once(tmp_path, arrow_python):
     quotes = long_form(closes(6000)).rename(columns={"price": "bid"})
-    quotes.assign(ask=quotes.bid).to_csv(tmp_path / "quotes.csv", index=False)
-    convert = (
-        "import pandas, sys; frame = pandas.read_csv('quotes.csv', keep_default_na=False);"
-        "frame['ts'] = pandas.to_datetime(frame.ts, utc=True).dt.as_unit('ms');"
-        "frame[:int(sys.argv[1])].to_parquet('quotes.parquet')"
-    )
-    example = ROOT / "python" / "examples" / "parquet_feed.py"
     with cluster_for_bars(tmp_path / "cluster") as cluster:
         for rows in (777, len(quotes), len(quotes)):
-            subprocess.run([arrow_python, "-c", convert, str(rows)], cwd=tmp_path, check=True)
-            command = [arrow_python, example, cluster.file, "quotes.parquet"]
-            subprocess.run(command, cwd=tmp_path, check=True, timeout=120)
+            send_parquet(arrow_python, cluster, tmp_path, quotes.assign(ask=quotes.bid)[:rows])
         stored = csv.DictReader(cluster.run("export", "quotes").stdout.splitlines())
     assert [(int(row["ts"]), row["symbol"], float(row["bid"])) for row in stored] == [
         (ts.value, symbol, bid) for ts, symbol, bid in quotes.itertuples(index=False)

@@ -5,7 +5,7 @@ from comove.error import Error
 from comove.feed import Feed
 from comove.messages import Event, Group, LineLag, Message, Result, Skipped, Stale
 from comove.outbox import Totals
-from comove.quote_frames import replay, send_frame
+from comove.quote_frames import FrameError, feed_frames, replay, send_frame
 from comove.result_frames import fetch_events, fetch_groups
 from comove.subscriber import subscribe, subscribe_async
 from comove.values import Price
@@ -16,6 +16,7 @@ __all__ = [
     "Error",
     "Event",
     "Feed",
+    "FrameError",
     "Group",
     "LineLag",
     "Message",
@@ -24,6 +25,7 @@ __all__ = [
     "Skipped",
     "Stale",
     "Totals",
+    "feed_frames",
     "fetch_events",
     "fetch_groups",
     "replay",

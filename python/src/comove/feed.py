@@ -14,6 +14,7 @@ from comove.cluster import Cluster, as_cluster
 from comove.error import Error
 from comove.line import Line, Phase
 from comove.outbox import BATCH_QUOTES, MAX_BATCH_QUOTES, Totals
+from comove.publishers import AwaitedResults
 from comove.pulse import Basis
 from comove.values import Cursor, Price, to_cursor, to_nanos, to_time
 
@@ -75,6 +76,7 @@ class Feed:
         self._max_unacked = max_unacked
         self._patience_s = patience_s
         self._failure = ""
+        self._awaited = AwaitedResults(cluster) if every_version else None
         self._loop = asyncio.new_event_loop()
         self._task = self._loop.create_task(self._line.run())
         self._thread = threading.Thread(target=self._run, name=f"comove {line}", daemon=True)
@@ -86,6 +88,11 @@ class Feed:
         with self._line.changed:
             self._wait(lambda: self._line.stored_cursor is not None)
             return self._line.stored_cursor or b""
+
+    def step_s(self) -> int:
+        """Waits until the line is open, and returns the cluster's step."""
+        self.stored_cursor()
+        return self._outbox.receipt.step_s
 
     def send(
         self,
@@ -111,6 +118,8 @@ class Feed:
             if self._outbox.add(symbol, given or time.time_ns(), bid_nanos, ask_nanos, place):
                 self._wake()
             self._line.pulse.note_quotes(time.monotonic(), Basis.SOURCE if given else Basis.CLOCK)
+            if self._awaited and given:
+                self._awaited.note([given])
 
     def send_many(
         self,
@@ -128,23 +137,34 @@ class Feed:
         """
         # Quotes that are yet to be stamped cannot be older than a heartbeat that goes meanwhile.
         is_by_clock = times_ns is None and self._line.pulse.basis is Basis.CLOCK
-        with contextlib.nullcontext() if is_by_clock else self._holding_quotes():
+        with contextlib.nullcontext() if is_by_clock else self.holding_quotes():
             names = _listed(symbols)
             bid_nanos = list(map(to_nanos, _listed(bids)))
             ask_nanos = bid_nanos if asks is None else list(map(to_nanos, _listed(asks)))
             stamps = None if times_ns is None else list(map(operator.index, _listed(times_ns)))
-            place = b"" if cursor is None else to_cursor(cursor)
-            _check_columns(names, bid_nanos, ask_nanos, stamps, place)
-            distinct = dict.fromkeys(names)
-            with self._line.changed:
-                self._require_open()
-                self._outbox.check_symbols(distinct)
-            # A batch at a time, so that the lock is never held for long.
-            size = MAX_BATCH_QUOTES if place else BATCH_QUOTES
-            for first in range(0, max(len(names), bool(place)), size):
-                rows = slice(first, first + size)
-                times = None if stamps is None else stamps[rows]
-                self._add_batch(names[rows], times, bid_nanos[rows], ask_nanos[rows], place)
+            self.send_billionths(names, bid_nanos, ask_nanos, stamps, cursor)
+
+    def send_billionths(
+        self,
+        names: list[str],
+        bids: list[int],
+        asks: list[int],
+        stamps: list[int] | None,
+        cursor: Cursor | None,
+    ) -> None:
+        """The rest of send_many(), for callers in this package whose prices are already exact."""
+        place = b"" if cursor is None else to_cursor(cursor)
+        _check_columns(names, bids, asks, stamps, place)
+        distinct = dict.fromkeys(names)
+        with self._line.changed:
+            self._require_open()
+            self._outbox.check_symbols(distinct)
+        # A batch at a time, so that the lock is never held for long.
+        size = MAX_BATCH_QUOTES if place else BATCH_QUOTES
+        for first in range(0, max(len(names), bool(place)), size):
+            rows = slice(first, first + size)
+            times = None if stamps is None else stamps[rows]
+            self._add_batch(names[rows], times, bids[rows], asks[rows], place)
 
     def heartbeat(self, time_ns: int) -> None:
         """Vouches that no quote stamped earlier is to come, so windows up to it close at once."""
@@ -172,16 +192,19 @@ class Feed:
             return self._outbox.totals()
 
     def finish(self) -> Totals:
-        """Ends the line cleanly, waits until that is durable, and closes the feed."""
+        """Ends the line cleanly, waits until that is durable, and closes the feed. With
+        `every_version` it then waits for the results, so that they can be fetched at once."""
         try:
             with self._line.changed:
                 self._line.phase = Phase.ENDING
                 self._outbox.marks = self._outbox.marks._replace(ends=True)
                 self._wake()
                 self._wait(lambda: self._outbox.receipt.ended)
-                return self._outbox.totals()
         finally:
             self.close()
+        if self._awaited:
+            self._awaited.wait()
+        return self.totals()
 
     def close(self) -> None:
         """Drops what is unacknowledged. Without finish(), the line then counts as missing."""
@@ -230,13 +253,15 @@ class Feed:
             self._await_room()
             stamps = times_ns or [time.time_ns()] * len(symbols)
             self._outbox.add_columns(symbols, stamps, bids, asks, cursor)
+            if self._awaited and times_ns:
+                self._awaited.note(times_ns)
             if symbols:
                 basis = Basis.SOURCE if times_ns else Basis.CLOCK
                 self._line.pulse.note_quotes(time.monotonic(), basis)
             self._wake()
 
     @contextlib.contextmanager
-    def _holding_quotes(self) -> Iterator[None]:
+    def holding_quotes(self) -> Iterator[None]:
         """Meanwhile the line neither says that it is idle nor vouches for its clock."""
         with self._line.changed:
             self._line.held_callers += 1
@@ -267,7 +292,7 @@ class Feed:
         while not done():
             if self._failure:
                 raise Error(self._failure)
-            with self._holding_quotes():
+            with self.holding_quotes():
                 has_changed = self._line.changed.wait(self._patience_s)
                 self._line.pulse.note_held(time.monotonic())
             if not has_changed:

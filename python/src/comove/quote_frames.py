@@ -1,131 +1,120 @@
-"""DataFrames of quotes: sending one to a cluster, and replaying one without a cluster."""
+"""DataFrames of quotes: sending one to a cluster, and replaying one without a cluster.
 
-import csv
+Nothing here decides what a frame means. It is written out as it stands, and the comove program
+reads it as it does any file. So keyword arguments are that program's flags: `step=60`,
+`price_column="last"`, `trading_time=False`. A word that Python reserves takes an underscore, as in
+`from_`, and a list repeats its flag.
+"""
+
 import json
 import os
 import re
 import subprocess
 import tempfile
+import warnings
+from collections.abc import Iterable
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING
 
 from comove.error import Error
 from comove.feed import Feed
+from comove.frame_text import time_heading, write_frames
+from comove.outbox import Totals
 from comove.result_frames import groups_frame
-from comove.values import Cursor, Price, check_symbol, to_nanos, to_time
+from comove.values import Cursor
 
 if TYPE_CHECKING:
-    from pandas import DataFrame, Series
+    from pandas import DataFrame
 
-_FIELD = re.compile(r"\W*(bid|ask|open|high|low|close|volume|price|size)(\b|_|px|price)", re.I)
-"""One such heading may be a symbol, as LOW is. Two are the fields of a quote or a bar."""
+Program = str | os.PathLike[str]
 
-
-class _Columns(NamedTuple):
-    """Equally long, and in the order of time."""
-
-    times_ns: list[int]
-    symbols: list[str]
-    bids: list[Price]
-    asks: list[Price]
+_ROUTINE = re.compile(
+    r"read \d|results have|the newest result|\[.*\] \[info\]|  (time from|a wide table|prices from|"
+    r"daily bars|sorted by|the newest row|skipped \S+ quotes? with no price)"
+)
+"""The lines of the program's report that are no cause for a warning."""
 
 
-def send_frame(feed: Feed, frame: "DataFrame", *, cursor: Cursor | None = None) -> None:
-    """Sends a frame's quotes in the order of their times.
+class FrameError(Error, ValueError):
+    """The program refused a frame or a flag. The text is its own."""
 
-    It has the columns `ts`, `symbol`, and either `bid` and `ask` or `price`; any may be a level of
-    its index. A frame with a DatetimeIndex and none of those has a column of prices for each
-    symbol. Times are zoned datetimes or nanoseconds. Rows that lack a price are left out. `cursor`
-    is as for Feed.send_many(), and so is the checking.
+
+def send_frame(
+    feed: Feed,
+    frame: "DataFrame",
+    *,
+    cursor: Cursor | None = None,
+    binary: Program = "comove",
+    **flags: object,
+) -> None:
+    """Sends a frame's quotes in the order of their times, as `comove feed` would those of a file.
+
+    `cursor` is as for Feed.send_many(). If the frame is refused, nothing is sent.
     """
-    columns = _columns_of(frame)
-    feed.send_many(
-        columns.symbols, columns.bids, columns.asks, times_ns=columns.times_ns, cursor=cursor
-    )
+    import numpy
+
+    if frame.empty:
+        return feed.send_many([], [], cursor=cursor)
+    with feed.holding_quotes():
+        packed = _run(binary, "read", [frame], flags | {"step": feed.step_s(), "packed": True})
+        count = int.from_bytes(packed[-8:], "little")
+        times, places, bids, asks = numpy.frombuffer(packed, "<i8", 4 * count).reshape(-1, 4).T
+        names = numpy.array(packed[32 * count:-8].decode().split("\n"), dtype=object)[places]
+        feed.send_billionths(names.tolist(), bids.tolist(), asks.tolist(), times.tolist(), cursor)
 
 
-def replay(
-    frame: "DataFrame", *, binary: str | os.PathLike[str] = "comove", **settings: object
-) -> "DataFrame":
-    """The groups that a cluster would find in a frame like send_frame()'s, as fetch_groups() gives.
+def feed_frames(
+    cluster_file: str | os.PathLike[str],
+    pieces: Iterable["DataFrame"],
+    *,
+    binary: Program = "comove",
+    **flags: object,
+) -> Totals:
+    """Runs `comove feed` on the pieces of one table, which may be larger than memory and in any
+    order. It goes on from where an earlier run was stopped, and waits for the results."""
+    flags |= {"cluster": os.fspath(cluster_file), "json": True}
+    totals = json.loads(_run(binary, "feed", pieces, flags))
+    return Totals(totals["sent"], totals["acked"], totals["refused"])
 
-    It runs `comove replay`, whose flags are the `settings`: `step=60, market_neutral=True`. A word
-    that Python reserves takes an underscore, as in `from_`.
-    """
-    command = [os.fspath(binary), "replay", "--json", "--time-unit=ns", "--price-decimals=9"]
-    for key, value in settings.items():
-        flag = "--" + key.rstrip("_").replace("_", "-")
-        if value is not False and value is not None:
-            command.append(flag if value is True else f"{flag}={value}")
+
+def replay(frame: "DataFrame", *, binary: Program = "comove", **flags: object) -> "DataFrame":
+    """The groups that `comove replay` finds in a frame, as fetch_groups() gives them."""
+    lines = _run(binary, "replay", [frame], flags | {"json": True}).splitlines()
+    return groups_frame(map(json.loads, lines))
+
+
+def _run(
+    binary: Program, command: str, pieces: Iterable["DataFrame"], flags: dict[str, object]
+) -> bytes:
+    """Returns what the program prints, and makes a warning of whatever else it has to say."""
     with tempfile.TemporaryDirectory(prefix="comove-") as folder:
-        file = Path(folder) / "frame.csv"
-        _write_csv(_columns_of(frame), file)
+        file = Path(folder) / ".csv"  # With no name, which would be taken for a symbol.
+        first = write_frames(pieces, file)
+        flags = {"separator": ",", "time_column": time_heading(first)} | flags
         try:
-            done = subprocess.run([*command, file], capture_output=True, encoding="utf-8")
+            done = subprocess.run([binary, command, file, *_arguments(flags)], capture_output=True)
         except FileNotFoundError:
-            raise Error(f"replay needs the comove program, and {os.fspath(binary)!r} was not "
-                        "found: install it, or give its path as `binary`") from None
+            raise Error(f"DataFrames are read by the comove program, and {os.fspath(binary)!r} was "
+                        "not found: install it, or give its path as `binary`") from None
+    report = done.stderr.decode(errors="replace").replace(str(file), "frame").splitlines()
     if done.returncode != 0:
-        raise Error(done.stderr.strip())
-    return groups_frame(json.loads(line) for line in done.stdout.split("\n") if line)
+        raise FrameError(_as_keywords(report))
+    if remarks := [line.strip() for line in report if not _ROUTINE.match(line)]:
+        warnings.warn(_as_keywords(remarks), stacklevel=3)
+    return done.stdout
 
 
-def _write_csv(columns: _Columns, file: Path) -> None:
-    """Prices are written as whole billionths, so they are exactly those that a Feed would send."""
-    for symbol in set(columns.symbols):
-        check_symbol(symbol)
-    with file.open("w", encoding="utf-8", newline="") as text:
-        writer = csv.writer(text)
-        writer.writerow(["ts", "symbol", "bid", "ask"])
-        bids, asks = map(to_nanos, columns.bids), map(to_nanos, columns.asks)
-        writer.writerows(zip(map(to_time, columns.times_ns), columns.symbols, bids, asks))
+def _arguments(flags: dict[str, object]) -> list[str]:
+    return [
+        f"--{key.rstrip('_').replace('_', '-')}={value}"
+        for key, given in flags.items()
+        for value in (given if isinstance(given, list | tuple) else [given])
+        if value is not None
+    ]
 
 
-def _columns_of(frame: "DataFrame") -> _Columns:
-    frame = _long_form(frame)
-    bid, ask = ("bid", "ask") if {"bid", "ask"} <= set(frame.columns) else ("price", "price")
-    if not {"ts", "symbol", bid} <= set(frame.columns):
-        raise ValueError(
-            "a frame of quotes needs the columns ts, symbol, and either bid and ask or price, but "
-            f"has {', '.join(map(str, frame.columns))}; rename(columns=...) gives them those names"
-        )
-    frame = frame.dropna(subset=[bid, ask])
-    for column in ("ts", "symbol"):
-        if frame[column].isna().any():
-            raise ValueError(f"a row with a price has no {column}")
-    frame = frame.assign(ts=_nanoseconds(frame["ts"])).sort_values("ts", kind="stable")
-    symbols = frame["symbol"].astype(str).tolist()
-    return _Columns(frame["ts"].tolist(), symbols, _prices(frame[bid]), _prices(frame[ask]))
-
-
-def _long_form(frame: "DataFrame") -> "DataFrame":
-    """A row for each quote, with everything in columns."""
-    names = {*frame.columns, *frame.index.names}
-    has_time_index = frame.index.dtype.kind == "M"
-    if has_time_index and not names & {"symbol", "bid", "ask", "price"}:
-        if sum(bool(_FIELD.match(str(name))) for name in frame.columns) >= 2:
-            raise ValueError("these columns are an instrument's fields, and not symbols: give "
-                             "the frame the columns symbol and price")
-        wide = frame.rename_axis(index="ts", columns=None)
-        return wide.melt(var_name="symbol", value_name="price", ignore_index=False).reset_index()
-    if has_time_index and "ts" not in names:
-        frame = frame.rename_axis(index="ts")
-    levels = [name for name in frame.index.names if name is not None and name not in frame.columns]
-    return (frame.reset_index(levels) if levels else frame).reset_index(drop=True)
-
-
-def _nanoseconds(times: "Series") -> Any:
-    if times.dtype.kind in "iu" or times.empty:
-        return times
-    if times.dtype.kind != "M":
-        raise TypeError(f"ts must hold datetimes or whole nanoseconds, not {times.dtype}")
-    if times.dt.tz is None:
-        raise ValueError("the times have no zone: say which with tz_localize()")
-    return times.dt.tz_convert(None).to_numpy("datetime64[ns]").astype("int64")
-
-
-def _prices(column: "Series") -> list[Price]:
-    """A float32 stands for its own shortest decimal form: widened, 412.1 would be 412.100006."""
-    is_narrow = column.dtype.kind == "f" and column.dtype.itemsize < 8
-    prices: list[Price] = (column.to_numpy("float32").astype(str) if is_narrow else column).tolist()
-    return prices
+def _as_keywords(lines: list[str]) -> str:
+    text = "\n".join(lines)
+    if flag := re.search(r"--([a-z][a-z-]+)", text):
+        text += f"\nIn Python, {flag[0]} is the keyword {flag[1].replace('-', '_')}=."
+    return text

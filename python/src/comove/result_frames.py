@@ -2,37 +2,30 @@
 
 import contextlib
 import datetime
-import http.client
-import itertools
-import json
 import os
-import ssl
-import time
 import warnings
 from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
-from urllib.parse import urlencode
 
 from comove.cluster import Cluster, as_cluster
-from comove.error import Error
+from comove.publishers import Document, Publishers
 
 if TYPE_CHECKING:
     from pandas import DataFrame
 
 Moment = str | int | datetime.date
 """A day such as "2022-02-11", a time, or a Unix second."""
-Document = dict[str, Any]
 
 GROUP_COLUMNS = [
     "version", "view", "rank", "id", "since", "size", "members", "mean_correlation", "return_bp",
-    "quiet", "warming_up", "digest",
+    "quiet", "warming_up", "digest", "late_quotes", "missing_lines", "silent_lines",
 ]
 EVENT_COLUMNS = ["version", "kind", "id", "listed_at", "size_before", "size", "sample"]
 PAGE_STEPS = {"results": 120, "events": 3600}
 """The longest range that a publisher gives in one answer."""
 LOSSES = ("never computed", "deleted", "view not in force")
 """The causes of gaps in which something may have happened."""
-PATIENCE_S = 30
 
 
 def fetch_groups(
@@ -46,11 +39,10 @@ def fetch_groups(
     """A row for each group of each version from `start` until before `end`, or for one day.
 
     `zone` is that of days and times that name none, and of the `time` column. `attrs["gaps"]` lists
-    the versions that have no result, and a warning names those that were lost or never computed.
+    the versions that have no result, and a warning names those that are lost or still to come.
     """
-    gaps: list[Document] = []
-    results = _fetch("results", as_cluster(cluster), _versions(start, end, zone), view, gaps)
-    return _with_gaps(groups_frame(results, zone), gaps)
+    fetch = _Fetch("results", as_cluster(cluster), _versions(start, end, zone), view)
+    return fetch.finish(groups_frame(fetch, zone))
 
 
 def fetch_events(
@@ -62,15 +54,14 @@ def fetch_events(
     view: str | None = None,
 ) -> "DataFrame":
     """As fetch_groups(), with a row for each event."""
-    gaps: list[Document] = []
-    events = _fetch("events", as_cluster(cluster), _versions(start, end, zone), view, gaps)
-    return _with_gaps(_frame(events, EVENT_COLUMNS, zone), gaps)
+    fetch = _Fetch("events", as_cluster(cluster), _versions(start, end, zone), view)
+    return fetch.finish(_frame(fetch, EVENT_COLUMNS, zone))
 
 
 def groups_frame(results: Iterable[Document], zone: str = "UTC") -> "DataFrame":
     def rows() -> Iterator[Document]:
         for result in results:
-            shared = {key: result[key] for key in ("version", "view", "warming_up", "digest")}
+            shared = {key: result[key] for key in GROUP_COLUMNS if key in result}
             for rank, group in enumerate(result["groups"], 1):
                 yield shared | group | {"rank": rank, "size": len(group["members"])}
 
@@ -85,17 +76,6 @@ def _frame(rows: Iterable[Document], columns: list[str], zone: str) -> "DataFram
     frame = frame.reindex(columns=list(dict.fromkeys([*columns, *frame.columns])))
     times = pandas.to_datetime(frame["version"], unit="s", utc=True)
     frame.insert(0, "time", times.dt.tz_convert(zone))
-    return frame
-
-
-def _with_gaps(frame: "DataFrame", gaps: list[Document]) -> "DataFrame":
-    frame.attrs["gaps"] = gaps
-    if lost := [gap for gap in gaps if gap["cause"] in LOSSES]:
-        warnings.warn(
-            "nothing is known of versions {from} to {to} ({cause}); ".format_map(lost[0])
-            + f"attrs['gaps'] lists all {len(gaps)} gaps",
-            stacklevel=3,
-        )
     return frame
 
 
@@ -115,64 +95,60 @@ def _versions(start: Moment, end: Moment | None, zone: str) -> range:
     return range(-(-first.value // 10**9), -(-after.value // 10**9))
 
 
-def _fetch(
-    kind: str, cluster: Cluster, seconds: range, view: str | None, gaps: list[Document]
-) -> Iterator[Document]:
-    """The "results" or the "events" of the versions among `seconds`. It adds to `gaps`."""
-    with contextlib.closing(_Publishers(cluster)) as publishers:
-        settings = publishers.get("cluster", {})
-        # It is named in every request, since another view may become the first meanwhile.
-        view = view or settings["views"][0]["name"]
-        step = settings["step"]
-        versions = seconds[-seconds.start % step::step]
-        for first in range(0, len(versions), PAGE_STEPS[kind]):
-            page = versions[first:first + PAGE_STEPS[kind]]
-            answer = publishers.get(kind, {"view": view, "from": page[0], "to": page[-1]})
-            yield from answer[kind]
-            for gap in answer["gaps"]:
-                adjoins = gaps and gaps[-1]["to"] + step == gap["from"]
-                if adjoins and gaps[-1]["cause"] == gap["cause"]:
-                    gaps[-1]["to"] = gap["to"]
-                else:
-                    gaps.append(gap)
+@dataclass
+class _Fetch:
+    """Iterates over the "results" or the "events" of the versions among `seconds`."""
 
+    kind: str
+    cluster: Cluster
+    seconds: range
+    view: str | None
+    gaps: list[Document] = field(default_factory=list)
+    remarks: list[str] = field(default_factory=list)
 
-class _Publishers:
-    """Asks one publisher over one connection, and moves to the next if that fails or is busy."""
+    def __iter__(self) -> Iterator[Document]:
+        with contextlib.closing(Publishers(self.cluster)) as publishers:
+            settings = publishers.get("cluster", {})
+            # It is named in every request, since another view may become the first meanwhile.
+            view = {"view": self.view or settings["views"][0]["name"]}
+            step = settings["step"]
+            versions = self.seconds[-self.seconds.start % step::step]
+            last: Document = {}
+            for first in range(0, len(versions), PAGE_STEPS[self.kind]):
+                page = versions[first:first + PAGE_STEPS[self.kind]]
+                answer = publishers.get(self.kind, view | {"from": page[0], "to": page[-1]})
+                yield from answer[self.kind]
+                last = [last, *answer[self.kind]][-1]
+                self._add_gaps(answer["gaps"], step)
+            if "notice" in last:
+                self.remarks.append(last["notice"])
+            self._remark_on_gaps(publishers.get("range", view), versions)
 
-    def __init__(self, cluster: Cluster) -> None:
-        if not cluster.publishers:
-            raise Error("the cluster has no publisher")
-        tls = cluster.tls()
-        self._pin = {"cluster": cluster.id} if cluster.id else {}
-        self._headers = {"Authorization": f"Bearer {cluster.view_token}"} if tls else {}
-        self._turns = itertools.cycle([
-            http.client.HTTPSConnection(host, port, timeout=PATIENCE_S / 3, context=tls)
-            if tls
-            else http.client.HTTPConnection(host, port, timeout=PATIENCE_S / 3)
-            for host, port in cluster.publishers
-        ])
-        self._connection = next(self._turns)
+    def finish(self, frame: "DataFrame") -> "DataFrame":
+        frame.attrs["gaps"] = self.gaps
+        if self.remarks:
+            warnings.warn("\n".join(self.remarks), stacklevel=3)
+        return frame
 
-    def get(self, path: str, query: Document) -> Document:
-        target = f"/v1/{path}?{urlencode(self._pin | query)}"
-        deadline = time.monotonic() + PATIENCE_S
-        while True:
-            place = f"{self._connection.host}:{self._connection.port}"
-            try:
-                self._connection.request("GET", target, headers=self._headers)
-                response = self._connection.getresponse()
-                answer: Document = json.load(response)
-                if response.status == 200:
-                    return answer
-                trouble, is_final = answer["reason"], response.status < 500
-            except (OSError, ValueError, http.client.HTTPException) as error:
-                trouble, is_final = str(error), isinstance(error, ssl.SSLCertVerificationError)
-            if is_final or time.monotonic() > deadline:
-                raise Error(f"{place}: {trouble}")
-            self._connection.close()
-            self._connection = next(self._turns)
-            time.sleep(0.2)
+    def _add_gaps(self, gaps: list[Document], step: int) -> None:
+        for gap in gaps:
+            adjoins = self.gaps and self.gaps[-1]["to"] + step == gap["from"]
+            if adjoins and self.gaps[-1]["cause"] == gap["cause"]:
+                self.gaps[-1]["to"] = gap["to"]
+            else:
+                self.gaps.append(gap)
 
-    def close(self) -> None:
-        self._connection.close()
+    def _remark_on_gaps(self, reached: Document, versions: range) -> None:
+        """Versions after the newest result are no news, unless they are all that was asked for or
+        the cluster is still working through them."""
+        for gap in self.gaps:
+            is_coming = gap["cause"] == "not yet" and (
+                gap["from"] == versions[0]
+                or (not reached["live"] and (reached["last"] or 0) >= gap["from"])
+            )
+            if gap["cause"] in LOSSES or is_coming:
+                self.remarks.append(
+                    "nothing is known of versions {from} to {to} ({cause}); ".format_map(gap)
+                    + f"attrs['gaps'] lists all {len(self.gaps)} gaps"
+                )
+                return

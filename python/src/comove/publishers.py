@@ -1,0 +1,99 @@
+"""Requests to the publishers' HTTP interface."""
+
+import contextlib
+import http.client
+import itertools
+import json
+import logging
+import ssl
+import time
+from typing import Any
+from urllib.parse import urlencode
+
+from comove.cluster import Cluster
+from comove.error import Error
+
+Document = dict[str, Any]
+PATIENCE_S = 30
+
+log = logging.getLogger("comove")
+
+
+class Publishers:
+    """Asks one publisher over one connection, and moves to the next if that fails or is busy."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        if not cluster.publishers:
+            raise Error("the cluster has no publisher")
+        tls = cluster.tls()
+        self._pin = {"cluster": cluster.id} if cluster.id else {}
+        self._headers = {"Authorization": f"Bearer {cluster.view_token}"} if tls else {}
+        self._turns = itertools.cycle([
+            http.client.HTTPSConnection(host, port, timeout=PATIENCE_S / 3, context=tls)
+            if tls
+            else http.client.HTTPConnection(host, port, timeout=PATIENCE_S / 3)
+            for host, port in cluster.publishers
+        ])
+        self._connection = next(self._turns)
+
+    def get(self, path: str, query: Document) -> Document:
+        target = f"/v1/{path}?{urlencode(self._pin | query)}"
+        deadline = time.monotonic() + PATIENCE_S
+        while True:
+            place = f"{self._connection.host}:{self._connection.port}"
+            try:
+                self._connection.request("GET", target, headers=self._headers)
+                response = self._connection.getresponse()
+                answer: Document = json.load(response)
+                if response.status == 200:
+                    return answer
+                trouble, is_final = answer["reason"], response.status < 500
+            except (OSError, ValueError, http.client.HTTPException) as error:
+                trouble, is_final = str(error), isinstance(error, ssl.SSLCertVerificationError)
+            if is_final or time.monotonic() > deadline:
+                raise Error(f"{place}: {trouble}")
+            self._connection.close()
+            self._connection = next(self._turns)
+            time.sleep(0.2)
+
+    def close(self) -> None:
+        self._connection.close()
+
+
+class AwaitedResults:
+    """The results that a line of history leads to."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._step_ns = cluster.step_s * 10**9
+        self._newest_ns = 0
+
+    def note(self, times_ns: list[int]) -> None:
+        """A window that has yet to close is left out, since that may take a whole step."""
+        open_from = time.time_ns() // self._step_ns * self._step_ns
+        self._newest_ns = max([self._newest_ns, *filter(open_from.__gt__, times_ns)])
+
+    def wait(self) -> None:
+        """Until every view has a result after the newest quote. The quotes are safe whatever comes
+        of it, so results that stand still or cannot be seen are only a warning."""
+        cluster = self._cluster
+        may_see = cluster.publishers and (cluster.view_token or not cluster.authority)
+        if not self._newest_ns or not may_see:
+            return
+        try:
+            with contextlib.closing(Publishers(cluster)) as publishers:
+                for view in publishers.get("cluster", {})["views"]:
+                    self._wait_for(publishers, view["name"])
+        except Error as error:
+            log.warning("the quotes are stored, but their results may not be: %s", error)
+
+    def _wait_for(self, publishers: Publishers, view: str) -> None:
+        reached, moved_at = 0, time.monotonic()
+        while (last := publishers.get("range", {"view": view})["last"] or 0) * 10**9 <= (
+            self._newest_ns
+        ):
+            if last != reached:
+                reached, moved_at = last, time.monotonic()
+            elif time.monotonic() - moved_at > PATIENCE_S:
+                raise Error(f"view {view} has stood at version {last} for {PATIENCE_S} s")
+            time.sleep(0.05)
