@@ -53,7 +53,7 @@ void print_text(const Calibration& calibration, const Window& last) {
         "Most windows of {} steps hold no group that chance does not, so longer ones were tried.\n",
         last.length());
   }
-  fmt::print("{} windows of {} steps, each beside the same returns shuffled in time.\n",
+  fmt::print("{} windows of {} steps, each beside the same returns with random signs.\n",
              calibration.windows, calibration.length);
   if (!calibration.trials.empty()) {
     fmt::print(

@@ -48,7 +48,7 @@ struct Outcome {
 struct Ladder {
   std::uint32_t instruments = 0;
   std::vector<Outcome> real;
-  std::vector<Outcome> shuffled;
+  std::vector<Outcome> by_chance;
 };
 
 double most_edges(double instruments) {
@@ -127,11 +127,7 @@ Ladder climb(std::span<const WindowPtr> sample, std::uint32_t length, std::uint3
   const WindowPtr real = window_over(paths, *sample.back(), length, horizon);
   Random random(seed);
   for (auto& [name, path] : paths) {
-    // Only within the window, so that each instrument keeps its moves in it. Then the rest.
-    const auto window = std::span(path).last(std::min<std::size_t>(length, path.size()));
-    for (const auto part : {window, std::span(path).first(path.size() - window.size())}) {
-      for (std::size_t i = part.size(); i > 1; --i) std::swap(part[i - 1], part[random.below(i)]);
-    }
+    for (std::int32_t& value : path) value = random.below(2) == 0 ? value : -value;
   }
   Ladder ladder;
   for (Vertex v = 0; v < real->instruments(); ++v)
@@ -139,7 +135,7 @@ Ladder climb(std::span<const WindowPtr> sample, std::uint32_t length, std::uint3
   // Soundness is judged on the mean, so one window may be far denser than that allows.
   const double limit = 10 * most_edges(ladder.instruments);
   ladder.real = descend(*real, limit, kThresholds);
-  ladder.shuffled =
+  ladder.by_chance =
       descend(*window_over(paths, *sample.back(), length, horizon), limit, ladder.real.size());
   return ladder;
 }
@@ -154,14 +150,14 @@ std::optional<Trial> summarise(std::span<const Ladder> ladders, std::uint32_t ho
                                std::size_t rung) {
   Trial trial{horizon, static_cast<std::uint32_t>(kHighestE4 - rung * kStrideE4)};
   for (const Ladder& ladder : ladders) {
-    if (rung >= ladder.shuffled.size()) return std::nullopt;
-    trial.chance_largest = std::max(trial.chance_largest, largest_of(ladder.shuffled[rung]));
+    if (rung >= ladder.by_chance.size()) return std::nullopt;
+    trial.chance_largest = std::max(trial.chance_largest, largest_of(ladder.by_chance[rung]));
   }
   const double share = 1.0 / static_cast<double>(ladders.size());
   for (const Ladder& ladder : ladders) {
     trial.instruments += share * ladder.instruments;
     trial.edges += share * static_cast<double>(ladder.real[rung].edges);
-    trial.chance_edges += share * static_cast<double>(ladder.shuffled[rung].edges);
+    trial.chance_edges += share * static_cast<double>(ladder.by_chance[rung].edges);
     trial.largest += share * largest_of(ladder.real[rung]);
     for (const std::uint32_t size : ladder.real[rung].sizes) {
       if (size <= trial.chance_largest) break;

@@ -10,8 +10,9 @@
 
 /// Finds the threshold and the horizon at which a market shows groups that chance does not.
 ///
-/// Chance is measured, not modelled: each instrument's returns are shuffled in time, which keeps
-/// their sizes and their zeros and destroys every real link.
+/// Chance is measured, not modelled: each return is given a random sign. That destroys every real
+/// link, and keeps the size of each return in its place. So a step in which everything moves
+/// sharply, such as an opening bell, makes as many groups by chance as it does in the market.
 namespace comove {
 
 /// What one horizon and one threshold give, as means over the sampled windows.
@@ -23,7 +24,7 @@ struct Trial {
   double edges = 0;
   double chance_edges = 0;
   double largest = 0;
-  /// The largest group of any shuffled window. An edge counts as a group of two.
+  /// The largest group of any window with random signs. An edge counts as a group of two.
   std::uint32_t chance_largest = 0;
   /// The groups that are larger than that, and their members.
   double groups = 0;

@@ -36,8 +36,9 @@ std::string list_names(const json::array& names) {
 
 double number(const json::value& value) { return value.is_null() ? 0 : value.to_number<double>(); }
 
-std::string_view one_step_mark(const json::object& group) {
-  return group.contains("rests_on") ? "  RESTS ON ONE STEP" : "";
+std::string_view doubt_mark(const json::object& group) {
+  if (group.contains("rests_on")) return "  RESTS ON ONE STEP";
+  return group.contains("warming_up") ? "  WARMING UP" : "";
 }
 
 std::string warnings(const Message& message, const json::object& result) {
@@ -94,7 +95,7 @@ std::string result_text(const Message& message) {
         fmt::format("  {:6} {:5} {:5.2f} {:+8.1f} {:7} {}{}\n", group.at("id").as_int64(),
                     members.size(), number(group.at("mean_correlation")),
                     number(group.at("return_bp")), count(message.to) - group.at("since").as_int64(),
-                    list_names(members), one_step_mark(group.as_object()));
+                    list_names(members), doubt_mark(group.as_object()));
   }
   return out;
 }
@@ -104,11 +105,11 @@ std::string result_text(const Message& message) {
 std::string event_text(const json::object& event) {
   const Version version = to_version(event.at("version").as_int64());
   return fmt::format(
-      "EVENT {}  version {}  group {} {}: {} to {} members, such as{}{}\n", clock_time(version),
+      "EVENT {}  version {}  group {} {}: {} to {} members, such as{}\n", clock_time(version),
       count(version), event.at("id").to_number<std::uint64_t>(),
       event.at("kind") == "broke_up" ? "broke up" : printable(event.at("kind").as_string()),
       number(event.at("size_before")), number(event.at("size")),
-      list_names(event.at("sample").as_array()), one_step_mark(event));
+      list_names(event.at("sample").as_array()));
 }
 
 std::string to_text(const Message& message) {

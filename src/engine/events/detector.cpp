@@ -5,6 +5,8 @@
 #include <optional>
 #include <ranges>
 
+#include "events/trend.hpp"
+
 namespace comove::events {
 namespace {
 
@@ -26,9 +28,10 @@ class Trail {
     return found == groups.end() ? nullptr : &*found;
   }
 
+  /// 0 where it is not listed, or in doubt.
   std::uint32_t size(std::size_t age) const {
     const GroupOutline* group = listing(age);
-    return group != nullptr ? group->size : 0;
+    return group != nullptr && !group->doubtful ? group->size : 0;
   }
 
   /// The age at which it was largest, in the spell that ended at `from_age` and the one before.
@@ -73,12 +76,12 @@ class Trail {
   static constexpr std::size_t kGrowthSpan = 4 * kHoldResults;
 
   Level level(std::size_t age) const {
-    const std::uint32_t members = size(age);
-    if (members == 0) {
+    const GroupOutline* group = listing(age);
+    if (group == nullptr) {
       return Level::kAbsent;
     }
-    const std::uint32_t cut = at(age).entry_size;
-    return members >= cut + std::max(3U, cut / 3) ? Level::kFirm : Level::kMarginal;
+    return !group->doubtful && is_firm(group->size, at(age).entry_size) ? Level::kFirm
+                                                                        : Level::kMarginal;
   }
 
   bool holds(std::size_t from_age, Level wanted) const {
@@ -133,8 +136,18 @@ std::optional<Event> break_up(std::span<const OutlinePtr> past, const GroupOutli
   if (!Trail{past, whole}.turned(Level::kFirm, Level::kAbsent)) {
     return {};
   }
-  return Event{
-      Event::Kind::kBrokeUp, past.back()->version, trail.at(peak).version, whole, whole.size, 0};
+  const Outline& now = *past.back();
+  if (!now.trend_window) {
+    return Event{Event::Kind::kBrokeUp, now.version, trail.at(peak).version, whole, whole.size, 0};
+  }
+  // The event names the very members whose correlation is known to have fallen.
+  const auto fallen = std::ranges::find(now.fallen, whole.id, &Outline::Fallen::id);
+  if (fallen == now.fallen.end()) return {};
+  const auto then = std::ranges::find(past, fallen->listed_at, &Outline::version);
+  if (then == past.end()) return {};
+  const auto named = std::ranges::find((*then)->groups, whole.id, &GroupOutline::id);
+  if (named == (*then)->groups.end()) return {};
+  return Event{Event::Kind::kBrokeUp, now.version, fallen->listed_at, *named, named->size, 0};
 }
 
 /// The size of the largest crowd in the last kCrowdMemory results that shares a member with
@@ -146,6 +159,7 @@ std::uint32_t largest_kin(std::span<const OutlinePtr> earlier, const GroupOutlin
   for (const OutlinePtr& outline : earlier.last(std::min(earlier.size(), kCrowdMemory))) {
     for (const GroupOutline& other : outline->groups) {
       if (other.size < std::max(kCrowdSize, largest)) break;
+      if (other.doubtful) continue;
       if (other.id == group.id ||
           std::ranges::find_first_of(sketch, other.members->sketch) != sketch.end()) {
         largest = other.size;
@@ -162,7 +176,7 @@ void add_crowd_events(std::span<const OutlinePtr> past, std::vector<Event>& even
   const auto rung = [](std::uint32_t size) { return std::bit_width(size / kCrowdSize); };
   const Outline& now = *past.back();
   for (const GroupOutline& group : now.groups) {
-    if (group.size < kCrowdSize) continue;
+    if (group.size < kCrowdSize || group.doubtful) continue;
     const std::uint32_t before = largest_kin(past.first(past.size() - 1), group);
     if (rung(group.size) <= rung(before)) continue;
     const auto kind = before == 0 ? Event::Kind::kFormed : Event::Kind::kGrew;
@@ -175,10 +189,15 @@ void add_events(std::span<const OutlinePtr> past, std::vector<Event>& events) {
   const Outline& now = *past.back();
   if (now.emerging) return add_crowd_events(past, events);
   for (const GroupOutline& group : now.groups) {
+    if (group.doubtful) continue;
     const Trail trail{past, group};
-    if (trail.turned(Level::kAbsent, Level::kFirm)) {
+    const auto is_tighter_than_at = [&](std::size_t age) {
+      return !now.trend_window || has_risen(group.members->trend, age, *now.trend_window);
+    };
+    if (const auto absent = trail.turned(Level::kAbsent, Level::kFirm)) {
+      if (!is_tighter_than_at(*absent)) continue;
       events.push_back({Event::Kind::kFormed, now.version, now.version, group, 0, group.size});
-    } else if (const auto before = trail.grew()) {
+    } else if (const auto before = trail.grew(); before && is_tighter_than_at(2 * kHoldResults)) {
       events.push_back({Event::Kind::kGrew, now.version, now.version, group, *before, group.size});
     }
   }

@@ -24,7 +24,8 @@ inline constexpr int kEventLookbackSteps = 120;
 /// A group is *firm* when it is a third larger than the smallest that gets listed. It has formed
 /// when it has been firm for kHoldResults and its last such spell was one of absence, and it has
 /// broken up in the opposite case. Groups that trade places at the bottom of the list are never
-/// firm, and so raise nothing.
+/// firm, and so raise nothing. Nor does a doubtful one, or one whose trend (events/trend.hpp) shows
+/// that only the list has changed.
 std::vector<Event> find_events(std::span<const OutlinePtr> outlines, Version from,
                                std::chrono::seconds step);
 

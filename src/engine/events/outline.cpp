@@ -8,6 +8,8 @@
 #include <tuple>
 #include <utility>
 
+#include "events/trend.hpp"
+
 namespace comove::events {
 namespace {
 
@@ -22,24 +24,39 @@ GroupOutline group_outline(const wire::Group& group) {
   const auto members = group.members().begin();
   std::vector sample(members,
                      members + std::min(group.members_size(), GroupOutline::kSampleMembers));
+  wire::Trend trend;
+  trend.set_now(group.trend().now());
+  *trend.mutable_earlier() = group.trend().earlier();
   return {.id = group.id(),
           .size = static_cast<std::uint32_t>(hashes.size()),
           .mean_correlation = group.mean_correlation(),
           .return_bp = group.return_bp(),
           .members = std::make_shared<const GroupOutline::Members>(
-              GroupOutline::Members{std::move(sketch), std::move(sample)}),
-          .rests_on = to_version(group.rests_on())};
+              GroupOutline::Members{std::move(sketch), std::move(sample), std::move(trend)}),
+          .doubtful = is_doubtful(group)};
 }
 
 }  // namespace
 
+std::uint32_t entry_size(const wire::Result& result, std::uint32_t max_groups,
+                         std::uint32_t min_size) {
+  const bool is_full = std::cmp_greater_equal(result.groups_size(), std::max(2U, max_groups));
+  return is_full ? result.groups().rbegin()->members_size() : min_size;
+}
+
 OutlinePtr outline_of(const wire::Result& result, const wire::Settings& settings) {
   const bool states_settings = result.max_groups() != 0;
   const std::uint32_t max_groups = states_settings ? result.max_groups() : settings.groups();
-  Outline outline{Lineage::of(result), result.warming_up(), result.no_quotes(),
-                  states_settings ? result.min_size() : settings.min_size()};
-  if (std::cmp_greater_equal(result.groups_size(), std::max(2U, max_groups))) {
-    outline.entry_size = result.groups().rbegin()->members_size();
+  const std::uint32_t min_size = states_settings ? result.min_size() : settings.min_size();
+  const bool has_warm_group =
+      result.states_trends() && !std::ranges::all_of(result.groups(), &wire::Group::warming_up);
+  Outline outline{Lineage::of(result), result.warming_up() && !has_warm_group, result.no_quotes(),
+                  entry_size(result, max_groups, min_size)};
+  if (result.states_trends()) outline.trend_window = result.window();
+  for (const wire::WatchedGroup& group : result.watched()) {
+    if (has_fallen(group, result.window())) {
+      outline.fallen.push_back({group.id(), to_version(group.listed_at())});
+    }
   }
   outline.emerging = result.emerging();
   std::ranges::transform(result.groups(), std::back_inserter(outline.groups), group_outline);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -25,6 +26,8 @@ struct GroupOutline {
     std::vector<std::uint32_t> sketch;
     /// Its first members, to label it with.
     std::vector<std::string> sample;
+    /// Without its slots.
+    wire::Trend trend;
   };
 
   std::uint64_t id = 0;
@@ -33,8 +36,8 @@ struct GroupOutline {
   double return_bp = 0;
   /// Null unless its outline has members.
   std::shared_ptr<const Members> members;
-  /// The single step without which the group would not hold, or 0.
-  Version rests_on;
+  /// As is_doubtful().
+  bool doubtful = false;
 };
 
 struct Event {
@@ -52,19 +55,42 @@ struct Event {
 
 /// What charts and events need of a result.
 struct Outline : Lineage {
-  /// Whether its window is filling or its feed is silent. Groups then come and go for reasons that
-  /// say nothing about the market.
+  /// Whether its window is filling for every group, or its feed is silent. Groups then come and go
+  /// for reasons that say nothing about the market.
   bool warming_up = false;
   bool no_quotes = false;
-  /// The size that a group needed to be listed: the last one's on a full list, or else min_size.
+  /// As entry_size().
   std::uint32_t entry_size = 0;
   bool has_members = true;
   bool emerging = false;
+  /// The view's window, if the result states trends.
+  std::optional<std::uint32_t> trend_window;
   std::vector<GroupOutline> groups;
+  /// The groups that were lately firm and whose correlation has fallen, with where they are listed.
+  struct Fallen {
+    std::uint64_t id = 0;
+    Version listed_at;
+  };
+  std::vector<Fallen> fallen;
   /// The events of this version, once they have been found.
   std::optional<std::vector<Event>> events;
 };
 using OutlinePtr = std::shared_ptr<const Outline>;
+
+/// Whether the group rests on one step, or its members are warming up. It is listed, since it is a
+/// clique, but it is no news and leads nobody.
+inline bool is_doubtful(const wire::Group& group) {
+  return group.rests_on() != 0 || group.warming_up();
+}
+
+/// The size that a group needed to be listed: the last one's on a full list, or else `min_size`.
+std::uint32_t entry_size(const wire::Result& result, std::uint32_t max_groups,
+                         std::uint32_t min_size);
+
+/// Whether a group is so far above that size that the noise at the end of the list cannot move it.
+inline bool is_firm(std::uint32_t size, std::uint32_t entry_size) {
+  return size >= entry_size + std::max(3U, entry_size / 3);
+}
 
 /// `settings` stand in for those that a result of release 0.2.0 or earlier does not state.
 OutlinePtr outline_of(const wire::Result& result, const wire::Settings& settings);

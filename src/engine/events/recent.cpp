@@ -17,6 +17,7 @@ OutlinePtr changed(const OutlinePtr& outline, const auto& change) {
 
 void drop_members(Outline& outline) {
   outline.has_members = false;
+  outline.fallen = {};
   for (GroupOutline& group : outline.groups) {
     group.members.reset();
   }

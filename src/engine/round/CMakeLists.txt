@@ -1,1 +1,1 @@
-comove_library(round PUBLIC comove::view comove::groups)
+comove_library(round PUBLIC comove::view comove::groups comove::events)

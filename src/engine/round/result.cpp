@@ -18,6 +18,7 @@ void describe_group(GroupStatistics& statistics, Clique members, wire::Group& gr
   const auto [mean_correlation, rests_on] = statistics.cohesion(members);
   group.set_mean_correlation(mean_correlation);
   group.set_rests_on(count(rests_on.value_or(Version{})));
+  group.set_warming_up(window.warming_up() || window.warming_up(members));
   group.set_return_bp(statistics.return_bp(members));
   const auto& names = window.symbols().names;
   std::ranges::sort(members, {}, [&](Vertex v) -> const std::string& { return names[v]; });
@@ -36,10 +37,20 @@ std::uint32_t count_too_few_moves(const Window& window) {
   return left;
 }
 
+/// Whether most of the listed instruments are in groups that are warming up.
+bool is_mostly_warming_up(const wire::Result& result) {
+  int majority = 0;
+  for (const wire::Group& group : result.groups()) {
+    majority += group.warming_up() ? group.members_size() : -group.members_size();
+  }
+  return majority > 0;
+}
+
 }  // namespace
 
 wire::Result draft_result(GroupStatistics& statistics, const Graph& graph, std::uint64_t graph_hash,
-                          const Groups& groups, bool complete, Crew& crew) {
+                          const Groups& groups, bool complete, const events::Watched& watched,
+                          Crew& crew) {
   const Window& window = statistics.window();
   const wire::Step& step = window.step();
   wire::Result result;
@@ -49,7 +60,6 @@ wire::Result draft_result(GroupStatistics& statistics, const Graph& graph, std::
   result.set_threshold_e4(window.view().threshold_e4());
   result.set_max_groups(window.settings().groups());
   result.set_min_size(window.settings().min_size());
-  result.set_warming_up(window.warming_up());
   result.set_emerging(window.view().emerging());
   result.set_window(window.length());
   result.set_instruments(step.instruments());
@@ -69,6 +79,8 @@ wire::Result draft_result(GroupStatistics& statistics, const Graph& graph, std::
     if (task % 2 == 0) return describe_group(statistics, groups[g], *result.mutable_groups(g));
     invariant(graph.is_clique(groups[g]), "a chosen group is a clique");
   });
+  result.set_warming_up(window.warming_up() || is_mostly_warming_up(result));
+  events::add_trends(result, groups, watched, statistics, crew);
   return result;
 }
 

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "comove/result.pb.h"
+#include "events/trend.hpp"
 #include "groups/rules.hpp"
 #include "view/statistics.hpp"
 
@@ -12,7 +13,8 @@ namespace comove {
 /// RankedSearch::finish() said. The caller adds `searchers` and the times after the seal, and calls
 /// name_groups().
 wire::Result draft_result(GroupStatistics& statistics, const Graph& graph, std::uint64_t graph_hash,
-                          const Groups& groups, bool complete, Crew& crew = Crew::alone());
+                          const Groups& groups, bool complete, const events::Watched& watched = {},
+                          Crew& crew = Crew::alone());
 
 /// A result's groups as vertices. Members that `symbols` does not name are left out.
 Groups groups_of(const wire::Result& result, const Symbols& symbols);

@@ -30,6 +30,7 @@ void Round::move_to(WindowPtr window, const wire::GraphUpdate& update,
     if (task == 0) return copy_.apply(update, &window_->symbols());
     if (task == 1) return statistics_->move_to(*window_, crew_);
     previous_ = groups_of(previous, window_->symbols());
+    watched_ = events::still_watched(previous);
   });
   stage_ = Stage::kMoved;
 }
@@ -40,7 +41,8 @@ wire::Result Round::decide(Work work) {
   team_.search(copy_.graph(), copy_.rules(), previous_,
                work * (previous_.empty() ? kColdStartBudgets : 1));
   const bool complete = team_.finish();
-  return draft_result(*statistics_, copy_.graph(), copy_.hash(), team_.groups(), complete, crew_);
+  return draft_result(*statistics_, copy_.graph(), copy_.hash(), team_.groups(), complete, watched_,
+                      crew_);
 }
 
 std::size_t Round::offer(std::vector<Clique> cliques) {

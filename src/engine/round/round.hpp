@@ -8,6 +8,7 @@
 #include "base/crew.hpp"
 #include "comove/farm.pb.h"
 #include "comove/result.pb.h"
+#include "events/trend.hpp"
 #include "groups/team.hpp"
 #include "round/graph_copy.hpp"
 #include "view/statistics.hpp"
@@ -59,6 +60,7 @@ class Round {
   WindowPtr window_;
   std::optional<GroupStatistics> statistics_;
   Groups previous_;
+  events::Watched watched_;
   std::uint64_t seed_;
   Team team_;
 };

@@ -9,10 +9,6 @@ namespace {
 
 using Series = std::vector<double>;
 
-/// A step with less than this share of a group's common variance cannot be what holds it up.
-constexpr double kLeastShare = 0.1;
-constexpr double kKeptShare = 2.0 / 3;
-
 double dot(const Series& a, const Series& b) {
   return std::inner_product(a.begin(), a.end(), b.begin(), 0.0);
 }
@@ -54,15 +50,20 @@ class Fit {
   double market_squares_ = 0;
 };
 
-}  // namespace
+/// A stretch of places that a group may rest on.
+struct Stretch {
+  std::size_t width = 0;
+  /// With less than this share of the group's common variance it cannot be what holds it up.
+  double least_share = 0;
+  /// The group rests on it if it keeps less than this of its correlation without it.
+  double kept_share = 0;
+};
 
-std::optional<Version> find_single_step(const Window& window,
-                                        std::span<const std::span<const std::int32_t>> members,
-                                        std::span<const double> together, double mean_correlation) {
-  // A misprint is in two one-step returns, there and back, and each is in `horizon` of the view's.
-  const std::size_t width = window.view().horizon() + 1;
-  if (2 * width >= window.length() || members.size() < 2) return std::nullopt;
-  const Series common = Fit(window, 0, 0).residual(together);
+/// Tries the stretch in which the members moved most together. `common` is the sum of their series.
+std::optional<Version> rests_on(const Stretch& stretch, const Window& window,
+                                std::span<const std::span<const std::int32_t>> members,
+                                const Series& common, double mean_correlation) {
+  const std::size_t width = stretch.width;
   std::size_t loudest = 0;
   double most = 0;
   double running = 0;
@@ -73,7 +74,7 @@ std::optional<Version> find_single_step(const Window& window,
       loudest = t;
     }
   }
-  if (most < kLeastShare * dot(common, common)) return std::nullopt;
+  if (most < stretch.least_share * dot(common, common)) return std::nullopt;
 
   const std::size_t first = loudest - std::min(loudest, width - 1);
   const Fit without(window, first, loudest + 1 - first);
@@ -88,12 +89,30 @@ std::optional<Version> find_single_step(const Window& window,
     }
   }
   const double left = (dot(sum, sum) - varying) / (std::ssize(members) * (std::ssize(members) - 1));
-  const bool rests = left < window.threshold_e4() / 1e4 && left < kKeptShare * mean_correlation;
+  const bool rests =
+      left < window.threshold_e4() / 1e4 && left < stretch.kept_share * mean_correlation;
   if (!rests) return std::nullopt;
   // A jump fills only part of the width, and is named by its first place that is not quiet.
   std::size_t start = first;
   while (start < loudest && 4.0 * width * common[start] * common[start] < most) ++start;
   return window.places()[start].version;
+}
+
+}  // namespace
+
+std::optional<Version> find_single_step(const Window& window,
+                                        std::span<const std::span<const std::int32_t>> members,
+                                        std::span<const double> together, double mean_correlation) {
+  // A misprint is in two one-step returns, there and back, and each is in `horizon` of the view's.
+  const Stretch step{window.view().horizon() + 1, 0.1, 2.0 / 3};
+  // An opening bell rings on for a few steps. Any group loses much without its five loudest in a
+  // short window, so it must lose nearly all.
+  const Stretch echo{step.width + 3, 0.5, 1.0 / 3};
+  if (2 * step.width >= window.length() || members.size() < 2) return std::nullopt;
+  const Series common(together.begin(), together.begin() + window.length());
+  const std::optional<Version> found = rests_on(step, window, members, common, mean_correlation);
+  if (found || 4 * echo.width > window.length()) return found;
+  return rests_on(echo, window, members, common, mean_correlation);
 }
 
 }  // namespace comove

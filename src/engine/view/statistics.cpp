@@ -49,7 +49,11 @@ void GroupStatistics::move_to(const Window& next, Crew& crew) {
            next.symbols().columns[v] != last.symbols().columns[v] || next.cap(v) != last.cap(v);
   });
   places_.assign(next.instruments(), kAbsent);
-  if (!shift) return;
+  if (!shift) {
+    hindsight_ = {};
+    return;
+  }
+  hindsight_.move_on(last, next, *shift);
   for (std::size_t i = 0; i < members_.size(); ++i) places_[members_[i].vertex] = i;
   read(members_, next.length() - *shift, crew);
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "view/exact.hpp"
+#include "view/hindsight.hpp"
 #include "view/window.hpp"
 
 /// Figures for people to read. They are in floating point, and never decide an edge.
@@ -26,6 +27,8 @@ class GroupStatistics {
       : window_(&window), places_(window.instruments(), kAbsent) {}
 
   const Window& window() const { return *window_; }
+  /// Of the windows that it has moved through without a break.
+  const Hindsight& hindsight() const { return hindsight_; }
 
   /// Borrows any other window instead, and keeps the members that were gathered lately if the two
   /// overlap. The window that it leaves must outlive the call.
@@ -66,6 +69,7 @@ class GroupStatistics {
   /// Where each instrument is in `members_`.
   std::vector<std::uint32_t> places_;
   std::vector<Member> members_;
+  Hindsight hindsight_;
 };
 
 }  // namespace comove

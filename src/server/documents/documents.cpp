@@ -32,6 +32,7 @@ json::object group(const wire::Group& group, const wire::Result& base) {
   fields["return_bp"] = rounded(group.return_bp(), 2);
   fields["quiet"] = array_of(group.quiet());
   if (group.rests_on() != 0) fields["rests_on"] = group.rests_on();
+  if (group.warming_up()) fields["warming_up"] = true;
   return fields;
 }
 
@@ -129,7 +130,6 @@ json::object event(const Event& event) {
                       {"size_before", event.size_before},
                       {"size", event.size},
                       {"sample", array_of(event.group.members->sample)}};
-  if (event.group.rests_on != Version{}) fields["rests_on"] = count(event.group.rests_on);
   return fields;
 }
 

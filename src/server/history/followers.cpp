@@ -4,6 +4,7 @@
 #include <cmath>
 #include <span>
 
+#include "events/outline.hpp"
 #include "screen/json.hpp"
 #include "screen/lean.hpp"
 
@@ -14,7 +15,9 @@ std::vector<Followers::Group> Followers::search(const Scene& scene) {
   std::vector<Group> groups;
   std::vector<Direction> directions;
   for (const wire::Group& group : scene.result().groups()) {
-    directions.push_back(mean_direction(window, scene.members(groups.size())));
+    directions.push_back(events::is_doubtful(group)
+                             ? Direction{}
+                             : mean_direction(window, scene.members(groups.size())));
     groups.push_back({group.id()});
   }
   const std::vector<std::vector<float>> correlations = scene.scanner().scan(directions);
