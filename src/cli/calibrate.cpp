@@ -47,6 +47,20 @@ void print_json(const Calibration& calibration) {
   std::cout << screen::compact(all) << "\n";
 }
 
+/// A cluster has several views, so its commands take a view's kind in other words than `replay`.
+std::string cluster_flags(const Trial& trial, std::uint32_t window, const wire::View& view) {
+  std::string text = fmt::format("--view {},threshold={},horizon={}", view.name(),
+                                 trial.threshold_e4 / 1e4, trial.horizon);
+  if (view.emerging()) text += ",emerging";
+  // An emerging view has these two unless it is told otherwise.
+  const auto add = [&](std::string_view option, bool is_on) {
+    if (is_on != view.emerging()) text += fmt::format(",{}{}", option, is_on ? "" : "=false");
+  };
+  add("market_neutral", view.market_neutral());
+  add("robust", view.robust());
+  return fmt::format("{}{}{}", text, view.window() != 0 ? ",window=" : " --window ", window);
+}
+
 void print_text(const Calibration& calibration, const Window& last) {
   if (calibration.length != last.length()) {
     fmt::print(
@@ -68,8 +82,10 @@ void print_text(const Calibration& calibration, const Window& last) {
   if (const auto& best = calibration.recommended) {
     fmt::print(
         "\nRecommended: --window {} --threshold {} --horizon {}\n"
+        "For `up` and `plan`, this view is: {}\n"
         "Chance alone then gives groups of up to {}, so trust those of {} or more.\n",
-        calibration.length, best->threshold_e4 / 1e4, best->horizon, best->chance_largest,
+        calibration.length, best->threshold_e4 / 1e4, best->horizon,
+        cluster_flags(*best, calibration.length, last.view()), best->chance_largest,
         best->chance_largest + 1);
   } else {
     fmt::print("\nNo threshold or horizon shows a group that chance does not.\n");

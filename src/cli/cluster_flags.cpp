@@ -59,12 +59,13 @@ void apply_view(const std::string& text, wire::Settings& settings) {
 void ClusterFlags::add_to(CLI::App& group) {
   group.add_option("--threshold", threshold, "The correlation that makes an edge [0.5]")
       ->type_name("X");
+  group.add_option("--horizon", horizon, "Steps in one overlapping return [1]");
   group.add_option("--step", step_s, "Seconds between versions [1]");
   group.add_option("--window", window, "Steps in a window [300]");
   group.add_option("--min-moves", min_moves, "Moves in a window that an edge needs [20]");
   group.add_flag_function(
       "--trading-time,!--no-trading-time", [this](std::int64_t given) { trading_time = given > 0; },
-      "Leave steps in which no price moved out of the window [on if the step is a day]");
+      "Leave steps in which the market is closed out of the window [on if the step is a day]");
   group.add_option("--view", views, "Add a view, or alter \"default\"; repeatable")
       ->type_name("NAME[,threshold=X][,horizon=N][,window=N][,market_neutral][,robust][,emerging]");
   group.add_option("--line", lines, "A feed line to wait for from the start; repeatable")
@@ -78,6 +79,7 @@ void ClusterFlags::apply_to(Cluster& cluster) const {
   if (threshold) {
     settings.mutable_views(0)->set_threshold_e4(wire::parse_fraction("--threshold", *threshold));
   }
+  if (horizon) settings.mutable_views(0)->set_horizon(*horizon);
   if (step_s && *step_s != settings.step_s()) {
     settings.set_step_s(*step_s);
     settings.set_trading_time(*step_s == wire::kDailyStepS);

@@ -16,6 +16,7 @@ struct ClusterFlags {
   std::optional<std::uint32_t> step_s;
   std::optional<std::uint32_t> window;
   std::optional<std::uint32_t> min_moves;
+  std::optional<std::uint32_t> horizon;
   std::optional<bool> trading_time;
   std::vector<std::string> views;
   std::vector<std::string> lines;

@@ -40,8 +40,9 @@ void PastFlags::add_to(CLI::App& command) {
   switch_on("--emerging", selection_.emerging,
             fmt::format("Only new links; brings --window {} --threshold {} and the two above",
                         wire::kEmergingWindow, wire::kEmergingThresholdE4 / 1e4));
-  switch_on("--trading-time,!--no-trading-time", selection_.trading_time,
-            "Leave steps in which no price moved out of the window [on if the step is a day]");
+  switch_on(
+      "--trading-time,!--no-trading-time", selection_.trading_time,
+      "Leave steps in which the market is closed out of the window [on if the step is a day]");
   setting("--horizon", selection_.horizon, "Steps in one overlapping return [1]");
   setting("--window", selection_.window, "Steps in a window [300]");
   setting("--min-moves", selection_.min_moves, "Price moves needed in a window [20]");
