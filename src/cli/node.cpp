@@ -32,6 +32,7 @@ struct Options {
   std::string cluster;
   std::string name;
   std::string data;
+  double busy_mb_s = 32;
 };
 
 /// A searcher never takes a core from another role when it wakes. One that never rests gets only
@@ -94,7 +95,10 @@ void run(const Options& options) {
   SystemEnv env(cluster.credentials, options.data, &metrics);
   // Before the role starts its threads, which inherit this.
   if (spec.role == RoleKind::kSearcher) yield_to_other_roles(cluster.tuning);
-  if (spec.role == RoleKind::kGateway) ask_to_run_promptly();
+  if (spec.role == RoleKind::kGateway) {
+    ask_to_run_promptly();
+    env.use_link_threads(options.busy_mb_s * 1e6);
+  }
   const auto role = make_role(env, cluster, spec);
   wire::NodeStatus identity;
   identity.set_pid(::getpid());
@@ -124,6 +128,12 @@ void add_node(CLI::App& app) {
   command.add_option("--cluster", options->cluster, "The cluster file")->required();
   command.add_option("--name", options->name, "The node, such as gateway-1")->required();
   command.add_option("--data", options->data, "The node's own folder")->required();
+  command
+      .add_option("--busy-mb-s", options->busy_mb_s,
+                  "The traffic at which a gateway moves its busy links to threads")
+      ->envname("COMOVE_BUSY_MB_S")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
   command.callback([options] { run(*options); });
 }
 

@@ -14,6 +14,7 @@
 #include "base/cores.hpp"
 #include "base/error.hpp"
 #include "system/folder_disk.hpp"
+#include "system/link_threads.hpp"
 #include "system/tcp_link.hpp"
 #include "system/tcp_listener.hpp"
 #include "system/thread_lane.hpp"
@@ -30,6 +31,13 @@ struct SystemEnv::Parts {
   std::unique_ptr<Disk> disk;
   Metrics discarded_metrics;
   Metrics* metrics = &discarded_metrics;
+  // After `io`, to which its threads post.
+  std::optional<LinkThreads> link_threads;
+
+  std::unique_ptr<Link> watch(std::unique_ptr<MovableLink> link) {
+    if (!link_threads) return link;
+    return link_threads->watch(std::move(link));
+  }
 };
 
 SystemEnv::SystemEnv(const Credentials& credentials, const std::filesystem::path& data,
@@ -69,6 +77,10 @@ Handle SystemEnv::on_interrupt(std::function<void()> callback) {
     if (!alive.expired()) callback();
   });
   return signals;
+}
+
+void SystemEnv::use_link_threads(double busy_bytes_per_s) {
+  parts_->link_threads.emplace(*this, io(), busy_bytes_per_s);
 }
 
 asio::io_context& SystemEnv::io() { return parts_->io; }
@@ -113,7 +125,7 @@ Handle SystemEnv::after(Duration delay, std::function<void()> callback) {
 }
 
 std::unique_ptr<Link> SystemEnv::connect(const Address& address) {
-  return dial_tcp(io(), client_tls(), metrics(), address);
+  return parts_->watch(dial_tcp(io(), client_tls(), metrics(), address));
 }
 
 Handle SystemEnv::listen(const Address& address,
@@ -121,10 +133,10 @@ Handle SystemEnv::listen(const Address& address,
   if (client_tls() != nullptr && server_tls() == nullptr) {
     throw Error("cannot listen on {} without the cluster's private key", to_string(address));
   }
-  return listen_tcp(io(), address,
-                    [this, on_accept = std::move(on_accept)](asio::ip::tcp::socket socket) {
-                      on_accept(adopt_tcp(std::move(socket), server_tls(), metrics()));
-                    });
+  return listen_tcp(
+      io(), address, [this, on_accept = std::move(on_accept)](asio::ip::tcp::socket socket) {
+        on_accept(parts_->watch(adopt_tcp(std::move(socket), server_tls(), metrics())));
+      });
 }
 
 std::unique_ptr<Lane> SystemEnv::make_lane(std::string_view name) {

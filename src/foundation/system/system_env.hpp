@@ -33,6 +33,10 @@ class SystemEnv final : public Env {
   /// Calls `callback` on SIGINT or SIGTERM.
   [[nodiscard]] Handle on_interrupt(std::function<void()> callback);
 
+  /// From now on, links that are made may move to other threads, whenever all of them together
+  /// carry this many bytes a second. Their handlers are still called by run().
+  void use_link_threads(double busy_bytes_per_s);
+
   boost::asio::io_context& io();
   /// Null without credentials. The client's trusts only the cluster's authority; the server's is
   /// null too where there is no private key.

@@ -2,6 +2,7 @@
 
 #include <netinet/tcp.h>
 
+#include <atomic>
 #include <boost/asio/connect.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl.hpp>
@@ -23,7 +24,6 @@ using asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr Duration kLinger = 1s;
-constexpr Duration kClientTurn = 1ms;
 constexpr std::size_t kMaxFramesPerWrite = 64;
 constexpr std::size_t kMaxEncryptedPerWrite = 256 << 10;
 // Callers are sent keepalives, so this is how long a vanished one holds its place.
@@ -39,7 +39,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
         socket_(std::move(socket)),
         resolver_(socket_.get_executor()),
         linger_(socket_.get_executor()) {
-    if (tls != nullptr) tls_.emplace(socket_.get_executor(), *tls);
+    if (tls != nullptr) tls_ = std::make_unique<TlsCodec>(socket_.get_executor(), *tls);
   }
 
   void dial(const Address& address) {
@@ -82,20 +82,40 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void finish() {
     if (state_ != State::kOpen) return;
     state_ = State::kFinishing;
+    move_.reset();
     linger_.expires_after(kLinger);
     linger_.async_wait(unless_failed([this] { fail({}); }));
     write();
     read();
   }
 
+  /// `on_moved` gets the successor of this connection, which is then closed in silence.
+  void move_to(asio::io_context& io, std::function<void(std::shared_ptr<Connection>)> on_moved) {
+    if (state_ != State::kOpen) return;
+    move_ = {&io, std::move(on_moved)};
+    soon([this] { go_on_moving(); });
+  }
+
+  bool is_paused() const { return paused_; }
+
+  void resume() {
+    write();
+    deliver();
+  }
+
   std::shared_ptr<const Link::Handlers> handlers;
   wire::FrameReader reader;
   std::string peer;
-  std::size_t backlog_bytes = 0;
-  std::uint64_t received_bytes = 0;
+  std::atomic<std::size_t> backlog_bytes = 0;
+  std::atomic<std::uint64_t> received_bytes = 0;
 
  private:
   enum class State { kOpen, kFinishing, kClosed };
+
+  struct Move {
+    asio::io_context* io = nullptr;
+    std::function<void(std::shared_ptr<Connection>)> on_moved;
+  };
 
   /// A completion handler that keeps this alive, and goes on to `next` only if all is well.
   template <typename Next>
@@ -135,14 +155,44 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (!connected_ || reading_ || (paused_ && state_ == State::kOpen && !is_shaking_hands()))
       return;
     if (read_error_) return soon([this] { fail(describe(read_error_)); });
+    if (move_ && !writing_) return soon([this] { go_on_moving(); });
     reading_ = true;
     const std::span<char> space = tls_ ? tls_->space() : reader.space();
     socket_.async_read_some(asio::buffer(space.data(), space.size()),
-                            unless_failed([this](std::size_t bytes) {
-                              reading_ = false;
-                              tls_ ? tls_->filled(bytes) : take(bytes);
-                              tls_ ? decrypt() : deliver();
-                            }));
+                            [self = shared_from_this()](error_code error, std::size_t bytes) {
+                              self->has_read(error, bytes);
+                            });
+  }
+
+  void has_read(error_code error, std::size_t bytes) {
+    reading_ = false;
+    if (state_ == State::kClosed) return;
+    // Only a move cancels a read.
+    if (error && error != asio::error::operation_aborted) return fail(describe(error));
+    tls_ ? tls_->filled(bytes) : take(bytes);
+    tls_ ? decrypt() : deliver();
+  }
+
+  /// A write is left to finish, and a read is cancelled. The end of either leads back here.
+  void go_on_moving() {
+    if (!move_ || state_ != State::kOpen || writing_) return;
+    error_code error;
+    if (reading_) return void(socket_.cancel(error));
+    const tcp protocol = socket_.local_endpoint(error).protocol();
+    static Metrics uncounted;
+    auto next = std::make_shared<Connection>(tcp::socket(*move_->io, protocol, socket_.release()),
+                                             nullptr, uncounted, 0);
+    next->reader = std::move(reader);
+    next->peer = peer;
+    next->backlog_bytes = backlog_bytes.load();
+    next->received_bytes = received_bytes.load();
+    next->tls_ = std::move(tls_);
+    next->outbox_ = std::move(outbox_);
+    next->front_written_ = front_written_;
+    next->read_error_ = read_error_;
+    next->connected_ = next->has_shaken_hands_ = true;
+    state_ = State::kClosed;
+    std::exchange(move_, std::nullopt)->on_moved(std::move(next));
   }
 
   bool is_shaking_hands() const { return tls_ && !has_shaken_hands_; }
@@ -195,6 +245,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void write() {
     if (!connected_ || writing_) return;
+    if (move_) return soon([this] { go_on_moving(); });
     const std::size_t encrypted = tls_ ? encrypt() : 0;
     if (tls_ && !tls_->output().empty()) {
       writing_ = true;
@@ -277,13 +328,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   Metrics& metrics_;
   tcp::socket socket_;
-  std::optional<TlsCodec> tls_;
+  std::unique_ptr<TlsCodec> tls_;
   tcp::resolver resolver_;
   asio::steady_timer linger_;
   std::deque<wire::Frame> outbox_;
   std::size_t front_written_ = 0;
   error_code read_error_;
   error_code write_error_;
+  std::optional<Move> move_;
   State state_ = State::kOpen;
   bool connected_ = false;
   bool has_shaken_hands_ = false;
@@ -292,7 +344,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool paused_ = false;
 };
 
-class TcpLink final : public Link {
+class TcpLink final : public MovableLink {
  public:
   explicit TcpLink(std::shared_ptr<Connection> connection) : connection_(std::move(connection)) {}
   TcpLink(const TcpLink&) = delete;
@@ -315,21 +367,32 @@ class TcpLink final : public Link {
   void expect_client() override { connection_->reader.expect_client(); }
   std::string peer() const override { return connection_->peer; }
 
+  void move_to(asio::io_context& io, OnMoved on_moved) override {
+    connection_->move_to(io, [this, on_moved = std::move(on_moved)](auto successor) {
+      const auto old = std::exchange(connection_, std::move(successor));
+      const auto handlers = std::exchange(old->handlers, nullptr);
+      on_moved(handlers ? *handlers : Handlers{}, old->is_paused());
+    });
+  }
+  void resume() override { connection_->resume(); }
+  std::size_t last_frame_bytes() const override { return connection_->reader.last_frame_bytes(); }
+
  private:
   std::shared_ptr<Connection> connection_;
 };
 
 }  // namespace
 
-std::unique_ptr<Link> dial_tcp(asio::io_context& io, asio::ssl::context* tls, Metrics& metrics,
-                               const Address& address) {
+std::unique_ptr<MovableLink> dial_tcp(asio::io_context& io, asio::ssl::context* tls,
+                                      Metrics& metrics, const Address& address) {
   auto connection =
       std::make_shared<Connection>(tcp::socket(io), tls, metrics, wire::kMaxFrameBytes);
   connection->dial(address);
   return std::make_unique<TcpLink>(std::move(connection));
 }
 
-std::unique_ptr<Link> adopt_tcp(tcp::socket socket, asio::ssl::context* tls, Metrics& metrics) {
+std::unique_ptr<MovableLink> adopt_tcp(tcp::socket socket, asio::ssl::context* tls,
+                                       Metrics& metrics) {
   auto connection =
       std::make_shared<Connection>(std::move(socket), tls, metrics, wire::kMaxHelloBytes);
   connection->answer();

@@ -42,7 +42,8 @@ std::optional<Message> FrameReader::next() {
                 max_frame_bytes_);
   }
   if (end_ - begin_ < kFrameHeaderBytes + size) return std::nullopt;
-  begin_ += kFrameHeaderBytes + size;
+  last_frame_bytes_ = kFrameHeaderBytes + size;
+  begin_ += last_frame_bytes_;
   if (expects_client_) check_client_frame({reinterpret_cast<const char*>(body), size});
   std::optional<Message> message(std::in_place);
   if (!message->ParseFromArray(body, static_cast<int>(size))) {

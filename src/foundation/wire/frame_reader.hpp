@@ -29,12 +29,16 @@ class FrameReader {
   /// The next whole message, if there is one. Throws Error for a frame too long or malformed.
   std::optional<Message> next();
 
+  /// The length of the last frame that next() took, with its header, or 0.
+  std::size_t last_frame_bytes() const { return last_frame_bytes_; }
+
  private:
   std::size_t max_frame_bytes_;
   bool expects_client_ = false;
   std::vector<char> buffer_;
   std::size_t begin_ = 0;
   std::size_t end_ = 0;
+  std::size_t last_frame_bytes_ = 0;
 };
 
 }  // namespace comove::wire

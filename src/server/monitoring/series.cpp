@@ -72,6 +72,7 @@ constexpr auto kGauges = std::to_array<Series>({
     {"instruments", "Instruments that have quoted or moved lately"},
     {"instruments_left_out", "Instruments that have no edges because the correlators are full"},
     {"log_patience_seconds", "After how long a silence this gateway was to be replaced as leader"},
+    {"threaded_links", "A gateway's links that are busy enough to be served by other threads"},
     {"slots", "Rows of the pair matrix, for the instruments that can have an edge"},
     {"missing_lines", "Lines that the newest version was sealed without"},
     {"no_quotes", "1 if no line has had a usable quote for max_gap steps"},

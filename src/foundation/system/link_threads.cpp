@@ -1,0 +1,149 @@
+#include "system/link_threads.hpp"
+
+#include <pthread.h>
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+#include <thread>
+
+#include "system/threaded_link.hpp"
+
+namespace comove {
+namespace {
+
+namespace asio = boost::asio;
+
+constexpr Duration kReviewPeriod = 200ms;
+/// A link's rate is a mean over about this many periods, so that a short burst moves nothing.
+constexpr double kMemory = 5;
+/// A link with less than this share of a busy node's bytes gains less than its wake-ups cost.
+constexpr double kFairShare = 1.0 / 64;
+constexpr unsigned kMaxThreads = 4;
+
+}  // namespace
+
+class LinkThreads::Thread {
+ public:
+  Thread()
+      : thread_([this] {
+          pthread_setname_np(pthread_self(), "links");
+          const auto busy = asio::make_work_guard(io);
+          io.run();
+        }) {}
+  Thread(const Thread&) = delete;
+  Thread& operator=(const Thread&) = delete;
+  /// What was posted before, such as the closing of links, is done first.
+  ~Thread() {  // NOLINT(bugprone-exception-escape)
+    asio::post(io, [this] { io.stop(); });
+  }
+
+  asio::io_context io{1};
+  double bytes_per_s = 0;
+
+ private:
+  std::jthread thread_;
+};
+
+/// Passes every call on to the link, wherever that is, and measures its traffic.
+class LinkThreads::WatchedLink final : public Link {
+ public:
+  WatchedLink(LinkThreads& owner, std::unique_ptr<MovableLink> link)
+      : owner_(owner),
+        place_(owner.links_.insert(owner.links_.end(), this)),
+        at_home_(std::move(link)) {}
+  WatchedLink(const WatchedLink&) = delete;
+  WatchedLink& operator=(const WatchedLink&) = delete;
+  ~WatchedLink() override { owner_.links_.erase(place_); }
+
+  void set_handlers(Handlers handlers) override { link().set_handlers(std::move(handlers)); }
+  void send(wire::Frame frame) override {
+    sent_bytes_ += frame->size();
+    link().send(std::move(frame));
+  }
+  std::size_t backlog_bytes() const override { return link().backlog_bytes(); }
+  std::uint64_t received_bytes() const override { return link().received_bytes(); }
+  void set_paused(bool paused) override { link().set_paused(paused); }
+  void set_max_frame_bytes(std::size_t bytes) override { link().set_max_frame_bytes(bytes); }
+  void expect_client() override { link().expect_client(); }
+  std::string peer() const override { return link().peer(); }
+
+  /// Call it once in each period.
+  void measure() {
+    const std::uint64_t bytes = sent_bytes_ + received_bytes();
+    const double latest = (bytes - std::exchange(measured_bytes_, bytes)) / (kReviewPeriod / 1.0s);
+    bytes_per_s_ += (latest - bytes_per_s_) / kMemory;
+  }
+  double bytes_per_s() const { return bytes_per_s_; }
+
+  /// Null while it has none.
+  Thread* thread() const { return thread_; }
+
+  /// A caller's first message sets the limits for the rest, so none may be parsed ahead of it.
+  bool may_move() const { return thread_ == nullptr && at_home_->last_frame_bytes() > 0; }
+
+  void move_to(Thread& thread) {
+    thread_ = &thread;
+    at_home_->move_to(thread.io, [this](Handlers handlers, bool was_paused) {
+      away_ =
+          make_threaded_link(std::move(at_home_), owner_.home_, thread_->io, owner_.env_.metrics());
+      away_->set_handlers(std::move(handlers));
+      away_->set_paused(was_paused);
+    });
+  }
+
+ private:
+  Link& link() const { return at_home_ ? *at_home_ : *away_; }
+
+  LinkThreads& owner_;
+  std::list<WatchedLink*>::iterator place_;
+  /// Exactly one of these two is set.
+  std::unique_ptr<MovableLink> at_home_;
+  std::unique_ptr<Link> away_;
+  Thread* thread_ = nullptr;
+  std::uint64_t sent_bytes_ = 0;
+  std::uint64_t measured_bytes_ = 0;
+  double bytes_per_s_ = 0;
+};
+
+LinkThreads::LinkThreads(Env& env, asio::io_context& home, double busy_bytes_per_s)
+    : env_(env),
+      home_(home),
+      busy_bytes_per_s_(busy_bytes_per_s),
+      reviewer_(env.every(kReviewPeriod, [this] { review(); })) {}
+
+LinkThreads::~LinkThreads() = default;
+
+std::unique_ptr<Link> LinkThreads::watch(std::unique_ptr<MovableLink> link) {
+  return std::make_unique<WatchedLink>(*this, std::move(link));
+}
+
+void LinkThreads::review() {
+  double bytes_per_s = 0;
+  std::size_t moved = 0;
+  for (const auto& thread : threads_) thread->bytes_per_s = 0;
+  for (WatchedLink* link : links_) {
+    link->measure();
+    bytes_per_s += link->bytes_per_s();
+    if (link->thread() == nullptr) continue;
+    link->thread()->bytes_per_s += link->bytes_per_s();
+    ++moved;
+  }
+  env_.metrics().set("threaded_links", moved);
+  if (bytes_per_s < busy_bytes_per_s_) return;
+  for (WatchedLink* link : links_) {
+    if (!link->may_move() || link->bytes_per_s() < kFairShare * busy_bytes_per_s_) continue;
+    Thread& thread = least_busy_thread();
+    thread.bytes_per_s += link->bytes_per_s();
+    link->move_to(thread);
+  }
+}
+
+LinkThreads::Thread& LinkThreads::least_busy_thread() {
+  if (threads_.empty()) {
+    threads_.resize(std::clamp(env_.cores() / 2, 1U, kMaxThreads));
+    for (auto& thread : threads_) thread = std::make_unique<Thread>();
+  }
+  return **std::ranges::min_element(threads_, {}, &Thread::bytes_per_s);
+}
+
+}  // namespace comove
