@@ -42,3 +42,14 @@ def test_a_long_stall_does_not_teach_it_to_wait(quotes):
 def test_it_learns_that_the_leader_has_become_slower():
     assert play(300, (4, 6), (60, 62))[1] > 0
     assert play(300, (4, 6), (60, 62), (60, 62))[1] == 0
+
+
+def test_an_overloaded_log_gets_few_copies_but_a_stall_is_still_noticed():
+    hedge, hedged_ms = Hedge(), 0
+    for ms in range(1, 4001):
+        now = 3600 + ms / 1000
+        if ms % 40 == 0:
+            hedge.note_acknowledged(1500 * ms, now)
+        hedged_ms += hedge.is_on(now)
+        hedge.note_sent(3000 * ms, now)
+    assert hedged_ms < 200 and hedge.is_on(now + 4)

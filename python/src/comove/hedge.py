@@ -8,6 +8,10 @@ SPELL_S = 0.1
 """A connection that stays stalled costs the patience again after each such spell."""
 SPELL_QUOTES = 10_000
 """A spell also ends after this many, since copies weigh on a leader that is merely busy."""
+OVERLOAD_WAIT_S = 0.1
+OVERLOAD_QUOTES = 50_000
+"""A receipt that comes this late, with this many quotes still waiting, shows an overloaded log.
+Copies would add to its work, so they stop until receipts do, for as long again."""
 MEMORY = 8
 """The usual wait is a mean over about this many batches."""
 
@@ -31,6 +35,7 @@ class Hedge:
         self._usual_wait_s = 0.02
         self._moved_at = self._overdue_at = 0.0
         self._overdue_sent = 0
+        self._is_overloaded = False
 
     def note_sent(self, through: int, now: float) -> None:
         if through > self._sent:
@@ -41,6 +46,10 @@ class Hedge:
         if not self._waiting or (oldest := self._waiting[0]).through > through:
             return
         self._moved_at = now
+        is_late = now - oldest.at > OVERLOAD_WAIT_S
+        self._is_overloaded = is_late and self._sent > through + OVERLOAD_QUOTES
+        if self._is_overloaded:
+            self._overdue_at = 0.0
         if not oldest.is_resent:
             # A change of leader says little of the next receipt, so a long wait counts for little.
             wait_s = min(now - oldest.at, self._patience_s())
@@ -53,7 +62,8 @@ class Hedge:
         if not self._waiting:
             return None
         # While receipts keep coming, the wait is the leader's, and copies would only add to it.
-        return max(self._waiting[0].at + self._patience_s(), self._moved_at + MIN_PATIENCE_S)
+        silence_s = OVERLOAD_WAIT_S if self._is_overloaded else MIN_PATIENCE_S
+        return max(self._waiting[0].at + self._patience_s(), self._moved_at + silence_s)
 
     def is_on(self, now: float) -> bool:
         if (due := self.due()) is not None and now >= due:

@@ -10,6 +10,10 @@ constexpr Duration kMinPatience = 5ms;
 constexpr Duration kSpell = 100ms;
 /// A spell also ends after this many quotes, since copies weigh on a leader that is merely busy.
 constexpr std::uint64_t kSpellQuotes = 10'000;
+/// A receipt that comes this late, with this many quotes still waiting, shows an overloaded log.
+/// Copies would add to its work, so they stop until receipts do, for as long again.
+constexpr Duration kOverloadWait = 100ms;
+constexpr std::uint64_t kOverloadQuotes = 50'000;
 /// The usual wait is a mean over about this many batches.
 constexpr int kMemory = 8;
 
@@ -24,6 +28,8 @@ void Hedge::note_sent(std::uint64_t through, Instant now) {
 void Hedge::note_acknowledged(std::uint64_t through, Instant now) {
   if (waiting_.empty() || waiting_.front().through > through) return;
   moved_at_ = now;
+  is_overloaded_ = now - waiting_.front().at > kOverloadWait && sent_ > through + kOverloadQuotes;
+  if (is_overloaded_) overdue_at_ = {};
   // A change of leader says little of the next receipt, so one long wait counts for little.
   if (const Sent& oldest = waiting_.front(); !oldest.is_resent) {
     usual_wait_ += (std::min(now - oldest.at, patience()) - usual_wait_) / kMemory;
@@ -34,7 +40,7 @@ void Hedge::note_acknowledged(std::uint64_t through, Instant now) {
 std::optional<Instant> Hedge::due() const {
   if (waiting_.empty()) return std::nullopt;
   // While receipts keep coming, the wait is the leader's, and copies would only add to it.
-  return std::max(waiting_.front().at + patience(), moved_at_ + kMinPatience);
+  return std::max(waiting_.front().at + patience(), moved_at_ + (is_overloaded_ ? kOverloadWait : kMinPatience));
 }
 
 bool Hedge::is_on(Instant now) {

@@ -39,6 +39,7 @@ class Hedge {
   std::uint64_t sent_ = 0;
   Duration usual_wait_ = 20ms;
   Instant moved_at_;
+  bool is_overloaded_ = false;
   /// When a batch was last overdue, and how many quotes had been sent by then.
   Instant overdue_at_;
   std::uint64_t overdue_sent_ = 0;

@@ -68,5 +68,20 @@ TEST_F(HedgedLine, LearnsThatTheLeaderHasBecomeSlower) {
   EXPECT_EQ(run(1s, 60ms, 62ms).hedged_ms, 0);
 }
 
+TEST(Hedge, SendsFewCopiesToAnOverloadedLogButStillNoticesAStall) {
+  Hedge hedge;
+  Instant now{1h};
+  std::uint64_t sent = 0;
+  int hedged_ms = 0;
+  // Every 40 ms the log acknowledges half of what has been sent.
+  for (int ms = 1; ms <= 4000; ++ms, now += 1ms) {
+    if (ms % 40 == 0) hedge.note_acknowledged(sent / 2, now);
+    hedged_ms += hedge.is_on(now) ? 1 : 0;
+    hedge.note_sent(sent += 3000, now);
+  }
+  EXPECT_LT(hedged_ms, 200);
+  EXPECT_TRUE(hedge.is_on(now + 4s));
+}
+
 }  // namespace
 }  // namespace comove
