@@ -189,6 +189,12 @@ std::vector<std::string> unpack_names(std::string_view packed) {
   return names;
 }
 
+std::size_t most_quotes_in(std::string_view packed) {
+  constexpr std::size_t kColumns = 5;
+  const auto size = ZSTD_getFrameContentSize(packed.data(), packed.size());
+  return size > kMaxPackedBytes ? 0 : size / kColumns;
+}
+
 void unpack_quotes(std::string_view packed, std::size_t symbols, std::vector<Quote>& quotes) {
   if (packed.empty()) return quotes.clear();
   // Reused, so that its columns do not grow from nothing for every batch.

@@ -30,6 +30,9 @@ void from_columns(const wire::QuoteColumns& columns, std::size_t symbols,
 /// The compressed form in which the log stores up to kMaxBatchQuotes quotes.
 std::string pack_quotes(std::span<const Quote> quotes);
 
+/// A bound on how many quotes a packed batch holds, from its header alone. Most hold over half.
+std::size_t most_quotes_in(std::string_view packed);
+
 /// Replaces `quotes`, and throws as from_columns does.
 void unpack_quotes(std::string_view packed, std::size_t symbols, std::vector<Quote>& quotes);
 

@@ -18,13 +18,15 @@ void validate_symbol(std::string_view name) {
   }
 }
 
-SymbolTable::SymbolTable(std::vector<std::string> names) : names_(std::move(names)) {
-  for (std::uint32_t i = 0; i < names_.size(); ++i) {
-    if (names_[i].empty()) {
-      free_.push(SymbolId{i});
+SymbolTable::SymbolTable(std::vector<std::string> all) {
+  auto& [names, ids, free] = *contents_;
+  names = std::move(all);
+  for (std::uint32_t i = 0; i < names.size(); ++i) {
+    if (names[i].empty()) {
+      free.push(SymbolId{i});
     } else {
-      ids_.emplace(names_[i], SymbolId{i});
-      bytes_ += names_[i].size();
+      ids.emplace(names[i], SymbolId{i});
+      bytes_ += names[i].size();
     }
   }
 }
@@ -36,15 +38,16 @@ SymbolId SymbolTable::intern(std::string_view name) {
     throw Error("the symbol {} does not fit: the limit is {} symbols at one time", in_quotes(name),
                 kMaxSymbols);
   }
+  auto& [names, ids, free] = own_contents();
   if (in_use() == size()) {
-    free_ = {};
-    free_.push(static_cast<SymbolId>(size()));
-    names_.emplace_back();
+    free = {};
+    free.push(static_cast<SymbolId>(size()));
+    names.emplace_back();
   }
-  const SymbolId symbol = free_.top();
-  free_.pop();
-  ids_.emplace(name, symbol);
-  names_[index(symbol)] = name;
+  const SymbolId symbol = free.top();
+  free.pop();
+  ids.emplace(name, symbol);
+  names[index(symbol)] = name;
   bytes_ += name.size();
   return symbol;
 }
@@ -52,18 +55,24 @@ SymbolId SymbolTable::intern(std::string_view name) {
 void SymbolTable::release(std::span<const SymbolId> symbols) {
   if (symbols.empty()) return;
   ++generation_;
+  auto& [names, ids, free] = own_contents();
   for (const SymbolId symbol : symbols) {
     bytes_ -= name(symbol).size();
-    invariant(ids_.erase(std::exchange(names_[index(symbol)], {})) == 1, "the number was in use");
-    free_.push(symbol);
+    invariant(ids.erase(std::exchange(names[index(symbol)], {})) == 1, "the number was in use");
+    free.push(symbol);
   }
-  while (!names_.empty() && names_.back().empty()) names_.pop_back();
-  if (4 * ids_.size() < ids_.capacity()) ids_.rehash(0);
+  while (!names.empty() && names.back().empty()) names.pop_back();
+  if (4 * ids.size() < ids.capacity()) ids.rehash(0);
+}
+
+SymbolTable::Contents& SymbolTable::own_contents() {
+  if (contents_.use_count() > 1) contents_ = std::make_shared<Contents>(*contents_);
+  return *contents_;
 }
 
 std::optional<SymbolId> SymbolTable::find(std::string_view name) const {
-  const auto found = ids_.find(absl::string_view(name.data(), name.size()));
-  if (found == ids_.end()) return std::nullopt;
+  const auto found = contents_->ids.find(absl::string_view(name.data(), name.size()));
+  if (found == contents_->ids.end()) return std::nullopt;
   return found->second;
 }
 

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <queue>
 #include <span>
@@ -20,11 +21,14 @@ namespace comove {
 void validate_symbol(std::string_view name);
 
 /// Numbers up to kMaxSymbols symbols. A new one gets the lowest number that is not in use.
+///
+/// Copies share their memory until one changes, so they must all be made, changed and destroyed on
+/// one thread. Another may read a copy meanwhile.
 class SymbolTable {
  public:
   SymbolTable() = default;
   /// The table whose names() these are.
-  explicit SymbolTable(std::vector<std::string> names);
+  explicit SymbolTable(std::vector<std::string> all);
 
   /// The symbol's number, new if need be. Throws Error for an invalid symbol or a full table.
   SymbolId intern(std::string_view name);
@@ -37,19 +41,26 @@ class SymbolTable {
 
   std::optional<SymbolId> find(std::string_view name) const;
   /// By number. The text is empty for a number that is not in use.
-  std::span<const std::string> names() const { return names_; }
-  const std::string& name(SymbolId symbol) const { return names_[index(symbol)]; }
+  std::span<const std::string> names() const { return contents_->names; }
+  const std::string& name(SymbolId symbol) const { return contents_->names[index(symbol)]; }
   /// One more than the highest number in use.
-  std::size_t size() const { return names_.size(); }
-  std::size_t in_use() const { return ids_.size(); }
+  std::size_t size() const { return contents_->names.size(); }
+  std::size_t in_use() const { return contents_->ids.size(); }
   /// The length of all names together.
   std::size_t bytes() const { return bytes_; }
 
  private:
-  std::vector<std::string> names_;
-  absl::flat_hash_map<std::string, SymbolId> ids_;
-  /// The numbers below size() that are not in use, and some stale ones that lie beyond it.
-  std::priority_queue<SymbolId, std::vector<SymbolId>, std::greater<>> free_;
+  struct Contents {
+    std::vector<std::string> names;
+    absl::flat_hash_map<std::string, SymbolId> ids;
+    /// The numbers below size() that are not in use, and some stale ones that lie beyond it.
+    std::priority_queue<SymbolId, std::vector<SymbolId>, std::greater<>> free;
+  };
+
+  /// For a change that no copy may see.
+  Contents& own_contents();
+
+  std::shared_ptr<Contents> contents_ = std::make_shared<Contents>();
   std::size_t bytes_ = 0;
   std::uint64_t generation_ = 0;
 };

@@ -1,5 +1,6 @@
 #include "log/applier.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace comove::log {
@@ -34,6 +35,16 @@ void Applier::pump() {
     loaded_ = std::move(found.entries);
     wake_();
   });
+}
+
+void Applier::preview() {
+  if (applied_ < store_.cache_base()) return;
+  previewed_ = std::max(std::min(previewed_, store_.last().index), applied_);
+  for (; previewed_ < store_.last().index; ++previewed_) {
+    const Entry& entry = store_.entry(previewed_ + 1);
+    if (entry->barrier() || !entry->stream().empty()) continue;
+    if (!listener_.on_preview(entry->index(), {entry, &entry->payload()})) return;
+  }
 }
 
 void Applier::apply(const Entries& entries) {

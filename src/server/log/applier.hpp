@@ -15,6 +15,9 @@ class Applier {
   /// Applies one slice.
   void pump();
 
+  /// Shows the listener the entries in memory that it has neither applied nor seen.
+  void preview();
+
   /// Lets pump() try again after a failed read.
   void retry() { resting_ = false; }
 
@@ -31,6 +34,7 @@ class Applier {
   Listener& listener_;
   std::function<void()> wake_;
   Index applied_ = kOrigin.index;
+  Index previewed_ = 0;
   Handle read_;
   /// Read from the archive, and not yet applied.
   Entries loaded_;

@@ -236,6 +236,7 @@ class Log final : public ReplicatedLog {
       listener_.on_leadership(false);
     }
     applier_.pump();
+    applier_.preview();
     for (; !pending_.empty() && pending_.front().index <= applier_.applied();
          pending_.pop_front()) {
       pending_bytes_ -= pending_.front().bytes;

@@ -138,6 +138,15 @@ class Listener {
   /// start-up if there is a checkpoint, and whenever this replica has fallen far behind.
   virtual void on_restore(Index index, std::string_view checkpoint) = 0;
 
+  /// An entry without a mark that may be applied soon, or never, for work that can start early. If
+  /// it is, on_apply usually gets this very string. Return false to be shown it again later.
+  virtual bool on_preview(
+      Index /*index*/,
+      std::shared_ptr<
+          const std::string> /*payload*/) {  // NOLINT(performance-unnecessary-value-param)
+    return true;
+  }
+
   /// Each committed entry, once and in order. A long backlog comes in slices.
   virtual void on_apply(Index index, std::string_view payload) = 0;
 

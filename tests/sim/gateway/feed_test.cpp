@@ -117,7 +117,7 @@ TEST(Feed, LargeBatchesKeepTheirOrderThroughAChangeOfLeader) {
   for (const auto& [name, node] : rig.gateways) rig.world.machine(name).conditions.lane_delay = 8ms;
   for (int round = 0; round < 40; ++round) {
     rig.world.run_for(97ms);
-    for (std::size_t i = 0; i < Appender::kMinLaneQuotes; ++i) producer.send(rig.world.true_time());
+    for (std::size_t i = 0; i < QuoteLanes::kLargeBatch; ++i) producer.send(rig.world.true_time());
     if (round != 20) continue;
     rig.world.run_for(3ms);
     rig.world.machine(rig.leader()).pause(500ms);

@@ -69,6 +69,22 @@ TEST_F(ProtocolTest, OverlappingBatchesAreStoredOnce) {
   EXPECT_THAT(bids, ElementsAre(Pair(1, 1), Pair(2, 1), Pair(3, 1), Pair(4, 1)));
 }
 
+TEST_F(ProtocolTest, AWholeCopyIsNotUnpackedButItsSymbolsAndCursorCount) {
+  open();
+  send(1, 2);
+  send(1, 2, [](wire::Batch& batch) {
+    batch.mutable_quotes()->clear_bid();
+    batch.add_new_symbols("SECOND");
+    batch.set_cursor("two");
+  });
+  send(3, 3, [](wire::Batch& batch) { batch.mutable_quotes()->set_symbol(0, 1); });
+  EXPECT_EQ(fatal, "");
+  EXPECT_EQ(through, 3U);
+  open(8);
+  rig.world.run_for(100ms);
+  EXPECT_EQ(cursor, "two");
+}
+
 TEST_F(ProtocolTest, ANewRunLearnsTheCursorOfTheLastBatchThatWasStored) {
   const auto at = [](const char* place) {
     return [place](wire::Batch& batch) { batch.set_cursor(place); };

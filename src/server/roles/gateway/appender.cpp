@@ -8,7 +8,7 @@
 namespace comove {
 
 struct Appender::Job {
-  /// These belong to the lane until `ready`.
+  /// These belong to a lane until `ready`.
   wire::Record record;
   std::vector<Quote> quotes;
   std::function<void(wire::Record&)> complete;
@@ -34,8 +34,9 @@ void Appender::append(wire::Record record, std::optional<log::Mark> mark,
                                                                    .mark = std::move(mark),
                                                                    .bytes = bytes}));
   waiting_bytes_ += bytes;
-  if (job->quotes.size() >= kMinLaneQuotes) {
-    return lane_->post([job] { job->encode(); }, [this, job] { finish(*job); });
+  if (const std::size_t size = job->quotes.size(); lanes_.wants(size)) {
+    return lanes_.post(
+        size, [job] { job->encode(); }, [this, job] { finish(*job); });
   }
   job->encode();
   finish(*job);
@@ -48,7 +49,8 @@ void Appender::append_later(wire::Record record, log::Mark mark, std::size_t byt
                                                                    .mark = std::move(mark),
                                                                    .bytes = bytes}));
   waiting_bytes_ += bytes;
-  lane_->post([job] { job->encode(); }, [this, job] { finish(*job); });
+  lanes_.post(
+      bytes / sizeof(Quote), [job] { job->encode(); }, [this, job] { finish(*job); });
 }
 
 void Appender::finish(Job& job) {
@@ -61,7 +63,8 @@ void Appender::drain() {
     Job& job = *waiting_.front();
     waiting_bytes_ -= job.bytes;
     const log::Index index = log_.append(std::move(job.payload), std::move(job.mark));
-    if (index != 0 && !job.quotes.empty() && unapplied_.size() < kMaxKeptBatches) {
+    if (index != 0 && !job.quotes.empty() && unapplied_quotes_ < kMaxKeptQuotes) {
+      unapplied_quotes_ += job.quotes.size();
       unapplied_.emplace(index, std::move(job.quotes));
     }
   }
@@ -69,7 +72,9 @@ void Appender::drain() {
 
 std::optional<std::vector<Quote>> Appender::release_quotes(log::Index index) {
   auto kept = unapplied_.extract(index);
-  return kept ? std::optional(std::move(kept.mapped())) : std::nullopt;
+  if (!kept) return std::nullopt;
+  unapplied_quotes_ -= kept.mapped().size();
+  return std::move(kept.mapped());
 }
 
 }  // namespace comove

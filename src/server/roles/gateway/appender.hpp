@@ -12,20 +12,19 @@
 #include "base/quote.hpp"
 #include "comove/record.pb.h"
 #include "log/replicated_log.hpp"
+#include "roles/gateway/quote_lanes.hpp"
 #include "runtime/env.hpp"
 
 namespace comove {
 
-/// Encodes one leadership's records and appends them, in order. A large batch of quotes is packed
-/// on a lane, and the records after it wait for that.
+/// Encodes one leadership's records and appends them, in order. Under load, batches of quotes are
+/// packed on several lanes, and the records after a batch wait for it.
 class Appender {
  public:
-  /// A smaller batch costs less to pack than to pass to another thread.
-  static constexpr std::size_t kMinLaneQuotes = 1024;
-  /// Further batches that wait for their commit are unpacked again when it comes.
-  static constexpr std::size_t kMaxKeptBatches = 96;
+  /// Beyond this many quotes that wait for their commit, further ones are unpacked again.
+  static constexpr std::size_t kMaxKeptQuotes = 1 << 20;
 
-  Appender(Env& env, log::ReplicatedLog& log) : log_(log), lane_(env.make_lane("pack")) {}
+  Appender(Env& env, log::ReplicatedLog& log) : log_(log), lanes_(env, "pack") {}
 
   /// `quotes` go into a record of quotes. If the log does not take the record, this leadership is
   /// ending, and it takes no later one either.
@@ -51,7 +50,8 @@ class Appender {
   std::deque<std::shared_ptr<Job>> waiting_;
   std::size_t waiting_bytes_ = 0;
   std::map<log::Index, std::vector<Quote>> unapplied_;
-  std::unique_ptr<Lane> lane_;
+  std::size_t unapplied_quotes_ = 0;
+  QuoteLanes lanes_;
 };
 
 }  // namespace comove

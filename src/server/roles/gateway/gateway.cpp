@@ -68,6 +68,8 @@ Gateway::Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec)
       clock_(env, cluster.addresses(RoleKind::kGateway),
              cluster.hello(spec.name, wire::Hello::READ)),
       log_(log::ReplicatedLog::open(env, log_config(cluster, spec), *this)),
+      unpacker_(env),
+      checkpointer_(env, *log_),
       feeds_(env, committed_,
              std::bind_front(&Gateway::dial_leader, this,
                              cluster.hello(spec.name, wire::Hello::FEED))),
@@ -149,6 +151,10 @@ void Gateway::on_restore(log::Index index, std::string_view checkpoint) {
   readers_.restart();
 }
 
+bool Gateway::on_preview(log::Index index, std::shared_ptr<const std::string> payload) {
+  return leader_ || unpacker_.preview(index, std::move(payload));
+}
+
 void Gateway::on_apply(log::Index index, std::string_view payload) {
   wire::Record record;
   invariant(record.ParseFromArray(payload.data(), payload.size()), "a committed record parses");
@@ -158,7 +164,9 @@ void Gateway::on_apply(log::Index index, std::string_view payload) {
     readers_.publish(record);
     feeds_.acknowledge();
   }
-  if (const auto quotes = leader_ ? leader_->release_quotes(index) : std::nullopt) {
+  std::optional<std::vector<Quote>> quotes = unpacker_.take(index, payload);
+  if (leader_) quotes = leader_->release_quotes(index);
+  if (quotes) {
     committed_.apply(record.quotes(), *quotes);
   } else {
     committed_.apply(record);
@@ -257,9 +265,9 @@ void Gateway::report() {
   env_.metrics().set("log_bytes", log.disk_bytes);
   env_.metrics().set("log_history_bytes", log.history_bytes);
   env_.metrics().set("log_damaged_files", log.damaged_segments);
-  if (applied_ == checkpointed_) return;
   if (uplink_) keep_from_ = uplink_->keep_from();
-  log_->save_checkpoint(checkpointed_ = applied_, committed_.checkpoint(), keep_from_);
+  if (applied_ == checkpointed_ || !checkpointer_.save(applied_, committed_, keep_from_)) return;
+  checkpointed_ = applied_;
   env_.metrics().set("instruments", committed_.book().listings().all().size());
   env_.metrics().set("missing_lines",
                      std::ranges::count_if(committed_.lines(), [](const auto& line) {

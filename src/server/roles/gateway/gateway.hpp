@@ -8,6 +8,7 @@
 
 #include "cluster/cluster.hpp"
 #include "log/replicated_log.hpp"
+#include "roles/gateway/checkpointer.hpp"
 #include "roles/gateway/feed_service.hpp"
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/ledger.hpp"
@@ -16,6 +17,7 @@
 #include "roles/gateway/seat_service.hpp"
 #include "roles/gateway/sites/site_service.hpp"
 #include "roles/gateway/sites/uplink.hpp"
+#include "roles/gateway/unpacker.hpp"
 #include "runtime/cluster_clock.hpp"
 #include "runtime/env.hpp"
 #include "runtime/role.hpp"
@@ -38,6 +40,7 @@ class Gateway : public Role, private log::Listener {
 
  private:
   void on_restore(log::Index index, std::string_view checkpoint) override;
+  bool on_preview(log::Index index, std::shared_ptr<const std::string> payload) override;
   void on_apply(log::Index index, std::string_view payload) override;
   void on_leadership(bool leading) override;
 
@@ -56,6 +59,8 @@ class Gateway : public Role, private log::Listener {
   /// The oldest step that retention must keep. Empty until a seal has been applied.
   std::optional<log::Mark> keep_from_;
   std::unique_ptr<log::ReplicatedLog> log_;
+  Unpacker unpacker_;
+  Checkpointer checkpointer_;
   FeedService feeds_;
   ReadService readers_;
   std::optional<Leader> leader_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/error.hpp"
-#include "market/quote_codec.hpp"
 #include "roles/gateway/stamps.hpp"
 
 namespace comove {
@@ -34,7 +33,7 @@ void refuse(wire::QuotesRecord& record, std::uint64_t number, const auto& reason
 
 }  // namespace
 
-void Intake::unpack(Symbols& symbols, const wire::Batch& batch, std::vector<Quote>& quotes) {
+void Intake::learn_symbols(Symbols& symbols, const wire::Batch& batch) {
   if (batch.forgets_symbols()) symbols = {};
   if (symbols.names.size() + batch.new_symbols_size() > kMaxLineSymbols) {
     throw Error("a connection may define at most {} symbols before it sets forgets_symbols",
@@ -44,7 +43,6 @@ void Intake::unpack(Symbols& symbols, const wire::Batch& batch, std::vector<Quot
     validate_symbol(symbol);
     symbols.names.push_back(symbol);
   }
-  from_columns(batch.quotes(), symbols.names.size(), quotes);
 }
 
 void Intake::sift(Symbols& symbols, std::uint64_t first, UnixNanos clock,

@@ -23,9 +23,8 @@ class Intake {
   Intake(Metrics& metrics, const Cluster& cluster, Ledger& ledger)
       : metrics_(metrics), cluster_(cluster), ledger_(ledger) {}
 
-  /// Changes `symbols` as the batch says, and puts its quotes in `quotes`. Throws Error if
-  /// the batch is malformed.
-  static void unpack(Symbols& symbols, const wire::Batch& batch, std::vector<Quote>& quotes);
+  /// Changes `symbols` as the batch says. Throws Error for an invalid symbol, or too many.
+  static void learn_symbols(Symbols& symbols, const wire::Batch& batch);
 
   /// Drops the quotes that are refused, and gives the rest the log's symbol numbers. `first` is the
   /// number of the first quote. Fills in the record's new symbols, refusals and `reached_ns`.

@@ -81,14 +81,24 @@ Leader::Session Leader::open(const wire::OpenLine& request) {
 std::optional<std::string> Leader::take(Session& session, const wire::Batch& batch) {
   const wire::LineState* line = ledger_.find_line(session.line);
   if (line == nullptr || line->run() != session.run) throw_fenced(session.line);
-  Intake::unpack(session.symbols, batch, quotes_);
+  Intake::learn_symbols(session.symbols, batch);
+  // Copies come when the log is behind, so one that holds nothing new is not even unpacked.
+  std::uint64_t first = batch.first();
+  const std::size_t size = batch.quotes().symbol_size();
+  if (size > 0 && first != 0 && first <= line->through() && size - 1 <= line->through() - first) {
+    env_.metrics().add("copied_quotes", size);
+    first += size;
+    quotes_.clear();
+  } else {
+    from_columns(batch.quotes(), session.symbols.names.size(), quotes_);
+  }
   if (batch.cursor().size() > kMaxCursorBytes) {
     throw Error("a cursor has {} bytes, and the limit is {}", batch.cursor().size(),
                 kMaxCursorBytes);
   }
   std::optional<std::string> notice;
   if (!quotes_.empty() || batch.heartbeat_ns() != 0 || batch.ends() || !batch.cursor().empty()) {
-    notice = store(session, *line, batch);
+    notice = store(session, *line, batch, first);
   }
   if (const auto clock = clock_.earliest(); clock && batch.live() && is_backfilling(*line)) {
     sealer_.note_live(*line, ledger_.settings(), env_.now(), *clock);
@@ -104,14 +114,15 @@ std::optional<std::string> Leader::take(Session& session, const wire::Batch& bat
   return notice;
 }
 
+/// `first` is the number of the first of `quotes_`.
 std::optional<std::string> Leader::store(Session& session, const wire::LineState& line,
-                                         const wire::Batch& batch) {
+                                         const wire::Batch& batch, std::uint64_t first) {
   const std::uint64_t next = line.through() + 1;
-  if (batch.first() == 0 || batch.first() > next) {
-    throw Error("a batch starts at quote {}, but the next of this run is {}", batch.first(), next);
+  if (first == 0 || first > next) {
+    throw Error("a batch starts at quote {}, but the next of this run is {}", first, next);
   }
-  const bool reaches_next = batch.first() + quotes_.size() >= next;
-  const std::size_t copies = std::min(next - batch.first(), quotes_.size());
+  const bool reaches_next = first + quotes_.size() >= next;
+  const std::size_t copies = std::min(next - first, quotes_.size());
   if (copies > 0) env_.metrics().add("copied_quotes", copies);
   quotes_.erase(quotes_.begin(), quotes_.begin() + copies);
   if (line.ended() && !quotes_.empty()) throw Error("a batch has quotes after the line's end");

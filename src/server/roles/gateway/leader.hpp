@@ -83,7 +83,7 @@ class Leader {
 
  private:
   std::optional<std::string> store(Session& session, const wire::LineState& line,
-                                   const wire::Batch& batch);
+                                   const wire::Batch& batch, std::uint64_t first);
   void append_results(std::vector<wire::Record> records);
   void apply_and_append(wire::Record& record, std::optional<log::Mark> mark = {});
   std::optional<Duration> seal_due_versions();
