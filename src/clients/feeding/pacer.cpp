@@ -139,12 +139,10 @@ void Pacer::resume() {
 
 void Pacer::skip_to(const Bookmark& stored) {
   is_skipping_ = true;
-  UnixNanos last;
   for (std::uint64_t left = stored.quotes; left > 0;) {
     std::span<const Quote> quotes = peek();
     if (quotes.empty()) break;
     quotes = quotes.first(std::min<std::uint64_t>(left, quotes.size()));
-    last = quotes.back().time;
     left -= quotes.size();
     take(quotes);
   }
@@ -158,8 +156,6 @@ void Pacer::skip_to(const Bookmark& stored) {
         "rows out of time order. Nothing was sent; --from-start sends it all, as another file",
         fmt::group_digits(stored.quotes));
   }
-  // If nothing is left to send, only this tells the new run which window its end closes.
-  if (schedule_.pace != Pace::kArrival) feed_.heartbeat(last + schedule_.shift);
 }
 
 void Pacer::set_shift(std::chrono::seconds shift) {

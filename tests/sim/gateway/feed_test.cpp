@@ -400,7 +400,7 @@ TEST(Feed, RunAfterRunCannotOverfillTheBookOrLeaveItStuck) {
   // No run that passed these windows is left, and the last is still held back.
   slow.end();
   run->end();
-  rig.world.run_for(Sealer::kHistoryPatience + 2s);
+  rig.world.run_for(kHistoryPatience + 2s);
   EXPECT_EQ(run->outcome, "ended");
 }
 

@@ -106,8 +106,13 @@ class SealBench : public testing::Test {
       if (source.pause.first <= due && due < source.pause.second) due = source.pause.second;
       agenda.emplace(due, [this, line = source.line, stamp] { quote(line, stamp); });
     }
-    for (Duration time = start + 5ms; time < source.alive_until; time += 10ms) {
-      agenda.emplace(time, [this, line = source.line] {
+    idle(source.line, start + 5ms, source.alive_until);
+  }
+
+  /// Schedules the producer's word, every 10 ms, that it is idle.
+  void idle(const std::string& line, Duration from, Duration until) {
+    for (Duration time = from; time < until; time += 10ms) {
+      agenda.emplace(time, [this, line] {
         sealer.note_idle(*ledger.find_line(line), ledger.settings(), instant(), kT + now);
         poll();
       });

@@ -163,6 +163,7 @@ TEST_F(SealerTest, HistoryIsWaitedForWhileItMakesProgress) {
   quote("past", -300s);
   run_until(6s);
   quote("past", -200s);
+  quote("past", -200s);
   run_until(20s);
   EXPECT_THAT(seals, ElementsAre("-299 at 6000", "-199 at 11000 past", "0 at 11000 past"));
 }

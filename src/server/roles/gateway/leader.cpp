@@ -100,9 +100,6 @@ std::optional<std::string> Leader::take(Session& session, const wire::Batch& bat
   if (!quotes_.empty() || batch.heartbeat_ns() != 0 || batch.ends() || !batch.cursor().empty()) {
     notice = store(session, *line, batch, first);
   }
-  if (const auto clock = clock_.earliest(); clock && batch.live() && is_backfilling(*line)) {
-    sealer_.note_live(*line, ledger_.settings(), env_.now(), *clock);
-  }
   // A producer that has yet to resend some of what it numbered is not idle, whatever it says. Nor
   // is one whose later quotes have overtaken the word, by another way.
   if (const auto clock = clock_.earliest();
@@ -133,6 +130,7 @@ std::optional<std::string> Leader::store(Session& session, const wire::LineState
   logged.set_line(session.line);
   logged.set_through(line.through() + quotes_.size());
   logged.set_ends(batch.ends());
+  logged.set_live(batch.live());
   if (batch.cursor() != line.cursor()) logged.set_cursor(batch.cursor());
   const UnixNanos clock = *clock_.latest();
   logged.set_arrived_ns(count(clock));

@@ -4,34 +4,18 @@
 #include <cstdint>
 
 #include "market/price_book.hpp"
+#include "roles/gateway/line_time.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
 namespace {
 
-/// A run is known once it has sent this many batches, over this much of its own time.
+/// A run is known once it has sent this many batches, over twice kMaxLag of its own time.
 constexpr std::uint32_t kBatchesToKnow = 8;
-constexpr Duration kTimeToKnow = 3s;
-/// Until then, this is added to every allowance for its delays.
-constexpr Duration kCaution = 250ms;
 /// A run that sends nothing is given the longest lag for this many versions.
 constexpr std::uint32_t kSealsToTry = 3;
-
-/// A delay is expected to exceed its recent peak by half, but by no more than this.
-constexpr Duration kMaxHeadroom = 40ms;
-/// A peak is remembered for one to two of these periods, and of kSamplesPerPeriod batches.
-constexpr Duration kDelayPeriod = 10s;
-constexpr Duration kDisorderPeriod = 60s;
+/// A peak is remembered for at least this many batches.
 constexpr std::uint32_t kSamplesPerPeriod = 16;
-
-/// The usual gap between quotes is a mean over about this much of the line's time.
-constexpr Duration kGapMemory = 5s;
-/// The next quote may come this much sooner than the usual gap says.
-constexpr Duration kGapSlack = 25ms;
-/// A line whose usual gap is at most this is busy.
-constexpr Duration kBusyGap = 300ms;
-/// How long an overdue quote is waited for, on a line that is not known to be busy.
-constexpr Duration kPausePatience = 500ms;
 
 void note(wire::RecentPeak& peak, Duration value, UnixNanos time, Duration period) {
   if (peak.samples() >= kSamplesPerPeriod && time >= to_time(peak.since_ns()) + period) {
@@ -46,48 +30,59 @@ void note(wire::RecentPeak& peak, Duration value, UnixNanos time, Duration perio
 
 Duration allowance(const wire::RecentPeak& peak) {
   const Duration worst{std::max(peak.current_ns(), peak.previous_ns())};
-  return worst + std::min(worst / 2, kMaxHeadroom);
+  return worst + std::min(worst / 2, kMargin);
 }
 
 bool is_known(const wire::LineTiming& timing) {
   return timing.batches() >= kBatchesToKnow &&
-         Duration{timing.newest_ns() - timing.first_ns()} >= kTimeToKnow;
+         Duration{timing.newest_ns() - timing.first_ns()} >= 2 * kMaxLag;
 }
 
 Duration caution(const wire::LineTiming& timing) { return is_known(timing) ? 0ms : kCaution; }
 
+/// Whether the run's producer passes quotes on as they come, and does not send history.
+bool is_live(const wire::LineState& line) { return !is_backfilling(line) || line.timing().live(); }
+
+/// Whether the line's lag says when its next quotes are stamped.
+bool is_paced(const wire::LineState& line) { return is_live(line) && is_known(line.timing()); }
+
+/// A line that flows will soon confirm a leap that is real, so it can afford to be strict. History
+/// and bars leap all the time, and two quotes that agree are enough.
+Scrutiny scrutiny_of(const wire::LineState& line, UnixNanos arrived) {
+  if (!is_paced(line) || Duration{line.timing().gap_ns()} > kMaxLag) return {arrived, kMaxLag};
+  return {arrived, kCaution + allowance(line.timing().disorder()), kCaution};
+}
+
+/// How long after its time a quote of the line may still arrive.
+Duration longest_delay(const wire::LineState& line) {
+  const wire::LineTiming& timing = line.timing();
+  if (lag_of(line) > kMaxLag) return lag_of(line) + kMaxLag;
+  if (is_untried(line)) return kMaxLag;
+  if (timing.batches() == 0) return allowance(timing.delay());
+  return std::max(allowance(timing.delay()), lag_of(line)) + caution(timing);
+}
+
 /// Each gap counts by the time that it covers, so that a burst of small batches does not hide it.
-void learn_gap(wire::LineTiming& timing, UnixNanos oldest, UnixNanos newest) {
-  const UnixNanos before = to_time(timing.newest_ns());
-  const Duration gap = std::clamp<Duration>(oldest - before, 0s, kGapMemory);
-  const Duration memory = std::min(newest - to_time(timing.first_ns()), kGapMemory);
+void learn_gap(wire::LineTiming& timing, const Span& span) {
+  const auto [before, oldest, newest] = span;
+  const Duration gap = std::clamp<Duration>(oldest - before, 0s, kHistoryPatience);
+  const Duration memory = std::min(newest - to_time(timing.first_ns()), kHistoryPatience);
   // In microseconds, so that the product fits.
   const std::int64_t covered_us = std::min(newest - before, memory) / 1us + 1;
   timing.set_gap_ns(timing.gap_ns() +
                     (gap.count() - timing.gap_ns()) * covered_us / (memory / 1us + 1));
 }
 
-void learn_from_quotes(wire::LineTiming& timing, const wire::QuotesRecord& record,
-                       std::span<const Quote> quotes) {
-  const UnixNanos before = to_time(timing.newest_ns());
-  UnixNanos newest = before;
-  UnixNanos oldest = UnixNanos::max();
-  for (const Quote& quote : quotes) {
-    newest = std::max(newest, quote.time);
-    if (quote.time >= before - kMaxLag) oldest = std::min(oldest, quote.time);
-  }
-  if (oldest == UnixNanos::max()) return;
-
+void learn_habits(wire::LineTiming& timing, const wire::QuotesRecord& record, Span span) {
   if (timing.batches() == 0) {
-    timing.set_first_ns(count(newest));
+    timing.set_first_ns(count(span.newest));
     // A first batch often holds what piled up while the producer was connecting.
-    oldest = newest;
-  } else if (newest > before) {
-    learn_gap(timing, oldest, newest);
+    span.before = span.oldest = span.newest;
   }
-  timing.set_newest_ns(count(newest));
+  const auto [before, oldest, newest] = span;
+  if (newest > before) learn_gap(timing, span);
   timing.set_batches(std::min(timing.batches() + 1, kBatchesToKnow));
-  note(*timing.mutable_disorder(), before - oldest, newest, kDisorderPeriod);
+  note(*timing.mutable_disorder(), before - oldest, newest, kLongMemory);
   // Only a line's newest quotes show that its heartbeats run ahead of it. An older quote that comes
   // behind a heartbeat is a straggler, which the producer chose not to wait for. On a sparse line a
   // straggler can be the newest too, so it takes a second one to be believed.
@@ -95,88 +90,147 @@ void learn_from_quotes(wire::LineTiming& timing, const wire::QuotesRecord& recor
     const Duration breach =
         std::chrono::floor<std::chrono::seconds>(to_time(timing.vouched_ns())) - newest;
     const bool recurs = allowance(timing.any_breach()) > 0s;
-    note(*timing.mutable_breach(), recurs ? breach : 0s, newest, kDelayPeriod);
-    note(*timing.mutable_any_breach(), breach, newest, kDelayPeriod);
+    note(*timing.mutable_breach(), recurs ? breach : 0s, newest, kShortMemory);
+    note(*timing.mutable_any_breach(), breach, newest, kShortMemory);
   }
   if (!record.held_up()) {
-    note(*timing.mutable_delay(), to_time(record.arrived_ns()) - oldest, newest, kDelayPeriod);
+    note(*timing.mutable_delay(), to_time(record.arrived_ns()) - oldest, newest, kShortMemory);
   }
+}
+
+/// While a line flows as usual, a quote that is older than its longest delay is not coming. On a
+/// line with jitter, the clock shows that sooner than the newest quote does. Quotes that come later
+/// than usual may be the start of a burst, which is given kMargin to end.
+void learn_clearance(wire::LineState& line, Duration delay_before, UnixNanos arrived) {
+  wire::LineTiming& timing = *line.mutable_timing();
+  const Duration delay = longest_delay(line);
+  if (delay > delay_before || delay <= lag_of(line)) timing.set_delay_grew_ns(count(arrived));
+  if (arrived < to_time(timing.delay_grew_ns()) + kMargin) return;
+  const std::int64_t cleared_ns = std::min(timing.newest_ns(), count(arrived - delay));
+  timing.set_cleared_ns(std::max(timing.cleared_ns(), cleared_ns));
+}
+
+void learn_from_move(wire::LineState& line, const wire::QuotesRecord& record,
+                     std::span<const Quote> quotes) {
+  wire::LineTiming& timing = *line.mutable_timing();
+  const UnixNanos arrived = to_time(record.arrived_ns());
+  const Duration delay_before = line.moves() == 0 ? 0s : longest_delay(line);
+  const std::int64_t newest_before_ns = timing.newest_ns();
+  const Span span = advance(timing, quotes, scrutiny_of(line, arrived));
+  if (!span.is_empty()) learn_habits(timing, record, span);
+  if (record.heartbeat_ns() != 0) {
+    timing.set_vouched_ns(std::max(timing.vouched_ns(), record.heartbeat_ns()));
+    settle(timing);
+  }
+  // Neither a straggler nor a leap says how far behind the line is.
+  if (timing.newest_ns() != newest_before_ns || record.heartbeat_ns() != 0) {
+    const UnixNanos newest = to_time(std::max(timing.newest_ns(), record.heartbeat_ns()));
+    timing.set_lag_ns(std::max<Duration>(arrived - newest, 0s).count());
+    if (lag_of(line) <= kMaxLag) timing.set_caught_up(true);
+  }
+  if (line.moves() == 0 && arrived - to_time(record.reached_ns()) > kMaxLag) {
+    timing.set_backlog_ns(record.arrived_ns());
+  }
+  if (!span.is_empty()) learn_clearance(line, delay_before, arrived);
+  line.set_moves(line.moves() + 1);
+  line.clear_refused_until_ns();
+}
+
+/// No later quote can confirm a leap now, and a file would give its window too. Only on a paced
+/// line does a quote that was refuted stay so, since the line's next run goes on from its real
+/// time.
+void believe_the_rest(wire::LineState& line) {
+  wire::LineTiming& timing = *line.mutable_timing();
+  if (is_paced(line) && timing.leap_ns() == 0) return;
+  timing.set_newest_ns(std::max({timing.newest_ns(), timing.leap_ns(), line.reached_ns()}));
+  timing.clear_leap_ns();
 }
 
 Duration grace_of(const wire::Settings& settings) {
   return std::chrono::milliseconds{settings.grace_ms()};
 }
 
-}  // namespace
-
-void learn(wire::LineTiming& timing, const wire::QuotesRecord& record,
-           std::span<const Quote> quotes) {
-  // Records of format 1 do not say when they arrived.
-  if (record.arrived_ns() == 0) return;
-  learn_from_quotes(timing, record, quotes);
-  timing.set_vouched_ns(std::max(timing.vouched_ns(), record.heartbeat_ns()));
-  if (quotes.empty() && record.heartbeat_ns() == 0) return;
-  const std::int64_t newest_ns = std::max(timing.newest_ns(), record.heartbeat_ns());
-  timing.set_lag_ns(std::max<std::int64_t>(record.arrived_ns() - newest_ns, 0));
-  if (Duration{timing.lag_ns()} <= kMaxLag) timing.set_caught_up(true);
+/// The newest version that quotes pass by reaching `time`: it must be `grace_ms` beyond it.
+Version version_passed_at(UnixNanos time, const wire::Settings& settings) {
+  return version_at(time - grace_of(settings), settings);
 }
 
-wire::LineTiming habits_of(const wire::LineTiming& timing) {
-  wire::LineTiming habits;
-  if (!timing.caught_up()) return habits;
-  *habits.mutable_delay() = timing.delay();
-  *habits.mutable_disorder() = timing.disorder();
-  return habits;
+/// The time before which the line's quotes show that no more are to come.
+UnixNanos complete_time(const wire::LineTiming& timing, Duration extra) {
+  return std::max(to_time(timing.cleared_ns()),
+                  to_time(timing.newest_ns()) - allowance(timing.disorder()) - extra);
+}
+
+}  // namespace
+
+void learn(wire::LineState& line, const wire::QuotesRecord& record, std::span<const Quote> quotes) {
+  wire::LineTiming& timing = *line.mutable_timing();
+  if (record.arrived_ns() == 0) {
+    // Records of format 1 do not say when they arrived.
+    return timing.set_newest_ns(std::max(timing.newest_ns(), record.reached_ns()));
+  }
+  if (record.live()) timing.set_live(true);
+  if (!quotes.empty() || record.heartbeat_ns() != 0) {
+    learn_from_move(line, record, quotes);
+  } else if (!record.refusals().empty()) {
+    if (!refused_since(line, to_time(record.arrived_ns()))) {
+      line.set_refused_from_ns(record.arrived_ns());
+    }
+    line.set_refused_until_ns(record.arrived_ns());
+  }
+  if (record.ends()) believe_the_rest(line);
+}
+
+wire::LineTiming legacy_of(const wire::LineState& line) {
+  const wire::LineTiming& timing = line.timing();
+  wire::LineTiming legacy;
+  legacy.set_newest_ns(timing.newest_ns());
+  legacy.set_vouched_ns(timing.vouched_ns());
+  legacy.set_leap_ns(timing.leap_ns());
+  legacy.set_leap_lag_ns(timing.leap_lag_ns());
+  // How far history had come says nothing of how the line's quotes arrive.
+  if (line.moves() > 0 && !is_live(line)) return legacy;
+  legacy.set_lag_ns(timing.lag_ns());
+  *legacy.mutable_delay() = timing.delay();
+  *legacy.mutable_disorder() = timing.disorder();
+  return legacy;
+}
+
+std::optional<UnixNanos> refused_since(const wire::LineState& line, UnixNanos clock) {
+  if (clock > to_time(line.refused_until_ns()) + kMaxLag) return std::nullopt;
+  return to_time(line.refused_from_ns());
 }
 
 Version version_at(UnixNanos time, const wire::Settings& settings) {
   return first_version(time, {}, wire::step_of(settings)) - wire::step_of(settings);
 }
 
-Version version_passed_at(UnixNanos time, const wire::Settings& settings) {
-  return version_at(time - grace_of(settings), settings);
-}
-
 Version reached_version(const wire::LineState& line, const wire::Settings& settings) {
-  if (line.reached_ns() == 0) return {};
+  if (reached_time(line) == UnixNanos{}) return {};
   if (line.has_site()) return to_version(line.site().version());
-  const UnixNanos reached = to_time(line.reached_ns());
-  if (line.ended()) return first_version(reached, {}, wire::step_of(settings));
-  return std::max(version_passed_at(reached, settings),
+  if (line.ended()) return first_version(reached_time(line), {}, wire::step_of(settings));
+  return std::max(version_passed_at(to_time(line.timing().newest_ns()), settings),
                   version_at(to_time(line.timing().vouched_ns()), settings));
 }
 
 Version passed_version(const wire::LineState& line, const wire::Settings& settings) {
   if (line.ended() || line.has_site()) return reached_version(line, settings);
   const wire::LineTiming& timing = line.timing();
-  const UnixNanos by_quotes =
-      to_time(timing.newest_ns()) - allowance(timing.disorder()) - caution(timing);
-  const UnixNanos by_heartbeats = to_time(timing.vouched_ns()) - allowance(timing.breach());
-  return std::max(version_passed_at(by_quotes, settings), version_at(by_heartbeats, settings));
+  // A heartbeat is a promise, and needs no grace.
+  return std::max(version_passed_at(complete_time(timing, caution(timing)), settings),
+                  version_at(to_time(timing.vouched_ns()) - allowance(timing.breach()), settings));
 }
 
-Duration longest_delay(const wire::LineState& line) {
-  const wire::LineTiming& timing = line.timing();
-  if (is_untried(line)) return kMaxLag;
-  if (timing.batches() == 0) return allowance(timing.delay());
-  if (lag_of(line) > kMaxLag) return lag_of(line) + kMaxLag;
-  return std::max(allowance(timing.delay()), lag_of(line)) + caution(timing);
-}
-
-UnixNanos idle_time(const wire::LineState& line, const wire::Settings& settings, UnixNanos clock,
-                    UnixNanos cleared) {
+UnixNanos idle_time(const wire::LineState& line, const wire::Settings& settings, UnixNanos clock) {
   const wire::LineTiming& timing = line.timing();
   const UnixNanos time = clock - std::max(longest_delay(line), grace_of(settings));
   if (timing.batches() < 2) return time;
 
   // Silence says nothing past the time at which the next quote was due, until it has lasted.
   const Duration gap{timing.gap_ns()};
-  const UnixNanos complete =
-      std::max(cleared, to_time(timing.newest_ns()) - allowance(timing.disorder()));
-  const UnixNanos due = complete + std::max<Duration>(gap - kGapSlack, 0s);
-  const bool is_busy = timing.batches() >= kBatchesToKnow && gap <= kBusyGap;
-  const Duration patience = is_busy ? kStallPatience : kPausePatience;
-  return time < due + patience ? std::min(time, due) : time;
+  const UnixNanos due = complete_time(timing, 0s) + gap - std::min(gap / 4, kMargin);
+  const bool is_busy = timing.batches() >= kBatchesToKnow && gap <= kHiccup;
+  return time < due + (is_busy ? kStallPatience : kHiccup) ? std::min(time, due) : time;
 }
 
 bool is_untried(const wire::LineState& line) {

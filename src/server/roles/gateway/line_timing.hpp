@@ -2,26 +2,26 @@
 // therefore come. A line's own time is the time before which no more of its quotes are expected.
 #pragma once
 
+#include <algorithm>
+#include <optional>
 #include <span>
 
 #include "base/quote.hpp"
 #include "comove/record.pb.h"
+#include "roles/gateway/line_limits.hpp"
 
 namespace comove {
 
-/// A line that is no further behind the clock than this is timely, and windows wait for it. It is
-/// also the most disorder that is learnt: a quote that is further out of order is a straggler.
-inline constexpr Duration kMaxLag = 1500ms;
-
-/// For this long, the silence of a busy line is taken for a stall that will end in a burst.
-inline constexpr Duration kStallPatience = 4s;
-
 /// Learns from one stored batch.
-void learn(wire::LineTiming& timing, const wire::QuotesRecord& record,
-           std::span<const Quote> quotes);
+void learn(wire::LineState& line, const wire::QuotesRecord& record, std::span<const Quote> quotes);
 
-/// What a new run of a line inherits from the last.
-wire::LineTiming habits_of(const wire::LineTiming& timing);
+/// What a new run of a line inherits: its time, and the habits of a run that was live.
+wire::LineTiming legacy_of(const wire::LineState& line);
+
+/// The time of the line's newest believed quote or heartbeat, in any run, or 0.
+inline UnixNanos reached_time(const wire::LineState& line) {
+  return to_time(std::max(line.timing().newest_ns(), line.timing().vouched_ns()));
+}
 
 /// The newest version that the quotes and heartbeats of a line show it to have passed, or 0.
 Version passed_version(const wire::LineState& line, const wire::Settings& settings);
@@ -29,16 +29,11 @@ Version passed_version(const wire::LineState& line, const wire::Settings& settin
 /// The same, without allowing for quotes that are yet to come out of order.
 Version reached_version(const wire::LineState& line, const wire::Settings& settings);
 
-/// How long after its time a quote of the line may still arrive.
-Duration longest_delay(const wire::LineState& line);
+/// The line's own time if its producer holds no quote at `clock`.
+UnixNanos idle_time(const wire::LineState& line, const wire::Settings& settings, UnixNanos clock);
 
-/// The line's own time if its producer holds no quote at `clock`. `cleared` is its own time as of
-/// its last batch, if the caller knows a later one than the quotes alone show.
-UnixNanos idle_time(const wire::LineState& line, const wire::Settings& settings, UnixNanos clock,
-                    UnixNanos cleared);
-
-/// The newest version that a line passes by reaching `time`: it must be `grace_ms` beyond it.
-Version version_passed_at(UnixNanos time, const wire::Settings& settings);
+/// Since when all the line's quotes have been refused, if that still goes on at `clock`.
+std::optional<UnixNanos> refused_since(const wire::LineState& line, UnixNanos clock);
 
 /// The newest version at or before `time`.
 Version version_at(UnixNanos time, const wire::Settings& settings);

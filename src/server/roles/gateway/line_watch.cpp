@@ -9,20 +9,8 @@
 namespace comove {
 namespace {
 
-/// A producer that has not repeated that it is idle for this long may have died.
-constexpr Duration kIdleLifetime = 500ms;
-/// Quotes that come later than usual may be the start of a burst, which is given this long to end.
-constexpr Duration kBurstTime = 50ms;
-/// A line that has had a quote refused within this time does not show that it works by being idle.
-constexpr Duration kRefusalMemory = 1s;
-
-/// A line is given this long to work off a backlog of the cluster's making.
-constexpr Duration kRecoveryTime = 30s;
 /// A line gains on the clock if its lag falls by a second in this many.
 constexpr int kSlowestGain = 10;
-constexpr Duration kJudgingTime = 2s;
-
-std::uint64_t stored_quotes(const wire::LineState& line) { return line.through() - line.refused(); }
 
 }  // namespace
 
@@ -32,67 +20,43 @@ Duration lag_limit(const wire::Settings& settings) {
 
 LineWatch::LineWatch(const wire::LineState& line, Instant now)
     : run_(line.run()),
-      stored_(stored_quotes(line)),
-      refused_(line.refused()),
-      reached_ns_(line.reached_ns()),
-      moved_at_(now) {
+      moves_(line.moves()),
+      moved_at_(now),
+      mark_{now, lag_of(line)},
+      // History is taken to gain, unless an earlier leader has found otherwise.
+      is_gaining_(is_backfilling(line) && line.misses() == 0) {
   // The run began under an earlier leader, and has yet to show that it is still there.
-  if (!is_untried(line)) lost_at_ = now;
+  if (!is_untried(line)) closed_at_ = now;
 }
 
-void LineWatch::observe(const wire::LineState& line, const wire::Settings& settings, Instant now,
-                        UnixNanos clock) {
-  invariant(line.run() == run_, "a watch follows one run");
-  invariant(stored_quotes(line) >= stored_ && line.reached_ns() >= reached_ns_,
-            "a run never goes back");
-  invariant(line.ended() || state_ != State::kEnded, "a run that has ended stays so");
-  if (line.refused() != std::exchange(refused_, line.refused())) {
-    refused_at_ = now;
-    lost_at_ = lost_at_.value_or(now);
-  }
-  if (stored_quotes(line) != stored_) note_quotes(line, now, clock);
-  if (stored_quotes(line) != stored_ || line.reached_ns() != reached_ns_) {
-    if (reached_ns_ == 0 && lag_of(line) > kMaxLag) backlog_since_ = now;
-    stored_ = stored_quotes(line);
-    reached_ns_ = line.reached_ns();
+void LineWatch::observe(const wire::LineState& line, const wire::Settings& settings, Instant now) {
+  invariant(line.run() == run_ && line.moves() >= moves_, "a watch follows one run forwards");
+  if (std::exchange(moves_, line.moves()) != line.moves()) {
     moved_at_ = now;
     idle_.reset();
-    lost_at_.reset();
+    closed_at_.reset();
+    measure_gain(line, settings, now);
   }
   state_ = classify(line, settings, now);
-  // It has caught up, so whatever delays it from here on is not of the cluster's making.
-  if (state_ == State::kTimely) setback_.reset();
 
-  passed_ =
-      std::max({passed_, passed_version(line, settings), version_passed_at(cleared_, settings)});
-  // After so long a silence, no quote that is out of order is still on its way.
-  if (now >= moved_at_ + kStallPatience) {
-    passed_ = std::max(passed_, reached_version(line, settings));
-  }
-  const bool idles = idle_ && state_ != State::kStarting && state_ != State::kEnded;
-  passed_idle_ =
-      idles ? version_at(idle_time(line, settings, idle_->clock, cleared_), settings) : Version{};
-  if (idles) passed_idle_ = std::min(passed_idle_, idle_->until);
-}
-
-/// While a line flows as usual, a quote that is older than its longest delay is not coming. On a
-/// line with jitter, the clock shows that sooner than the newest quote does.
-void LineWatch::note_quotes(const wire::LineState& line, Instant now, UnixNanos clock) {
-  const Duration delay = longest_delay(line);
-  if (delay > std::exchange(longest_delay_, delay) || delay <= lag_of(line)) delay_grew_at_ = now;
-  if (now >= delay_grew_at_ + kBurstTime) {
-    cleared_ = std::min(to_time(line.timing().newest_ns()), clock - delay);
+  // After a long silence, no quote that is out of order is still on its way.
+  const bool is_silent = now >= moved_at_ + kStallPatience;
+  passed_ = is_silent ? reached_version(line, settings) : passed_version(line, settings);
+  if (idle_ && state_ != State::kStarting && state_ != State::kEnded) {
+    const Version by_idling = version_at(idle_time(line, settings, idle_->clock), settings);
+    passed_ = std::max(passed_, std::min(by_idling, idle_->until));
   }
 }
 
 void LineWatch::note_idle(Instant now, UnixNanos clock) {
   idle_ = {now, clock};
-  if (now > refused_at_ + kRefusalMemory) lost_at_.reset();
+  closed_at_.reset();
 }
 
-void LineWatch::note_heard(Instant now, UnixNanos clock, Version empty_until) {
-  lost_at_.reset();
-  if (empty_until > passed_) {
+void LineWatch::note_heard(const wire::LineState& site, Instant now, UnixNanos clock,
+                           Version empty_until) {
+  closed_at_.reset();
+  if (empty_until > to_version(site.reached_ns() == 0 ? 0 : site.site().version())) {
     idle_ = {now, clock, empty_until};
   } else {
     idle_.reset();
@@ -100,43 +64,39 @@ void LineWatch::note_heard(Instant now, UnixNanos clock, Version empty_until) {
   }
 }
 
-void LineWatch::note_held_up(const wire::LineState& line, Instant now) {
-  if (state_ != State::kBehind || line.misses() > 0) return;
-  // Pushing back during a recovery does not start another, or a line that is too fast for the
-  // cluster would hold the others for ever.
-  if (!setback_ || now >= setback_->at + 2 * kRecoveryTime) setback_ = {now, lag_of(line)};
-}
+bool LineWatch::is_idle(Instant now) const { return idle_ && now <= idle_->at + kHiccup; }
 
-bool LineWatch::is_recovering(const wire::LineState& line, Instant now) const {
-  return setback_ && now < setback_->at + kRecoveryTime && setback_->has_shrunk(line, now);
-}
-
-void LineWatch::note_live(const wire::LineState& line, Instant now) {
-  if (!live_lag_) {
-    // An earlier leader may have judged it already.
-    is_delayed_ = line.misses() > 0;
-  } else if (now >= live_lag_->at + kJudgingTime) {
-    is_delayed_ = !live_lag_->has_shrunk(line, now);
-  } else {
-    return;
+/// History gains hours in a moment, so it is judged one stretch at a time, from when its producer
+/// says that it is over. Any other line is judged against its worst lag since it was timely.
+void LineWatch::measure_gain(const wire::LineState& line, const wire::Settings& settings,
+                             Instant now) {
+  const Mark present{now, lag_of(line)};
+  if (!is_backfilling(line)) {
+    if (present.lag <= lag_limit(settings) || present.lag >= mark_.lag) mark_ = present;
+    is_gaining_ = mark_.is_beaten_by(present);
+  } else if (!line.timing().live()) {
+    mark_ = present;
+  } else if (now >= mark_.at + kMaxLag) {
+    is_gaining_ = std::exchange(mark_, present).is_beaten_by(present);
   }
-  live_lag_ = {now, lag_of(line)};
 }
 
-bool LineWatch::Lag::has_shrunk(const wire::LineState& line, Instant now) const {
-  return lag_of(line) < lag - (now - at) / kSlowestGain;
+bool LineWatch::Mark::is_beaten_by(const Mark& later) const {
+  return later.lag < lag - (later.at - at) / kSlowestGain;
 }
-
-bool LineWatch::is_idle(Instant now) const { return idle_ && now <= idle_->at + kIdleLifetime; }
 
 LineWatch::State LineWatch::classify(const wire::LineState& line, const wire::Settings& settings,
                                      Instant now) const {
   if (line.run() == 0) return State::kAwaited;
   if (line.ended()) return State::kEnded;
-  // A producer says that it is idle only once its history is over.
-  if (is_backfilling(line) && !idle_ && !is_delayed_) return State::kBackfilling;
+  // A source that is behind for good never catches up. Its history is over once it is idle, or its
+  // producer says so and it has stopped gaining: a pipe of history can run dry for a moment too.
+  if (is_backfilling(line) && !idle_ && (!line.timing().live() || is_gaining_)) {
+    return State::kBackfilling;
+  }
   if (is_untried(line) && now < moved_at_ + kStallPatience) return State::kStarting;
-  return lag_of(line) <= lag_limit(settings) ? State::kTimely : State::kBehind;
+  if (lag_of(line) <= lag_limit(settings)) return State::kTimely;
+  return is_gaining_ && !idle_ && line.misses() == 0 ? State::kRecovering : State::kBehind;
 }
 
 }  // namespace comove

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "market/price_book.hpp"
+#include "roles/gateway/line_time.hpp"
 #include "roles/gateway/line_timing.hpp"
 #include "roles/gateway/sites/site_line.hpp"
 #include "wire/settings.hpp"
@@ -39,9 +40,9 @@ wire::LineReport report_of(const wire::LineState& line, UnixNanos clock, Version
   Duration lag = lag_of(line);
   // A line that has stopped falls further behind than it was when it last moved. One that is only
   // quiet does not, since versions go on being sealed with it.
-  if (line.reached_ns() != 0) {
+  if (reached_time(line) != UnixNanos{}) {
     const Version next = is_missing ? Version{} : sealed + wire::step_of(settings);
-    lag = std::max(lag, clock - std::max<UnixNanos>(to_time(line.reached_ns()), next));
+    lag = std::max(lag, clock - std::max<UnixNanos>(reached_time(line), next));
   }
   report.set_lag_ms(lag / 1ms);
   report.set_silent(!is_missing && !line.ended() && line.quoted_ns() != 0 &&
@@ -53,13 +54,27 @@ wire::LineReport report_of(const wire::LineState& line, UnixNanos clock, Version
 }  // namespace
 
 Lines::Lines(const wire::LedgerState& state)
-    : evicted_(state.evicted_lines().begin(), state.evicted_lines().end()), live_(state.live()) {
-  for (const wire::LineState& line : state.lines()) lines_[line.name()] = line;
+    : evicted_(state.evicted_lines().begin(), state.evicted_lines().end()),
+      left_passed_(to_version(state.left_passed())),
+      left_paced_(to_version(state.left_paced())),
+      live_(state.live()) {
+  for (const wire::LineState& saved : state.lines()) {
+    wire::LineState& line = lines_[saved.name()] = saved;
+    // Formats 1 and 2 counted no moves, and believed every quote.
+    if (line.moves() == 0 && line.reached_ns() != 0) {
+      line.set_moves(1);
+      if (reached_time(line) == UnixNanos{})
+        line.mutable_timing()->set_newest_ns(line.reached_ns());
+      settle(*line.mutable_timing());
+    }
+  }
 }
 
 void Lines::save(wire::LedgerState& state) const {
   for (const auto& [name, line] : lines_) *state.add_lines() = line;
   state.mutable_evicted_lines()->Add(evicted_.begin(), evicted_.end());
+  state.set_left_passed(count(left_passed_));
+  state.set_left_paced(count(left_paced_));
   state.set_live(live_);
 }
 
@@ -91,7 +106,7 @@ void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes
     return leave_to_sites();
   }
   if (!record.cursor().empty()) line.set_cursor(record.cursor());
-  learn(*line.mutable_timing(), record, quotes);
+  learn(line, record, quotes);
   if (record.reached_ns() != 0) live_ = lag_of(line) <= kMaxLag;
 
   const auto late =
@@ -102,7 +117,10 @@ void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes
   const auto usable = std::find_if(quotes.rbegin(), quotes.rend(), [&](const Quote& quote) {
     return is_usable(quote, settings.max_spread_e4());
   });
-  if (usable != quotes.rend()) line.set_quoted_ns(std::max(line.quoted_ns(), count(usable->time)));
+  if (usable != quotes.rend()) {
+    const UnixNanos quoted = std::min(usable->time, reached_time(line));
+    line.set_quoted_ns(std::max(line.quoted_ns(), count(quoted)));
+  }
 
   for (const wire::RefusedQuotes& refusal : record.refusals()) {
     line.set_refused(line.refused() + refusal.last() - refusal.first() + 1);
@@ -113,7 +131,11 @@ void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes
 
 void Lines::seal(wire::Step& step) {
   const Version version = to_version(step.version());
-  const UnixNanos sealed_at = to_time(step.sealed_at_ns());
+  const auto report = [&](wire::LineState& line) {
+    *step.add_lines() = report_of(line, to_time(step.sealed_at_ns()), version, step.settings());
+    step.mutable_lines()->rbegin()->set_late_quotes(line.unreported_late_quotes());
+    line.clear_unreported_late_quotes();
+  };
   for (auto& [name, line] : lines_) {
     const auto& absent = line.has_site() ? step.missing_sites() : step.missing_lines();
     const bool missing = std::ranges::count(absent, name) > 0;
@@ -121,15 +143,15 @@ void Lines::seal(wire::Step& step) {
     if (line.quoted_ns() == 0) line.set_quoted_ns(count(UnixNanos{version}));
     count_seal(line);
     if (line.has_site()) continue;
-    if (line.ended() && line.unreported_late_quotes() == 0) continue;
-    wire::LineReport& report = *step.add_lines() =
-        report_of(line, sealed_at, version, step.settings());
-    report.set_late_quotes(line.unreported_late_quotes());
-    line.clear_unreported_late_quotes();
+    if (!line.ended() || line.unreported_late_quotes() > 0) report(line);
   }
+  for (wire::LineState& line : evicted_) {
+    if (line.unreported_late_quotes() > 0) report(line);
+  }
+  std::erase_if(evicted_, [](const wire::LineState& line) { return line.cursor().empty(); });
   for (auto& [name, line] : lines_) {
     if (!line.has_site()) continue;
-    seal_site(line, report_of(line, sealed_at, version, step.settings()), step);
+    seal_site(line, report_of(line, to_time(step.sealed_at_ns()), version, step.settings()), step);
   }
 }
 
@@ -150,38 +172,53 @@ std::vector<wire::LineReport> Lines::reports(UnixNanos clock, Version sealed,
 }
 
 void Lines::start_run(const wire::RunRecord& record, const wire::Settings& settings) {
-  wire::LineState fresh;
+  const wire::LineState* last = find(record.line());
+  wire::LineState line = last != nullptr ? retire_run(*last, settings) : wire::LineState{};
   if (const auto old = std::ranges::find(evicted_, record.line(), &wire::LineState::name);
       old != evicted_.end()) {
-    fresh = std::move(*old);
+    line = std::move(*old);
     evicted_.erase(old);
   }
-  if (!lines_.contains(record.line()) && std::ssize(lines_) >= wire::kMaxLines) {
-    evict(*deadest_line(settings));
+  if (last == nullptr && std::ssize(lines_) >= wire::kMaxLines) {
+    evict(*deadest_line(settings), settings);
   }
-  wire::LineState& line = lines_[record.line()];
-  fresh.set_name(record.line());
-  fresh.set_run(record.run());
-  fresh.set_history(record.history());
-  fresh.set_every_version(record.every_version());
-  *fresh.mutable_timing() = habits_of(line.timing());
-  if (!line.cursor().empty()) fresh.set_cursor(line.cursor());
-  if (record.site() || line.has_site()) *fresh.mutable_site() = line.site();
-  fresh.set_late_quotes(line.late_quotes());
-  fresh.set_unreported_late_quotes(line.unreported_late_quotes());
-  *fresh.mutable_fenced_runs() = line.fenced_runs();
-  if (line.run() != 0) fresh.add_fenced_runs(line.run());
-  keep_last(*fresh.mutable_fenced_runs(), kFencedRunsKept);
-  line = std::move(fresh);
+  line.set_name(record.line());
+  line.set_run(record.run());
+  line.set_history(record.history());
+  line.set_every_version(record.every_version());
+  if (record.site()) line.mutable_site();
+  lines_[record.line()] = std::move(line);
 }
 
-void Lines::evict(const wire::LineState& line) {
-  if (!line.cursor().empty()) {
-    if (evicted_.size() == kMaxEvictedCursors) evicted_.pop_front();
-    evicted_.emplace_back().set_name(line.name());
-    evicted_.back().set_cursor(line.cursor());
+wire::LineState Lines::retire_run(const wire::LineState& line, const wire::Settings& settings) {
+  const Version reached = reached_version(line, settings);
+  left_passed_ = std::max(left_passed_, reached);
+  if (line.history() && line.every_version() && !line.has_site())
+    left_paced_ = std::max(left_paced_, reached);
+
+  wire::LineState rest;
+  rest.set_name(line.name());
+  if (line.has_site()) {
+    *rest.mutable_site() = line.site();
+  } else {
+    *rest.mutable_timing() = legacy_of(line);
   }
-  lines_.erase(lines_.find(line.name()));
+  rest.set_cursor(line.cursor());
+  rest.set_late_quotes(line.late_quotes());
+  rest.set_unreported_late_quotes(line.unreported_late_quotes());
+  *rest.mutable_fenced_runs() = line.fenced_runs();
+  if (line.run() != 0) rest.add_fenced_runs(line.run());
+  keep_last(*rest.mutable_fenced_runs(), kFencedRunsKept);
+  return rest;
+}
+
+void Lines::evict(const wire::LineState& line, const wire::Settings& settings) {
+  wire::LineState rest = retire_run(line, settings);
+  lines_.erase(rest.name());
+  if (rest.cursor().empty() && rest.unreported_late_quotes() == 0) return;
+  rest.clear_fenced_runs();
+  if (evicted_.size() == kMaxEvictedCursors) evicted_.pop_front();
+  evicted_.push_back(std::move(rest));
 }
 
 const wire::LineState* Lines::find(std::string_view name) const {

@@ -17,7 +17,8 @@ namespace comove {
 /// alone. It holds at most wire::kMaxLines that producers opened, and as many declared ones.
 class Lines {
  public:
-  /// The cursors of this many lines are kept after the lines have lost their places to new ones.
+  /// This many lines are remembered after they have lost their places to new ones, if they have a
+  /// cursor or late quotes to report.
   static constexpr std::size_t kMaxEvictedCursors = 256;
 
   Lines() = default;
@@ -41,6 +42,12 @@ class Lines {
   /// Whether the last quotes or heartbeat to arrive, on any line, were timely.
   bool is_live() const { return live_; }
 
+  /// The newest version that a run had passed when it was replaced or its line lost its place. It
+  /// can be sealed whatever comes after that run.
+  Version left_passed() const { return left_passed_; }
+  /// The same, among the runs that asked for a result at every version.
+  Version left_paced() const { return left_paced_; }
+
   const wire::LineState* find(std::string_view name) const;
   /// Whether the line is known, or there is room for it, if need be in place of a dead one.
   bool has_room_for(std::string_view line, const wire::Settings& settings) const;
@@ -52,11 +59,15 @@ class Lines {
 
  private:
   void leave_to_sites();
-  void evict(const wire::LineState& line);
+  /// Ends the line's present run, and returns what outlives it.
+  wire::LineState retire_run(const wire::LineState& line, const wire::Settings& settings);
+  void evict(const wire::LineState& line, const wire::Settings& settings);
   const wire::LineState* deadest_line(const wire::Settings& settings) const;
 
   std::map<std::string, wire::LineState, std::less<>> lines_;
-  std::deque<wire::LineState> evicted_;  ///< Names and cursors only, the oldest first.
+  std::deque<wire::LineState> evicted_;  ///< The oldest first.
+  Version left_passed_;
+  Version left_paced_;
   bool live_ = false;
 };
 

@@ -9,6 +9,7 @@
 namespace comove {
 
 bool is_asked_for(const Ledger& ledger, Version version) {
+  if (version <= ledger.lines().left_paced()) return true;
   return std::ranges::any_of(ledger.lines(), [&](const auto& entry) {
     const wire::LineState& line = entry.second;
     return line.history() && line.every_version() &&

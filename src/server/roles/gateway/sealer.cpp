@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "market/quote_codec.hpp"
 #include "roles/gateway/line_timing.hpp"
 #include "wire/settings.hpp"
 
@@ -13,8 +14,6 @@ using State = LineWatch::State;
 
 /// Beyond this many, a passage takes the time of the one before.
 constexpr std::size_t kMaxPassages = 4096;
-/// A cluster whose next version is overdue by more than this is no longer taken to be live.
-constexpr Duration kLiveMemory = 1min;
 constexpr Instant kNoWait = Instant::min();
 
 Duration max_wait(const wire::Settings& settings) {
@@ -39,7 +38,14 @@ std::optional<Version> next_version(const Ledger& ledger, Version frontier, Unix
 bool is_missing(const wire::LineState& line, const LineWatch& watch, const wire::Settings& settings,
                 Version version, Instant now) {
   if (line.ended() || reached_version(line, settings) >= version) return false;
-  return !watch.is_idle(now) || line.reached_ns() != 0;
+  return !watch.is_idle(now) || reached_time(line) != UnixNanos{};
+}
+
+/// Lines that have passed a full book's first window are not read from. So the book only grows this
+/// far on quotes that are not believed, and then it cannot wait for their line.
+bool is_overfull(const Ledger& ledger) {
+  return ledger.book().open_prices() >
+         2 * Sealer::kMaxOpenPrices + ledger.lines().size() * kMaxBatchQuotes;
 }
 
 }  // namespace
@@ -73,7 +79,7 @@ Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clo
     if (is_missing(line, watch, settings, *version, now)) seal.missing_lines.push_back(name);
     due = std::max(due, wait_for_line(line, ledger, window) + (line.has_site() ? kSiteMargin : 0s));
   }
-  if (due > now) return {.wait = due - now};
+  if (due > now && !is_overfull(ledger)) return {.wait = due - now};
 
   // A site has no results to wait for. The main log paces its history.
   if (!timely_since_ && settings.site().empty()) {
@@ -87,7 +93,7 @@ Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clo
 
 void Sealer::note_idle(const wire::LineState& line, const wire::Settings& settings, Instant now,
                        UnixNanos clock) {
-  watch(line, settings, now, clock).note_idle(now, clock);
+  watch(line, settings, now).note_idle(now, clock);
 }
 
 void Sealer::note_closed(const std::string& line, Instant now) {
@@ -96,8 +102,7 @@ void Sealer::note_closed(const std::string& line, Instant now) {
 }
 
 /// The up-to-date watch of the line's present run.
-LineWatch& Sealer::watch(const wire::LineState& line, const wire::Settings& settings, Instant now,
-                         UnixNanos clock) {
+LineWatch& Sealer::watch(const wire::LineState& line, const wire::Settings& settings, Instant now) {
   auto found = watches_.find(line.name());
   if (found == watches_.end() || found->second.run() != line.run()) {
     const auto is_active = [&](const auto& entry) {
@@ -111,7 +116,7 @@ LineWatch& Sealer::watch(const wire::LineState& line, const wire::Settings& sett
     }
     found = watches_.insert_or_assign(line.name(), LineWatch(line, now)).first;
   }
-  found->second.observe(line, settings, now, clock);
+  found->second.observe(line, settings, now);
   return found->second;
 }
 
@@ -120,20 +125,19 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
   const wire::Settings& settings = ledger.settings();
   const PriceBook& book = ledger.book();
   const bool is_full = Sealer::is_full(book);
-  // The runs that filled a full book passed its first window, though they may since have gone.
-  Front front{.passed = is_full ? *book.first_open() : Version{}};
+  Front front{.passed =
+                  std::max(is_full ? *book.first_open() : Version{}, ledger.lines().left_passed())};
   const Version overdue = version_at(clock - lag_limit(settings), settings);
   const bool is_live =
-      ledger.lines().is_live() && clock < book.sealed() + wire::step_of(settings) + kLiveMemory;
+      ledger.lines().is_live() && clock < book.sealed() + wire::step_of(settings) + kLongMemory;
   bool any_timely = false;
   for (const auto& [name, line] : ledger.lines()) {
-    LineWatch& seen = watch(line, settings, now, clock);
+    LineWatch& seen = watch(line, settings, now);
     if (is_full && seen.passed() >= *book.first_open()) seen.excuse(now);
-    if (has_held_up(now)) seen.note_held_up(line, now);
-    backlog_since_ = std::max(backlog_since_, seen.backlog_since());
+    backlog_since_ = std::max(backlog_since_, to_time(line.timing().backlog_ns()));
     // A run that has sent nothing may turn out to be a delayed feed. It keeps live windows closing,
     // but must not bring those of the past up to the present.
-    if (line.reached_ns() == 0 && !is_live) continue;
+    if (line.reached_ns() == 0 && !line.ended() && !is_live) continue;
     front.passed = std::max(front.passed, seen.passed());
     if (seen.is_idle(now)) {
       front.passed_idle = std::min(front.passed_idle.value_or(Version::max()), seen.passed());
@@ -168,11 +172,10 @@ Instant Sealer::wait_for_newcomers(const Ledger& ledger, const Window& window) c
 
 /// When one line starts to send from the past, each declared line is given time to do the same,
 /// whatever became of its last run, unless that run was itself a part of this backfill.
-Instant Sealer::wait_for_declared(const LineWatch& watch, const Window& window) const {
-  if (!window.is_old || !backlog_since_) return kNoWait;
-  const std::optional<Instant> own = watch.backlog_since();
-  if (own && *own + kHistoryPatience >= *backlog_since_) return kNoWait;
-  return *backlog_since_ + kHistoryPatience;
+Instant Sealer::wait_for_declared(const wire::LineState& line, const Window& window) const {
+  const UnixNanos own = to_time(line.timing().backlog_ns());
+  if (!window.is_old || own + kHistoryPatience >= backlog_since_) return kNoWait;
+  return window.instant_of(backlog_since_ + kHistoryPatience);
 }
 
 /// Until when a window waits for a line that has not passed it.
@@ -180,7 +183,7 @@ Instant Sealer::wait_for_line(const wire::LineState& line, const Ledger& ledger,
                               const Window& window) const {
   const wire::Settings& settings = ledger.settings();
   const LineWatch& watch = watches_.at(line.name());
-  Instant until = is_declared(line, settings) ? wait_for_declared(watch, window) : kNoWait;
+  Instant until = is_declared(line, settings) ? wait_for_declared(line, window) : kNoWait;
   if (watch.state() == State::kEnded) return until;
 
   const bool is_back = watch.state() == State::kTimely && watch.passed() >= ledger.book().sealed();
@@ -207,6 +210,7 @@ Instant Sealer::wait_for_progress(const wire::LineState& line, const wire::Setti
     case State::kAwaited:
       return was_missing ? kNoWait : window.closed_at + kMaxLag;
     case State::kBehind:
+    case State::kRecovering:
       if (timely_since_ && was_missing) return kNoWait;
       if (!timely_since_) patience = std::max(limit, kHistoryPatience);
       break;
@@ -217,16 +221,23 @@ Instant Sealer::wait_for_progress(const wire::LineState& line, const wire::Setti
       invariant(false, "a line that has ended makes no progress");
   }
   Instant until = heard_at + patience;
-  if (const std::optional<Instant> lost_at = watch.lost_at(); lost_at && !window.is_old) {
-    until = std::min(until, *lost_at + kReconnectPatience);
+  if (!window.is_old) {
+    if (const auto closed = watch.closed_at()) until = std::min(until, *closed + kHiccup);
+    if (const auto refused = refused_since(line, window.version)) {
+      until = std::min(until, window.instant_of(*refused) + kHiccup);
+    }
   }
-  if (!timely_since_ || (!was_missing && watch.is_recovering(line, watch.moved_at()))) return until;
+  if (!timely_since_) return until;
 
   // Another line is timely. If it has only just caught up, say after an outage, then this one gets
-  // as long again as the window had waited by then.
+  // as long again as the window had waited by then, or longer if it is catching up too.
   const Instant since = std::max(*timely_since_, afresh_);
-  const Duration extra = std::min(since - window.closed_at, kHistoryPatience);
-  return std::min(until, std::max(window.closed_at + limit, since + extra));
+  Instant limit_at = std::max(window.closed_at + limit,
+                              since + std::min(since - window.closed_at, kHistoryPatience));
+  if (watch.state() == State::kRecovering) {
+    limit_at = std::max(limit_at, *timely_since_ + kLongMemory / 2);
+  }
+  return std::min(until, limit_at);
 }
 
 }  // namespace comove

@@ -10,6 +10,7 @@
 
 #include "base/time.hpp"
 #include "roles/gateway/ledger.hpp"
+#include "roles/gateway/line_limits.hpp"
 #include "roles/gateway/line_watch.hpp"
 #include "roles/gateway/pacer.hpp"
 
@@ -24,10 +25,6 @@ namespace comove {
 /// hurry, and windows follow the slowest line that still moves.
 class Sealer {
  public:
-  /// How long a line that sends from the past may stand still before versions go on without it.
-  static constexpr Duration kHistoryPatience = 5s;
-  /// How long a line whose connection has closed is given to come back.
-  static constexpr Duration kReconnectPatience = 500ms;
   /// A line that has missed this many seals in a row is not waited for until it is back.
   static constexpr std::uint32_t kMissesTolerated = 2;
   /// A site waits for its lines by these same rules, so it is waited for this much longer than they
@@ -63,16 +60,10 @@ class Sealer {
   void note_idle(const wire::LineState& line, const wire::Settings& settings, Instant now,
                  UnixNanos clock);
 
-  /// The line's producer says that its history is over.
-  void note_live(const wire::LineState& line, const wire::Settings& settings, Instant now,
-                 UnixNanos clock) {
-    watch(line, settings, now, clock).note_live(line, now);
-  }
-
   /// For the line of a site, as LineWatch::note_heard().
   void note_heard(const wire::LineState& line, const wire::Settings& settings, Instant now,
                   UnixNanos clock, Version empty_until) {
-    watch(line, settings, now, clock).note_heard(now, clock, empty_until);
+    watch(line, settings, now).note_heard(line, now, clock, empty_until);
   }
 
   /// By line, as of the last decision.
@@ -85,7 +76,7 @@ class Sealer {
   void start_afresh(Instant now) { afresh_ = now; }
 
   /// Whether a batch that arrives now may have been delayed by the cluster, and not by its source.
-  bool has_held_up(Instant now) const { return now < afresh_ + 500ms; }
+  bool has_held_up(Instant now) const { return now < afresh_ + kHiccup; }
 
  private:
   /// From `at` on, some line had passed every version up to `version`, and so had the clock.
@@ -99,6 +90,9 @@ class Sealer {
     Instant closed_at;  ///< When the clock passed it.
     Instant passed_at;  ///< When the clock and one line had.
     bool is_old;        ///< No line passed it in time.
+
+    /// When the cluster's clock showed `time`.
+    Instant instant_of(UnixNanos time) const { return closed_at + (time - version); }
   };
   /// A run opened at `since` while no other was active, so others may be about to.
   struct Gathering {
@@ -111,13 +105,12 @@ class Sealer {
     std::optional<Version> passed_idle;  ///< By all the lines that are idle, if any is.
   };
 
-  LineWatch& watch(const wire::LineState& line, const wire::Settings& settings, Instant now,
-                   UnixNanos clock);
+  LineWatch& watch(const wire::LineState& line, const wire::Settings& settings, Instant now);
   Front observe_lines(const Ledger& ledger, Instant now, UnixNanos clock);
   Instant first_passed(Version version, Version frontier, Instant now);
 
   Instant wait_for_newcomers(const Ledger& ledger, const Window& window) const;
-  Instant wait_for_declared(const LineWatch& watch, const Window& window) const;
+  Instant wait_for_declared(const wire::LineState& line, const Window& window) const;
   Instant wait_for_line(const wire::LineState& line, const Ledger& ledger,
                         const Window& window) const;
   Instant wait_for_progress(const wire::LineState& line, const wire::Settings& settings,
@@ -127,7 +120,7 @@ class Sealer {
   /// Since when some line has kept up with the clock, if one does now.
   std::optional<Instant> timely_since_;
   /// When a run last began to send from the past.
-  std::optional<Instant> backlog_since_;
+  UnixNanos backlog_since_;
   std::optional<Gathering> gathering_;
   std::deque<Passage> passages_;
   std::map<std::string, LineWatch> watches_;

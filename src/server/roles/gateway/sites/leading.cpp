@@ -134,9 +134,9 @@ std::optional<wire::SitePulse> Leader::pulse() const {
     const LineWatch& watch = found->second;
     if (now < watch.heard_at() + kJustHeard) pulse.set_heard(true);
     if (line.ended()) continue;
-    is_lost = is_lost && watch.lost_at();
+    is_lost = is_lost && (watch.closed_at() || refused_since(line, *clock));
     // How far to trust an idle run that has sent nothing is left to the main log, which sees seals.
-    if (line.reached_ns() != 0 || !watch.is_idle(now)) {
+    if (line.reached_ns() != 0 || lag_of(line) > kMaxLag || !watch.is_idle(now)) {
       empty_until = std::min(empty_until, watch.passed());
     }
   }

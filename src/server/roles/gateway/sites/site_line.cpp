@@ -109,6 +109,8 @@ void take_from_site(wire::LineState& line, const wire::QuotesRecord& record, Ver
   timing.set_vouched_ns(line.reached_ns());
   timing.set_lag_ns(std::max<std::int64_t>(record.arrived_ns() - count(version), 0));
   if (lag_of(line) <= kMaxLag) timing.set_caught_up(true);
+  if (line.moves() == 0 && !timing.caught_up()) timing.set_backlog_ns(record.arrived_ns());
+  line.set_moves(line.moves() + 1);
 
   if (version <= sealed) {
     note_late_part(site, part);

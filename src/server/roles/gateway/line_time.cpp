@@ -1,0 +1,109 @@
+#include "roles/gateway/line_time.hpp"
+
+#include <algorithm>
+#include <cstdint>
+
+#include "roles/gateway/line_limits.hpp"
+
+namespace comove {
+namespace {
+
+constexpr std::uint32_t kWitnessesToSettle = 2;
+
+class Walk {
+ public:
+  Walk(wire::LineTiming& timing, const Scrutiny& scrutiny)
+      : timing_(timing),
+        scrutiny_(scrutiny),
+        stride_(Duration{timing.gap_ns()} + scrutiny.tolerance),
+        span_{.before = to_time(timing.newest_ns()), .newest = span_.before},
+        horizon_(std::max(span_.newest, to_time(timing.vouched_ns())) + stride_) {
+    if (timing.lag_ns() != 0 || timing.batches() != 0) expect_lag(Duration{timing.lag_ns()});
+  }
+
+  Span through(std::span<const Quote> quotes) {
+    auto next = quotes.begin();
+    while (next != quotes.end()) {
+      judge((next++)->time);
+      if (is_tentative() || is_leaping()) continue;
+      // Nearly all quotes go this way. The copies stay in registers.
+      Span span = span_;
+      UnixNanos horizon = horizon_;
+      for (; next != quotes.end() && next->time <= horizon; ++next) {
+        believe(next->time, span, horizon);
+      }
+      span_ = span;
+      horizon_ = horizon;
+    }
+    timing_.set_newest_ns(count(span_.newest));
+    return span_;
+  }
+
+ private:
+  bool is_tentative() const { return timing_.witnesses() < kWitnessesToSettle; }
+  bool is_leaping() const { return timing_.leap_ns() != 0; }
+
+  void expect_lag(Duration lag) {
+    horizon_ = std::max(horizon_, scrutiny_.arrived - lag + scrutiny_.tolerance);
+  }
+
+  void believe(UnixNanos time, Span& span, UnixNanos& horizon) const {
+    span.newest = std::max(span.newest, time);
+    horizon = std::max(horizon, time + stride_);
+    if (time >= span.before - kMaxLag) span.oldest = std::min(span.oldest, time);
+  }
+
+  void judge(UnixNanos time) {
+    const bool has_no_pace = timing_.witnesses() == 0 && timing_.lag_ns() == 0;
+    if (is_tentative() && time < span_.newest - kMaxLag) {
+      start_again(time);
+    } else if (time > horizon_ && !has_no_pace) {
+      if (is_leaping()) weigh_leap(time);
+      if (time > horizon_) return hold_as_leap(time);
+    }
+    timing_.clear_leap_ns();
+    timing_.set_witnesses(std::min(timing_.witnesses() + 1, kWitnessesToSettle));
+    believe(time, span_, horizon_);
+  }
+
+  void start_again(UnixNanos time) {
+    span_ = {.before = time, .newest = time};
+    horizon_ = time;
+    timing_.clear_witnesses();
+    timing_.clear_batches();
+    timing_.clear_vouched_ns();
+    timing_.clear_cleared_ns();
+  }
+
+  /// `time` is beyond the horizon too. The earlier of the two has the other for a witness.
+  void weigh_leap(UnixNanos time) {
+    const UnixNanos leap = to_time(timing_.leap_ns());
+    if (scrutiny_.confirmation > 0s && time < leap + scrutiny_.confirmation) return;
+    believe(std::min(leap, time), span_, horizon_);
+    if (leap <= time) expect_lag(Duration{timing_.leap_lag_ns()});
+    timing_.clear_leap_ns();
+    settle(timing_);
+  }
+
+  void hold_as_leap(UnixNanos time) {
+    if (is_leaping() && to_time(timing_.leap_ns()) <= time) return;
+    timing_.set_leap_ns(count(time));
+    timing_.set_leap_lag_ns((scrutiny_.arrived - time).count());
+  }
+
+  wire::LineTiming& timing_;
+  Scrutiny scrutiny_;
+  Duration stride_;
+  Span span_;
+  UnixNanos horizon_;  ///< A quote that is stamped later is a leap.
+};
+
+}  // namespace
+
+Span advance(wire::LineTiming& timing, std::span<const Quote> quotes, const Scrutiny& scrutiny) {
+  return Walk{timing, scrutiny}.through(quotes);
+}
+
+void settle(wire::LineTiming& timing) { timing.set_witnesses(kWitnessesToSettle); }
+
+}  // namespace comove
