@@ -209,6 +209,10 @@ paths:
           in: query
           description: The most members to show.
           schema: { type: integer, minimum: 1, maximum: 200, default: 40 }
+        - name: include
+          in: query
+          description: A symbol that must be among those shown, if it is a member.
+          schema: { type: string }
       responses:
         "200":
           description: The group at that version.

@@ -30,6 +30,28 @@ SHEETS = [
     ("Symbol,Type,Value\nXOM,Long,80000\nCVX,Short,65000", "utf-8", {"side": "Type"}),
     ("Symbol,Value\nXOM,80000\nCVX,–65000", "cp1252", {"encoding": "Windows, Western European"}),
     ("Symbol,Shares,Price\nXOM,800,£100\nCVX,-500,£130", "cp1252", {}),
+    (
+        "Symbol,Long Market Value,Short Market Value\nXOM,80000,0\nCVX,0,65000",
+        "utf-8",
+        {"amount": "Long Market Value", "shorts": "Short Market Value"},
+    ),
+    ("Symbol,Name,Value\nXOM,,80000\n,Cash,5000\nCVX,,-65000", "utf-8", {"cash": "Leave out"}),
+    (
+        "Symbol,Qty,Price\nXOM,800,100\nUSD,5000,\nCVX,-650,100",
+        "utf-8",
+        {"unreadable": "Leave out"},
+    ),
+    ("Book,Symbol,Value\nLong-Short,XOM,80000\nLong-Short,CVX,-65000", "utf-8", {}),
+]
+
+# Each has the books A, long 80,000, and B, short 65,000.
+BOOKS = [
+    ("Portfolio Code,Symbol,Value\nA,XOM,80000\nB,XOM,-65000", {"book": "Portfolio Code"}),
+    ("Symbol,Value\nA\nXOM,80000\nB\nXOM,-65000", {"book": "Headings between the rows"}),
+    (
+        "Book,Symbol,Value\nA,CVX,1\n,XOM,79999\nB,CVX,-1\n,XOM,-64999",
+        {"empty-book": "As the row above"},
+    ),
 ]
 
 
@@ -39,13 +61,18 @@ def page(page, market):
     return page
 
 
+def give_answers(page, answers):
+    """The dialog must wait for each."""
+    for role, answer in answers.items():
+        assert not page.element("#use-positions").is_enabled() and page.texts(TOTALS) == []
+        assert page.texts(f"[data-asked=true] #choose-{role}"), role
+        page.choose(role, answer)
+
+
 def test_sheets_give_the_right_money_or_wait_for_a_choice(page):
     for text, encoding, answers in SHEETS:
         page.offer_positions(text, encoding)
-        for role, answer in answers.items():
-            assert not page.element("#use-positions").is_enabled() and page.texts(TOTALS) == []
-            assert page.texts(f"[data-asked=true] #choose-{role}"), text
-            page.choose(role, answer)
+        give_answers(page, answers)
         wait_for(lambda: page.texts(TOTALS))
         assert page.texts(TOTALS) == RIGHT, text
         page.use_positions()
@@ -97,6 +124,39 @@ def test_books_are_kept_apart(page):
     assert page.texts(IN_ENERGY) == ["+15.0K", "145K"]
     page.element(".books li:last-child button").click()
     assert page.texts(IN_ENERGY) == ["−65.0K", "65.0K"]
+
+
+@pytest.mark.parametrize("text, answers", BOOKS)
+def test_books_under_any_heading_or_none_are_asked_about(page, text, answers):
+    page.offer_positions(text)
+    give_answers(page, answers)
+    page.use_positions()
+    assert page.texts(".books .book-name") == ["All books", "A", "B"]
+    assert page.texts(".books .book-gross") == ["145K", "80.0K", "65.0K"]
+
+
+def test_a_book_may_be_named_like_a_total(page):
+    names = ["Long-Short", "Long Value", "US Equity Total"]
+    rows = [f"{name},XOM,{number}000" for number, name in enumerate(["Macro", *names], 2)]
+    page.offer_positions("\n".join(["Book,Symbol,Value", *rows]))
+    page.use_positions()
+    assert page.texts(".books .book-name")[2:] == names
+    assert page.texts(IN_ENERGY) == ["+14.0K", "14.0K"]
+
+
+def test_netting_and_rows_that_are_left_out_are_the_users_choice(page):
+    page.offer_positions("Symbol,Value\nXOM,600\nXOM,-200\nCash,50")
+    give_answers(page, {"cash": "Leave out"})
+    assert "gross is 400 if such rows are netted, and 800 if not" in page.text("#columns .doubts")
+    give_answers(page, {"netting": "Count both in the gross"})
+    assert "line 4 (Cash 50)" in page.text("#columns .skipped")
+    page.use_positions()
+    assert page.texts(IN_ENERGY) == ["+400", "800"]
+    assert "not netted within a book. You left out 1 row." in page.text("#positions .reading")
+    page.element("#change-columns").click()
+    page.choose("netting", "Net them")
+    page.use_positions()
+    assert page.texts(IN_ENERGY) == ["+400", "400"]
 
 
 def requests_of(page):

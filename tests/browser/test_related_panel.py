@@ -127,3 +127,15 @@ def test_followers_raise_the_share_alert_even_while_history_is_on_show(market, p
     alerts = wait_for(lambda: page.texts("#alerts .text"))
     assert alerts == ["#1 holds 30% of Alpha, or 75% with its followers"]
     assert page.state() == "history"
+
+
+def test_an_alert_counts_the_followers_after_a_reload_too(market, page):
+    page.open(market)
+    page.offer_positions(BOOKS)
+    page.use_positions()
+    page.press("a")
+    page.element("#alert-share").send_keys("25", Keys.TAB)
+    page.element("#remember").click()
+    page.driver.refresh()
+    page.await_text("#alerts li:first-child", "#1 holds 30% of Alpha, or 75% with its followers")
+    assert set(page.texts("#alerts .view")) == {"in the view default"}

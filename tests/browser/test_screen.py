@@ -205,6 +205,9 @@ def test_a_group_of_2000_keeps_a_small_page_and_its_scroll(page, tmp_path):
         assert abs(end - float(heading.split()[-2].replace("−", "-"))) < 0.1 + span / 1000
         page.press("/", "s1500", Keys.ENTER)
         page.await_text("#members [aria-current=true]", "S1500")
+        wait_for(lambda: re.fullmatch(r"S1500 .?[\d,.]+ bp", page.text("#paths .readout")))
+        assert page.texts("#heat [aria-current=true][data-named=true]") == ["S1500"]
+        assert len(page.texts("#paths .lines path")) == 30
         page.run("document.getElementById('members').scrollTop -= 2000")
         wait_for(lambda: "S1500" not in page.texts("#members .symbol"))
         in_sight, as_of = page.texts("#members .symbol"), page.text("#group .as-of")

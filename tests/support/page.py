@@ -56,14 +56,15 @@ class LoopbackService(Service):
 class Page:
     """A tab of headless Chromium."""
 
-    def __init__(self, downloads):
+    def __init__(self, downloads, preferences=None):
         options = webdriver.ChromeOptions()
         options.binary_location = program("chromium")
         for flag in FLAGS + ["--no-sandbox"] * (os.geteuid() == 0):
             options.add_argument(flag)
         options.accept_insecure_certs = True  # A test cluster has an authority of its own.
         options.set_capability("goog:loggingPrefs", {"browser": "ALL", "performance": "ALL"})
-        options.add_experimental_option("prefs", {"download.default_directory": str(downloads)})
+        preferences = {"download.default_directory": str(downloads), **(preferences or {})}
+        options.add_experimental_option("prefs", preferences)
         service = LoopbackService(program("chromedriver"))
         self.driver = webdriver.Chrome(service=service, options=options)
         self.run = self.driver.execute_script
@@ -79,6 +80,22 @@ class Page:
 
     def visit(self, cluster, query=""):
         self.driver.get(f"http://127.0.0.1:{cluster.port}/{query}")
+
+    def new_tab(self):
+        """Opens one and goes to it. Returns the handles of the tab before and of the new one."""
+        before = self.driver.current_window_handle
+        self.driver.switch_to.new_window("tab")
+        return before, self.driver.current_window_handle
+
+    def go_to_tab(self, handle):
+        self.driver.switch_to.window(handle)
+
+    def set_viewport(self, width, height):
+        size = {"width": width, "height": height, "deviceScaleFactor": 1, "mobile": False}
+        self.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", size)
+
+    def point_at(self, selector):
+        ActionChains(self.driver).move_to_element(self.element(selector)).perform()
 
     def state(self):
         return self.run("return document.body.dataset.state")
@@ -113,11 +130,14 @@ class Page:
         """Answers a question of the dialog that shows how positions are read."""
         Select(self.element(f"#choose-{role}")).select_by_visible_text(text)
 
-    def offer_positions(self, text, encoding="utf-8"):
-        """Loads a file, as far as that dialog."""
-        path = self._folder / "book.csv"
+    def pick_file(self, text, encoding="utf-8", name="book.csv"):
+        path = self._folder / name
         path.write_text(text, encoding)
         self.element("#positions-file").send_keys(str(path))
+
+    def offer_positions(self, text, encoding="utf-8", name="book.csv"):
+        """Loads a file, as far as that dialog."""
+        self.pick_file(text, encoding, name)
         wait_for(self.element("#columns").is_displayed)
 
     def use_positions(self):

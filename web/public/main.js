@@ -3,9 +3,11 @@
 
 import { Api, OTHER_CLUSTER, SIGNED_OUT, reasonOf, signIn } from "./data/api.js";
 import { Paced } from "./data/paced.js";
+import { Session } from "./data/session.js";
 import { Directory } from "./model/members.js";
 import { Screen } from "./screen.js";
 import { byId, setText } from "./ui/dom.js";
+import { forget } from "./ui/memory.js";
 import { restoreTheme } from "./ui/theme.js";
 
 /** @import { Cluster } from "./data/types.js" */
@@ -18,12 +20,20 @@ const refreshing = new Paced(refresh, RETRY_MS);
 /** @type {{api: Api, cluster: Cluster, screen: Screen} | undefined} The cluster is updated in place. */
 let running;
 let isReplaced = false;
+/** @type {string | null} From this tab's last sign-in. It serves where the cookie is refused. */
+let ticket = null;
+// Loading the page anew leaves nothing of the session: no ticket, stream, result or position.
+const session = new Session(
+  () => running?.cluster,
+  () => location.reload(),
+);
 
 async function refresh() {
   try {
     if (running && !isReplaced) running.cluster.ticket = (await running.api.cluster()).ticket;
     else await start();
     running?.screen.setSignedOut(false);
+    session.check(running?.cluster);
   } catch (error) {
     if (!running && !signInDialog.open) {
       setText(byId("facts"), `Cannot start: ${reasonOf(error)}. Trying again.`);
@@ -41,6 +51,7 @@ async function start() {
     isReplaced = true;
     refreshing.soon();
   });
+  api.ticket = ticket;
   const cluster = await api.cluster();
   const directory = new Directory(await api.instruments());
   isReplaced = false;
@@ -48,6 +59,16 @@ async function start() {
   running?.screen.moveTo(api, cluster, directory);
   running = { api, cluster, screen: running?.screen ?? new Screen(api, cluster, directory) };
 }
+
+byId("sign-out").onclick = async () => {
+  try {
+    await session.signOut();
+    forget();
+    location.reload();
+  } catch {
+    running?.screen.toast("You are still signed in: this page's publisher does not answer.");
+  }
+};
 
 function askForToken() {
   if (signInDialog.open) return;
@@ -62,7 +83,12 @@ byId("sign-in").onsubmit = async (event) => {
   event.preventDefault();
   const token = /** @type {HTMLInputElement} */ (byId("token"));
   const problem = await signIn(token.value).then(
-    (accepted) => (accepted ? "" : "That is not this cluster's view token."),
+    (given) => {
+      if (given === null) return "That is not this cluster's view token.";
+      ticket = given;
+      if (running) running.api.ticket = given;
+      return "";
+    },
     () => "The publisher does not answer.",
   );
   token.value = "";

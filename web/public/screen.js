@@ -1,6 +1,6 @@
 // Joins the panels to the data. Any change redraws all of them, and each touches only what differs.
 
-import { reasonOf, signOut } from "./data/api.js";
+import { reasonOf } from "./data/api.js";
 import { Inquiries } from "./data/inquiries.js";
 import { Navigation } from "./data/navigation.js";
 import { Study } from "./data/study.js";
@@ -16,17 +16,17 @@ import { showFooter } from "./ui/footer.js";
 import { GroupPanel } from "./ui/group-panel.js";
 import { GroupTable } from "./ui/group-table.js";
 import { bindKeys } from "./ui/keys.js";
-import { forget, recall, remember } from "./ui/memory.js";
+import { Memory, recall } from "./ui/memory.js";
 import { PositionsPanel } from "./ui/positions-panel.js";
 import { RelatedPanel } from "./ui/related-panel.js";
 import { SearchBox } from "./ui/search-box.js";
 import { showStatus } from "./ui/status-bar.js";
 import { toggleTheme } from "./ui/theme.js";
 import { TimeControls } from "./ui/time-controls.js";
-import { showWatched } from "./ui/watch-list.js";
+import { WatchList } from "./ui/watch-list.js";
 
 /** @import { Api } from "./data/api.js" */
-/** @import { Cluster } from "./data/types.js" */
+/** @import { Cluster, Result } from "./data/types.js" */
 /** @import { Alert } from "./model/alerts.js" */
 /** @import { Directory } from "./model/members.js" */
 /** @import { Place } from "./model/place.js" */
@@ -43,11 +43,20 @@ export class Screen {
   #context;
   /** The largest group of a view opens by itself, once. */
   #opensLargest = true;
-  /** The open group was reached as a new crowd, and so gives way to the one that absorbs it. */
-  #followsCrowd = false;
+  /**
+   * If the open group was reached as a new crowd, the members that it last had. The panel goes
+   * wherever most of them go. It is empty until the crowd's view has a result.
+   * @type {string[] | null}
+   */
+  #crowd = null;
   #isSignedOut = false;
   #positions;
   #alerts;
+  #memory;
+  #watched = new WatchList({
+    find: (symbol) => this.#find(symbol),
+    forget: (symbol) => this.#stopWatching(symbol),
+  });
   #group = new GroupPanel(
     () => this.draw(),
     (asked) => this.#learn({ asked }),
@@ -76,17 +85,28 @@ export class Screen {
       kept?.holdings ?? null,
       (book) => this.#learn({ book }),
       (id) => this.#choose(id),
+      (before, holdings) => this.#memory.replaceHoldings(before, holdings),
     );
     this.#alerts = new AlertsPanel(
-      { share: kept?.share ?? null, desktop: kept?.desktop ?? false, remembers: kept !== null },
-      () => (this.#alerts.preferences.remembers ? this.#remember() : forget()),
+      { share: kept?.share ?? null, desktop: kept?.desktop ?? false },
+      (change) => this.#memory.amend(() => change),
       (alert) => this.#visit(alert),
+    );
+    this.#memory = new Memory(
+      () => ({
+        ...this.#alerts.preferences,
+        watched: this.#context.watched,
+        holdings: this.#positions.holdings,
+      }),
+      (text) => this.toast(text),
     );
     const book = this.#positions.books[0] ?? null;
     const watched = kept?.watched ?? [];
     this.#context = { directory, carried: null, book, symbol: "", asked: "", watched };
     this.#source = this.#connect(api, cluster);
     document.addEventListener("visibilitychange", () => this.draw());
+    // Back leads to a place that the user chose, which no crowd may take over.
+    addEventListener("popstate", () => (this.#crowd = null), { capture: true });
     this.#bindButtons();
     this.#bindKeys();
     this.draw();
@@ -104,9 +124,10 @@ export class Screen {
     history.replaceState(null, "", location.pathname);
     this.#source = this.#connect(api, cluster);
     this.#opensLargest = true;
+    this.#crowd = null;
     this.#alerts.clear();
     this.#learn({ directory });
-    this.#toast("Another cluster now answers at this address. The screen has started again on it.");
+    this.toast("Another cluster now answers at this address. The screen has started again on it.");
   }
 
   /** @param {boolean} isSignedOut */
@@ -125,8 +146,8 @@ export class Screen {
       this.#open(place.group ?? result.groups[0].id);
       return;
     }
-    const heir = this.#followsCrowd ? heirOf(place.group, inquiries.crowd, result) : undefined;
-    if (heir !== undefined) return this.#open(heir);
+    const heir = this.#followCrowd(result, place.group);
+    if (heir !== place.group) return this.#open(heir);
     if (result) symbols.follow(result);
     if (result && live.range) {
       // Only the API tells the events of a window that is warming up from none.
@@ -139,10 +160,7 @@ export class Screen {
     setAttributes(document.body, { "data-sectors": context.directory.hasSectors });
     showStatus(scene, cluster, place.view);
     showFooter(result, live.range);
-    showWatched(scene, context, {
-      find: (symbol) => this.#find(symbol),
-      forget: (symbol) => this.#stopWatching(symbol),
-    });
+    this.#watched.show(scene, context);
     this.#time.show(place.at ?? result?.version);
     const isEmerging = cluster.views.some(({ name, emerging }) => emerging && name === place.view);
     const newIds = recentRises(events.events, result)
@@ -189,7 +207,6 @@ export class Screen {
     byId("close-group").onclick = () => this.#choose(undefined);
     byId("download").onclick = () => this.#download();
     byId("copy-link").onclick = () => this.#copyLink();
-    byId("sign-out").onclick = () => this.#signOut();
     byId("theme").onclick = toggleTheme;
     byId("show-help").onclick = () => /** @type {HTMLDialogElement} */ (byId("help")).showModal();
   }
@@ -221,17 +238,19 @@ export class Screen {
   /** @param {Partial<Context>} change */
   #learn(change) {
     this.#context = { ...this.#context, ...change };
-    const isKept = "book" in change || "watched" in change;
-    if (isKept && this.#alerts.preferences.remembers) this.#remember();
     this.draw();
   }
 
-  #remember() {
-    const { share, desktop } = this.#alerts.preferences;
-    const kept = { watched: this.#context.watched, share, desktop };
-    if (remember({ ...kept, holdings: this.#positions.holdings })) return;
-    remember({ ...kept, holdings: null });
-    this.#toast("The browser has no room to remember so many positions.");
+  /**
+   * @param {Result | undefined} result
+   * @param {number | undefined} id The open group.
+   * @returns {number | undefined} The one that should be open.
+   */
+  #followCrowd(result, id) {
+    if (!this.#crowd || !result || id === undefined) return id;
+    const heir = heirOf(this.#crowd, result.groups) ?? result.groups.find((one) => one.id === id);
+    this.#crowd = heir?.members ?? this.#crowd;
+    return heir?.id ?? id;
   }
 
   /**
@@ -242,19 +261,20 @@ export class Screen {
   #find(symbol) {
     if (!symbol) return this.#learn({ symbol, asked: "" });
     const { watched, carried } = this.#context;
-    this.#learn({
-      symbol,
-      asked: symbol,
-      watched: holds(watched, symbol) ? watched : [symbol, ...watched],
-    });
+    const watching = (/** @type {string[]} */ some) =>
+      holds(some, symbol) ? some : [symbol, ...some];
+    this.#memory.amend((kept) => ({ watched: watching(kept.watched) }));
+    this.#crowd = null;
+    this.#learn({ symbol, asked: symbol, watched: watching(watched) });
     this.#open(whereIs(symbol, this.#scene, carried).id);
   }
 
   /** @param {string} symbol */
   #stopWatching(symbol) {
     const { watched, symbol: found } = this.#context;
-    const others = watched.filter((other) => other !== symbol);
-    this.#learn({ watched: others, symbol: found === symbol ? "" : found });
+    const without = (/** @type {string[]} */ some) => some.filter((other) => other !== symbol);
+    this.#memory.amend((kept) => ({ watched: without(kept.watched) }));
+    this.#learn({ watched: without(watched), symbol: found === symbol ? "" : found });
   }
 
   /**
@@ -277,25 +297,16 @@ export class Screen {
       return this.#goToGroup({ view, at: listed_at, group: id });
     }
     this.#goToGroup({ view, at: undefined, group: undefined });
-    this.#opensLargest = this.#followsCrowd = true;
+    this.#opensLargest = true;
+    this.#crowd = [];
     this.draw();
   }
 
   /** @param {Partial<Place>} place */
   #goToGroup(place) {
-    this.#followsCrowd = false;
+    this.#crowd = null;
     this.#learn({ asked: "" });
     this.#navigation.go(place);
-  }
-
-  async #signOut() {
-    try {
-      await signOut();
-      forget();
-      location.reload();
-    } catch {
-      this.#toast("You are still signed in: this page's publisher does not answer.");
-    }
   }
 
   /**
@@ -303,7 +314,7 @@ export class Screen {
    * @param {number | undefined} id
    */
   #choose(id) {
-    this.#followsCrowd = false;
+    this.#crowd = null;
     this.#context = { ...this.#context, asked: "" };
     this.#open(id);
   }
@@ -329,12 +340,13 @@ export class Screen {
     const { place, scene } = this.#navigation;
     if (view === place.view && !scene.problem) return;
     this.#opensLargest ||= place.group !== undefined;
+    this.#crowd = null;
     this.#navigation.go({ view, group: undefined });
   }
 
   async #download() {
     const { result, pending } = this.#navigation.scene;
-    if (!result || pending !== undefined) return this.#toast("There is no result to download yet.");
+    if (!result || pending !== undefined) return this.toast("There is no result to download yet.");
     try {
       const link = document.createElement("a");
       link.href = URL.createObjectURL(await this.#source.api.csv(result.view, result.version));
@@ -342,26 +354,26 @@ export class Screen {
       link.click();
       setTimeout(() => URL.revokeObjectURL(link.href), TOAST_MS);
     } catch (error) {
-      this.#toast(`The download failed: ${reasonOf(error)}.`);
+      this.toast(`The download failed: ${reasonOf(error)}.`);
     }
   }
 
   async #copyLink() {
     const { scene, place } = this.#navigation;
     const at = scene.pending ?? scene.result?.version;
-    if (at === undefined) return this.#toast("There is no version to link to.");
+    if (at === undefined) return this.toast("There is no version to link to.");
     const link = formatPlace({ ...place, at, cluster: this.#source.cluster.id });
     const url = new URL(link, location.href).href;
     try {
       await navigator.clipboard.writeText(url);
-      this.#toast("Copied a link to this version.");
+      this.toast("Copied a link to this version.");
     } catch {
-      this.#toast(`The browser would not copy it: ${url}`);
+      this.toast(`The browser would not copy it: ${url}`);
     }
   }
 
   /** @param {string} text */
-  #toast(text) {
+  toast(text) {
     setText(byId("toast"), text);
     clearTimeout(this.#toastTimer);
     this.#toastTimer = setTimeout(() => setText(byId("toast"), ""), TOAST_MS);

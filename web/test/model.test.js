@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { Alerts, REARM_RESULTS } from "../public/model/alerts.js";
+import { Alerts, REARM_RESULTS, byGravity } from "../public/model/alerts.js";
 import { circlesOf, stakeIn } from "../public/model/circles.js";
 import { heirOf } from "../public/model/crowds.js";
 import {
@@ -19,7 +19,7 @@ import { line, ticks } from "../public/model/plot.js";
 import { seriate, steadySeriation } from "../public/model/seriation.js";
 import { SIZE_STEPS, Sizes } from "../public/model/sizes.js";
 import { isOffLive, noticesOf, stateOf } from "../public/model/status.js";
-import { keepPlaces, steadyOrder } from "../public/model/steady.js";
+import { keepPlaces, steadyOrder, underPointer } from "../public/model/steady.js";
 import { booksOf } from "../public/positions/book.js";
 
 test("newcomers take the places of those who left", () => {
@@ -150,9 +150,14 @@ const bookOf = (values) =>
 test("an alert comes when its cause begins, and not again while that flickers", () => {
   const books = bookOf({ A: 60, B: -10, C: 30 });
   const alerts = new Alerts();
+  let version = 0;
   const next = (...members) =>
     alerts
-      .next({}, circlesOf([{ id: 7, members }]), { books, share: 0.65, watched: ["a", "B"] })
+      .next({ version: ++version }, circlesOf([{ id: 7, members }]), {
+        books,
+        share: 0.65,
+        watched: ["a", "B"],
+      })
       .map(({ text }) => text);
   assert.deepEqual(next("A"), []);
   assert.deepEqual(next("A", "B"), ["B joined #7", "#7 holds 70% of the book"]);
@@ -174,6 +179,48 @@ test("followers alert once, and the members alone alert again", () => {
   assert.deepEqual(next(["A", "C"], []), ["#7 holds 70% of the book"]);
 });
 
+test("an alert that could not wait for the followers is completed once, at the same version", () => {
+  const interests = { books: bookOf({ A: 60, B: -30, C: 10 }), share: 0.5, watched: [] };
+  const alerts = new Alerts();
+  const next = (followers) =>
+    alerts.next(
+      { view: "a", version: 1 },
+      circlesOf([{ id: 7, members: ["A"] }], followers),
+      interests,
+    );
+  const [first] = next(undefined);
+  assert.deepEqual([first.lacksFollowers, next(undefined)], [true, []]);
+  const followers = [{ id: 7, with: ["B"], against: [] }];
+  const [{ key, text, completes, lacksFollowers }] = next(followers);
+  assert.deepEqual([key, completes, lacksFollowers], [first.key, true, false]);
+  assert.deepEqual(
+    [text, next(followers)],
+    ["#7 holds 60% of the book, or 90% with its followers", []],
+  );
+});
+
+test("the largest breach comes first, however old", () => {
+  const alerts = [
+    { version: 3 },
+    { version: 2, share: 0.3 },
+    { version: 4 },
+    { version: 1, share: 0.9 },
+  ];
+  assert.deepEqual(
+    alerts.sort(byGravity).map(({ version }) => version),
+    [1, 2, 4, 3],
+  );
+});
+
+test("the row under the pointer stays, whoever leaves", () => {
+  const order = (current, pointed) => underPointer([..."abcd"], [...current], pointed).join("");
+  assert.deepEqual(
+    [order("dcba", "c"), order("xdcb", "c"), order("xyda", "c")],
+    ["abcd", "xbcd", "axcdy"],
+  );
+  assert.deepEqual([order("d", "c"), order("dxa", undefined)], ["abcd", "axd"]);
+});
+
 test("a follower that has since joined a group is counted once", () => {
   const groups = [
     { id: 1, members: ["A"] },
@@ -192,12 +239,14 @@ test("a follower that has since joined a group is counted once", () => {
   assert.deepEqual([gross, bet], [1111, 1111]);
 });
 
-test("a crowd's piece gives way to the whole only once it has left the list", () => {
-  const heir = (open, view, ...ids) =>
-    heirOf(open, { view: "a", id: 9 }, { view, groups: ids.map((id) => ({ id })) });
-  assert.equal(heir(7, "a", 9), 9);
-  const none = [heir(7, "a", 9, 7), heir(7, "a", 8), heir(7, "b", 9), heir(undefined, "a", 9)];
-  assert.deepEqual(none, Array(4).fill(undefined));
+test("a crowd goes where most of its members go, and not after strays", () => {
+  const heir = (...groups) =>
+    heirOf(
+      [..."abcdefghijkl"],
+      groups.map((members, id) => ({ id, members: [...members] })),
+    )?.id;
+  assert.deepEqual([heir("stuvwxyz", "xabcde"), heir("defghxyz", "abc")], [1, 0]);
+  assert.deepEqual([heir("abxyz"), heir()], [undefined, undefined]);
 });
 
 test("a place survives the address bar, and nonsense in it is named", () => {

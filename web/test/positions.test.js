@@ -2,23 +2,39 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { booksOf } from "../public/positions/book.js";
-import { BY_SIGNS, COMMA, NONE, hasUnreadableSigns, propose } from "../public/positions/choices.js";
+import {
+  BY_SECTIONS,
+  BY_SIGNS,
+  COMMA,
+  NONE,
+  hasUnreadableSigns,
+  propose,
+} from "../public/positions/choices.js";
 import { parseNumber } from "../public/positions/numbers.js";
 import { readPositions } from "../public/positions/reading.js";
 import { readSheet } from "../public/positions/sheet.js";
 
 const asked = (text, picked = {}) => [...propose(readSheet(text), picked).questions.keys()];
 
-function read(text, picked = {}) {
+/** The reading under the user's choices and answers, which must be just those that it asks for. */
+function read(text, picked = {}, answers = {}) {
   const sheet = readSheet(text);
   const { choices, questions } = propose(sheet, picked);
   assert.deepEqual([...questions.values()], []);
-  return readPositions(sheet, choices);
+  const reading = readPositions(sheet, choices, answers);
+  const open = [...reading.questions].find(([doubt]) => !answers[doubt]);
+  if (open) throw new Error(reading.fault || open[1]);
+  assert.deepEqual([...reading.questions.keys()], Object.keys(answers));
+  return reading;
 }
 
-const books = (text, picked) => booksOf(read(text, picked).positions);
-const totals = (text, picked) =>
-  books(text, picked).map((b) => [b.name, b.total.net, b.total.gross]);
+function books(text, picked, answers) {
+  const { positions, nets } = read(text, picked, answers);
+  return booksOf(positions, nets);
+}
+
+const totals = (text, picked, answers) =>
+  books(text, picked, answers).map((b) => [b.name, b.total.net, b.total.gross]);
 
 function values(text, picked) {
   const [book] = books(text, picked);
@@ -43,11 +59,11 @@ const SAME_AS_CLEAN = {
   "titles, blanks, totals and notes":
     'Positions, close of 4 Jan\n\nDesk:,"Risk"\n,,\nName,Ticker,Value\n"Exxon, ""X""\nCorp",XOM,1250000.5\n' +
     ",,\nB,BRK.B,-3000\nN,NA,40,,\nTotal,,1247040.5\nPrices are indicative only\n",
-  "repeated symbols": "Symbol,Value\nXOM,1250000\nBRK.B,1000\nxom,0.5\nBRK.B,-4000\nNA,40",
+  "repeated symbols": "Symbol,Value\nXOM,1250000\nBRK.B,-1000\nxom,0.5\nBRK.B,-2000\nNA,40",
   "shares and a price": "Symbol,Qty,Last Price\nXOM,1,1250000.5\nBRK.B,(10),300\nNA,80,0.5",
   "a value beside shares":
     "Symbol,Shares,Price,Value\nXOM,1,1,1250000.5\nBRK.B,1,1,-3000\nNA,1,1,40",
-  "a side": "Symbol,Long/Short,Value\nXOM,Long,1250000.5\nBRK.B,SHORT,3000\nNA,,40",
+  "a side": "Symbol,Long/Short,Value\nXOM,Long,1250000.5\nNA,,40\nBRK.B,SHORT,3000",
   "no headings": "XOM|1250000.5\nBRK.B|-3000\nNA|40",
 };
 for (const [name, content] of Object.entries(SAME_AS_CLEAN)) {
@@ -140,6 +156,129 @@ for (const [picked, ...lines] of UNCLEAR) {
   });
 }
 
+for (const name of ["Long-Short", "Long Value", "US Equity Total", "Net Long", "Cash Equities"]) {
+  test(`the rows of a book named ${name} are positions`, () => {
+    const text = sheet("Book,Symbol,Value", "A,AC,30000", `${name},AC,50000`, `${name},AD,-65000`);
+    assert.deepEqual(totals(text).at(-1), [name, -15_000, 115_000]);
+  });
+}
+
+// Under these choices and answers each is long 80,000 and short 65,000, and each must be asked for.
+const HELD = ["AC,80000", "AC,-65000"];
+const DOUBTFUL = [
+  [{ book: 0 }, {}, "Portfolio Code,Symbol,Value", "P1,AC,80000", "P2,AC,-65000"],
+  [{ book: 2 }, {}, "Symbol,Value,ClientAccountID", "AC,80000,17", "AC,-65000,18"],
+  [{ book: 0 }, {}, "Depot,Symbol,Side,Value", "P1,AC,Long,80000", "P2,AC,Short,65000"],
+  [{ book: BY_SECTIONS }, {}, "Symbol,Value", "Alpha", HELD[0], "Beta", HELD[1]],
+  [
+    { book: BY_SECTIONS },
+    {},
+    "Symbol,Value",
+    "Book: Alpha Fund",
+    HELD[0],
+    "Book: Beta Fund",
+    HELD[1],
+  ],
+  [{ book: BY_SECTIONS }, {}, "Symbol,Value", "Account:,17", HELD[0], "Account:,18", HELD[1]],
+  [{ book: BY_SECTIONS }, {}, "Alpha", "Symbol,Value", HELD[0], "Beta", "Symbol,Value", HELD[1]],
+  [{}, { netting: "both" }, "Symbol,Value", ...HELD],
+  [{}, { netting: "both" }, "Symbol,Value", HELD[0], "Alpha Total,80000", HELD[1]],
+  [{}, { netting: "net" }, ...PLAIN, "AC,7", "AC,-7"],
+  [
+    {},
+    { netting: "both" },
+    "Fund,Sleeve,Symbol,Value",
+    "A,X,AC,70000",
+    "A,Y,AC,-65000",
+    "B,X,AC,10000",
+  ],
+  [
+    {},
+    { "empty-book": "above" },
+    "Book,Symbol,Value",
+    "A,AD,1",
+    ",AC,79999",
+    "B,AD,-1",
+    ",AC,-64999",
+  ],
+  [{}, { "empty-book": "above" }, "Book,Symbol,Value", "A", ",AC,80000", "B", ",AC,-65000"],
+  [
+    {},
+    { "empty-side": "above" },
+    "Side,Symbol,Value",
+    "Long,AC,80000",
+    "Short,AD,60000",
+    ",AE,5000",
+  ],
+  [{}, { "empty-side": "none" }, "Side,Symbol,Value", "Short,AD,65000", ",AC,80000"],
+  [{}, { "empty-symbol": "above" }, "Symbol,Value", "AC,40000", ",40000", "AD,-60000", ",-5000"],
+  [{}, { "empty-symbol": "above" }, "Symbol,Book,Value", "AC,A,40000", ",B,40000", "AD,A,-65000"],
+  [{}, { "empty-symbol": "out" }, ...PLAIN, ",5000"],
+  [{}, { cash: "out" }, ...PLAIN, "Cash & Equivalents,5000", "Total,20000"],
+  [{}, { cash: "out" }, "Symbol,Name,Value", "AC,A,80000", ",USD cash,5000", "AD,D,-65000"],
+  [{}, { cash: "out" }, "Symbol,Qty,Price", "AC,800,100", "AD,-650,100", "CASH,--,--"],
+  [{}, { cash: "in" }, "Symbol,Value", "CASH,80000", "AD,-65000"],
+  [{}, { unreadable: "out" }, "Symbol,Qty,Price", "AC,800,100", "USD,5000", "AD,-650,100"],
+  [{}, { totals: "in" }, "Symbol,Value", "TOTAL,80000", "AD,-65000"],
+  [{}, { totals: "in" }, "Symbol,Value", "AC,40000", "Total SA,40000", "AD,-65000"],
+  [{}, { totals: "in" }, "Book,Symbol,Value", "A,AC,80000", "Total,AD,-65000"],
+  [{}, { totals: "out" }, "Book,Symbol,Value", "A,AC,80000", "B,AD,-65000", "Firm Total,AC,80000"],
+  [
+    { amount: 1, shorts: 2 },
+    {},
+    "Symbol,Long Market Value,Short Market Value",
+    "AC,80000,0",
+    "AD,0,65000",
+  ],
+  [
+    { amount: 1, shorts: 2 },
+    {},
+    "Symbol,Long MV,Short MV",
+    "AC,80000,",
+    "AD,,(65000)",
+    ",80000,(65000)",
+  ],
+  [{ amount: 1, shorts: 2 }, {}, "Symbol,Long,Short", "AC,$80000,n/a", "AD,-,$65000"],
+  [{ amount: 1, shorts: 2 }, {}, "Symbol,Debit,Credit", "AC,80000,0", "AD,0,65000"],
+  [{ amount: 1, shorts: 2 }, {}, "Symbol,Long Qty,Short Qty,Price", "AC,800,0,100", "AD,0,650,100"],
+  [
+    { amount: 1, shorts: 2 },
+    { netting: "both" },
+    "Symbol,Long Value,Short Value",
+    "AC,80000,65000",
+  ],
+];
+for (const [picked, answers, ...lines] of DOUBTFUL) {
+  test(`${lines.join(" / ")} waits for ${Object.keys({ ...picked, ...answers })}`, () => {
+    const text = sheet(...lines);
+    for (const role of Object.keys(picked)) {
+      assert.ok(asked(text, { ...picked, [role]: undefined }).includes(role), role);
+    }
+    assert.deepEqual(totals(text, picked, answers)[0].slice(1), RIGHT[0].slice(1));
+  });
+}
+
+test("a currency that is named only on its first row is asked about", () => {
+  const text = sheet("Ccy,Symbol,Local Value", "USD,AC,1", ",AD,2", "JPY,AE,4", ",AF,8");
+  assert.deepEqual(totals(text, {}, { "empty-currency": "above" }), [
+    ["USD", 3, 3],
+    ["JPY", 12, 12],
+  ]);
+});
+
+test("a column of shorts is not taken for longs", () => {
+  const text = sheet("Symbol,Short Market Value", "AC,80", "AD,65");
+  assert.deepEqual(asked(text, { amount: 1 }), ["shorts"]);
+  assert.deepEqual(totals(text, { amount: 1, shorts: 1 }), [["", -145, 145]]);
+  assert.deepEqual(asked(sheet("Symbol,Long Qty,Short Qty,Value", "AC,8,0,80", "AD,0,6,65")), [
+    "side",
+  ]);
+  assert.deepEqual(asked(sheet("Symbol,Value", "LONGS", "AC,80", "SHORTS", "AD,65")), ["side"]);
+  const two = (...lines) => read(sheet(...lines), { amount: 1, shorts: 2 });
+  assert.throws(() => two("Symbol,Long,Short", "AC,0,8", "AD,0,-6"), /has both signs/);
+  assert.throws(() => two("Symbol,Long,Short ($000)", "AC,8,0", "AD,0,6"), /not in the same unit/);
+});
+
 test("a total or a flag of shorts beside unsigned values is not passed over", () => {
   const text = sheet(
     "Symbol,Value",
@@ -154,7 +293,7 @@ test("a total or a flag of shorts beside unsigned values is not passed over", ()
 
 test("books are never netted against each other", () => {
   const text = sheet("Book,Symbol,Value", "A,AC,80000", "B,AC,-80000", "B,AC,15000", "Total,AC,1");
-  assert.deepEqual(totals(text), [
+  assert.deepEqual(totals(text, {}, { totals: "out", netting: "net" }), [
     ["All books", 15_000, 145_000],
     ["A", 80_000, 80_000],
     ["B", -65_000, 65_000],
@@ -201,7 +340,7 @@ const REFUSED = [
   ['Symbol,Value,Name\nXOM,1,"Exxon\nCVX,2,Chevron', /^Line 2: a quotation mark is not closed/],
   ["Symbol,Value\nXOM,1\nCVX", /^Line 3: “Value” is empty/],
   ["Symbol,Value\nXOM,1,250,000", /^Line 2: 4 cells, but 2 columns/],
-  ["Symbol,Value\nXOM,700\n,100", /^Line 3: 100 has no symbol/],
+  ["Symbol,Value\nXOM,700\n,100", /^“Symbol” is empty: line 3 \(100\)/],
   ["Symbol;Value\nXOM;1,5\nCVX;2.5", /^Line 3: “2.5” does not use “,”/],
   ["Symbol,Side,Value\nXOM,Long,-5", /^Line 2: the side “Long” does not fit -5/],
   ["Symbol,Side,Value\nXOM,Kauf,5", /^Line 2: the side “Kauf” is neither/],
@@ -228,8 +367,8 @@ test("misplaced separators are no number", () => {
 
 test("exposure nets a symbol's rows first, and ignores the feed's letter case", () => {
   const text = "Symbol,Value\nA,100\nA,-40\nB,-25\nC,7\nTotal,42";
-  const [book] = books(text);
+  const [book] = books(text, {}, { netting: "net" });
   const exposure = { long: 60, short: 25, net: 35, gross: 85, held: 2 };
   assert.deepEqual(book.exposure(["a", "B", "Z"]), exposure);
-  assert.deepEqual([book.total.gross, read(text).leftOut[0].line], [92, 6]);
+  assert.deepEqual([book.total.gross, read(text, {}, { netting: "net" }).leftOut[0].line], [92, 6]);
 });

@@ -1,6 +1,7 @@
 #include "history/detail.hpp"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "screen/json.hpp"
@@ -17,9 +18,12 @@ using screen::rounded;
 constexpr double kUnitsPerBp = 1000;
 
 /// The members with the smallest keys, in order of name. That is a fair sample, and it changes only
-/// as far as the members do, so a chart of it holds still.
-std::vector<Vertex> sample(const Symbols& symbols, std::vector<Vertex> shown, std::size_t limit) {
-  std::ranges::sort(shown, {}, [&](Vertex v) { return symbols.keys[v]; });
+/// as far as the members do, so a chart of it holds still. `include` goes before them all.
+std::vector<Vertex> sample(const Symbols& symbols, std::vector<Vertex> shown, std::size_t limit,
+                           std::string_view include) {
+  std::ranges::sort(shown, {}, [&](Vertex v) {
+    return std::pair{symbols.names[v] != include, symbols.keys[v]};
+  });
   shown.resize(std::min(limit, shown.size()));
   std::ranges::sort(shown, {}, [&](Vertex v) -> std::string_view { return symbols.names[v]; });
   return shown;
@@ -92,12 +96,13 @@ json::array mean_path(const Window& window, std::span<const Vertex> members,
 
 }  // namespace
 
-std::string detail_json(const Scene& scene, std::uint64_t id, std::size_t limit) {
+std::string detail_json(const Scene& scene, std::uint64_t id, std::size_t limit,
+                        std::string_view include) {
   const Window& window = scene.window();
   const std::size_t rank = rank_of(scene.result(), id);
   const wire::Group& group = scene.result().groups(static_cast<int>(rank));
   const std::vector<Vertex>& members = scene.members(rank);
-  const std::vector<Vertex> shown = sample(window.symbols(), members, limit);
+  const std::vector<Vertex> shown = sample(window.symbols(), members, limit, include);
   const std::vector<std::size_t> points = path_points(window);
   const auto name = [&](Vertex member) { return window.symbols().names[member]; };
   const std::vector<Version> times = point_times(window);

@@ -10,10 +10,10 @@
 namespace comove::history {
 
 void History::group(const Subject& subject, Version version, std::uint64_t id, std::size_t limit,
-                    Reply reply) {
+                    const std::string& include, Reply reply) {
   ask(subject, version,
-      {fmt::format("detail {} {}", id, limit),
-       [=](const Scene& scene) { return Answer{.text = detail_json(scene, id, limit)}; },
+      {fmt::format("detail {} {} {}", id, limit, include),
+       [=](const Scene& scene) { return Answer{.text = detail_json(scene, id, limit, include)}; },
        std::move(reply), id});
 }
 

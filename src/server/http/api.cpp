@@ -306,7 +306,7 @@ void Api::route_history(const Target& target, const Subject& subject, const Call
   const auto id = parse_number("the group", parts[4], 0, kMaxGroupId);
   const auto limit = target.number("limit", 1, history::kMaxShownMembers);
   history_.group(subject, version, id, limit.value_or(history::kDefaultShownMembers),
-                 reply_to(caller));
+                 std::string{target.text("include")}, reply_to(caller));
 }
 
 void Api::route_related(const Target& target, const Subject& subject, const Caller& caller) {

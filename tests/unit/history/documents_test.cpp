@@ -87,6 +87,20 @@ TEST(Detail, TheMeanPathIsOfAllMembersAndNotOfTheSample) {
   EXPECT_EQ(detail.at("mean_path_bp").at(20), 20);
 }
 
+TEST(Detail, TheSampleHasTheMemberThatIsAskedFor) {
+  wire::Group group;
+  Tape tape = zigzag(20, 20, group);
+  wire::Result result;
+  result.set_view("default");
+  *result.add_groups() = group;
+  const Scene scene{tape, result};
+  for (const std::string& member : group.members()) {
+    const auto detail = boost::json::parse(detail_json(scene, group.id(), 1, member));
+    EXPECT_EQ(detail.at("shown"), boost::json::array{member});
+  }
+  EXPECT_EQ(detail_json(scene, group.id(), 5, "no member"), detail_json(scene, group.id(), 5));
+}
+
 TEST(Detail, IsBoundedForALargeGroupAndALongWindow) {
   wire::Group group;
   Tape tape = zigzag(550, 1000, group);

@@ -52,13 +52,37 @@ export function originsOf(cluster) {
 /**
  * Trades the view token for a cookie.
  * @param {string} token
- * @returns {Promise<boolean>} Whether the token was right.
+ * @returns {Promise<string | null>} A ticket, for a browser that refuses the cookie. Null if the
+ *   token is wrong.
  */
 export async function signIn(token) {
   // A header holds bytes, one for each character.
-  const bytes = String.fromCharCode(...new TextEncoder().encode(token.trim()));
-  const headers = { Authorization: `Bearer ${bytes}` };
-  return (await fetch("/v1/session", { method: "POST", headers })).ok;
+  const headers = bearing(String.fromCharCode(...new TextEncoder().encode(token.trim())));
+  if (!(await fetch("/v1/session", { method: "POST", headers })).ok) return null;
+  const response = await fetch("/v1/cluster", { headers });
+  if (!response.ok) throw new Refusal(response.status, {});
+  return (await response.json()).ticket ?? "";
+}
+
+/**
+ * @param {string} cluster Its id.
+ * @param {string} [ticket] Without one, only the cookie is shown.
+ * @returns {Promise<number>} The status with which the page's own publisher answers, or 0.
+ */
+export function statusAtHome(cluster, ticket) {
+  const options = { headers: bearing(ticket), signal: AbortSignal.timeout(PATIENCE_MS) };
+  return fetch(`/v1/cluster?cluster=${cluster}`, { method: "HEAD", ...options }).then(
+    ({ status }) => status,
+    () => 0,
+  );
+}
+
+/**
+ * @param {string | null | undefined} secret
+ * @returns {Record<string, string>}
+ */
+function bearing(secret) {
+  return secret ? { Authorization: `Bearer ${secret}` } : {};
 }
 
 export async function signOut() {
@@ -72,6 +96,8 @@ export async function signOut() {
  * others too if that one fails or is slow.
  */
 export class Api {
+  /** @type {string | null} What it shows to the publishers, if they ask for one. */
+  ticket = null;
   #origins = [location.origin];
   #current = location.origin;
   /** @type {Cluster | undefined} */
@@ -88,6 +114,7 @@ export class Api {
     /** @type {Cluster} */
     const cluster = await this.#json("/v1/cluster");
     if (!this.#cluster) this.#origins = originsOf(cluster);
+    this.ticket = cluster.ticket;
     return (this.#cluster = cluster);
   }
 
@@ -138,10 +165,15 @@ export class Api {
    * @param {number} version
    * @param {number} id
    * @param {number} limit
+   * @param {string} include A member that must be shown, or "".
    * @returns {Promise<GroupDetail>}
    */
-  group(view, version, id, limit) {
-    return this.#json(`/v1/results/${version}/groups/${id}`, { view, limit });
+  group(view, version, id, limit, include) {
+    return this.#json(`/v1/results/${version}/groups/${id}`, {
+      view,
+      limit,
+      ...(include && { include }),
+    });
   }
 
   /**
@@ -245,12 +277,12 @@ export class Api {
    * @returns {Promise<Blob | Refusal | null>} Null if there is no answer.
    */
   async #ask(url, query, done) {
-    const { id, ticket } = this.#cluster ?? {};
+    const id = this.#cluster?.id;
     for (const [name, value] of Object.entries(query)) url.searchParams.set(name, String(value));
     if (id) url.searchParams.set("cluster", id);
     try {
       const response = await fetch(url, {
-        headers: ticket ? { Authorization: `Bearer ${ticket}` } : {},
+        headers: bearing(this.ticket),
         signal: AbortSignal.any([done, AbortSignal.timeout(PATIENCE_MS)]),
       });
       if (response.ok) return await response.blob();

@@ -8,6 +8,7 @@ import { Paced } from "./paced.js";
 /**
  * @typedef {object} Options
  * @property {number} limit How many members to chart.
+ * @property {string} include A member that must be among them, or "".
  * @property {number} steps How far back to look for who joined and left.
  */
 
@@ -58,7 +59,7 @@ export class Study {
   follow(result, id, history, options) {
     const group = result?.groups.find((other) => other.id === id);
     const subject = [result?.view, id, history].join();
-    const key = [subject, history && result?.version, options.limit, options.steps].join();
+    const key = [subject, history && result?.version, ...Object.values(options)].join();
     const isNew = key !== this.#key;
     if (isNew) this.problem = "";
     if (subject !== this.#subject || (isNew && !group)) this.findings = this.#wanted = null;
@@ -74,9 +75,13 @@ export class Study {
     const key = this.#key;
     const { result, group, options } = this.#wanted;
     const before = Math.max(group.since, result.version - options.steps * result.step);
+    // Screens that ask alike share one answer, so the member is named only where it matters.
+    const include = group.members.length > options.limit ? options.include : "";
     try {
       const [detail, { result: earlier, cause }] = await Promise.all([
-        this.#api.group(result.view, result.version, group.id, options.limit).catch(nullIfDeleted),
+        this.#api
+          .group(result.view, result.version, group.id, options.limit, include)
+          .catch(nullIfDeleted),
         this.#api.result(result.view, before, "earlier"),
       ]);
       if (key !== this.#key) return;

@@ -8,25 +8,49 @@ import { holds } from "./members.js";
 /** @import { Circle } from "./circles.js" */
 /** @import { Book } from "../positions/book.js" */
 
-/** @typedef {{key: string, text: string, view: string, version: number, id: number}} Alert */
+/**
+ * @typedef {object} Alert
+ * @property {string} key Its view and cause. An alert takes the place of one with the same key.
+ * @property {string} text
+ * @property {string} view
+ * @property {number} version
+ * @property {number} id
+ * @property {number} [share] How much of a book is in the group and its followers.
+ * @property {boolean} [lacksFollowers] They had not been read, and alerts do not wait for them.
+ * @property {boolean} [completes] It only adds the followers to an alert that lacked them.
+ */
+
 /** @typedef {{books: Book[], share: number | null, watched: string[]}} Interests */
 
 /** A cause must be gone for this many results before it alerts again, as groups' edges flicker. */
 export const REARM_RESULTS = 30;
 
+/**
+ * The largest breaches first, and then the newest of the symbols that joined.
+ * @param {Alert} a
+ * @param {Alert} b
+ */
+export const byGravity = (a, b) => (b.share ?? 0) - (a.share ?? 0) || b.version - a.version;
+
+/** Follows one view. */
 export class Alerts {
   /** @type {Map<string, number>} For each cause that is being followed, when it last held. */
   #lastHeld = new Map();
+  /** @type {Set<string>} The causes whose alerts lack their followers. */
+  #incomplete = new Set();
   #results = 0;
+  /** @type {number | undefined} */
+  #version;
 
   /**
-   * @param {Result} result Each live result, once.
+   * @param {Result} result The newest live one. It may come again, with more known of it.
    * @param {Circle[]} circles Those of its groups.
    * @param {Interests} interests
    * @returns {Alert[]}
    */
   next({ view, version }, circles, { books, share, watched }) {
-    const now = ++this.#results;
+    if (version !== this.#version) [this.#version, this.#results] = [version, this.#results + 1];
+    const now = this.#results;
     const [before, held] = [this.#lastHeld, new Map()];
     const isNews = (/** @type {string} */ key) =>
       now - (before.get(key) ?? -Infinity) > REARM_RESULTS;
@@ -42,17 +66,22 @@ export class Alerts {
     }
     for (const book of share === null ? [] : books) {
       for (const circle of circles) {
-        const { id } = circle;
         const causes = crowding(book, circle, share ?? 1);
         // The members alone are the graver cause, and alert even if the wider one already has.
         const news = causes.find(({ key }) => isNews(key));
-        if (news) alerts.push({ ...news, view, version, id });
+        const known = circle.isKnown && causes.find(({ key }) => this.#incomplete.delete(key));
+        const cause = news || known;
+        const lacksFollowers = !circle.isKnown;
+        if (news && lacksFollowers) this.#incomplete.add(news.key);
+        const { id } = circle;
+        if (cause) alerts.push({ ...cause, view, version, id, lacksFollowers, completes: !news });
         for (const { key } of causes) held.set(key, now);
       }
     }
     const recent = [...before].filter(([key]) => key.startsWith("book") && !isNews(key));
     this.#lastHeld = new Map([...recent, ...held]);
-    return alerts;
+    for (const key of this.#incomplete) if (!this.#lastHeld.has(key)) this.#incomplete.delete(key);
+    return alerts.map((alert) => ({ ...alert, key: `${view} ${alert.key}` }));
   }
 }
 
@@ -60,7 +89,7 @@ export class Alerts {
  * @param {Book} book
  * @param {Circle} circle
  * @param {number} share
- * @returns {{key: string, text: string}[]} The causes that hold, the gravest first.
+ * @returns {{key: string, text: string, share: number}[]} The causes that hold, the gravest first.
  */
 function crowding(book, circle, share) {
   const stake = stakeIn(book, [circle]);
@@ -70,5 +99,5 @@ function crowding(book, circle, share) {
   const causes = Object.entries({ members: inner, circle: whole });
   return causes
     .filter(([, part]) => part > share)
-    .map(([kind]) => ({ key: `book ${kind} ${circle.id} ${book.name}`, text }));
+    .map(([kind]) => ({ key: `book ${kind} ${circle.id} ${book.name}`, text, share: whole }));
 }

@@ -1,6 +1,6 @@
 // Which groups count as new.
 
-/** @import { GroupEvent, Result } from "../data/types.js" */
+/** @import { Group, GroupEvent, Result } from "../data/types.js" */
 
 /** An event is called recent for this many versions. */
 export const RECENT_STEPS = 60;
@@ -25,14 +25,19 @@ export function recentRises(events, result) {
   return rises.sort((a, b) => b.version - a.version || b.size - a.size);
 }
 
+/** With less of a crowd than this, a group has only picked up some strays. */
+const HEIR_SHARE = 0.25;
+
 /**
- * The id under which a crowd has gone on, if the one that it had has left the list.
- * @param {number | undefined} id
- * @param {{view: string, id: number} | undefined} crowd The newest event of a crowd.
- * @param {Result | undefined} result
+ * The group that a crowd has become. Its pieces merge, and the whole may take any of their ids or a
+ * new one, so it is known by its members.
+ * @param {string[]} members Those that it last had.
+ * @param {Group[]} groups Largest first.
+ * @returns {Group | undefined}
  */
-export function heirOf(id, crowd, result) {
-  if (id === undefined || !crowd || crowd.view !== result?.view) return undefined;
-  const ids = result.groups.map((group) => group.id);
-  return !ids.includes(id) && ids.includes(crowd.id) ? crowd.id : undefined;
+export function heirOf(members, groups) {
+  const known = new Set(members);
+  const counts = groups.map((group) => group.members.filter((one) => known.has(one)).length);
+  const most = Math.max(...counts);
+  return most >= Math.max(2, HEIR_SHARE * known.size) ? groups[counts.indexOf(most)] : undefined;
 }

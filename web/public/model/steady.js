@@ -20,6 +20,28 @@ export function keepPlaces(previous, current) {
 }
 
 /**
+ * The order of a list that the pointer is over. Rows keep their places as far as they can, and the
+ * one that is pointed at keeps its place whatever happens, even once it is no longer listed.
+ * @template K
+ * @param {K[]} previous
+ * @param {K[]} current
+ * @param {K | undefined} pointed
+ * @returns {K[]}
+ */
+export function underPointer(previous, current, pointed) {
+  const upTo = pointed === undefined ? 0 : previous.indexOf(pointed) + 1;
+  const [present, known] = [new Set(current), new Set(previous)];
+  const newcomers = current.filter((key) => !known.has(key));
+  let next = 0;
+  const above = previous
+    .slice(0, upTo)
+    .map((key) => (present.has(key) || key === pointed ? key : (newcomers[next++] ?? key)));
+  const placed = new Set(above);
+  const rest = current.filter((key) => !placed.has(key));
+  return [...above, ...keepPlaces(previous.slice(upTo), rest)];
+}
+
+/**
  * Largest first, except that near equals stay in their previous order.
  * @template K
  * @param {K[]} previous

@@ -1,5 +1,7 @@
 // Books of positions, and their exposure to a group. Nothing under positions/ can make a request.
 
+import { groupBy } from "../model/group-by.js";
+
 /** @import { Position } from "./reading.js" */
 
 /** @typedef {{long: number, short: number, net: number, gross: number, held: number}} Exposure */
@@ -12,15 +14,16 @@ export class Book {
   #holdings = new Map();
 
   /**
-   * A symbol's rows are netted within a book, and never across books.
+   * A symbol's rows are never netted across books.
    * @param {string} name
    * @param {Position[]} positions All in one currency.
    * @param {boolean} isWhole It has all the positions in that currency.
+   * @param {boolean} nets Whether they are within one.
    */
-  constructor(name, positions, isWhole) {
+  constructor(name, positions, isWhole, nets) {
     this.name = name;
     this.isWhole = isWhole;
-    for (const rows of groupBy(positions, ({ book, symbol }) => `${book}\n${symbol}`).values()) {
+    for (const rows of nets ? holdingsOf(positions) : positions.map((one) => [one])) {
       const value = rows.reduce((sum, row) => sum + row.value, 0);
       const holding = this.#holdings.get(rows[0].symbol) ?? { long: 0, short: 0 };
       holding[value < 0 ? "short" : "long"] += Math.abs(value);
@@ -61,28 +64,48 @@ export class Book {
 
 /**
  * @param {Position[]} positions
+ * @param {boolean} nets Whether a symbol's longs and shorts in one book offset each other.
  * @returns {Book[]} For each currency, its books side by side if it has several, and then each.
  */
-export function booksOf(positions) {
+export function booksOf(positions, nets = true) {
   return [...groupBy(positions, ({ currency }) => currency)].flatMap(([currency, held]) => {
     const books = [...groupBy(held, ({ book }) => book)];
     if (books.length > 1) books.unshift([ALL_BOOKS, held]);
     return books.map(([book, rows], index) => {
-      return new Book([book, currency].filter(Boolean).join(" · "), rows, index === 0);
+      return new Book([book, currency].filter(Boolean).join(" · "), rows, index === 0, nets);
     });
   });
 }
 
 /**
- * @param {Position[]} positions
- * @param {(position: Position) => string} keyOf
+ * @param {Omit<Position, "line">[]} positions
+ * @returns {Omit<Position, "line">[][]} The rows of each symbol that is long and short in one book.
  */
-function groupBy(positions, keyOf) {
-  /** @type {Map<string, Position[]>} */
-  const groups = new Map();
-  for (const position of positions) {
-    const key = keyOf(position);
-    if (!groups.get(key)?.push(position)) groups.set(key, [position]);
-  }
-  return groups;
+export function opposed(positions) {
+  return holdingsOf(positions).filter(
+    (rows) => rows.some(({ value }) => value > 0) && rows.some(({ value }) => value < 0),
+  );
+}
+
+/**
+ * @param {Position[]} positions
+ * @returns {{symbol: string, netted: number, apart: number} | undefined} The first symbol that
+ *   netting would change, if any, and the gross of its currency with and without netting.
+ */
+export function nettingOf(positions) {
+  const [rows] = opposed(positions);
+  if (!rows) return undefined;
+  const { symbol, currency } = rows[0];
+  const held = positions.filter((position) => position.currency === currency);
+  const [netted, apart] = [true, false].map((nets) => new Book("", held, true, nets).total.gross);
+  return { symbol, netted, apart };
+}
+
+/**
+ * @template {Omit<Position, "line">} P
+ * @param {P[]} positions
+ * @returns {P[][]} The rows of each symbol in each book.
+ */
+function holdingsOf(positions) {
+  return [...groupBy(positions, (p) => `${p.currency}\n${p.book}\n${p.symbol}`).values()];
 }

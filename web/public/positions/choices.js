@@ -1,23 +1,27 @@
 // Proposes how to read a sheet. Where two readings would give different money, it asks instead.
 
+import { opposed } from "./book.js";
 import { PRICES, SYMBOLS } from "./headings.js";
+import { filledDown, sectionsOf, withShorts } from "./layouts.js";
 import { UNREADABLE, currencyOf, isAmbiguous, isNumber, markOf, signOf } from "./numbers.js";
 import { isSideWord, sideOf } from "./sides.js";
 import { rowKind } from "./totals.js";
 
 /** @import { Kind } from "./headings.js" */
 /** @import { Sheet } from "./sheet.js" */
+/** @import { Row } from "./table.js" */
 
 /**
  * @typedef {object} Choices Columns count from 0.
  * @property {number} symbol
  * @property {number} amount The column of money, or with a price, of shares.
+ * @property {number} shorts The column that holds the amounts of shorts and no others, or NONE.
  * @property {number} price A column, or NONE.
  * @property {number} factor A column of contract sizes or exchange rates, or NONE.
  * @property {number} scale What the amounts are multiplied by.
  * @property {number} side A column of words or of signed numbers, or NONE for the amount's sign.
  * @property {number} currency A column that keeps currencies apart, BY_SIGNS, or NONE.
- * @property {number} book A column that keeps books apart, or NONE.
+ * @property {number} book A column that keeps books apart, BY_SECTIONS, or NONE.
  * @property {number} decimals POINT or COMMA.
  */
 
@@ -26,12 +30,14 @@ import { rowKind } from "./totals.js";
 
 export const NONE = -1;
 export const BY_SIGNS = -2;
+export const BY_SECTIONS = -3;
 export const [POINT, COMMA] = [0, 1];
 
 /** @type {Role[]} Each choice may depend on those before it. */
 export const ROLES = [
   "symbol",
   "amount",
+  "shorts",
   "price",
   "factor",
   "scale",
@@ -40,6 +46,9 @@ export const ROLES = [
   "book",
   "decimals",
 ];
+
+/** @type {Kind[]} */
+const COULD_BE_AMOUNTS = ["value", "loose value", "shares", "value or shares", "other"];
 
 const SCALED =
   /thousands|millions|billions|lakhs|crores|(?<![\d.,' ]{2})\b000s?\b|\p{Sc} ?(?:k|mm?|mn|bn)\b/iu;
@@ -58,8 +67,8 @@ export function propose(sheet, picked) {
     const proposal = picked[role] ?? adviser[role]();
     if (typeof proposal === "number") adviser.choose(role, proposal);
     else questions.set(role, proposal);
-    // Nothing else can be judged without these two.
-    if (role === "amount" && questions.size > 0) break;
+    // Nothing else can be judged without the symbols and all the amounts.
+    if ((role === "amount" || role === "shorts") && questions.size > 0) break;
   }
   return { choices: adviser.chosen, questions };
 }
@@ -69,10 +78,10 @@ export function propose(sheet, picked) {
  * have them, or if in Windows-1252 they are minus signs or the signs of several currencies.
  * @param {Sheet} sheet
  * @param {Sheet} western The same file, decoded as Windows-1252.
- * @param {{symbol: number, amount: number, price?: number}} columns
+ * @param {{symbol: number, amount: number, shorts?: number, price?: number}} columns
  */
 export function hasUnreadableSigns(sheet, western, columns) {
-  return [columns.amount, columns.price ?? NONE].some((column) => {
+  return [columns.amount, columns.shorts ?? NONE, columns.price ?? NONE].some((column) => {
     const cellsOf = (/** @type {Sheet} */ one) =>
       one.rows
         .filter((row) => rowKind(row, one, columns) === "position")
@@ -108,9 +117,14 @@ class Adviser {
   choose(role, choice) {
     this.chosen[role] = choice;
     const { symbol, amount } = this.chosen;
-    if (role !== "amount" || symbol === undefined || amount === undefined) return;
-    const columns = { symbol, amount };
-    this.#rows = this.#rows.filter((row) => rowKind(row, this.#sheet, columns) === "position");
+    if ((role !== "amount" && role !== "shorts") || symbol === undefined || amount === undefined) {
+      return;
+    }
+    if (role === "shorts" && choice !== NONE) this.#sheet = withShorts(this.#sheet, amount, choice);
+    const isPosition = (/** @type {Row} */ row) =>
+      rowKind(row, this.#sheet, { symbol, amount }) === "position" &&
+      (role === "amount" || row.cells[amount]);
+    this.#rows = this.#sheet.rows.filter(isPosition);
   }
 
   symbol() {
@@ -127,6 +141,24 @@ class Adviser {
     if (columns.length > 1) return `${this.#names(columns)} could each be the value. Which is?`;
     const isSure = columns.length === 1 && headings[columns[0]].kind !== "loose value";
     return isSure ? columns[0] : "Which column holds each position's value?";
+  }
+
+  shorts() {
+    const { text, side } = this.#headings[this.#amount];
+    if (side === "short") {
+      return `“${text}” may hold only shorts. If so, choose it here, and any longs as the value.`;
+    }
+    const own = this.#cells(this.#amount).map(signOf);
+    const others = this.#headings.flatMap((heading, column) => {
+      if (column === this.#amount || !COULD_BE_AMOUNTS.includes(heading.kind)) return [];
+      const signs = this.#cells(column).map(signOf);
+      const alone = signs.filter((sign, row) => sign && !own[row]).length;
+      const beside = signs.filter((sign, row) => sign && own[row]).length;
+      const isShorts = heading.side === "short" && (alone > 0 || (side === "long" && beside > 0));
+      return isShorts || (alone > 0 && alone >= beside) ? [column] : [];
+    });
+    if (others.length === 0) return NONE;
+    return `“${text}” may not hold every position. Are the shorts in ${this.#names(others, "or")}?`;
   }
 
   price() {
@@ -180,11 +212,16 @@ class Adviser {
       if (this.#isSurelySide(column) && (inWords || !isSigned)) return column;
       return agrees ? NONE : `Does ${this.#names([column])} give the side, or the value's sign?`;
     }
+    if (isSigned) return NONE;
     const note = this.#remarks().find(({ cells }) =>
       cells.some((cell) => /\bshorts?\b/i.test(cell)),
     );
-    if (!note || isSigned) return NONE;
-    const doubt = `Line ${note.line} speaks of shorts, but no value is negative.`;
+    const heading = this.#headings.find(
+      ({ side }, column) => side === "short" && this.#cells(column).some(signOf),
+    );
+    const where = note ? `Line ${note.line}` : heading && `“${heading.text}”`;
+    if (!where) return NONE;
+    const doubt = `${where} speaks of shorts, but no value is negative.`;
     return `${doubt} If there are shorts, the file needs a Side column or minus signs.`;
   }
 
@@ -205,7 +242,9 @@ class Adviser {
 
   book() {
     const split = (/** @type {number} */ column) => {
-      const cells = this.#cells(column);
+      // A book may be named only in a row above its positions.
+      const own = this.#cells(column);
+      const cells = own.some(Boolean) ? own : this.#texts(filledDown(this.#sheet, column));
       const numbers = new Map([...new Set(cells)].map((cell, number) => [cell, number]));
       return cells.map((cell) => numbers.get(cell));
     };
@@ -217,7 +256,7 @@ class Adviser {
     const dividing = this.#of("book").filter((column) => split(column).includes(1));
     const columns = distinct(dividing, split);
     if (columns.length > 1) return `${this.#names(columns)} could each be the book. Which is?`;
-    return columns[0] ?? NONE;
+    return columns[0] ?? this.#unknownBooks();
   }
 
   /** The first number that allows only one decimal mark decides for the whole file. */
@@ -236,6 +275,35 @@ class Adviser {
     return unclear?.includes(".") ? COMMA : POINT;
   }
 
+  /** Under any heading, or between the rows, what parts a symbol's longs from its shorts. */
+  #unknownBooks() {
+    const { symbol = NONE, shorts, side = NONE, currency = NONE } = this.chosen;
+    const positions = this.#rows.map(({ cells }) => {
+      const sign = signOf(cells[this.#amount]) ?? 0;
+      const value = sign && (sideOf(cells[side] ?? "") || sign);
+      return { symbol: cells[symbol].toUpperCase(), value, book: "", currency: cells[currency] };
+    });
+    const together = opposed(positions);
+    if (together.length === 0) return NONE;
+    const parts = (/** @type {Map<Row, string>} */ names) => {
+      const books = this.#texts(names);
+      const apart = opposed(positions.map((one, row) => ({ ...one, book: books[row] })));
+      return apart.flat().length < together.flat().length;
+    };
+    const columns = this.#of("other").filter(
+      (column) =>
+        ![symbol, shorts, side, ...this.#moneyColumns].includes(column) &&
+        parts(filledDown(this.#sheet, column)),
+    );
+    const ways = columns.length > 0 ? [this.#names(columns, "or")] : [];
+    if (parts(sectionsOf(this.#sheet, { symbol, amount: this.#amount }))) {
+      ways.push("the headings between the rows");
+    }
+    if (ways.length === 0) return NONE;
+    const doubt = `${together[0][0].symbol} is both long and short.`;
+    return `${doubt} Are there several books, told apart by ${ways.join(", or ")}?`;
+  }
+
   get #amount() {
     return this.chosen.amount ?? NONE;
   }
@@ -251,7 +319,7 @@ class Adviser {
    */
   #couldBeSide(column, isSigned) {
     const { kind, name } = this.#headings[column];
-    if (column === this.#amount || column === this.chosen.symbol) return false;
+    if ([this.#amount, this.chosen.symbol, this.chosen.shorts].includes(column)) return false;
     const cells = this.#cells(column).filter(Boolean);
     if (kind === "side") return cells.length > 0;
     const isFlag = cells.length > 0 && new Set(cells).size <= 2 && !cells.every(isSideWord);
@@ -277,6 +345,11 @@ class Adviser {
   /** @param {number} column */
   #cells(column) {
     return this.#rows.map(({ cells }) => cells[column] ?? "");
+  }
+
+  /** @param {Map<Row, string>} byRow */
+  #texts(byRow) {
+    return this.#rows.map((row) => byRow.get(row) ?? "");
   }
 
   /**
@@ -307,10 +380,14 @@ class Adviser {
     return this.#of(kind).sort((a, b) => rank(a) - rank(b))[0];
   }
 
-  /** @param {number[]} columns */
-  #names(columns) {
+  /**
+   * @param {number[]} columns
+   * @param {"and" | "or"} joint
+   */
+  #names(columns, joint = "and") {
     const names = columns.map((column) => `“${this.#headings[column].text}”`);
-    return new Intl.ListFormat("en-GB").format(names);
+    const type = joint === "or" ? "disjunction" : "conjunction";
+    return new Intl.ListFormat("en-GB", { type }).format(names);
   }
 }
 

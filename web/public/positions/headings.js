@@ -14,6 +14,7 @@
  * @property {Kind} kind
  * @property {boolean} oneCurrency It names a currency, or says "base".
  * @property {boolean} local It says that each row is in its own currency.
+ * @property {"long" | "short" | undefined} side The only side that it names.
  * @property {number | undefined} scale What one unit is worth. Undefined if the unit is not known.
  */
 
@@ -75,12 +76,14 @@ export function readHeading(text) {
   const inside = wordsOf(text.match(bracketed)?.join(" ") ?? "");
   const strange = inside.some((word) => !isUnit(word) && !FILLER.test(word));
   const isUnclear = strange || scales.length > 1 || /GBp|000\D000/.test(text);
+  const [long, short] = [/long|^lmv$/i.test(text), /short|^smv$/i.test(text)];
   return {
     text,
     name,
     kind: isRatio && !/change|chg|gain|return|p&?n?l/i.test(text) ? "share of book" : kind,
     oneCurrency: words.some((word) => CURRENCY.test(word)),
     local: words.some((word) => LOCAL.test(word)),
+    side: long === short ? undefined : long ? "long" : "short",
     scale: isUnclear ? undefined : scales.length > 0 ? scales[0][1] : 1,
   };
 }

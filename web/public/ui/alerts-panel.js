@@ -1,56 +1,58 @@
-import { Alerts } from "../model/alerts.js";
-import { clock } from "../model/format.js";
+import { Alerts, byGravity } from "../model/alerts.js";
+import { clock, counted } from "../model/format.js";
 import { byId, part, reconcile, setText, setTexts } from "./dom.js";
 
 /** @import { Result } from "../data/types.js" */
 /** @import { Circle } from "../model/circles.js" */
 /** @import { Alert, Interests } from "../model/alerts.js" */
 
-/** @typedef {{share: number | null, desktop: boolean, remembers: boolean}} Preferences */
+/** @typedef {{share: number | null, desktop: boolean}} Preferences */
 
-const MAX_SHOWN = 5;
+/** Beyond this many, the least grave are dropped. */
+const MAX_KEPT = 500;
+/** Of those that one result raises, only the gravest go to the desktop. */
+const MAX_ON_DESKTOP = 5;
 
 /** Raises alerts, which stay until they are dismissed, and has the dialog that sets them up. */
 export class AlertsPanel {
+  #root = byId("alerts");
   #dialog = /** @type {HTMLDialogElement} */ (byId("preferences"));
   #share = /** @type {HTMLInputElement} */ (byId("alert-share"));
   #desktop = /** @type {HTMLInputElement} */ (byId("alert-desktop"));
-  #remembers = /** @type {HTMLInputElement} */ (byId("remember"));
   #alerts = new Alerts();
-  /** @type {Result | undefined} */
-  #last;
-  /** @type {Alert[]} Newest first. */
+  #view = "";
+  /** @type {Preferences} As last entered, since a share that is half typed would alert too. */
+  preferences;
+  /** @type {Alert[]} The gravest first. */
   #shown = [];
   #visit;
 
   /**
    * @param {Preferences} preferences
-   * @param {() => void} changed
+   * @param {(change: Partial<Preferences>) => void} changed
    * @param {(alert: Alert) => void} visit
    */
-  constructor({ share, desktop, remembers }, changed, visit) {
+  constructor({ share, desktop }, changed, visit) {
+    const change = (/** @type {Partial<Preferences>} */ some) => {
+      this.preferences = { ...this.preferences, ...some };
+      changed(some);
+    };
+    this.preferences = { share, desktop };
     this.#visit = visit;
     this.#share.value = share === null ? "" : String(Math.round(share * 1000) / 10);
     this.#desktop.checked = desktop;
-    this.#remembers.checked = remembers;
     byId("show-preferences").onclick = () => this.#dialog.showModal();
-    this.#share.onchange = this.#remembers.onchange = changed;
+    byId("dismiss-all").onclick = () => this.#show([]);
+    this.#share.onchange = () => {
+      const isSet = this.#share.value !== "" && this.#share.validity.valid;
+      change({ share: isSet ? this.#share.valueAsNumber / 100 : null });
+    };
     this.#desktop.onchange = async () => {
       const refused = this.#desktop.checked && !(await mayNotify());
       if (refused) this.#desktop.checked = false;
       const why = "The browser does not let this page show desktop alerts. See its site settings.";
       setText(part(this.#dialog, "error"), refused ? why : "");
-      changed();
-    };
-  }
-
-  /** @returns {Preferences} */
-  get preferences() {
-    const isSet = this.#share.value !== "" && this.#share.validity.valid;
-    return {
-      share: isSet ? this.#share.valueAsNumber / 100 : null,
-      desktop: this.#desktop.checked,
-      remembers: this.#remembers.checked,
+      change({ desktop: this.#desktop.checked });
     };
   }
 
@@ -66,26 +68,34 @@ export class AlertsPanel {
    * @param {Omit<Interests, "share">} interests
    */
   follow(result, circles, interests) {
-    if (result === this.#last) return;
-    if (result.view !== this.#last?.view) this.#alerts = new Alerts();
-    this.#last = result;
+    if (result.view !== this.#view) [this.#alerts, this.#view] = [new Alerts(), result.view];
     const { share, desktop } = this.preferences;
-    const raised = this.#alerts.next(result, circles, { ...interests, share });
+    const shown = new Map(this.#shown.map((alert) => [alert.key, alert]));
+    const raised = this.#alerts
+      .next(result, circles, { ...interests, share })
+      .filter(({ key, completes }) => !completes || shown.has(key))
+      .sort(byGravity);
     if (raised.length === 0) return;
-    const older = this.#shown.filter(({ key }) => !raised.some((alert) => alert.key === key));
-    this.#show([...raised, ...older]);
-    if (desktop) raised.slice(0, MAX_SHOWN).forEach((alert) => this.#notify(alert));
+    const keys = new Set(raised.map(({ key }) => key));
+    const older = this.#shown.filter(({ key }) => !keys.has(key));
+    this.#show([...raised, ...older].sort(byGravity).slice(0, MAX_KEPT));
+    const news = raised.filter(({ key, text, completes }) => {
+      return !completes || shown.get(key)?.text !== text;
+    });
+    if (desktop) news.slice(0, MAX_ON_DESKTOP).forEach((alert) => this.#notify(alert));
   }
 
   /** @param {Alert[]} alerts */
   #show(alerts) {
     this.#shown = alerts;
+    part(this.#root, "heading").hidden = alerts.length < 2;
+    setText(part(this.#root, "count"), counted(alerts.length, "alert"));
     reconcile(
-      byId("alerts"),
-      alerts.slice(0, MAX_SHOWN),
+      part(this.#root, "list"),
+      alerts,
       ({ key }) => key,
       (item, alert) => {
-        setTexts(item, { time: clock(alert.version), text: alert.text });
+        setTexts(item, { time: clock(alert.version), text: alert.text, view: whereOf(alert) });
         part(item, "visit").onclick = () => this.#visit(alert);
         part(item, "dismiss").onclick = () => this.#show(alerts.filter((other) => other !== alert));
       },
@@ -94,12 +104,17 @@ export class AlertsPanel {
 
   /** @param {Alert} alert */
   #notify(alert) {
-    const body = `${clock(alert.version)}, in the view ${alert.view}`;
-    new Notification(alert.text, { body }).onclick = () => {
+    const body = `${clock(alert.version)}, ${whereOf(alert)}`;
+    new Notification(alert.text, { body, tag: alert.key }).onclick = () => {
       window.focus();
       this.#visit(alert);
     };
   }
+}
+
+/** @param {Alert} alert */
+function whereOf({ view, lacksFollowers }) {
+  return `in the view ${view}${lacksFollowers ? ", followers not counted" : ""}`;
 }
 
 async function mayNotify() {

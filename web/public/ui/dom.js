@@ -39,6 +39,10 @@ export function setAttributes(element, attributes) {
   }
 }
 
+export function remPixels() {
+  return Number.parseFloat(getComputedStyle(document.documentElement).fontSize);
+}
+
 /**
  * Gives `parent` one child for each item. A child stays with its key for as long as that is
  * listed, and with it the focus. New ones are copies of the template named by the parent's
@@ -82,6 +86,22 @@ function create(parent, key) {
   const child = document.importNode(/** @type {Element} */ (model), true);
   child.setAttribute("data-key", key);
   return child;
+}
+
+/**
+ * The keys of the children that `reconcile` made, in order.
+ * @param {Element} parent
+ */
+export function keysOf(parent) {
+  return [...parent.children].map((child) => child.getAttribute("data-key") ?? "");
+}
+
+/**
+ * The key of the child that `reconcile` made and that the pointer is over, if any.
+ * @param {Element} parent
+ */
+export function pointedIn(parent) {
+  return parent.querySelector(":scope > :hover")?.getAttribute("data-key") ?? undefined;
 }
 
 /**

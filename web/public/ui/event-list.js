@@ -1,7 +1,7 @@
 import { isRecent } from "../model/crowds.js";
 import { clock, counted, day, moment, whole } from "../model/format.js";
 import { eventRemarks } from "../model/gaps.js";
-import { byId, onItem, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
+import { byId, keysOf, onItem, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
 import { showRestsOn } from "./rests-on.js";
 
 /** @import { EventLog } from "../data/event-log.js" */
@@ -38,9 +38,18 @@ export class EventList {
    */
   show(log, { result, history }, step) {
     const { from, to, problem, isCurrent } = log;
-    const events = isCurrent ? log.events : [];
+    const known = isCurrent ? log.events : [];
+    // A row that is about to be clicked must not move, so newer ones wait, and are counted.
+    const top =
+      log === this.#log && !history && this.#list.matches(":hover") && keysOf(this.#list)[0];
+    const waiting = Math.max(
+      0,
+      known.findIndex((event) => keyOf(event) === top),
+    );
+    const events = known.slice(waiting);
     const range = isCurrent ? `${moment(from, to)} to ${moment(to, from)}` : "";
-    setText(part(this.#root, "note"), problem ? `Not updating: ${problem}.` : range);
+    const note = waiting > 0 ? `${counted(waiting, "newer event")}: move the pointer away` : range;
+    setText(part(this.#root, "note"), problem ? `Not updating: ${problem}.` : note);
     const remarks = isCurrent ? eventRemarks(log, step) : [];
     reconcile(part(this.#root, "remarks"), remarks, (_, index) => index, setText);
     byId("earlier-events").hidden = !isCurrent || !log.hasEarlier;

@@ -38,7 +38,11 @@ export class GroupPanel {
    * @param {Context} context
    */
   show(study, { result, history = false, pending }, id, context) {
-    const options = { limit: Number(this.#limit.value), steps: Number(this.#steps.value) };
+    const [limit, steps] = [Number(this.#limit.value), Number(this.#steps.value)];
+    // A group that has left the list keeps its options, and with them its last findings.
+    const open = result?.groups.find((group) => group.id === id) ?? study.findings?.group;
+    const members = open?.members ?? [];
+    const options = { limit, steps, include: soughtIn(members, context) };
     // What lingers while another version is read is not worth studying.
     const lingers = result && pending !== undefined;
     if (!document.hidden && !(lingers && id === study.findings?.group.id)) {
@@ -69,15 +73,16 @@ export class GroupPanel {
     });
     if (findings && (findings !== this.#drawn.findings || context !== this.#drawn.context)) {
       this.#drawn = { findings, context };
-      this.#draw(findings, context);
+      this.#draw(findings, context, history);
     }
   }
 
   /**
    * @param {Findings} findings
    * @param {Context} context
+   * @param {boolean} history
    */
-  #draw(findings, context) {
+  #draw(findings, context, history) {
     const { result, group, detail } = findings;
     for (const option of this.#steps.options) {
       setText(option, `last ${duration(Number(option.value) * result.step)}`);
@@ -87,9 +92,9 @@ export class GroupPanel {
       const sample = `${charted} of ${whole(size)}, and the mean of all`;
       setText(byId("charted"), charted < size ? sample : "");
       this.#paths.show(detail, context.directory);
-      this.#heat.show(detail, result.threshold, context.directory);
+      this.#heat.show(detail, result.threshold, context.directory, soughtIn(detail.shown, context));
     }
-    this.#members.show(findings, context);
+    this.#members.show(findings, context, history);
     showTurnover(findings);
     this.#point(this.#pointed);
   }
@@ -97,10 +102,19 @@ export class GroupPanel {
   /** @param {string} symbol */
   #point(symbol) {
     const { findings, context } = this.#drawn;
-    const found = context && findings?.group.members.includes(context.symbol) ? context.symbol : "";
+    const found = context && findings ? soughtIn(findings.group.members, context) : "";
     this.#pointed = symbol;
     this.#paths.highlight(symbol || found);
   }
+}
+
+/**
+ * The member that the user has clicked or searched for, or "".
+ * @param {string[]} members
+ * @param {Context} context
+ */
+function soughtIn(members, { asked, symbol }) {
+  return [asked, symbol].find((one) => members.includes(one)) ?? "";
 }
 
 /** @param {Findings} findings */

@@ -98,6 +98,7 @@ export class GroupTable {
       found: found.join(" "),
       sample: symbols.filter((other) => !found.includes(other)).join(" "),
     });
+    setAttributes(part(row, "found"), { title: found.join(" ") });
     setAttributes(part(row, "sector"), {
       title: sectors.map((sector) => `${sector} ${percent(share(sector))}`).join("\n"),
       "data-mixed": share(sectors[0]) < 1 / 3,

@@ -1,5 +1,5 @@
 import { steadySeriation } from "../model/seriation.js";
-import { byId, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
+import { byId, part, reconcile, remPixels, setAttributes, setText, setTexts } from "./dom.js";
 
 /** @import { GroupDetail } from "../data/types.js" */
 /** @import { Directory } from "../model/members.js" */
@@ -12,7 +12,8 @@ const RAMP = [
   [126, 191, 150],
   [246, 232, 160],
 ];
-const MAX_LABELLED = 30;
+/** The height that a label needs, at the size that the style sheet gives it. */
+const LABEL_REM = 0.85;
 
 /** The correlation of every pair of the charted members. */
 export class HeatMap {
@@ -24,11 +25,13 @@ export class HeatMap {
   #matrix = [];
   /** @type {number[] | null} How far across and down the pointer is, from 0 to 1. */
   #pointer = null;
+  #sought = "";
 
   constructor() {
     this.#canvas.onpointerleave = () => this.#point(null);
     this.#canvas.onpointermove = ({ offsetX, offsetY }) =>
       this.#point([offsetX, offsetY].map((offset) => offset / this.#canvas.clientWidth));
+    new ResizeObserver(() => this.#thinLabels()).observe(this.#canvas);
     const stops = RAMP.map((colour) => `rgb(${colour})`);
     part(this.#root, "ramp").style.background = `linear-gradient(to right, ${stops})`;
   }
@@ -37,8 +40,9 @@ export class HeatMap {
    * @param {GroupDetail} detail
    * @param {number} threshold No pair in a group is below it, so the scale starts there.
    * @param {Directory} directory
+   * @param {string} sought A member whose row must have its label, or "".
    */
-  show({ shown, correlations }, threshold, directory) {
+  show({ shown, correlations }, threshold, directory, sought) {
     const order = steadySeriation(this.#symbols, shown, correlations);
     this.#symbols = order.map((row) => shown[row]);
     this.#matrix = order.map((row) => order.map((column) => correlations[row][column]));
@@ -49,15 +53,31 @@ export class HeatMap {
     this.#paint(threshold, top);
     setTexts(this.#root, { low: threshold.toFixed(2), high: top.toFixed(2) });
     const labels = part(this.#root, "labels");
-    setAttributes(labels, { "data-crowded": shown.length > MAX_LABELLED });
     reconcile(labels, this.#symbols, String, (label, symbol) => {
       setText(label, symbol);
       const colour = directory.colour(directory.get(symbol).sector);
-      setAttributes(label, { title: symbol, "data-colour": colour });
+      setAttributes(label, {
+        title: symbol,
+        "data-colour": colour,
+        "aria-current": symbol === sought,
+      });
     });
-    const longest = shown.length > MAX_LABELLED ? 0 : Math.max(...shown.map((s) => s.length));
+    const longest = Math.max(...shown.map((s) => s.length));
     this.#root.style.setProperty("--letters", String(longest));
+    this.#sought = sought;
+    this.#thinLabels();
     this.#point(this.#pointer);
+  }
+
+  /** Where rows are too low for a legible label each, only every few rows have one. */
+  #thinLabels() {
+    const stride = Math.ceil(
+      (LABEL_REM * remPixels() * this.#symbols.length) / this.#canvas.clientHeight,
+    );
+    const first = Math.max(0, this.#symbols.indexOf(this.#sought));
+    [...part(this.#root, "labels").children].forEach((label, row) => {
+      setAttributes(label, { "data-named": (row - first) % stride === 0 });
+    });
   }
 
   /** @param {number[] | null} pointer */

@@ -1,5 +1,15 @@
 import { money, signed } from "../model/format.js";
-import { byId, onItem, part, reconcile, setAttributes, setTexts } from "./dom.js";
+import { underPointer } from "../model/steady.js";
+import {
+  byId,
+  onItem,
+  part,
+  pointedIn,
+  reconcile,
+  remPixels,
+  setAttributes,
+  setTexts,
+} from "./dom.js";
 
 /** @import { Findings } from "../data/study.js" */
 /** @import { Context } from "./context.js" */
@@ -35,12 +45,16 @@ export class MemberList {
   /**
    * @param {Findings} findings
    * @param {Context} context
+   * @param {boolean} history
    */
-  show({ result, group, turnover }, context) {
+  show({ result, group, turnover }, context, history) {
     const stake = (/** @type {string} */ symbol) => context.book?.exposure([symbol]).gross ?? 0;
-    const members = [...group.members].sort((a, b) => stake(b) - stake(a));
+    const ranked = [...group.members].sort((a, b) => stake(b) - stake(a));
     const subject = [result.view, group.id, context.symbol].join();
-    let top = this.#anchor(members);
+    // A row that is about to be clicked must not move.
+    const pointed = subject === this.#subject && !history ? pointedIn(this.#rows) : undefined;
+    const members = pointed ? underPointer(this.#members, ranked, pointed) : ranked;
+    let top = pointed ? this.#scroller.scrollTop / rowPixels() : this.#anchor(members);
     if (subject !== this.#subject) top = Math.max(0, members.indexOf(context.symbol) - 1);
     this.#subject = subject;
     this.#members = members;
@@ -48,6 +62,8 @@ export class MemberList {
     this.#tags = new Map();
     for (const symbol of turnover?.joined ?? []) this.#tags.set(symbol, "joined");
     for (const symbol of group.quiet) this.#tags.set(symbol, "quiet");
+    const present = new Set(ranked);
+    for (const symbol of members) if (!present.has(symbol)) this.#tags.set(symbol, "left");
     this.#rows.style.height = `${members.length * ROW_REM}rem`;
     this.#scroller.scrollTop = top * rowPixels();
     this.#draw();
@@ -81,6 +97,7 @@ export class MemberList {
       setTexts(row, { symbol, name, sector, tag, value });
       setAttributes(row, {
         "data-colour": directory.colour(sector),
+        title: [symbol, name, sector].filter(Boolean).join(", "),
         "data-tag": tag,
         "aria-current": symbol === found,
       });
@@ -90,5 +107,5 @@ export class MemberList {
 }
 
 function rowPixels() {
-  return ROW_REM * Number.parseFloat(getComputedStyle(document.documentElement).fontSize);
+  return ROW_REM * remPixels();
 }

@@ -1,4 +1,11 @@
 // What the browser keeps of the user's interests, if asked to. None of it is ever sent.
+//
+// All tabs share it, so no tab keeps a copy to write back. Remember is on exactly while something is
+// stored, and a tab changes only the part that the user has just changed in it.
+
+import { fullTime } from "../model/status.js";
+import { byId, setText } from "./dom.js";
+import { store, stored } from "./storage.js";
 
 /** @import { Holdings } from "./positions-dialog.js" */
 
@@ -10,32 +17,92 @@
  * @property {boolean} desktop Whether alerts go to the desktop too.
  */
 
-/** The number is the version of the format. */
-const KEY = "comove-interests-1";
+/** The number is the version of the format. Holdings of version 1 lack `nets`, and were netted. */
+const [KEY, KEY_1] = ["comove-interests-2", "comove-interests-1"];
 
 /** @returns {Kept | null} */
 export function recall() {
   try {
-    return JSON.parse(localStorage.getItem(KEY) ?? "null");
+    const kept = JSON.parse(stored(KEY) ?? stored(KEY_1) ?? "null");
+    return kept && { ...kept, holdings: kept.holdings && { nets: true, ...kept.holdings } };
   } catch {
     return null;
   }
 }
 
 export function forget() {
-  localStorage.removeItem(KEY);
+  for (const key of [KEY, KEY_1]) store(key, null);
 }
 
 /**
  * @param {Kept} kept
- * @returns {boolean} False if there is no room. What was kept before is then gone too.
+ * @returns {boolean} False if the browser refuses. What was kept before then stays.
  */
-export function remember(kept) {
-  forget();
-  try {
-    localStorage.setItem(KEY, JSON.stringify(kept));
-    return true;
-  } catch {
-    return false;
+function keep(kept) {
+  // There may be no room for both versions.
+  const old = stored(KEY_1);
+  store(KEY_1, null);
+  const isKept = store(KEY, JSON.stringify(kept));
+  if (!isKept) store(KEY_1, old);
+  return isKept;
+}
+
+/** The box Remember, and what it keeps. */
+export class Memory {
+  #box = /** @type {HTMLInputElement} */ (byId("remember"));
+  #tell;
+
+  /**
+   * @param {() => Kept} current This tab's interests.
+   * @param {(text: string) => void} tell
+   */
+  constructor(current, tell) {
+    this.#tell = tell;
+    this.#box.onchange = () => {
+      if (!this.#box.checked) forget();
+      else if (keep({ ...current(), holdings: null }))
+        this.replaceHoldings(null, current().holdings);
+      this.#show(this.#box.checked);
+    };
+    addEventListener("storage", () => this.#show());
+    this.#show();
+  }
+
+  /** @param {(kept: Kept) => Partial<Kept>} change Not called unless Remember is on. */
+  amend(change) {
+    const kept = recall();
+    if (kept && !keep({ ...kept, ...change(kept) })) {
+      this.#tell("The browser has no room to remember that.");
+    }
+  }
+
+  /**
+   * The positions that were loaded last, in any tab, are the ones remembered.
+   * @param {Holdings | null} before Those that this tab had.
+   * @param {Holdings | null} holdings
+   */
+  replaceHoldings(before, holdings) {
+    const kept = recall();
+    if (!kept) return;
+    const others = JSON.stringify(kept.holdings) === JSON.stringify(before) ? null : kept.holdings;
+    if (others && !holdings) return;
+    if (!keep({ ...kept, holdings })) {
+      // Older positions must not come back as if they were these.
+      keep({ ...kept, holdings: others });
+      this.#tell("The browser has no room to remember so many positions.");
+    } else if (others) {
+      this.#tell(`These positions are now remembered, in place of another tab's ${others.name}.`);
+    }
+    this.#show();
+  }
+
+  /** @param {boolean} isWanted The user has just ticked the box. */
+  #show(isWanted = false) {
+    const kept = recall();
+    const { name, loaded = 0 } = kept?.holdings ?? {};
+    this.#box.checked = kept !== null;
+    let text = name === undefined ? "" : `Remembered: ${name}, loaded ${fullTime(loaded)}.`;
+    if (isWanted && !kept) text = "The browser does not let this page store anything.";
+    setText(byId("remembered"), text);
   }
 }

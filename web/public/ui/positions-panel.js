@@ -1,9 +1,10 @@
 import { stakeIn } from "../model/circles.js";
 import { clock, counted, money, percent, signed, whole } from "../model/format.js";
 import { fullTime } from "../model/status.js";
+import { keepPlaces } from "../model/steady.js";
 import { booksOf } from "../positions/book.js";
 import { FileError } from "../positions/table.js";
-import { byId, onItem, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
+import { byId, keysOf, onItem, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
 import { PositionsDialog } from "./positions-dialog.js";
 import { unmatchedText } from "./unmatched.js";
 
@@ -22,6 +23,7 @@ export class PositionsPanel {
   #picker = /** @type {HTMLInputElement} */ (byId("positions-file"));
   #dialog = new PositionsDialog((holdings) => this.#replace(holdings));
   #chosen;
+  #replaced;
   /** @type {Context | undefined} */
   #drawn;
 
@@ -29,12 +31,14 @@ export class PositionsPanel {
    * @param {Holdings | null} remembered
    * @param {(book: Book | null) => void} chosen Told of each book that is to be shown.
    * @param {(id: number) => void} open
+   * @param {(before: Holdings | null, holdings: Holdings | null) => void} replaced
    */
-  constructor(remembered, chosen, open) {
+  constructor(remembered, chosen, open, replaced) {
     this.#chosen = chosen;
+    this.#replaced = replaced;
     this.#hold(remembered);
     byId("load-positions").onclick = () => this.#picker.click();
-    byId("change-columns").onclick = () => this.#dialog.open();
+    byId("change-columns").onclick = () => this.#dialog.reopen();
     byId("clear-positions").onclick = () => {
       this.#dialog.forget();
       this.#replace(null);
@@ -58,7 +62,11 @@ export class PositionsPanel {
    * @param {Context} context
    */
   show(picture, order, context) {
-    const rank = (/** @type {Circle} */ { id }) => [...order, id].indexOf(id);
+    // A row that is about to be clicked must not move.
+    const bars = part(this.#root, "bars");
+    const ids = picture?.circles.map(({ id }) => id) ?? [];
+    const places = bars.matches(":hover") ? keepPlaces(keysOf(bars).map(Number), ids) : order;
+    const rank = (/** @type {Circle} */ { id }) => [...places, id].indexOf(id);
     const circles = picture?.circles.toSorted((a, b) => rank(a) - rank(b));
     const { book, carried } = context;
     this.#dialog.show(carried);
@@ -133,15 +141,17 @@ export class PositionsPanel {
       await this.#dialog.load(file);
       setText(part(this.#root, "error"), "");
     } catch (error) {
-      // The last file's figures go too, or they would be taken for this one's.
-      this.#replace(null);
       const cause = error instanceof FileError ? error.message : "It cannot be read.";
-      setText(part(this.#root, "error"), `${file.name} was not loaded. ${cause}`);
+      // The last file's figures stay, and must not be taken for this one's.
+      const { name, loaded = 0 } = this.holdings ?? {};
+      const still = name ? ` The figures are still of ${name}, loaded ${fullTime(loaded)}.` : "";
+      setText(part(this.#root, "error"), `${file.name} was not loaded. ${cause}${still}`);
     }
   }
 
   /** @param {Holdings | null} holdings */
   #replace(holdings) {
+    this.#replaced(this.holdings, holdings);
     this.#hold(holdings);
     this.#chosen(this.books[0] ?? null);
   }
@@ -149,7 +159,7 @@ export class PositionsPanel {
   /** @param {Holdings | null} holdings */
   #hold(holdings) {
     this.holdings = holdings;
-    this.books = booksOf(holdings?.positions ?? []);
+    this.books = booksOf(holdings?.positions ?? [], holdings?.nets);
     setAttributes(document.body, { "data-positions": holdings !== null });
     byId("change-columns").hidden = !this.#dialog.hasFile;
     setText(part(this.#root, "error"), "");

@@ -1,6 +1,17 @@
 import { clock, counted, money, signed } from "../model/format.js";
 import { causeText } from "../model/gaps.js";
-import { byId, onItem, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
+import { underPointer } from "../model/steady.js";
+import {
+  byId,
+  keysOf,
+  onItem,
+  part,
+  pointedIn,
+  reconcile,
+  setAttributes,
+  setText,
+  setTexts,
+} from "./dom.js";
 
 /** @import { Inquiry } from "../data/inquiry.js" */
 /** @import { Related, Relative, Subject } from "../data/types.js" */
@@ -53,14 +64,15 @@ export class RelatedPanel {
     for (const side of SIDES) {
       const list = part(this.#root, side);
       setAttributes(list, { "data-none": related && !remark ? `Nothing moves ${side} it.` : "" });
-      const names = related?.[side] ?? [];
+      const names = new Map(related?.[side].map((relative) => [relative.symbol, relative]));
       if (name !== this.#name) list.scrollTop = 0;
-      reconcile(
-        list,
-        names,
-        (relative) => relative.symbol,
-        (row, relative) => showRelative(row, relative, related?.threshold ?? 0, context),
-      );
+      // A row that is about to be clicked must not move.
+      const isHeld = related && !history && name === this.#name && list.matches(":hover");
+      const ranked = [...names.keys()];
+      const order = isHeld ? underPointer(keysOf(list), ranked, pointedIn(list)) : ranked;
+      reconcile(list, order, String, (row, symbol) => {
+        showRelative(row, names.get(symbol) ?? { symbol }, related?.threshold ?? 0, context);
+      });
     }
     this.#name = name;
   }
@@ -88,7 +100,7 @@ function aboutSymbol(symbol, related, { directory }) {
 
 /**
  * @param {HTMLElement} row
- * @param {Relative} relative
+ * @param {Partial<Relative> & {symbol: string}} relative Only a symbol if it has left the list.
  * @param {number} threshold
  * @param {Context} context
  */
@@ -97,12 +109,13 @@ function showRelative(row, { symbol, correlation, group }, threshold, { director
   const held = book?.exposure([symbol]);
   setTexts(row, {
     symbol,
-    correlation: signed(correlation, (size) => size.toFixed(2)),
+    correlation: correlation === undefined ? "–" : signed(correlation, (size) => size.toFixed(2)),
     where: group === undefined ? "" : `#${group}`,
     name,
     value: held?.gross ? signed(held.net, money) : "",
   });
-  const isWeak = Math.abs(correlation) < threshold;
-  const title = [name, sector, isWeak && "under the threshold"].filter(Boolean).join(", ");
+  const isWeak = Math.abs(correlation ?? 0) < threshold;
+  const why = correlation === undefined ? "no longer listed" : "under the threshold";
+  const title = [symbol, name, sector, isWeak && why].filter(Boolean).join(", ");
   setAttributes(row, { "data-weak": isWeak, title });
 }

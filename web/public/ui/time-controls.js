@@ -1,6 +1,7 @@
 import { inputTime, parseInputTime, setZone } from "../model/format.js";
 import { MAX_VERSION } from "../model/place.js";
 import { byId } from "./dom.js";
+import { store, stored } from "./storage.js";
 
 /**
  * @typedef {object} Moves
@@ -56,10 +57,10 @@ function offerZones(rezoned) {
   for (const name of new Set(["UTC", ...Intl.supportedValuesOf("timeZone")])) {
     select.add(new Option(name.replaceAll("_", " "), name));
   }
-  select.value = localStorage.getItem(ZONE_KEY) ?? "";
+  select.value = stored(ZONE_KEY) ?? "";
   setZone(select.value);
   select.onchange = () => {
-    localStorage.setItem(ZONE_KEY, select.value);
+    store(ZONE_KEY, select.value);
     setZone(select.value);
     rezoned();
   };

@@ -1,0 +1,143 @@
+"""A small screen with more to show than fits, and lists that change while they are used."""
+
+import pytest
+from selenium.webdriver.common.keys import Keys
+
+from support import LocalCluster, wait_for
+from support.small_market import BANKS, start_feed
+
+LARGE = [f"BIG{number:02}" for number in range(40)]
+LONERS = [f"ONE{number:03}" for number in range(150)]
+LONG_NAME = "Global Equity Market Neutral Fund, Sleeve"
+
+# The size and the top of each label that is written.
+LABELS = """
+return [...document.querySelectorAll("#heat .labels span")]
+  .map((label) => [parseFloat(getComputedStyle(label).fontSize), label.getBoundingClientRect().top])
+  .filter(([size]) => size > 0);
+"""
+
+# Those of the elements that can be seen at their middle.
+IN_SIGHT = """
+return [...document.querySelectorAll(arguments[0])].filter((element) => {
+  const {x, y, width, height} = element.getBoundingClientRect();
+  return element.contains(document.elementFromPoint(x + width / 2, y + height / 2));
+}).map((element) => element.textContent);
+"""
+
+# Adds an event to every result, as no market of a test has so many.
+ADD_EVENTS = """
+const parse = JSON.parse;
+JSON.parse = (text) => {
+  const message = parse(text);
+  const {type, version} = message ?? {};
+  const event = {kind: "formed", version, listed_at: version, id: 1, size: 9, sample: []};
+  return type === "result" ? {...message, events: [event]} : message;
+};
+"""
+
+
+@pytest.fixture(scope="module")
+def market(tmp_path_factory):
+    """In so short a window, chance reorders the lists of related names at every version."""
+    flags = ["--searchers", 1, "--window", 60, "--view", "other,threshold=0.6"]
+    flags += ["--view", "edge,threshold=0.83"]  # Members of LARGE come and go.
+    with LocalCluster(tmp_path_factory.mktemp("market"), *flags) as cluster:
+        start_feed(cluster, [LARGE, BANKS], loners=LONERS)
+        yield cluster
+
+
+@pytest.fixture
+def page(page, market):
+    page.set_viewport(1280, 800)
+    page.open(market)
+    return page
+
+
+def test_the_heat_maps_labels_can_be_read(page):
+    page.await_text("#heat .labels", "BIG")
+    sizes, tops = zip(*page.run(LABELS))
+    assert len(sizes) >= 10 and min(sizes) >= 10
+    assert min(below - above for above, below in zip(tops, tops[1:])) >= max(sizes)
+
+
+def test_related_names_hold_still_under_the_pointer_and_are_then_ranked_again(page):
+    def renew():
+        as_of = page.text("#related .as-of")
+        wait_for(lambda: page.text("#related .as-of") not in ("", as_of))
+
+    page.await_text("#related .with", "ONE")
+    page.point_at("#related .with li:nth-child(4)")
+    pointed, figures = page.text("#related li:hover .symbol"), page.text("#related .correlation")
+    for _ in range(4):
+        renew()
+        assert page.texts("#related .with .symbol")[3] == pointed
+    assert page.text("#related .correlation") != figures
+    page.point_at("#clock")
+    renew()
+    shown = [float(text) for text in page.texts("#related .with .correlation")]
+    assert shown == sorted(shown, reverse=True)
+
+
+def test_the_member_under_the_pointer_stays_while_others_come_and_go(page):
+    page.element("#views [data-key=edge]").click()
+    wait_for(lambda: "view=edge" in page.driver.current_url and page.texts("#members li"))
+    page.point_at("#members li:nth-child(4)")
+    pointed, changes = page.text("#members li:hover .symbol"), set()
+    while len(changes) < 4:
+        wait_for(lambda: page.text("#turnover .symbols") not in changes)
+        changes.add(page.text("#turnover .symbols"))
+        assert page.text("#members li:hover .symbol") == pointed
+
+
+def test_new_events_wait_while_one_is_pointed_at(page):
+    page.run(ADD_EVENTS)
+    wait_for(lambda: len(page.texts("#events li")) > 1)
+    page.point_at("#events .list")
+    page.await_versions(1)
+    listed = page.texts("#events li .time")
+    page.await_text("#events .note", "newer events")
+    assert page.texts("#events li .time") == listed
+    page.point_at("#clock")
+    wait_for(lambda: len(page.texts("#events li")) > len(listed))
+
+
+def test_watched_symbols_that_do_not_fit_are_counted_and_can_be_shown(page):
+    for symbol in LONERS[:12]:
+        page.press("/", symbol, Keys.ENTER)
+    seen = page.run(IN_SIGHT, "#watched .forget")
+    assert page.text("#more-watched") == f"+{12 - len(seen)} more"
+    page.element("#more-watched").click()
+    assert page.run(IN_SIGHT, "#watched .symbol") == LONERS[11::-1]
+
+
+def test_book_names_that_do_not_fit_can_still_be_told_apart(page):
+    names = [f"{LONG_NAME} {number}" for number in (1, 2)]
+    page.offer_positions("Book,Symbol,Value\n" + "".join(f'"{name}",GS,5\n' for name in names))
+    page.use_positions()
+    assert page.texts(".books .book-name")[1:] == names
+    cut = "return [...document.querySelectorAll('.book-name')]"
+    cut += ".filter((name) => name.scrollWidth > name.clientWidth)"
+    assert page.run(cut) == []
+
+
+def test_every_alert_is_listed_with_its_view_and_the_largest_breach_first(page):
+    shares = [55, 60, 65, 70, 75, 80, 85, 99]
+    rows = [f"B{share},GS,{share}\nB{share},CLOSED,{100 - share}\n" for share in shares]
+    page.offer_positions("Book,Symbol,Value\n" + "".join(rows))
+    page.use_positions()
+    page.press("a")
+    page.element("#alert-share").send_keys("50", Keys.TAB)
+    page.press(Keys.ESCAPE)
+    page.await_text("#alerts .count", "9 alerts")
+    assert page.run(IN_SIGHT, "#alerts .text")[0] == "#2 holds 99% of B99"
+    page.run("document.querySelector('#alerts .list').scrollTop = 1000")
+    assert page.run(IN_SIGHT, "#alerts .text")[-1] == "#2 holds 55% of B55"
+
+    page.press("v")
+    page.await_text("#alerts .count", "18 alerts")
+    views = {"in the view default", "in the view other"}
+    wait_for(lambda: set(page.texts("#alerts .view")) == views)
+    page.element("#dismiss-all").click()
+    page.await_versions(2)
+    assert page.texts("#alerts li") == []

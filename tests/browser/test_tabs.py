@@ -1,0 +1,192 @@
+"""What the browser stores, and what one tab does to another."""
+
+import json
+import statistics
+
+import pytest
+from selenium.webdriver.common.keys import Keys
+
+from support import wait_for
+from support.page import Page
+from support.planned import PlannedCluster
+from support.small_market import start_feed
+
+IN_ENERGY = "#group-rows tr:first-child :is(.net, .gross)"
+BLOCKED = {"profile.default_content_setting_values.cookies": 2}
+
+# As release 0.3.0 stored it.
+VERSION_1 = {
+    "watched": ["KO", "JPM"],
+    "share": 0.5,
+    "desktop": False,
+    "holdings": {
+        "name": "old.csv",
+        "loaded": 1_700_000_000,
+        "meaning": "“Value” is read as money, not shares.",
+        "positions": [
+            {"line": 2, "symbol": "XOM", "value": 600, "book": "Alpha", "currency": ""},
+            {"line": 3, "symbol": "XOM", "value": -200, "book": "Alpha", "currency": ""},
+            {"line": 4, "symbol": "CVX", "value": -100, "book": "Beta", "currency": ""},
+        ],
+    },
+}
+
+
+@pytest.fixture(scope="module")
+def secured(tmp_path_factory):
+    """It is planned for so many screens that one of its hosts has two publishers."""
+    with PlannedCluster(tmp_path_factory.mktemp("secured"), "--screens", 15_000) as cluster:
+        start_feed(cluster)
+        yield cluster
+
+
+@pytest.fixture
+def blocked(tmp_path):
+    """A browser that lets no site store anything, cookies included."""
+    page = Page(tmp_path, BLOCKED)
+    try:
+        yield page
+        assert page.faults() == []
+    finally:
+        page.driver.quit()
+
+
+def load(page, value, name="book.csv"):
+    page.offer_positions(f"Symbol,Value\nXOM,{value}", name=name)
+    page.use_positions()
+
+
+def toggle_remember(page):
+    page.element("#show-preferences").click()
+    page.element("#remember").click()
+    page.press(Keys.ESCAPE)
+
+
+def watch(page, symbol):
+    page.element("#search").send_keys(symbol, Keys.ENTER)
+
+
+def reload(page):
+    page.driver.refresh()
+    wait_for(lambda: page.texts(IN_ENERGY))
+
+
+def sign_in(page, cluster, address):
+    page.driver.get(address)
+    wait_for(page.element("#token").is_displayed)
+    page.press(cluster.credential("view.token"), Keys.ENTER)
+    page.await_text("#members", "XOM")
+
+
+def test_a_tab_stores_only_what_was_changed_in_it(market, page):
+    page.open(market)
+    load(page, 100)
+    toggle_remember(page)
+    first, second = page.new_tab()
+    page.open(market)
+    page.go_to_tab(first)
+    load(page, 200, "newer.csv")
+    watch(page, "PG")
+
+    page.go_to_tab(second)
+    page.await_text("#remembered", "newer.csv")
+    watch(page, "KO")
+    page.element(".books button").click()
+    page.element("#clear-positions").click()
+    reload(page)
+    assert page.texts(IN_ENERGY) == ["+200", "200"]
+    assert page.texts("#watched .symbol") == ["KO", "PG"]
+
+    page.element("#clear-positions").click()
+    reload(page)
+    assert page.texts(IN_ENERGY) == ["–", "–"]
+
+
+def test_no_tab_stores_anything_once_remember_is_unticked(market, page):
+    page.open(market)
+    load(page, 100)
+    toggle_remember(page)
+    first, second = page.new_tab()
+    page.open(market)
+    toggle_remember(page)
+    page.go_to_tab(first)
+    wait_for(lambda: not page.element("#remember").is_selected())
+    watch(page, "KO")
+    load(page, 200)
+    assert page.run("return localStorage.length") == 0
+
+
+def test_a_file_that_is_not_used_leaves_the_positions(market, page):
+    page.open(market)
+    load(page, 100)
+    toggle_remember(page)
+    page.pick_file("PK\x03\x04", name="book.xlsx")
+    page.await_text("#positions .error", "The figures are still of book.csv")
+    page.offer_positions("Symbol,Value\nCVX,7", name="other.csv")
+    page.press(Keys.ESCAPE)
+    page.element("#change-columns").click()
+    assert page.text("#columns .file") == "book.csv"
+    reload(page)
+    assert page.texts(IN_ENERGY) == ["+100", "100"]
+
+
+def test_version_1_of_the_storage_opens_whole_and_is_replaced(market, page):
+    page.open(market)
+    page.run("localStorage.setItem('comove-interests-1', arguments[0])", json.dumps(VERSION_1))
+    for watched in (["KO", "JPM"], ["PG", "KO", "JPM"]):
+        reload(page)
+        assert page.texts(IN_ENERGY) == ["+300", "500"]
+        assert page.texts(".books .book-name") == ["All books", "Alpha", "Beta"]
+        assert page.texts("#watched .symbol") == watched
+        page.await_text("#alerts", "#1 holds 100% of Alpha")
+        watch(page, "PG")
+    assert page.run("return Object.keys(localStorage)") == ["comove-interests-2"]
+
+    page.offer_positions("Symbol,Value\nXOM,600\nXOM,-200")
+    page.choose("netting", "Count both in the gross")
+    page.use_positions()
+    reload(page)
+    assert page.texts(IN_ENERGY) == ["+400", "800"]
+
+
+def test_signing_out_ends_the_tabs_of_every_publisher_on_the_host(secured, page):
+    nodes = secured.nodes("publisher")
+    host = statistics.mode(node["host"] for node in nodes)
+    addresses = [f"https://{host}:{node['port']}/" for node in nodes if node["host"] == host]
+    sign_in(page, secured, addresses[0])
+    load(page, 100)
+    toggle_remember(page)
+    tabs = []
+    for address in (addresses[1], addresses[0]):
+        tabs.append(page.new_tab()[0])
+        page.driver.get(address)
+        page.await_text("#members", "XOM")
+    page.element("#sign-out").click()
+    for tab in tabs:
+        page.go_to_tab(tab)
+        wait_for(lambda: page.texts("#sign-in[open]"))
+        assert page.texts("#group-rows tr, .books li") == []
+        assert page.run("return localStorage.length") == 0
+
+
+def test_the_screen_works_with_site_data_blocked(market, blocked):
+    blocked.open(market)
+    assert blocked.run("try { localStorage.length } catch ({name}) { return name }")
+    schemes = set()
+    for _ in range(2):
+        blocked.press("t")
+        schemes.add(blocked.run("return document.documentElement.style.colorScheme"))
+    assert schemes == {"light", "dark"}
+    load(blocked, 100)
+    toggle_remember(blocked)
+    assert not blocked.element("#remember").is_selected()
+    assert "does not let this page store" in blocked.text("#remembered")
+    assert blocked.texts(IN_ENERGY) == ["+100", "100"]
+
+
+def test_a_sign_in_lasts_for_its_tab_with_site_data_blocked(secured, blocked):
+    sign_in(blocked, secured, f"https://{secured.HOSTS[1]}:{secured.port}/")
+    blocked.await_versions(10)
+    assert blocked.driver.get_cookies() == [] and blocked.texts("#sign-in[open]") == []
+    blocked.element("#sign-out").click()
+    wait_for(lambda: blocked.texts("#sign-in[open]"))
