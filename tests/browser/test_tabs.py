@@ -2,6 +2,7 @@
 
 import json
 import statistics
+from urllib.parse import urlsplit
 
 import pytest
 from selenium.webdriver.common.keys import Keys
@@ -150,9 +151,11 @@ def test_version_1_of_the_storage_opens_whole_and_is_replaced(market, page):
 
 
 def test_signing_out_ends_the_tabs_of_every_publisher_on_the_host(secured, page):
-    nodes = secured.nodes("publisher")
-    host = statistics.mode(node["host"] for node in nodes)
-    addresses = [f"https://{host}:{node['port']}/" for node in nodes if node["host"] == host]
+    sign_in(page, secured, f"https://{secured.HOSTS[1]}:{secured.port}/")
+    publishers = page.run("return fetch('/v1/cluster').then((one) => one.json())")["publishers"]
+    host = statistics.mode(urlsplit(address).hostname for address in publishers)
+    addresses = [address for address in publishers if urlsplit(address).hostname == host]
+    page.driver.delete_all_cookies()
     sign_in(page, secured, addresses[0])
     load(page, 100)
     toggle_remember(page)
