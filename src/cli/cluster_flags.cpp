@@ -54,6 +54,16 @@ void apply_view(const std::string& text, wire::Settings& settings) {
   }
 }
 
+void apply_site(const std::string& text, std::vector<Site>& sites) {
+  const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits('=', 1));
+  auto site = std::ranges::find(sites, parts.first, &Site::name);
+  if (site == sites.end()) site = sites.insert(site, make_site(parts.first));
+  for (const auto line : absl::StrSplit(parts.second, ',', absl::SkipEmpty())) {
+    if (std::ranges::count(site->lines, std::string(line)) == 0) site->lines.emplace_back(line);
+  }
+  validate(sites);
+}
+
 }  // namespace
 
 void ClusterFlags::add_to(CLI::App& group) {
@@ -72,6 +82,13 @@ void ClusterFlags::add_to(CLI::App& group) {
       ->type_name("NAME");
   group.add_option("--names", names, "A CSV file of symbol,name,sector for the screen")
       ->type_name("FILE");
+}
+
+void ClusterFlags::add_sites_to(CLI::App& group) {
+  group
+      .add_option("--site", sites,
+                  "Gateways of their own for the lines NAME, NAME-* and any listed; repeatable")
+      ->type_name("NAME[=LINE,...]");
 }
 
 void ClusterFlags::apply_to(Cluster& cluster) const {
@@ -95,6 +112,7 @@ void ClusterFlags::apply_to(Cluster& cluster) const {
   for (const std::string& line : lines) {
     if (std::ranges::count(settings.lines(), line) == 0) settings.add_lines(line);
   }
+  for (const std::string& site : sites) apply_site(site, cluster.sites);
   if (names) cluster.names_csv = read_small_file(*names);
   wire::validate(settings);
   // Otherwise only the publishers would find a mistake in it, after the cluster file was written.

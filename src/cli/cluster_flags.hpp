@@ -21,8 +21,11 @@ struct ClusterFlags {
   std::vector<std::string> views;
   std::vector<std::string> lines;
   std::optional<std::string> names;
+  std::vector<std::string> sites;
 
   void add_to(CLI::App& group);
+  /// For the commands that lay a cluster out.
+  void add_sites_to(CLI::App& group);
 
   /// Changes only what was given. Throws Error if that leaves the settings invalid.
   void apply_to(Cluster& cluster) const;

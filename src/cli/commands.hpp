@@ -17,6 +17,7 @@ void add_read(CLI::App& app);
 void add_retire(CLI::App& app);
 void add_screens(CLI::App& app);
 void add_settings(CLI::App& app);
+void add_sites(CLI::App& app);
 void add_solve(CLI::App& app);
 void add_replay(CLI::App& app);
 void add_status(CLI::App& app);

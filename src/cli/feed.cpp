@@ -56,7 +56,7 @@ void follow(const FeedFlags& flags, const Cluster& cluster) {
 
 void feed(FeedFlags& flags) {
   const Cluster cluster = load_cluster(flags.send.cluster);
-  const wire::Head head = feeding::read_log_head(cluster);
+  const wire::Head head = feeding::read_log_head(cluster, flags.send.line_name());
   fit_to(flags.read, head.settings());
   if (flags.follow) return follow(flags, cluster);
   const auto file = open_quote_file(flags.file, flags.read);

@@ -109,8 +109,13 @@ UnixNanos earliest_time(const wire::Head& head, bool same_market) {
 
 void generate_to_cluster(const GenFlags& flags, generator::Options options) {
   const Cluster cluster = load_cluster(flags.send.cluster);
+  SendFlags send = flags.send;
+  if (send.line.empty() && options.parts > 1) {
+    send.line = fmt::format("part-{}", flags.part.first);
+  }
   const feeding::Schedule schedule{
-      .not_before = earliest_time(feeding::read_log_head(cluster), flags.start.has_value())};
+      .not_before = earliest_time(feeding::read_log_head(cluster, send.line_name()),
+                                  flags.start.has_value())};
   const Version now = std::chrono::floor<seconds>(std::chrono::system_clock::now()) -
                       options.profile.delivery.delay;
   options.start = flags.start ? to_version(*flags.start) : now;
@@ -118,10 +123,6 @@ void generate_to_cluster(const GenFlags& flags, generator::Options options) {
     const Version resumes = std::chrono::floor<seconds>(schedule.not_before);
     spdlog::info("the log already holds quotes, so these begin at version {}", count(resumes));
     options.start = flags.start ? options.start : std::max(now, resumes);
-  }
-  SendFlags send = flags.send;
-  if (send.line.empty() && options.parts > 1) {
-    send.line = fmt::format("part-{}", flags.part.first);
   }
   if (!options.profile.delivery.is_prompt() || options.profile.silence.length > 0s) {
     return send_lines(send, cluster, options, schedule.not_before);

@@ -14,6 +14,7 @@
 #include "cluster/credentials.hpp"
 #include "cluster/footprint.hpp"
 #include "cluster/hosts_file.hpp"
+#include "cluster/site_layout.hpp"
 
 namespace comove::cli {
 namespace {
@@ -40,6 +41,30 @@ void print_roles(const Cluster& cluster) {
     }
     fmt::print("{:<10} {:>5} on {} machine{}\n", to_string(role), count, hosts.size(),
                hosts.size() == 1 ? "" : "s");
+  }
+}
+
+void print_sites(const Cluster& cluster) {
+  if (!cluster.sites.empty()) fmt::print("\n");
+  for (const Site& site : cluster.sites) {
+    std::vector<std::string> hosts;
+    for (const Address& address : cluster.at_site(site.name).addresses(RoleKind::kGateway)) {
+      hosts.push_back(address.host);
+    }
+    fmt::print("Site {} has gateways on {}, and stores the lines {}\n", site.name,
+               fmt::join(hosts, ", "), fmt::join(site.lines, ", "));
+    if (std::set(hosts.begin(), hosts.end()).size() < 3) {
+      spdlog::warn("with fewer than three machines, the loss of one can stop site {}", site.name);
+    }
+  }
+}
+
+/// Says which machines have no node. A site needs only gateways, so its place may have some.
+void print_unused(const Cluster& cluster, std::span<const Machine> machines) {
+  for (const Machine& machine : machines) {
+    const auto is_there = [&](const NodeSpec& node) { return node.address.host == machine.host; };
+    if (machine.place.empty() || std::ranges::any_of(cluster.nodes, is_there)) continue;
+    fmt::print("{} at {} is not needed\n", machine.host, machine.place);
   }
 }
 
@@ -71,7 +96,7 @@ void run(const Options& options) {
   Cluster cluster = new_cluster();
   options.flags.apply_to(cluster);
   cluster.tuning.fan_out = options.fan_out;
-  lay_out(cluster, machines, options.demand);
+  lay_out_with_sites(cluster, machines, options.demand);
   cluster.require_room(options.demand.instruments, cluster.settings);
   require_fit(cluster, machines, options.demand);
 
@@ -86,6 +111,8 @@ void run(const Options& options) {
     spdlog::warn("with fewer than three machines, the loss of one can stop the cluster");
   }
   print_roles(cluster);
+  print_sites(cluster);
+  print_unused(cluster, machines);
   print_memory(cluster, machines, options.demand);
   print_next_steps(cluster, options.out);
 }
@@ -97,7 +124,8 @@ void add_plan(CLI::App& app) {
   Demand& demand = options->demand;
   CLI::App& command = *app.add_subcommand("plan", "Lay a cluster out over many machines");
   command
-      .add_option("--hosts", options->hosts, "A file with a host, its cores and GB on each line")
+      .add_option("--hosts", options->hosts,
+                  "A file with a host, its cores, GB and @place on each line")
       ->required();
   command.add_option("--out", options->out, "The cluster file to write [cluster.toml]");
   command.add_option("--cores", options->cores, "Cores of a host whose line gives none [4]")
@@ -109,6 +137,9 @@ void add_plan(CLI::App& app) {
   CLI::App& size = *command.add_option_group("Size");
   size.add_option("--instruments", demand.instruments, "Instruments to size for [4000]")
       ->check(CLI::Range(1U, kMaxInstruments));
+  size.add_option("--rate", demand.rate, "Quotes a second; beyond 8 million, sites share them")
+      ->check(CLI::Range(std::int64_t{0}, std::int64_t{1'000'000'000}));
+  options->flags.add_sites_to(size);
   size.add_option("--screens", demand.screens, "Screens to size for [200]")
       ->check(CLI::Range(0, 1'000'000));
   size.add_option("--searchers", demand.searchers, "[one for each spare core]")

@@ -8,7 +8,7 @@
 #include "cli/cluster_flags.hpp"
 #include "cli/commands.hpp"
 #include "cluster/cluster_file.hpp"
-#include "cluster/layout.hpp"
+#include "cluster/site_layout.hpp"
 #include "cluster/small_file.hpp"
 #include "generator/describe.hpp"
 #include "generator/generator.hpp"
@@ -33,6 +33,7 @@ struct Options {
   std::string data;
   std::string cluster;
   std::string host = kLocalHost;
+  std::string only_site;
   std::optional<std::uint16_t> port;
   std::optional<std::uint32_t> searchers;
   bool demo = false;
@@ -60,7 +61,7 @@ void make_demo(Cluster& cluster) {
 
 void lay_out_here(Cluster& cluster, const Demand& demand) {
   const Machine here{kLocalHost, count_cores()};
-  lay_out(cluster, {&here, 1}, demand);
+  lay_out_with_sites(cluster, {&here, 1}, demand);
 }
 
 Cluster create(const Options& options) {
@@ -82,7 +83,7 @@ Cluster reopen(const Options& options, const fs::path& file) {
   Cluster cluster = stored;
   options.flags.apply_to(cluster);
   if (cluster.settings.SerializeAsString() != stored.settings.SerializeAsString() ||
-      cluster.names_csv != stored.names_csv) {
+      cluster.names_csv != stored.names_csv || cluster.sites != stored.sites) {
     throw Error("the flags disagree with the settings in {}; {}", file.string(),
                 "leave them out, or choose another --data");
   }
@@ -119,13 +120,24 @@ Cluster prepare_local(const Options& options, const fs::path& file) {
   return cluster;
 }
 
+std::vector<NodeSpec> share_of(const Cluster& cluster, const Options& options) {
+  std::vector<NodeSpec> nodes = nodes_on(cluster, options.host);
+  if (options.only_site.empty()) return nodes;
+  require_site(cluster.sites, options.only_site);
+  std::erase_if(nodes, [&](const NodeSpec& node) { return node.site != options.only_site; });
+  if (nodes.empty()) throw Error("site {} has no gateway on {}", options.only_site, options.host);
+  return nodes;
+}
+
 void run(const Options& options) {
   const bool local = options.cluster.empty();
   const fs::path file = local ? fs::path(options.data) / "cluster.toml" : fs::path(options.cluster);
   require_host(options.host);
-  lock_share(options.data, options.host);
+  if (!options.only_site.empty()) require_site_name(options.only_site);
+  lock_share(options.data,
+             options.host + (options.only_site.empty() ? "" : "-") + options.only_site);
   const Cluster cluster = local ? prepare_local(options, file) : load_cluster(file);
-  const std::vector<NodeSpec> nodes = nodes_on(cluster, options.host);
+  const std::vector<NodeSpec> nodes = share_of(cluster, options);
   require_node_credentials(cluster);
   if (!local) require_free_ports(nodes);
 
@@ -157,10 +169,14 @@ void add_up(CLI::App& app) {
   local.add_option("--searchers", options->searchers, "[half the cores, up to 8]")
       ->check(CLI::Range(std::size_t{0}, kMaxNodes));
   options->flags.add_to(local);
+  options->flags.add_sites_to(local);
 
   CLI::App& share = *command.add_option_group("One machine's share of a planned cluster");
   auto* cluster = share.add_option("--cluster", options->cluster, "The file from `comove plan`");
   auto* host = share.add_option("--host", options->host, "This machine, as that file names it");
+  share.add_option("--only", options->only_site, "Run only the gateways of this site")
+      ->type_name("SITE")
+      ->needs(cluster);
   cluster->needs(host);
   host->needs(cluster);
   command.callback([options, &local, cluster] {

@@ -4,13 +4,14 @@ import os
 import ssl
 import tomllib
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from comove.error import Error
 
-FORMAT = 1
+FORMATS = (1, 2)
+"""A cluster file with sites says the second."""
 
 
 class Address(NamedTuple):
@@ -19,6 +20,22 @@ class Address(NamedTuple):
 
     def __str__(self) -> str:
         return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
+
+
+class Site(NamedTuple):
+    """A group of gateways that stores some feed lines."""
+
+    name: str
+    lines: tuple[str, ...]
+    """Each is a line's name, or the start of names and then a star."""
+    gateways: tuple[Address, ...]
+
+    def closeness(self, line: str) -> int:
+        """0 if the site does not list the line, and otherwise higher the closer an entry is."""
+        if line in self.lines:
+            return len(line) + 2
+        stems = (entry[:-1] for entry in self.lines if entry.endswith("*"))
+        return max((len(stem) + 1 for stem in stems if line.startswith(stem)), default=0)
 
 
 @dataclass(frozen=True)
@@ -34,6 +51,7 @@ class Cluster:
     """PEM text. Without it there is no TLS."""
     feed_token: str = field(default="", repr=False)
     view_token: str = field(default="", repr=False)
+    sites: tuple[Site, ...] = ()
 
     @staticmethod
     def load(path: str | os.PathLike[str]) -> "Cluster":
@@ -41,8 +59,8 @@ class Cluster:
         file = Path(path)
         try:
             document = tomllib.loads(file.read_text(encoding="utf-8"))
-            if document.get("format") != FORMAT:
-                raise ValueError(f"this package reads cluster files that say format = {FORMAT}")
+            if document.get("format") not in FORMATS:
+                raise ValueError("this package reads cluster files that say format = 1 or 2")
             files = {key: file.parent / at for key, at in document.get("credentials", {}).items()}
             return Cluster(
                 id=document["id"],
@@ -52,11 +70,22 @@ class Cluster:
                 authority=files["authority"].read_text() if files else "",
                 feed_token=_read_token(files.get("feed_token")),
                 view_token=_read_token(files.get("view_token")),
+                sites=tuple(_read_site(document, table) for table in document.get("sites", ())),
             )
         except KeyError as key:
             raise Error(f"{file}: the key {key} is missing") from None
         except (OSError, ValueError, TypeError, AttributeError) as error:
             raise Error(f"{file}: {error}") from error
+
+    def for_line(self, line: str) -> "Cluster":
+        """The cluster as the line's producer sees it, with the gateways that store the line."""
+        closest = max((site.closeness(line) for site in self.sites), default=0)
+        if closest == 0:
+            return self
+        sharers = [site for site in self.sites if site.closeness(line) == closest]
+        digits = line[len(line.rstrip("0123456789")):]
+        site = sharers[(int(digits) - 1 if digits else sum(line.encode())) % len(sharers)]
+        return replace(self, id=f"{self.id}/{site.name}", gateways=site.gateways, sites=())
 
     def tls(self) -> ssl.SSLContext | None:
         """A context that trusts the cluster's authority alone, or None for a plain cluster."""
@@ -76,9 +105,16 @@ def as_cluster(cluster: Cluster | str | os.PathLike[str]) -> Cluster:
     return cluster if isinstance(cluster, Cluster) else Cluster.load(cluster)
 
 
-def _addresses(document: dict[str, Any], role: str, port_key: str) -> Iterator[Address]:
+def _read_site(document: dict[str, Any], table: dict[str, Any]) -> Site:
+    gateways = _addresses(document, "gateway", "port", table["name"])
+    return Site(table["name"], tuple(table["lines"]), tuple(gateways))
+
+
+def _addresses(
+    document: dict[str, Any], role: str, port_key: str, site: str = ""
+) -> Iterator[Address]:
     for table in document["nodes"]:
-        if table["role"] == role:
+        if table["role"] == role and table.get("site", "") == site:
             for host in table["hosts"]:
                 for offset in range(table.get("per_host", 1)):
                     yield Address(host, table[port_key] + offset)

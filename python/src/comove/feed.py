@@ -68,7 +68,7 @@ class Feed:
         max_unacked: int = 1_000_000,
         patience_s: float = 120,
     ) -> None:
-        cluster = as_cluster(cluster)
+        cluster = as_cluster(cluster).for_line(line)
         if not cluster.gateways:
             raise Error("the cluster has no gateway")
         self._line = Line(cluster, line, history or every_version, every_version)

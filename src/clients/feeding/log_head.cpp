@@ -35,4 +35,16 @@ wire::Head read_log_head(const Cluster& cluster, Duration patience) {
   return *head;
 }
 
+wire::Head read_log_head(const Cluster& cluster, std::string_view line) {
+  const Cluster own = cluster.for_line(line);
+  wire::Head head = read_log_head(own);
+  if (own.site.empty()) return head;
+  try {
+    return read_log_head(cluster, kQuietWait - 100ms);
+  } catch (const Error&) {
+    spdlog::warn("the main log does not answer, so the quotes wait at site {}", own.site);
+    return head;
+  }
+}
+
 }  // namespace comove::feeding

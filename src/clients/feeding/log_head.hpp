@@ -9,4 +9,8 @@ namespace comove::feeding {
 /// waits for a cluster that is starting, and throws Error if no gateway answers within `patience`.
 wire::Head read_log_head(const Cluster& cluster, Duration patience = 30s);
 
+/// The same for the producer of a line. If its site is cut off from the main log, that is the head
+/// of the site's log, since the site takes quotes all the same.
+wire::Head read_log_head(const Cluster& cluster, std::string_view line);
+
 }  // namespace comove::feeding

@@ -1,5 +1,6 @@
 #include "cluster/hosts_file.hpp"
 
+#include <cctype>
 #include <charconv>
 #include <set>
 #include <sstream>
@@ -21,6 +22,22 @@ std::optional<unsigned> parse_count(const std::string& text, std::string_view wh
   return count;
 }
 
+/// Removes "@PLACE" from the end of a line.
+std::string take_place(std::string& line) {
+  const std::size_t at = line.find('@');
+  if (at == std::string::npos) return {};
+  if (at > 0 && std::isspace(static_cast<unsigned char>(line[at - 1])) == 0) {
+    throw Error("a host has no user name, and a place comes after a space, as in \"db1 8 @tokyo\"");
+  }
+  std::string place;
+  std::string rest;
+  std::istringstream(line.substr(at + 1)) >> place >> rest;
+  if (!rest.empty()) throw Error("the place must come last, as in \"db1 8 @tokyo\"");
+  require_site_name(place);
+  line.resize(at);
+  return place;
+}
+
 }  // namespace
 
 std::vector<Machine> read_hosts(const std::filesystem::path& path, unsigned default_cores) {
@@ -34,14 +51,16 @@ std::vector<Machine> read_hosts(const std::filesystem::path& path, unsigned defa
       std::string cores;
       std::string memory;
       std::string rest;
-      std::istringstream(line.substr(0, line.find('#'))) >> host >> cores >> memory >> rest;
-      if (host.empty()) continue;
+      line = line.substr(0, line.find('#'));
+      const std::string place = take_place(line);
+      std::istringstream(line) >> host >> cores >> memory >> rest;
+      if (host.empty() && place.empty()) continue;
       require_host(host);
       if (!rest.empty()) throw Error("a line has a host, its cores and its gigabytes, and no more");
       if (!seen.insert(host).second) throw Error("{} is listed twice", host);
       if (seen.size() > kMaxMachines) throw Error("a plan has at most {} hosts", kMaxMachines);
       machines.push_back({host, parse_count(cores, "cores", kMaxCores).value_or(default_cores),
-                          parse_count(memory, "gigabytes of memory", kMaxMemoryGb)});
+                          parse_count(memory, "gigabytes of memory", kMaxMemoryGb), place});
     } catch (const Error& error) {
       throw Error("{}:{}: {}", path.string(), number, error.what());
     }

@@ -10,7 +10,7 @@ namespace comove {
 inline constexpr std::size_t kMaxMachines = 4000;
 
 /// Reads a machine a line: its name or address and, optionally, its cores and then its gigabytes
-/// of memory. `#` starts a comment.
+/// of memory. Its place may come last, after an `@`. `#` starts a comment.
 /// Throws Error with the file and line.
 std::vector<Machine> read_hosts(const std::filesystem::path& path, unsigned default_cores);
 

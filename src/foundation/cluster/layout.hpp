@@ -19,6 +19,8 @@ struct Machine {
   unsigned cores = 1;
   /// If not given, kUsualGbPerCore for each core.
   std::optional<unsigned> memory_gb;
+  /// Where it stands, if that was given. Each place but that of the main log becomes a site.
+  std::string place;
 };
 
 /// What a cluster must carry.
@@ -33,6 +35,8 @@ struct Demand {
   std::optional<std::uint32_t> stripes;
   /// The first publisher's port for screens. Every other port is just above it.
   std::uint16_t port = kDefaultPort;
+  /// Quotes a second, over all lines. Beyond what one log takes, it calls for sites.
+  std::uint64_t rate = 0;
 };
 
 /// Sets the cluster's nodes and stripes. Its settings and fan-out are taken as given. If the

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <utility>
 
 #include "base/error.hpp"
 #include "base/quoted.hpp"
@@ -22,6 +23,15 @@ std::string_view stem(std::string_view entry) {
 std::size_t closeness(std::string_view entry, std::string_view line) {
   if (entry == line) return line.size() + 2;
   return entry.ends_with('*') && line.starts_with(stem(entry)) ? entry.size() : 0;
+}
+
+std::size_t turn_of(std::string_view line, std::size_t sharers) {
+  const std::string_view digits = line.substr(line.find_last_not_of("0123456789") + 1);
+  std::size_t turn = 0;
+  for (const char digit : digits) turn = (turn * 10 + (digit - '0')) % sharers;
+  if (!digits.empty()) return (turn + sharers - 1) % sharers;
+  for (const unsigned char byte : line) turn += byte;
+  return turn % sharers;
 }
 
 }  // namespace
@@ -48,6 +58,7 @@ void validate(std::span<const Site> sites) {
         throw Error("site {} lists {}, which must be a line's name, or its start and then a *",
                     site.name, in_quotes(entry));
       }
+      if (entry.ends_with('*')) continue;
       if (const std::string& owner = owners.emplace(entry, site.name).first->second;
           owner != site.name) {
         throw Error("the sites {} and {} both list {}", owner, site.name, in_quotes(entry));
@@ -64,16 +75,16 @@ void require_site(std::span<const Site> sites, std::string_view name) {
 }
 
 std::string site_of(std::span<const Site> sites, std::string_view line) {
-  std::string found;
-  std::size_t closest = 0;
+  std::vector<std::string_view> sharers;
+  std::size_t closest = 1;
   for (const Site& site : sites) {
-    for (const std::string& entry : site.lines) {
-      if (closeness(entry, line) <= closest) continue;
-      closest = closeness(entry, line);
-      found = site.name;
-    }
+    std::size_t own = 0;
+    for (const std::string& entry : site.lines) own = std::max(own, closeness(entry, line));
+    if (own < closest) continue;
+    if (std::exchange(closest, own) < own) sharers.clear();
+    sharers.push_back(site.name);
   }
-  return found;
+  return sharers.empty() ? "" : std::string(sharers[turn_of(line, sharers.size())]);
 }
 
 }  // namespace comove

@@ -27,14 +27,15 @@ Site make_site(const std::string& name);
 /// Throws Error unless the name is valid for a site.
 void require_site_name(std::string_view name);
 
-/// Throws Error unless all names are valid, and no site or entry of `lines` is there twice.
+/// Throws Error unless all names are valid, and no site is there twice, and no two list one line.
 void validate(std::span<const Site> sites);
 
 /// Throws Error, listing the sites, unless one has this name.
 void require_site(std::span<const Site> sites, std::string_view name);
 
 /// The name of the site that stores a line, or empty text for the main log. The entry that spells
-/// out most of the line's name decides.
+/// out most of the line's name decides. Sites that list the same entry share its lines: in turn by
+/// the number that ends a name, as in part-1 and part-2, and otherwise by the sum of its bytes.
 std::string site_of(std::span<const Site> sites, std::string_view line);
 
 /// The line that stands for a site in the main log.

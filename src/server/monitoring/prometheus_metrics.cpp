@@ -29,6 +29,12 @@ auto& find_or_make(auto& table, std::string_view name, const auto& make) {
   return *found->second;
 }
 
+prometheus::Labels labels_of(const NodeSpec& node) {
+  prometheus::Labels labels{{"node", node.name}, {"role", std::string(to_string(node.role))}};
+  if (!node.site.empty()) labels["site"] = node.site;
+  return labels;
+}
+
 double resident_bytes() {
   double mapped_pages = 0;
   double resident_pages = 0;
@@ -62,7 +68,7 @@ std::vector<prometheus::MetricFamily> line_series(const wire::NodeStatus& status
 }  // namespace
 
 PrometheusMetrics::PrometheusMetrics(const NodeSpec& node)
-    : labels_{{"node", node.name}, {"role", std::string(to_string(node.role))}},
+    : labels_(labels_of(node)),
       stage_family_(prometheus::BuildHistogram()
                         .Name("comove_stage_seconds")
                         .Help("The time that each stage takes")

@@ -1,12 +1,14 @@
 #include "monitoring/status_text.hpp"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
 #include <boost/json.hpp>
 #include <cctype>
 #include <optional>
+#include <set>
+#include <tuple>
 
 namespace comove {
 namespace {
@@ -71,14 +73,27 @@ std::string align(const std::vector<Row>& rows) {
 /// A table of the feed lines, after an empty line, or nothing if no gateway tells of any.
 std::string line_table(const Reports& reports) {
   std::vector<Row> rows{{"LINE", "LAG", "LATE QUOTES"}};
-  for (const NodeReport& report : reports) {
+  std::set<std::string> told;
+  // The main log tells of its sites' lines too, and knows how far they are behind its own versions.
+  std::vector<NodeReport> main_first = reports;
+  std::ranges::stable_partition(main_first,
+                                [](const auto& each) { return each.spec->site.empty(); });
+  for (const NodeReport& report : main_first) {
     for (const wire::LineReport& line : report.status.lines()) {
+      if (!told.insert(line.name()).second) continue;
       rows.push_back({line.name(), fmt::format("{:.3f} s", line.lag_ms() * 1ms / 1.0s),
                       std::to_string(line.late_quotes()),
                       line.silent() ? "silent: it runs, but sends no usable quote" : ""});
     }
   }
   return rows.size() == 1 ? "" : '\n' + align(rows);
+}
+
+std::string verdict(const Reports& reports) {
+  const std::set<std::string> logs = leaderless_logs(reports);
+  if (logs.empty()) return "can take quotes";
+  if (logs.contains("")) return "CANNOT take quotes";
+  return fmt::format("CANNOT take quotes at {}", fmt::join(logs, ", "));
 }
 
 boost::json::array lines_json(const wire::NodeStatus& status) {
@@ -106,6 +121,7 @@ std::string status_json(const Reports& reports) {
     text += boost::json::serialize(boost::json::object{
         {"name", report.spec->name},
         {"role", to_string(report.spec->role)},
+        {"site", known(!report.spec->site.empty(), report.spec->site)},
         {"host", report.spec->address.host},
         {"port", report.spec->address.port},
         {"http_port", known(report.spec->http_port != 0, report.spec->http_port)},
@@ -127,13 +143,13 @@ std::string status_json(const Reports& reports) {
 
 std::string status_table(const Reports& reports, bool every_node) {
   const std::int64_t newest = newest_version(reports);
-  std::map<std::pair<RoleKind, std::string>, std::vector<const NodeReport*>> kinds;
+  std::map<std::tuple<RoleKind, std::string, std::string>, std::vector<const NodeReport*>> kinds;
   for (const NodeReport& report : reports) {
-    kinds[{report.spec->role, report.status.state()}].push_back(&report);
+    kinds[{report.spec->role, report.spec->site, report.status.state()}].push_back(&report);
   }
   std::vector<Row> rows{{"NODE", "ADDRESS", "PID", "STATE", "VERSION", "LAG", "DETAIL"}};
   for (const NodeReport& report : reports) {
-    const auto& alike = kinds.at({report.spec->role, report.status.state()});
+    const auto& alike = kinds.at({report.spec->role, report.spec->site, report.status.state()});
     if (every_node || alike.size() <= kMaxAlikeRows) {
       rows.push_back(node_row(report, newest));
     } else if (&report == alike.front()) {
@@ -141,9 +157,9 @@ std::string status_table(const Reports& reports, bool every_node) {
     }
   }
   const auto is_ready = [](const NodeReport& report) { return report.status.ready(); };
-  return fmt::format("{}\nThe cluster {} take quotes. Of {} nodes, {} answered and {} are ready.\n",
-                     align(rows) + line_table(reports), can_take_quotes(reports) ? "can" : "CANNOT",
-                     reports.size(), std::ranges::count(reports, true, &NodeReport::answered),
+  return fmt::format("{}\nThe cluster {}. Of {} nodes, {} answered and {} are ready.\n",
+                     align(rows) + line_table(reports), verdict(reports), reports.size(),
+                     std::ranges::count(reports, true, &NodeReport::answered),
                      std::ranges::count_if(reports, is_ready));
 }
 

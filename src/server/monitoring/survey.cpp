@@ -62,11 +62,17 @@ void Survey::hang_up(std::size_t node) {
   if (calls_.empty()) done_(std::move(reports_));
 }
 
+std::set<std::string> leaderless_logs(const std::vector<NodeReport>& reports) {
+  std::set<std::string> logs{""};
+  for (const NodeReport& report : reports) logs.insert(report.spec->site);
+  for (const NodeReport& report : reports) {
+    if (report.status.leader() && report.status.ready()) logs.erase(report.spec->site);
+  }
+  return logs;
+}
+
 bool can_take_quotes(const std::vector<NodeReport>& reports) {
-  return std::ranges::any_of(reports, [](const NodeReport& report) {
-    return report.spec->role == RoleKind::kGateway && report.status.leader() &&
-           report.status.ready();
-  });
+  return leaderless_logs(reports).empty();
 }
 
 }  // namespace comove

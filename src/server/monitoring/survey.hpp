@@ -3,6 +3,8 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "cluster/cluster.hpp"
@@ -47,7 +49,10 @@ class Survey {
   std::map<std::size_t, Call> calls_;
 };
 
-/// Whether a gateway leads the log and is ready.
+/// The sites whose logs have no leader that is ready. Empty text stands for the main log.
+std::set<std::string> leaderless_logs(const std::vector<NodeReport>& reports);
+
+/// Whether there is none.
 bool can_take_quotes(const std::vector<NodeReport>& reports);
 
 }  // namespace comove

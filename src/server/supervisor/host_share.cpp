@@ -73,7 +73,8 @@ std::vector<Supervisor::Program> node_programs(const std::vector<NodeSpec>& node
         .name = node.name,
         .command = own_command({"node", "--cluster", fs::absolute(cluster_file), "--name",
                                 node.name, "--data", fs::absolute(data / node.name)}),
-        .stop_stage = static_cast<int>(kRoles.size()) - static_cast<int>(node.role),
+        .stop_stage = static_cast<int>(kRoles.size()) - static_cast<int>(node.role) -
+                      (node.site.empty() ? 0 : 1),
     });
   }
   return programs;

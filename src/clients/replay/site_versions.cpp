@@ -1,0 +1,34 @@
+#include "replay/site_versions.hpp"
+
+#include <iterator>
+
+namespace comove {
+
+void SiteVersions::add(const wire::SitePart& part, Version counted,
+                       std::vector<std::string> symbols) {
+  std::vector<Stretch>& stretches = stretches_[to_version(part.version())];
+  if (stretches.empty() || stretches.back().closes || stretches.back().counted != counted) {
+    stretches.push_back({.counted = counted});
+  }
+  Stretch& stretch = stretches.back();
+  stretch.last_number = part.number();
+  stretch.closes = part.closes();
+  if (stretch.closes) return stretch.symbols.clear();
+  stretch.symbols.insert(std::move_iterator(symbols.begin()), std::move_iterator(symbols.end()));
+}
+
+std::optional<Version> SiteVersions::find(Version version, std::int64_t after,
+                                          std::string_view symbol) const {
+  const auto found = stretches_.lower_bound(version);
+  if (found == stretches_.end()) return std::nullopt;
+  // Retention has dropped the main log's record of it.
+  if (found->first != version) return version;
+  for (const Stretch& stretch : found->second) {
+    if (stretch.last_number > after && (stretch.closes || stretch.symbols.contains(symbol))) {
+      return stretch.counted;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace comove

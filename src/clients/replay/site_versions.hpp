@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.hpp"
+#include "comove/site.pb.h"
+
+namespace comove {
+
+/// For which version of the main log the quotes of one site counted. That is the version that they
+/// counted for at the site, unless its prices came late.
+class SiteVersions {
+ public:
+  /// A part that the main log stored, in that log's order. `counted` is the version that it counted
+  /// for there, and `symbols` are those of its prices.
+  void add(const wire::SitePart& part, Version counted, std::vector<std::string> symbols);
+
+  /// For a quote that counted for `version` at the site. It was passed up in a part whose number is
+  /// above `after`. Empty if the main log has not had that part.
+  std::optional<Version> find(Version version, std::int64_t after, std::string_view symbol) const;
+
+ private:
+  /// Parts of one version, in a row, that counted for the same version.
+  struct Stretch {
+    std::int64_t last_number = 0;
+    Version counted;
+    bool closes = false;
+    /// Not kept once it closes, since it then has all symbols that no earlier stretch has.
+    std::set<std::string, std::less<>> symbols;
+  };
+
+  /// A site seals a version twice if it loses its leader or the tail of its log in between.
+  std::map<Version, std::vector<Stretch>> stretches_;
+};
+
+}  // namespace comove

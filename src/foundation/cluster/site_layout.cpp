@@ -1,0 +1,110 @@
+#include "cluster/site_layout.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "base/error.hpp"
+
+namespace comove {
+namespace {
+
+constexpr std::size_t kUsualGateways = 3;
+
+std::string main_place(std::span<const Machine> machines) {
+  return std::ranges::count(machines, "", &Machine::place) > 0 ? "" : machines.front().place;
+}
+
+void add_if_new(std::vector<Site>& sites, const Site& site) {
+  if (std::ranges::count(sites, site.name, &Site::name) == 0) sites.push_back(site);
+}
+
+/// These share all lines that no other site lists. Declared ones are dealt out evenly.
+void add_sites_for_rate(Cluster& cluster, std::uint64_t rate) {
+  const std::size_t needed = (rate + kRatePerLog - 1) / kRatePerLog;
+  const std::size_t first = cluster.sites.size();
+  if (needed <= first + 1) return;
+  if (needed > kMaxSites) {
+    throw Error("that rate needs {} sites, but a cluster has at most {}", needed, kMaxSites);
+  }
+  std::vector<std::string> undealt;
+  for (const std::string& line : cluster.settings.lines()) {
+    if (site_of(cluster.sites, line).empty()) undealt.push_back(line);
+  }
+  while (cluster.sites.size() < needed) {
+    cluster.sites.push_back({fmt::format("site-{}", cluster.sites.size() - first + 1), {"*"}});
+  }
+  for (std::size_t i = 0; i < undealt.size(); ++i) {
+    cluster.sites[first + i % (needed - first)].lines.push_back(undealt[i]);
+  }
+}
+
+}  // namespace
+
+void lay_out_with_sites(Cluster& cluster, std::span<const Machine> machines, const Demand& demand) {
+  const std::string home = main_place(machines);
+  std::vector<Machine> main;
+  std::map<std::string, std::vector<Machine>> placed;
+  for (const Machine& machine : machines) {
+    if (machine.place != home) add_if_new(cluster.sites, make_site(machine.place));
+    (machine.place == home ? main : placed[machine.place]).push_back(machine);
+  }
+  const std::size_t named = cluster.sites.size();
+  add_sites_for_rate(cluster, demand.rate);
+  validate(cluster.sites);
+
+  const std::size_t unplaced = cluster.sites.size() - placed.size();
+  const bool has_spare = main.size() >= kUsualGateways * (unplaced + 1);
+  if (!has_spare && cluster.sites.size() > named) {
+    throw Error(
+        "{} quotes a second need {} sites, and so {} machines beside the main log, where "
+        "the hosts file has {}",
+        demand.rate, cluster.sites.size(), kUsualGateways * (unplaced + 1), main.size());
+  }
+  std::size_t spare = has_spare ? main.size() - kUsualGateways * unplaced : main.size();
+  lay_out(cluster, std::span(main).first(spare), demand);
+
+  for (const Site& site : cluster.sites) {
+    std::vector<Machine> own = placed.contains(site.name) ? placed.at(site.name) : main;
+    if (!placed.contains(site.name) && has_spare) {
+      own.assign(main.begin() + spare, main.begin() + spare + kUsualGateways);
+      spare += kUsualGateways;
+    }
+    std::ranges::stable_sort(own, std::greater{}, &Machine::cores);
+    const std::size_t wanted = demand.gateways.value_or(kUsualGateways);
+    std::vector<std::string> hosts(own.size() >= wanted ? wanted
+                                                        : std::min(wanted, kUsualGateways));
+    for (std::size_t i = 0; i < hosts.size(); ++i) hosts[i] = own[i % own.size()].host;
+    const std::vector<NodeSpec> gateways = make_site_gateways(cluster, site.name, hosts);
+    cluster.nodes.insert(cluster.nodes.end(), gateways.begin(), gateways.end());
+  }
+}
+
+std::vector<NodeSpec> make_site_gateways(const Cluster& cluster, const std::string& site,
+                                         std::span<const std::string> hosts,
+                                         std::uint16_t first_port) {
+  std::size_t first = first_port;
+  for (const NodeSpec& node : cluster.nodes) {
+    for (const Address& address : listeners(node)) {
+      if (first_port == 0) first = std::max<std::size_t>(first, address.port + 1);
+    }
+  }
+  std::size_t width = 0;
+  for (const std::string& host : hosts) {
+    width = std::max<std::size_t>(width, std::ranges::count(hosts, host));
+  }
+  if (first + 2 * width > 65'536) {
+    throw Error("site {} needs {} ports from {} up; choose a lower --port", site, 2 * width, first);
+  }
+  std::vector<NodeSpec> gateways;
+  std::map<std::string, std::size_t> on_host;
+  for (const std::string& host : hosts) {
+    const auto port = static_cast<std::uint16_t>(first + on_host[host]++);
+    gateways.push_back({.name = node_name(RoleKind::kGateway, gateways.size(), site),
+                        .address = {host, port},
+                        .metrics_port = static_cast<std::uint16_t>(port + width),
+                        .site = site});
+  }
+  return gateways;
+}
+
+}  // namespace comove
