@@ -20,9 +20,6 @@
 namespace comove::cli {
 namespace {
 
-/// A part's number is a time, and so is a batch's arrival. They may be out by this much.
-constexpr Duration kClockSlack = 1s;
-
 /// Prints the quotes of one log's records, which it takes in order. The main log's records also
 /// tell for which versions the sites' quotes counted, so it must come first.
 class QuotePrinter {
@@ -69,7 +66,6 @@ class QuotePrinter {
     unconfirmed_quotes_ = awaits_seal_ && (unconfirmed_quotes_ || !quotes_.empty());
     if (batch.has_site()) return note_prices(batch);
     if (!prints_) return;
-    const std::int64_t after = std::max(passed_up_, batch.arrived_ns() - kClockSlack.count());
     text_.clear();
     for (const Quote& quote : quotes_) {
       text_ += fmt::format_int(count(quote.time)).c_str();
@@ -80,7 +76,9 @@ class QuotePrinter {
       text_ += ',';
       Version version = first_version(quote.time, sealed_, step_);
       if (own_ != nullptr) {
-        version = own_->find(version, after, cells_[index(quote.symbol)]).value_or(Version::max());
+        version = own_->find(version, passed_up_, to_time(batch.arrived_ns()),
+                             cells_[index(quote.symbol)])
+                      .value_or(Version::max());
       }
       if (version <= newest_) text_ += fmt::format_int(count(version)).c_str();
       text_ += '\n';

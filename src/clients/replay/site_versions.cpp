@@ -1,8 +1,15 @@
 #include "replay/site_versions.hpp"
 
+#include <algorithm>
 #include <iterator>
 
 namespace comove {
+namespace {
+
+/// An arrival is stamped with an upper bound on the site's clock, and a part with a lower one.
+constexpr Duration kClockSlack = 100ms;
+
+}  // namespace
 
 void SiteVersions::add(const wire::SitePart& part, Version counted,
                        std::vector<std::string> symbols) {
@@ -17,8 +24,10 @@ void SiteVersions::add(const wire::SitePart& part, Version counted,
   stretch.symbols.insert(std::move_iterator(symbols.begin()), std::move_iterator(symbols.end()));
 }
 
-std::optional<Version> SiteVersions::find(Version version, std::int64_t after,
-                                          std::string_view symbol) const {
+std::optional<Version> SiteVersions::find(Version version, std::int64_t passed_up,
+                                          UnixNanos arrived, std::string_view symbol) const {
+  // A restored site has forgotten parts that it passed up, but their numbers are earlier times.
+  const std::int64_t after = std::max(passed_up, count(arrived - kClockSlack));
   const auto found = stretches_.lower_bound(version);
   if (found == stretches_.end()) return std::nullopt;
   // Retention has dropped the main log's record of it.

@@ -22,9 +22,10 @@ class SiteVersions {
   /// for there, and `symbols` are those of its prices.
   void add(const wire::SitePart& part, Version counted, std::vector<std::string> symbols);
 
-  /// For a quote that counted for `version` at the site. It was passed up in a part whose number is
-  /// above `after`. Empty if the main log has not had that part.
-  std::optional<Version> find(Version version, std::int64_t after, std::string_view symbol) const;
+  /// For a quote that `arrived` at the site after its part of number `passed_up`, and counted for
+  /// `version` there. Empty if the main log has not had its price.
+  std::optional<Version> find(Version version, std::int64_t passed_up, UnixNanos arrived,
+                              std::string_view symbol) const;
 
  private:
   /// Parts of one version, in a row, that counted for the same version.

@@ -1,0 +1,222 @@
+// The promises hold across sites when machines, disks and the tails of logs are lost.
+#include <cstdlib>
+
+#include "market/quote_codec.hpp"
+#include "sim/sites/expectations.hpp"
+
+namespace comove::sim {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class SiteFaults : public testing::TestWithParam<std::uint64_t> {};
+
+/// COMOVE_SEEDS=FIRST-LAST replaces the fixed seeds.
+auto seeds() {
+  const char* range = std::getenv("COMOVE_SEEDS");
+  if (range == nullptr) return testing::Range<std::uint64_t>(0, 4);
+  char* dash = nullptr;
+  const std::uint64_t first = std::strtoull(range, &dash, 10);
+  return testing::Range<std::uint64_t>(
+      first, (*dash == '-' ? std::strtoull(dash + 1, nullptr, 10) : first) + 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SiteFaults, seeds());
+
+const std::string& pick(Random& random, const std::vector<std::string>& from) {
+  return from[random.below(from.size())];
+}
+
+/// Kills, pauses or cuts off a machine, and brings it back after `length`.
+void strike(SiteWorld& sites, const std::string& host, Duration length) {
+  Machine& machine = sites.world.machine(host);
+  switch (sites.world.random().below(4)) {
+    case 0:
+      machine.kill();
+      break;
+    case 1:
+      machine.lose_power();
+      break;
+    case 2:
+      machine.pause(length);
+      break;
+    default:
+      sites.world.network().isolate(host);
+  }
+  sites.world.after(length, [&sites, &machine] {
+    sites.world.network().rejoin(machine.host());
+    machine.reboot();
+  });
+}
+
+void expect_recovery(SiteWorld& sites) {
+  sites.world.run_for(20s);
+  const wire::Step last = sites.steps().rbegin()->second;
+  EXPECT_GE(to_version(last.version()), sites.now() - 1s);
+  EXPECT_THAT(missing(last), IsEmpty());
+}
+
+TEST_P(SiteFaults, OneMachineLostAtACloseCostsNoQuote) {
+  SiteWorld sites(GetParam());
+  start_lines(sites);
+  Random& random = sites.world.random();
+  for (int round = 0; round < 8; ++round) {
+    sites.run_to_next_close(sites.world.between(-10ms, 30ms));
+    const std::string& site = pick(random, SiteWorld::kLogs);
+    const std::string leader = sites.leader(site);
+    strike(sites, random.chance(0.7) && !leader.empty() ? leader : pick(random, sites.hosts(site)),
+           2s);
+    sites.world.run_for(4s);
+  }
+  for (const auto& [version, step] : sites.steps()) {
+    EXPECT_THAT(missing(step), IsEmpty()) << count(version);
+  }
+  expect_same_as_file(sites);
+}
+
+TEST_P(SiteFaults, AGatewayWithAnOldOrEmptyDiskPassesUpNothingWrong) {
+  SiteWorld sites(GetParam());
+  start_lines(sites);
+  const SiteWorld::Backup old = sites.back_up("east");
+  for (const std::string& host : sites.hosts("east")) {
+    // The main log then needs what this gateway no longer has.
+    sites.cut_off("east");
+    sites.world.run_for(4s);
+    Machine& machine = sites.world.machine(host);
+    machine.kill();
+    machine.sim_disk().restore(sites.world.random().chance(0.5) ? old.at(host) : DiskImage{});
+    machine.reboot();
+    sites.world.network().heal();
+    sites.world.run_for(8s);
+  }
+  expect_recovery(sites);
+  expect_promises(sites);
+}
+
+TEST_P(SiteFaults, ARestoredSiteGoesOnWithoutRepeatingItself) {
+  SiteWorld sites(GetParam());
+  start_lines(sites);
+  SiteWorld::Backup backup = sites.back_up("east");
+  if (GetParam() % 2 == 1) {
+    for (auto& [host, image] : backup) image.clear();
+  }
+  sites.world.run_for(sites.world.between(3s, 8s));
+  sites.restore("east", backup);
+  // Its first quotes are for versions that it had passed up before, and must count all the same.
+  sites.run({.options = {.line = "east", .history = true}, .history = 6s});
+  expect_recovery(sites);
+  EXPECT_GT(expect_promises(sites)["east"], 0);
+}
+
+TEST_P(SiteFaults, ARestoredMainLogGetsItsTailBackFromTheSites) {
+  SiteWorld sites(GetParam());
+  sites.produce("east");
+  sites.produce("west");
+  sites.world.run_for(8s);
+  const SiteWorld::Backup backup = sites.back_up("");
+  sites.world.run_for(sites.world.between(3s, 20s));
+  sites.restore("", backup);
+  expect_recovery(sites);
+  expect_same_as_file(sites);
+}
+
+TEST_P(SiteFaults, ThePromisesHoldThroughAnyMixOfFaults) {
+  SiteWorld sites(GetParam());
+  Random& random = sites.world.random();
+  sites.world.network().conditions.loss = random.chance(0.5) ? 0.002 : 0;
+  sites.run({.options = {.line = "west-2"}, .lag = sites.world.between(0s, 1s)});
+  start_lines(sites);
+  for (int round = 0; round < 25; ++round) {
+    const std::string& site = pick(random, SiteWorld::kLogs);
+    const Duration length = sites.world.between(100ms, 5s);
+    const std::uint64_t kind = random.below(10);
+    if (kind < 6) {
+      strike(sites, pick(random, sites.hosts(site)), length);
+    } else if (kind < 8 && !site.empty()) {
+      sites.cut_off(site);
+      sites.world.after(length, [&] { sites.world.network().heal(); });
+    } else if (kind < 9) {
+      sites.world.network().reset_connections(pick(random, sites.hosts(site)));
+    } else {
+      const std::string line = site.empty() ? "home" : site;
+      sites.kill_producer(line);
+      sites.world.after(length, [&sites, line] { sites.produce(line); });
+    }
+    sites.world.run_for(sites.world.between(0s, 2s));
+  }
+  expect_recovery(sites);
+  expect_promises(sites);
+}
+
+/// Each test breaks something on purpose, and the audit must notice.
+class SiteSabotage : public testing::Test {
+ protected:
+  /// Changes every message of prices on its way to the main log.
+  void tamper(const std::function<void(wire::SitePrices&)>& change) {
+    sites.world.network().inspector = [=](const auto&, const auto&, wire::Message& message) {
+      if (message.site().has_prices()) change(*message.mutable_site()->mutable_prices());
+      return true;
+    };
+  }
+  void expect_breach(const std::string& text) {
+    EXPECT_THAT(audit(sites.finish()).breaches, Contains(HasSubstr(text)));
+  }
+
+  SiteWorld sites{1};
+};
+
+TEST_F(SiteSabotage, AVersionWithoutItsPrices) {
+  start_lines(sites);
+  tamper([hit = sites.now() + 2s](wire::SitePrices& prices) {
+    if (to_version(prices.part().version()) != hit) return;
+    prices.clear_symbols();
+    prices.clear_packed();
+  });
+  sites.world.run_for(5s);
+  expect_breach("is not what one log gives");
+}
+
+TEST_F(SiteSabotage, PricesWithoutTheirTimesDecideASharedSymbolWrongly) {
+  start_lines(sites);
+  tamper([](wire::SitePrices& prices) {
+    std::vector<Quote> quotes;
+    unpack_quotes(prices.packed(), 1, quotes);
+    for (Quote& quote : quotes) quote.time = to_version(prices.part().version()) - 1ns;
+    prices.set_packed(pack_quotes(quotes));
+  });
+  sites.world.run_for(5s);
+  expect_breach("is not what one log gives");
+}
+
+TEST_F(SiteSabotage, LatePricesThatNameNoLine) {
+  start_lines(sites);
+  tamper([](wire::SitePrices& prices) {
+    for (auto& line : *prices.mutable_part()->mutable_lines()->mutable_lines()) line.clear_quotes();
+  });
+  sites.cut_off("east");
+  sites.world.run_for(5s);
+  sites.world.network().heal();
+  sites.world.run_for(5s);
+  expect_breach("hides late quotes");
+}
+
+TEST_F(SiteSabotage, NumbersThatDoNotGrow) {
+  start_lines(sites);
+  tamper([](wire::SitePrices& prices) { prices.mutable_part()->set_number(1); });
+  sites.world.run_for(5s);
+  expect_breach("never counted");
+}
+
+TEST_F(SiteSabotage, ASiteThatForgetsWhatItAcknowledged) {
+  start_lines(sites);
+  const SiteWorld::Backup backup = sites.back_up("east");
+  sites.world.run_for(3s);
+  sites.restore("east", backup);
+  sites.history.lost_logs.clear();
+  expect_breach("durable: quote");
+}
+
+}  // namespace
+}  // namespace comove::sim

@@ -1,0 +1,207 @@
+#include "sim/sites/site_audit.hpp"
+
+#include <algorithm>
+#include <optional>
+#include <set>
+
+#include "base/error.hpp"
+#include "cluster/site.hpp"
+#include "market/prices.hpp"
+#include "market/stepper.hpp"
+#include "replay/site_versions.hpp"
+#include "wire/settings.hpp"
+
+namespace comove::sim {
+namespace {
+
+struct Counted {
+  std::string line;
+  std::optional<Version> version;
+  std::uint32_t max_spread_e4 = 0;  ///< As it was when the quote was stored.
+};
+
+using Quotes = std::map<NamedQuote, Counted>;
+using Returns = std::map<std::string, std::int32_t>;
+
+/// What a step says, whichever slots its instruments hold.
+Returns returns_of(const wire::Step& step, const PriceBook& book) {
+  Returns returns;
+  const std::vector<std::string> names = book.slot_names();
+  for (int slot = 0; slot < step.returns_size(); ++slot) {
+    if (step.returns(slot) != 0) returns[names[slot]] = step.returns(slot);
+  }
+  for (int i = 0; i < step.unslotted_symbols_size(); ++i) {
+    returns[step.unslotted_symbols(i)] = step.unslotted_returns(i);
+  }
+  return returns;
+}
+
+Version last_sealed(const std::vector<wire::Record>& records) {
+  const auto last =
+      std::find_if(records.rbegin(), records.rend(), std::mem_fn(&wire::Record::has_seal));
+  return to_version(last == records.rend() ? 0 : last->seal().version());
+}
+
+class Audit {
+ public:
+  explicit Audit(const SiteHistory& history) {
+    for (const auto& [site, records] : history.logs) take_all(read(site, records));
+    std::set<NamedQuote> lost;
+    for (const auto& [site, records] : history.lost_logs) {
+      for (const auto& [quote, counted] : read(site, records, false)) {
+        lost.insert(quote);
+        // The main log may have had its price before the site lost it.
+        if (!site.empty() && counted.version) quotes_.emplace(quote, counted);
+      }
+    }
+    for (const SentRun& run : history.runs) {
+      for (std::size_t i = 0; i < run.acked; ++i) {
+        require(quotes_.contains(run.quotes[i]) || lost.contains(run.quotes[i]),
+                "durable: quote {} of {} is gone", i + 1, run.line);
+      }
+    }
+    may_repeat_ = history.lost_logs.size() > history.lost_logs.count("");
+    compare_with_one_log(history.logs.at("").front().settings());
+    check_names();
+  }
+
+  SiteVerdict verdict;
+
+ private:
+  template <typename... Args>
+  void require(bool holds, fmt::format_string<Args...> text, Args&&... arguments) {
+    if (holds || verdict.breaches.size() >= 10) return;
+    verdict.breaches.push_back(fmt::format(text, std::forward<Args>(arguments)...));
+  }
+
+  void take_all(Quotes quotes) {
+    for (const auto& [quote, counted] : quotes) {
+      require(counted.version.has_value(), "faithful: a quote of {} at {} never counted",
+              counted.line, count(quote.time));
+    }
+    quotes_.merge(quotes);
+    require(quotes.empty(), "durable: two logs have one quote");
+  }
+
+  /// The final main log must be read first.
+  Quotes read(const std::string& site, const std::vector<wire::Record>& records,
+              bool is_final = true) {
+    Quotes quotes;
+    LogStepper stepper;
+    std::int64_t passed_up = 0;
+    const Version newest = last_sealed(records);
+    for (const wire::Record& record : records) {
+      try {
+        stepper.apply(record);
+      } catch (const Error& error) {
+        require(false, "replayable: {}", error.what());
+        break;
+      }
+      const PriceBook& book = stepper.book();
+      if (record.has_prices()) passed_up = record.prices().part().number();
+      if (record.has_seal() && site.empty() && is_final) {
+        steps_[book.sealed()] = {record.seal(), returns_of(record.seal(), book)};
+      }
+      if (!record.has_quotes()) continue;
+      const wire::QuotesRecord& batch = record.quotes();
+      if (batch.has_site()) {
+        if (is_final) note_part(batch, stepper);
+        continue;
+      }
+      for (const Quote& quote : stepper.quotes()) {
+        const std::string& symbol = book.symbols().name(quote.symbol);
+        std::optional version = first_version(quote.time, book.sealed(), 1s);
+        if (!site.empty()) {
+          // What a site lost before it had sealed it never counted.
+          version = *version > newest && !is_final
+                        ? std::nullopt
+                        : sites_[line_of_site(site)].find(*version, passed_up,
+                                                          to_time(batch.arrived_ns()), symbol);
+        }
+        const Counted counted{batch.line(), version, book.settings().max_spread_e4()};
+        require(
+            quotes.emplace(NamedQuote{quote.time, symbol, quote.bid, quote.ask}, counted).second,
+            "durable: a quote of {} is stored twice", batch.line());
+      }
+    }
+    return quotes;
+  }
+
+  void note_part(const wire::QuotesRecord& batch, const LogStepper& stepper) {
+    const wire::SitePart& part = batch.site();
+    if (part.number() == 0) return;
+    require(std::exchange(numbers_[batch.line()], part.number()) < part.number(),
+            "durable: {} has a part twice", batch.line());
+    std::vector<std::string> symbols;
+    for (const Quote& quote : stepper.quotes()) {
+      symbols.push_back(stepper.book().symbols().name(quote.symbol));
+    }
+    const Version counted = std::max(to_version(part.version()), stepper.book().sealed() + 1s);
+    sites_[batch.line()].add(part, counted, std::move(symbols));
+  }
+
+  void compare_with_one_log(const wire::Settings& first_settings) {
+    std::multimap<Version, const Quotes::value_type*> by_version;
+    for (const auto& each : quotes_)
+      by_version.emplace(each.second.version.value_or(Version{}), &each);
+    PriceBook book(first_settings);
+    for (const auto& [version, sealed] : steps_) {
+      wire::Settings settings = sealed.step.settings();
+      for (auto [each, end] = by_version.equal_range(version); each != end; ++each) {
+        const auto& [named, counted] = *each->second;
+        settings.set_max_spread_e4(counted.max_spread_e4);
+        book.set_settings(settings);
+        const Quote quote{named.time, book.symbols().intern(named.symbol), named.bid, named.ask};
+        book.add({&quote, 1}, version);
+      }
+      book.set_settings(sealed.step.settings());
+      const wire::Step step = book.seal(version);
+      require(returns_of(step, book) == sealed.returns &&
+                  (may_repeat_ || step.instruments() == sealed.step.instruments()) &&
+                  step.no_quotes() == sealed.step.no_quotes(),
+              "faithful: version {} is not what one log gives", count(version));
+    }
+  }
+
+  void check_names() {
+    std::map<Version, std::set<std::string>> late_lines;
+    for (const auto& [quote, counted] : quotes_) {
+      if (!counted.version) continue;
+      require(steps_.contains(*counted.version), "faithful: version {} has quotes and no step",
+              count(*counted.version));
+      if (*counted.version == first_version(quote.time, {}, 1s)) continue;
+      late_lines[*counted.version].insert(counted.line);
+      ++verdict.late[counted.line];
+    }
+    for (const auto& [version, sealed] : steps_) {
+      std::set<std::string> named;
+      for (const wire::LineReport& line : sealed.step.lines()) {
+        if (line.late_quotes() > 0) named.insert(line.name());
+      }
+      const std::set<std::string>& late = late_lines[version];
+      require(std::ranges::includes(named, late), "faithful: version {} hides late quotes",
+              count(version));
+      require(may_repeat_ || std::ranges::includes(late, named),
+              "faithful: version {} blames a line that was not late", count(version));
+    }
+  }
+
+  struct Sealed {
+    wire::Step step;
+    Returns returns;
+  };
+
+  /// A site that has lost its tail may pass up prices again. They move nothing, but they count as
+  /// late, and keep their instruments listed for longer.
+  bool may_repeat_ = false;
+  Quotes quotes_;
+  std::map<Version, Sealed> steps_;
+  std::map<std::string, SiteVersions> sites_;
+  std::map<std::string, std::int64_t> numbers_;
+};
+
+}  // namespace
+
+SiteVerdict audit(const SiteHistory& history) { return Audit(history).verdict; }
+
+}  // namespace comove::sim

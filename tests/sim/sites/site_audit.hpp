@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstddef>
+#include <list>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/quote.hpp"
+#include "comove/record.pb.h"
+
+namespace comove::sim {
+
+struct NamedQuote {
+  UnixNanos time;
+  std::string symbol;
+  Price bid;
+  Price ask;
+  auto operator<=>(const NamedQuote&) const = default;
+};
+
+struct SentRun {
+  std::string line;
+  std::vector<NamedQuote> quotes;
+  std::size_t acked = 0;
+};
+
+/// What producers sent, and what the logs held. The promises are judged on this alone.
+struct SiteHistory {
+  std::list<SentRun> runs;
+  /// By site, with empty text for the main log. They are read when all has come to rest.
+  std::map<std::string, std::vector<wire::Record>> logs;
+  /// As they were just before they were made to lose their tails.
+  std::multimap<std::string, std::vector<wire::Record>> lost_logs;
+};
+
+struct SiteVerdict {
+  /// Each starts with the promise that it breaks.
+  std::vector<std::string> breaches;
+  /// By line, how many quotes counted after their own version. With none, every step of the main
+  /// log equals that of a file of all quotes.
+  std::map<std::string, std::size_t> late;
+};
+
+/// Checks that acknowledged quotes are stored once; that each stored quote counts for some version;
+/// that one log which took all quotes for those versions would have sealed the same steps; and that
+/// each step names the lines whose quotes it counted late, and no others.
+SiteVerdict audit(const SiteHistory& history);
+
+}  // namespace comove::sim

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/feed_client.hpp"
+#include "sim/sites/site_audit.hpp"
+#include "sim/world/world.hpp"
+
+namespace comove::sim {
+
+struct LinePlan {
+  FeedOptions options;
+  /// How far behind the clock its quotes are stamped.
+  Duration lag{};
+  /// It sends history from this long ago, at once, before it goes live.
+  Duration history{};
+  /// Beside its own symbols and some that every line quotes, it has ever new ones.
+  bool churns = false;
+};
+
+/// Sends a few quotes every 10 ms while `quoting`. No two quotes of a world have the same time.
+class SiteProducer {
+ public:
+  SiteProducer(World& world, Env& env, const Cluster& cluster, LinePlan plan, SentRun& run,
+               int serial);
+
+  void send(UnixNanos time, const std::string& symbol);
+  FeedClient& client() { return client_; }
+  bool has_ended() const { return has_ended_; }
+
+  bool quoting = true;
+
+ private:
+  void quote_at(UnixNanos time);
+
+  World& world_;
+  LinePlan plan_;
+  SentRun& run_;
+  int serial_;
+  bool has_ended_ = false;
+  FeedClient client_;
+  Handle ticker_;
+};
+
+/// A main log and the sites "east" and "west", with three gateways each, and their producers. The
+/// roles behind the main log see only its steps, so they are left out.
+class SiteWorld {
+ public:
+  static inline const std::vector<std::string> kLogs{"", "east", "west"};
+
+  explicit SiteWorld(std::uint64_t seed, const std::function<void(wire::Settings&)>& adjust = {});
+  ~SiteWorld();
+
+  /// Starts a run of a line, on a machine of the line's name.
+  SiteProducer& run(const LinePlan& plan);
+  SiteProducer& produce(const std::string& line) { return run({.options = {.line = line}}); }
+  void kill_producer(const std::string& line);
+
+  /// The hosts of a log's gateways, and that of its leader or empty text.
+  std::vector<std::string> hosts(const std::string& site) const;
+  std::string leader(const std::string& site) const;
+  wire::NodeStatus status(const std::string& host) const;
+
+  /// Nothing passes between the site and the main log, until the network is healed.
+  void cut_off(const std::string& site);
+  void propose(const wire::Settings& settings);
+
+  using Backup = std::map<std::string, DiskImage>;
+  Backup back_up(const std::string& site);
+  /// Stops the log's producers and gateways, and starts the gateways from the backup. What they had
+  /// stored since is kept for the audit.
+  void restore(const std::string& site, const Backup& backup);
+
+  /// Runs until the true time is `offset` after a whole second, at least a second from now.
+  void run_to_next_close(Duration offset) { world.run_for(2s - world.elapsed() % 1s + offset); }
+  Version now() const { return std::chrono::floor<std::chrono::seconds>(world.true_time()); }
+
+  std::vector<wire::Record> read_log(const std::string& site);
+  /// The main log's steps, by version.
+  std::map<Version, wire::Step> steps();
+
+  /// Ends the lines, lets everything arrive, and reads all logs.
+  const SiteHistory& finish();
+
+  Cluster cluster;
+  World world;
+  SiteHistory history;
+
+ private:
+  struct Node;
+
+  std::map<std::string, Cluster> views_;
+  std::map<std::string, std::weak_ptr<Node>> nodes_;
+  std::map<std::string, std::weak_ptr<SiteProducer>> producers_;
+};
+
+}  // namespace comove::sim
