@@ -128,9 +128,10 @@ void learn_from_move(wire::LineState& line, const wire::QuotesRecord& record,
     timing.set_lag_ns(std::max<Duration>(arrived - newest, 0s).count());
     if (lag_of(line) <= kMaxLag) timing.set_caught_up(true);
   }
-  if (line.moves() == 0 && arrived - to_time(record.reached_ns()) > kMaxLag) {
-    timing.set_backlog_ns(record.arrived_ns());
-  }
+  // A short history may reach the present within its first batch.
+  const bool has_history = line.history() && !quotes.empty();
+  const UnixNanos from = has_history ? quotes.front().time : to_time(record.reached_ns());
+  if (line.moves() == 0 && arrived - from > kMaxLag) timing.set_backlog_ns(record.arrived_ns());
   if (!span.is_empty()) learn_clearance(line, delay_before, arrived);
   line.set_moves(line.moves() + 1);
   line.clear_refused_until_ns();
