@@ -15,6 +15,17 @@ groups:
         labels: {severity: page}
         annotations: {summary: "No publisher has a current result."}
 
+      - alert: ComoveGroupsDisputed
+        expr: max(increase(comove_disputed_groups_total[15m])) > 0
+        labels: {severity: page}
+        annotations: {summary: "The whole graph contradicts a group that screens were shown."}
+
+      - alert: ComoveUnaided
+        expr: max(comove_unaided) == 1
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "The whole graph is out of reach, so new groups may be missed."}
+
       - alert: ComoveLateResults
         expr: sum(increase(comove_late_results_total[5m])) > 0
         labels: {severity: ticket}

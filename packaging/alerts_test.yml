@@ -36,6 +36,19 @@ tests:
           - {labels: '{alertname="ComoveScreensStale"}', value: 1}
           - {labels: '{alertname="ComoveDiskFilling"}', value: 1}
 
+  - name: a disputed group pages at once, and a lack of help from the farm once it lasts
+    interval: 15s
+    input_series:
+      - {series: 'comove_disputed_groups_total{node="publisher-1"}', values: 0x4 1x20}
+      - {series: 'comove_unaided{node="publisher-1"}', values: 0x4 1 0x4 1x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertname=~".*Disputed|.*Unaided",alertstate="firing"})
+        eval_time: 90s
+        exp_samples: [{labels: '{alertname="ComoveGroupsDisputed"}', value: 1}]
+      - expr: count(ALERTS{alertname="ComoveUnaided",alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{labels: '{}', value: 1}]
+
   - name: losing every publisher pages
     interval: 1m
     input_series:

@@ -33,7 +33,9 @@ void head(benchmark::State& state) {
 }
 
 void body(benchmark::State& state) {
-  repeat(state, [result = large_result()] { return documents::result_body(result); });
+  repeat(state, [result = large_result()] {
+    return documents::whole_fields(result) + documents::groups_text(result);
+  });
 }
 
 void decode_up_to_groups(benchmark::State& state) {

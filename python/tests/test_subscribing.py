@@ -1,5 +1,6 @@
 """`watch` and the Python subscriber keep to one cluster and one view, and get its events."""
 
+import contextlib
 import json
 import os
 import random
@@ -85,6 +86,18 @@ def test_a_view_that_only_the_log_knows_outlasts_a_restart_and_its_own_absence(l
     assert absence.reason == "view not in force"
     status, body = live.get(f"/v1/results/{absence.last}?view=added")
     assert (status, json.loads(body)["cause"]) == (404, "view not in force")
+
+
+def test_groups_come_first_and_their_graphs_follow(tmp_path):
+    with LocalCluster(tmp_path, "--searchers", 1) as cluster:
+        cluster.spawn("gen", "--profile", "small")
+        with contextlib.closing(comove.subscribe(cluster.file, groups_first=True)) as messages:
+            groups = next(m for m in messages if isinstance(m, comove.Groups))
+            graph = next(m for m in messages if isinstance(m, comove.Graph))
+        stored = json.loads(cluster.get(f"/v1/results/{groups.version}")[1])
+    assert not isinstance(groups, comove.Result)
+    assert graph == comove.Graph(groups.version, stored.get("edges"), stored.get("digest"))
+    assert [group.members for group in groups.groups] == [g["members"] for g in stored["groups"]]
 
 
 def test_a_producer_whose_source_has_died_makes_screens_stale(cluster):

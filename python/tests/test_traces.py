@@ -20,7 +20,7 @@ WIRE_NAMES = {"first": "from", "last": "to"}
 def as_document(message):
     fields = asdict(message, dict_factory=lambda pairs: {
         WIRE_NAMES.get(name, name): value for name, value in pairs if value is not None})
-    return fields | {"type": type(message).__name__.lower()}
+    return fields | {"type": type(message).__name__.lower().replace("groups", "result")}
 
 
 def take(tracker, step):
@@ -33,7 +33,8 @@ def take(tracker, step):
         case "probe":
             tracker.probing(step["link"], now)
         case "receive":
-            message = parse_message(UNREAD | step["message"])
+            sent = step["message"]
+            message = parse_message(UNREAD | sent if sent["type"] == "result" else sent)
             return tracker.receive(step["link"], message, now) + tracker.check(now)
         case "check":
             return tracker.check(now)
@@ -50,6 +51,8 @@ def test_trace(path):
         assert len(shown) == len(expected), (step, shown)
         for got, wanted in zip(shown, expected):
             assert {name: got[name] for name in wanted} == wanted, step
+        if "graphs_after" in step:
+            assert tracker.graphs_covered == step["graphs_after"], step
 
 
 @pytest.mark.parametrize("case", LEAN_CASES, ids=lambda case: case["name"])

@@ -55,7 +55,10 @@ void add_screens(CLI::App& app) {
   command->add_option("--record", options.record, "Write a line of JSON for each message here");
   command->add_flag("--local-clock", options.local_clock,
                     "Time arrivals on this machine's clock instead of the gateways'");
-  command->add_flag("--whole", options.whole, "Ask for whole results instead of the lean stream");
+  command->add_flag("--whole", options.whole,
+                    "Ask for full lists of members instead of the lean stream");
+  command->add_flag("--wait-for-graph", options.waits_for_graph,
+                    "Take whole results, as programs do, instead of groups first");
   command->add_flag("--json", flags->json, "Print the report as one line of JSON");
   command->callback([flags] { screens(*flags); });
 }

@@ -21,6 +21,7 @@ struct WatchFlags {
   std::optional<std::int64_t> after;
   std::uint64_t count = 0;
   bool json = false;
+  bool groups_first = false;
 };
 
 void watch(const WatchFlags& flags) {
@@ -29,6 +30,7 @@ void watch(const WatchFlags& flags) {
   screen::Client::Options options{.view = flags.view,
                                   .publishers = screen::publisher_addresses(cluster),
                                   .first = env.entropy() % cluster.nodes.size()};
+  options.groups_first = flags.groups_first || !flags.json;
   if (flags.after) {
     options.after = to_version(*flags.after);
   }
@@ -68,6 +70,8 @@ void add_watch(CLI::App& app) {
   command->add_option("--count", flags->count, "Stop after this many results")
       ->check(CLI::PositiveNumber);
   command->add_flag("--json", flags->json, "Print each message as a line of JSON");
+  command->add_flag("--groups-first", flags->groups_first,
+                    "With --json, print groups at once and their graph later, as the table does");
   command->callback([flags] { watch(*flags); });
 }
 

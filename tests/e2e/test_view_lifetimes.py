@@ -1,5 +1,6 @@
 """Settings make and destroy views, and a node drops what the log has lost."""
 
+import itertools
 import os
 import re
 import shutil
@@ -60,6 +61,32 @@ def test_judges_restart_with_eight_views_and_a_removed_one(tmp_path):
         feed(cluster, 22, 24)
         for name in names:
             assert result(cluster, 24, name)["groups"]
+
+
+def test_versions_that_a_removed_view_was_in_force_for_say_so(tmp_path):
+    def sealed():
+        return max(node["version"] for node in cluster.nodes("gateway"))
+
+    def causes():
+        body = cluster.get(f"/v1/results?view=gone&from={removed - 1}&to={removed + 2}")[1]
+        return [(gap["to"], gap["cause"]) for gap in json_lines(body)[0]["gaps"]]
+
+    with LocalCluster(tmp_path, *SMALL) as cluster:
+        apply_views(cluster, ["default", "gone"])
+        cluster.spawn("gen", "--profile", "small")
+        last = wait_for(lambda: cluster.latest("gone"))["version"]
+        watch = cluster.spawn("watch", "--view", "gone", "--after", last - 1, "--json")
+        assert json_lines(watch.stdout.readline())
+        paused = signal_all(cluster, "judge", signal.SIGSTOP)
+        wait_for(lambda: sealed() >= cluster.nodes("publisher")[0]["version"] + 3)
+        apply_views(cluster, ["default"])
+        for pid in paused:
+            os.kill(pid, signal.SIGCONT)
+        messages = (json_lines(line)[0] for line in watch.stdout)
+        *_, skip = itertools.takewhile(lambda m: m.get("reason") != "view not in force", messages)
+        assert (skip["type"], skip["reason"]) == ("skipped", "pipeline behind")
+        removed = skip["to"]
+        assert causes()[-2:] == [(removed, "never computed"), (removed + 2, "view not in force")]
 
 
 def test_removed_views_give_their_memory_back(tmp_path):

@@ -72,6 +72,15 @@ def _history(target, note, view, span, settings):
                 note("history page", publisher=label(address), view=view, status=status)
                 for result in json.loads(body).get("results", []):
                     note("history", publisher=label(address), view=view, message=result)
+                if any(gap["cause"] in ("no graph", "not yet")
+                       for gap in json.loads(body).get("gaps", [])):
+                    _graphless(target, connection, path, note, view)
+
+
+def _graphless(target, connection, path, note, view):
+    for result in json.loads(target.get(connection, f"{path}&groups_first=true")[1])["results"]:
+        if "digest" not in result:
+            note("graphless", view=view, result=result)
 
 
 def _export(target, folder, note, rules, load):

@@ -5,6 +5,7 @@ import random
 from collections import Counter, defaultdict
 
 from faults import evidence, naming
+from faults.groups_first import GroupsFirst
 from faults.instruments import count_instruments
 from faults.line import SECOND
 from faults.quoting import Faithfulness, Quoting
@@ -43,22 +44,28 @@ class Checker:
 
     def breaches(self):
         """The breaches of each promise, by its name."""
+        early = GroupsFirst(self._record, self._may_be_held, READING_S + self._tolerance_s)
         checks = {
             "durable": (self._load_is_stored, self._probes_are_stored),
             "replayable": (self._replay_agrees,),
             "true": (
                 self._results_are_right, self._instruments_are_counted,
-                self._groups_keep_their_names,
+                self._groups_keep_their_names, early.nothing_is_disputed,
             ),
             "sealed by the rules": (Sealing(self._record, self._tolerance_s).breaches,),
-            "ordered": (self._screens_are_ordered, self._crowd_is_ordered, self._skips_are_true),
-            "timely or marked": (self._ages_are_honest, self._ages_cover_the_wait),
+            "ordered": (
+                self._screens_are_ordered, self._crowd_is_ordered, self._skips_are_true,
+                early.versions_are_ordered, early.graphs_follow_their_groups,
+            ),
+            "timely or marked": (
+                self._ages_are_honest, self._ages_cover_the_wait, early.ages_are_honest,
+            ),
             "never stale in disguise": (
                 self._latest_is_current, self._screens_are_told, self._quoting.silence_is_told,
             ),
             "one answer": (
                 self._screens_agree, self._history_agrees, self._look_ups_agree,
-                self._summaries_agree, self._subscribers_agree,
+                self._summaries_agree, self._subscribers_agree, early.groups_can_be_looked_up,
             ),
             "faithful to the feed": (Faithfulness(self._record, self._returns).breaches,),
         }
@@ -183,7 +190,10 @@ class Checker:
                 yield f"crowd screen {screen} heard nothing of {unheard}"
 
     def _skips_are_true(self):
-        events = self._record.events["message"] + self._record.events["subscribed"]
+        events = [
+            event for kind in ("message", "subscribed", "early")
+            for event in self._record.events[kind]
+        ]
         skips = Skips(self._record, self._quoting, self._tolerance_s)
         return skips.breaches([*events, *self._crowd_events("skipped")])
 
@@ -279,7 +289,7 @@ class Checker:
     def _screens_are_told(self):
         """No heartbeat may follow a long gap that was not announced, nor anything from `watch`."""
         limit_s = self._step + 1 + STALE_NOTICE_S
-        for name, events in self._record.screens().items():
+        for name, events in self._record.screens(early=True).items():
             current_at = None
             for event in events:
                 kind = event.get("message", {}).get("type")
@@ -289,7 +299,7 @@ class Checker:
                     yield f"{event['at']:.3f}: {name} had no result or warning for {limit_s} s"
                 if kind == "stale":
                     current_at = None
-                elif kind == "result" or event["kind"] == "connected":
+                elif kind in ("result", "connected") or event["kind"] == "connected":
                     current_at = event["at"]
 
     def _screens_agree(self):

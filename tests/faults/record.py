@@ -31,7 +31,8 @@ class Journal:
     def note(self, kind, **fields):
         event = {"kind": kind, "at": time.time(), **fields}
         with self._lock:
-            if kind != "subscribed" and fields.get("message", {}).get("type") == "result":
+            is_result = fields.get("message", {}).get("type") == "result"
+            if is_result and kind not in ("subscribed", "early"):
                 event["message"] = self._shorten(fields["message"])
             self._file.write(json.dumps(event) + "\n")
 
@@ -153,10 +154,13 @@ class Record:
             through[symbol] += len(numbers)
         return acked_at
 
-    def screens(self):
-        """Each screen's connections and messages, in order."""
+    def screens(self, early=False):
+        """Each screen's connections and messages, in order. With `early`, also of the screens that
+        take groups first.
+        """
         screens = defaultdict(list)
         events = self.events["connected"] + self.events["message"] + self.events["subscribed"]
+        events += self.events["early"] if early else []
         for event in sorted(events, key=_time):
             screens[event["screen"]].append(event)
         return screens

@@ -121,12 +121,16 @@ class Recorder:
         self._crowd = self.launch(
             "screens", "--screens", self._crowd_size, "--links", 2, "--seconds", 86_400,
             "--threads", 4, "--local-clock", "--record", self.folder / "crowd.jsonl", "--json",
+            "--wait-for-graph",
         )
 
     def _read_view(self, view, after=None):
         publishers = self.target.publishers
         watch = self.target.command("watch", "--view", view, "--json")
         self._listen(watch, "message", f"watch/{view}", view)
+        self._listen([*watch, "--groups-first"], "early", f"groups/{view}", view)
+        self.open_screen(f"roaming groups/{view}", view, publishers, stay_s=ROAMING_STAY_S,
+                         after=after, lean=True, groups_first=True)
         self.open_screen(f"roaming/{view}", view, publishers, stay_s=ROAMING_STAY_S, after=after)
         self.open_screen(f"lean/{view}", view, publishers, after=after, lean=True)
         for address in publishers:

@@ -55,6 +55,16 @@ def _delays(record):
     return delays
 
 
+def _worst_groups_ms(record, versions):
+    """Of those versions that reached `watch` with groups first, the longest that one took."""
+    delays = [
+        event["at"] - event["message"]["version"]
+        for event in record.results("early", lost=True)
+        if event["publisher"] is None and event["message"]["version"] in versions
+    ]
+    return round(1000 * max(delays, default=0))
+
+
 def _acknowledgements(record):
     """By version, the longest that a probe quote of that window waited for its receipt."""
     acked_at, waits, step = record.acknowledgements(), defaultdict(float), record.rules.step
@@ -76,6 +86,7 @@ def _row(record, fault, versions, delays, acknowledgements):
         "single": fault.single,
         "versions": len(versions),
         "skipped": skipped,
+        "worst_groups_ms": _worst_groups_ms(record, versions),
         "worst_ms": worst_ms,
         "worst_ack_ms": round(1000 * max((acknowledgements[v] for v in versions), default=0)),
         "refusing": sorted({
@@ -103,10 +114,14 @@ def to_text(report):
     for promise, breaches in report["breaches"].items():
         lines.append(f"{promise}: " + (f"BROKEN {len(breaches)} times" if breaches else "kept"))
         lines += [f"    {breach}" for breach in breaches[:BREACHES_SHOWN]]
-    lines += ["", "| Fault | Versions | Skipped | Worst result, ms | Worst receipt, ms | Limits |"]
-    lines.append("|---|---|---|---|---|---|")
+    columns = {
+        "name": "Fault", "versions": "Versions", "skipped": "Skipped",
+        "worst_groups_ms": "Worst groups, ms", "worst_ms": "Worst result, ms",
+        "worst_ack_ms": "Worst receipt, ms",
+    }
+    lines += ["", f"| {' | '.join(columns.values())} | Limits |", "|---" * (len(columns) + 1) + "|"]
     for row in report["faults"]:
         limits = "" if not row["single"] else "met" if row["within_limits"] else "MISSED"
-        cells = [row[key] for key in ("name", "versions", "skipped", "worst_ms", "worst_ack_ms")]
+        cells = [row[key] for key in columns]
         lines.append("| " + " | ".join(map(str, [*cells, limits])) + " |")
     return "\n".join(lines)

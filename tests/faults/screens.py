@@ -19,17 +19,19 @@ POLL_INTERVAL_S = 0.1
 class Screen:
     """A bare WebSocket that visits `publishers` in turn, resuming with `after` on each.
 
-    If it is `lean`, it asks for the lean stream and notes each result as made whole.
+    If it is `lean`, it asks for the lean stream and notes each result as made whole. With
+    `groups_first`, it notes its messages as "early".
     """
 
     def __init__(
         self, target, name, view, publishers, note, stay_s=None, buffer_bytes=None, after=None,
-        lean=False,
+        lean=False, groups_first=False,
     ):
         self.deaf = False  # Any thread may set it, to stop the screen from reading.
         self._target, self._view, self._publishers, self._stay_s = target, view, publishers, stay_s
         self._note = lambda kind, **fields: note(kind, screen=name, view=view, **fields)
         self._buffer_bytes, self._after, self._lean = buffer_bytes, after, lean
+        self._groups_first, self._awaited = groups_first, []
 
     async def run(self):
         for address in itertools.cycle(self._publishers):
@@ -53,6 +55,8 @@ class Screen:
     async def _visit(self, address):
         query = f"view={self._view}" + (f"&after={self._after}" if self._after else "")
         query += "&lean=true" if self._lean else ""
+        query += "&groups_first=true" if self._groups_first else ""
+        query += f"&graphs_after={self._awaited[0] - 1}" if self._awaited else ""
         dialed, previous = time.time(), None
         socket = await websockets.connect(
             f"{'wss' if self._target.tls else 'ws'}://{label(address)}/v1/stream?{query}",
@@ -61,7 +65,11 @@ class Screen:
         )
         if self._buffer_bytes:
             socket.transport.set_read_buffer_limits(self._buffer_bytes)  # TLS reads on up to this.
-        self._note("connected", publisher=label(address), after=self._after)
+        connected = {"publisher": label(address), "after": self._after}
+        if self._groups_first:
+            self._note("early", message={"type": "connected"}, **connected)
+        else:
+            self._note("connected", **connected)
         leave_at = time.monotonic() + (self._stay_s or float("inf"))
         was_deaf = False
         try:
@@ -76,11 +84,19 @@ class Screen:
                     message = json.loads(await socket.recv())
                 if self._lean and message["type"] == "result":
                     message = previous = _made_whole(message, previous)
-                self._note("message", publisher=label(address), message=message, held=was_deaf,
-                           dialed=dialed)
-                self._after = message.get("version") or message.get("to") or self._after
+                self._note("early" if self._groups_first else "message", publisher=label(address),
+                           message=message, held=was_deaf, dialed=dialed)
+                self._keep_place(message)
         finally:
             socket.transport.abort()
+
+    def _keep_place(self, message):
+        if message["type"] == "graph":
+            self._awaited = [version for version in self._awaited if version > message["version"]]
+            return
+        if "graph_pending" in message:
+            self._awaited.append(message["version"])
+        self._after = message.get("version") or message.get("to") or self._after
 
 
 def _is_cancelled():

@@ -12,12 +12,14 @@ class Skips:
     def __init__(self, record, quoting, tolerance_s):
         self._record, self._quoting, self._tolerance_s = record, quoting, tolerance_s
         self._decided_at = defaultdict(dict)  # By view and version, for results that screens get.
-        for result in record.standing_answers():
+        graphless = [event["result"] for event in record.events["graphless"]]
+        self._graphless = {(result["view"], result["version"]) for result in graphless}
+        for result in record.standing_answers() + graphless:
             if not result.get("no_quotes"):
                 at = result["version"] + result["stages_ms"]["decided"] / 1000
                 self._decided_at[result["view"]][result["version"]] = at
         self._began_at = {}  # By screen, when it first had a version, and so one to resume after.
-        for event in [*record.results("message", "subscribed", lost=True)]:
+        for event in [*record.results("message", "subscribed", "early", lost=True)]:
             screen = event["screen"]
             self._began_at[screen] = min(event["at"], self._began_at.get(screen, event["at"]))
 
@@ -39,12 +41,19 @@ class Skips:
                 return not has_result and all(lack_quotes)
             case "pipeline behind":
                 return not has_result and all(in_force) and not any(lack_quotes)
+            case "no graph":
+                lack_graphs = all((view, version) in self._graphless for version in versions)
+                return lack_graphs and event.get("kind") != "early"
             case "view not in force":
                 return not has_result and not any(in_force)
             case "slow reader":
                 return self._results_after(event, skip["from"] - 1) > MOST_UNREAD
             case "not kept":
-                return self._results_after(event, skip["to"]) >= KEPT_RESULTS
+                # A publisher keeps none of the results of a view that has been removed.
+                return self._results_after(event, skip["to"]) >= KEPT_RESULTS or any(
+                    view not in era.views and skip["to"] <= era.after <= event["at"]
+                    for era in self._record.eras
+                )
             case "changed publisher":
                 return event["publisher"] is None and self._may_have_two_beginnings(event)
         return False

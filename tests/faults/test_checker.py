@@ -344,8 +344,47 @@ def list_other_events_on_one_publisher(record):
     record.events["summary"][-1]["body"] = {}
 
 
+def early(record, kind):
+    """The message of that type which a screen that takes groups first had of the middle version."""
+    return next(
+        event for event in record.events["early"]
+        if (event["message"]["type"], event["message"].get("version")) == (kind, middle(record))
+    )
+
+
+def show_other_groups_first(record):
+    early(record, "result")["message"]["groups"][0]["members"].pop()
+
+
+def tell_another_digest_later(record):
+    early(record, "graph")["message"]["digest"] = "0"
+
+
+def never_tell_a_graph(record):
+    record.events["early"].remove(early(record, "graph"))
+
+
+def leave_out_early_groups(record):
+    record.events["early"].remove(early(record, "result"))
+
+
+def deliver_early_groups_late_unmarked(record):
+    early(record, "result")["at"] += 3
+
+
+def dispute_a_group(record):
+    answer(record)["disputed"] = [1]
+
+
 # Each falsification, with words of the breach that it must cause.
 DETAILS = [
+    (show_other_groups_first, "history lacks what"),
+    (tell_another_digest_later, "another graph"),
+    (never_tell_a_graph, "never told of the graph"),
+    (leave_out_early_groups, "did not await"),
+    (deliver_early_groups_late_unmarked, "not told the age"),
+    (dispute_a_group, "disputes"),
+    (excuse_a_skip_with("no graph"), "false reason"),
     (leave_a_member_out, "could be extended"),
     (add_a_stranger_to_a_group, "not a clique"),
     (list_a_group_twice, "shares a member"),

@@ -30,6 +30,7 @@ for (const { about, step, after = 0, steps } of traces) {
       const shown = ACTIONS[action.do](merger, action) ?? [];
       const wanted = (action.show ?? []).map((fields, index) => ({ ...shown[index], ...fields }));
       assert.deepEqual(shown, wanted, `at ${action.at} ms`);
+      if ("graphs_after" in action) assert.equal(merger.graphsCovered, action.graphs_after);
     }
   });
 }

@@ -3,7 +3,7 @@
 from comove.cluster import Address, Cluster
 from comove.error import Error
 from comove.feed import Feed
-from comove.messages import Event, Group, LineLag, Message, Result, Skipped, Stale
+from comove.messages import Event, Graph, Group, Groups, LineLag, Message, Result, Skipped, Stale
 from comove.outbox import Totals
 from comove.quote_frames import FrameError, feed_frames, replay, send_frame
 from comove.result_frames import fetch_events, fetch_groups
@@ -17,7 +17,9 @@ __all__ = [
     "Event",
     "Feed",
     "FrameError",
+    "Graph",
     "Group",
+    "Groups",
     "LineLag",
     "Message",
     "Price",

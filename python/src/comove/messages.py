@@ -36,7 +36,7 @@ class LineLag:
 
 
 @dataclass(frozen=True)
-class Result:
+class Groups:
     """The groups of one version. `late` and `age_ms` are as of its delivery to the caller."""
 
     view: str
@@ -47,8 +47,6 @@ class Result:
     age_ms: int
     warming_up: bool
     instruments: int
-    edges: int
-    digest: str
     searchers: int
     missing_lines: list[str]
     groups: list[Group]
@@ -60,6 +58,24 @@ class Result:
     lines: list[LineLag] = field(default_factory=list)
     silent_lines: list[str] = field(default_factory=list)
     events: list[Event] = field(default_factory=list)
+    unaided: bool = False
+
+
+@dataclass(frozen=True, kw_only=True)
+class Result(Groups):
+    """A whole result: the groups of one version, and what its graph adds."""
+
+    edges: int
+    digest: str
+
+
+@dataclass(frozen=True)
+class Graph:
+    """What the graph adds to earlier `Groups`. Both are None if it could not be computed."""
+
+    version: int
+    edges: int | None = None
+    digest: str | None = None
 
 
 @dataclass(frozen=True)
@@ -80,6 +96,7 @@ class Stale:
 
 
 Message = Result | Skipped | Stale
+GroupsFirstMessage = Groups | Graph | Skipped | Stale
 
 
 @dataclass(frozen=True)
@@ -92,8 +109,12 @@ class Heartbeat:
     """The view that a `settings` message names."""
 
 
-def parse_message(document: dict[str, Any]) -> Message | Heartbeat:
+def parse_message(document: dict[str, Any]) -> GroupsFirstMessage | Heartbeat:
     match document["type"]:
+        case "result" if "graph_pending" in document:
+            return Groups(**_result_fields(Groups, document))
+        case "graph":
+            return Graph(**_known(Graph, document))
         case "result":
             return parse_result(document)
         case "skipped":
@@ -106,10 +127,14 @@ def parse_message(document: dict[str, Any]) -> Message | Heartbeat:
 
 
 def parse_result(document: dict[str, Any]) -> Result:
-    values = _known(Result, document)
+    return Result(**_result_fields(Result, document))
+
+
+def _result_fields(form: type[Groups], document: dict[str, Any]) -> dict[str, Any]:
+    values = _known(form, document)
     for name, kind in (("groups", Group), ("lines", LineLag), ("events", Event)):
         values[name] = [kind(**_known(kind, item)) for item in document.get(name, [])]
-    return Result(**values)
+    return values
 
 
 def _known(kind: type, document: dict[str, Any]) -> dict[str, Any]:

@@ -10,6 +10,7 @@ import time
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Generator
 from functools import partial
+from typing import Literal, overload
 from urllib.parse import urlencode
 
 from websockets.exceptions import WebSocketException
@@ -17,14 +18,17 @@ from websockets.exceptions import WebSocketException
 from comove.cluster import Address, Cluster, as_cluster
 from comove.error import Error
 from comove.lean import LeanReader
-from comove.messages import Heartbeat, Message, Result, Stale, parse_message
-from comove.tracker import MAX_SILENCE_S, Tracker
+from comove.messages import Groups, GroupsFirstMessage, Heartbeat, Message, Stale, parse_message
+from comove.tracker import MAX_SILENCE_S, Incoming, Shown, Tracker
 from comove.websocket import Declined, Socket, open_socket
 
 LINKS = 2
 """A paused publisher looks like a quiet second, so only a second link can hide the pause."""
 CHECK_PERIOD_S = 0.1
 RETRY_PAUSE_S = 0.2
+"""The real pause is up to twice this, so that a crowd does not come back in waves."""
+MAX_DIAL_S = 24.0
+"""Each dial that times out doubles the next one's time up to this, as handshakes may be queuing."""
 PROBE_PERIOD_S = 5.0
 STALE_PATIENCE_S = 2.0
 """How long a new connection stays with a publisher that is stale."""
@@ -36,22 +40,36 @@ REMEDIES = {
     409: "it belongs to another cluster than the one in the cluster file",
 }
 
+ClusterLike = Cluster | str | os.PathLike[str]
+
 log = logging.getLogger("comove")
 
 
+@overload
 def subscribe(
-    cluster: Cluster | str | os.PathLike[str], view: str = "", after: int | None = None
-) -> Generator[Message, None, None]:
+    cluster: ClusterLike, view: str = "", after: int | None = None, *,
+    groups_first: Literal[False] = False,
+) -> Generator[Message, None, None]: ...
+@overload
+def subscribe(
+    cluster: ClusterLike, view: str = "", after: int | None = None, *, groups_first: bool
+) -> Generator[GroupsFirstMessage, None, None]: ...
+def subscribe(
+    cluster: ClusterLike, view: str = "", after: int | None = None, *, groups_first: bool = False
+) -> Generator[GroupsFirstMessage, None, None]:
     """Yields results and skips that cover each version once and in order, and Stale when they stop.
 
     It listens to two publishers, replaces one that fails and never gives up, but raises Error if
     all refuse it. `view` defaults to the one that is the cluster's first at the start, and never
     changes. `after` resumes after that version. Inside a running event loop, such as a notebook's,
     use `subscribe_async`.
-    """
-    messages = subscribe_async(cluster, view, after)
 
-    async def receive() -> Message:
+    With `groups_first` it yields Groups in place of each Result, as soon as they are known, and a
+    Graph for each of them later.
+    """
+    messages = subscribe_async(cluster, view, after, groups_first=groups_first)
+
+    async def receive() -> GroupsFirstMessage:
         return await anext(messages)
 
     with asyncio.Runner() as runner:
@@ -59,12 +77,21 @@ def subscribe(
             yield runner.run(receive())
 
 
+@overload
+def subscribe_async(
+    cluster: ClusterLike, view: str = "", after: int | None = None, *,
+    groups_first: Literal[False] = False,
+) -> AsyncGenerator[Message, None]: ...
+@overload
+def subscribe_async(
+    cluster: ClusterLike, view: str = "", after: int | None = None, *, groups_first: bool
+) -> AsyncGenerator[GroupsFirstMessage, None]: ...
 async def subscribe_async(
-    cluster: Cluster | str | os.PathLike[str], view: str = "", after: int | None = None
-) -> AsyncGenerator[Message, None]:
+    cluster: ClusterLike, view: str = "", after: int | None = None, *, groups_first: bool = False
+) -> AsyncGenerator[GroupsFirstMessage, None]:
     """As `subscribe`, for `async for`."""
     cluster = as_cluster(cluster)
-    reader = _Reader(cluster, view, after)
+    reader = _Reader(cluster, view, after, groups_first)
     links = [asyncio.create_task(reader.run(n)) for n in range(min(LINKS, len(cluster.publishers)))]
     try:
         while not (ended := [link for link in links if link.done()]):
@@ -81,19 +108,21 @@ class _Reader:
     """Each run() queues what one publisher sends, and receive() judges it only when the caller asks
     for it, so that the caller's own delay counts towards a result's age."""
 
-    def __init__(self, cluster: Cluster, view: str, after: int | None) -> None:
+    def __init__(self, cluster: Cluster, view: str, after: int | None, groups_first: bool) -> None:
         if not cluster.publishers:
             raise Error("the cluster has no publisher")
         self._cluster = cluster
+        self._groups_first = groups_first
+        self._dial_s = MAX_SILENCE_S
         self._tls = cluster.tls()
         self._tracker = Tracker(cluster.step_s, time.monotonic(), after, view)
         self._spares = deque(random.sample(cluster.publishers, len(cluster.publishers)))
         self._serving: set[int] = set()
         self._refusers: set[Address] = set()
         # While this is full the socket backs up, and the publisher skips versions and says so.
-        self._news: asyncio.Queue[Callable[[], list[Message] | None]] = asyncio.Queue(maxsize=1)
+        self._news: asyncio.Queue[Callable[[], Shown | None]] = asyncio.Queue(maxsize=1)
 
-    async def receive(self) -> list[Message]:
+    async def receive(self) -> Shown:
         try:
             async with asyncio.timeout(CHECK_PERIOD_S):
                 tell_tracker = await self._news.get()
@@ -113,7 +142,7 @@ class _Reader:
                 raise Error(trouble)
             self._spares.append(publisher)
             await self._news.put(partial(self._tracker.closed, link))
-            await asyncio.sleep(RETRY_PAUSE_S)
+            await asyncio.sleep(RETRY_PAUSE_S * random.uniform(1, 2))
 
     def _url(self, link: int, publisher: Address) -> str:
         query = {"cluster": self._cluster.id, "lean": "true"}
@@ -122,6 +151,10 @@ class _Reader:
         query |= {"view": self._tracker.view} if self._tracker.view else {"settings": "true"}
         if self._tracker.covered is not None:
             query["after"] = str(self._tracker.covered)
+        if self._groups_first:
+            query["groups_first"] = "true"
+        if self._tracker.graphs_covered is not None:
+            query["graphs_after"] = str(self._tracker.graphs_covered)
         return f"{'wss' if self._tls else 'ws'}://{publisher}/v1/stream?{urlencode(query)}"
 
     async def _visit(self, link: int, publisher: Address) -> str:
@@ -133,7 +166,7 @@ class _Reader:
                 self._tls,
                 headers,
                 compression=None,
-                open_timeout=MAX_SILENCE_S,
+                open_timeout=self._dial_s,
                 close_timeout=CHECK_PERIOD_S,
                 ping_interval=None,
                 max_size=MAX_MESSAGE_BYTES,
@@ -141,6 +174,7 @@ class _Reader:
             ) as socket:
                 self._refusers.discard(publisher)
                 self._serving.add(link)
+                self._dial_s = MAX_SILENCE_S
                 return await self._follow(link, socket)
         except Declined as error:
             refused = 400 <= error.status < 500
@@ -148,6 +182,8 @@ class _Reader:
         except (OSError, WebSocketException, ValueError, LookupError, TypeError) as error:
             refused = isinstance(error, ssl.SSLCertVerificationError)
             trouble = str(error) or "no answer"
+            if isinstance(error, TimeoutError) and link not in self._serving:
+                self._dial_s = min(2 * self._dial_s, MAX_DIAL_S)
         finally:
             self._serving.discard(link)
         if refused:
@@ -174,7 +210,7 @@ class _Reader:
             if not self._tracker.admits(message):
                 return "another view is its first"
             match message:
-                case Result():
+                case Groups():
                     stale = ""
                 case Stale():
                     stale = message.reason or "stale"
@@ -183,7 +219,7 @@ class _Reader:
             await self._news.put(partial(self._deliver, link, message))
         return stale
 
-    def _deliver(self, link: int, message: Message | Heartbeat) -> list[Message]:
+    def _deliver(self, link: int, message: Incoming) -> Shown:
         shown = self._tracker.receive(link, message, time.monotonic())
         # The link may close next, and the publisher's reason would go with it.
         return self._tracker.check(time.monotonic()) if isinstance(message, Stale) else shown

@@ -4,11 +4,16 @@ import math
 from collections import deque
 from dataclasses import dataclass, replace
 
-from comove.messages import Heartbeat, Message, Result, Skipped, Stale
+from comove.messages import Graph, Groups, GroupsFirstMessage, Heartbeat, Result, Skipped, Stale
 
 LATE_AFTER_MS = 2000
 STALE_MARGIN_S = 1.0
 MAX_SILENCE_S = 3.0
+MAX_AWAITED = 64
+"""No publisher keeps more results."""
+
+Incoming = GroupsFirstMessage | Heartbeat
+Shown = list[GroupsFirstMessage]
 
 
 @dataclass
@@ -39,11 +44,17 @@ class Tracker:
         self._step_s = step_s
         self._links: dict[int, _Link] = {}
         self._last_version = 0
+        self._awaited: deque[int] = deque(maxlen=MAX_AWAITED)
         self._offsets: deque[float] = deque(maxlen=4)
         self._fresh_until = now + step_s + STALE_MARGIN_S
         self._trusted_until = now
         self._heard = now
         self._stale = ""
+
+    @property
+    def graphs_covered(self) -> int | None:
+        """The next connection's `graphs_after`, if groups that were shown await their graph."""
+        return self._awaited[0] - self._step_s if self._awaited else None
 
     def dialing(self, link: int, now: float) -> None:
         self._links[link] = _Link(now)
@@ -54,23 +65,26 @@ class Tracker:
     def closed(self, link: int) -> None:
         del self._links[link]
 
-    def admits(self, message: Message | Heartbeat) -> bool:
+    def admits(self, message: Incoming) -> bool:
         """False if the message names another view than ours."""
-        named = message.view if isinstance(message, Result | Heartbeat) else ""
+        named = message.view if isinstance(message, Groups | Heartbeat) else ""
         self.view = self.view or named
         return named in ("", self.view)
 
-    def receive(self, link: int, message: Message | Heartbeat, now: float) -> list[Message]:
-        """The results and skips to show now."""
+    def receive(self, link: int, message: Incoming, now: float) -> Shown:
+        """The results, skips and graphs to show now."""
         state = self._links[link]
         state.heard = self._heard = now
         state.astray = state.astray or not self.admits(message)
         if state.astray:
             return []
         match message:
-            case Result():
+            case Groups():
                 state.stale = ""
                 return self._take_result(message, state.dialed, now)
+            case Graph() if message.version in self._awaited:
+                self._awaited.remove(message.version)
+                return [message]
             case Skipped():
                 gap = self._cover(message.first - self._step_s, "changed publisher")
                 return gap + self._cover(message.last, message.reason)
@@ -81,7 +95,7 @@ class Tracker:
                 state.asked = None
         return []
 
-    def check(self, now: float) -> list[Message]:
+    def check(self, now: float) -> Shown:
         """Gives a Stale when the stream stops being current, and when it learns another reason."""
         reasons = [
             link.stale for _, link in sorted(self._links.items())
@@ -103,7 +117,7 @@ class Tracker:
         self._stale = reason
         return [Stale(self._last_version, reason)]
 
-    def _take_result(self, result: Result, dialed: float, now: float) -> list[Message]:
+    def _take_result(self, result: Groups, dialed: float, now: float) -> Shown:
         if self.covered is not None and result.version <= self.covered:
             return []
         stated_s = result.age_ms / 1000
@@ -118,11 +132,13 @@ class Tracker:
         self._stale = ""
         gap = self._cover(result.version - result.step, "changed publisher")
         self.covered = result.version
+        if not isinstance(result, Result):
+            self._awaited.append(result.version)
         # A float of today's Unix time is exact only to a microsecond, so the rest is noise.
         age_ms = math.ceil(round(age_s * 1000, 3))
         return [*gap, replace(result, age_ms=age_ms, late=result.late or age_ms > LATE_AFTER_MS)]
 
-    def _cover(self, last: int, reason: str) -> list[Message]:
+    def _cover(self, last: int, reason: str) -> Shown:
         if self.covered is None:
             return []
         first = self.covered - self.covered % self._step_s + self._step_s

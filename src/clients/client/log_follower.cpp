@@ -50,6 +50,11 @@ bool LogFollower::is_connected() const {
                              [this](const Gateway& each) { return dialers_[each.rank].is_open(); });
 }
 
+Version LogFollower::closed_until(const std::string& view) const {
+  const auto found = std::ranges::find(head_.removals(), view, &wire::Removal::view);
+  return to_version(found == head_.removals().end() ? 0 : found->version());
+}
+
 void LogFollower::greet(Gateway& gateway) {
   gateway.trust = Trust::kGreeting;
   wire::Message message;
@@ -104,7 +109,7 @@ void LogFollower::take_verdict(Gateway& gateway, LogWitness::Verdict verdict) {
 void LogFollower::start_afresh() {
   witness_ = LogWitness(archive_);
   settings_.reset();
-  settings_serial_ = 0;
+  head_.Clear();
   const auto on_step = [this](const wire::Step& step, bool more) {
     witness_.note(step);
     handlers_.on_step(step, more);
@@ -132,9 +137,9 @@ void LogFollower::take(wire::ArchiveMessage& message) {
 void LogFollower::take_head(const wire::Head& head) {
   wire::validate(head.settings());
   witness_.note(head);
-  if (head.settings_serial() > settings_serial_) {
-    settings_serial_ = head.settings_serial();
+  if (head.settings_serial() > head_.settings_serial()) {
     settings_ = head.settings();
+    head_ = head;
     if (handlers_.on_settings) handlers_.on_settings(*settings_);
   }
   if (handlers_.on_step && settings_) steps_->add(head);

@@ -81,6 +81,12 @@ class LogFollower {
   /// The newest settings heard of, if any. A step carries those that apply to it.
   const std::optional<wire::Settings>& settings() const { return settings_; }
 
+  /// Head.endings, as of those settings.
+  const auto& endings() const { return head_.endings(); }
+
+  /// The log takes no more of the view's results up to this version. See wire::Removal.
+  Version closed_until(const std::string& view) const;
+
   /// The newest version known to be sealed, or 0. Kept up to date only if steps are followed.
   Version newest() const { return steps_->newest(); }
 
@@ -119,7 +125,7 @@ class LogFollower {
   Archive archive_;
   LogWitness witness_{archive_};
   std::optional<wire::Settings> settings_;
-  std::uint64_t settings_serial_ = 0;
+  wire::Head head_;  ///< The one that brought those settings.
   std::optional<StepChain> steps_;
   std::map<std::string, ResultChain, std::less<>> chains_;
   std::map<std::string, wire::Message, std::less<>> proposals_;

@@ -87,6 +87,7 @@ class Section {
                                 .first = index,
                                 .links = run_.options.links,
                                 .lean = !run_.options.whole,
+                                .groups_first = !run_.options.waits_for_graph,
                                 .expander = expander_},
         screen::Client::Handlers{
             .on_message = [this, index](const Message& message) { shown(index, message); },
@@ -96,7 +97,13 @@ class Section {
                   if (refused) {
                     throw Error("{} refused: {}", to_string(publisher), reason);
                   }
-                  tally_.add_disconnect();
+                  tally_.add_closed();
+                },
+            .on_link =
+                [this, down_since = std::vector(run_.options.links, env_.now())](
+                    std::size_t link, bool is_up) mutable {
+                  is_up ? tally_.add_link(env_.now() - down_since[link]) : tally_.add_disconnect();
+                  down_since[link] = env_.now();
                 }});
   }
 
@@ -105,10 +112,11 @@ class Section {
     tally_.add_shown(message, arrival);
     if (message.type == Message::Type::kResult) {
       tally_.add_spread(message.to, run_.after_first(message.to, arrival));
-      if (index == 0) tally_.add_stages(message, arrival);
     }
+    if (index == 0) tally_.add_stages(message, arrival);
     const bool covers_last = message.from <= run_.span.last && run_.span.last <= message.to;
-    finished_ += covers_last && message.type != Message::Type::kStale ? 1 : 0;
+    const bool is_final = message.type != Message::Type::kStale && !message.graph_pending;
+    finished_ += covers_last && is_final ? 1 : 0;
   }
 
   void arrived(std::size_t index, std::size_t link, const Address& publisher, std::string_view text,

@@ -26,8 +26,10 @@ struct Options {
   std::filesystem::path record;
   /// Time arrivals on this machine's clock, and not on the gateways'.
   bool local_clock = false;
-  /// Ask for whole results, and not for the lean stream.
+  /// Ask for full lists of members, and not for the lean stream.
   bool whole = false;
+  /// Take each result only once its graph is known, and not groups first.
+  bool waits_for_graph = false;
 };
 
 struct Outcome {

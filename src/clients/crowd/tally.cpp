@@ -22,6 +22,10 @@ void Tally::add_shown(const screen::Message& message, UnixNanos arrival) {
       delivery_.add(to_millis(arrival - message.to) - *decided);
     }
     late_ += message.late ? 1 : 0;
+    if (!message.graph_pending) whole_latency_.add(to_millis(arrival - message.to));
+  } else if (message.type == Type::kGraph && measures(message.to)) {
+    graphs_missing_ += message.graph_missing ? 1 : 0;
+    if (!message.graph_missing) whole_latency_.add(to_millis(arrival - message.to));
   } else if (message.type == Type::kSkipped) {
     skipped_ +=
         Span{std::max(message.from, span_.first), std::min(message.to, span_.last), span_.step}
@@ -55,21 +59,27 @@ void Tally::add_bytes(Version version, std::size_t bytes) {
   }
 }
 
-void Tally::add_stages(const screen::Message& result, UnixNanos arrival) {
-  if (!measures(result.to)) {
+void Tally::add_stages(const screen::Message& message, UnixNanos arrival) {
+  const bool is_result = message.type == screen::Message::Type::kResult;
+  if (!measures(message.to) || (!is_result && message.type != screen::Message::Type::kGraph)) {
     return;
   }
-  const boost::json::object fields = screen::head_of(result);
-  if (const boost::json::value* times = fields.if_contains("stages_ms")) {
-    for (std::size_t stage = 0; stage + 1 < kStages.size(); ++stage) {
-      stages_[stage].add(times->at(kStages[stage]).to_number<double>());
+  if (is_result) stages_.back().add(to_millis(arrival - message.to));
+  // A graph repeats the stages of its result.
+  const boost::json::object fields = screen::head_of(message);
+  const boost::json::value* times = fields.if_contains("stages_ms");
+  if (message.graph_pending || times == nullptr) return;
+  for (std::size_t stage = 0; stage + 1 < kStages.size(); ++stage) {
+    if (const boost::json::value* time = times->as_object().if_contains(kStages[stage])) {
+      stages_[stage].add(time->to_number<double>());
     }
   }
-  stages_.back().add(to_millis(arrival - result.to));
 }
 
 void Tally::merge(const Tally& other) {
   latency_.merge(other.latency_);
+  whole_latency_.merge(other.whole_latency_);
+  link_waits_.merge(other.link_waits_);
   delivery_.merge(other.delivery_);
   spread_.merge(other.spread_);
   for (std::size_t stage = 0; stage < kStages.size(); ++stage) {
@@ -83,6 +93,8 @@ void Tally::merge(const Tally& other) {
   late_ += other.late_;
   skipped_ += other.skipped_;
   stale_ += other.stale_;
+  graphs_missing_ += other.graphs_missing_;
+  closed_ += other.closed_;
   disconnects_ += other.disconnects_;
 }
 
@@ -95,11 +107,13 @@ std::string Tally::to_json(std::uint64_t screens, Duration clock_error) const {
     return screen::rounded(times.quantile(share, total), 1);
   };
   const std::uint64_t expected = screens * span_.versions();
-  const boost::json::object latency{{"p50", at(latency_, 0.5, expected)},
-                                    {"p90", at(latency_, 0.9, expected)},
-                                    {"p99", at(latency_, 0.99, expected)},
-                                    {"p999", at(latency_, 0.999, expected)},
-                                    {"worst", at(latency_, 1, expected)}};
+  const auto latency = [&](const Histogram& times) {
+    return boost::json::object{{"p50", at(times, 0.5, expected)},
+                               {"p90", at(times, 0.9, expected)},
+                               {"p99", at(times, 0.99, expected)},
+                               {"p999", at(times, 0.999, expected)},
+                               {"worst", at(times, 1, expected)}};
+  };
   const auto summary = [&](const Histogram& times) {
     return boost::json::object{{"p50", at(times, 0.5, times.samples())},
                                {"p99", at(times, 0.99, times.samples())}};
@@ -118,10 +132,15 @@ std::string Tally::to_json(std::uint64_t screens, Duration clock_error) const {
                           {"skipped", skipped_},
                           {"missing", expected - results() - skipped_},
                           {"stale", stale_},
+                          {"graphs_missing", graphs_missing_},
+                          {"links_made", link_waits_.samples()},
+                          {"longest_link_wait_ms", at(link_waits_, 1, link_waits_.samples())},
+                          {"failed_dials", closed_ - disconnects_},
                           {"disconnects", disconnects_},
                           {"disagreements", disagreements()},
                           {"result_bytes", bytes_ / std::max<std::uint64_t>(messages_, 1)},
-                          {"latency_ms", latency},
+                          {"latency_ms", latency(latency_)},
+                          {"whole_latency_ms", latency(whole_latency_)},
                           {"delivery_ms", summary(delivery_)},
                           {"spread_ms", summary(spread_)},
                           {"stages_ms", stages},
@@ -130,23 +149,29 @@ std::string Tally::to_json(std::uint64_t screens, Duration clock_error) const {
 
 std::string Tally::to_text(std::uint64_t screens, Duration clock_error) const {
   const std::uint64_t expected = screens * span_.versions();
-  const auto at = [&](double share) { return latency_.quantile(share, expected); };
   std::string out = fmt::format(
-      "{} screens, {} windows ({} to {})\n"
-      "results {} of {}, late {}, skipped {}, missing {}\n"
+      "{} screens, {} windows ({} to {}), clock within {:.2f} ms\n"
+      "results {} of {}, late {}, skipped {}, missing {}, without a graph {}\n"
       "went stale {}, disconnects {}, versions with differing groups {}\n"
-      "close to arrival, ms: p50 {:.1f}  p90 {:.1f}  p99 {:.1f}  p99.9 {:.1f}  worst {:.1f}"
-      "  (clock within {:.2f})\n"
-      "ms from close     p50      p99\n",
-      screens, span_.versions(), count(span_.first), count(span_.last), results(), expected, late_,
-      skipped_, expected - results() - skipped_, stale_, disconnects_, disagreements(), at(0.5),
-      at(0.9), at(0.99), at(0.999), at(1), to_millis(clock_error));
+      "links made {}, the slowest in {:.0f} ms; failed dials {}\n",
+      screens, span_.versions(), count(span_.first), count(span_.last), to_millis(clock_error),
+      results(), expected, late_, skipped_, expected - results() - skipped_, graphs_missing_,
+      stale_, disconnects_, disagreements(), link_waits_.samples(),
+      link_waits_.quantile(1, link_waits_.samples()), closed_ - disconnects_);
+  for (const auto& [name, times] :
+       {std::pair{"groups", &latency_}, std::pair{"whole result", &whole_latency_}}) {
+    const auto at = [&](double share) { return times->quantile(share, expected); };
+    out += fmt::format(
+        "close to {}, ms: p50 {:.1f}  p90 {:.1f}  p99 {:.1f}  p99.9 {:.1f}  worst {:.1f}\n", name,
+        at(0.5), at(0.9), at(0.99), at(0.999), at(1));
+  }
+  out += "ms from close     p50      p99\n";
   const auto add_row = [&](std::string_view name, const Histogram& times) {
     out += fmt::format("  {:10} {:8.1f} {:8.1f}\n", name, times.quantile(0.5, times.samples()),
                        times.quantile(0.99, times.samples()));
   };
   for (std::size_t stage = 0; stage < kStages.size(); ++stage) {
-    add_row(kStages[stage], stages_[stage]);
+    if (stages_[stage].samples() > 0) add_row(kStages[stage], stages_[stage]);
   }
   out += "ms to arrival, from when it was\n";
   add_row("decided", delivery_);

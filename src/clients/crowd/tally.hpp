@@ -40,9 +40,14 @@ class Tally {
   void add_groups(Version version, std::uint64_t hash);
   /// Counts the length of a result as it was sent.
   void add_bytes(Version version, std::size_t bytes);
-  /// Takes the stage times of a result. One screen's results are enough.
-  void add_stages(const screen::Message& result, UnixNanos arrival);
+  /// Takes the stage times of a result or a graph. One screen's messages are enough.
+  void add_stages(const screen::Message& message, UnixNanos arrival);
+  /// Counts the end of any connection or attempt.
+  void add_closed() { ++closed_; }
+  /// Counts the end of a connection that had brought a message.
   void add_disconnect() { ++disconnects_; }
+  /// Counts how long a screen was without one of its links, at its start or after a disconnect.
+  void add_link(Duration wait) { link_waits_.add(to_millis(wait)); }
   void merge(const Tally& other);
 
   std::uint64_t results() const { return latency_.samples(); }
@@ -52,8 +57,8 @@ class Tally {
   std::string to_text(std::uint64_t screens, Duration clock_error) const;
 
  private:
-  static constexpr std::array<const char*, 5> kStages{"sealed", "graph", "chosen", "decided",
-                                                      "arrived"};
+  static constexpr std::array<const char*, 6> kStages{"sealed", "chosen", "decided",
+                                                      "graph",  "whole",  "arrived"};
 
   bool measures(Version version) const { return span_.first <= version && version <= span_.last; }
   std::uint64_t disagreements() const;
@@ -61,8 +66,11 @@ class Tally {
   std::optional<double> decided_ms(const screen::Message& result);
 
   Span span_;
+  /// From the close to a version's groups, and to its whole result.
   Histogram latency_;
-  /// The part of it after the result was decided.
+  Histogram whole_latency_;
+  Histogram link_waits_;
+  /// The part of the first after the result was decided.
   Histogram delivery_;
   Histogram spread_;
   std::map<Version, std::optional<double>> decided_ms_;
@@ -73,6 +81,8 @@ class Tally {
   std::uint64_t late_ = 0;
   std::uint64_t skipped_ = 0;
   std::uint64_t stale_ = 0;
+  std::uint64_t graphs_missing_ = 0;
+  std::uint64_t closed_ = 0;
   std::uint64_t disconnects_ = 0;
 };
 

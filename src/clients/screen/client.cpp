@@ -21,7 +21,8 @@ using asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr Duration kCheckPeriod = 200ms;
-/// The wait after every publisher has been tried in vain.
+/// Once every publisher has been tried in vain we wait between one and two times this, so that a
+/// crowd does not come back in waves.
 constexpr Duration kRetryPause = 200ms;
 
 Client::Options checked(Client::Options options) {
@@ -186,6 +187,10 @@ void Client::dial(std::size_t link) {
     target.params().append({"after", std::to_string(count(*covered))});
   }
   if (options_.lean) target.params().append({"lean", "true"});
+  if (options_.groups_first) target.params().append({"groups_first", "true"});
+  if (const auto graphs = merger_.graphs_covered()) {
+    target.params().append({"graphs_after", std::to_string(count(*graphs))});
+  }
   if (link > 0) target.params().append({"spare", "true"});
   Slot& slot = slots_[link];
   merger_.dialing(link, env_.now());
@@ -203,6 +208,7 @@ void Client::receive(std::size_t link, std::string_view text) {
   }
   Slot& slot = slots_[link];
   slot.failures = 0;
+  if (!std::exchange(slot.is_up, true) && handlers_.on_link) handlers_.on_link(link, true);
   failed_.clear();
   refusal_.reset();
   const bool is_settings = message.type != Message::Type::kResult && !message.view.empty();
@@ -221,6 +227,7 @@ void Client::drop(std::size_t link, std::string_view reason, bool refused) {
   Slot& slot = slots_[link];
   std::exchange(slot.connection, nullptr)->close();
   merger_.closed(link);
+  if (std::exchange(slot.is_up, false) && handlers_.on_link) handlers_.on_link(link, false);
   const std::size_t publishers = options_.publishers.size();
   const Address& failed = options_.publishers[slot.publisher];
   failed_.insert(slot.publisher);
@@ -234,7 +241,8 @@ void Client::drop(std::size_t link, std::string_view reason, bool refused) {
     slot.publisher = (slot.publisher + 1) % publishers;
   } while (std::ranges::any_of(slots_, shares_publisher));
   const bool all_tried = ++slot.failures > publishers - slots_.size();
-  slot.retry = env_.after(all_tried ? kRetryPause : 0s, [this, link] { dial(link); });
+  const Duration pause = kRetryPause + Duration(env_.entropy() % kRetryPause.count());
+  slot.retry = env_.after(all_tried ? pause : 0s, [this, link] { dial(link); });
   if (!handlers_.on_close) {
     return;
   }

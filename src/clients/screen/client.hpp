@@ -36,15 +36,18 @@ class Client {
     std::size_t first = 0;
     /// How many publishers to listen to at once. With two, losing one costs no time at all.
     std::size_t links = 2;
-    /// Whether to ask for the lean stream. The handlers get whole results either way.
+    /// Whether to ask for the lean stream. The handlers get full lists of members either way.
     bool lean = true;
+    /// Whether to take each result as soon as its groups are known. It then lacks `edges` and
+    /// `digest`, which follow in a `graph` message.
+    bool groups_first = false;
     /// Clients on one thread may share it.
     std::shared_ptr<Expander> expander = std::make_shared<Expander>();
   };
 
   /// The arguments are valid only during the call. Any but the first may be empty.
   struct Handlers {
-    /// Results, skips and stale messages, to be shown in this order.
+    /// Results, skips, graphs and stale messages, to be shown in this order.
     std::function<void(const Message&)> on_message;
     /// Each message, with its text as it came, before on_message.
     std::function<void(std::size_t link, const Address&, std::string_view text, const Message&)>
@@ -53,6 +56,8 @@ class Client {
     /// publisher rejected the request itself (the token, the view, the cluster) and that no other
     /// serves it, so trying again is futile.
     std::function<void(const Address&, std::string_view reason, bool refused)> on_close;
+    /// A connection has brought its first message, or such a one has ended.
+    std::function<void(std::size_t link, bool is_up)> on_link;
   };
 
   /// `env` and `cluster` outlive this.
@@ -64,6 +69,7 @@ class Client {
   struct Slot {
     std::size_t publisher = 0;
     std::size_t failures = 0;
+    bool is_up = false;
     std::shared_ptr<Connection> connection;
     Handle retry;
   };

@@ -24,7 +24,7 @@ inline constexpr Duration kStaleMargin = 1s;
 inline constexpr Duration kHeartbeatPeriod = 1500ms;
 
 /// A result message is its head followed by its body. The head is short and differs from one
-/// screen to the next; documents::result_body is encoded once for all. Readers in a hurry may rely
+/// screen to the next; the body is encoded once for all. Readers in a hurry may rely
 /// on the order: "type", "version", "late" and "age_ms" come first, and "groups" last.
 std::string result_head(Version version, Duration age);
 

@@ -9,6 +9,8 @@ namespace {
 
 /// Enough that one slow answer does no harm, and few enough that clock drift does none.
 constexpr std::size_t kOffsetsKept = 4;
+/// No publisher keeps more results.
+constexpr std::size_t kMaxAwaited = 64;
 
 }  // namespace
 
@@ -23,6 +25,10 @@ Merger::Merger(std::chrono::seconds step, std::size_t links, Instant now,
   if (after) {
     covered_ = wire::floor_version(*after, step);
   }
+}
+
+std::optional<Version> Merger::graphs_covered() const {
+  return awaited_.empty() ? std::nullopt : std::optional{awaited_.front() - step_};
 }
 
 void Merger::dialing(std::size_t link, Instant now) {
@@ -59,6 +65,8 @@ std::vector<Message> Merger::receive(std::size_t link, Message message, Instant 
         correct_age(state, message, now);
         last_result_ = message.to;
         stale_.reset();
+        if (message.graph_pending) awaited_.push_back(message.to);
+        if (awaited_.size() > kMaxAwaited) awaited_.erase(awaited_.begin());
         shown = cover(std::move(message));
       }
       break;
@@ -66,6 +74,9 @@ std::vector<Message> Merger::receive(std::size_t link, Message message, Instant 
       if (covered_ && message.to > *covered_) {
         shown = cover(std::move(message));
       }
+      break;
+    case Message::Type::kGraph:
+      if (std::erase(awaited_, message.to) > 0) shown.push_back(std::move(message));
       break;
     case Message::Type::kStale:
       state.stale = std::move(message.reason);

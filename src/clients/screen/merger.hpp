@@ -40,11 +40,15 @@ class Merger {
   /// What a new connection passes as `after`.
   std::optional<Version> covered() const { return covered_; }
 
+  /// What it passes as `graphs_after`, if a result that was shown still awaits its graph.
+  std::optional<Version> graphs_covered() const;
+
   /// Call before each attempt to connect, and closed() when the attempt or connection ends.
   void dialing(std::size_t link, Instant now);
   void closed(std::size_t link);
 
-  /// What to show now: results and skips, and perhaps a stale message. Ages are corrected.
+  /// What to show now: results, skips and graphs, and perhaps a stale message. Ages are corrected.
+  /// A graph is shown once, and only after its result.
   std::vector<Message> receive(std::size_t link, Message message, Instant now);
 
   /// Call several times a second. Gives a stale message when the screen goes stale, and again if
@@ -85,6 +89,8 @@ class Merger {
   std::vector<LinkState> links_;
   std::optional<Version> covered_;
   Version last_result_{};
+  /// The results that were shown without their graphs, oldest first.
+  std::vector<Version> awaited_;
   /// Recent upper bounds on cluster time minus our monotonic clock.
   std::deque<Duration> offsets_;
   Instant fresh_until_;

@@ -98,13 +98,14 @@ Message decode_result(const json::object& fields, std::string_view head, std::st
           .to = version,
           .age = millis_in(fields, "age_ms"),
           .late = fields.at("late").as_bool(),
+          .graph_pending = fields.contains("graph_pending"),
           .head = head,
           .groups = groups,
           .base = fields.contains("base") ? version_in(fields, "base") : std::optional<Version>{},
           .view = fields.at("view").as_string().c_str()};
 }
 
-Message decode_notice(const json::object& fields) {
+Message decode_notice(const json::object& fields, std::string_view text) {
   const json::string& type = fields.at("type").as_string();
   Message message;
   if (type == "skipped") {
@@ -117,6 +118,11 @@ Message decode_notice(const json::object& fields) {
     message.type = Message::Type::kStale;
     message.from = message.to = version_in(fields, "last_version");
     message.reason = fields.at("reason").as_string();
+  } else if (type == "graph") {
+    message.type = Message::Type::kGraph;
+    message.from = message.to = version_in(fields, "version");
+    message.graph_missing = fields.contains("graph_missing");
+    message.head = text;
   } else if (type == "settings") {
     message.view = fields.at("view").as_string();
   } else if (fields.contains("time_ms")) {
@@ -135,6 +141,8 @@ std::string_view to_string(Message::Type type) {
       return "skipped";
     case Message::Type::kStale:
       return "stale";
+    case Message::Type::kGraph:
+      return "graph";
     case Message::Type::kHeartbeat:
       break;
   }
@@ -150,13 +158,14 @@ Message decode(std::string_view text) try {
       groups.empty() ? json::parse(text, &memory) : parse_head(head, &memory);
   const json::object& fields = parsed.as_object();
   return fields.at("type") == "result" ? decode_result(fields, head, groups)
-                                       : decode_notice(fields);
+                                       : decode_notice(fields, text);
 } catch (const std::exception& error) {
   throw Error("malformed message from a publisher: {}", error.what());
 }
 
-json::object head_of(const Message& result) {
-  json::object fields = std::move(parse_head(result.head).as_object());
+json::object head_of(const Message& message) {
+  if (message.type == Message::Type::kGraph) return json::parse(message.head).as_object();
+  json::object fields = std::move(parse_head(message.head).as_object());
   fields.stable_erase("base");
   return fields;
 }
@@ -175,6 +184,8 @@ std::string encode(const Message& message) {
       return skipped_json(message.from, message.to, message.reason);
     case Message::Type::kStale:
       return stale_json(message.to, message.reason);
+    case Message::Type::kGraph:
+      return std::string{message.head};
     case Message::Type::kHeartbeat:
       break;
   }

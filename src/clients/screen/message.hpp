@@ -15,15 +15,21 @@ inline constexpr std::size_t kMaxMessageBytes = 16 << 20;
 
 /// What a client needs to know of a message to order it and judge its age.
 struct Message {
-  enum class Type { kResult, kSkipped, kStale, kHeartbeat };
+  enum class Type { kResult, kSkipped, kStale, kHeartbeat, kGraph };
 
   Type type = Type::kHeartbeat;
-  /// The versions that a result or a skip covers. A stale message has its last version in both.
+  /// The versions that a result or a skip covers. A stale message has its last version in both,
+  /// and a `graph` message its own.
   Version from;
   Version to;
   Duration age{};
   bool late = false;
+  /// A result whose `edges` and `digest` follow in a `graph` message.
+  bool graph_pending = false;
+  /// A `graph` message which says that there will be none.
+  bool graph_missing = false;
   /// A result's text up to its list of groups, and from there on. They point into what was decoded.
+  /// A `graph` message is all head.
   std::string_view head;
   std::string_view groups;
   /// The version that a lean result's groups were sent as edits of.
@@ -41,8 +47,8 @@ std::string_view to_string(Message::Type type);
 /// heartbeat, so that publishers can add types. Throws Error if the text is malformed.
 Message decode(std::string_view text);
 
-/// All of a result's fields but its groups and its base, as the publisher sent them.
-boost::json::object head_of(const Message& result);
+/// The fields of a result or a `graph` message as the publisher sent them, but for groups and base.
+boost::json::object head_of(const Message& message);
 
 /// A result gets the message's `late` and `age`.
 std::string encode(const Message& message);

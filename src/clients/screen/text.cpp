@@ -6,6 +6,8 @@
 #include <boost/json/parse.hpp>
 #include <boost/json/value.hpp>
 
+#include "screen/json.hpp"
+
 namespace comove::screen {
 namespace {
 
@@ -49,7 +51,9 @@ std::string warnings(const Message& message, const json::object& result) {
   if (const json::value* clamped = result.if_contains("clamped")) {
     out += fmt::format("  {} CLAMPED", number(*clamped));
   }
-  if (number(result.at("searchers")) == 0) {
+  if (result.contains("unaided")) {
+    out += "  NO HELP FROM THE FARM";
+  } else if (number(result.at("searchers")) == 0) {
     out += "  NO SEARCHERS";
   }
   if (const json::array& missing = result.at("missing_lines").as_array(); !missing.empty()) {
@@ -77,9 +81,10 @@ std::string result_text(const Message& message) {
   const json::value parsed = json::parse(encode(message));
   const json::object& result = parsed.as_object();
   std::string out = fmt::format(
-      "{}  version {}  {}  age {:.0f} ms  {} instruments  {} edges  {} searchers{}\n",
+      "{}  version {}  {}  age {:.0f} ms  {} instruments{}  {} searchers{}\n",
       clock_time(message.to), count(message.to), printable(result.at("view").as_string()),
-      to_millis(message.age), result.at("instruments").as_int64(), result.at("edges").as_int64(),
+      to_millis(message.age), result.at("instruments").as_int64(),
+      result.contains("edges") ? fmt::format("  {} edges", result.at("edges").as_int64()) : "",
       result.at("searchers").as_int64(), warnings(message, result));
   if (const json::value* events = result.if_contains("events")) {
     for (const json::value& event : events->as_array()) out += "  " + event_text(event.as_object());
@@ -98,6 +103,15 @@ std::string result_text(const Message& message) {
                     list_names(members), doubt_mark(group.as_object()));
   }
   return out;
+}
+
+std::string graph_text(const Message& message) {
+  const json::object graph = head_of(message);
+  if (message.graph_missing) return fmt::format("  version {} has no graph\n", count(message.to));
+  const json::value* disputed = graph.if_contains("disputed");
+  return fmt::format("  version {} has {} edges{}\n", count(message.to),
+                     graph.at("edges").as_int64(),
+                     disputed != nullptr ? "  DISPUTED GROUPS: " + compact(*disputed) : "");
 }
 
 }  // namespace
@@ -123,6 +137,8 @@ std::string to_text(const Message& message) {
       return fmt::format(
           "STALE: {}{}\n", printable(message.reason),
           message.to == Version{} ? "" : "; the last result was for " + clock_time(message.to));
+    case Message::Type::kGraph:
+      return graph_text(message);
     case Message::Type::kHeartbeat:
       break;
   }

@@ -17,6 +17,8 @@ struct Gap {
     kJumpedOver,
     /// There were results, but whoever is asked no longer has them.
     kNotKept,
+    /// They have groups, but no whole result.
+    kNoGraph,
     kNotYet,
     kWarmingUp,
   };

@@ -52,41 +52,74 @@ void add_lines(const wire::Result& result, json::object& fields) {
   if (result.no_quotes()) fields["no_quotes"] = true;
 }
 
-json::object stages(const wire::Result& result) {
-  const auto since_close = [&](std::int64_t nanos) {
-    return rounded(static_cast<double>(nanos) / 1e6 - static_cast<double>(result.version()) * 1e3,
-                   2);
-  };
-  return {{"sealed", since_close(result.sealed_at_ns())},
-          {"graph", since_close(result.graph_at_ns())},
-          {"chosen", since_close(result.chosen_at_ns())},
-          {"decided", since_close(result.decided_at_ns())}};
+/// What is told of a result's graph.
+enum class Graph { kKnown, kPending, kMissing };
+
+Graph graph_of(const wire::Result& result) {
+  if (result.graph_pending()) return Graph::kPending;
+  return result.graph_missing() ? Graph::kMissing : Graph::kKnown;
 }
 
-/// `fields`, followed by all that every screen is told of the result alike.
-json::object with_result(json::object fields, const wire::Result& result, const KnownEvents& events,
-                         const wire::Result& base = wire::Result::default_instance()) {
+json::object stages(const wire::Result& result, Graph graph) {
+  json::object times;
+  const auto add = [&](const char* stage, std::int64_t nanos) {
+    times[stage] =
+        rounded(static_cast<double>(nanos) / 1e6 - static_cast<double>(result.version()) * 1e3, 2);
+  };
+  add("sealed", result.sealed_at_ns());
+  if (graph == Graph::kKnown) add("graph", result.graph_at_ns());
+  add("chosen", result.chosen_at_ns());
+  add("decided", result.decided_at_ns());
+  if (graph == Graph::kKnown && result.whole_at_ns() != 0) add("whole", result.whole_at_ns());
+  return times;
+}
+
+void add_graph(const wire::Result& result, Graph graph, json::object& fields) {
+  if (graph != Graph::kKnown) {
+    fields[graph == Graph::kPending ? "graph_pending" : "graph_missing"] = true;
+    return;
+  }
+  fields["edges"] = result.edges();
+  fields["digest"] = fmt::format("{:016x}", result.digest());
+  if (!result.disputed().empty()) fields["disputed"] = array_of(result.disputed());
+}
+
+/// `fields`, followed by all that every screen is told of the result alike, up to its groups.
+json::object with_result(json::object fields, const wire::Result& result, Graph graph,
+                         const KnownEvents& events) {
   fields["view"] = result.view();
   fields["step"] = result.step_s();
   fields["threshold"] = rounded(result.threshold_e4() / 1e4, 4);
   fields["warming_up"] = result.warming_up();
   fields["instruments"] = result.instruments();
-  fields["edges"] = result.edges();
+  add_graph(result, graph, fields);
   if (result.clamped() != 0) fields["clamped"] = result.clamped();
-  fields["digest"] = fmt::format("{:016x}", result.digest());
   fields["searchers"] = result.searchers();
+  if (result.unaided()) fields["unaided"] = true;
   add_lines(result, fields);
   if (result.window() != 0) {
     fields["window"] = result.window();
     fields["too_few_moves"] = result.too_few_moves();
   }
   if (!result.notice().empty()) fields["notice"] = result.notice();
-  if (result.decided_at_ns() != 0) fields["stages_ms"] = stages(result);
+  if (result.decided_at_ns() != 0) fields["stages_ms"] = stages(result, graph);
   if (events) fields["events"] = array_of(*events, event);
+  return fields;
+}
+
+json::object with_groups(json::object fields, const wire::Result& result,
+                         const wire::Result& base) {
   if (base.version() != 0) fields["base"] = base.version();
   fields["groups"] =
       array_of(result.groups(), [&](const wire::Group& each) { return group(each, base); });
   return fields;
+}
+
+/// The fields as they stand in the middle of an object.
+std::string middle(const json::object& fields) {
+  std::string text = screen::compact(fields).erase(0, 1);
+  text.back() = ',';
+  return text;
 }
 
 std::string_view to_string(Event::Kind kind) {
@@ -103,23 +136,35 @@ std::string_view to_string(Event::Kind kind) {
 
 }  // namespace
 
-std::string result_body(const wire::Result& result, const KnownEvents& events) {
-  return lean_body(result, wire::Result::default_instance(), events);
+std::string whole_fields(const wire::Result& result, const KnownEvents& events) {
+  return middle(with_result({}, result, Graph::kKnown, events));
 }
 
-std::string lean_body(const wire::Result& result, const wire::Result& base,
-                      const KnownEvents& events) {
-  // The head opens the object.
-  return screen::compact(with_result({}, result, events, base)).erase(0, 1);
+std::string early_fields(const wire::Result& result, const KnownEvents& events) {
+  return middle(with_result({}, result, Graph::kPending, events));
+}
+
+std::string groups_text(const wire::Result& result, const wire::Result& base) {
+  // The head has opened the object.
+  return screen::compact(with_groups({}, result, base)).erase(0, 1);
+}
+
+std::string graph_json(const wire::Result& result) {
+  json::object fields{{"type", "graph"}, {"version", result.version()}};
+  add_graph(result, graph_of(result), fields);
+  fields["stages_ms"] = stages(result, graph_of(result));
+  return screen::compact(fields);
 }
 
 std::string result_json(const wire::Result& result, const KnownEvents& events) {
-  return screen::result_head(to_version(result.version()), 0s) + result_body(result, events);
+  return screen::result_head(to_version(result.version()), 0s) + whole_fields(result, events) +
+         groups_text(result);
 }
 
 json::object past_result(const wire::Result& result) {
-  return with_result({{"type", "result"}, {"version", result.version()}, {"history", true}}, result,
-                     {});
+  json::object head{{"type", "result"}, {"version", result.version()}, {"history", true}};
+  return with_groups(with_result(std::move(head), result, graph_of(result), {}), result,
+                     wire::Result::default_instance());
 }
 
 json::object event(const Event& event) {
@@ -172,6 +217,8 @@ std::string_view history_cause(Gap::Cause cause) {
       return "never computed";
     case Gap::Cause::kNotKept:
       return "deleted";
+    case Gap::Cause::kNoGraph:
+      return "no graph";
     case Gap::Cause::kNotYet:
       return "not yet";
     case Gap::Cause::kWarmingUp:

@@ -16,12 +16,17 @@ namespace comove::documents {
 /// Empty if they are not known.
 using KnownEvents = std::optional<std::vector<events::Event>>;
 
-/// The text that follows screen::result_head in a live result.
-std::string result_body(const wire::Result& result, const KnownEvents& events = {});
+/// A live result is screen::result_head, then one of these two, then groups_text(). The first is
+/// for a whole result. The second leaves out all that the graph adds, which graph_json() has.
+std::string whole_fields(const wire::Result& result, const KnownEvents& events = {});
+std::string early_fields(const wire::Result& result, const KnownEvents& events = {});
 
-/// The same for a lean stream whose previous result was `base`.
-std::string lean_body(const wire::Result& result, const wire::Result& base,
-                      const KnownEvents& events = {});
+/// The end of a live result. With a `base`, it is for a lean stream whose previous result that was.
+std::string groups_text(const wire::Result& result,
+                        const wire::Result& base = wire::Result::default_instance());
+
+/// The message that follows a version's groups, given its result in its final form.
+std::string graph_json(const wire::Result& result);
 
 /// A whole result message with an age of 0, as a replay prints it.
 std::string result_json(const wire::Result& result, const KnownEvents& events = {});

@@ -8,6 +8,7 @@
 #include "history/csv.hpp"
 #include "history/events.hpp"
 #include "screen/json.hpp"
+#include "wire/result.hpp"
 
 namespace comove::history {
 namespace {
@@ -25,6 +26,23 @@ std::string key_of(std::string_view kind, const Range& range) {
                      count(range.from), count(range.to));
 }
 
+events::Gap graphless_gap(const wire::Result& result) {
+  using enum events::Gap::Cause;
+  const Version version = to_version(result.version());
+  return {version, version, result.graph_pending() && !result.unaided() ? kNotYet : kNoGraph};
+}
+
+/// Turns the results that lack their graph into gaps.
+void keep_whole(std::vector<wire::Result>& results, std::vector<events::Gap>& gaps,
+                std::chrono::seconds step) {
+  if (std::ranges::all_of(results, wire::is_whole)) return;
+  for (const wire::Result& result : results) {
+    if (!wire::is_whole(result)) gaps.push_back(graphless_gap(result));
+  }
+  std::erase_if(results, std::not_fn(wire::is_whole));
+  gaps = join_gaps(std::move(gaps), step);
+}
+
 json::array sorted_names(std::vector<std::string> names) {
   std::erase(names, "");
   std::ranges::sort(names);
@@ -38,7 +56,8 @@ History::History(Env& env, const Cluster& cluster, std::string_view name, Publis
     : env_(env),
       publisher_(publisher),
       names_(parse_names(cluster.names_csv)),
-      archive_(env, cluster, name),
+      archive_(env, cluster, name, Archive::kPatience, Archive::Results::kGroupsFirst),
+      whole_archive_(env, cluster, name),
       extents_(env, archive_),
       shared_(env),
       builder_(env, archive_),
@@ -72,7 +91,9 @@ void History::range(const Subject& subject, const Reply& reply) {
     std::optional<Version> last;
     std::optional<Version> first_detail;
     if (extent.first) {
-      last = std::max(subject.last, extent.last);
+      // The log's last result may be newer than ours, but may still be waiting for its graph.
+      const bool takes_logs = subject.groups_first || !publisher_.is_current(subject.view);
+      last = std::max(subject.newest, takes_logs ? extent.last : *extent.first);
       if (extent.whole_from && extent.whole_from <= last) {
         first_detail = std::max(extent.first, extent.whole_from);
       }
@@ -128,26 +149,42 @@ void History::result(const Subject& subject, Version version, Fallback fallback,
   if (!begun) {
     return;
   }
-  const auto query = *begun;
+  read_result(
+      *begun, subject, version, fallback, env_.now() + kGraphPatience, [=, this, query = *begun] {
+        if (query->results.empty()) {
+          const auto rounding = fallback == Fallback::kLater ? subject.step - 1s : 0s;
+          return explain(query, subject,
+                         fallback == Fallback::kNone ? version : subject.floor(version + rounding));
+        }
+        compute(query, [=, this] {
+          return format == Format::kCsv
+                     ? results_csv(query->results, names_)
+                     : screen::compact(documents::past_result(query->results.front()));
+        });
+      });
+}
+
+void History::read_result(QueryRef query, const Subject& subject, Version version,
+                          Fallback fallback, Instant patient_until,
+                          const std::function<void()>& next) {
   const auto take = [=](wire::Result& result) { query->results.push_back(std::move(result)); };
   const Archive::Done done = then(query, [=, this] {
-    if (query->results.empty()) {
-      const auto rounding = fallback == Fallback::kLater ? subject.step - 1s : 0s;
-      return explain(query, subject,
-                     fallback == Fallback::kNone ? version : subject.floor(version + rounding));
-    }
-    compute(query, [=, this] {
-      return format == Format::kCsv
-                 ? results_csv(query->results, names_)
-                 : screen::compact(documents::past_result(query->results.front()));
+    const bool waits = !subject.groups_first && !query->results.empty() &&
+                       query->results[0].graph_pending() && env_.now() < patient_until;
+    if (!waits) return next();
+    query->results.clear();
+    query->reading = env_.after(kGraphPatience / 20, [=, this] {
+      read_result(query, subject, version, fallback, patient_until, next);
     });
   });
+  // The very version that was asked for is given in any form, since a screen may have shown it.
+  Archive& others = subject.groups_first ? archive_ : whole_archive_;
   if (fallback == Fallback::kNone) {
     query->reading = archive_.results(subject.view, version, version, take, done);
   } else if (fallback == Fallback::kLater) {
-    query->reading = archive_.first_result(subject.view, version, take, done);
+    query->reading = others.first_result(subject.view, version, take, done);
   } else {
-    query->reading = archive_.newest_result(subject.view, version, take, done);
+    query->reading = others.newest_result(subject.view, version, take, done);
   }
 }
 
@@ -162,6 +199,7 @@ void History::results(const Range& range, Format format, Reply reply) {
     }
     read_gaps(query, range, [=, this] {
       compute(query, [=] {
+        if (!range.groups_first) keep_whole(query->results, query->gaps, range.step);
         return range_json(range, query->gaps, "results",
                           array_of(query->results, documents::past_result));
       });
@@ -204,10 +242,15 @@ void History::explain(QueryRef query, const Subject& subject, Version version) {
                           fmt::format("there is no result for {}: versions are multiples of {}",
                                       count(version), subject.step.count())});
   }
-  read_gaps(query, {subject, version, version}, [=, this] {
-    const events::Gap& gap = query->gaps.at(0);
+  const auto refuse = [=, this](const events::Gap& gap) {
     finish(query, {Answer::Status::kNotFound, describe_gap(gap, subject.view),
                    std::string{documents::history_cause(gap.cause)}});
+  };
+  const Range range{subject, version, version};
+  // A search for whole results passes over one that lacks its graph.
+  read_results(query, range, [=, this] {
+    if (!query->results.empty()) return refuse(graphless_gap(query->results[0]));
+    read_gaps(query, range, [=] { refuse(events::Gap{query->gaps.at(0)}); });
   });
 }
 

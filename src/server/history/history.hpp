@@ -40,6 +40,8 @@ class History {
   static constexpr std::size_t kScenesPerTape = 2;
   /// Scenes and tapes are dropped when there has been no question for this long.
   static constexpr Duration kIdleTime = 5min;
+  /// How long a request for one whole result waits for its graph.
+  static constexpr Duration kGraphPatience = 1s;
   /// The longest ranges, in steps, that callers may ask for.
   static constexpr int kMaxResultSteps = 120;
   static constexpr int kMaxOutlineSteps = Publisher::kOutlineSteps;
@@ -121,6 +123,9 @@ class History {
   void read_extent(QueryRef query, const std::string& view, std::function<void()> next);
   /// Finds the gaps between the results or outlines that the query has read for the range.
   void read_gaps(QueryRef query, const Range& range, const std::function<void()>& next);
+  /// Reads one result. If that is to be whole and its graph is pending, it waits for a while.
+  void read_result(QueryRef query, const Subject& subject, Version version, Fallback fallback,
+                   Instant patient_until, const std::function<void()>& next);
   void read_results(QueryRef query, const Range& range, std::function<void()> next);
   void read_outlines(QueryRef query, const Range& range, const std::function<void()>& next);
 
@@ -140,6 +145,7 @@ class History {
   std::uint64_t rewinds_ = 0;
   Names names_;
   Archive archive_;
+  Archive whole_archive_;
   Extents extents_;
   SharedAnswers shared_;
   SceneBuilder builder_;

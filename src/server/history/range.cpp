@@ -22,14 +22,18 @@ std::vector<Gap> find_gaps(const Range& range, std::span<const events::Lineage> 
       next = gaps.back().to + range.step;
     }
   };
-  for (const events::Lineage& result : results) {
+  const auto cover_before = [&](const events::Lineage& result) {
     while (next < result.version && next <= end) {
       const Gap gap = result.gap_from(next, range.step);
       cover(gap.to, gap.cause);
     }
+  };
+  for (const events::Lineage& result : results) {
+    cover_before(result);
     next = std::max(next, result.version + range.step);
   }
   if (range.last != Version{}) cover(range.last, Gap::Cause::kNotKept);
+  if (range.ending) cover_before(*range.ending);
   cover(end, range.in_force ? Gap::Cause::kNotYet : Gap::Cause::kViewAbsent);
   return gaps;
 }
@@ -59,6 +63,8 @@ std::string describe_gap(const Gap& gap, const std::string& view) {
       return because("the view was not in force");
     case Gap::Cause::kJumpedOver:
       return because("it was never computed; comove replay --cluster can compute it");
+    case Gap::Cause::kNoGraph:
+      return because("it has only groups, and no whole graph; groups_first=true gives those");
     case Gap::Cause::kNotKept:
       return because("retention has deleted that part of the log; /v1/range says what is left");
     default:

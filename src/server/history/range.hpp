@@ -2,6 +2,7 @@
 
 #include <boost/json/object.hpp>
 #include <chrono>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -18,6 +19,12 @@ struct Subject {
   bool in_force = false;
   /// Its newest result, or 0.
   Version last;
+  /// Whether results that lack their graph are wanted too.
+  bool groups_first = false;
+  /// The newest result that is wanted.
+  Version newest = last;
+  /// If it has been removed, this explains the versions from its last result until then.
+  std::optional<events::Lineage> ending;
 
   /// The newest version at or before a time.
   Version floor(Version time) const { return wire::floor_version(time, step); }

@@ -123,9 +123,13 @@ bool is_live(const Target& target) {
   return target.path() == "/v1/stream" || target.path() == "/v1/latest";
 }
 
+bool takes_groups_first(const Target& target) {
+  return target.choice("groups_first", "false", "true");
+}
+
 history::Range range_of(const Target& target, const Subject& subject, int usual_steps,
                         int most_steps) {
-  const Version to = version_parameter(target, "to").value_or(subject.last);
+  const Version to = version_parameter(target, "to").value_or(subject.newest);
   const std::optional<Version> given = version_parameter(target, "from");
   const Version from = given.value_or(std::max(Version{}, to - (usual_steps - 1) * subject.step));
   if (from > to && !target.text("to").empty()) {
@@ -217,7 +221,7 @@ void Api::route(const Request& request, const Caller& caller) {
     return route_live(target, view, caller);
   }
   if (const Version last = publisher_.newest(view); last != Version{}) {
-    return route_history(target, {view, wire::step_of(*settings), true, last}, caller);
+    return route_history(target, subject_of(target, view, last), caller);
   }
   route_after_lookup(target, view, caller);
 }
@@ -228,20 +232,34 @@ void Api::route_after_lookup(const Target& target, const std::string& view, cons
     return caller.respond(starting());
   }
   const auto go_on = [=, this](const history::Extent& extent) {
-    const std::optional<wire::Settings>& settings = publisher_.settings();
-    if (!settings) {
+    if (!publisher_.settings()) {
       return caller.respond(starting());
     }
-    const Subject subject{view, wire::step_of(*settings),
-                          wire::find_view(*settings, view) != nullptr, extent.last};
-    if (!subject.in_force && subject.last == Version{}) {
-      return caller.respond(no_such_view(view));
-    }
     refuse_errors(caller, [&] {
+      const Subject subject = subject_of(target, view, extent.last);
+      if (!subject.in_force && subject.last == Version{} && !subject.ending) {
+        return caller.respond(no_such_view(view));
+      }
       is_live(target) ? route_live(target, view, caller) : route_history(target, subject, caller);
     });
   };
   history_.extent(view, go_on, reply_to(caller));
+}
+
+Subject Api::subject_of(const Target& target, const std::string& view, Version last) const {
+  const wire::Settings& settings = publisher_.settings().value();
+  Subject subject{view, wire::step_of(settings), wire::find_view(settings, view) != nullptr, last,
+                  takes_groups_first(target)};
+  if (const Version whole = publisher_.newest_whole(view);
+      !subject.groups_first && whole != Version{}) {
+    subject.newest = whole;
+  }
+  if (const events::Lineage* ending = publisher_.ending(view)) {
+    subject.ending = *ending;
+    // The extent may have been read before the view's last results came.
+    subject.newest = subject.last = std::max(last, ending->follows);
+  }
+  return subject;
 }
 
 void Api::route_live(const Target& target, const std::string& view, const Caller& caller) {
@@ -250,9 +268,12 @@ void Api::route_live(const Target& target, const std::string& view, const Caller
                           .after = version_parameter(target, "after"),
                           .settings = target.choice("settings", "false", "true"),
                           .lean = target.choice("lean", "false", "true"),
-                          .spare = target.choice("spare", "false", "true")});
+                          .spare = target.choice("spare", "false", "true"),
+                          .groups_first = takes_groups_first(target),
+                          .graphs_after = version_parameter(target, "graphs_after")});
   }
-  auto [stale, json] = publisher_.latest(view);
+  auto [stale, json] = publisher_.latest(
+      view, takes_groups_first(target) ? publisher::Form::kGroupsFirst : publisher::Form::kWhole);
   caller.respond(json_response(std::move(json), stale ? Status::service_unavailable : Status::ok));
 }
 
@@ -263,7 +284,7 @@ void Api::route_history(const Target& target, const Subject& subject, const Call
     return history_.range(subject, reply_to(caller));
   }
   if (target.path() == "/v1/symbols") {
-    return history_.symbols(version_parameter(target, "version").value_or(subject.last),
+    return history_.symbols(version_parameter(target, "version").value_or(subject.newest),
                             reply_to(caller));
   }
   if (target.path() == "/v1/sizes") {
@@ -315,7 +336,7 @@ void Api::route_related(const Target& target, const Subject& subject, const Call
   if (symbol.empty() != id.has_value()) {
     throw Error("/v1/related takes either symbol or group");
   }
-  const Version version = version_parameter(target, "version").value_or(subject.last);
+  const Version version = version_parameter(target, "version").value_or(subject.newest);
   const std::size_t limit =
       target.number("limit", 1, history::kMaxRelated).value_or(history::kDefaultRelated);
   id ? history_.related(subject, version, *id, limit, reply_to(caller))

@@ -18,6 +18,8 @@ struct StreamRequest {
   bool settings = false;
   bool lean = false;
   bool spare = false;
+  bool groups_first = false;
+  std::optional<Version> graphs_after;
 };
 
 /// What each request means, apart from sockets. See docs/api.md.
@@ -46,6 +48,8 @@ class Api {
   void route(const Request& request, const Caller& caller);
   /// Asks the log about a view that the publisher has no result of, and routes the request then.
   void route_after_lookup(const Target& target, const std::string& view, const Caller& caller);
+  /// `last` is the view's newest result in any form.
+  history::Subject subject_of(const Target& target, const std::string& view, Version last) const;
   void route_live(const Target& target, const std::string& view, const Caller& caller);
   void route_history(const Target& target, const history::Subject& subject, const Caller& caller);
   void route_related(const Target& target, const history::Subject& subject, const Caller& caller);

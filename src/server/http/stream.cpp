@@ -35,6 +35,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
     subscription_ = publisher.subscribe(wanted.view, wanted.after, [this] { pump(); });
     if (wanted.settings) subscription_->tell_settings();
     if (wanted.lean) subscription_->make_lean();
+    if (wanted.groups_first) subscription_->take_groups_first(wanted.graphs_after);
     if (wanted.spare) subscription_->make_spare();
     // With this mark the socket is writable only when it holds nothing unsent, so a message is
     // never given an age and then left to grow old behind others in our kernel.

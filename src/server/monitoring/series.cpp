@@ -55,6 +55,8 @@ constexpr auto kCounters = std::to_array<Series>({
 
     {"late_results", "Results sent to a screen marked late", kPublisher},
     {"skip_notices", "Notices of skipped versions sent to screens", kPublisher},
+    {"missing_graphs", "Versions that have groups, and will never have a whole result", kPublisher},
+    {"disputed_groups", "Published groups that the whole graph showed to be wrong", kPublisher},
     {"refused_connections", "Connections turned away at the screens' port", kPublisher},
 });
 
@@ -84,6 +86,7 @@ constexpr auto kGauges = std::to_array<Series>({
     {"searchers_heard", "Searchers whose reports went into the newest version"},
     {"screens", "Screens connected to this publisher"},
     {"stale", "1 if the publisher has no current result"},
+    {"unaided", "1 while groups are published with the whole graph out of reach"},
 });
 
 }  // namespace

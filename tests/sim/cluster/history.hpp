@@ -40,6 +40,7 @@ struct Source {
 };
 
 /// The log as a client reads it back: all records, and each result by looking up its version.
+/// Those include the results that lack their graph.
 struct LogCopy {
   std::vector<wire::Record> records;
   std::vector<wire::Result> results;
@@ -54,7 +55,7 @@ struct LogCopy {
 struct Sighting {
   UnixNanos at;
   std::string text;
-  /// The newest version that the publisher had when it wrote this.
+  /// The newest version that the publisher had in this form when it wrote this.
   Version newest;
 };
 
@@ -62,6 +63,7 @@ struct Sighting {
 struct Stream {
   std::string view;
   std::vector<Sighting> messages;
+  bool groups_first = false;
 };
 
 /// What clients did and saw in one simulation. The promises are judged on this alone.

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "wire/result.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::sim {
@@ -71,6 +72,19 @@ std::int64_t LogAudit::results_from(const std::string& view, std::int64_t from,
   });
 }
 
+bool LogAudit::has_removed(const std::string& view, std::int64_t version, UnixNanos time) const {
+  bool has_result = false;
+  for (const wire::Record& record : log_.records) {
+    if (record.seal().sealed_at_ns() > count(time)) break;
+    has_result |= record.result().view() == view && record.result().version() >= version;
+    if (has_result && record.has_settings() &&
+        wire::find_view(record.settings(), view) == nullptr) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool LogAudit::explains(std::string_view reason, const std::string& view,
                         std::int64_t version) const {
   const auto next = oracle_.sealed().lower_bound(version);
@@ -88,6 +102,7 @@ bool LogAudit::explains(std::string_view reason, const std::string& view,
   if (!has_view(next)) return reason == "view not in force";
   const Oracle::Sealed& sealed = next->second;
   const bool has_result = result(view, version) != nullptr;
+  if (reason == "no graph") return has_result && result(view, version)->graph_missing();
   if (reason == "pipeline behind") return !has_result;
   const Version oldest = to_version(version - sealed.settings.max_gap());
   return reason == "no quotes" &&
@@ -179,7 +194,8 @@ void LogAudit::check_result(const wire::Result& result, Breaches& breaches) cons
                    result.view());
   if (view == nullptr) return;
   const Oracle::Graph graph = oracle_.graph(version, *view);
-  breaches.require(result.digest() == graph.digest && 2 * result.edges() == graph.edges.size(),
+  breaches.require(!wire::is_whole(result) || (result.digest() == graph.digest &&
+                                               2 * result.edges() == graph.edges.size()),
                    "replayable: the graph of {} in {} differs", version, result.view());
   breaches.require(result.threshold_e4() == view->threshold_e4(),
                    "true: {} has the wrong threshold", version);

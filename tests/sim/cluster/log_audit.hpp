@@ -26,8 +26,11 @@ class LogAudit {
   /// How many results of the view there are from `from` on that were decided by `time`.
   std::int64_t results_from(const std::string& view, std::int64_t from, UnixNanos time) const;
 
+  /// Whether the view was removed by `time`, after it had had a result at `version` or later.
+  bool has_removed(const std::string& view, std::int64_t version, UnixNanos time) const;
+
   /// Whether `reason` is why a screen of the view gets no result for the version, however well it
-  /// reads: "no quotes", "pipeline behind" or "view not in force".
+  /// reads: "no quotes", "no graph", "pipeline behind" or "view not in force".
   bool explains(std::string_view reason, const std::string& view, std::int64_t version) const;
 
   /// Whether no line has brought a usable quote for more than `max_gap` steps.

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "sim/cluster/log_audit.hpp"
+#include "wire/result.hpp"
 
 namespace comove::sim {
 namespace {
@@ -26,10 +27,11 @@ constexpr Duration kScreenTick = 100ms;
 
 /// A sighting, parsed.
 struct Message {
-  Message(const Sighting& sighting, std::string view_name)
+  Message(const Sighting& sighting, const Stream& stream)
       : at(sighting.at),
         newest(count(sighting.newest)),
-        view(std::move(view_name)),
+        view(stream.view),
+        groups_first(stream.groups_first),
         fields(json::parse(sighting.text).as_object()),
         type(fields.at("type").as_string()) {}
 
@@ -43,6 +45,7 @@ struct Message {
   UnixNanos at;
   std::int64_t newest;
   std::string view;
+  bool groups_first;
   json::object fields;
   std::string type;
 };
@@ -50,8 +53,17 @@ struct Message {
 std::vector<Message> parse(const Stream& stream) {
   std::vector<Message> messages;
   messages.reserve(stream.messages.size());
-  for (const Sighting& sighting : stream.messages) messages.emplace_back(sighting, stream.view);
+  for (const Sighting& sighting : stream.messages) messages.emplace_back(sighting, stream);
   return messages;
+}
+
+/// Whether a whole result or a `graph` message says of the graph what the stored result does.
+bool has_graph_of(const Message& shown, const wire::Result* stored) {
+  if (stored == nullptr) return false;
+  if (shown.fields.contains("graph_missing")) return stored->graph_missing();
+  return wire::is_whole(*stored) && shown.fields.contains("digest") &&
+         shown.fields.at("digest").as_string() == fmt::format("{:016x}", stored->digest()) &&
+         std::cmp_equal(shown.number("edges"), stored->edges());
 }
 
 /// Whether a screen's result says what the stored one does.
@@ -70,8 +82,9 @@ bool is_copy_of(const Message& shown, const wire::Result* stored) {
   return shown_groups == groups &&
          std::abs(shown.fields.at("stages_ms").at("decided").to_number<double>() - decided_ms) <
              0.1 &&
-         shown.fields.at("digest").as_string() == fmt::format("{:016x}", stored->digest()) &&
-         std::cmp_equal(shown.number("edges"), stored->edges()) &&
+         (shown.groups_first ? shown.fields.contains("graph_pending")
+                             : has_graph_of(shown, stored)) &&
+         shown.fields.contains("unaided") == stored->unaided() &&
          shown.fields.at("threshold").to_number<double>() == stored->threshold_e4() / 1e4;
 }
 
@@ -103,6 +116,7 @@ class Checker : Breaches {
       const std::vector<Message> messages = parse(stream);
       check_ordered(messages);
       check_goes_stale(messages);
+      check_graphs(messages);
       for (const Message& message : messages) {
         check_result(message);
         if (message.is_skip()) check_shown_skip(message);
@@ -131,7 +145,9 @@ class Checker : Breaches {
       std::vector<Duration> idle;
       for (const LogAudit* log : logs_until(message)) {
         const wire::Result* newest = log->result(message.view, message.newest);
-        if (newest != nullptr) idle.push_back(message.at - to_time(newest->decided_at_ns()));
+        if (newest == nullptr) continue;
+        const std::int64_t whole_at_ns = message.groups_first ? 0 : newest->whole_at_ns();
+        idle.push_back(message.at - to_time(std::max(newest->decided_at_ns(), whole_at_ns)));
       }
       const auto is_recent = [](Duration time) { return 0s <= time && time <= kStaleAfter; };
       require(idle.empty() || std::ranges::any_of(idle, is_recent),
@@ -164,8 +180,13 @@ class Checker : Breaches {
           const auto results_from = [&](auto from) {
             return log->results_from(message.view, from, message.at);
           };
-          if (reason == "not kept") return results_from(version + 1) >= kKeptResults;
+          if (reason == "not kept") {
+            // A publisher keeps none of the results of a view that has been removed.
+            return results_from(version + 1) >= kKeptResults ||
+                   log->has_removed(message.view, version, message.at);
+          }
           if (reason == "slow reader") return results_from(message.from()) > kMaxUnread;
+          if (reason == "no graph" && message.groups_first) return false;
           return log->explains(reason, message.view, version);
         };
         require(std::ranges::any_of(logs_until(message), is_true_of),
@@ -182,6 +203,32 @@ class Checker : Breaches {
       require(reason == "changed publisher" ? beginnings_.contains({skip.view, skip.to() + 1})
                                             : written_skips_.contains({skip.view, version, reason}),
               "ordered: a screen made up \"{}\" for {} in {}", reason, version, skip.view);
+    }
+  }
+
+  /// A screen that takes groups first is told of each graph once, after its groups. Unless the log
+  /// has lost its tail, none is passed over.
+  void check_graphs(const std::vector<Message>& messages) {
+    std::set<std::int64_t> awaited;
+    for (const Message& message : messages) {
+      if (message.is_result() && message.groups_first) awaited.insert(message.to());
+      if (message.type != "graph") continue;
+      const std::int64_t version = message.number("version");
+      require(awaited.erase(version) == 1, "ordered: the graph of {} came unawaited", version);
+      const auto agrees = [&](const LogAudit* log) {
+        return has_graph_of(message, log->result(message.view, version));
+      };
+      require(std::ranges::any_of(logs_until(message), agrees),
+              "one-answer: looking up the graph of {} gives something else", version);
+    }
+    if (audits_.size() > 1 || awaited.empty()) return;
+    const std::string& view = messages.front().view;
+    for (const std::int64_t version : awaited) {
+      const auto is_later = [&](const Message& message) {
+        return message.type == "graph" && message.number("version") == version + 1;
+      };
+      require(std::ranges::none_of(messages, is_later),
+              "ordered: a screen was never told of the graph of {} in {}", version, view);
     }
   }
 
@@ -232,13 +279,14 @@ class Checker : Breaches {
               "one-answer: screens disagree on the events of {}", version);
     }
     for (const char* key : {"late", "age_ms", "events"}) answer.erase(key);
-    const auto first = answers_.emplace(stored.SerializeAsString(), answer).first;
+    const auto first =
+        answers_.emplace(std::pair{stored.SerializeAsString(), message.groups_first}, answer).first;
     require(first->second == answer, "one-answer: screens disagree on {}", version);
   }
 
   const History& history_;
   std::deque<LogAudit> audits_;
-  std::map<std::string, json::object> answers_;
+  std::map<std::pair<std::string, bool>, json::object> answers_;
   std::map<std::string, json::value> events_;
   /// The view and the first version of each connection to a publisher.
   std::set<std::pair<std::string, std::int64_t>> beginnings_;

@@ -127,6 +127,27 @@ TEST_F(Sabotage, ADroppedSkipNotice) {
   expect_breach("ordered");
 }
 
+TEST_F(Sabotage, AGraphThatAScreenIsNeverToldOrIsToldWrongly) {
+  scenario.world.run_for(4s);
+  ASSERT_TRUE(scenario.read_back());
+  const auto falsify = [&](const auto& change) {
+    History history = scenario.history;
+    std::vector<Sighting>& messages = history.shown["screen-groups-first"].messages;
+    const auto graph = std::ranges::find_if(messages, [](const Sighting& sighting) {
+      return sighting.text.starts_with(R"({"type":"graph")");
+    });
+    change(messages, graph);
+    return find_breaches(history);
+  };
+  EXPECT_THAT(falsify([](auto& messages, auto graph) { messages.erase(graph); }),
+              Contains(StartsWith("ordered: a screen was never told")));
+  EXPECT_THAT(falsify([](auto& messages, auto graph) { messages.insert(graph, Sighting{*graph}); }),
+              Contains(StartsWith("ordered: the graph of")));
+  EXPECT_THAT(
+      falsify([](auto&, auto graph) { graph->text.insert(graph->text.find("edges") + 7, "1"); }),
+      Contains(StartsWith("one-answer: looking up the graph")));
+}
+
 TEST_F(Sabotage, ARecentResultThatPublishersNeverGet) {
   const std::int64_t lost =
       count(std::chrono::ceil<std::chrono::seconds>(scenario.world.true_time())) + 1;

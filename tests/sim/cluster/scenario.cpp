@@ -53,6 +53,8 @@ std::vector<std::string> Scenario::start_clients() {
   add_screen("screen-one-link", "default", 1);
   add_screen("screen-default", "default");
   add_screen("screen-neutral", "neutral");
+  add_screen("screen-groups-first", "default", 2, true);
+  add_screen("screen-groups-first-one-link", "neutral", 1, true);
 
   std::vector<std::string> hosts;
   const auto lines = static_cast<int>(plan.lines.empty() ? 1 + world.random().below(kMaxLines)
@@ -81,8 +83,9 @@ void Scenario::stop_producers() {
   for (int line = 0; line < kMaxLines; ++line) world.machine(producer_host(line)).kill();
 }
 
-void Scenario::add_screen(const std::string& host, const std::string& view, int links) {
-  Stream& record = history.shown[host] = {view, {}};
+void Scenario::add_screen(const std::string& host, const std::string& view, int links,
+                          bool groups_first) {
+  Stream& record = history.shown[host] = {view, {}, groups_first};
   world.machine(host).conditions.clock_error = world.between(0s, 2min) - 1min;
   world.machine(host).boot([&, links](Env& env) {
     return std::make_shared<Screen>(world, env, deployment.cluster(), record, links);
@@ -165,7 +168,8 @@ bool Scenario::copy_log(History& to) {
   for (const auto& [line, source] : to.sources) copy.acked[line] = source.acked;
   Machine& machine = world.machine("operator");
   machine.boot([](Env&) { return Handle(); });
-  Archive archive(machine, deployment.cluster(), "operator");
+  Archive archive(machine, deployment.cluster(), "operator", Archive::kPatience,
+                  Archive::Results::kGroupsFirst);
   std::optional<bool> succeeded;
   const auto done = [&](const std::optional<Error>& error) { succeeded = !error; };
   const auto wait = [&](const Handle& /*query*/) {

@@ -33,7 +33,8 @@ class Scenario {
   ~Scenario();
 
   /// Starts a screen, which keeps trying until its view exists.
-  void add_screen(const std::string& host, const std::string& view, int links = 2);
+  void add_screen(const std::string& host, const std::string& view, int links = 2,
+                  bool groups_first = false);
 
   /// Sends settings to the leader, once. A fault may lose them.
   void propose(const wire::Settings& settings);

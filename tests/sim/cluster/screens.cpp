@@ -15,8 +15,8 @@ ScreenPort::ScreenPort(World& world, History& history, const NodeSpec& spec, Pub
          [this, connection](std::string_view) { connections_.erase(connection); }});
   });
   poller_ = env.every(world.between(200ms, 300ms), [this] {
-    history_.polled.push_back(
-        {world_.true_time(), publisher_.latest("default").json, publisher_.newest("default")});
+    history_.polled.push_back({world_.true_time(), publisher_.latest("default").json,
+                               publisher_.newest_whole("default")});
   });
 }
 
@@ -31,6 +31,11 @@ void ScreenPort::receive(Connection& connection, const wire::NodeStatus& request
     connection.subscription =
         publisher_.subscribe(request.name(), after, [this, &connection] { write(connection); });
     connection.subscription->make_lean();
+    if (connection.record->groups_first = request.ready(); request.ready()) {
+      connection.subscription->take_groups_first(
+          request.data().empty() ? std::nullopt
+                                 : std::optional{to_version(std::stoll(request.data()))});
+    }
   }
   write(connection);
 }
@@ -40,8 +45,10 @@ void ScreenPort::write(Connection& connection) {
     const std::string text = next->text();
     const screen::Message read = connection.reader.read(text);
     const std::string whole = read.base ? screen::encode(read) : text;
-    connection.record->messages.push_back(
-        {world_.true_time(), whole, publisher_.newest(connection.record->view)});
+    Stream& record = *connection.record;
+    record.messages.push_back({world_.true_time(), whole,
+                               record.groups_first ? publisher_.newest(record.view)
+                                                   : publisher_.newest_whole(record.view)});
     wire::Message message;
     message.mutable_status()->set_detail(text);
     connection.link->send(message);
@@ -75,6 +82,10 @@ void Screen::dial(std::size_t link) {
   wire::Message request;
   request.mutable_status()->set_name(record_.view);
   request.mutable_status()->set_version(count(merger_.covered().value_or(Version{})));
+  request.mutable_status()->set_ready(record_.groups_first);
+  if (const auto graphs = merger_.graphs_covered()) {
+    request.mutable_status()->set_data(std::to_string(count(*graphs)));
+  }
   links_[link]->send(request);
 }
 

@@ -12,7 +12,8 @@
 
 namespace comove::sim {
 
-// These two stand in for HTTP and WebSocket: a NodeStatus carries each request and each text.
+// These two stand in for HTTP and WebSocket: a NodeStatus carries each request and each text. In
+// a request, `version` is `after`, `ready` is `groups_first` and `data` is `graphs_after`.
 
 /// A publisher's side. It also polls the newest result, as /v1/latest would.
 class ScreenPort {

@@ -189,6 +189,30 @@ TEST_F(GroupsFirst, AFollowerThatWasCutOffFetchesTheGraphsThatItMissed) {
               ElementsAre("1 pending", "2 pending", "3 pending", "1 has 1", "2 has 2", "3 has 3"));
 }
 
+TEST_F(GroupsFirst, RemovingAViewEndsItsWaitsAndClosesItsVersionsForGood) {
+  choose(1);
+  Dialer operator_link(rig.world.machine("judge"), {{rig.leader(), 1}},
+                       rig.cluster.hello("test", wire::Hello::PROPOSE), {});
+  const auto rename_view = [&](const std::string& name) {
+    wire::Message proposal;
+    *proposal.mutable_archive()->mutable_settings() = rig.cluster.settings;
+    proposal.mutable_archive()->mutable_settings()->mutable_views(0)->set_name(name);
+    rig.world.run_for(50ms);
+    operator_link.send(proposal);
+    rig.world.run_for(50ms);
+  };
+  rename_view("other");
+  const Version sealed = std::chrono::floor<std::chrono::seconds>(rig.world.true_time());
+  ASSERT_EQ(judge->endings().size(), 1);
+  EXPECT_EQ(judge->endings()[0].follows(), origin + 1);
+  EXPECT_EQ(judge->endings()[0].version(), count(sealed) + 1);
+  rename_view("default");
+  EXPECT_THAT(judge->endings(), IsEmpty());
+  EXPECT_EQ(judge->closed_until("default"), sealed);
+  choose(2);
+  EXPECT_THAT(seen, ElementsAre("1 pending", "1 has none"));
+}
+
 TEST_F(GroupsFirst, AReportReachesALeaderThatItsJudgeCannot) {
   choose(1);
   rig.world.network().cut("judge", rig.leader());

@@ -64,6 +64,54 @@ TEST_F(BrowsingTest, EveryKindOfGapIsToldApart) {
   EXPECT_EQ(get("/v1/results/1010?or_later=true", 404).at("cause"), "not yet");
 }
 
+TEST_F(BrowsingTest, HistoryIsWholeUnlessGroupsAreAskedForOrTheVeryVersion) {
+  site.log.seal(1000);
+  site.publish(to_version(1000));
+  wire::Result early;
+  early.set_graph_pending(true);
+  for (const int version : {1001, 1002, 1003}) site.publish(to_version(version), 3, early);
+  site.log.settle(to_version(1001), true);
+  site.log.settle(to_version(1002));
+  site.publish(to_version(1004), 3, early);
+
+  EXPECT_EQ(gaps("/v1/results?from=1000&to=1004"), "1001-1001 no graph; 1003-1004 not yet; ");
+  EXPECT_EQ(get("/v1/results?from=1000").at("results").as_array().size(), 2);
+  EXPECT_EQ(gaps("/v1/results?from=1000&groups_first=true"), "");
+  EXPECT_EQ(get("/v1/results?from=1000&groups_first=true").at("results").as_array().size(), 5);
+  EXPECT_EQ(gaps("/v1/sizes?from=1000&to=1004"), "");
+  EXPECT_EQ(get("/v1/range").at("last"), 1002);
+  EXPECT_EQ(get("/v1/range?groups_first=true").at("last"), 1004);
+  EXPECT_EQ(get("/v1/results/1001?or_earlier=true").at("version"), 1000);
+  EXPECT_EQ(get("/v1/results/1003?or_later=true", 404).at("cause"), "not yet");
+  EXPECT_EQ(get("/v1/results/1001").at("graph_missing"), true);
+  EXPECT_EQ(get("/v1/results/1004").at("graph_pending"), true);
+
+  const int before = site.log.queries;
+  const Handle reporter = site.env.every(1ms, [&, done = false]() mutable {
+    if (site.log.queries > before && !std::exchange(done, true)) site.log.settle(to_version(1003));
+  });
+  EXPECT_EQ(get("/v1/results/1003").at("edges"), 7) << "it waits for the graph";
+}
+
+TEST_F(BrowsingTest, TheVersionsBeforeAViewWasRemovedAreNotItsAbsence) {
+  site.log.seal(1000);
+  site.publish(to_version(1000));
+  wire::Result& ending = site.log.endings.emplace_back();
+  ending.set_view("default");
+  ending.set_follows(1000);
+  ending.set_version(1007);
+  ending.add_gaps()->set_after(1002);
+  ending.mutable_gaps(0)->set_until(1004);
+  site.log.set_views({"other"});
+  site.run_until([&] { return site.publisher().ending("default") != nullptr; });
+  for (const std::string path : {"/v1/results", "/v1/sizes", "/v1/events"}) {
+    EXPECT_EQ(gaps(path + "?view=default&from=1000&to=1009"),
+              "1001-1002 never computed; 1003-1004 no quotes; 1005-1006 never computed; "
+              "1007-1009 view not in force; ");
+  }
+  EXPECT_EQ(get("/v1/results/1006?view=default", 404).at("cause"), "never computed");
+}
+
 TEST_F(BrowsingTest, AWindowThatIsFillingIsAGapForEventsOnly) {
   site.log.seal(1000);
   wire::Result filling;

@@ -34,6 +34,8 @@ class Site {
   void stop(std::size_t number) { nodes_[number].reset(); }
   std::uint16_t port(std::size_t number = 0) const { return cluster.nodes[1 + number].http_port; }
 
+  Publisher& publisher() { return nodes_[0]->publisher; }
+
   bool has_heard(std::size_t number) const {
     return nodes_[number]->publisher.settings() && nodes_[number]->publisher.has_quorum();
   }

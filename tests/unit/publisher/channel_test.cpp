@@ -44,6 +44,12 @@ class ChannelTest : public testing::Test {
     return out;
   }
 
+  Channel::Cursor join(std::optional<Version> after, Form form = Form::kWhole) const {
+    Channel::Cursor cursor{.form = form, .covered = after};
+    channel.join(cursor);
+    return cursor;
+  }
+
   Channel channel{10s};
   UnixNanos latest;
 };
@@ -62,7 +68,7 @@ TEST_F(ChannelTest, AResultIsLeanOnlyForAScreenThatHoldsTheOneBefore) {
   add(100);
   add(110);
   add(140, 130);
-  Channel::Cursor resumed = channel.join(to_version(100));
+  Channel::Cursor resumed = join(to_version(100));
   Channel::Cursor plain = resumed;
   EXPECT_EQ(bases(resumed), "110 on 0; 140 on 110; ");
   EXPECT_EQ(bases(plain, false), "110 on 0; 140 on 0; ");
@@ -74,9 +80,9 @@ TEST_F(ChannelTest, AResultIsLeanOnlyForAScreenThatHoldsTheOneBefore) {
 
 TEST_F(ChannelTest, ANewScreenBeginsAtTheNewestAndAResumingOneWhereItLeftOff) {
   for (const int version : {100, 110, 120}) add(version);
-  auto fresh = channel.join({});
-  auto unaligned = channel.join(to_version(107));
-  auto ahead = channel.join(to_version(130));
+  auto fresh = join({});
+  auto unaligned = join(to_version(107));
+  auto ahead = join(to_version(130));
   EXPECT_EQ(drain(fresh), "120; ");
   EXPECT_EQ(drain(unaligned), "110 late; 120; ");
   add(130);
@@ -87,7 +93,7 @@ TEST_F(ChannelTest, ANewScreenBeginsAtTheNewestAndAResumingOneWhereItLeftOff) {
 
 TEST_F(ChannelTest, GapsAreAnnouncedWithTheirCause) {
   add(100);
-  auto cursor = channel.join(to_version(100));
+  auto cursor = join(to_version(100));
   add(200, 170);
   EXPECT_EQ(drain(cursor), "110-170 no quotes; 180-190 pipeline behind; 200; ");
   add(300, 290, 220);
@@ -96,7 +102,7 @@ TEST_F(ChannelTest, GapsAreAnnouncedWithTheirCause) {
 
 TEST_F(ChannelTest, EverySilenceAndAbsenceInAGapIsNamed) {
   add(100);
-  auto cursor = channel.join(to_version(100));
+  auto cursor = join(to_version(100));
   wire::Result result;
   for (const auto& [after, until, view] :
        {std::tuple{110, 130, ""}, {150, 190, ""}, {170, 220, "default"}}) {
@@ -113,11 +119,11 @@ TEST_F(ChannelTest, EverySilenceAndAbsenceInAGapIsNamed) {
 
 TEST_F(ChannelTest, ResultsWithoutQuotesAreStaleAndThenOneSkipHoweverManyTheyAre) {
   add(100);
-  auto cursor = channel.join(to_version(100));
+  auto cursor = join(to_version(100));
   wire::Result silent;
   silent.set_no_quotes(true);
   for (int version = 110; version < 2000; version += 10) add(version, silent);
-  EXPECT_TRUE(channel.is_flowing({Instant{}, latest}));
+  EXPECT_TRUE(channel.is_flowing({Instant{}, latest}, Form::kGroupsFirst));
   EXPECT_FALSE(channel.is_current({Instant{}, latest}));
   add(2000);
   EXPECT_EQ(drain(cursor), "110-1990 no quotes; 2000; ");
@@ -125,7 +131,7 @@ TEST_F(ChannelTest, ResultsWithoutQuotesAreStaleAndThenOneSkipHoweverManyTheyAre
 
 TEST_F(ChannelTest, ASlowReaderIsNotBlamedForASilence) {
   add(100);
-  auto cursor = channel.join(to_version(100));
+  auto cursor = join(to_version(100));
   add(110);
   add(200, 190);
   for (int version = 210; version <= 400; version += 10) add(version);
@@ -134,13 +140,13 @@ TEST_F(ChannelTest, ASlowReaderIsNotBlamedForASilence) {
 
 TEST_F(ChannelTest, ResumingFromBeforeTheKeptResultsSkipsOnlyThose) {
   for (int version = 10; version <= 1000; version += 10) add(version);
-  auto cursor = channel.join(to_version(20));
+  auto cursor = join(to_version(20));
   EXPECT_EQ(drain(cursor, 3), "30-360 not kept; 370 late; 380 late; ");
 }
 
 TEST_F(ChannelTest, ASlowReaderJumpsToTheNewest) {
   add(100);
-  auto patient = channel.join(to_version(100));
+  auto patient = join(to_version(100));
   auto slow = patient;
   for (std::uint64_t unread = 1; unread <= Channel::kMaxUnread; ++unread) add(100 + 10 * unread);
   EXPECT_EQ(drain(patient, 1), "110 late; ");
@@ -159,7 +165,7 @@ TEST_F(ChannelTest, EveryVersionIsCoveredOnceWhateverThePace) {
     version += jump;
     if (turn % 40 == 0) {
       const std::int64_t after = random.below(version + 100);
-      screens.emplace_back(channel.join(to_version(after)), to_version(after / 10 * 10));
+      screens.emplace_back(join(to_version(after)), to_version(after / 10 * 10));
     }
     for (std::size_t index = 0; index < screens.size(); ++index) {
       auto& [cursor, covered] = screens[index];

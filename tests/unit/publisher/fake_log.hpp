@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "node/reception.hpp"
+#include "wire/result.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -34,6 +35,20 @@ class FakeLog final : public Role {
     }
     results_.push_back(message);
     for (Link* follower : followers_) follower->send(message);
+  }
+
+  /// Gives a pending result its final form, with 7 edges unless its graph is `missing`.
+  void settle(Version version, bool missing = false, const std::vector<int>& disputed = {}) {
+    wire::GraphReport report;
+    report.set_missing(missing);
+    report.set_edges(missing ? 0 : 7);
+    report.set_whole_at_ns(missing ? 0 : count(env_.wall_clock()));
+    report.mutable_disputed()->Add(disputed.begin(), disputed.end());
+    for (wire::Message& message : results_) {
+      if (message.archive().result().version() != count(version)) continue;
+      wire::settle(*message.mutable_archive()->mutable_result(), report);
+      for (Link* follower : followers_) follower->send(message);
+    }
   }
 
   /// Puts these views in force.
@@ -77,6 +92,7 @@ class FakeLog final : public Role {
   void describe(wire::NodeStatus& /*status*/) const override {}
 
   std::vector<wire::Step> steps;
+  std::vector<wire::Result> endings;
   int queries = 0;
   int steps_sent = 0;
   int results_sent = 0;
@@ -91,6 +107,8 @@ class FakeLog final : public Role {
     wire::Message message;
     *message.mutable_archive()->mutable_head()->mutable_settings() = settings_;
     message.mutable_archive()->mutable_head()->set_settings_serial(settings_serial_);
+    message.mutable_archive()->mutable_head()->mutable_endings()->Add(endings.begin(),
+                                                                      endings.end());
     return message;
   }
 
@@ -119,7 +137,8 @@ class FakeLog final : public Role {
     for (const wire::Message& stored : results_) {
       const wire::Result& result = stored.archive().result();
       if (query.kind() != wire::Query::STEPS && result.view() == query.view() &&
-          query.from() <= result.version() && result.version() <= query.to()) {
+          (query.groups_first() || wire::is_whole(result)) && query.from() <= result.version() &&
+          result.version() <= query.to()) {
         if (query.kind() == wire::Query::NEWEST_RESULT) page.clear_results();
         *page.add_results() = result;
       }

@@ -60,8 +60,8 @@ TEST(Lean, AnyChangeOfGroupsGivesTheVeryTextOfTheWholeResult) {
   wire::Result base;
   for (std::int64_t version = 1; version < 500; ++version) {
     const wire::Result result = random_result(version, random);
-    const std::string sent =
-        result_head(to_version(version), 0s) + documents::lean_body(result, base);
+    const std::string sent = result_head(to_version(version), 0s) +
+                             documents::whole_fields(result) + documents::groups_text(result, base);
     ASSERT_EQ(encode(reader.read(sent)), documents::result_json(result)) << sent;
     base = result;
   }

@@ -14,10 +14,13 @@
 namespace comove::screen {
 namespace {
 
-using documents::result_body;
 using documents::result_json;
 using testing::HasSubstr;
 using testing::Not;
+
+std::string result_body(const wire::Result& result) {
+  return documents::whole_fields(result) + documents::groups_text(result);
+}
 
 wire::Result example() {
   wire::Result result;

@@ -50,6 +50,10 @@ void play(const json::object& trace) {
         EXPECT_EQ(shown[index].at(field.key()), field.value()) << step;
       }
     }
+    if (const json::value* wanted = step.as_object().if_contains("graphs_after")) {
+      EXPECT_EQ(count(merger.graphs_covered().value_or(Version{})),
+                wanted->is_null() ? 0 : wanted->as_int64());
+    }
   }
 }
 

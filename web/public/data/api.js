@@ -133,7 +133,7 @@ export class Api {
    * @returns {Promise<Range>}
    */
   range(view) {
-    return this.#json("/v1/range", { view });
+    return this.#json("/v1/range", { view, groups_first: "true" });
   }
 
   /**
@@ -143,7 +143,7 @@ export class Api {
    * @returns {Promise<{result?: Result, cause?: string}>} The result, or why there is none.
    */
   async result(view, version, side) {
-    const query = { view, ...(side && { [`or_${side}`]: "true" }) };
+    const query = { view, groups_first: "true", ...(side && { [`or_${side}`]: "true" }) };
     try {
       return { result: await this.#json(`/v1/results/${version}`, query) };
     } catch (error) {
@@ -157,7 +157,7 @@ export class Api {
    * @param {number} version
    */
   csv(view, version) {
-    return this.#get(`/v1/results/${version}`, { view, format: "csv" });
+    return this.#get(`/v1/results/${version}`, { view, format: "csv", groups_first: "true" });
   }
 
   /**

@@ -60,6 +60,8 @@ export class Live {
     const now = performance.now();
     if (message.type === "result") {
       scene.joined = !scene.result;
+      // The last count of edges stands in until this version's comes, so that it does not blink.
+      if (!message.unaided) message.edges ??= scene.result?.edges;
       scene.result = message;
       scene.stale = undefined;
       scene.sizes.advance(message);
@@ -69,6 +71,8 @@ export class Live {
       scene.unsearched = now - this.#unsearchedAt <= NOTICE_MS;
       if (now - this.#skippedAt > NOTICE_MS) scene.skipped = undefined;
       if (this.#sizesHaveGap) this.#backfill.soon();
+    } else if (message.type === "graph") {
+      if (scene.result) scene.result.edges = message.edges;
     } else if (message.type === "skipped") {
       scene.skipped = message;
       this.#skippedAt = now;

@@ -4,7 +4,7 @@
 // The computer's wall clock plays no part. A publisher states the time after we ask for it, so
 // that time plus all that has passed since we asked bounds the cluster's time from above.
 
-/** @import { Heartbeat, Result, Skipped, Stale } from "./types.js" */
+/** @import { Graph, Heartbeat, Result, Skipped, Stale } from "./types.js" */
 
 /**
  * @typedef {object} Link
@@ -25,6 +25,8 @@ const MAX_DIAL_MS = 24_000;
 const PROBE_PERIOD_MS = 5000;
 const STALE_PATIENCE_MS = 5000;
 const OFFSETS_KEPT = 4;
+/** No publisher keeps more results. */
+const MAX_AWAITED = 64;
 
 export class Merger {
   /** The last version shown or skipped, which a new connection passes as `after`. */
@@ -33,6 +35,8 @@ export class Merger {
   /** @type {Link[]} */
   #links = [];
   #lastResult = 0;
+  /** @type {number[]} The results that were shown without their graphs, oldest first. */
+  #awaited = [];
   #staleReason = "";
   #heard;
   #trustedUntil;
@@ -48,6 +52,11 @@ export class Merger {
     this.#step = step;
     this.#heard = this.#trustedUntil = now;
     this.#freshUntil = now + step * 1000 + STALE_MARGIN_MS;
+  }
+
+  /** What a new connection passes as `graphs_after`, or null if no graph is awaited. */
+  get graphsCovered() {
+    return this.#awaited.length > 0 ? this.#awaited[0] - this.#step : null;
   }
 
   /**
@@ -77,21 +86,24 @@ export class Merger {
 
   /**
    * @param {number} index
-   * @param {Result | Skipped | Stale | Heartbeat} message
+   * @param {Result | Graph | Skipped | Stale | Heartbeat} message
    * @param {number} now
-   * @returns {(Result | Skipped | Stale)[]} What to show now.
+   * @returns {(Result | Graph | Skipped | Stale)[]} What to show now.
    */
   receive(index, message, now) {
     const link = this.#links[index];
     this.#heard = link.heard = now;
     link.open = true;
     link.patience = MAX_SILENCE_MS;
-    /** @type {(Result | Skipped)[]} */
+    /** @type {(Result | Graph | Skipped)[]} */
     let shown = [];
     if (message.type === "result") {
       link.hadResult = true;
       link.stale = null;
       if (message.version > this.covered) shown = this.#take(link, message, now);
+    } else if (message.type === "graph") {
+      if (this.#awaited.includes(message.version)) shown = [message];
+      this.#awaited = this.#awaited.filter((version) => version !== message.version);
     } else if (message.type === "skipped") {
       const before = this.#skipTo(message.from - this.#step, "changed publisher");
       shown = [...before, ...this.#skipTo(message.to, message.reason)];
@@ -169,6 +181,8 @@ export class Merger {
     this.#trustedUntil = now + LATE_MS;
     this.covered = this.#lastResult = result.version;
     this.#staleReason = "";
+    if (result.graph_pending)
+      this.#awaited = [...this.#awaited, result.version].slice(-MAX_AWAITED);
     return [...skipped, { ...result, age_ms: Math.ceil(age), late: age > LATE_MS }];
   }
 

@@ -10,11 +10,12 @@ import { Merger } from "./merger.js";
  * @typedef {object} Connection
  * @property {number} publisher
  * @property {WebSocket | null} socket
- * @property {number} dialed
+ * @property {number} redialAt The soonest that the link is dialled again.
  * @property {Result} [last] The last result that it brought, which the next may be an edit of.
  */
 
 const LINKS = 2;
+/** The real time is up to half as long again, so that a crowd does not come back in waves. */
 const MIN_REDIAL_MS = 1000;
 const CHECK_PERIOD_MS = 200;
 
@@ -57,6 +58,9 @@ export class Stream {
     const url = new URL("/v1/stream", this.#origins[publisher].replace(/^http/, "ws"));
     const query = { view: this.#view, cluster: id, settings: "true", lean: "true" };
     url.search = String(new URLSearchParams(query));
+    url.searchParams.set("groups_first", "true");
+    const graphs = this.#merger.graphsCovered;
+    if (graphs !== null) url.searchParams.set("graphs_after", String(graphs));
     if (link > 0) url.searchParams.set("spare", "true");
     if (this.#merger.covered) url.searchParams.set("after", String(this.#merger.covered));
     const dialed = performance.now();
@@ -65,7 +69,7 @@ export class Stream {
     socket.onopen = () => this.#probe(link);
     socket.onmessage = (event) => this.#receive(link, JSON.parse(event.data));
     socket.onclose = () => this.#hangUp(link);
-    return { publisher, socket, dialed };
+    return { publisher, socket, redialAt: dialed + MIN_REDIAL_MS * (1 + Math.random() / 2) };
   }
 
   /**
@@ -86,11 +90,11 @@ export class Stream {
   #check() {
     const now = performance.now();
     const hasSpare = this.#origins.length > this.#connections.length;
-    this.#connections.forEach(({ socket, dialed }, link) => {
+    this.#connections.forEach(({ socket, redialAt }, link) => {
       const moves = hasSpare && this.#merger.shouldMove(link, now);
       if (socket && !moves && !this.#merger.isSilent(link, now)) return this.#probe(link);
       this.#hangUp(link);
-      if (now - dialed < MIN_REDIAL_MS) return;
+      if (now < redialAt) return;
       this.#connections[link] = this.#dial(link, this.#nextPublisher(link));
     });
     this.#merger.check(now).forEach(this.#show);

@@ -48,7 +48,9 @@
  * @property {number} instruments
  * @property {number} [too_few_moves]
  * @property {number} [clamped]
- * @property {number} edges
+ * @property {number} [edges] Absent until the graph is known.
+ * @property {boolean} [graph_pending]
+ * @property {boolean} [unaided]
  * @property {number} searchers
  * @property {string[]} missing_lines
  * @property {number} [window] Absent if release 0.2.0 stored it.
@@ -61,11 +63,12 @@
  * @property {Group[]} groups
  */
 
+/** @typedef {{type: "graph", version: number, edges?: number}} Graph */
 /** @typedef {{type: "skipped", from: number, to: number, reason: string}} Skipped */
 /** @typedef {{type: "stale", last_version: number, reason: string}} Stale */
 /** @typedef {{type: "heartbeat", time_ms?: number}} Heartbeat */
 /** @typedef {{type: "settings", window: number, views: View[]}} Settings */
-/** @typedef {Result | Skipped | Stale | Settings | {type: "rewound"}} StreamMessage */
+/** @typedef {Result | Graph | Skipped | Stale | Settings | {type: "rewound"}} StreamMessage */
 
 /**
  * @typedef {object} Range What can be browsed of a view.

@@ -71,7 +71,7 @@ function facts(result, view, cluster) {
     view && `${duration(view.horizon * result.step)} returns`,
     counted(result.searchers, "searcher"),
     `version ${result.version}`,
-    counted(result.edges, "edge"),
+    result.edges !== undefined && counted(result.edges, "edge"),
   ]
     .filter(Boolean)
     .join("  ·  ");

@@ -23,6 +23,22 @@ void GapBook::add(const wire::Step& step) {
   }
 }
 
+void GapBook::add(const wire::Settings& settings, std::int64_t sealed) {
+  auto& removals = *state_.mutable_removals();
+  for (const std::string& view : state_.views()) {
+    if (wire::find_view(settings, view) != nullptr) continue;
+    const auto known = std::ranges::find(removals, view, &wire::Removal::view);
+    wire::Removal& removal = known != removals.end() ? *known : *removals.Add();
+    removal.set_view(view);
+    removal.set_version(sealed);
+  }
+}
+
+std::int64_t GapBook::closed_until(const std::string& view) const {
+  const auto known = std::ranges::find(state_.removals(), view, &wire::Removal::view);
+  return known == state_.removals().end() ? 0 : known->version();
+}
+
 void GapBook::note_views(const wire::Step& step) {
   const auto& views = step.settings().views();
   if (std::ranges::equal(state_.views(), views, {}, {}, &wire::View::name)) return;
@@ -57,6 +73,17 @@ void GapBook::explain(wire::Result& result) const {
       *result.add_gaps() = gap;
     }
   }
+}
+
+std::map<std::string, std::int64_t> GapBook::removed_views(const wire::Settings& settings,
+                                                           std::int64_t sealed) const {
+  std::map<std::string, std::int64_t> removed;
+  for (const wire::Gap& gap : state_.gaps()) {
+    if (gap.until() == 0) removed[gap.absent_view()] = gap.after();
+  }
+  for (const std::string& view : state_.views()) removed[view] = sealed;
+  for (const wire::View& view : settings.views()) removed.erase(view.name());
+  return removed;
 }
 
 }  // namespace comove

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <cstdint>
+#include <map>
+#include <string>
 #include <utility>
 
 #include "comove/record.pb.h"
@@ -21,8 +24,19 @@ class GapBook {
   /// Takes every step, in order.
   void add(const wire::Step& step);
 
+  /// Takes every change of the settings. `sealed` is the version of the last step.
+  void add(const wire::Settings& settings, std::int64_t sealed);
+
+  /// The version up to which the view can have no more results, or 0. See wire::Removal.
+  std::int64_t closed_until(const std::string& view) const;
+
   /// Sets the result's `gaps` to those of its view between `follows` and its version.
   void explain(wire::Result& result) const;
+
+  /// The last version that each view was in force for, if `settings` no longer have it. `sealed` is
+  /// the version of the last step.
+  std::map<std::string, std::int64_t> removed_views(const wire::Settings& settings,
+                                                    std::int64_t sealed) const;
 
  private:
   void note_views(const wire::Step& step);

@@ -175,7 +175,7 @@ bool Leader::may_send(const Session& session) const {
 void Leader::propose(wire::Result result) {
   if (wire::find_view(ledger_.settings(), result.view()) == nullptr ||
       to_version(result.follows()) != ledger_.results().last(result.view()) ||
-      result.version() <= result.follows() ||
+      result.version() <= std::max(result.follows(), ledger_.gaps().closed_until(result.view())) ||
       to_version(result.version()) > ledger_.book().sealed()) {
     return;
   }
@@ -206,6 +206,7 @@ void Leader::propose(const wire::Settings& settings) {
       settings.SerializeAsString() == ledger_.settings().SerializeAsString()) {
     return;
   }
+  append_results(ledger_.results().records_for(settings));
   wire::Record record;
   *record.mutable_settings() = settings;
   apply_and_append(record);

@@ -40,6 +40,7 @@ void Ledger::apply(const wire::Record& record) {
   switch (record.kind_case()) {
     case wire::Record::kSettings:
       ++settings_serial_;
+      gaps_.add(record.settings(), count(book().sealed()));
       return lines_.declare(record.settings());
     case wire::Record::kRun:
       return lines_.start_run(record.run(), settings());
@@ -96,6 +97,14 @@ wire::Head Ledger::head() const {
   if (!in_turn_reaches_.empty()) head.set_history_from(in_turn_reaches_.front());
   *head.mutable_settings() = settings();
   head.set_settings_serial(settings_serial_);
+  *head.mutable_removals() = gaps_.state().removals();
+  for (const auto& [view, until] : gaps_.removed_views(settings(), head.version())) {
+    wire::Result& ending = *head.add_endings();
+    ending.set_view(view);
+    ending.set_version(until + settings().step_s());
+    ending.set_follows(count(results_.last(view)));
+    gaps_.explain(ending);
+  }
   return head;
 }
 

@@ -1,9 +1,11 @@
 #include "roles/gateway/result_book.hpp"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "wire/result.hpp"
+#include "wire/settings.hpp"
 
 namespace comove {
 namespace {
@@ -78,6 +80,15 @@ std::vector<wire::Record> ResultBook::records_for(const wire::GraphReport& repor
   if (early == own.early.end() || report.missing()) return {};
   std::vector<wire::Record> records = give_up_before(own, report.version());
   wire::settle(*records.emplace_back().mutable_result() = **early, report);
+  return records;
+}
+
+std::vector<wire::Record> ResultBook::records_for(const wire::Settings& settings) const {
+  std::vector<wire::Record> records;
+  for (const auto& [name, own] : views_) {
+    if (wire::find_view(settings, name) != nullptr) continue;
+    std::ranges::move(give_up_before(own, count(last(name)) + 1), std::back_inserter(records));
+  }
   return records;
 }
 

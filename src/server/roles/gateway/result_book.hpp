@@ -17,7 +17,7 @@ namespace comove {
 ///
 ///     early --its GraphReport--> whole
 ///       |
-///       +--a later version becomes whole, or too many are early--> graph missing
+///       +--a later version becomes whole, too many are early, or its view goes--> graph missing
 ///
 /// An early result has only its groups. The log holds it as an `early_result`, which retention
 /// treats like quotes, and this book keeps it until it is logged again as a `result`. So a view's
@@ -51,6 +51,9 @@ class ResultBook {
 
   /// The records that make the report's version whole. None unless its result is early.
   std::vector<wire::Record> records_for(const wire::GraphReport& report) const;
+
+  /// The records that go before new settings: no judge reports on a view that those remove.
+  std::vector<wire::Record> records_for(const wire::Settings& settings) const;
 
  private:
   /// Gives up waiting for the graphs of the versions before `version`.

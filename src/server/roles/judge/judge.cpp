@@ -193,6 +193,7 @@ void Judge::decide(const std::string& name, View& view, const Window& window,
                     draft->set_searchers(searchers);
                     draft->set_graph_at_ns(count(graph_at));
                     draft->set_chosen_at_ns(count(env_.wall_clock()));
+                    view.proposals.drop_until(log_.closed_until(name));
                     view.proposals.add(std::move(*draft), follows);
                     env_.metrics().time("choose", env_.now() - start);
                     view.stage = View::Stage::kIdle;

@@ -22,6 +22,11 @@ void Proposals::note_committed(const wire::Result& result) {
   propose_first();
 }
 
+void Proposals::drop_until(Version version) {
+  const auto is_void = [&](const Draft& draft) { return draft.result.version() <= count(version); };
+  if (std::erase_if(drafts_, is_void) > 0) propose_first();
+}
+
 void Proposals::propose_first() {
   timer_.reset();
   if (drafts_.empty()) return;

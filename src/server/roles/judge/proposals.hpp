@@ -29,6 +29,9 @@ class Proposals {
 
   void note_committed(const wire::Result& result);
 
+  /// Drops the drafts up to `version`, which the log will never take.
+  void drop_until(Version version);
+
   /// How many drafts have yet to be committed.
   std::size_t size() const { return drafts_.size(); }
 

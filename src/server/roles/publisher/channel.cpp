@@ -6,12 +6,19 @@
 
 #include "base/error.hpp"
 #include "screen/encode.hpp"
+#include "wire/result.hpp"
 #include "wire/versions.hpp"
 
 namespace comove::publisher {
 namespace {
 
 constexpr std::string_view kSlowReader = "slow reader";
+/// A graph usually follows its groups within a tenth of this.
+constexpr Duration kUsualGraphWait = 500ms;
+
+std::shared_ptr<const std::string> share(std::string text) {
+  return std::make_shared<const std::string>(std::move(text));
+}
 
 }  // namespace
 
@@ -22,78 +29,153 @@ void Channel::add(const wire::Result& result, const Moment& moment,
     return;
   }
   newest_ = lineage.version;
-  decided_at_ = to_time(result.decided_at_ns());
-  arrived_ = moment.now;
+  if (!result.graph_pending()) give_up_before(newest_);
   if (const auto silent = std::exchange(silent_, {});
       silent && silent->version == lineage.follows) {
     lineage.absorb(*silent, step_);
   }
   if (result.no_quotes()) {
+    early_.decided_at = to_time(result.decided_at_ns());
+    early_.arrived = moment.now;
     silent_ = std::move(lineage);
     return;
   }
-  timely_ += is_current(moment) ? 1 : 0;
-  Entry entry{std::move(lineage), timely_,
-              std::make_shared<const std::string>(documents::result_body(result, events))};
-  if (!entries_.empty()) {
-    entry.lean_body =
-        std::make_shared<const std::string>(documents::lean_body(result, shown_, events));
-    entry.base = newest_shown();
+  Entry& entry = entries_.emplace_back(Entry{std::move(lineage), moment.now});
+  entry.groups = share(documents::groups_text(result));
+  if (shown_) {
+    entry.lean_groups = share(documents::groups_text(result, *shown_));
+    entry.base = early_.shown;
   }
-  entries_.push_back(std::move(entry));
-  shown_ = result;
+  entry.early = {documents::early_fields(result, events),
+                 count_in(Form::kGroupsFirst, newest_, to_time(result.decided_at_ns()), moment)};
+  entry.pending = shown_ = std::make_shared<const wire::Result>(result);
+  entry.events = events;
+  if (!result.graph_pending()) settle(entry, result, moment);
   if (entries_.size() > kKeptResults) {
     entries_.pop_front();
   }
 }
 
-bool Channel::is_flowing(const Moment& moment) const {
-  const Duration limit = step_ + screen::kStaleMargin;
-  return newest_ != Version{} && moment.latest && moment.now - arrived_ <= limit &&
-         *moment.latest - decided_at_ <= limit;
+void Channel::add(const wire::GraphReport& report, const Moment& moment) {
+  const Version version = to_version(report.version());
+  give_up_before(version);
+  const auto entry = std::ranges::find(entries_, version, &Entry::version);
+  if (entry == entries_.end() || !entry->pending) return;
+  wire::Result result = *entry->pending;
+  wire::settle(result, report);
+  settle(*entry, result, moment);
 }
 
-Channel::Cursor Channel::join(std::optional<Version> after) const {
-  if (after) {
-    after = wire::floor_version(*after, step_);
+std::uint64_t Channel::count_in(Form form, Version version, UnixNanos decided_at,
+                                const Moment& moment) {
+  Flow& own = form == Form::kWhole ? whole_ : early_;
+  own = {version, decided_at, moment.now, own.timely};
+  return own.timely += is_current(moment, form) ? 1 : 0;
+}
+
+void Channel::settle(Entry& entry, const wire::Result& result, const Moment& moment) {
+  entry.graph = documents::graph_json(result);
+  if (wire::is_whole(result)) {
+    const UnixNanos whole_at = to_time(std::max(result.decided_at_ns(), result.whole_at_ns()));
+    entry.whole = {documents::whole_fields(result, entry.events),
+                   count_in(Form::kWhole, entry.version, whole_at, moment)};
+  } else if (!graphless_.empty() && graphless_.back().until + step_ == entry.version) {
+    graphless_.back().until = entry.version;
+  } else {
+    if (graphless_.size() == kKeptResults) graphless_.erase(graphless_.begin());
+    graphless_.push_back({entry.version - step_, entry.version});
   }
-  return {.covered = after, .joined = timely_};
+  entry.pending.reset();
+  entry.events.reset();
+}
+
+void Channel::give_up_before(Version version) {
+  for (Entry& entry : entries_) {
+    if (entry.version < version) entry.pending.reset();
+  }
+}
+
+bool Channel::is_flowing(const Moment& moment, Form form) const {
+  const Duration limit = step_ + screen::kStaleMargin;
+  const Flow& own = flow(form);
+  return own.arrived && moment.latest && moment.now - *own.arrived <= limit &&
+         *moment.latest - own.decided_at <= limit;
+}
+
+bool Channel::lacks_graph(const Moment& moment) const {
+  const auto next = std::ranges::upper_bound(entries_, whole_.shown, {}, &Entry::version);
+  return next != entries_.end() && (!next->pending || moment.now - next->arrived > kUsualGraphWait);
+}
+
+void Channel::join(Cursor& cursor) const {
+  cursor = {.form = cursor.form,
+            .covered = cursor.covered,
+            .joined = flow(cursor.form).timely,
+            .graphs_covered = cursor.graphs_covered};
+  if (cursor.covered) cursor.covered = wire::floor_version(*cursor.covered, step_);
 }
 
 std::optional<Outgoing> Channel::next(Cursor& cursor, UnixNanos latest, bool lean) const {
   if (!cursor.covered) {
-    cursor.covered = newest() - step_;
+    cursor.covered = newest_shown(cursor.form) - step_;
   }
-  const Version covered = *cursor.covered;
-  const auto entry = std::ranges::upper_bound(entries_, covered, {}, &Entry::version);
-  if (entry == entries_.end()) {
+  const bool wants_whole = cursor.form == Form::kWhole;
+  const auto entry = std::ranges::upper_bound(entries_, *cursor.covered, {}, &Entry::version);
+  if (entry == entries_.end() || (wants_whole && entry->pending)) {
     return {};
   }
-  if (timely_ - std::max(entry->number, cursor.joined) >= kMaxUnread) {
-    cursor.jumps_to = newest();
+  if (auto skipped = approach(cursor, entry)) return skipped;
+  const bool as_edits = lean && entry->lean_groups && cursor.holds == entry->base;
+  if (!cursor.graphs_covered) cursor.graphs_covered = cursor.covered;
+  cursor.covered = cursor.holds = entry->version;
+  const Duration age = std::max(Duration::zero(), latest - entry->version);
+  return Outgoing{screen::result_head(entry->version, age) +
+                      (wants_whole ? *entry->whole : entry->early).fields,
+                  as_edits ? entry->lean_groups : entry->groups, age > screen::kLateAfter};
+}
+
+std::optional<Outgoing> Channel::next_graph(Cursor& cursor) const {
+  if (cursor.form == Form::kWhole || !cursor.graphs_covered || !cursor.covered) return {};
+  auto entry = std::ranges::upper_bound(entries_, *cursor.graphs_covered, {}, &Entry::version);
+  for (; entry != entries_.end() && entry->version <= cursor.covered && !entry->pending; ++entry) {
+    cursor.graphs_covered = entry->version;
+    if (!entry->graph.empty()) return Outgoing{entry->graph};
+  }
+  return {};
+}
+
+std::optional<Outgoing> Channel::approach(Cursor& cursor,
+                                          const Entries::const_iterator& entry) const {
+  using Cause = events::Gap::Cause;
+  const Version covered = *cursor.covered;
+  if (const auto* run = next_graphless(cursor); run != nullptr && run->after <= covered) {
+    return skip_to(cursor, run->until, step_, documents::skip_reason(Cause::kNoGraph));
+  }
+  const Flow& own = flow(cursor.form);
+  const bool is_there = cursor.form == Form::kGroupsFirst || entry->whole;
+  if (is_there) {
+    const Edition& edition = cursor.form == Form::kWhole ? *entry->whole : entry->early;
+    if (own.timely - std::max(edition.number, cursor.joined) >= kMaxUnread) {
+      cursor.jumps_to = own.shown;
+    }
   }
   const bool jumps = entry->version < cursor.jumps_to;
   if (covered + step_ < entry->version) {
     const events::Gap gap = entry->gap_from(covered + step_, step_);
     // Results that we have dropped since are ones that a slow reader left unread.
-    if (!jumps || gap.cause != events::Gap::Cause::kNotKept) {
+    if (!jumps || gap.cause != Cause::kNotKept) {
       return skip(cursor, gap.to, documents::skip_reason(gap.cause));
     }
     if (gap.to + step_ < entry->version) {
       return skip(cursor, gap.to, kSlowReader);
     }
   }
-  if (jumps) {
-    return jump(cursor, entry);
-  }
-  const bool as_edits = lean && entry->lean_body && cursor.holds == entry->base;
-  cursor.covered = cursor.holds = entry->version;
-  const Duration age = std::max(Duration::zero(), latest - entry->version);
-  return Outgoing{screen::result_head(entry->version, age),
-                  as_edits ? entry->lean_body : entry->body, age > screen::kLateAfter};
+  if (jumps) return jump(cursor, entry);
+  if (!is_there) return skip(cursor, entry->version, documents::skip_reason(Cause::kNotKept));
+  return {};
 }
 
-Outgoing Channel::jump(Cursor& cursor, const std::deque<Entry>::const_iterator& entry) const {
+Outgoing Channel::jump(Cursor& cursor, const Entries::const_iterator& entry) const {
   const auto last = std::adjacent_find(entry, entries_.end(), [&](const Entry& a, const Entry& b) {
     return b.version >= cursor.jumps_to || b.version != a.version + step_;
   });
@@ -102,7 +184,21 @@ Outgoing Channel::jump(Cursor& cursor, const std::deque<Entry>::const_iterator& 
 }
 
 Outgoing Channel::skip(Cursor& cursor, Version to, std::string_view reason) const {
-  const Version from = *cursor.covered + step_;
+  const events::Lineage::Run* run = next_graphless(cursor);
+  return skip_to(cursor, run != nullptr ? std::min(to, run->after) : to, step_, reason);
+}
+
+const events::Lineage::Run* Channel::next_graphless(const Cursor& cursor) const {
+  if (cursor.form != Form::kWhole) return nullptr;
+  const auto run =
+      std::ranges::upper_bound(graphless_, *cursor.covered, {}, &events::Lineage::Run::until);
+  return run == graphless_.end() ? nullptr : &*run;
+}
+
+Outgoing skip_to(Channel::Cursor& cursor, Version to, std::chrono::seconds step,
+                 std::string_view reason) {
+  const Version from = *cursor.covered + step;
+  if (cursor.graphs_covered == cursor.covered) cursor.graphs_covered = to;
   cursor.covered = to;
   return {.head = screen::skipped_json(from, to, reason), .skip = true};
 }

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/time.hpp"
 #include "comove/result.pb.h"
@@ -33,8 +34,16 @@ struct Moment {
   std::optional<UnixNanos> latest;
 };
 
-/// The newest results of one view, each encoded once whole and once lean. Screens share it, and
-/// each keeps only a Cursor, so a slow screen costs no memory.
+/// What a screen asks of its stream.
+enum class Form {
+  /// Each result once its graph is known.
+  kWhole,
+  /// Each result as soon as its groups are, and then a `graph` message.
+  kGroupsFirst,
+};
+
+/// The newest results of one view, whose groups are each encoded once in full and once lean.
+/// Screens share it, and each keeps only a Cursor, so a slow screen costs no memory.
 ///
 /// A result that says `no_quotes` is never shown. It makes the channel stale, and becomes part of
 /// the gap before the next result that is shown.
@@ -47,6 +56,7 @@ class Channel {
 
   /// One screen's place in the stream.
   struct Cursor {
+    Form form = Form::kWhole;
     /// The last version that it has been told of. Empty if it is to begin at the newest.
     std::optional<Version> covered;
     /// The count of timely results when it joined. It is not blamed for those.
@@ -55,6 +65,9 @@ class Channel {
     Version jumps_to;
     /// The last result that it was given by this channel, or 0.
     Version holds;
+    /// With groups first: it has had the `graph` messages up to this version. Empty means
+    /// `covered`.
+    std::optional<Version> graphs_covered;
   };
 
   explicit Channel(std::chrono::seconds step) : step_(step) {}
@@ -63,49 +76,103 @@ class Channel {
   void add(const wire::Result& result, const Moment& moment,
            const documents::KnownEvents& events = {});
 
-  /// The newest result, and the newest that may be shown. 0 if there is none.
-  Version newest() const { return newest_; }
-  Version newest_shown() const { return entries_.empty() ? Version{} : entries_.back().version; }
+  /// Gives a result that was added as `graph_pending` its final form. Reports come in order.
+  void add(const wire::GraphReport& report, const Moment& moment);
 
-  /// Whether the newest result both reached us, and was decided, within a step and a margin. The
-  /// first test needs no wall clock; the second sees through a pause and a start from the log.
-  bool is_flowing(const Moment& moment) const;
+  /// The newest result, and the newest that may be shown in that form. 0 if there is none.
+  Version newest() const { return newest_; }
+  Version newest_shown(Form form = Form::kWhole) const { return flow(form).shown; }
+
+  /// Whether the newest result of that form both reached us, and was decided, within a step and a
+  /// margin. The first test needs no wall clock; the second sees through a pause and a start from
+  /// the log.
+  bool is_flowing(const Moment& moment, Form form) const;
 
   /// Whether results are flowing and the feed has quotes.
-  bool is_current(const Moment& moment) const { return is_flowing(moment) && !silent_; }
+  bool is_current(const Moment& moment, Form form = Form::kWhole) const {
+    return is_flowing(moment, form) && !silent_;
+  }
 
-  /// Starts after `after`, rounded down to a version, or else at the newest result.
-  Cursor join(std::optional<Version> after) const;
+  /// Whether a graph since the newest whole result is missing, or has been awaited for unusually
+  /// long.
+  bool lacks_graph(const Moment& moment) const;
+
+  /// Starts the cursor on this channel: after what it has covered, rounded down to a version, or
+  /// else at the newest result.
+  void join(Cursor& cursor) const;
 
   /// The next result or skip for a screen, if it is not up to date. Needs is_current().
   /// With `lean`, a result is given as edits whenever the screen holds the one before it.
   std::optional<Outgoing> next(Cursor& cursor, UnixNanos latest, bool lean = false) const;
 
+  /// The next `graph` message that a screen is owed, if that is known.
+  std::optional<Outgoing> next_graph(Cursor& cursor) const;
+
  private:
-  struct Entry : events::Lineage {
-    /// The count of timely results when this one had been added.
-    std::uint64_t number = 0;
-    std::shared_ptr<const std::string> body;
-    /// The body for a screen that holds `base`, which is the entry before. Null for the first.
-    std::shared_ptr<const std::string> lean_body;
-    Version base;
+  /// How the results of one form have been coming.
+  struct Flow {
+    Version shown;
+    UnixNanos decided_at;
+    std::optional<Instant> arrived;
+    /// Results that were current when they came. A screen could not have read the others in time.
+    std::uint64_t timely = 0;
   };
 
+  /// A result in one form, up to its groups.
+  struct Edition {
+    std::string fields;
+    /// The flow's count of timely results when this one had been added.
+    std::uint64_t number = 0;
+  };
+
+  struct Entry : events::Lineage {
+    Instant arrived;
+    Edition early;
+    /// Empty unless the graph is known.
+    std::optional<Edition> whole;
+    std::shared_ptr<const std::string> groups;
+    /// The groups for a screen that holds `base`, which is the entry before. Null for the first.
+    std::shared_ptr<const std::string> lean_groups;
+    Version base;
+    /// These two are kept for as long as the graph is pending. Then there is a `graph` message.
+    std::shared_ptr<const wire::Result> pending;
+    documents::KnownEvents events;
+    std::string graph;
+  };
+  using Entries = std::deque<Entry>;
+
+  const Flow& flow(Form form) const { return form == Form::kWhole ? whole_ : early_; }
+  /// Notes a result of that form, and returns its number.
+  std::uint64_t count_in(Form form, Version version, UnixNanos decided_at, const Moment& moment);
+  void settle(Entry& entry, const wire::Result& result, const Moment& moment);
+  /// Stops waiting for earlier graphs. The follower leaves one out only if it could not read it.
+  void give_up_before(Version version);
+
+  /// The skip that a screen needs before it can be given `entry`, if any.
+  std::optional<Outgoing> approach(Cursor& cursor, const Entries::const_iterator& entry) const;
   /// Skips `entry` and the results that follow it with no gap, as far as the cursor jumps.
-  Outgoing jump(Cursor& cursor, const std::deque<Entry>::const_iterator& entry) const;
+  Outgoing jump(Cursor& cursor, const Entries::const_iterator& entry) const;
+  /// Skips up to `to`, or for a stream of whole results, up to the next that lacks its graph.
   Outgoing skip(Cursor& cursor, Version to, std::string_view reason) const;
+  /// The first run of versions without graphs that the cursor has yet to pass. Null for none.
+  const events::Lineage::Run* next_graphless(const Cursor& cursor) const;
 
   std::chrono::seconds step_;
-  std::deque<Entry> entries_;
+  Entries entries_;
   /// The result of the newest entry.
-  wire::Result shown_;
+  std::shared_ptr<const wire::Result> shown_;
   Version newest_;
-  UnixNanos decided_at_;
-  Instant arrived_;
+  Flow early_;
+  Flow whole_;
+  /// The newest runs of results whose graphs are missing. A run outlasts its entries, so that even
+  /// a long one is skipped for its true reason.
+  std::vector<events::Lineage::Run> graphless_;
   /// The newest result's, if it had no quotes.
   std::optional<events::Lineage> silent_;
-  /// Results that were current when they came. A screen could not have read the others in time.
-  std::uint64_t timely_ = 0;
 };
+
+/// Moves the cursor on to `to`, and tells the screen why.
+Outgoing skip_to(Channel::Cursor& cursor, Version to, std::chrono::seconds step,
+                 std::string_view reason);
 
 }  // namespace comove::publisher

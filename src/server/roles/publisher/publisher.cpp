@@ -9,24 +9,18 @@
 #include "base/error.hpp"
 #include "events/detector.hpp"
 #include "screen/encode.hpp"
+#include "wire/result.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
 namespace {
 
 using publisher::Channel;
+using publisher::Form;
 using publisher::Moment;
 
 /// How soon screens hear that we have gone stale.
 constexpr Duration kTickPeriod = 100ms;
-/// A publisher can write faster than a network carries small packets away. So spare connections are
-/// written to at this pace, and only once the others have had as long. Otherwise their copies would
-/// double the burst in the machine's queue, which the cluster's own traffic shares.
-constexpr Duration kNetworkTimePerScreen = 50us;
-constexpr int kSparesAtOnce = 20;
-/// A write with TLS takes about 20 us, so this many threads write as fast as a network carries.
-constexpr unsigned kMaxWriters = 4;
-constexpr std::size_t kScreensPerTask = 16;
 /// How far `after` may lead cluster time. Clocks that jump stay well within it.
 constexpr Duration kMaxAfterLead = 1h;
 /// A publisher that starts reads the results that it keeps, and those that their events depend on.
@@ -38,11 +32,12 @@ constexpr std::size_t kKeptOutlines = Publisher::kOutlineSteps + 2 * events::kEv
 Publisher::Publisher(Env& env, const Cluster& cluster, const NodeSpec& spec)
     : env_(env),
       cluster_id_(cluster.id),
-      writers_(std::min(env.cores(), kMaxWriters)),
+      screens_(env),
       clock_(env, cluster.addresses(RoleKind::kGateway),
              cluster.hello(spec.name, wire::Hello::CLOCK)),
       follower_(env, cluster, spec.name,
                 {.on_result = [this](const wire::Result& result) { publish(result); },
+                 .on_graph = [this](const wire::GraphReport& report) { publish(report); },
                  .on_settings = [this](const wire::Settings& settings) { apply(settings); },
                  .on_rewind = [this] { rewind(); }},
                 kResultsAtStart),
@@ -62,19 +57,33 @@ std::shared_ptr<Publisher::Subscription> Publisher::subscribe(const std::string&
     throw Error("after={} is in the future; a version is a Unix time in seconds", count(*after));
   }
   auto subscription = std::make_shared<Subscription>(*this, view, after, std::move(wake));
-  screens_.push_back(subscription);
+  screens_.add(subscription);
   return subscription;
 }
 
-Publisher::Latest Publisher::latest(const std::string& view) const {
+Publisher::Latest Publisher::latest(const std::string& view, Form form) const {
   const std::shared_ptr<const Topic> topic = find(view);
   const Moment now = moment();
-  if (!topic || !topic->channel.is_current(now)) {
-    const Version last = topic ? topic->channel.newest_shown() : Version{};
-    return {.stale = true, .json = screen::stale_json(last, stale_reason(topic.get()))};
+  if (!topic || !topic->channel.is_current(now, form)) {
+    const Version last = topic ? topic->channel.newest_shown(form) : Version{};
+    return {.stale = true, .json = screen::stale_json(last, stale_reason(topic.get(), form))};
   }
-  Channel::Cursor cursor = topic->channel.join({});
+  Channel::Cursor cursor{.form = form};
+  topic->channel.join(cursor);
   return {.json = topic->channel.next(cursor, *now.latest)->text()};
+}
+
+Version Publisher::newest_whole(const std::string& view) const {
+  const auto topic = find(view);
+  if (!topic) return {};
+  const Channel& channel = topic->channel;
+  const bool waits = channel.newest() == channel.newest_shown(Form::kGroupsFirst);
+  return waits ? channel.newest_shown(Form::kWhole) : channel.newest();
+}
+
+const events::Lineage* Publisher::ending(const std::string& view) const {
+  const auto found = endings_.find(view);
+  return found == endings_.end() ? nullptr : &found->second;
 }
 
 Version Publisher::newest(const std::string& view) const {
@@ -84,7 +93,7 @@ Version Publisher::newest(const std::string& view) const {
 
 bool Publisher::is_current(const std::string& view) const {
   const auto topic = find(view);
-  return topic && topic->channel.is_current(moment());
+  return topic && topic->channel.is_current(moment(), Form::kGroupsFirst);
 }
 
 bool Publisher::is_live(const std::string& view) const {
@@ -98,7 +107,7 @@ events::Recent* Publisher::recent(const std::string& view) {
   return topic ? &topic->recent : nullptr;
 }
 
-std::string_view Publisher::stale_reason(const Topic* topic) const {
+std::string_view Publisher::stale_reason(const Topic* topic, Form form) const {
   if (!has_quorum()) {
     return "no quorum";
   }
@@ -108,17 +117,22 @@ std::string_view Publisher::stale_reason(const Topic* topic) const {
   if (topic == nullptr || topic->channel.newest() == Version{}) {
     return "no result yet";
   }
-  return topic->channel.is_flowing(moment()) ? "no quotes" : "no new version";
+  const Channel& channel = topic->channel;
+  const Moment now = moment();
+  if (!channel.is_flowing(now, Form::kGroupsFirst)) return "no new version";
+  if (!channel.is_current(now, Form::kGroupsFirst)) return "no quotes";
+  if (channel.lacks_graph(now)) return "no graph";
+  return channel.newest_shown(form) == Version{} ? "no result yet" : "no new version";
 }
 
 std::string Publisher::trouble() const {
   if (!settings_) {
-    return std::string{stale_reason(nullptr)};
+    return std::string{stale_reason(nullptr, Form::kWhole)};
   }
   std::map<std::string_view, std::vector<std::string_view>> views_by_reason;
   for (const auto& [view, topic] : topics_) {
     if (!topic->channel.is_current(moment())) {
-      views_by_reason[stale_reason(topic.get())].push_back(view);
+      views_by_reason[stale_reason(topic.get(), Form::kWhole)].push_back(view);
     }
   }
   std::vector<std::string> parts;
@@ -134,9 +148,14 @@ std::string Publisher::trouble() const {
 void Publisher::apply(const wire::Settings& settings) {
   const bool is_first = settings_changes_++ == 0;
   settings_ = settings;
-  std::erase_if(topics_, [&](const auto& entry) {
-    return wire::find_view(settings, entry.first) == nullptr;
-  });
+  endings_.clear();
+  for (const wire::Result& ending : follower_.endings()) {
+    endings_[ending.view()] = events::Lineage::of(ending);
+  }
+  for (const auto& [view, topic] : topics_) {
+    topic->in_force = wire::find_view(settings, view) != nullptr;
+  }
+  std::erase_if(topics_, [](const auto& entry) { return !entry.second->in_force; });
   for (const wire::View& view : settings.views()) {
     if (!topics_.contains(view.name())) {
       topics_[view.name()] = std::make_shared<Topic>(
@@ -145,12 +164,12 @@ void Publisher::apply(const wire::Settings& settings) {
       follower_.repeat_results(view.name());
     }
   }
-  for (const auto& each : screens_) {
-    if (const auto screen = each.lock()) {
-      screen->unfounded_ = !screen->attach() && is_first;
-    }
-  }
-  wake();
+  screens_.for_each([&](publisher::Dispatcher::Screen& each) {
+    auto& screen = static_cast<Subscription&>(each);
+    screen.attach();
+    screen.unfounded_ = is_first && !screen.topic_;
+  });
+  screens_.wake_idle();
 }
 
 /// Screens keep their places, so none is shown a version twice, whatever the log now makes of it.
@@ -158,7 +177,9 @@ void Publisher::rewind() {
   ++rewinds_;
   settings_.reset();
   topics_.clear();
-  wake();
+  endings_.clear();
+  screens_.for_each([](auto& screen) { static_cast<Subscription&>(screen).topic_.reset(); });
+  screens_.wake_idle();
 }
 
 void Publisher::publish(const wire::Result& result) {
@@ -167,60 +188,51 @@ void Publisher::publish(const wire::Result& result) {
     return;
   }
   topic->channel.add(result, moment(), topic->recent.add(result, *settings_).events);
-  announce(result.view());
-  if (const Moment now = moment(); topic->channel.is_current(now)) {
+  topic->unaided = result.unaided();
+  announce(result.view(), true, !result.graph_pending());
+  if (const Moment now = moment(); topic->channel.is_current(now, Form::kGroupsFirst)) {
     env_.metrics().time("publish", *now.latest - to_time(result.decided_at_ns()));
     env_.metrics().time("close_to_screens", *now.latest - to_version(result.version()));
   }
+  if (!result.graph_pending()) check_graph(wire::report_of(result), *topic);
 }
 
-void Publisher::wake() {
-  for (const auto& each : screens_) {
-    const auto screen = each.lock();
-    if (screen && !screen->waiting_) screen->wake_();
-  }
+void Publisher::publish(const wire::GraphReport& report) {
+  const std::shared_ptr<Topic> topic = find(report.view());
+  if (!topic) return;
+  topic->channel.add(report, moment());
+  announce(report.view(), false, true);
+  check_graph(report, *topic);
 }
 
-void Publisher::announce(std::string_view view) {
-  std::vector<std::shared_ptr<Subscription>> first;
-  for (const auto& each : screens_) {
-    auto screen = each.lock();
-    if (!screen || screen->view_ != view) continue;
-    if (!screen->spare_) {
-      first.push_back(std::move(screen));
-    } else if (!std::exchange(screen->waiting_, true)) {
-      waiting_spares_.push_back(screen);
-    }
-  }
-  writers_.for_each((first.size() + kScreensPerTask - 1) / kScreensPerTask, [&](std::size_t task) {
-    const std::size_t end = std::min(first.size(), (task + 1) * kScreensPerTask);
-    for (std::size_t index = task * kScreensPerTask; index < end; ++index) {
-      first[index]->wake_();
-    }
+void Publisher::announce(const std::string& view, bool has_groups, bool has_graph) {
+  using enum publisher::Dispatcher::Turn;
+  screens_.announce([&](const publisher::Dispatcher::Screen& each) {
+    const auto& screen = static_cast<const Subscription&>(each);
+    const bool wants_whole = screen.cursor_.form == Form::kWhole;
+    if (screen.view_ != view || (wants_whole && !has_graph)) return kNoNews;
+    if (wants_whole || has_groups) return screen.spare_ ? kSecondCopy : kNow;
+    return screen.spare_ ? kSecondGraph : kGraph;
   });
-  if (!spare_timer_ && !waiting_spares_.empty()) {
-    spare_timer_ =
-        env_.after(std::ssize(first) * kNetworkTimePerScreen, [this] { wake_some_spares(); });
-  }
 }
 
-void Publisher::wake_some_spares() {
-  for (int turn = 0; turn < kSparesAtOnce && !waiting_spares_.empty(); ++turn) {
-    const auto screen = waiting_spares_.front().lock();
-    waiting_spares_.pop_front();
-    if (screen) {
-      screen->waiting_ = false;
-      screen->wake_();
-    }
+/// Results that a publisher reads as it starts were counted when they were new.
+void Publisher::check_graph(const wire::GraphReport& report, const Topic& topic) {
+  const Moment now = moment();
+  if (!topic.channel.is_flowing(now, Form::kGroupsFirst)) return;
+  if (report.missing()) return env_.metrics().add("missing_graphs", 1);
+  if (!report.disputed().empty()) {
+    spdlog::error("version {} of view {}: the whole graph disputes the groups {}", report.version(),
+                  report.view(), fmt::join(report.disputed(), ", "));
+    env_.metrics().add("disputed_groups", report.disputed_size());
   }
-  spare_timer_ = waiting_spares_.empty() ? nullptr
-                                         : env_.after(kSparesAtOnce * kNetworkTimePerScreen,
-                                                      [this] { wake_some_spares(); });
+  if (topic.channel.is_current(now)) {
+    env_.metrics().time("close_to_whole", *now.latest - to_version(report.version()));
+  }
 }
 
 void Publisher::tick() {
-  std::erase_if(screens_, [](const auto& screen) { return screen.expired(); });
-  wake();
+  screens_.wake_idle();
   const std::string now = trouble();
   if (std::exchange(logged_trouble_, now) != now) {
     now.empty() ? spdlog::info("serving results") : spdlog::warn("stale: {}", now);
@@ -229,6 +241,10 @@ void Publisher::tick() {
   if (const auto skips = skip_notices_.exchange(0)) env_.metrics().add("skip_notices", skips);
   env_.metrics().set("screens", static_cast<double>(screens_.size()));
   env_.metrics().set("stale", now.empty() ? 0 : 1);
+  const bool unaided = std::ranges::any_of(topics_, [this](const auto& entry) {
+    return entry.second->unaided && is_current(entry.first);
+  });
+  env_.metrics().set("unaided", unaided ? 1 : 0);
 }
 
 void Publisher::accept(std::unique_ptr<Link>&& /*link*/, const wire::Hello& /*hello*/) {
@@ -238,7 +254,11 @@ void Publisher::accept(std::unique_ptr<Link>&& /*link*/, const wire::Hello& /*he
 void Publisher::describe(wire::NodeStatus& status) const {
   const std::string now = trouble();
   status.set_ready(now.empty());
-  status.set_state(now.empty() ? "ready" : "stale");
+  const bool has_groups = settings_ && std::ranges::all_of(topics_, [this](const auto& entry) {
+                            return is_current(entry.first);
+                          });
+  const char* const state = has_groups ? "groups only" : "stale";
+  status.set_state(now.empty() ? "ready" : state);
   status.set_version(settings_ ? count(newest(settings_->views(0).name())) : 0);
   status.set_detail(fmt::format("{} screens{}{}", screens_.size(), now.empty() ? "" : "; ", now));
 }

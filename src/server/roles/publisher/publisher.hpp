@@ -2,20 +2,18 @@
 
 #include <atomic>
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
-#include "base/crew.hpp"
 #include "client/log_follower.hpp"
 #include "cluster/cluster.hpp"
 #include "events/recent.hpp"
 #include "roles/publisher/channel.hpp"
+#include "roles/publisher/dispatcher.hpp"
 #include "runtime/cluster_clock.hpp"
 #include "runtime/env.hpp"
 #include "runtime/role.hpp"
@@ -38,7 +36,7 @@ class Publisher final : public Role {
   static constexpr int kOutlineSteps = 3600;
 
   /// One screen's stream. Drop it to leave. It may outlive the publisher, but not be used then.
-  class Subscription {
+  class Subscription : public publisher::Dispatcher::Screen {
    public:
     Subscription(Publisher& publisher, std::string view, std::optional<Version> after,
                  std::function<void()> wake);
@@ -56,6 +54,11 @@ class Publisher final : public Role {
     /// Lets results be sent as edits of the one before.
     void make_lean() { lean_ = true; }
 
+    /// Sends each result as soon as its groups are known, and a `graph` message later. Those of the
+    /// versions after `graphs_after` are sent even if the stream starts later. Call it before the
+    /// first next().
+    void take_groups_first(std::optional<Version> graphs_after = {});
+
     /// The screen has another connection, so this one waits its turn for each result.
     void make_spare() { spare_ = true; }
 
@@ -67,17 +70,20 @@ class Publisher final : public Role {
    private:
     friend class Publisher;
 
-    /// Follows the view's state as it is created and destroyed. Null while there is none.
-    std::shared_ptr<const Topic> attach();
+    /// Follows the view's state as it is created and destroyed.
+    void attach();
     std::optional<publisher::Outgoing> notice();
     std::optional<publisher::Outgoing> news(const publisher::Moment& moment);
+    /// For a view that has been removed, skips the versions that it was still in force for.
+    std::optional<publisher::Outgoing> skip_to_end();
+    std::optional<publisher::Outgoing> stale(const publisher::Moment& moment);
 
     Publisher& publisher_;
     /// If it was not named, it is empty until the settings are known. Then it never changes.
     std::string view_;
-    std::weak_ptr<const Topic> topic_;
+    /// Null while the view has none. That of a removed view is kept until we have had its results.
+    std::shared_ptr<const Topic> topic_;
     publisher::Channel::Cursor cursor_;
-    std::function<void()> wake_;
     Instant last_sent_;
     /// The reason that the screen was given, for as long as we are stale.
     std::optional<std::string_view> told_stale_;
@@ -87,8 +93,6 @@ class Publisher final : public Role {
     bool tells_settings_ = false;
     bool lean_ = false;
     bool spare_ = false;
-    /// Whether it is among the publisher's waiting spares.
-    bool waiting_ = false;
     bool probed_ = false;
     bool unfounded_ = false;
   };
@@ -118,43 +122,52 @@ class Publisher final : public Role {
   std::shared_ptr<Subscription> subscribe(const std::string& view, std::optional<Version> after,
                                           std::function<void()> wake);
 
-  Latest latest(const std::string& view) const;
+  Latest latest(const std::string& view, publisher::Form form = publisher::Form::kWhole) const;
 
-  /// The newest version of the view that has been heard of, or 0; whether it is current; and
-  /// whether it is also recent enough not to be late for that reason alone.
+  /// The newest version of the view that has been heard of, or 0; whether its groups are current;
+  /// and whether they are also recent enough not to be late for that reason alone.
   Version newest(const std::string& view) const;
   bool is_current(const std::string& view) const;
   bool is_live(const std::string& view) const;
+
+  /// The newest version that has been heard of and is not waiting for its graph, or 0.
+  Version newest_whole(const std::string& view) const;
+
+  /// For a view that has been removed: the lineage that a result would have had at the first
+  /// version without the view. Null for any other, and if the gateways have forgotten.
+  const events::Lineage* ending(const std::string& view) const;
 
   /// The outlines of the view's newest results. Null unless the view is in force.
   events::Recent* recent(const std::string& view);
 
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override;
 
-  /// It is ready only while every view in force is current. So a new cluster's publishers are not
-  /// ready until quotes come.
+  /// It is ready only while every view in force has a current whole result. So a new cluster's
+  /// publishers are not ready until quotes come.
   void describe(wire::NodeStatus& status) const override;
 
  private:
   struct Topic {
     publisher::Channel channel;
     events::Recent recent;
+    bool in_force = true;
+    /// What its newest result says.
+    bool unaided = false;
   };
 
   std::shared_ptr<Topic> find(const std::string& view) const;
   publisher::Moment moment() const { return {env_.now(), clock_.latest()}; }
-  std::string_view stale_reason(const Topic* topic) const;
+  std::string_view stale_reason(const Topic* topic, publisher::Form form) const;
   /// Which views are stale and why. Empty if none is.
   std::string trouble() const;
   void apply(const wire::Settings& settings);
   void rewind();
   void publish(const wire::Result& result);
+  void publish(const wire::GraphReport& report);
+  /// Wakes the view's screens, for new groups or a new graph or both.
+  void announce(const std::string& view, bool has_groups, bool has_graph);
+  void check_graph(const wire::GraphReport& report, const Topic& topic);
   void tick();
-  /// Wakes all screens but the spares that are waiting their turn.
-  void wake();
-  /// Wakes the screens of a view that has a new result, and makes its spares wait.
-  void announce(std::string_view view);
-  void wake_some_spares();
 
   Env& env_;
   std::string cluster_id_;
@@ -163,15 +176,12 @@ class Publisher final : public Role {
   std::uint64_t rewinds_ = 0;
   /// One for each view in force.
   std::map<std::string, std::shared_ptr<Topic>> topics_;
-  std::vector<std::weak_ptr<Subscription>> screens_;
-  std::deque<std::weak_ptr<Subscription>> waiting_spares_;
-  /// Runs for as long as any spare is waiting.
-  Handle spare_timer_;
+  std::map<std::string, events::Lineage> endings_;
   std::string logged_trouble_;
   /// Counted by any writer, and passed on to the metrics at each tick.
   std::atomic<std::uint32_t> late_results_ = 0;
   std::atomic<std::uint32_t> skip_notices_ = 0;
-  Crew writers_;
+  publisher::Dispatcher screens_;
   ClusterClock clock_;
   LogFollower follower_;
   Handle timer_;

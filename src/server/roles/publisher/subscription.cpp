@@ -3,36 +3,40 @@
 #include "roles/publisher/publisher.hpp"
 #include "screen/encode.hpp"
 #include "screen/json.hpp"
+#include "wire/settings.hpp"
+#include "wire/versions.hpp"
 
 namespace comove {
 
+using publisher::Form;
 using publisher::Moment;
 using publisher::Outgoing;
 
 Publisher::Subscription::Subscription(Publisher& publisher, std::string view,
                                       std::optional<Version> after, std::function<void()> wake)
-    : publisher_(publisher),
+    : Screen(std::move(wake)),
+      publisher_(publisher),
       view_(std::move(view)),
       cursor_{.covered = after},
-      wake_(std::move(wake)),
       last_sent_(publisher.env_.now()),
       rewinds_told_(publisher.rewinds_) {
   attach();
 }
 
-std::shared_ptr<const Publisher::Topic> Publisher::Subscription::attach() {
-  if (auto attached = topic_.lock()) {
-    return attached;
-  }
+void Publisher::Subscription::take_groups_first(std::optional<Version> graphs_after) {
+  cursor_.form = Form::kGroupsFirst;
+  cursor_.graphs_covered = graphs_after;
+  if (topic_) topic_->channel.join(cursor_);
+}
+
+void Publisher::Subscription::attach() {
   if (view_.empty() && publisher_.settings_) {
     view_ = publisher_.settings_->views(0).name();
   }
-  std::shared_ptr<const Topic> topic = publisher_.find(view_);
-  if (topic) {
-    cursor_ = topic->channel.join(cursor_.covered);
+  if (const auto topic = publisher_.find(view_); topic && topic != topic_) {
     topic_ = topic;
+    topic->channel.join(cursor_);
   }
-  return topic;
 }
 
 std::optional<Outgoing> Publisher::Subscription::next() {
@@ -40,6 +44,8 @@ std::optional<Outgoing> Publisher::Subscription::next() {
   std::optional<Outgoing> message = notice();
   if (!message) {
     message = news(moment);
+    if (message && message->late) ++publisher_.late_results_;
+    if (message && message->skip) ++publisher_.skip_notices_;
   }
   if (!message && probed_ && moment.latest) {
     probed_ = false;
@@ -70,22 +76,43 @@ std::optional<Outgoing> Publisher::Subscription::notice() {
 }
 
 std::optional<Outgoing> Publisher::Subscription::news(const Moment& moment) {
-  const std::shared_ptr<const Topic> topic = attach();
-  if (!topic || !topic->channel.is_current(moment)) {
-    const std::string_view reason = publisher_.stale_reason(topic.get());
-    if (std::exchange(told_stale_, reason) == reason) {
-      return {};
+  if (topic_) {
+    const publisher::Channel& channel = topic_->channel;
+    if (auto graph = channel.next_graph(cursor_)) return graph;
+    const bool is_owed = topic_->in_force || cursor_.covered;
+    if (is_owed && channel.is_current(moment, cursor_.form)) {
+      told_stale_.reset();
+      auto message = channel.next(cursor_, *moment.latest, lean_);
+      if (message || topic_->in_force) return message;
     }
-    return Outgoing{screen::stale_json(topic ? topic->channel.newest_shown() : Version{}, reason)};
+    if (!topic_->in_force) topic_.reset();
   }
-  told_stale_.reset();
-  std::optional<Outgoing> message = topic->channel.next(cursor_, *moment.latest, lean_);
-  if (message && message->late) {
-    ++publisher_.late_results_;
-  } else if (message && message->skip) {
-    ++publisher_.skip_notices_;
+  if (auto skipped = skip_to_end()) return skipped;
+  return stale(moment);
+}
+
+std::optional<Outgoing> Publisher::Subscription::skip_to_end() {
+  const events::Lineage* ending = topic_ ? nullptr : publisher_.ending(view_);
+  if (ending == nullptr || !cursor_.covered) return {};
+  const std::chrono::seconds step = wire::step_of(*publisher_.settings_);
+  cursor_.covered = wire::floor_version(*cursor_.covered, step);
+  if (*cursor_.covered + step >= ending->version) return {};
+  const events::Gap gap = ending->gap_from(*cursor_.covered + step, step);
+  return publisher::skip_to(cursor_, gap.to, step, documents::skip_reason(gap.cause));
+}
+
+std::optional<Outgoing> Publisher::Subscription::stale(const Moment& moment) {
+  // After an outage the first whole result is a moment behind its groups, which is no new reason.
+  if (told_stale_ && topic_ && topic_->channel.is_current(moment, Form::kGroupsFirst) &&
+      !topic_->channel.lacks_graph(moment)) {
+    return {};
   }
-  return message;
+  const std::string_view reason = publisher_.stale_reason(topic_.get(), cursor_.form);
+  if (std::exchange(told_stale_, reason) == reason) {
+    return {};
+  }
+  const Version last = topic_ ? topic_->channel.newest_shown(cursor_.form) : Version{};
+  return Outgoing{screen::stale_json(last, reason)};
 }
 
 }  // namespace comove
