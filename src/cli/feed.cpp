@@ -23,6 +23,7 @@ struct FeedFlags {
   std::optional<std::int64_t> live_from;
   bool follow = false;
   bool from_start = false;
+  bool numbered = false;
   ReadOptions read;
   SendFlags send;
 };
@@ -36,7 +37,8 @@ std::chrono::seconds shift_to_now(Version moment, std::chrono::seconds step) {
 
 feeding::Bookmarks bookmarks_for(const FeedFlags& flags) {
   // A live pipe that is started again does not repeat itself, so there is nothing to leave out.
-  if (flags.follow && !std::filesystem::is_regular_file(flags.file)) {
+  // Numbered rows need no bookmark, since the line knows them again by their numbers.
+  if (flags.numbered || (flags.follow && !std::filesystem::is_regular_file(flags.file))) {
     return feeding::Bookmarks::kNone;
   }
   return flags.from_start ? feeding::Bookmarks::kStore : feeding::Bookmarks::kResume;
@@ -45,9 +47,11 @@ feeding::Bookmarks bookmarks_for(const FeedFlags& flags) {
 void follow(const FeedFlags& flags, const Cluster& cluster) {
   feeding::Ledger ledger;
   std::optional<feeding::Pacer> pacer;
-  feeding::FollowedFile file{flags.file, flags.read, [&] { return pacer->keep_waiting(); }};
-  const feeding::Schedule schedule{.pace = feeding::Pace::kArrival,
-                                   .bookmarks = bookmarks_for(flags)};
+  feeding::FollowedFile file{flags.file, flags.read, [&] { return pacer->keep_waiting(); },
+                             flags.numbered};
+  feeding::Schedule schedule{
+      .pace = feeding::Pace::kArrival, .bookmarks = bookmarks_for(flags), .twin = flags.send.twin};
+  if (flags.numbered) schedule.numbers = [&] { return file.numbers(); };
   pacer.emplace(cluster, flags.send.line_name(), file, schedule, ledger);
   const Sender sender{ledger, [&](const std::stop_token& stop) { pacer->run(stop); }};
   run_senders({&sender, 1}, flags.send.json);
@@ -99,6 +103,11 @@ void add_feed(CLI::App& app) {
       .add_flag("--follow", flags->follow,
                 "Send the rows of a pipe or a growing file as they come, as a live line")
       ->excludes("--live-from");
+  command.get_option("--twin")->needs("--follow");
+  command
+      .add_flag("--numbered", flags->numbered,
+                "The first column numbers the rows, so that twins need not start at the same one")
+      ->needs("--twin");
   command.add_flag("--from-start", flags->from_start,
                    "Send all of the file, even what an earlier run of the line has stored");
   add_read_flags(command, flags->read);

@@ -115,7 +115,8 @@ void generate_to_cluster(const GenFlags& flags, generator::Options options) {
   }
   const feeding::Schedule schedule{
       .not_before = earliest_time(feeding::read_log_head(cluster, send.line_name()),
-                                  flags.start.has_value())};
+                                  flags.start.has_value()),
+      .twin = send.twin};
   const Version now = std::chrono::floor<seconds>(std::chrono::system_clock::now()) -
                       options.profile.delivery.delay;
   options.start = flags.start ? to_version(*flags.start) : now;
@@ -190,6 +191,7 @@ void add_gen(CLI::App& app) {
   command.add_option("--part", flags->part, "One of N lines that carry the market between them")
       ->delimiter('/')
       ->type_name("I/N");
+  command.get_option("--twin")->needs("--start")->needs(cluster);
   flags->roughness.add_to(command);
   command.callback([flags] { generate(*flags); });
 }

@@ -2,8 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <deque>
+#include <numeric>
 #include <thread>
+#include <utility>
 
 #include "client/feed.hpp"
 #include "generator/courier.hpp"
@@ -16,12 +19,14 @@ UnixNanos now() { return std::chrono::system_clock::now(); }
 /// One producer, with the exchange and the network behind it.
 class RelayedLine {
  public:
-  RelayedLine(const Cluster& cluster, const std::string& name, const generator::Options& options,
-              UnixNanos not_before)
+  RelayedLine(const Cluster& cluster, const std::string& name, const std::string& twin,
+              const generator::Options& options, UnixNanos not_before)
       : name_(name),
+        is_twin_(!twin.empty()),
         not_before_(not_before),
         courier_(options),
-        feed_(cluster, {.line = name, .history = true, .linger = 1ms}, handlers_for(ledger_)) {}
+        feed_(cluster, {.line = name, .history = true, .linger = 1ms, .twin = twin},
+              handlers_for(ledger_)) {}
 
   void wait_until_open() { feed_.flush(); }
 
@@ -48,17 +53,24 @@ class RelayedLine {
 
  private:
   void send(generator::Courier::Packet& packet, bool live) {
-    std::erase_if(packet.quotes, [this](const Quote& quote) { return quote.time < not_before_; });
-    if (packet.quotes.empty()) return;
+    const auto is_early = [this](const Quote& quote) { return quote.time < not_before_; };
+    std::vector<std::uint64_t> numbers(is_twin_ ? packet.quotes.size() : 0);
+    std::iota(numbers.begin(), numbers.end(), std::exchange(made_, made_ + numbers.size()) + 1);
+    if (std::ranges::all_of(packet.quotes, is_early)) return;
+    // Twins begin at different times, and must agree on all that follows.
+    if (is_twin_) not_before_ = UnixNanos::min();
+    std::erase_if(packet.quotes, is_early);
     for (const std::string& symbol : courier_.symbols().subspan(symbols_named_)) {
       feed_.symbol(symbol);
       ++symbols_named_;
     }
     ledger_.add_sent(packet.quotes.size(), live ? std::optional{packet.arrives} : std::nullopt);
-    feed_.send(packet.quotes);
+    feed_.send_numbered(packet.quotes, numbers);
   }
 
   std::string name_;
+  bool is_twin_;
+  std::uint64_t made_ = 0;
   UnixNanos not_before_;
   generator::Courier courier_;
   std::size_t symbols_named_ = 0;
@@ -72,13 +84,14 @@ void send_lines(const SendFlags& flags, const Cluster& cluster, const generator:
                 UnixNanos not_before) {
   std::deque<RelayedLine> lines;
   if (options.parts > 1 || options.lines() == 1) {
-    lines.emplace_back(cluster, flags.line_name(), options, not_before);
+    lines.emplace_back(cluster, flags.line_name(), flags.twin, options, not_before);
   } else {
     generator::Options own = options;
     own.parts = options.lines();
     for (own.part = 0; own.part < own.parts; ++own.part) {
       const std::string stem = flags.line.empty() ? "part" : flags.line;
-      lines.emplace_back(cluster, fmt::format("{}-{}", stem, own.part + 1), own, not_before);
+      lines.emplace_back(cluster, fmt::format("{}-{}", stem, own.part + 1), flags.twin, own,
+                         not_before);
       own.on_planted = nullptr;  // The first line tells of all groups.
     }
   }

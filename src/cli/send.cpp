@@ -28,6 +28,10 @@ void print_totals(std::span<const Sender> senders, bool json) {
 
 CLI::Option* SendFlags::add_to(CLI::App& command) {
   command.add_option("--line", line, "The feed line's name; a new run of it fences the old");
+  command
+      .add_option("--twin", twin,
+                  "Share the line with other producers that give this name, such as the date")
+      ->type_name("NAME");
   command.add_flag("--json", json, "Print the totals as JSON");
   return command.add_option("--cluster", cluster, "The cluster file");
 }

@@ -16,6 +16,7 @@ namespace comove::cli {
 struct SendFlags {
   std::string cluster;
   std::string line;
+  std::string twin;
   bool json = false;
 
   /// Returns the --cluster option.

@@ -28,18 +28,15 @@ def _listed(column: Iterable[_Value]) -> list[_Value]:
     return list(column.tolist() if hasattr(column, "tolist") else column)
 
 
-def _check_columns(
-    symbols: list[str], bids: list[int], asks: list[int], times_ns: list[int] | None, cursor: bytes
-) -> None:
-    columns: list[Sized | None] = [symbols, bids, asks, times_ns]
-    lengths = [len(column) for column in columns if column is not None]
+def _check_columns(columns: list[Sized | None], times_ns: list[int] | None, cursor: bytes) -> None:
+    lengths = [len(column) for column in (*columns, times_ns) if column is not None]
     if len(set(lengths)) > 1:
         raise ValueError(f"the columns must be equally long, but have {lengths} values")
     if times_ns:
         to_time(min(times_ns))
         to_time(max(times_ns))
-    if cursor and len(symbols) > MAX_BATCH_QUOTES:
-        raise ValueError(f"a cursor covers {len(symbols)} quotes, but the limit is "
+    if cursor and lengths[0] > MAX_BATCH_QUOTES:
+        raise ValueError(f"a cursor covers {lengths[0]} quotes, but the limit is "
                          f"{MAX_BATCH_QUOTES}: send fewer, each with its cursor")
 
 
@@ -56,6 +53,9 @@ class Feed:
     With `history`, the line starts with old quotes at full speed, and says nothing by itself until
     go_live(). `every_version` is history of which every version gets a result, so the cluster takes
     it only as fast as it computes those.
+
+    With `twin`, the producer shares the line with all others that give that name, such as the
+    trading day. Twins give each quote the same `number`, time and prices, and the first is stored.
     """
 
     def __init__(
@@ -65,13 +65,14 @@ class Feed:
         *,
         history: bool = False,
         every_version: bool = False,
+        twin: str = "",
         max_unacked: int = 1_000_000,
         patience_s: float = 120,
     ) -> None:
         cluster = as_cluster(cluster).for_line(line)
         if not cluster.gateways:
             raise Error("the cluster has no gateway")
-        self._line = Line(cluster, line, history or every_version, every_version)
+        self._line = Line(cluster, line, history or every_version, every_version, twin)
         self._outbox = self._line.outbox
         self._max_unacked = max_unacked
         self._patience_s = patience_s
@@ -89,6 +90,18 @@ class Feed:
             self._wait(lambda: self._line.stored_cursor is not None)
             return self._line.stored_cursor or b""
 
+    def stored_number(self) -> int:
+        """Waits until the line is open, and returns the last number that twins had stored by then,
+        or 0. A twin need not send those again."""
+        self.stored_cursor()
+        return self._line.stored_number
+
+    def note_gap(self) -> None:
+        """For a twin that has missed a part of its source: there may be quotes before the next that
+        it sends. The line waits a little for another twin to bring them."""
+        with self._line.changed:
+            self._outbox.note_gap()
+
     def step_s(self) -> int:
         """Waits until the line is open, and returns the cluster's step."""
         self.stored_cursor()
@@ -101,10 +114,12 @@ class Feed:
         ask: Price | None = None,
         *,
         time_ns: int | None = None,
+        number: int | None = None,
         cursor: Cursor | None = None,
     ) -> None:
         """Queues a quote, stamped now unless `time_ns` is given. `ask` defaults to `bid`.
 
+        A twin gives the source's `number`, which rises from 1 and may leave gaps.
         `cursor` says where the source stands after this quote, and is stored with it or not at all.
         Blocks only while `max_unacked` quotes are unacknowledged. A bad symbol, price or time
         raises ValueError or TypeError and leaves the feed as it was.
@@ -115,8 +130,12 @@ class Feed:
         place = b"" if cursor is None else to_cursor(cursor)
         with self._line.changed:
             self._await_room()
+            numbers = None if number is None else [operator.index(number)]
+            self._check_numbers(numbers, given is not None)
             if self._outbox.add(symbol, given or time.time_ns(), bid_nanos, ask_nanos, place):
                 self._wake()
+            if self._outbox.twin and numbers:
+                self._outbox.twin.add(numbers)
             self._line.pulse.note_quotes(time.monotonic(), Basis.SOURCE if given else Basis.CLOCK)
             if self._awaited and given:
                 self._awaited.note([given])
@@ -128,6 +147,7 @@ class Feed:
         asks: Iterable[Price] | None = None,
         *,
         times_ns: Iterable[int] | None = None,
+        numbers: Iterable[int] | None = None,
         cursor: Cursor | None = None,
     ) -> None:
         """As send() for each row of these columns: lists, NumPy arrays or pandas series.
@@ -142,7 +162,8 @@ class Feed:
             bid_nanos = list(map(to_nanos, _listed(bids)))
             ask_nanos = bid_nanos if asks is None else list(map(to_nanos, _listed(asks)))
             stamps = None if times_ns is None else list(map(operator.index, _listed(times_ns)))
-            self.send_billionths(names, bid_nanos, ask_nanos, stamps, cursor)
+            own = None if numbers is None else list(map(operator.index, _listed(numbers)))
+            self.send_billionths(names, bid_nanos, ask_nanos, stamps, cursor, own)
 
     def send_billionths(
         self,
@@ -151,20 +172,24 @@ class Feed:
         asks: list[int],
         stamps: list[int] | None,
         cursor: Cursor | None,
+        numbers: list[int] | None = None,
     ) -> None:
         """The rest of send_many(), for callers in this package whose prices are already exact."""
         place = b"" if cursor is None else to_cursor(cursor)
-        _check_columns(names, bids, asks, stamps, place)
+        _check_columns([names, bids, asks, numbers], stamps, place)
         distinct = dict.fromkeys(names)
         with self._line.changed:
             self._require_open()
             self._outbox.check_symbols(distinct)
+            if names:
+                self._check_numbers(numbers, stamps is not None)
         # A batch at a time, so that the lock is never held for long.
         size = MAX_BATCH_QUOTES if place else BATCH_QUOTES
         for first in range(0, max(len(names), bool(place)), size):
             rows = slice(first, first + size)
             times = None if stamps is None else stamps[rows]
-            self._add_batch(names[rows], times, bids[rows], asks[rows], place)
+            own = [] if numbers is None else numbers[rows]
+            self._add_batch(names[rows], times, bids[rows], asks[rows], place, own)
 
     def heartbeat(self, time_ns: int) -> None:
         """Vouches that no quote stamped earlier is to come, so windows up to it close at once."""
@@ -241,6 +266,14 @@ class Feed:
                     self._failure = str(error) or "the feed is closed"
                     self._line.changed.notify_all()
 
+    def _check_numbers(self, numbers: list[int] | None, has_times: bool) -> None:
+        if self._outbox.twin:
+            if numbers is None or not has_times:
+                raise ValueError("a twin gives each quote its source's number and time")
+            self._outbox.twin.check(numbers)
+        elif numbers is not None:
+            raise ValueError("only a twin numbers its quotes: give the feed a `twin` name")
+
     def _add_batch(
         self,
         symbols: list[str],
@@ -248,11 +281,16 @@ class Feed:
         bids: list[int],
         asks: list[int],
         cursor: bytes,
+        numbers: list[int],
     ) -> None:
         with self._line.changed:
             self._await_room()
+            if twin := self._outbox.twin:
+                twin.check(numbers)  # Another thread may have sent meanwhile.
             stamps = times_ns or [time.time_ns()] * len(symbols)
             self._outbox.add_columns(symbols, stamps, bids, asks, cursor)
+            if twin:
+                twin.add(numbers)
             if self._awaited and times_ns:
                 self._awaited.note(times_ns)
             if symbols:

@@ -65,23 +65,25 @@ class Line:
     `changed`, which is notified at each receipt.
     """
 
-    def __init__(self, cluster: Cluster, name: str, history: bool, every_version: bool) -> None:
+    def __init__(
+        self, cluster: Cluster, name: str, history: bool, every_version: bool, twin: str = ""
+    ) -> None:
         self.changed = threading.Condition()
-        self.outbox = Outbox()
+        self.outbox = Outbox(is_twin=bool(twin))
         self.pulse = Pulse()
         self.phase = Phase.HISTORY if history else Phase.LIVE
         self.held_callers = 0
         """How many calls are under way that keep their thread from reading its source."""
         self.stored_cursor: bytes | None = None
         """What earlier runs left. It is known once any leader has confirmed this one."""
+        self.stored_number = 0
         self.trouble = "no gateway has answered"
         self.work = asyncio.Event()
         """To be set, on the loop, when the outbox has something new."""
         self.urgent = asyncio.Event()
         """To be set as well if that is a heartbeat, which does not wait to share a batch."""
-        self._request = OpenLine(
-            line=name, run=secrets.randbits(64) | 1, history=history, every_version=every_version
-        )
+        self._request = OpenLine(line=name, run=secrets.randbits(64) | 1, history=history,
+                                 every_version=every_version, twin=twin)
         self._link = LeaderLink(cluster, self)
         self._status = Status.SEEKING
         self._routes: dict[Link, _Route] = {}
@@ -104,7 +106,9 @@ class Line:
         self._routes[link] = _Route(link, leadership.forwarded)
         if leadership.term != self._request.term:
             self._floors.clear()
-        self._floors.setdefault(link, self.outbox.receipt.through)
+        acked, _ = self.outbox.unacknowledged_numbers()
+        self._floors.setdefault(link, acked)
+        self._request.acknowledged = acked if self.outbox.twin else 0
         self._request.term = leadership.term
         self._request.resumes = self.stored_cursor is not None
         link.send(Message(feed=FeedMessage(open=self._request)))
@@ -125,7 +129,8 @@ class Line:
         if message.HasField("receipt") and message.receipt.term == self._request.term:
             self._take_receipt(link, message.receipt)
             if self._status is Status.OPENING:
-                self._enter(Status.OPEN, "the leader is not acknowledging")
+                cause = ", or a twin has yet to send earlier quotes" if self.outbox.twin else ""
+                self._enter(Status.OPEN, f"the leader is not acknowledging{cause}")
         elif message.notice.fatal:
             raise Error(message.notice.text)
         elif message.HasField("notice") and message.notice.text != self.trouble:
@@ -137,13 +142,21 @@ class Line:
         self._status, self.trouble = status, trouble
 
     def _take_receipt(self, link: Link, receipt: Receipt) -> None:
+        with self.changed:
+            acked, sent = self.outbox.unacknowledged_numbers()
+            if not self._floors[link] <= receipt.through <= sent:
+                raise Error(f"the gateway has {receipt.through} quotes of this run, but {acked} "
+                            f"were acknowledged and {sent} sent")
+            self._floors[link] = receipt.through
+            if twin := self.outbox.twin:
+                twin.note_refusals(receipt)
+            if receipt.through < acked:
+                return
+            receipt = twin.translate(receipt) if twin else receipt
+        self._acknowledge(receipt)
+
+    def _acknowledge(self, receipt: Receipt) -> None:
         acked = self.outbox.receipt.through
-        if not self._floors[link] <= receipt.through <= self.outbox.sent:
-            raise Error(f"the gateway has {receipt.through} quotes of this run, but {acked} were "
-                        f"acknowledged and {self.outbox.sent} sent")
-        self._floors[link] = receipt.through
-        if receipt.through < acked:
-            return
         self._hedge.note_acknowledged(receipt.through, time.monotonic())
         self._link.wants_spare = True
         self.work.set()
@@ -158,7 +171,7 @@ class Line:
         with self.changed:
             self.outbox.take_receipt(receipt)
             if self.stored_cursor is None:
-                self.stored_cursor = receipt.cursor
+                self.stored_cursor, self.stored_number = receipt.cursor, receipt.stored_number
             self.changed.notify_all()
 
     async def _pump(self) -> None:
@@ -210,7 +223,7 @@ class Line:
         """Idleness is true only of one moment, so it is judged as the batch is sent."""
         was_due, self._idle_is_due = self._idle_is_due, False
         if was_due and not self.held_callers and self.pulse.is_idle(time.monotonic()):
-            return Batch(first=self.outbox.sent + 1, idle=True)
+            return Batch(first=self.outbox.next_number(), idle=True)
         return None
 
     async def _beat(self) -> None:

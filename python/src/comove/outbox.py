@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from comove.feed_pb2 import Batch, QuoteColumns, Receipt
+from comove.twin_numbers import TwinNumbers
 from comove.values import check_symbol
 
 BATCH_QUOTES = 10_000
@@ -47,6 +48,8 @@ class Position:
 
 
 class _Pending(NamedTuple):
+    first: int
+    """As the batch gives it, which for a twin is in its own numbers."""
     last: int
     """The number of the batch's last quote."""
     table: list[str]
@@ -60,7 +63,9 @@ class Outbox:
     """Numbers quotes from 1, and keeps them in batches until a receipt covers them. It knows of no
     link: each connection reads it through a Position of its own."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_twin: bool = False) -> None:
+        self.twin = TwinNumbers() if is_twin else None
+        """A twin's own numbers, which its batches carry in place of the count."""
         self.sent = 0
         self.receipt = Receipt()
         self.marks = Marks()
@@ -72,6 +77,21 @@ class Outbox:
 
     def totals(self) -> Totals:
         return Totals(self.sent, self.receipt.through - self.receipt.refused, self.receipt.refused)
+
+    def next_number(self) -> int:
+        """What a batch without quotes gives as `first`."""
+        return self.twin.next if self.twin else self.sent + 1
+
+    def unacknowledged_numbers(self) -> tuple[int, int]:
+        """The last number that was acknowledged and the last that was added, as a gateway sees."""
+        if self.twin:
+            return self.twin.acknowledged, self.twin.last
+        return self.receipt.through, self.sent
+
+    def note_gap(self) -> None:
+        if self.twin:
+            self._cut()
+            self.twin.next = 0
 
     def add(self, symbol: str, time_ns: int, bid: int, ask: int, cursor: bytes = b"") -> bool:
         """Returns whether the quote began a batch. Takes nothing if the symbol is bad."""
@@ -129,11 +149,11 @@ class Outbox:
             if position.table is not pending.table or position.symbols < pending.symbols:
                 return _define_symbols(position, pending)
             quotes = QuoteColumns.FromString(pending.quotes)
-            batch = Batch(first=pending.last - len(quotes.bid) + 1, quotes=quotes)
+            batch = Batch(first=pending.first, quotes=quotes)
             batch.cursor = pending.cursor
             position.through = pending.last
         elif position.marks != self.marks:
-            batch = Batch(first=self.sent + 1)
+            batch = Batch(first=self.next_number())
         else:
             return None
         if self.is_drained(position):
@@ -165,15 +185,18 @@ class Outbox:
         if not self._filling:
             return
         symbols, times, bids, asks = (self._filling[column::4] for column in range(4))
+        size = len(symbols)
+        first, steps = self.twin.cut(size) if self.twin else (self.sent - size + 1, [])
         quotes = QuoteColumns(
             symbol=symbols,
             time_delta=list(map(operator.sub, times, [0, *times])),
             bid=bids,
             spread=list(map(operator.sub, asks, bids)),
             price_unit=1,
+            number_step=steps,
         ).SerializeToString()
-        table = self._table
-        self._pending.append(_Pending(self.sent, table, len(table), self.marks.cursor, quotes))
+        table, cursor = self._table, self.marks.cursor
+        self._pending.append(_Pending(first, self.sent, table, len(table), cursor, quotes))
         self._filling = []
 
 

@@ -57,8 +57,16 @@ class Feed::Worker {
     return state_.stored_cursor.value_or("");
   }
 
-  void send(std::span<const Quote> quotes, std::string_view cursor) {
+  std::uint64_t stored_number() {
+    stored_cursor();
+    const std::lock_guard lock(mutex_);
+    return state_.stored_number;
+  }
+
+  void send(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
+            std::string_view cursor) {
     check_send(options_, symbols_.size(), quotes, cursor);
+    check_numbers(options_, last_number_, quotes.size(), numbers);
     std::unique_lock lock(mutex_);
     wait(lock, [&] { return sent_ == state_.through || !is_full(); });
     if (state_.ended) throw Error("the line has ended, and takes no more quotes");
@@ -66,6 +74,8 @@ class Feed::Worker {
     wake();
     const std::size_t first = inbox_.quotes.size();
     inbox_.quotes.insert(inbox_.quotes.end(), quotes.begin(), quotes.end());
+    inbox_.numbers.insert(inbox_.numbers.end(), numbers.begin(), numbers.end());
+    if (!numbers.empty()) last_number_ = numbers.back();
     if (!cursor.empty()) inbox_.calls.push_back({first, quotes.size(), std::string{cursor}, {}});
     sent_ += quotes.size();
   }
@@ -109,6 +119,7 @@ class Feed::Worker {
   };
   struct Inbox {
     std::vector<Quote> quotes;
+    std::vector<std::uint64_t> numbers;  ///< A twin has one for each quote.
     std::vector<Call> calls;
     bool empty() const { return quotes.empty() && calls.empty(); }
   };
@@ -121,6 +132,7 @@ class Feed::Worker {
     std::optional<std::string> error;
     std::string trouble;
     std::optional<std::string> stored_cursor;
+    std::uint64_t stored_number = 0;
   };
 
   bool is_full() const { return sent_ - state_.through >= options_.max_unacked; }
@@ -171,7 +183,10 @@ class Feed::Worker {
     std::size_t done = 0;
     const auto send_until = [&](std::size_t end, std::string_view cursor) {
       invariant(done <= end && end <= quotes.size(), "calls are in the order of their quotes");
-      if (end > done || !cursor.empty()) client_.send(quotes.subspan(done, end - done), cursor);
+      std::span<const std::uint64_t> numbers = draining_.numbers;
+      if (!numbers.empty()) numbers = numbers.subspan(done, end - done);
+      if (end > done || !cursor.empty())
+        client_.send_numbered(quotes.subspan(done, end - done), numbers, cursor);
       done = end;
     };
     for (const Call& call : draining_.calls) {
@@ -181,6 +196,7 @@ class Feed::Worker {
     }
     send_until(quotes.size(), {});
     draining_.quotes.clear();
+    draining_.numbers.clear();
     draining_.calls.clear();
   }
 
@@ -201,6 +217,7 @@ class Feed::Worker {
     state_.open = client_.is_open();
     state_.trouble = client_.trouble();
     state_.stored_cursor = client_.stored_cursor();
+    state_.stored_number = client_.stored_number();
     changed_.notify_all();
   }
 
@@ -232,7 +249,10 @@ class Feed::Worker {
   const FeedOptions options_;
   const Duration patience_;
   const FeedClient::Handlers handlers_;
-  SymbolNumbers symbols_;  ///< The caller's thread's.
+
+  // The caller's thread's.
+  SymbolNumbers symbols_;
+  std::uint64_t last_number_ = 0;
 
   std::mutex mutex_;
   std::condition_variable changed_;
@@ -266,8 +286,17 @@ void Feed::forget_symbols() { worker_->forget_symbols(); }
 std::string Feed::stored_cursor() { return worker_->stored_cursor(); }
 
 void Feed::send(std::span<const Quote> quotes, std::string_view cursor) {
-  worker_->send(quotes, cursor);
+  worker_->send(quotes, {}, cursor);
 }
+
+std::uint64_t Feed::stored_number() { return worker_->stored_number(); }
+
+void Feed::send_numbered(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
+                         std::string_view cursor) {
+  worker_->send(quotes, numbers, cursor);
+}
+
+void Feed::note_gap() { worker_->then(&FeedClient::note_gap); }
 
 void Feed::heartbeat(UnixNanos time) {
   check_time(worker_->options(), time);

@@ -48,6 +48,16 @@ class Feed {
   void send(std::span<const Quote> quotes, std::string_view cursor = {});
   void send(const Quote& quote, std::string_view cursor = {}) { send({&quote, 1}, cursor); }
 
+  /// These are for twins, and are explained in FeedClient. The first waits until the line is
+  /// open.
+  std::uint64_t stored_number();
+  void send_numbered(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
+                     std::string_view cursor = {});
+  void send_numbered(const Quote& quote, std::uint64_t number, std::string_view cursor = {}) {
+    send_numbered({&quote, 1}, {&number, 1}, cursor);
+  }
+  void note_gap();
+
   /// These three tell of the source's time, and are explained in FeedClient.
   void heartbeat(UnixNanos time);
   void expect(UnixNanos time);

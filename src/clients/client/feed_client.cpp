@@ -46,6 +46,7 @@ FeedClient::FeedClient(Env& env, const Cluster& cluster, FeedOptions options, Ha
       handlers_(std::move(handlers)),
       run_(env.entropy() | 1),
       phase_(starts_with_history(options_) ? Phase::kHistory : Phase::kLive),
+      outbox_(!options_.twin.empty()),
       pulse_(options_.clock_stamped ? Pulse::Basis::kClock : Pulse::Basis::kSource),
       link_(env, cluster.for_line(options_.line), options_.line,
             {[this](LeaderLink::Way way, const auto& leadership) { open_by(way, leadership); },
@@ -56,14 +57,27 @@ FeedClient::FeedClient(Env& env, const Cluster& cluster, FeedOptions options, Ha
     throw Error("the line {} must be 1 to 64 letters, digits, dots, dashes or underscores",
                 in_quotes(options_.line));
   }
+  if (!options_.twin.empty() && options_.clock_stamped) {
+    throw Error("twins must give their source's times, since no two clocks stamp alike");
+  }
   beat();
 }
 
-void FeedClient::send(std::span<const Quote> quotes, std::string_view cursor) {
+void FeedClient::note_gap() {
+  if (outbox_.twin() == nullptr) return;
+  outbox_.cut();
+  outbox_.twin()->note_gap();
+  pump();
+}
+
+void FeedClient::send_numbered(std::span<const Quote> quotes,
+                               std::span<const std::uint64_t> numbers, std::string_view cursor) {
   if (phase_ == Phase::kEnding) {
     throw Error("line \"{}\" has ended, and takes no more quotes", options_.line);
   }
   check_send(options_, outbox_.symbols().size(), quotes, cursor);
+  check_numbers(options_, outbox_.last_number(), quotes.size(), numbers);
+  if (TwinNumbers* twin = outbox_.twin()) twin->add(numbers);
   if (!quotes.empty()) pulse_.note_quotes(env_.now());
   outbox_.add(quotes, cursor);
   if (outbox_.is_filling() && !linger_timer_) {
@@ -160,7 +174,7 @@ void FeedClient::vouch_if_due(UnixNanos clock) {
 /// It is true only of this moment, so it is never kept for later or queued behind a backlog.
 void FeedClient::say_idle() {
   wire::Message message;
-  message.mutable_feed()->mutable_batch()->set_first(sent() + 1);
+  message.mutable_feed()->mutable_batch()->set_first(outbox_.next_number());
   message.mutable_feed()->mutable_batch()->set_idle(true);
   for (const LeaderLink::Way way : ways_in_use()) {
     Dialer& link = link_.link(way);
@@ -185,7 +199,7 @@ void FeedClient::open_by(LeaderLink::Way way, const wire::Leadership& leadership
   invariant(term == term_ || routes_.empty(), "all ways lead to one leader");
   if (routes_.empty()) enter(Status::kOpening, "the leader has not answered");
   if (std::exchange(term_, term) != term) floors_.clear();
-  floors_.try_emplace(way, acked());
+  floors_.try_emplace(way, outbox_.acknowledged_number());
   routes_[way] = {.is_forwarded = leadership.forwarded()};
   wire::Message message;
   wire::OpenLine& open = *message.mutable_feed()->mutable_open();
@@ -194,6 +208,8 @@ void FeedClient::open_by(LeaderLink::Way way, const wire::Leadership& leadership
   open.set_history(starts_with_history(options_));
   open.set_every_version(options_.every_version);
   open.set_existing(options_.existing);
+  open.set_twin(options_.twin);
+  if (outbox_.twin() != nullptr) open.set_acknowledged(outbox_.acknowledged_number());
   open.set_term(term);
   open.set_resumes(has_opened());
   link_.link(way).send(message);
@@ -221,19 +237,34 @@ void FeedClient::receive(LeaderLink::Way way, const wire::FeedMessage& message) 
 
 void FeedClient::take_receipt(LeaderLink::Way way, const wire::Receipt& receipt) {
   invariant(status_ != Status::kSeeking, "receipts come only from the leader");
-  if (receipt.through() < floors_.at(way) || receipt.through() > sent() || receipt.step_s() == 0) {
+  if (receipt.through() < floors_.at(way) || receipt.through() > outbox_.last_number() ||
+      receipt.step_s() == 0) {
     return finish(
         fmt::format("the gateway has {} quotes of this run, but {} were acknowledged and {} sent",
-                    receipt.through(), acked(), sent()));
+                    receipt.through(), outbox_.acknowledged_number(), outbox_.last_number()));
   }
   floors_[way] = receipt.through();
-  if (receipt.through() < acked()) return;
+  TwinNumbers* twin = outbox_.twin();
+  if (twin != nullptr) twin->note_refusals(receipt);
+  if (receipt.through() < outbox_.acknowledged_number()) return;
+  acknowledge(twin != nullptr ? twin->translate(receipt) : receipt);
+}
+
+void FeedClient::acknowledge(const wire::Receipt& receipt) {
   hedge_.note_acknowledged(receipt.through(), env_.now());
   const std::vector<wire::RefusedQuotes> refusals = new_refusals(receipt, acked(), refused_);
   outbox_.acknowledge(receipt.through());
   refused_ = receipt.refused();
-  if (!has_opened()) stored_cursor_ = receipt.cursor();
-  if (status_ == Status::kOpening) enter(Status::kOpen, "the leader is not acknowledging");
+  if (!has_opened()) {
+    stored_cursor_ = receipt.cursor();
+    stored_number_ = receipt.stored_number();
+  }
+  if (status_ == Status::kOpening) {
+    enter(Status::kOpen,
+          options_.twin.empty()
+              ? "the leader is not acknowledging"
+              : "the leader is not acknowledging, or a twin has yet to send earlier quotes");
+  }
   link_.keep_spare();
   pump();
   for (const wire::RefusedQuotes& quotes : refusals) {

@@ -44,7 +44,7 @@ class FeedClient {
     std::function<bool()> holds_quotes;
   };
 
-  /// Throws Error for an invalid line name.
+  /// Throws Error for an invalid line name, or a twin that is `clock_stamped`.
   FeedClient(Env& env, const Cluster& cluster, FeedOptions options, Handlers handlers);
 
   /// The number by which quotes name a symbol: 0, 1, 2... in order of first use. Throws Error for
@@ -58,7 +58,21 @@ class FeedClient {
   /// Takes the quotes even when full: a caller that respects is_full() keeps the buffer bounded.
   /// A `cursor` says where the source stands after them, and is stored with all of them or not at
   /// all. Throws Error as check_send() does, and then takes nothing.
-  void send(std::span<const Quote> quotes, std::string_view cursor = {});
+  void send(std::span<const Quote> quotes, std::string_view cursor = {}) {
+    send_numbered(quotes, {}, cursor);
+  }
+
+  /// The same for a twin. The numbers are the source's: they rise from 1, and may leave gaps where
+  /// it had no quote. Everything else here still counts the quotes of this client from 1.
+  void send_numbered(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
+                     std::string_view cursor = {});
+
+  /// For a twin that has missed a part of its source: there may be quotes before the next that it
+  /// sends. The line waits a little for another twin to bring them.
+  void note_gap();
+
+  /// For a twin: the last number that was stored when the line first opened, or 0.
+  std::uint64_t stored_number() const { return stored_number_; }
 
   /// The last cursor that an earlier run of the line stored, which is empty text if none did. It
   /// is known once the line has first opened, and from then on those runs can store nothing more.
@@ -110,6 +124,7 @@ class FeedClient {
   void lose(const std::string& reason, bool denied);
   void receive(LeaderLink::Way way, const wire::FeedMessage& message);
   void take_receipt(LeaderLink::Way way, const wire::Receipt& receipt);
+  void acknowledge(const wire::Receipt& receipt);
   void finish(const std::optional<std::string>& error);
 
   std::vector<LeaderLink::Way> ways_in_use();
@@ -127,6 +142,7 @@ class FeedClient {
   Phase phase_;
   std::string trouble_ = "no gateway has answered";
   std::optional<std::string> stored_cursor_;
+  std::uint64_t stored_number_ = 0;
   std::uint64_t refused_ = 0;
 
   Outbox outbox_;

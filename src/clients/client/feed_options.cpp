@@ -1,5 +1,7 @@
 #include "client/feed_options.hpp"
 
+#include <limits>
+
 #include "base/error.hpp"
 #include "market/quote_codec.hpp"
 
@@ -11,6 +13,23 @@ void check_time(const FeedOptions& options, UnixNanos time) {
         "the time {} is before May 1970: times are nanoseconds since 1970, not seconds, "
         "milliseconds or microseconds",
         count(time));
+  }
+}
+
+void check_numbers(const FeedOptions& options, std::uint64_t last, std::size_t quotes,
+                   std::span<const std::uint64_t> numbers) {
+  if (options.twin.empty()) {
+    if (!numbers.empty()) throw Error("only a twin numbers its quotes: set the option `twin`");
+  } else if (numbers.size() != quotes) {
+    throw Error("a twin calls send_numbered() with a number for each quote, but {} quotes have {}",
+                quotes, numbers.size());
+  }
+  for (const std::uint64_t number : numbers) {
+    if (number <= last || number > std::numeric_limits<std::int64_t>::max()) [[unlikely]] {
+      throw Error("a twin's numbers must rise from 1 and stay below 2^63, but {} follows {}",
+                  number, last);
+    }
+    last = number;
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <span>
 #include <string>
 #include <string_view>
@@ -28,10 +29,18 @@ struct FeedOptions {
   /// Send times before May 1970 for the gateways to refuse one by one, and do not throw. It is for
   /// a source whose unit is certain, such as a file of daily bars that starts in the 1960s.
   bool any_time = false;
+  /// If not empty, the producer shares the line with all others that give this name, such as the
+  /// trading day. Twins call send_numbered(), and give each quote the same number, time and prices.
+  std::string twin;
 };
 
 /// Throws Error if the time looks like a count of seconds, milliseconds or microseconds.
 void check_time(const FeedOptions& options, UnixNanos time);
+
+/// Throws Error unless the line is a twin's and `quotes` quotes have `numbers` that rise from
+/// `last`, or it is not and they have none.
+void check_numbers(const FeedOptions& options, std::uint64_t last, std::size_t quotes,
+                   std::span<const std::uint64_t> numbers);
 
 /// Throws Error unless a line that has numbered `symbols` symbols can send these.
 void check_send(const FeedOptions& options, std::size_t symbols, std::span<const Quote> quotes,

@@ -84,6 +84,7 @@ void Outbox::cut() {
   wire::Batch& batch = *message.mutable_feed()->mutable_batch();
   batch.set_first(added_ - filling_.size() + 1);
   *batch.mutable_quotes() = to_columns(filling_);
+  if (twin_) twin_->cut(batch);
   write_changes(std::exchange(marks_at_last_cut_, marks_), marks_, batch);
   batch.set_cursor(marks_.cursor);
   batches_.push_back({added_, table_, table_->size(), marks_, wire::encode(message)});
@@ -104,7 +105,7 @@ wire::Frame Outbox::next(Position& position) const {
   if (is_filling() || position.marks == marks_) return nullptr;
   wire::Message message;
   wire::Batch& marks = *message.mutable_feed()->mutable_batch();
-  marks.set_first(added_ + 1);
+  marks.set_first(next_number());
   write_changes(std::exchange(position.marks, marks_), marks_, marks);
   return wire::encode(message);
 }

@@ -12,6 +12,7 @@
 
 #include "base/quote.hpp"
 #include "client/symbol_numbers.hpp"
+#include "client/twin_numbers.hpp"
 #include "wire/frame.hpp"
 
 namespace comove {
@@ -42,6 +43,20 @@ class Outbox {
     std::size_t symbols = 0;  ///< Of `table`.
     Marks marks;
   };
+
+  explicit Outbox(bool is_twin = false) {
+    if (is_twin) twin_.emplace();
+  }
+
+  /// A twin's own numbers, which its batches carry in place of the count. Null for any other line.
+  TwinNumbers* twin() { return twin_ ? &*twin_ : nullptr; }
+  /// What a batch without quotes gives as `first`.
+  std::uint64_t next_number() const { return twin_ ? twin_->next() : added_ + 1; }
+  /// The last number that was added, and that was acknowledged, as the gateways know them.
+  std::uint64_t last_number() const { return twin_ ? twin_->last() : added_; }
+  std::uint64_t acknowledged_number() const {
+    return twin_ ? twin_->acknowledged() : acknowledged_;
+  }
 
   SymbolNumbers& symbols() { return symbols_; }
   /// The caller's numbers start again from 0. Quotes that were added keep their symbols.
@@ -83,6 +98,7 @@ class Outbox {
   static wire::Frame define_symbols(Position& position, const Batch& batch);
   static void write_changes(const Marks& before, const Marks& after, wire::Batch& batch);
 
+  std::optional<TwinNumbers> twin_;
   SymbolNumbers symbols_;
   std::shared_ptr<Table> table_ = std::make_shared<Table>();
   /// By the caller's number: the symbol's place in `table_`, if it has one.

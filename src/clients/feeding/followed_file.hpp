@@ -1,5 +1,8 @@
 #pragma once
 
+#include <cstdint>
+#include <vector>
+
 #include "base/quote_source.hpp"
 #include "feeding/followed_input.hpp"
 #include "files/quote_stream.hpp"
@@ -10,30 +13,35 @@ namespace comove::feeding {
 /// whole. Unlike those of other sources, their times may step back.
 class FollowedFile : public QuoteSource {
  public:
-  /// `keep_waiting` is asked while there is nothing to read. When it says no, the source ends.
+  /// `keep_waiting` is asked while there is nothing to read. When it says no, the source ends. With
+  /// `is_numbered`, the first column holds a rising number for each row's quote.
   FollowedFile(const std::filesystem::path& path, const ReadOptions& options,
-               std::function<bool()> keep_waiting)
-      : input_(path, std::move(keep_waiting)), stream_(input_.name(), options) {}
+               std::function<bool()> keep_waiting, bool is_numbered = false)
+      : input_(path, std::move(keep_waiting)),
+        stream_(input_.name(), options),
+        is_numbered_(is_numbered) {}
 
-  std::span<const Quote> next() override {
-    while (!has_ended_) {
-      const std::optional<std::string_view> bytes = input_.read();
-      has_ended_ = !bytes || bytes->empty();
-      // The last row of a pipe needs no line end, but a row that is still being written is left.
-      if (!bytes) break;
-      const std::span<const Quote> quotes = has_ended_ ? stream_.finish() : stream_.add(*bytes);
-      if (!quotes.empty()) return quotes;
-    }
-    return {};
-  }
-
+  std::span<const Quote> next() override;
   std::span<const std::string> symbols() const override { return stream_.symbols(); }
+
+  /// Those of the last block's quotes, if the rows have numbers.
+  std::span<const std::uint64_t> numbers() const { return numbers_; }
   const ReadReport& report() const { return stream_.report(); }
 
  private:
+  std::span<const Quote> read_numbered(std::string_view bytes);
+  void take_row(std::span<const Quote> quotes);
+
   FollowedInput input_;
   QuoteStream stream_;
   bool has_ended_ = false;
+
+  bool is_numbered_;
+  std::string row_;
+  std::uint64_t lines_ = 0;
+  std::uint64_t last_number_ = 0;
+  std::vector<Quote> quotes_;
+  std::vector<std::uint64_t> numbers_;
 };
 
 }  // namespace comove::feeding

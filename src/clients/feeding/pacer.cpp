@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <numeric>
 #include <thread>
 #include <utility>
 
@@ -40,7 +41,8 @@ Pacer::Pacer(const Cluster& cluster, const std::string& line, QuoteSource& sourc
              .history = true,
              .linger = 1ms,
              .every_version = schedule_.pace == Pace::kResults,
-             .any_time = true},
+             .any_time = true,
+             .twin = schedule_.twin},
             handlers()) {
   set_shift(schedule_.shift);
 }
@@ -77,8 +79,9 @@ void Pacer::run(const std::stop_token& stop) {
 }
 
 bool Pacer::keep_waiting() {
-  // A source that runs dry before the bookmark is not the one that was sent.
-  if (is_skipping_) return false;
+  // A source that runs dry before the bookmark is not the one that was sent, unless a twin sent it
+  // from a copy that has grown sooner.
+  if (is_skipping_) return !schedule_.twin.empty() && !stop_.stop_requested() && !feed_.has_ended();
   if (!is_live_) go_live();
   is_source_dry_ = true;
   return !stop_.stop_requested() && !feed_.has_ended();
@@ -101,6 +104,7 @@ std::span<const Quote> Pacer::peek() {
     has_source_ended_ = quotes.empty();
     block_.assign(quotes.begin(), quotes.end());
     std::erase_if(block_, [&](const Quote& quote) { return quote.time < schedule_.not_before; });
+    if (!schedule_.twin.empty()) number(quotes.size());
     taken_ = 0;
     if (schedule_.on_read) schedule_.on_read(block_);
     for (const std::string& name : source_.symbols().subspan(symbols_named_)) {
@@ -108,6 +112,17 @@ std::span<const Quote> Pacer::peek() {
     }
   }
   return std::span{block_}.subspan(taken_, std::min(kSendQuotes, block_.size() - taken_));
+}
+
+/// A block of that many was read. Any that it has lost for being too early were its first.
+void Pacer::number(std::size_t quotes) {
+  read_ += quotes;
+  numbers_.resize(block_.size());
+  if (schedule_.numbers) {
+    std::ranges::copy(schedule_.numbers().last(block_.size()), numbers_.begin());
+  } else {
+    std::iota(numbers_.begin(), numbers_.end(), read_ - block_.size() + 1);
+  }
 }
 
 std::optional<UnixNanos> Pacer::next_time() {
@@ -165,12 +180,14 @@ void Pacer::set_shift(std::chrono::seconds shift) {
 }
 
 void Pacer::send(std::span<const Quote> quotes, std::optional<UnixNanos> due) {
+  std::span<const std::uint64_t> numbers = numbers_;
+  if (!numbers.empty()) numbers = numbers.subspan(taken_, quotes.size());
   take(quotes);
   shifted_.assign(quotes.begin(), quotes.end());
   for (Quote& quote : shifted_) quote.time += schedule_.shift;
   ledger_.add_sent(quotes.size(), due);
   const bool has_bookmark = schedule_.bookmarks != Bookmarks::kNone;
-  feed_.send(shifted_, has_bookmark ? to_cursor(keeper_.bookmark()) : "");
+  feed_.send_numbered(shifted_, numbers, has_bookmark ? to_cursor(keeper_.bookmark()) : "");
 }
 
 void Pacer::send_before(UnixNanos limit, std::optional<UnixNanos> due) {

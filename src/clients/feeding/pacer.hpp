@@ -44,6 +44,10 @@ struct Schedule {
   std::uint64_t playing = 0;
   /// Sees each block that is read, before any shift. May be empty.
   std::function<void(std::span<const Quote>)> on_read;
+  /// As FeedOptions::twin.
+  std::string twin;
+  /// A twin's numbers for the block that was just read. If empty, it counts the source's quotes.
+  std::function<std::span<const std::uint64_t>()> numbers;
 };
 
 /// Handlers that enter a feed's acknowledgements and refusals in `ledger`.
@@ -72,6 +76,7 @@ class Pacer {
   std::span<const Quote> peek();
   /// The first of those quotes' time, shifted.
   std::optional<UnixNanos> next_time();
+  void number(std::size_t quotes);
   void take(std::span<const Quote> quotes);
 
   void resume();
@@ -94,6 +99,8 @@ class Pacer {
   std::stop_token stop_;
   BookmarkKeeper keeper_;
   std::vector<Quote> block_;
+  std::vector<std::uint64_t> numbers_;  ///< A twin has one for each quote of the block.
+  std::uint64_t read_ = 0;
   std::size_t taken_ = 0;
   std::vector<Quote> shifted_;
   std::size_t symbols_named_ = 0;

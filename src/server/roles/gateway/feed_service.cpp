@@ -128,8 +128,8 @@ void FeedService::take(Producer& producer, const wire::Batch& batch) {
   }
   // The quotes may have been committed already, having come by another way.
   const wire::LineState* line = committed_.find_line(producer.session->line);
-  if (line != nullptr && line->through() >= batch.first() && batch.has_quotes())
-    acknowledge(producer);
+  const bool has_copies = line != nullptr && line->through() >= batch.first() && batch.has_quotes();
+  if (has_copies || (producer.session->twin && batch.ends())) acknowledge(producer);
 }
 
 void FeedService::regulate() {
@@ -137,6 +137,7 @@ void FeedService::regulate() {
 }
 
 void FeedService::regulate(Producer& producer) {
+  if (producer.session && leader_->recall(*producer.session)) announce(producer);
   const bool paused =
       producer.link->backlog_bytes() > kMaxBacklogBytes ||
       (producer.upstream && producer.upstream->backlog_bytes() > kMaxBacklogBytes) ||
@@ -155,7 +156,8 @@ void FeedService::acknowledge(Producer& producer) {
   if (!producer.session) return;
   const wire::LineState* line = committed_.find_line(producer.session->line);
   if (line == nullptr || line->run() != producer.session->run) return;
-  if (producer.receipt && producer.receipt->through() < line->through() &&
+  const std::optional<TwinWay>& twin = producer.session->twin;
+  if (!twin && producer.receipt && producer.receipt->through() < line->through() &&
       producer.offered <= producer.receipt->through() && !line->ended()) {
     return;
   }
@@ -167,10 +169,12 @@ void FeedService::acknowledge(Producer& producer) {
   receipt.set_refused(line->refused());
   receipt.set_ended(line->ended());
   receipt.set_step_s(committed_.settings().step_s());
+  if (twin) twin->limit(*line, receipt);
   const std::optional<wire::Receipt> last = std::exchange(producer.receipt, receipt);
   if (last && last->SerializeAsString() == receipt.SerializeAsString()) return;
   if (!last || last->refused() != line->refused()) *receipt.mutable_refusals() = line->refusals();
   if (!last) receipt.set_cursor(line->cursor());
+  if (!last && twin) receipt.set_stored_number(line->through());
   producer.link->send(message);
 
   if (producer.timed && producer.timed->through <= line->through()) {

@@ -24,7 +24,7 @@ constexpr Duration kClockRetry = 10ms;
 [[noreturn]] void throw_fenced(const std::string& line) {
   throw Error(
       "line \"{}\" was opened by a newer run, which fences this one; two producers need "
-      "two line names",
+      "two line names, unless they are twins",
       line);
 }
 
@@ -58,10 +58,19 @@ Leader::Session Leader::open(const wire::OpenLine& request) {
   if (line != nullptr && line->has_site() && !request.existing()) {
     throw Error("the line \"{}\" stands for a site; choose another name", request.line());
   }
-  if (line == nullptr || line->run() != request.run()) {
-    if (request.resumes() ||
-        (line != nullptr && std::ranges::count(line->fenced_runs(), request.run()) > 0)) {
-      throw_fenced(request.line());
+  const bool is_twin = !request.twin().empty();
+  if (is_twin && !wire::is_name(request.twin())) {
+    throw Error("the twins' name must be 1 to 64 letters, digits, dots, dashes or underscores");
+  }
+  const std::uint64_t run = is_twin ? twin_run(request.twin()) : request.run();
+  if (line == nullptr || line->run() != run) {
+    const bool was_fenced = line != nullptr && std::ranges::count(line->fenced_runs(), run) > 0;
+    if (request.resumes() || (was_fenced && !is_twin)) throw_fenced(request.line());
+    if (was_fenced && !line->ended()) {
+      throw Error(
+          "another producer has replaced these twins on line \"{}\": give them a new name, "
+          "or retire the line first",
+          request.line());
     }
     if (!ledger_.lines().has_room_for(request.line(), ledger_.settings())) {
       throw Error("there are {} lines already: reuse a name, or end one", wire::kMaxLines);
@@ -69,13 +78,27 @@ Leader::Session Leader::open(const wire::OpenLine& request) {
     spdlog::info("line {} starts a new run", request.line());
     wire::Record record;
     record.mutable_run()->set_line(request.line());
-    record.mutable_run()->set_run(request.run());
+    record.mutable_run()->set_run(run);
     record.mutable_run()->set_history(request.history());
     record.mutable_run()->set_every_version(request.every_version());
     apply_and_append(record);
     poll();
   }
-  return {request.line(), request.run()};
+  Session session{request.line(), run};
+  if (is_twin) session.twin = join_twins(request, run);
+  return session;
+}
+
+TwinWay Leader::join_twins(const wire::OpenLine& request, std::uint64_t run) {
+  std::erase_if(twins_, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<Twins> twins = twins_[request.line()].lock();
+  if (!twins || twins->run() != run) twins_[request.line()] = twins = std::make_shared<Twins>(run);
+  return {std::move(twins), request.run(), request.acknowledged()};
+}
+
+bool Leader::recall(Session& session) const {
+  const wire::LineState* line = session.twin ? ledger_.find_line(session.line) : nullptr;
+  return line != nullptr && session.twin->recall(*line, env_.now());
 }
 
 std::optional<std::string> Leader::take(Session& session, const wire::Batch& batch) {
@@ -85,7 +108,8 @@ std::optional<std::string> Leader::take(Session& session, const wire::Batch& bat
   // Copies come when the log is behind, so one that holds nothing new is not even unpacked.
   std::uint64_t first = batch.first();
   const std::size_t size = batch.quotes().symbol_size();
-  if (size > 0 && first != 0 && first <= line->through() && size - 1 <= line->through() - first) {
+  if (!session.twin && size > 0 && first != 0 && first <= line->through() &&
+      size - 1 <= line->through() - first) {
     env_.metrics().add("copied_quotes", size);
     first += size;
     quotes_.clear();
@@ -96,22 +120,31 @@ std::optional<std::string> Leader::take(Session& session, const wire::Batch& bat
     throw Error("a cursor has {} bytes, and the limit is {}", batch.cursor().size(),
                 kMaxCursorBytes);
   }
+  if (!session.twin) return take_unpacked(session, *line, batch, first);
+  const auto marks = session.twin->admit(*line, batch, session.symbols.names, quotes_, env_.now());
+  if (!marks) return std::nullopt;
+  if (quotes_.size() < size) env_.metrics().add("copied_quotes", size - quotes_.size());
+  return take_unpacked(session, *line, *marks, marks->first());
+}
+
+/// The batch's quotes are in `quotes_`, and `first` is the number of the first.
+std::optional<std::string> Leader::take_unpacked(Session& session, const wire::LineState& line,
+                                                 const wire::Batch& batch, std::uint64_t first) {
   std::optional<std::string> notice;
   if (!quotes_.empty() || batch.heartbeat_ns() != 0 || batch.ends() || !batch.cursor().empty()) {
-    notice = store(session, *line, batch, first);
+    notice = store(session, line, batch, first);
   }
   // A producer that has yet to resend some of what it numbered is not idle, whatever it says. Nor
   // is one whose later quotes have overtaken the word, by another way.
   if (const auto clock = clock_.earliest();
-      clock && batch.idle() && batch.first() == line->through() + 1) {
-    sealer_.note_idle(*line, ledger_.settings(), env_.now(), *clock);
+      clock && batch.idle() && batch.first() == line.through() + 1) {
+    sealer_.note_idle(line, ledger_.settings(), env_.now(), *clock);
     // Not at once: if the word was held up on its way, quotes may be right behind it.
     timer_ = env_.after(0s, [this] { poll(); });
   }
   return notice;
 }
 
-/// `first` is the number of the first of `quotes_`.
 std::optional<std::string> Leader::store(Session& session, const wire::LineState& line,
                                          const wire::Batch& batch, std::uint64_t first) {
   const std::uint64_t next = line.through() + 1;
@@ -122,8 +155,10 @@ std::optional<std::string> Leader::store(Session& session, const wire::LineState
   const std::size_t copies = std::min(next - first, quotes_.size());
   if (copies > 0) env_.metrics().add("copied_quotes", copies);
   quotes_.erase(quotes_.begin(), quotes_.begin() + copies);
-  if (line.ended() && !quotes_.empty()) throw Error("a batch has quotes after the line's end");
-  if (line.ended() || !reaches_next) return std::nullopt;
+  // The last twin to leave ends the line, and one that comes back goes on with it.
+  const bool is_over = line.ended() && !session.twin;
+  if (is_over && !quotes_.empty()) throw Error("a batch has quotes after the line's end");
+  if (is_over || !reaches_next) return std::nullopt;
 
   wire::Record record;
   wire::QuotesRecord& logged = *record.mutable_quotes();
@@ -136,6 +171,7 @@ std::optional<std::string> Leader::store(Session& session, const wire::LineState
   logged.set_arrived_ns(count(clock));
   logged.set_held_up(sealer_.has_held_up(env_.now()));
   intake_.sift(session.symbols, next, clock, quotes_, logged);
+  if (session.twin) session.twin->renumber(line, logged);
 
   std::optional<std::string> notice;
   const UnixNanos heartbeat = to_time(batch.heartbeat_ns());

@@ -3,6 +3,8 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -14,6 +16,7 @@
 #include "roles/gateway/ledger.hpp"
 #include "roles/gateway/sealer.hpp"
 #include "roles/gateway/sites/price_parts.hpp"
+#include "roles/gateway/twins.hpp"
 #include "runtime/cluster_clock.hpp"
 #include "runtime/env.hpp"
 
@@ -33,6 +36,7 @@ class Leader {
     std::string line;
     std::uint64_t run = 0;
     Intake::Symbols symbols;
+    std::optional<TwinWay> twin;
   };
 
   /// Starts an empty log with the cluster's settings. Calls `on_room` when may_send() may have
@@ -46,6 +50,9 @@ class Leader {
   /// Logs what is new in the batch. Returns the reason if its heartbeat was refused. Throws Error
   /// if the run is fenced or the batch is malformed. The clock must be known.
   std::optional<std::string> take(Session& session, const wire::Batch& batch);
+
+  /// Whether a twin that was ahead of its line is now to open it again, as TwinWay::recall().
+  bool recall(Session& session) const;
 
   /// The connection that held the session is gone.
   void close(const Session& session);
@@ -82,6 +89,9 @@ class Leader {
   void poll();
 
  private:
+  TwinWay join_twins(const wire::OpenLine& request, std::uint64_t run);
+  std::optional<std::string> take_unpacked(Session& session, const wire::LineState& line,
+                                           const wire::Batch& batch, std::uint64_t first);
   std::optional<std::string> store(Session& session, const wire::LineState& line,
                                    const wire::Batch& batch, std::uint64_t first);
   void append_results(std::vector<wire::Record> records);
@@ -101,6 +111,7 @@ class Leader {
   Intake intake_;
   std::function<void()> on_room_;
   Sealer sealer_;
+  std::map<std::string, std::weak_ptr<Twins>> twins_;  ///< By line, while any is connected.
   bool was_congested_ = false;
   std::vector<Quote> quotes_;
   Handle timer_;

@@ -123,7 +123,7 @@ void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes
   }
 
   for (const wire::RefusedQuotes& refusal : record.refusals()) {
-    line.set_refused(line.refused() + refusal.last() - refusal.first() + 1);
+    line.set_refused(line.refused() + refusal.last() - refusal.first() + 1 - refusal.stored());
     *line.add_refusals() = refusal;
     if (line.refusals_size() > kRefusalsKept) join_closest(*line.mutable_refusals());
   }
