@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Callable
 
-from faults import acts, feed_acts, settings_acts, tail_acts
+from faults import acts, feed_acts, settings_acts, tail_acts, twins
 from faults.acts import (
     AT_RESULT_S, cut, fill_disks, follower, kill, leader, machine_of, pause, return_damaged, shim,
     slow_tenfold, some, with_line,
@@ -227,6 +227,24 @@ FEEDS = [
              feed_acts.kill_producers_at_random(seed=1, times=25), single=False),
 ]
 
+
+def unnoticed(name, act, **options):
+    return faithful(name, act, missing_lines=none, **options)
+
+
+TWINS = [
+    *(
+        unnoticed(f"a twin of {line} is {verb}", act(line))
+        for line in twins.Twinned.KINDS
+        for verb, act in (("killed", twins.kill), ("paused", twins.pause))
+    ),
+    unnoticed("twins are killed and paused at random", twins.strike_at_random(seed=1, times=12)),
+    unnoticed("a twin stops cleanly, and returns", twins.stop_cleanly("piped")),
+    faithful("the leader is killed while a twin is down", twins.kill("mixed", kill(leader))),
+    faithful("all gateways are killed while a twin is down",
+             twins.kill("python", kill(some("gateway"), 0.5)), single=False),
+]
+
 RESTART_JUDGES = restart(some("judge"))
 
 VIEWS = [
@@ -291,6 +309,7 @@ CAMPAIGNS = {
     "inputs": Campaign(INPUTS),
     "procedures": Campaign(PROCEDURES, machines=3, supervised=True),
     "feeds": light(FEEDS, lambda: Exchange(["piped"], near=20, mid=150, far=900, piped=60)),
+    "twins": light(TWINS, twins.Twinned),
     "views": light(VIEWS, prompt_exchange),
     "lone": light(LONE_GATEWAY, prompt_exchange, "--gateways", 1),
     "restores": light(RESTORES, prompt_exchange),

@@ -1,10 +1,12 @@
 """Programs that use the installed Python client, as docs/clients.md tells a user to.
 
     python_client.py produce LINE TAPE live|history CLUSTER
+    python_client.py twin LINE TAPE CLUSTER
     python_client.py subscribe VIEW CLUSTER
 """
 
 import dataclasses
+import itertools
 import json
 import signal
 import sys
@@ -15,27 +17,42 @@ import comove
 READ_BYTES = 1 << 20
 
 
-def produce(line, path, mode, cluster):
-    """Relays a growing file from the stored cursor. SIGTERM means that the file is complete."""
-    signals = []
+def _follow(feed, tape, place):
+    """The rows of a growing file from `place` on, a piece at a time, each with the place after it.
+    SIGTERM means that the file is complete."""
+    signals, has_sent = [], False
     signal.signal(signal.SIGTERM, lambda number, _: signals.append(number))
+    while True:
+        is_complete = bool(signals)
+        tape.seek(place)
+        text = tape.read(READ_BYTES)
+        if text := text[:text.rfind(b"\n") + 1]:
+            place, has_sent = place + len(text), True
+            yield [row.split(",") for row in text.decode().splitlines()], place
+        elif is_complete:
+            return
+        else:
+            if has_sent:
+                feed.go_live()
+            time.sleep(0.003)
+
+
+def produce(line, path, mode, cluster):
+    """Relays a growing file from the stored cursor."""
     with comove.Feed(cluster, line, history=mode == "history") as feed, open(path, "rb") as tape:
-        place, has_sent = int(feed.stored_cursor() or len(tape.readline())), False
-        while True:
-            is_complete = bool(signals)
-            tape.seek(place)
-            text = tape.read(READ_BYTES)
-            if text := text[:text.rfind(b"\n") + 1]:
-                place, has_sent = place + len(text), True
-                rows = (row.split(",") for row in text.decode().splitlines())
-                times, symbols, bids, asks = zip(*rows)
-                feed.send_many(symbols, bids, asks, times_ns=map(int, times), cursor=str(place))
-            elif is_complete:
-                return
-            else:
-                if has_sent:
-                    feed.go_live()
-                time.sleep(0.003)
+        for rows, place in _follow(feed, tape, int(feed.stored_cursor() or len(tape.readline()))):
+            times, symbols, bids, asks = zip(*rows)
+            feed.send_many(symbols, bids, asks, times_ns=map(int, times), cursor=str(place))
+
+
+def twin(line, path, cluster):
+    """Relays all of a growing file, numbering its rows as `comove feed --twin` does."""
+    with comove.Feed(cluster, line, history=True, twin="tape") as feed, open(path, "rb") as tape:
+        numbers = itertools.count(1)
+        for rows, _ in _follow(feed, tape, len(tape.readline())):
+            times, symbols, bids, asks = zip(*rows)
+            feed.send_many(symbols, bids, asks, times_ns=map(int, times),
+                           numbers=itertools.islice(numbers, len(rows)))
 
 
 def subscribe(view, cluster):
@@ -51,4 +68,4 @@ def subscribe(view, cluster):
 
 
 if __name__ == "__main__":
-    {"produce": produce, "subscribe": subscribe}[sys.argv[1]](*sys.argv[2:])
+    {"produce": produce, "twin": twin, "subscribe": subscribe}[sys.argv[1]](*sys.argv[2:])

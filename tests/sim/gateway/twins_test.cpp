@@ -264,7 +264,7 @@ class TwinsUnderFaults : public Twinned {
  protected:
   TwinsUnderFaults() : Twinned(GetParam()) {}
 
-  /// Kills, pauses or cuts off one twin at a time. A killed one joins again a little ahead of the
+  /// Kills or pauses one twin at a time. A killed one joins again a little ahead of the
   /// other or behind it. Returns a twin that is left, once the other has gone.
   Twin& take_turns(const std::function<void()>& meanwhile) {
     std::array<Twin*, 2> twins{&start("t0", 0), &start("t1", 0, 10ms)};
@@ -274,14 +274,13 @@ class TwinsUnderFaults : public Twinned {
       const std::string host = fmt::format("t{}", which);
       const auto kind = random.below(3);
       sim::Machine& machine = rig.world.machine(host);
-      if (kind == 0) machine.pause();
+      const Duration away = rig.world.between(10ms, 2500ms);
+      if (kind == 0) machine.pause(away);
       if (kind == 1) machine.kill();
       if (kind == 2) machine.lose_power();
       meanwhile();
-      run_for(rig.world.between(10ms, 2500ms));
-      if (kind == 0) {
-        machine.resume();
-      } else {
+      run_for(away);
+      if (kind != 0) {
         const auto from = present() + 20 - static_cast<std::int64_t>(random.below(200));
         twins[which] = &start(host, from, rig.world.between(0ms, 20ms));
       }
