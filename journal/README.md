@@ -79,6 +79,9 @@ options that lost.
 | [events](events.md) | Events that noise does not raise |
 | [screen](screen.md) | A steady screen over results that change every second |
 | [positions](positions.md) | Reading a trader's sheet of positions without guessing |
+| [doubtful-rows](doubtful-rows.md) | Asking about rows as well as columns: totals, netting, cash and empty cells |
+| [tabs](tabs.md) | What several tabs may store, and ending them all at a sign-out |
+| [following-a-crowd](following-a-crowd.md) | Keeping a crowd, a row, a label and an alert where the user looks for them |
 | [book](book.md) | Counting the names that follow or oppose a group |
 
 ## Running a cluster

@@ -37,7 +37,7 @@ SHEETS = [
     ),
     ("Symbol,Name,Value\nXOM,,80000\n,Cash,5000\nCVX,,-65000", "utf-8", {"cash": "Leave out"}),
     (
-        "Symbol,Qty,Price\nXOM,800,100\nUSD,5000,\nCVX,-650,100",
+        "Symbol,Qty,Price\nXOM,800,100\nSWEEP,5000,\nCVX,-650,100",
         "utf-8",
         {"unreadable": "Leave out"},
     ),

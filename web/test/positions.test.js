@@ -217,8 +217,20 @@ const DOUBTFUL = [
   [{}, { cash: "out" }, ...PLAIN, "Cash & Equivalents,5000", "Total,20000"],
   [{}, { cash: "out" }, "Symbol,Name,Value", "AC,A,80000", ",USD cash,5000", "AD,D,-65000"],
   [{}, { cash: "out" }, "Symbol,Qty,Price", "AC,800,100", "AD,-650,100", "CASH,--,--"],
+  [{}, { cash: "out" }, ...PLAIN, "USD,5000"],
+  [{}, { totals: "out" }, ...PLAIN, "Summe,15000"],
+  [{}, { totals: "out" }, "Symbol,Value", "Alpha,15000", "AC,80000", "AD,-65000"],
+  [
+    { book: BY_SECTIONS },
+    {},
+    "Symbol,Value,Name",
+    ",80000,Alpha",
+    HELD[0],
+    ",-65000,Beta",
+    HELD[1],
+  ],
   [{}, { cash: "in" }, "Symbol,Value", "CASH,80000", "AD,-65000"],
-  [{}, { unreadable: "out" }, "Symbol,Qty,Price", "AC,800,100", "USD,5000", "AD,-650,100"],
+  [{}, { unreadable: "out" }, "Symbol,Qty,Price", "AC,800,100", "SWEEP,5000", "AD,-650,100"],
   [{}, { totals: "in" }, "Symbol,Value", "TOTAL,80000", "AD,-65000"],
   [{}, { totals: "in" }, "Symbol,Value", "AC,40000", "Total SA,40000", "AD,-65000"],
   [{}, { totals: "in" }, "Book,Symbol,Value", "A,AC,80000", "Total,AD,-65000"],
@@ -274,7 +286,10 @@ test("a column of shorts is not taken for longs", () => {
     "side",
   ]);
   assert.deepEqual(asked(sheet("Symbol,Value", "LONGS", "AC,80", "SHORTS", "AD,65")), ["side"]);
+  const net = sheet("Symbol,Long Value,Net Value", "AC,5,5", "AD,0,-6", "AE,4,4");
+  assert.deepEqual(asked(net, { amount: 1 }), ["shorts"]);
   const two = (...lines) => read(sheet(...lines), { amount: 1, shorts: 2 });
+  assert.throws(() => two("Symbol,Short,Long", "AC,8,0", "AD,0,6"), /Choose “Long” under Value/);
   assert.throws(() => two("Symbol,Long,Short", "AC,0,8", "AD,0,-6"), /has both signs/);
   assert.throws(() => two("Symbol,Long,Short ($000)", "AC,8,0", "AD,0,6"), /not in the same unit/);
 });

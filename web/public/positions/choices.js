@@ -146,7 +146,7 @@ class Adviser {
   shorts() {
     const { text, side } = this.#headings[this.#amount];
     if (side === "short") {
-      return `“${text}” may hold only shorts. If so, choose it here, and any longs as the value.`;
+      return `“${text}” may hold only shorts. Choose the longs, if any, under Value, and it here.`;
     }
     const own = this.#cells(this.#amount).map(signOf);
     const others = this.#headings.flatMap((heading, column) => {
@@ -155,7 +155,7 @@ class Adviser {
       const alone = signs.filter((sign, row) => sign && !own[row]).length;
       const beside = signs.filter((sign, row) => sign && own[row]).length;
       const isShorts = heading.side === "short" && (alone > 0 || (side === "long" && beside > 0));
-      return isShorts || (alone > 0 && alone >= beside) ? [column] : [];
+      return isShorts || (alone > 0 && (side === "long" || alone >= beside)) ? [column] : [];
     });
     if (others.length === 0) return NONE;
     return `“${text}” may not hold every position. Are the shorts in ${this.#names(others, "or")}?`;

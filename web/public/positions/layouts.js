@@ -1,7 +1,7 @@
 // Sheets in which a row does not stand alone: its book is named further up, or its value is in one
 // of two columns. Each function gives what a plain sheet would have held.
 
-import { signOf } from "./numbers.js";
+import { isNumber, signOf } from "./numbers.js";
 import { rowKind } from "./totals.js";
 
 /** @import { Sheet } from "./sheet.js" */
@@ -56,7 +56,7 @@ export function filledDown({ headings, rows }, column) {
 }
 
 /**
- * Whether the row could head a section: it has a text and no amount, and is not the headings again.
+ * Whether the row could head a section: it has a text, and no position. It may give the section's sum.
  * @param {Row} row
  * @param {Sheet} sheet
  * @param {Columns} columns
@@ -64,8 +64,10 @@ export function filledDown({ headings, rows }, column) {
 export function headsSection(row, sheet, columns) {
   const label = row.cells[columns.symbol] ?? "";
   if (label === sheet.headings[columns.symbol].text) return false;
-  if (row.cells[columns.amount]) return label.endsWith(":") && !/total|net|gross/i.test(label);
-  return !label || row.cells.filter(Boolean).length === 1;
+  if (!row.cells[columns.amount]) return !label || row.cells.filter(Boolean).length === 1;
+  const words = row.cells.filter((cell) => cell && !isNumber(cell));
+  if (words.length === 0 || words.some((word) => /total|\bnet\b|gross/i.test(word))) return false;
+  return label ? label.endsWith(":") : rowKind(row, sheet, columns) === "maybe total";
 }
 
 /**
@@ -74,7 +76,10 @@ export function headsSection(row, sheet, columns) {
  * @returns {Map<Row, string>} The name of each row's section. The first may stand above the headings.
  */
 export function sectionsOf(sheet, columns) {
-  const textOf = (/** @type {Row} */ { cells }) => cells.filter(Boolean).join(" ");
+  const textOf = (/** @type {Row} */ { cells }) => {
+    const hasSum = !cells[columns.symbol] && cells[columns.amount];
+    return cells.filter((cell) => cell && !(hasSum && isNumber(cell))).join(" ");
+  };
   let name = sheet.titles.map(textOf).at(-1) ?? "";
   let isInHeading = false;
   return new Map(
@@ -82,7 +87,7 @@ export function sectionsOf(sheet, columns) {
       const heads = headsSection(row, sheet, columns);
       // A heading of several rows is all kept, as any of them may be what tells two books apart.
       if (heads) name = isInHeading ? `${name}, ${textOf(row)}` : textOf(row);
-      isInHeading = heads || (isInHeading && rowKind(row, sheet, columns) === "aside");
+      isInHeading = heads && !/total:?$/i.test(name);
       return [row, name];
     }),
   );

@@ -54,6 +54,9 @@ export function readPositions(sheet, choices, answers = {}) {
  */
 function checkShorts(sheet, choices) {
   const [longs, shorts] = [sheet.headings[choices.amount], sheet.headings[choices.shorts]];
+  if (longs.side === "short" && shorts.side === "long") {
+    throw new FileError(`Choose “${shorts.text}” under Value, and “${longs.text}” under Shorts.`);
+  }
   if (longs.scale !== shorts.scale) {
     throw new FileError(`“${longs.text}” and “${shorts.text}” are not in the same unit.`);
   }

@@ -2,8 +2,8 @@
 
 import { signOf } from "./numbers.js";
 
-const LONG = /^(?:l|long|b|buy|bought|bot)$/i;
-const SHORT = /^(?:s|sh|short|sell|sold|sld|ss|sell short|short sell|short sale)$/i;
+const LONG = /^(?:l|long(?: position)?|b|buy|bought|bot)$/i;
+const SHORT = /^(?:s|sh|short(?: position)?|sell|sold|sld|ss|sell short|short sell|short sale)$/i;
 
 /** @param {string} text */
 export const isSideWord = (text) => LONG.test(text) || SHORT.test(text);

@@ -1,6 +1,7 @@
 // Tells a sheet's totals, notes and cash from its positions.
 
 import { groupBy } from "../model/group-by.js";
+import { CURRENCY_CODES } from "./headings.js";
 import { isNumber } from "./numbers.js";
 
 /** @import { Row } from "./table.js" */
@@ -16,6 +17,9 @@ const MAYBE_TOTAL = /^(?:Net|Gross|Sum|Longs?|Shorts?):?$|^(?:[Ss]ub-?)?(?:[Tt]o
 /** It is the commonest label of a total, and a ticker too. */
 const JUST_TOTAL = /^total$/i;
 const CASH = /(?:^|[^a-z])cash(?:$|[^a-z])/i;
+const CURRENCIES = new Set(CURRENCY_CODES.split(" "));
+/** A word as one writes a name, and no ticker. */
+const WORD = /\p{Lu}\p{Ll}{2}/u;
 
 /** @param {string} text */
 const isTotalLabel = (text) => ENDS_IN_TOTAL.test(text) || ONLY_TOTAL_WORDS.test(text);
@@ -41,7 +45,7 @@ export function rowKind({ cells }, { headings }, { symbol, amount }) {
   if (isSentence || isTotalLabel(label) || label === headings[symbol].text) return "aside";
   if (MAYBE_TOTAL.test(label)) return "maybe total";
   if (label.endsWith(":")) return "aside";
-  return CASH.test(label) ? "cash" : "position";
+  return CASH.test(label) || CURRENCIES.has(label) ? "cash" : "position";
 }
 
 /**
@@ -69,7 +73,8 @@ export function findTotals(sheet, columns, amountOf) {
   }
   /** @type {Row[]} */
   const sure = [];
-  const doubtful = totalsOfSymbols(sheet, columns, amountOf);
+  const rows = sheet.rows.filter((row) => rowKind(row, sheet, columns) === "position");
+  const doubtful = [totalsOfSymbols, namedTotals].flatMap((find) => find(rows, columns, amountOf));
   /** @type {Row[]} Those with no symbol that only equal one row. */
   const copies = [];
   let lacksSymbols = false;
@@ -91,14 +96,13 @@ export function findTotals(sheet, columns, amountOf) {
 /**
  * A sheet may sum each symbol over its books, in a row whose book is Total or the like. Such a
  * row is suspect if that is the cell's only word, or if all the rows with that name are such sums.
- * @param {Sheet} sheet
- * @param {{symbol: number, amount: number}} columns
+ * @param {Row[]} rows
+ * @param {{symbol: number}} columns
  * @param {(row: Row) => number | null} amountOf
  */
-function totalsOfSymbols(sheet, columns, amountOf) {
+function totalsOfSymbols(rows, columns, amountOf) {
   const nameOf = (/** @type {Row} */ { cells }) => cells.find((cell) => ENDS_IN_TOTAL.test(cell));
   const symbolOf = (/** @type {Row} */ { cells }) => cells[columns.symbol].toUpperCase();
-  const rows = sheet.rows.filter((row) => rowKind(row, sheet, columns) === "position");
   const byName = groupBy(rows, nameOf);
   const bySymbol = groupBy(byName.get(undefined) ?? [], symbolOf);
   const isSum = (/** @type {Row} */ row) => {
@@ -110,6 +114,27 @@ function totalsOfSymbols(sheet, columns, amountOf) {
     const isBare = /^(?:grand|sub)?[ -]?totals?:?$/i.test(name ?? "");
     return name && (isBare || named.every(isSum)) ? named : [];
   });
+}
+
+/**
+ * A word among the tickers, such as a book's name or Total in another language, is suspect if its
+ * amount is the sum of the tickers above or below it.
+ * @param {Row[]} rows
+ * @param {{symbol: number}} columns
+ * @param {(row: Row) => number | null} amountOf
+ */
+function namedTotals(rows, { symbol }, amountOf) {
+  const isNamed = (/** @type {Row} */ row) => WORD.test(row.cells[symbol]);
+  const named = rows.filter(isNamed);
+  if (named.length === 0) return [];
+  const [all, runs] = [new Sums(), [new Sums()]];
+  for (const row of rows) {
+    if (isNamed(row)) runs.push(new Sums());
+    else for (const sums of [all, runs[runs.length - 1]]) sums.add(amountOf(row) ?? 0);
+  }
+  return named.filter((row, at) =>
+    [runs[at], runs[at + 1], all].some((sums) => sums.explain(amountOf(row)) > 1),
+  );
 }
 
 /** The sums of a column over some rows. */
