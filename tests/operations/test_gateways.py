@@ -12,7 +12,9 @@ import time
 import pytest
 
 from operations.test_procedures import await_gateways, restart_in_turn, send, stored
-from operations.test_released_formats import RELEASES, like, observe, restore
+from operations.test_released_formats import (
+    RELEASES, adopt_folders, like, observe, replace_gateway, restore,
+)
 from support import LocalCluster, comove, json_lines, wait_for
 from support.planned import PlannedCluster
 from support.python_client import install_python_client
@@ -248,23 +250,17 @@ def test_the_gateways_of_a_released_cluster_are_all_replaced(release, tmp_path):
     expected = json.loads((release / "expected.json").read_text())
     with restore(release, tmp_path, "nothing") as cluster:
         for number in (1, 2, 3):
-            name, port = f"gateway-{number}", cluster.port + 50 + number
-            command = cluster.spawn("gateways", "replace", name, "127.0.0.1", "--port", port)
-            assert "now lists" in command.stdout.readline()
-            cluster.spawn("node", "--name", name, "--data", tmp_path / "new" / name)
-            assert command.wait(60) == 0
-        assert like(expected, observe(cluster)) == expected
+            replace_gateway(cluster, number, cluster.port + 70 + number, tmp_path / "new")
+        assert like(expected, observe(cluster, release)) == expected
         cluster.stop()
 
         # The log knows these ports now, so `up` may not change them.
         moved = comove("up", "--data", tmp_path, "--port", cluster.port + 1, check=False)
         assert "rewrites only a file of its own" in moved.stderr
-        for folder in (tmp_path / "new").iterdir():
-            shutil.rmtree(tmp_path / folder.name)
-            folder.rename(tmp_path / folder.name)
+        adopt_folders(cluster, tmp_path / "new")
         cluster.start()
         await_gateways(cluster)
-        assert like(expected, observe(cluster)) == expected
+        assert like(expected, observe(cluster, release)) == expected
 
 
 def test_a_single_gateway_becomes_three_while_it_is_stopped(tmp_path):

@@ -2,6 +2,9 @@
 
 To add a release, which takes ten minutes, run this from `tests`:
 COMOVE_BINARY=ITS_BINARY python3 -m operations.test_released_formats operations/released/VERSION
+
+A folder named VERSION-aged takes twenty. Its oldest quotes have been thinned away, which leaves
+history files, and one of its gateways has been replaced.
 """
 
 import json
@@ -19,8 +22,17 @@ from support.small_market import BANKS, ENERGY, LONERS, START, write_prices
 RELEASES = sorted((Path(__file__).parent / "released").iterdir())
 VIEWS = ("default", "slow")
 SYMBOLS = len(ENERGY + BANKS + LONERS)
-RECORDED_S = 40
 SEALED = "*/segment-*-*.*"
+# A changed roster names its gateways' ports, so an aged cluster always runs on this block.
+AGED_PORT = 19_300
+
+
+def is_aged(release):
+    return release.name.endswith("-aged")
+
+
+def recorded_s(release):
+    return 70 if is_aged(release) else 40
 
 
 def feed(cluster, first_s, end_s):
@@ -39,11 +51,11 @@ def replayed(cluster, view, last):
     return [[result[key] for key in ("version", "threshold", "digest")] for result in results]
 
 
-def observe(cluster):
-    """What users can see of the recorded seconds."""
-    last = START + RECORDED_S
+def observe(cluster, release):
+    """What users can see of the recorded seconds. Either kind of folder has 40 s of quotes."""
+    last = START + recorded_s(release)
     quotes = cluster.run("export", "quotes").stdout.splitlines()
-    seen = {"quotes": quotes[: 1 + RECORDED_S * SYMBOLS], "digests": {}, "history": {}}
+    seen = {"quotes": quotes[: 1 + 40 * SYMBOLS], "digests": {}, "history": {}}
     for view in VIEWS:
         seen["digests"][view] = replayed(cluster, view, last)
         status, body = cluster.get(f"/v1/results?from={START}&to={last}&view={view}")
@@ -66,7 +78,7 @@ def restore(release, folder, lost):
     shutil.copytree(release, folder, dirs_exist_ok=True)
     for path in list(folder.glob(lost)):
         path.unlink()
-    cluster = LocalCluster(folder)
+    cluster = LocalCluster(folder, port=AGED_PORT if is_aged(release) else None)
     text = cluster.file.read_text()
     shift = cluster.port - int(re.search(r"http_port = (\d+)", text)[1])
     cluster.file.write_text(re.sub(r"(?<=port = )\d+", lambda old: str(int(old[0]) + shift), text))
@@ -80,45 +92,89 @@ def release(request):
 
 @pytest.mark.parametrize("lost", ["nothing", "*/checkpoint", "gateway-[12]/*"])
 def test_a_released_cluster_opens_whole_and_goes_on(release, lost, tmp_path):
+    if is_aged(release) and lost == "*/checkpoint":
+        lost = "gateway-[12]/checkpoint"  # A thinned log cannot be replayed from its beginning.
     expected = json.loads((release / "expected.json").read_text())
     with restore(release, tmp_path, lost) as cluster:
         wait_for(lambda: all(node["ready"] for node in cluster.nodes("gateway")))
-        wait_for(lambda: cluster.get(f"/v1/results/{START + RECORDED_S}")[0] == 200)
-        assert like(expected, observe(cluster)) == expected
+        wait_for(lambda: cluster.get(f"/v1/results/{START + recorded_s(release)}")[0] == 200)
+        assert like(expected, observe(cluster, release)) == expected
 
         # Most of this version's window is in the old data.
-        for view, result in zip(VIEWS, feed(cluster, RECORDED_S, RECORDED_S + 3)):
+        for view, result in zip(VIEWS, feed(cluster, recorded_s(release), recorded_s(release) + 3)):
             assert result["groups"]
             version, threshold, digest = replayed(cluster, view, result["version"])[-1]
             assert (version, threshold) == (result["version"], result["threshold"])
             assert digest == result["digest"]
         quotes = cluster.run("export", "quotes").stdout.splitlines()
         assert len(quotes) == len(expected["quotes"]) + 3 * SYMBOLS
-        assert like(expected, observe(cluster)) == expected
+        assert like(expected, observe(cluster, release)) == expected
 
 
 def test_a_released_checkpoint_stands_in_for_dropped_segments(release, tmp_path):
     with restore(release, tmp_path, SEALED) as cluster:
         wait_for(lambda: all(node["ready"] for node in cluster.nodes("gateway")))
-        assert {node["version"] for node in cluster.nodes("gateway")} == {START + RECORDED_S}
+        assert {node["version"] for node in cluster.nodes("gateway")} == {START + recorded_s(release)}
         assert "threshold = 0.6" in cluster.run("settings").stdout
+
+
+def replace_gateway(cluster, number, port, folder):
+    """Moves a gateway to another port, with a new data folder in `folder`."""
+    name = f"gateway-{number}"
+    command = cluster.spawn("gateways", "replace", name, "127.0.0.1", "--port", port)
+    assert "now lists" in command.stdout.readline()
+    cluster.spawn("node", "--name", name, "--data", folder / name)
+    assert command.wait(60) == 0
+
+
+def adopt_folders(cluster, folder):
+    """Gives a stopped cluster the data folders of its new gateways."""
+    for new in list(folder.iterdir()):
+        shutil.rmtree(cluster.folder / new.name)
+        new.rename(cluster.folder / new.name)
+    folder.rmdir()
+
+
+def edit(cluster, old, new):
+    text = cluster.file.read_text()
+    assert old in text
+    cluster.file.write_text(text.replace(old, new, 1))
 
 
 def record(folder, release):
     flags = "--searchers 1 --window 20 --min-moves 5 --view slow,horizon=2,market_neutral"
-    with LocalCluster(folder, *flags.split()) as cluster:
+    start_s = recorded_s(release) - 40
+    with LocalCluster(folder, *flags.split(), port=AGED_PORT if start_s else None) as cluster:
+        if is_aged(release):
+            feed(cluster, 0, start_s)
+            wait_for(lambda: len(list(folder.glob(SEALED))) == 3, seconds=700)
         for first_s, end_s in ((0, 22), (22, 24), (24, 26)):
-            feed(cluster, first_s, end_s)
-        text = cluster.file.read_text()
-        cluster.file.write_text(text.replace("threshold = 0.5", "threshold = 0.6", 1))
+            feed(cluster, start_s + first_s, start_s + end_s)
+        edit(cluster, "threshold = 0.5", "threshold = 0.6")
         cluster.run("settings", "--apply")
-        feed(cluster, 26, 30)
-        wait_for(lambda: len(list(folder.glob(SEALED))) == 3, seconds=700)
-        feed(cluster, 30, 35)
-        feed(cluster, 35, RECORDED_S)
-        seen = observe(cluster)
+        feed(cluster, start_s + 26, start_s + 30)
+        sealed = len(list(folder.glob(SEALED)))
+        wait_for(lambda: len(list(folder.glob(SEALED))) == sealed + 3, seconds=700)
+        feed(cluster, start_s + 30, start_s + 35)
+        feed(cluster, start_s + 35, start_s + 40)
+        if not is_aged(release):
+            seen = observe(cluster, release)
+    if is_aged(release):
+        seen = age(folder, release)
     shutil.copytree(folder, release, ignore=shutil.ignore_patterns("*.csv", "*.lock"))
     (release / "expected.json").write_text(json.dumps(seen, indent=0) + "\n")
+
+
+def age(folder, release):
+    """Thins the first segment away, replaces a gateway, and returns what users then see."""
+    cluster = LocalCluster(folder, port=AGED_PORT)
+    edit(cluster, "retention_quote_bytes = 0", "retention_quote_bytes = 1")
+    with cluster:
+        wait_for(lambda: len(list(folder.glob("*/history-*"))) == 3)
+        replace_gateway(cluster, 2, cluster.port + 40, folder / "new")
+        seen = observe(cluster, release)
+    adopt_folders(cluster, folder / "new")
+    return seen
 
 
 if __name__ == "__main__":

@@ -35,21 +35,29 @@ def wait_for(probe, seconds=60):
     return value
 
 
-def reserve_ports():
-    """A block of ports, and a socket on its last that keeps other tests out of it."""
+def try_to_reserve(first):
+    """A socket on the last port of a block, which keeps other tests out of it, or None."""
+    with contextlib.suppress(OSError):
+        return socket.create_server(("127.0.0.1", first + PORTS_PER_CLUSTER - 1))
+
+
+def reserve_ports(first=None):
+    """The first port of a block, and its reservation. A block that is asked for is waited for."""
+    if first:
+        return first, wait_for(lambda: try_to_reserve(first), seconds=600)
     for first in random.sample(range(20_000, 32_000, PORTS_PER_CLUSTER), 100):
-        with contextlib.suppress(OSError):
-            return first, socket.create_server(("127.0.0.1", first + PORTS_PER_CLUSTER - 1))
+        if reservation := try_to_reserve(first):
+            return first, reservation
     raise AssertionError("no block of ports is free")
 
 
 class LocalCluster:
     """`comove up` in a folder, and the clients started against it. Use it in a `with`."""
 
-    def __init__(self, folder, *flags):
+    def __init__(self, folder, *flags, port=None):
         self.folder = Path(folder)
         self.file = self.folder / "cluster.toml"
-        self.port, self._reservation = reserve_ports()
+        self.port, self._reservation = reserve_ports(port)
         self._flags = flags
         self._processes = []
 
