@@ -101,8 +101,9 @@ TEST_P(Patience, EndlessFalseSuspicionLosesNothing) {
   const std::uint64_t before = term();
   forged = 1ns;
   EXPECT_TRUE(cluster.commits(300, 60s));
+  EXPECT_TRUE(cluster.world().run_until([&] { return cluster.status(0).term > before + 3; }, 60s));
+  EXPECT_TRUE(cluster.commits(10, 60s));
   forged.reset();
-  EXPECT_GT(term(), before + 3);
   EXPECT_TRUE(cluster.converges(2s));
 }
 

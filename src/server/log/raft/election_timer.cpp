@@ -37,19 +37,24 @@ void ElectionTimer::lost(std::size_t peer) {
 }
 
 void ElectionTimer::stood(Term term) {
+  stood_at_ = env_.now();
   if (!is_hurrying()) return wait_for_election(term);
   deadline_ = env_.now() + patience_ / 8;
 }
 
 bool ElectionTimer::meet_rival(std::size_t peer, std::strong_ordering their_log, bool is_standing) {
-  if (!is_hurrying() || giving_way_to() == peer) return true;
   const Instant now = env_.now();
+  const bool outranks =
+      std::is_eq(their_log) && is_standing && place_of(config_.rank) < place_of(peer);
+  // Two that stand at the same moment would grant each other's pre-votes, and split the vote.
+  if (!is_hurrying()) return !outranks || now >= stood_at_ + config_.election_timeout / 30;
+  if (giving_way_to() == peer) return true;
   if (std::is_lt(their_log)) {
     // It cannot have our vote, so there is no turn to wait for.
     if (!giving_way_to()) deadline_ = std::min(deadline_, now);
     return true;
   }
-  if (std::is_eq(their_log) && is_standing && place_of(config_.rank) < place_of(peer)) return false;
+  if (outranks) return false;
   // Two rivals that both won their pre-votes would split the vote.
   if (now < gave_way_at_ + patience_ / 4) return false;
   giving_way_to_ = peer;

@@ -69,6 +69,7 @@ class ElectionTimer {
   bool leader_is_gone_ = true;
   Duration patience_;
   std::optional<std::size_t> giving_way_to_;
+  Instant stood_at_{};
   Instant gave_way_at_{};
   std::optional<Term> led_term_;
   Instant heard_at_{};
