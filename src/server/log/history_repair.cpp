@@ -25,7 +25,9 @@ HistoryRepairer::HistoryRepairer(Env& env, const Config& config, Store& store, R
 
 void HistoryRepairer::receive(std::size_t peer, const wire::LogHistoryFetch& fetch) {
   if (!serving_.insert(peer).second) return;
-  const auto reply = [this, peer, fetch](const SegmentRead& read) {
+  const bool is_whole = fetch.only_thinned() && fetch.first() > store_.base().index &&
+                        fetch.first() <= store_.committed();
+  const auto reply = [this, peer, fetch, is_whole](const SegmentRead& read) {
     serving_.erase(peer);
     wire::LogMessage message;
     wire::LogHistoryFetched& fetched = *message.mutable_history_fetched();
@@ -34,6 +36,7 @@ void HistoryRepairer::receive(std::size_t peer, const wire::LogHistoryFetch& fet
     fetched.set_sealed_ns(count(reader_.sealed_at(fetch.first())));
     for (const Entry& entry : read.entries) *fetched.add_entries() = *entry;
     if (read.next == fetch.first()) fetched.set_offer(reader_.next_marked(fetch.first()));
+    fetched.set_is_whole(is_whole && store_.archive().damaged().empty());
     peers_.send(peer, std::move(message));
   };
   if (fetch.only_thinned() && fetch.first() > store_.base().index) {
@@ -49,7 +52,7 @@ void HistoryRepairer::receive(std::size_t peer, wire::LogHistoryFetched& fetched
     if (fetched.offer() > fetched.first()) {
       job_->offer = std::min(job_->offer.value_or(fetched.offer()), fetched.offer());
     }
-    job_->is_refused = job_->is_refused.value_or(true);
+    job_->is_refused = job_->is_refused.value_or(true) && !fetched.is_whole();
     return pass_over_peer();
   }
   answer_timeout_.reset();
@@ -76,7 +79,7 @@ std::vector<Range> HistoryRepairer::missing() const {
 }
 
 bool HistoryRepairer::is_copying() const {
-  return !peers_.ranks().empty() && (config_.retention.thins() || !store_.history().empty()) &&
+  return !peers_.ranks().empty() &&
          std::ranges::any_of(missing(), [this](Range range) { return !in_vain_.contains(range); });
 }
 

@@ -42,7 +42,8 @@ class HistoryRepairer {
     std::deque<std::size_t> peers;
     /// The earliest later entry that a peer has offered instead.
     std::optional<Index> offer;
-    /// Set by a refusal, and cleared for good by a peer's silence.
+    /// Set by a refusal. Cleared for good by a peer's silence, or if one has whole segments, which
+    /// the Repairer is fetching.
     std::optional<bool> is_refused;
   };
 

@@ -134,14 +134,24 @@ TEST_F(Thinning, EachReplicaInTurnIsWipedAndCopiesTheHistoryBeforeItSaysSo) {
   }
 }
 
-TEST_F(Thinning, AReplicaThatDoesNotThinStillGetsTheHistory) {
-  start(3, [](Config& config) {
-    if (config.rank == 2) config.retention = {};
-  });
-  cluster->replace_disk(2, {});
-  cluster->machine(2).reboot();
-  run_for(5s);
-  expect_whole_history(2);
+TEST_F(Thinning, AReplicaThatDoesNotThinStillGetsTheHistoryBeforeItSaysSo) {
+  // It gets history files from peers that thin, and whole segments from one that does not.
+  for (const std::size_t first_keeper : {2, 1}) {
+    start(3, [first_keeper](Config& config) {
+      if (config.rank >= first_keeper) config.retention = {};
+    });
+    while (cluster->settle() != 0) {
+      cluster->log(cluster->settle()).hand_over();
+      run_for(300ms);
+    }
+    cluster->replace_disk(2, {});
+    cluster->machine(2).reboot();
+    ASSERT_TRUE(cluster->world().run_until(
+        [&] { return !cluster->status(2).gated && !cluster->status(2).copying_history; }, 10s));
+    EXPECT_TRUE(cluster->status(2).all_marks) << first_keeper;
+    expect_whole_history(2);
+    EXPECT_EQ(cluster->violation(), "");
+  }
 }
 
 TEST_F(Thinning, ALaggingReplicaKeepsItsHistoryAndFetchesOnlyWhatItMissed) {
