@@ -37,6 +37,16 @@ const wire::Seat* held_by(const wire::Roster& roster, std::size_t rank, const No
   return address_of(seat) == gateway.address ? &seat : nullptr;
 }
 
+/// What stands between `gateway` and its seat, with or without a vote. Throws Error on a refusal.
+std::string obstacle_to_seat(const SeatSurvey& found, std::size_t rank, const NodeSpec& gateway) {
+  if (!found.refusal.empty()) throw Error("{}", found.refusal);
+  const wire::SeatReport* leader = found.leader();
+  if (leader == nullptr) return "no gateway leads; `comove status` says why";
+  if (held_by(leader->roster(), rank, gateway) != nullptr) return {};
+  return leader->obstacle().empty() ? gateway.name + " has yet to be given its seat"
+                                    : leader->obstacle();
+}
+
 }  // namespace
 
 GatewayChange::GatewayChange(std::filesystem::path file,
@@ -48,7 +58,10 @@ GatewayChange::GatewayChange(std::filesystem::path file,
 
 SeatSurvey GatewayChange::survey(const wire::SeatRequest& request) {
   SeatSurvey found = survey_seats(env_, cluster_, addresses_, request);
-  for (const auto& [address, report] : found.reports) addresses_.insert(address);
+  for (const auto& [address, report] : found.reports) {
+    addresses_.insert(address);
+    answered_.insert(address);
+  }
   return found;
 }
 
@@ -80,9 +93,11 @@ NodeSpec GatewayChange::make_gateway(std::size_t rank, const Address& address) c
           .metrics_port = static_cast<std::uint16_t>(has_metrics ? metrics_port : 0)};
 }
 
-void GatewayChange::announce(const std::vector<NodeSpec>& gateways,
-                             const std::vector<NodeSpec>& newcomers) {
+void GatewayChange::rewrite_file(const std::vector<NodeSpec>& gateways) const {
   rewrite_gateways(file_, gateways);
+}
+
+void GatewayChange::announce(const std::vector<NodeSpec>& newcomers) {
   say(fmt::format("{} now lists the new gateways.", file_.string()));
   for (const NodeSpec& newcomer : newcomers) addresses_.insert(newcomer.address);
   const SeatSurvey before = survey();
@@ -102,16 +117,22 @@ void GatewayChange::announce(const std::vector<NodeSpec>& gateways,
   }
 }
 
+void GatewayChange::reserve_seat(std::size_t rank, const NodeSpec& gateway) {
+  await(make_request(rank, gateway),
+        [&](const SeatSurvey& found) { return obstacle_to_seat(found, rank, gateway); });
+}
+
 void GatewayChange::seat(std::size_t rank, const NodeSpec& gateway) {
   await(make_request(rank, gateway), [&](const SeatSurvey& found) -> std::string {
-    if (!found.refusal.empty()) throw Error("{}", found.refusal);
-    const wire::SeatReport* leader = found.leader();
-    if (leader == nullptr) return "no gateway leads";
-    const wire::Seat* seat = held_by(leader->roster(), rank, gateway);
-    if (seat != nullptr && seat->votes() && found.is_ready(gateway.address)) return {};
-    if (!leader->obstacle().empty()) return leader->obstacle();
-    return gateway.name +
-           (seat != nullptr ? " is copying the log" : " has yet to be given its seat");
+    if (std::string waiting = obstacle_to_seat(found, rank, gateway); !waiting.empty()) {
+      return waiting;
+    }
+    const wire::SeatReport& leader = *found.leader();
+    if (held_by(leader.roster(), rank, gateway)->votes() && found.is_ready(gateway.address) &&
+        found.has_stored(gateway.address, leader.roster())) {
+      return {};
+    }
+    return leader.obstacle().empty() ? gateway.name + " is copying the log" : leader.obstacle();
   });
   say(fmt::format("{} at {} has the log, and votes.", gateway.name, to_string(gateway.address)));
 }
@@ -122,14 +143,28 @@ void GatewayChange::stand_in(const wire::Roster& roster, std::size_t rank,
   *request.mutable_stand_in() =
       wire::with_holder(roster, rank, make_seat(gateway.name, gateway.address));
   const auto& seats = request.stand_in().seats();
+  // A stand-in does not go through the log, so it lasts only as far as gateways have stored it.
   std::string outcome;
   await(request, [&](const SeatSurvey& found) -> std::string {
     if (!found.refusal.empty()) throw Error("{}", found.refusal);
+    const auto has_stored = [&](const wire::Seat& seat) {
+      return found.has_stored(address_of(seat), request.stand_in());
+    };
     outcome = "has the log, and votes";
-    if (found.is_ready(gateway.address)) return {};
-    const auto missing = std::ranges::find_if(
-        seats, [&](const wire::Seat& seat) { return !found.reports.contains(address_of(seat)); });
-    if (found.leader() != nullptr || missing == seats.end()) {
+    if (found.is_ready(gateway.address) && has_stored(seats[static_cast<int>(rank)]) &&
+        std::ranges::count_if(seats, has_stored) > seats.size() / 2) {
+      return {};
+    }
+    const wire::Seat* missing = nullptr;
+    for (const wire::Seat& seat : seats) {
+      if (!answered_.contains(address_of(seat))) {
+        missing = missing != nullptr ? missing : &seat;
+      } else if (!has_stored(seat)) {
+        return fmt::format("{} at {} has yet to store the change", seat.name(),
+                           to_string(address_of(seat)));
+      }
+    }
+    if (found.leader() != nullptr || missing == nullptr) {
       return gateway.name + " is copying the log";
     }
     outcome = fmt::format("has its seat, but the log also needs {} at {}", missing->name(),

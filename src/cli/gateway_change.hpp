@@ -33,14 +33,20 @@ class GatewayChange {
   /// A gateway whose ports are like the first one's.
   NodeSpec make_gateway(std::size_t rank, const Address& address) const;
 
-  /// Writes `gateways` into the cluster file, and waits until `newcomers` run.
-  void announce(const std::vector<NodeSpec>& gateways, const std::vector<NodeSpec>& newcomers);
+  void rewrite_file(const std::vector<NodeSpec>& gateways) const;
+
+  /// Says that the cluster file has been rewritten, and waits until `newcomers` run.
+  void announce(const std::vector<NodeSpec>& newcomers);
+
+  /// Has the leader pass the seat to `gateway`, which need not run yet.
+  void reserve_seat(std::size_t rank, const NodeSpec& gateway);
 
   /// Has the leader give `gateway` its seat, and waits until it votes.
   void seat(std::size_t rank, const NodeSpec& gateway);
 
-  /// Tells every gateway that `gateway` stands in for one of `roster` that is gone, and waits until
-  /// it is ready.
+  /// Tells every gateway that `gateway` stands in for one of `roster` that is gone. Waits until
+  /// it is ready and a majority has stored that. If the log needs a gateway that has never
+  /// answered, it waits until all the others have stored it.
   void stand_in(const wire::Roster& roster, std::size_t rank, const NodeSpec& gateway);
 
  private:
@@ -53,6 +59,8 @@ class GatewayChange {
   SystemEnv env_;
   std::optional<Instant> deadline_;
   std::set<Address> addresses_;
+  /// Those of them that have answered at some time.
+  std::set<Address> answered_;
 };
 
 }  // namespace comove::cli

@@ -87,14 +87,17 @@ void add(const Options& options) {
                 to_string(address_of(seat)), wire::kMaxSeats,
                 "`comove gateways replace` moves one");
   }
-  change.announce(gateways, {gateways.begin() + first, gateways.end()});
+  change.rewrite_file(gateways);
+  change.announce({gateways.begin() + first, gateways.end()});
   for (std::size_t rank = first; rank < gateways.size(); ++rank) change.seat(rank, gateways[rank]);
 }
 
-/// Until the first change each gateway goes by its own cluster file, and a stand-in would impose
+/// Until the log is founded each gateway goes by its own cluster file, and a stand-in would impose
 /// one of those on all.
 void require_one_founding(const SeatSurvey& survey, const wire::Roster& roster, std::size_t rank) {
-  if (wire::was_changed(roster)) return;
+  if (std::ranges::any_of(survey.reports, [](const auto& it) { return it.second.durable(); })) {
+    return;
+  }
   const auto others = [rank](const wire::Roster& of) {
     std::vector<Address> addresses;
     for (const wire::Seat& seat : of.seats()) {
@@ -137,7 +140,10 @@ void replace(const Options& options) {
     throw Error("no gateway leads. If {} at {} will never run again, add --gone", options.name,
                 to_string(old));
   }
-  change.announce(gateways, {newcomer});
+  change.rewrite_file(gateways);
+  // A gateway that restarts waits for every seat's holder, so one that is down gives way at once.
+  if (!options.gone && !survey.reports.contains(old)) change.reserve_seat(rank, newcomer);
+  change.announce({newcomer});
   if (options.gone) return change.stand_in(roster, rank, newcomer);
   change.seat(rank, newcomer);
   if (old != newcomer.address && survey.reports.contains(old)) {

@@ -61,6 +61,11 @@ def test_a_lost_machine_is_replaced_under_a_new_address(cluster):
     for host in others:
         cluster.stop_machine(host)
         cluster.start_machine(host)
+    # The file alone moves no vote.
+    states = ["no quorum", "no quorum", "no seat"]
+    wait_for(lambda: sorted(node["state"] for node in cluster.nodes("gateway")) == states)
+    [name] = [node["name"] for node in cluster.nodes("gateway") if node["host"] == SPARE]
+    cluster.run("gateways", "replace", name, SPARE, "--gone", "--wait", 60)
     await_gateways(cluster)
     cluster.stop_machine(others[0])
     send(cluster, "AFTER")

@@ -87,15 +87,22 @@ wire::Roster SeatSurvey::roster() const {
   }
   std::optional<wire::Roster> newest;
   for (const auto& [address, report] : reports) {
-    if (!wire::was_changed(report.roster())) continue;
+    if (!report.durable() && !wire::was_changed(report.roster())) continue;
     wire::validate(report.roster());
     newest = newest ? wire::merge(*newest, report.roster()) : report.roster();
   }
-  return newest.value_or((leader() != nullptr ? *leader() : reports.begin()->second).roster());
+  return newest.value_or(reports.begin()->second.roster());
 }
 
 bool SeatSurvey::is_ready(const Address& address) const {
   return reports.contains(address) && reports.at(address).ready();
+}
+
+bool SeatSurvey::has_stored(const Address& address, const wire::Roster& roster) const {
+  const auto found = reports.find(address);
+  if (found == reports.end() || !found->second.durable()) return false;
+  const wire::Roster& stored = found->second.roster();
+  return wire::merge(stored, roster).SerializeAsString() == stored.SerializeAsString();
 }
 
 SeatSurvey survey_seats(SystemEnv& env, const Cluster& cluster, const std::set<Address>& addresses,

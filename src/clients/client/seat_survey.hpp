@@ -21,11 +21,14 @@ struct SeatSurvey {
   /// The report of a gateway that leads, or null.
   const wire::SeatReport* leader() const;
 
-  /// The newest roster heard of. If the gateways have never been changed, each knows only its own
-  /// cluster file, and the leader's is preferred. Throws Error if nobody has answered.
+  /// The newest roster heard of. Until the log is founded, each gateway knows only its own cluster
+  /// file, and this is any one's. Throws Error if nobody has answered.
   wire::Roster roster() const;
 
   bool is_ready(const Address& address) const;
+
+  /// Whether that gateway has said that its disk has `roster`, or a newer one.
+  bool has_stored(const Address& address, const wire::Roster& roster) const;
 };
 
 /// Asks the gateways at `addresses`, and any others that their answers name. It blocks until each

@@ -17,7 +17,7 @@ bool is_sound(const Seat& seat) {
          seat.port() != 0 && std::in_range<std::uint16_t>(seat.port());
 }
 
-/// The address breaks a tie, so that all gateways come to the same roster.
+/// The address breaks a tie between stand-ins, so that all gateways come to the same roster.
 auto recency(const Seat& seat) { return std::tuple(seat.generation(), seat.host(), seat.port()); }
 
 }  // namespace
@@ -40,13 +40,18 @@ bool was_changed(const Roster& roster) {
                              [](const Seat& seat) { return seat.generation() > 0; });
 }
 
+bool is_same_holder(const Seat& a, const Seat& b) {
+  return a.name() == b.name() && a.host() == b.host() && a.port() == b.port();
+}
+
 Roster merge(const Roster& ours, const Roster& theirs) {
   const bool theirs_is_newer = theirs.serial() > ours.serial();
   Roster merged = theirs_is_newer ? theirs : ours;
   const Roster& other = theirs_is_newer ? ours : theirs;
   for (int rank = 0; rank < std::min(merged.seats_size(), other.seats_size()); ++rank) {
     Seat& seat = *merged.mutable_seats(rank);
-    if (recency(other.seats(rank)) <= recency(seat)) continue;
+    if (other.seats(rank).generation() == 0 || recency(other.seats(rank)) <= recency(seat))
+      continue;
     const bool votes = seat.votes();
     seat = other.seats(rank);
     seat.set_votes(votes);

@@ -16,6 +16,9 @@ void validate(const Roster& roster);
 /// False for the gateways that a cluster began with.
 bool was_changed(const Roster& roster);
 
+/// Whether the names and addresses are the same.
+bool is_same_holder(const Seat& a, const Seat& b);
+
 /// What two gateways know together. The higher serial decides which seats there are and which of
 /// them vote, and each seat's higher generation decides its address.
 Roster merge(const Roster& ours, const Roster& theirs);

@@ -1,5 +1,7 @@
 #include "log/peers.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -10,6 +12,7 @@ namespace {
 
 /// One more pushes out the oldest.
 constexpr std::size_t kMaxStrangers = 16;
+constexpr Duration kWarningPeriod = 10s;
 
 }  // namespace
 
@@ -21,7 +24,7 @@ Peers::Peers(Env& env, const Config& config, const Membership& members, Handlers
       hello_(config.hello) {
   const Replica& self = config.replicas[config.rank];
   *hello_.mutable_seat() = make_seat(self.name, self.address);
-  hello_.set_founders(config.replicas.size());
+  *hello_.mutable_founders() = members.roster();
   follow_roster();
 }
 
@@ -52,8 +55,11 @@ void Peers::dial(std::size_t peer, const Address& address) {
 }
 
 std::optional<std::size_t> Peers::identify(const wire::Hello& hello) const {
-  // Founders that disagree on their number would disagree on what a majority is.
-  if (!members_.agreed() && hello.founders() != members_.seats()) return std::nullopt;
+  // Until the log is founded, only those with the very same list are peers.
+  if (!members_.agreed() && !std::ranges::equal(hello.founders().seats(), members_.roster().seats(),
+                                                wire::is_same_holder)) {
+    return std::nullopt;
+  }
   const auto found = std::ranges::find_if(ranks_, [&](std::size_t rank) {
     const wire::Seat& seat = members_.seat(rank);
     return seat.name() == hello.name() && address_of(seat) == address_of(hello.seat());
@@ -80,11 +86,18 @@ void Peers::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
 
 void Peers::hear_out(std::unique_ptr<Link> link, const std::string& name) {
   if (strangers_.size() == kMaxStrangers) strangers_.pop_front();
+  if (members_.agreed()) {
+    wire::Message greeting;
+    *greeting.mutable_keepalive()->mutable_roster() = members_.roster();
+    link->send(greeting);
+  }
   link->set_handlers({
       .on_message =
           [this, name](wire::Message& message) {
             if (message.log().has_roster()) handlers_.on_roster(message.log().roster());
-            throw Error("{} is not another replica of this log: check the cluster file", name);
+            if (members_.agreed()) throw Error("{} is not known here as a replica", name);
+            warn_of_dispute(name);
+            throw Error("the gateways' cluster files list different gateways");
           },
       .on_close =
           [this, closed = link.get()](std::string_view) {
@@ -92,6 +105,13 @@ void Peers::hear_out(std::unique_ptr<Link> link, const std::string& name) {
           },
   });
   strangers_.push_back(std::move(link));
+}
+
+void Peers::warn_of_dispute(const std::string& name) {
+  if (env_.now() < next_warning_) return;
+  next_warning_ = env_.now() + kWarningPeriod;
+  spdlog::warn("log: {} has another list of gateways; start them all with the same cluster file",
+               name);
 }
 
 void Peers::receive(std::size_t peer, wire::Message& message) {

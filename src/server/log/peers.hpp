@@ -20,7 +20,7 @@ namespace comove::log {
 /// message has come from one boot of a peer, none can follow from an earlier boot: the rejoin gate
 /// depends on this.
 ///
-/// Links follow the committed roster, and no message arrives ahead of the roster that its sender
+/// Links follow the agreed roster, and no message arrives ahead of the roster that its sender
 /// knew. A caller that is not in its seat can only exchange rosters with us.
 class Peers {
  public:
@@ -33,7 +33,7 @@ class Peers {
     std::function<void(std::size_t peer)> on_accepted;
     /// The peer's link to us has closed.
     std::function<void(std::size_t peer)> on_lost;
-    /// Somebody has told us a committed roster. May throw Error.
+    /// Somebody has told us an agreed roster. May throw Error.
     std::function<void(const wire::Roster&)> on_roster;
   };
 
@@ -67,6 +67,7 @@ class Peers {
   void dial(std::size_t peer, const Address& address);
   std::optional<std::size_t> identify(const wire::Hello& hello) const;
   void hear_out(std::unique_ptr<Link> link, const std::string& name);
+  void warn_of_dispute(const std::string& name);
   void receive(std::size_t peer, wire::Message& message);
   void notice_boot(std::size_t peer, std::uint64_t boot);
 
@@ -79,6 +80,7 @@ class Peers {
   std::array<Peer, wire::kMaxSeats> peers_;
   /// Callers without a seat, which are refused once their first message has shown their roster.
   std::deque<std::unique_ptr<Link>> strangers_;
+  Instant next_warning_{};
 };
 
 }  // namespace comove::log

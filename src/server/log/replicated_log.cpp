@@ -117,7 +117,9 @@ class Log final : public ReplicatedLog {
   }
 
   const wire::Roster& roster() const override { return store_.members().roster(); }
-  SharedRoster changed_roster() const override { return store_.members().agreed(); }
+  SharedRoster changed_roster() const override {
+    return wire::was_changed(roster()) ? store_.members().agreed() : nullptr;
+  }
 
   std::string seat(std::size_t rank, const Replica& holder) override {
     wake();
@@ -129,6 +131,7 @@ class Log final : public ReplicatedLog {
   Status status() const override {
     return {
         .seated = store_.members().is_seated(),
+        .roster_is_durable = store_.members().agreed() && store_.has_stored_members(),
         .votes = store_.members().votes(config_.rank),
         .gated = !member_.has_rejoined(),
         .catching_up = catching_up_,

@@ -71,7 +71,7 @@ struct Retention {
 };
 
 struct Config {
-  /// 1, 3 or 5, in the same order on every replica. Once the membership has been changed, the log
+  /// 1, 3 or 5, which found a new log once all of them have the same list. From then on the log
   /// knows better, and only this replica's own name and address are taken from here.
   std::vector<Replica> replicas;
   std::size_t rank = 0;
@@ -103,6 +103,8 @@ struct Config {
 struct Status {
   /// False if this process has been replaced, or has yet to be given its seat.
   bool seated = true;
+  /// The roster is agreed among several replicas, and is on this one's disk.
+  bool roster_is_durable = false;
   /// False while it is new in its seat, and copies the log.
   bool votes = true;
   /// This replica has yet to make sure that its disk lacks nothing that it once held.
@@ -209,7 +211,7 @@ class ReplicatedLog {
   /// If leading, passes leadership to the replica that is furthest ahead.
   virtual void hand_over() = 0;
 
-  /// Who keeps the log: the newest committed roster, or else the replicas of the Config.
+  /// Who keeps the log: the newest agreed roster, or until there is one the would-be founders.
   virtual const wire::Roster& roster() const = 0;
   /// The same, but null until the first change. The pointer changes exactly when the roster does.
   virtual SharedRoster changed_roster() const = 0;

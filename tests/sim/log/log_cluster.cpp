@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "comove/log_files.pb.h"
 #include "log/storage/history_file.hpp"
 #include "node/reception.hpp"
 
@@ -20,6 +21,12 @@ constexpr std::size_t kMaxPendingBytes = 16 << 10;
 constexpr Index kEnd = std::numeric_limits<Index>::max();
 
 std::size_t rank_at(const std::string& host) { return std::stoul(host.substr(1)); }
+
+wire::StoredVote load_vote(sim::Disk& disk) {
+  wire::StoredVote vote;
+  if (!Folder(disk, "test").load("vote", vote)) vote.set_term(kOrigin.term);
+  return vote;
+}
 
 }  // namespace
 
@@ -139,6 +146,9 @@ void LogCluster::boot(std::size_t rank) {
     own.rank = seat_of(rank);
     own.hello = cluster_.hello(replica(rank).name, wire::Hello::REPLICA);
     if (adjust_) adjust_(own);
+    if (obeys_files && !wire::was_changed(load_vote(disk(rank)).roster())) {
+      store_roster(rank, &Membership(own).roster());
+    }
     return std::make_shared<Process>(*this, rank, env, own);
   });
 }
@@ -321,6 +331,14 @@ void LogCluster::replace_disk(std::size_t rank, const sim::DiskImage& image) {
   machine(rank).lose_power();
   disk(rank).restore(image);
   nodes_[rank].damaged = true;
+}
+
+void LogCluster::store_roster(std::size_t rank, const wire::Roster* roster) {
+  wire::StoredVote vote = load_vote(disk(rank));
+  vote.clear_promised();
+  vote.clear_roster();
+  if (roster != nullptr) *vote.mutable_roster() = *roster;
+  Folder(disk(rank), "test").save("vote", vote);
 }
 
 std::vector<std::string> LogCluster::sealed_segments(std::size_t rank) {

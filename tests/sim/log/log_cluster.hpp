@@ -84,6 +84,8 @@ class LogCluster {
 
   /// Cuts the power and replaces the disk. The replica counts as damaged until its gate opens.
   void replace_disk(std::size_t rank, const sim::DiskImage& image);
+  /// Rewrites the roster in the vote file of a machine that is down. Null leaves it none.
+  void store_roster(std::size_t rank, const wire::Roster* roster);
   bool is_damaged(std::size_t rank) const { return nodes_[rank].damaged; }
   std::vector<std::string> sealed_segments(std::size_t rank);
   std::vector<std::string> history_files(std::size_t rank);
@@ -96,6 +98,8 @@ class LogCluster {
   std::optional<Duration> load_period = 5ms;
   /// The share of entries whose durability is checked, which is slow.
   double audit_share = 1;
+  /// Sabotage: until it knows of a change, a replica that starts takes its file for the roster.
+  bool obeys_files = false;
   /// As Network::inspector, for the log's messages. One that it clears is lost.
   std::function<bool(std::size_t from, std::size_t to, wire::LogMessage&)> tamper;
 

@@ -94,7 +94,7 @@ TEST_P(Changing, AReplacedProcessHasItsSeatAgainOnlyAfterARestart) {
   cluster.machine(former).kill();
 }
 
-TEST_P(Changing, FoundersWhoseFilesDifferDoNotMix) {
+TEST_P(Changing, AFounderThatRestartsWithAFileOfFiveStillCountsThree) {
   const std::size_t fourth = cluster.add_machine(3);
   const std::size_t fifth = cluster.add_machine(4);
   cluster.file(fourth)[4] = cluster.replica(fifth);
@@ -103,15 +103,15 @@ TEST_P(Changing, FoundersWhoseFilesDifferDoNotMix) {
     cluster.machine(rank).kill();
     cluster.machine(rank).reboot();
   }
-  // It would take the other four for its peers, and three of five for a majority.
-  drop = [&](std::size_t from, std::size_t to, const Message& message) {
-    EXPECT_FALSE(from == leader && to == other(0) && message.has_answer());
-    return false;
-  };
+  ASSERT_TRUE(opens(other(0), 1s));
+  cluster.machine(other(1)).lose_power();
   cluster.load_period = 5ms;
   EXPECT_TRUE(cluster.commits(200, 3s));
-  cluster.file(other(0)) = cluster.file(leader);
-  cluster.machine(other(0)).kill();
+  // With the other two it would be three of five.
+  cluster.machine(leader).lose_power();
+  run_for(100ms);
+  EXPECT_FALSE(cluster.commits(1, 3s));
+  EXPECT_FALSE(cluster.status(fourth).seated || cluster.status(fifth).seated);
 }
 
 TEST_P(Changing, ALeaderThatHasCommittedNothingChangesNothing) {
@@ -314,7 +314,6 @@ std::uint64_t newest_sealed_change(LogCluster& cluster, std::size_t rank) {
   return serial;
 }
 
-// The first change is also what turns a folder without a roster into one with.
 TEST(Membership, APowerCutAtAnyDiskCallOfAReplacementLosesNothing) {
   for (int calls = 1; calls <= 120; ++calls) {
     SCOPED_TRACE(calls);

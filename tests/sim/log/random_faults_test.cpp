@@ -284,6 +284,20 @@ TEST_P(RandomFaults, LoseNothingWhileMembersChange) {
   run_seeds(GetParam(), {.changes_members = true});
 }
 
+TEST(RandomFaultsSabotage, FindEntriesWithoutAMajorityIfEachReplicaObeysItsFile) {
+  int caught = 0;
+  for (std::uint64_t seed = 1; seed <= 25; ++seed) {
+    LogCluster cluster(seed, seed % 2 == 0 ? 3 : 5, draw_config(seed));
+    cluster.audit_share = 0.05;
+    cluster.obeys_files = true;
+    Steward steward(cluster);
+    steward.start();
+    Vandal(cluster, steward, false).run(4s);
+    if (!cluster.violation().empty()) ++caught;
+  }
+  EXPECT_GT(caught, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Replicas, RandomFaults, testing::Values(3, 5),
                          testing::PrintToStringParamName());
 

@@ -32,6 +32,10 @@ bool Steward::can_lose(std::size_t rank) {
 }
 
 void Steward::work() {
+  // No command rewrites the file of a log that has yet to be founded.
+  is_founded_ = is_founded_ || cluster_.leader();
+  if (!is_founded_) return;
+  if (may_begin_ && random_.chance(newcomer_ ? 0.2 : 0.05)) hand_out_a_file();
   if (newcomer_) return go_on();
   if (cluster_.members().size() % 2 == 0 || (may_begin_ && random_.chance(0.1))) begin_change();
 }
@@ -44,6 +48,11 @@ void Steward::begin_change() {
   } else {
     begin_replacement();
   }
+  if (!newcomer_) return;
+  files_.push_back(cluster_.file(*newcomer_));
+  // Every run lingers before its first change, when the files are all that tells of one.
+  const bool waits = files_.size() == 2 || random_.chance(0.2);
+  asks_from_ = cluster_.world().elapsed() + (waits ? cluster_.world().between(0s, 4s) : 0s);
 }
 
 void Steward::begin_replacement() {
@@ -72,6 +81,7 @@ void Steward::begin_replacement() {
 void Steward::go_on() {
   const std::size_t rank = *newcomer_;
   if (!may_begin_) cluster_.machine(rank).reboot();
+  if (cluster_.world().elapsed() < asks_from_) return;
   if (stand_in_) {
     const std::size_t any = cluster_.members()[random_.below(stand_in_->seats_size())];
     if (cluster_.is_running(any)) cluster_.log(any).stand_in(*stand_in_);
@@ -82,7 +92,6 @@ void Steward::go_on() {
   if (leaver_ && (cluster_.is_damaged(*leaver_) || random_.chance(0.5))) scrap(*leaver_);
   newcomer_ = leaver_ = std::nullopt;
   stand_in_.reset();
-  update_some_files();
 }
 
 void Steward::scrap(std::size_t rank) {
@@ -90,15 +99,19 @@ void Steward::scrap(std::size_t rank) {
   cluster_.scrap(rank);
 }
 
-void Steward::update_some_files() {
-  const std::vector<std::size_t> members = cluster_.members();
-  if (members.size() % 2 == 0) return;
-  for (const std::size_t rank : members) {
-    if (!random_.chance(0.3)) continue;
-    cluster_.file(rank).clear();
-    for (const std::size_t member : members)
-      cluster_.file(rank).push_back(cluster_.replica(member));
-  }
+void Steward::hand_out_a_file() {
+  const std::vector<std::size_t> ranks = machines();
+  const std::size_t rank = ranks[random_.below(ranks.size())];
+  const std::size_t version =
+      random_.chance(0.6) ? files_.size() - 1 : random_.below(files_.size());
+  const std::vector<Replica>& file = files_[version];
+  const std::size_t seat = cluster_.seat_of(rank);
+  if (seat >= file.size() || file[seat].address != cluster_.replica(rank).address) return;
+  cluster_.file(rank) = file;
+  if (!cluster_.is_running(rank) || !random_.chance(0.3)) return;
+  spdlog::info("change: r{} restarts with file {}", rank, version);
+  cluster_.machine(rank).kill();
+  cluster_.machine(rank).reboot();
 }
 
 std::size_t Steward::count_damaged(std::optional<std::size_t> except) {

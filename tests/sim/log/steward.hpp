@@ -11,12 +11,14 @@ namespace comove::log {
 
 /// An operator who changes the membership at random, one command after another: three grow to five,
 /// a member is replaced whether or not it runs, or a stand-in takes over from one that is scrapped.
-/// Replaced machines may run on and be seated again, and cluster files are updated only at times.
+/// Replaced machines may run on and be seated again. Each command writes a new cluster file, and
+/// may then wait. At any moment a machine may be given any file that lists it, and be restarted.
 ///
 /// It also knows how many disks the log promises to survive the loss of at each moment.
 class Steward {
  public:
-  explicit Steward(LogCluster& cluster) : cluster_(cluster), random_(cluster.world().random()) {}
+  explicit Steward(LogCluster& cluster)
+      : cluster_(cluster), random_(cluster.world().random()), files_{cluster.file(0)} {}
 
   void start();
   /// Begins no further change, and returns whether the last one ends within `limit`.
@@ -39,12 +41,13 @@ class Steward {
   void begin_replacement();
   void go_on();
   void scrap(std::size_t rank);
-  void update_some_files();
+  void hand_out_a_file();
   std::size_t count_damaged(std::optional<std::size_t> except = {});
   std::size_t tolerance(bool replacing);
 
   LogCluster& cluster_;
   Random& random_;
+  bool is_founded_ = false;
   bool may_begin_ = true;
   bool has_rot_ = false;
   std::set<std::size_t> scrapped_;
@@ -52,6 +55,10 @@ class Steward {
   std::optional<std::size_t> newcomer_;
   std::optional<std::size_t> leaver_;
   std::optional<wire::Roster> stand_in_;
+  /// The command asks for nothing before this.
+  Duration asks_from_{};
+  /// Every version of the cluster file.
+  std::vector<std::vector<Replica>> files_;
 };
 
 }  // namespace comove::log

@@ -32,6 +32,7 @@ Member::Member(Env& env, const Config& config, Store& store, Reader& reader, Pee
       boot_(env.entropy()),
       health_(env, config, members_),
       brake_(env, health_),
+      founding_(config, store),
       gate_(members_.roster()),
       timer_(env, config, members_),
       cadence_(env, config),
@@ -163,6 +164,7 @@ void Member::answer(std::size_t peer, const wire::LogPoll& poll) {
   answer.set_leader(is_leader() && !members_.is_changing());
   answer.set_roster_serial(store_.stored_vote().roster_serial());
   answer.set_voteless(!members_.votes(config_.rank));
+  answer.set_promised(founding_.has_promised());
   answer.set_fit(is_fit());
   answer.set_sent_ns(poll.sent_ns());
   answer.set_round_trip_ns(health_.round_trip().count());
@@ -175,6 +177,7 @@ void Member::hear(std::size_t peer, const wire::LogAnswer& answer) {
     return;
   }
   health_.hear(peer, answer);
+  if (members_.stage() != Membership::Stage::kFounded) return founding_.hear(peer, answer);
   if (is_gated()) {
     return gate_.hear(peer, answer, next_round_) ? poll() : void();
   }
@@ -293,6 +296,8 @@ void Member::settle() {
 void Member::check_invariants() const {
   invariant(core_.has_value() == (standing_ != Standing::kAsking),
             "a replica takes part exactly once the gate has a floor");
+  invariant(!core_ || members_.stage() == Membership::Stage::kFounded,
+            "a cluster file never says who votes");
   invariant(!has_rejoined_ || !is_gated(), "the gate never closes again");
   invariant(is_leader() == (office() != Office::kNone), "a replica holds office while it leads");
   invariant(reign_.has_value() == usher_.has_value(), "each reign has an usher");

@@ -12,6 +12,7 @@
 #include "log/raft/cadence.hpp"
 #include "log/raft/core.hpp"
 #include "log/raft/election_timer.hpp"
+#include "log/raft/founding.hpp"
 #include "log/raft/gate.hpp"
 #include "log/raft/handover_brake.hpp"
 #include "log/raft/peer_health.hpp"
@@ -77,7 +78,7 @@ class Member {
   /// Works towards `holder` voting in that seat, and returns what that is waiting for.
   std::string seat(std::size_t rank, const Replica& holder);
 
-  /// Takes in a committed roster from outside the log. Throws Error if it is malformed.
+  /// Takes in an agreed roster from outside the log. Throws Error if it is malformed.
   void learn(const wire::Roster& roster);
 
   /// Whether the gate is open and the disk also has the checkpoint that its log needs. A replica
@@ -93,7 +94,8 @@ class Member {
 
  private:
   enum class Standing {
-    /// The gate has no floor yet. The replica only sends and answers polls.
+    /// The log is not founded, or the gate has no floor yet. The replica only sends and answers
+    /// polls.
     kAsking,
     /// It copies entries, but does not stand, and votes for nobody whose log is below the floor.
     kCatchingUp,
@@ -170,6 +172,7 @@ class Member {
   std::uint64_t wanted_round_ = 0;
   PeerHealth health_;
   HandoverBrake brake_;
+  Founding founding_;
   Gate gate_;
   Standing standing_ = Standing::kAsking;
   bool has_rejoined_ = false;

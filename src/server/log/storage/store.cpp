@@ -16,6 +16,27 @@ constexpr Duration kRetentionPause = 2s;
 /// Freeing a whole segment's entries at once would hold up the node's thread.
 constexpr int kMaxEvictions = 512;
 
+Vote load_vote(const Folder& folder) {
+  wire::StoredVote stored;
+  if (!folder.load(kVoteFile, stored)) return {};
+  Vote vote{stored.term(), stored.voted_for(), {.is_promise = stored.has_promised()}};
+  if (stored.has_promised() || stored.has_roster()) {
+    vote.members.roster = std::make_shared<const wire::Roster>(
+        stored.has_promised() ? stored.promised() : stored.roster());
+  }
+  return vote;
+}
+
+void save_vote(const Folder& folder, const Vote& vote) {
+  wire::StoredVote stored;
+  stored.set_term(vote.term);
+  stored.set_voted_for(vote.voted_for);
+  if (const auto& [roster, is_promise] = vote.members; roster) {
+    *(is_promise ? stored.mutable_promised() : stored.mutable_roster()) = *roster;
+  }
+  folder.save(kVoteFile, stored);
+}
+
 }  // namespace
 
 struct Store::Batch {
@@ -42,14 +63,11 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
       tail_(folder_, config.segment_bytes),
       cache_base_(archive_.last()),
       committed_(cache_base_.index),
-      members_(config),
+      stored_vote_(load_vote(folder_)),
+      members_(config, stored_vote_.members),
       roll_at_(env.now() + config.segment_age),
       lane_(env.make_lane("log-write")) {
-  if (wire::StoredVote vote; folder_.load(kVoteFile, vote)) {
-    set_vote(vote.term(), vote.voted_for());
-    if (vote.has_roster()) members_.learn(vote.roster());
-  }
-  const SharedRoster stored_roster = members_.agreed();
+  set_vote(stored_vote_.term, stored_vote_.voted_for);
   // A process that was killed may have left names that are visible but not yet durable.
   env.disk().sync_names();
   std::vector<SegmentName> open = names;
@@ -62,7 +80,7 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
   if (term_ < last().term) {
     set_vote(last().term, 0);
   }
-  stored_vote_ = {term_, voted_for_, stored_roster};
+  stored_vote_ = {term_, voted_for_, stored_vote_.members};
   if (!can_start_after(base())) {
     spdlog::error("log: the checkpoint is damaged or missing; this replica needs one from a peer");
     checkpoints_.require(base().index);
@@ -150,7 +168,7 @@ void Store::pause_retention() {
 
 void Store::tidy() {
   // A restart does not look for changes of membership in sealed segments.
-  if (!archive_.is_sealing() && stored_vote_.roster == members_.agreed()) {
+  if (!archive_.is_sealing() && has_stored_members()) {
     if (const auto name = tail_.release(std::min(stored_, committed_))) {
       const auto at = [&](Position p) { return cache_.begin() + (p.index - cache_base_.index); };
       archive_.seal(*name, Entries(at(name->after), at(*name->last)));
@@ -169,11 +187,7 @@ void Store::tidy() {
 
 void Store::write(Batch& batch) {
   if (batch.vote) {
-    wire::StoredVote vote;
-    vote.set_term(batch.vote->term);
-    vote.set_voted_for(batch.vote->voted_for);
-    if (batch.vote->roster) *vote.mutable_roster() = *batch.vote->roster;
-    folder_.save(kVoteFile, vote);
+    save_vote(folder_, *batch.vote);
     batch.vote_stored = true;
   }
   if (batch.reset) {

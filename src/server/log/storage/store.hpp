@@ -19,11 +19,10 @@ struct Vote {
   Term term = kOrigin.term;
   /// A rank plus one, or 0.
   std::uint64_t voted_for = 0;
-  /// Null until the gateways are changed. Like the vote, a roster must reach the disk before
-  /// the messages and entries that follow it.
-  SharedRoster roster;
+  /// Like the vote, a roster must reach the disk before the messages and entries that follow it.
+  MembersRecord members;
 
-  std::uint64_t roster_serial() const { return roster ? roster->serial() : 0; }
+  std::uint64_t roster_serial() const { return members.roster ? members.roster->serial() : 0; }
   bool operator==(const Vote&) const = default;
 };
 
@@ -67,7 +66,7 @@ class Store {
   void reset(Position base);
   bool is_resetting() const { return resetting_; }
 
-  Vote vote() const { return {term_, voted_for_, members_.agreed()}; }
+  Vote vote() const { return {term_, voted_for_, members_.record()}; }
   Term term() const { return term_; }
   const Vote& stored_vote() const { return stored_vote_; }
   void set_vote(Term term, std::uint64_t voted_for) {
@@ -77,6 +76,8 @@ class Store {
 
   Membership& members() { return members_; }
   const Membership& members() const { return members_; }
+  /// Whether the disk says of the membership all that it should.
+  bool has_stored_members() const { return stored_vote_.members == members_.record(); }
 
   /// Starts whatever writing and sealing is due.
   void flush();
@@ -133,8 +134,8 @@ class Store {
   Index committed_ = 0;
   Term term_ = kOrigin.term;
   std::uint64_t voted_for_ = 0;
-  Membership members_;
   Vote stored_vote_;
+  Membership members_;
   bool vote_damaged_ = false;
   bool checking_vote_ = false;
 

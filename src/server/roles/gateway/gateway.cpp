@@ -134,7 +134,7 @@ void Gateway::describe(wire::NodeStatus& status) const {
 }
 
 void Gateway::leave(const std::function<void()>& done) {
-  if (!leader_ || cluster_.with_role(RoleKind::kGateway).size() == 1) return done();
+  if (!leader_ || log_->roster().seats_size() == 1) return done();
   log_->hand_over();
   // The successor may need this replica's vote, so stay until it leads.
   leaving_ = env_.every(5ms, [this, done] {

@@ -30,6 +30,7 @@ wire::SeatReport SeatService::serve(const wire::SeatRequest& request) {
   gateway_.describe(status);
   report.set_leads(status.leader());
   report.set_ready(status.ready());
+  report.set_durable(log_.status().roster_is_durable);
   *report.mutable_roster() = log_.roster();
   return report;
 }
