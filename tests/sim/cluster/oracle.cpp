@@ -128,16 +128,17 @@ void Oracle::seal(const wire::Step& step) {
     const std::int64_t value = return_between(old, prices_[symbol], version, sealed.settings);
     if (value != 0) sealed.returns[symbol] = value;
   }
-  sealed.remembered = remember(version, sealed);
+  sealed.remembered = remember(version, sealed, step.after_hours());
   sealed_[version] = std::move(sealed);
 }
 
 /// A version is forgotten once it is beyond the reach of the settings, and a longer reach does not
 /// bring it back.
-std::vector<std::int64_t> Oracle::remember(std::int64_t version, const Sealed& sealed) const {
+std::vector<std::int64_t> Oracle::remember(std::int64_t version, const Sealed& sealed,
+                                           bool after_hours) const {
   const bool trading_time = sealed.settings.trading_time();
   std::vector<std::int64_t> versions;
-  if (!trading_time || !sealed.returns.empty()) versions.push_back(version);
+  if (!trading_time || (!sealed.returns.empty() && !after_hours)) versions.push_back(version);
   if (sealed_.empty()) return versions;
   const auto& [previous, last] = *sealed_.rbegin();
   const std::size_t reach = std::min(reach_of(last.settings), reach_of(sealed.settings));

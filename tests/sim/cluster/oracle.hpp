@@ -66,7 +66,8 @@ class Oracle {
   Window window(const Sealed& sealed, const std::set<std::string>& symbols, const wire::View& view,
                 std::int64_t lag) const;
   void seal(const wire::Step& step);
-  std::vector<std::int64_t> remember(std::int64_t version, const Sealed& sealed) const;
+  std::vector<std::int64_t> remember(std::int64_t version, const Sealed& sealed,
+                                     bool after_hours) const;
   std::int64_t one_step(const std::string& symbol, std::int64_t version) const;
 
   std::vector<StoredQuote> quotes_;
