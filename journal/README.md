@@ -22,6 +22,8 @@ options that lost.
 |---|---|
 | [reading-files](reading-files.md) | Unsorted files, times with no zone, and what the reader may guess |
 | [market-files](market-files.md) | What a row means: venues, one-sided quotes, bars and splits |
+| [unclear-bars](unclear-bars.md) | One check for bars that repeat, jump or lie a step apart; and holidays |
+| [one-reader](one-reader.md) | Reading DataFrames with the reader of files, and the two examples |
 | [generator](generator.md) | How the synthetic market is made, and made hard to search |
 
 ## Correlation and views

@@ -4,6 +4,7 @@ import csv
 import os
 import shutil
 import subprocess
+from decimal import Decimal
 from pathlib import Path
 
 import numpy as np
@@ -136,6 +137,23 @@ def test_what_the_program_remarks_on_is_a_warning():
         assert comove.replay(closes(30)).empty
     with pytest.warns(UserWarning, match="no zone"):
         replay(closes(30).tz_localize(None))
+
+
+def test_a_sent_frame_keeps_every_digit_and_passes_over_rows_with_no_time(tmp_path):
+    times = pd.to_datetime([1_644_589_800_000_000_007, None, 1_644_589_801_020_000_000], utc=True)
+    frame = pd.DataFrame({
+        "ts": times.tz_convert("America/St_Johns"),
+        "symbol": [b"A\0\0", b"B", "É"],
+        "price": [Decimal("123456789.123456789"), 1, 1e-05],
+    })
+    with LocalCluster(tmp_path, "--searchers", 1) as cluster:
+        with comove.Feed(cluster.file, history=True) as feed:
+            with pytest.warns(UserWarning, match="1 row with no time"):
+                comove.send_frame(feed, frame, cursor=3)
+        stored = csv.DictReader(cluster.run("export", "quotes").stdout.splitlines())
+    assert [(int(row["ts"]), row["symbol"], row["bid"]) for row in stored] == [
+        (times[0].value, "A", "123456789.123456789"), (times[2].value, "É", "0.00001")
+    ]
 
 
 def test_a_setting_can_be_turned_off():

@@ -468,6 +468,13 @@ def test_codes_under_an_unknown_heading_do_not_become_one_symbol(tmp_path, price
     assert found == {("600001.SH", "600002.SH"): RIGHT}
 
 
+@pytest.mark.parametrize("fields", ["ERSTER,TIEF,HOCH,SCHLUSS", "开盘,最低,最高,收盘,甲,乙,丙,丁,戊"])
+def test_the_fields_of_one_instrument_are_not_symbols(tmp_path, fields):
+    more = ",7" * (fields.count(",") - 3)
+    files = wide(f"Date,{fields}", lambda i, a, b: f"{day(i)},{a + 0.1},{a - 1},{a + 1},{a}{more}")
+    assert "may be fields" in comove("replay", save(tmp_path, files), *DAILY, check=False).stderr
+
+
 def test_two_bars_are_found_in_any_two_files_however_little_memory_there_is(tmp_path):
     rows = [f"{START + 60 * i},S{n},{100 + i % 7}" for i in range(400) for n in range(500)]
     files = {"a.csv": text("ts,symbol,close", rows), "b.csv": text("ts,symbol,close", [rows[-1]])}

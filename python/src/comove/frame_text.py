@@ -1,6 +1,8 @@
 """Writes DataFrames as CSV, with nothing lost and nothing interpreted.
 
-to_csv() takes several times as long, and writes a symbol of type bytes as b'AAA'.
+to_csv() takes many times as long, and writes a symbol of type bytes as b'AAA'. Here each distinct
+value is spelled once, and NumPy lays out the rows: a column's text is a matrix with a row of bytes
+for each cell, padded with zeros that are dropped at the end.
 """
 
 from collections.abc import Iterable
@@ -28,7 +30,7 @@ def write_frames(pieces: Iterable["DataFrame"], file: Path) -> "DataFrame | None
                 part = piece.iloc[start:start + rows]
                 columns = [*map(part.index.get_level_values, _levels(part))]
                 columns += [column for _, column in part.items()]
-                text.write(_lines(zip(*map(_cells, columns))))
+                text.write(_rows(columns))
     return None if first is None else first.iloc[:0]
 
 
@@ -58,52 +60,63 @@ def _header(frame: "DataFrame") -> bytes:
         unnamed = {"M": "" if "ts" in columns else "ts"}
         rows = [[index.names[level] or unnamed.get(index.get_level_values(level).dtype.kind, "")
                  for level in _levels(frame)] + [*columns]]
-    return _lines(map(_cell, row) for row in rows)
+    return b"".join(b",".join(map(_cell, row)) + b"\n" for row in rows)
 
 
-def _lines(rows: Iterable[Iterable[str]]) -> bytes:
-    return ("\n".join(map(",".join, rows)) + "\n").encode(errors="surrogateescape")
+def _rows(columns: list[Any]) -> Any:
+    import numpy
+
+    comma = numpy.full((len(columns[0]), 1), ord(","), numpy.uint8)
+    rows = numpy.hstack([part for column in columns for part in (*_text(column), comma)])
+    rows[:, -1] = ord("\n")
+    return rows[rows != 0]
 
 
-def _cells(column: Any) -> list[str]:
-    """Each distinct value is spelled once."""
+def _text(column: Any) -> list[Any]:
     import numpy
     import pandas
 
+    if column.dtype.kind == "M":
+        return _times(pandas.DatetimeIndex(column))
     try:
         places, values = pandas.factorize(column)
     except TypeError:  # Its cells are lists or the like.
         places, values = pandas.factorize(column.astype(str))
-    if values.dtype.kind == "M":
-        texts = _times(pandas.DatetimeIndex(values))
-    elif values.dtype.kind == "f" and column.dtype.itemsize < 8:
+    if column.dtype.kind == "f" and column.dtype.itemsize < 8:
         # A float32 stands for its own shortest form: widened, 412.1 would be 412.100006.
-        texts = numpy.asarray(values, "float32").astype(str).tolist()
-    else:
-        texts = list(map(repr if values.dtype.kind in "iuf" else _cell, values.tolist()))
-    # A missing value has the place -1.
-    cells: list[str] = numpy.array([*texts, ""], dtype=object)[places].tolist()
-    return cells
+        return [_spread(numpy.asarray(values, "float32").astype(str), places)]
+    return [_spread(map(repr if column.dtype.kind in "iuf" else _cell, values.tolist()), places)]
 
 
-def _times(times: Any) -> list[str]:
+def _times(times: Any) -> list[Any]:
     """With their offsets, since a daily bar belongs to the date that it shows in its own zone."""
     import numpy
+    import pandas
 
-    local = times.tz_localize(None).to_numpy()
-    texts: list[str] = numpy.datetime_as_string(local).tolist()
-    if times.tz is None:
-        return texts
-    offsets = ((local - times.tz_convert(None).to_numpy()) // numpy.timedelta64(1, "m")).tolist()
-    spelled = {
-        minutes: f"{'-' if minutes < 0 else '+'}{abs(minutes) // 60:02}:{abs(minutes) % 60:02}"
-        for minutes in set(offsets)
-    }
-    return list(map(str.__add__, texts, map(spelled.__getitem__, offsets)))
+    local = times.tz_localize(None).to_numpy("datetime64[ns]")
+    seconds, nanos = numpy.divmod(local.view("int64"), 10**9)
+    places, values = pandas.factorize(seconds)
+    parts = [_spread((f"{text}." for text in values.astype("datetime64[s]").astype(str)), places)]
+    for unit in (10**6, 10**3, 1):
+        parts.append(_spread(map("{:03}".format, range(1000)), nanos // unit % 1000))
+    if times.tz is not None:
+        offsets = (local - times.tz_convert(None).to_numpy("datetime64[ns]")).view("int64")
+        places, values = pandas.factorize(offsets // (60 * 10**9))
+        zones = (f"{'+-'[minutes < 0]}{abs(minutes) // 60:02}:{abs(minutes) % 60:02}"
+                 for minutes in values.tolist())
+        parts.append(_spread(zones, places))
+    for part in parts:
+        part[times.isna()] = 0
+    return parts
 
 
-def _cell(value: object) -> str:
-    if isinstance(value, bytes):  # Those of a fixed size are padded.
-        value = value.rstrip(b"\0").decode(errors="surrogateescape")
-    text = str(value)
-    return '"' + text.replace('"', '""') + '"' if any(c in text for c in ',"\r\n') else text
+def _spread(texts: Iterable[str | bytes], places: Any) -> Any:
+    """The matrix of the texts at those places. A missing value has the place -1."""
+    import numpy
+
+    return numpy.array([*texts, ""], "S").take(places).view(numpy.uint8).reshape(len(places), -1)
+
+
+def _cell(value: object) -> bytes:
+    text = value if isinstance(value, bytes) else str(value).encode()
+    return b'"' + text.replace(b'"', b'""') + b'"' if any(c in text for c in b',"\r\n') else text

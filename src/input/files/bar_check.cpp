@@ -71,7 +71,8 @@ void BarCheck::take_jump(Last& last, const Quote& bar, double price, Census& cen
     last.scale *= price < last.price ? factor : 1 / factor;
     what += fmt::format(", and was rescaled by {}", factor);
   }
-  if (++jumps_ <= ReadReport::Symbols::kMaxNamed) census.report().note(what);
+  const bool is_named = ++jumps_ <= ReadReport::Symbols::kMaxNamed;
+  census.report().note(is_named ? what : "and so do further bars");
 }
 
 /// A daily bar at a round hour late in the day may be the close of that date, or the start of the

@@ -34,7 +34,7 @@ class BarCheck {
  private:
   /// A listing's last bar, as it was written, and the factor by which its prices are changed.
   struct Last {
-    UnixNanos time;
+    UnixNanos time = UnixNanos::min();
     double price = 0;
     double scale = 1;
   };

@@ -1,9 +1,12 @@
 #include "files/price_text.hpp"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <array>
 #include <charconv>
 #include <limits>
+#include <regex>
 #include <string>
 
 #include "base/error.hpp"
@@ -136,6 +139,13 @@ PriceCell to_price(const Decimal& number, int decimals) {
   return {.price = Price{number.negative ? -nanos : nanos}};
 }
 
+/// Whether the text has a digit, perhaps a full-width or an Arabic one, which cannot be read.
+bool has_any_digit(std::string_view text) {
+  static const std::regex kDigit{"[0-9]|\xef\xbc[\x90-\x99]|\xd9[\xa0-\xa9]|\xdb[\xb0-\xb9]"};
+  return has_digit(text) || (!std::ranges::all_of(text, absl::ascii_isascii) &&
+                             std::regex_search(text.begin(), text.end(), kDigit));
+}
+
 /// Databento's and LOBSTER's numbers for an empty side of the book.
 bool is_sentinel(std::string_view text) {
   return text == "9223372036854775807" || text == "9999999999" || text == "-9999999999";
@@ -150,7 +160,7 @@ PriceCell parse_price(std::string_view text, PriceStyle style) {
     }
   }
   // A spreadsheet's failed formulas start with #.
-  if (!has_digit(text) || text.starts_with('#') || is_sentinel(text) || is_missing(text)) {
+  if (!has_any_digit(text) || text.starts_with('#') || is_sentinel(text) || is_missing(text)) {
     return {PriceStatus::kMissing};
   }
   if (const auto number = parse_decimal(text, style.decimal_mark)) {

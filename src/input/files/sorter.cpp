@@ -75,13 +75,18 @@ class Sorter::Merge {
 
   std::vector<Quote> next() {
     std::vector<Quote> block;
-    block.reserve(kBlockQuotes);
     while (!heads_.empty() && block.size() < kBlockQuotes) {
       const std::size_t first = heads_.top().second;
       heads_.pop();
       // Runs are often disjoint, so take all that comes before the next one's head.
       const Head limit = heads_.empty() ? Head{UnixNanos::max(), runs_.size()} : heads_.top();
       Run& run = runs_[first];
+      if (run.taken == 0 && Head{run.quotes.back().time, first} < limit && block.empty()) {
+        block.swap(run.quotes);
+        enter(first);
+        return block;
+      }
+      block.reserve(kBlockQuotes);
       do {
         block.push_back(run.quotes[run.taken++]);
       } while (run.taken < run.quotes.size() && block.size() < kBlockQuotes &&

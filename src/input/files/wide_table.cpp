@@ -99,15 +99,17 @@ bool hold_a_bar(std::span<const Layout::Series> four, const Header& header) {
          std::abs(*highs.begin() - *lows.begin()) == 1 && ranges < 10 * moves;
 }
 
-bool has_lower_case(const Layout::Series& series) {
-  return std::ranges::any_of(
-      series.symbol, [](char c) { return absl::ascii_islower(c) || !absl::ascii_isascii(c); });
+/// Whether a heading is more like a word than a ticker or a code.
+bool is_word(const Layout::Series& series) {
+  const auto is_small = [](char c) { return absl::ascii_islower(c) || !absl::ascii_isascii(c); };
+  return std::ranges::any_of(series.symbol, is_small) ||
+         (series.symbol.size() > 5 && !has_digit(series.symbol));
 }
 
 bool may_be_fields(std::span<const Layout::Series> all, const Header& header) {
   for (std::size_t first = 0; first + 4 <= all.size() && all.size() <= kMaxLongColumns; ++first) {
     const auto four = all.subspan(first, 4);
-    if (std::ranges::all_of(four, has_lower_case) && hold_a_bar(four, header)) return true;
+    if (std::ranges::any_of(four, is_word) && hold_a_bar(four, header)) return true;
   }
   return are_named_like_fields(all);
 }

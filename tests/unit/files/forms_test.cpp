@@ -38,6 +38,7 @@ TEST_F(Forms, MistakesAreNamedWithTheirLine) {
            {"1739284201,A,1x,2", "\"1x\" is not a price"},
            {"1739284201,A,1" + std::string(59, '\xe7') + ",2", R"(\xe7\xe7" is not a price)"},
            {"1739284201,A,1\u20ac\x1b,2", "\"1\u20ac\\x1b\" is not a price"},
+           {"1739284201,A,\uff11.\uff15,2", "is not a price"},
            {"1739284201,A,1,5,2", "5 cells under 4 headings"},
            {"1739284201,A,\"1,5\",2", "decimal comma"},
            {"1739284201,A,1", "cut short"},
@@ -126,6 +127,7 @@ TEST_F(Forms, AGivenUnitKeepsTimesNearTheEpoch) {
   options.time_unit_ns = 1;
   EXPECT_THAT(read_text(kHeader + "0,A,1,2\n1500000000,A,1,2\n"),
               ElementsAre("0 A 1 2", "1.5 A 1 2"));
+  EXPECT_THAT(read_text("ts,A\n0,1\n"), ElementsAre("0 A 1 1"));
 }
 
 TEST_F(Forms, ACompactTimeNeedsNoSeconds) {
