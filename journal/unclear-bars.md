@@ -42,6 +42,12 @@ round factor gives 0.7263 for both files. The reader does that only when told to
 looks the same. The column of previous closes in one of the files would have given the factor exactly, but
 would have been one more vendor's rule.
 
+## Fields in any language
+
+The test for an open, a high, a low and a close ran only on tables of up to eight columns. We lifted that limit,
+and at once refused ten rows of eight stocks that moved as one. What tells them apart is that an open and a close
+change places every other row. Wider tables must now show that too.
+
 ## Holidays
 
 | Option | Against |

@@ -379,7 +379,7 @@ ADVISED = {
         each(
             "{}.csv",
             "日期,代码,开盘,收盘,最高,最低,成交量,成交额,振幅,换手率,市盈率",
-            lambda i, s, p: f"{day(i)},7,{p + 0.1},{p},{p + 0.3},{p - 0.2},9{i},8{i},1,2,3",
+            lambda i, s, p: f"{day(i)},7,{PRICES[s][i - 1]},{p},{p + 1.1},{p - 1.1},9,8,1,2,3",
         ),
         [*DAILY, "--time-column", "日期"],
         "--price-column",
@@ -471,8 +471,17 @@ def test_codes_under_an_unknown_heading_do_not_become_one_symbol(tmp_path, price
 @pytest.mark.parametrize("fields", ["ERSTER,TIEF,HOCH,SCHLUSS", "开盘,最低,最高,收盘,甲,乙,丙,丁,戊"])
 def test_the_fields_of_one_instrument_are_not_symbols(tmp_path, fields):
     more = ",7" * (fields.count(",") - 3)
-    files = wide(f"Date,{fields}", lambda i, a, b: f"{day(i)},{a + 0.1},{a - 1},{a + 1},{a}{more}")
+    opens = [100.2, *PRICES["AAA"]]
+    files = wide(f"Date,{fields}", lambda i, a, b: f"{day(i)},{opens[i]},{a - 1},{a + 1},{a}{more}")
     assert "may be fields" in comove("replay", save(tmp_path, files), *DAILY, check=False).stderr
+
+
+def test_symbols_that_move_as_one_are_not_fields(tmp_path):
+    def row(i, a, b):
+        return f"{day(i)}," + ",".join(f"{a + shift / 10:.1f}" for shift in (1, 3, 0, 2, *range(8)))
+
+    files = wide("Date," + ",".join(f"Fund {letter}" for letter in "ABCDEFGHIJKL"), row)
+    assert "of 12 symbols" in comove("read", save(tmp_path, files), *DAILY).stderr
 
 
 def test_two_bars_are_found_in_any_two_files_however_little_memory_there_is(tmp_path):

@@ -17,6 +17,9 @@ namespace {
 /// No vendor's long file is wider, and among so many symbols some are spelled like headings.
 constexpr std::size_t kMaxLongColumns = 128;
 
+/// A table of so few columns may well be the fields of one instrument.
+constexpr std::size_t kFewColumns = 8;
+
 bool holds_clock(const Header& header, std::size_t column) {
   const std::string cell = header.sample.empty() ? "" : header.sample.front()[column];
   const bool is_packed = cell.size() >= 4 && std::ranges::all_of(cell, absl::ascii_isdigit);
@@ -75,12 +78,16 @@ bool are_named_like_fields(std::span<const Layout::Series> all) {
 
 /// Whether four neighbouring columns are an open, a high, a low and a close, in any language: one
 /// is never under the others and one never over them, though all lie within a few moves.
-bool hold_a_bar(std::span<const Layout::Series> four, const Header& header) {
+/// Four symbols that move as one can pass that, so with `must_turn` the other two must also change
+/// places as often as an open and a close do.
+bool hold_a_bar(std::span<const Layout::Series> four, const Header& header, bool must_turn) {
   std::set<int> highs{0, 1, 2, 3};
   std::set<int> lows = highs;
   double ranges = 0;
   double moves = 0;
+  std::size_t turns = 0;
   std::optional<double> before;
+  std::array<int, 4> order{0, 1, 2, 3};
   for (const Row& row : header.sample) {
     std::array<double, 4> prices{};
     std::ranges::transform(four, prices.begin(),
@@ -91,12 +98,16 @@ bool hold_a_bar(std::span<const Layout::Series> four, const Header& header) {
     std::erase_if(highs, [&](int i) { return prices[i] < high; });
     std::erase_if(lows, [&](int i) { return prices[i] > low; });
     if (highs.empty() || lows.empty()) return false;
+    const auto price_of = [&](int i) { return prices[i]; };
+    turns += before && !std::ranges::is_sorted(order, {}, price_of) ? 1 : 0;
+    std::ranges::sort(order, {}, price_of);
     ranges += high - low;
     moves += std::abs(low - std::exchange(before, low).value_or(low));
   }
   // Every bar has its high and its low side by side, as four symbols seldom would.
   return header.sample.size() >= 5 && highs.size() == 1 && lows.size() == 1 &&
-         std::abs(*highs.begin() - *lows.begin()) == 1 && ranges < 10 * moves;
+         std::abs(*highs.begin() - *lows.begin()) == 1 && ranges < 10 * moves &&
+         (!must_turn || (turns > 2 && turns * 4 > header.sample.size()));
 }
 
 /// Whether a heading is more like a word than a ticker or a code.
@@ -109,7 +120,8 @@ bool is_word(const Layout::Series& series) {
 bool may_be_fields(std::span<const Layout::Series> all, const Header& header) {
   for (std::size_t first = 0; first + 4 <= all.size() && all.size() <= kMaxLongColumns; ++first) {
     const auto four = all.subspan(first, 4);
-    if (std::ranges::any_of(four, is_word) && hold_a_bar(four, header)) return true;
+    const auto words = std::ranges::count_if(four, is_word);
+    if (words > 0 && hold_a_bar(four, header, words < 4 || all.size() > kFewColumns)) return true;
   }
   return are_named_like_fields(all);
 }
