@@ -25,7 +25,7 @@ column. A column of volumes that passes for a symbol now fails as a jump, in any
 A quote does not carry its row, and 32 bytes a quote is what bounds the sorter. So on a refusal the input is
 read again, to find the two rows and the column in which they differ. A pipe gets the symbol and the time alone.
 
-The reader was not to grow, and did: from 5,525 lines to about 5,860. The check, that second reading and four
+The reader was not to grow, and did: from 5,525 lines to about 5,870. The check, that second reading and four
 flags cost more than the rules that they replaced. We looked for more to delete. The check on split ratios
 still catches three for two, and the check on files' names still covers ticks, so both stayed.
 

@@ -347,6 +347,7 @@ ADVISED = {
         "",
     ),
     "ends beside starts": (hours("close_time", 3600), HOURLY, "--bar-seconds 3600", ""),
+    "other ends": (hours("bar_end", 3600), [*HOURLY, "--time-column", 1], "--bar-seconds 3600", ""),
     "last instants beside starts": (hours("time", 3599.999), HOURLY, "--bar-seconds 3600", ""),
     "ends of days beside dates": (
         {

@@ -85,7 +85,9 @@ def _text(column: Any) -> list[Any]:
     if column.dtype.kind == "f" and column.dtype.itemsize < 8:
         # A float32 stands for its own shortest form: widened, 412.1 would be 412.100006.
         return [_spread(numpy.asarray(values, "float32").astype(str), places)]
-    return [_spread(map(repr if column.dtype.kind in "iuf" else _cell, values.tolist()), places)]
+    if column.dtype.kind in "iuf":
+        return [_spread(map(repr, values.tolist()), places)]
+    return [_spread(map(_cell, values.tolist()), places)]
 
 
 def _times(times: Any) -> list[Any]:

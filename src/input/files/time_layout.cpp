@@ -162,7 +162,9 @@ void choose_times(Layout& layout, const Header& header, const ReadOptions& optio
   }
   // No bar starts in the last second of a minute.
   const auto ends_minute = [](Stamp stamp) { return stamp.time.time_since_epoch() % 1min >= 59s; };
-  layout.is_stamped_at_end = header.keys[layout.time] == "closetime" ||
+  const std::string& key = header.keys[layout.time];
+  layout.is_stamped_at_end = key.find("close") != std::string::npos || key.starts_with("end") ||
+                             key.ends_with("end") ||
                              (layout.holds_closes && !layout.calendar && sample.stamps.size() > 1 &&
                               std::ranges::all_of(sample.stamps, ends_minute));
   layout.holds_closes = options.bar_seconds || (layout.holds_closes && !layout.is_stamped_at_end);
