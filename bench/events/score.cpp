@@ -42,7 +42,6 @@ void for_each_line(const char* path, const auto& take) {
 wire::Result parse_result(const json::object& line) {
   wire::Result result;
   result.set_version(line.at("version").as_int64());
-  result.set_warming_up(line.at("warming_up").as_bool());
   for (const json::value& listed : line.at("groups").as_array()) {
     wire::Group& group = *result.add_groups();
     group.set_id(listed.at("id").as_int64());
@@ -51,6 +50,16 @@ wire::Result parse_result(const json::object& line) {
     }
   }
   return result;
+}
+
+Event parse_event(const json::value& fields) {
+  const json::string& kind = fields.at("kind").as_string();
+  return {.kind = kind == "formed" ? Event::Kind::kFormed
+                  : kind == "grew" ? Event::Kind::kGrew
+                                   : Event::Kind::kBrokeUp,
+          .version = to_version(fields.at("version").as_int64()),
+          .listed_at = to_version(fields.at("listed_at").as_int64()),
+          .group = {.id = fields.at("id").to_number<std::uint64_t>()}};
 }
 
 Plant* plant_of(const wire::Group& group, std::int64_t version, std::vector<Plant>& plants) {
@@ -93,7 +102,7 @@ void score(const char* truth_path, const char* results_path) {
                       line.at("ends").as_int64() + settings.window()});
   });
   Results results;
-  std::vector<OutlinePtr> outlines;
+  std::vector<Event> events;
   for_each_line(results_path, [&](const json::object& line) {
     if (line.at("type") != "result") return;
     const wire::Result result = parse_result(line);
@@ -103,14 +112,16 @@ void score(const char* truth_path, const char* results_path) {
         if (plant->first_listed == 0) plant->first_listed = result.version();
       }
     }
-    outlines.push_back(outline_of(result, settings));
+    if (const json::value* raised = line.if_contains("events")) {
+      std::ranges::transform(raised->as_array(), std::back_inserter(events), parse_event);
+    }
     results[result.version()] = result;
   });
   if (results.empty()) throw Error("{} holds no results", results_path);
 
   int unplanted = 0;
   int grew = 0;
-  for (const Event& event : find_events(outlines, Version{}, wire::step_of(settings))) {
+  for (const Event& event : events) {
     const auto& groups = results.at(count(event.listed_at)).groups();
     const auto group = std::ranges::find(groups, event.group.id, &wire::Group::id);
     Plant* plant = plant_of(*group, count(event.listed_at), plants);

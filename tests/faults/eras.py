@@ -26,18 +26,19 @@ class Era:
         earlier = self.rules.window if view.emerging else 0
         return earlier + (view.window or self.rules.window) + view.horizon - 1
 
-    def deciding(self, name, version):
-        """The versions whose returns decide this result."""
+    def deciding(self, name, version, before=0):
+        """The versions whose returns decide this result, and those of the `before` before it."""
         step = self.rules.step
-        first = max(self.oldest, version - (self.reach(name) - 1) * step)
+        first = max(self.oldest, version - (self.reach(name) + before - 1) * step)
         return range(first, version + 1, step)
 
-    def narrowed(self, returns, name, result):
+    def narrowed(self, returns, name, result, before=0):
         """Only what bears on one result: its versions, its members and whatever else moved.
 
         The reference takes the square of the symbols' number, which junk would make too large.
         """
-        versions = [v for v in self.deciding(name, result["version"]) if v in returns.by_version]
+        deciding = self.deciding(name, result["version"], before)
+        versions = [version for version in deciding if version in returns.by_version]
         members = {symbol for group in result["groups"] for symbol in group["members"]}
         kept = np.array([symbol in members for symbol in returns.symbols])
         for version in versions:
@@ -48,6 +49,7 @@ class Era:
             returns.joined[kept],
             {version: returns.by_version[version][kept] for version in versions},
             {newest: returns.quoted_at[newest][kept]},
+            {version: returns.changes[version][kept] for version in versions},
         )
 
 

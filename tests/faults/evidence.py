@@ -13,6 +13,7 @@ import subprocess
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from decimal import Decimal
+from urllib.parse import urlencode
 
 import numpy as np
 import pandas as pd
@@ -48,11 +49,26 @@ def collect(target, folder, note, settings, views, load):
 
 def collect_summaries(target, note, view, newest):
     """What each publisher derives from the results up to a version that is known to be there."""
-    for address, name in itertools.product(target.publishers, ["sizes", "events"]):
+    for address in target.publishers:
         with contextlib.closing(target.http(address, 60)) as connection:
-            path = f"/v1/{name}?view={view}&to={newest}"
-            status, body = target.get(connection, path)
-        note("summary", publisher=label(address), path=path, status=status, body=json.loads(body))
+            _ask_about(target, connection, functools.partial(note, publisher=label(address)),
+                       view, newest)
+
+
+def _ask_about(target, connection, note, view, newest):
+    def ask(subject, path, query=""):
+        path = f"/v1/{path}?view={view}{query}"
+        status, body = target.get(connection, path)
+        note("summary", subject=subject, path=path, status=status, body=json.loads(body))
+
+    _, result = target.get(connection, f"/v1/results/{newest}?view={view}")
+    ask("followers", f"results/{newest}/followers")
+    for group in json.loads(result).get("groups", [])[:1]:
+        ask("detail", f"results/{newest}/groups/{group['id']}")
+        ask("related", "related", f"&version={newest}&group={group['id']}")
+        ask("related", "related", f"&version={newest}&{urlencode({'symbol': group['members'][0]})}")
+    for name in "sizes", "events":
+        ask(name, name, f"&to={newest}")
 
 
 def _replay(target, note, view, span):

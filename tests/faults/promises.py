@@ -9,6 +9,7 @@ from faults.groups_first import GroupsFirst
 from faults.instruments import count_instruments
 from faults.line import SECOND
 from faults.quoting import Faithfulness, Quoting
+from faults.sayings import Sayings
 from faults.sealing import Sealing
 from faults.sketch import Sketch
 from faults.skips import Skips
@@ -51,6 +52,7 @@ class Checker:
             "true": (
                 self._results_are_right, self._instruments_are_counted,
                 self._groups_keep_their_names, early.nothing_is_disputed,
+                Sayings(self._record, self._returns).breaches,
             ),
             "sealed by the rules": (Sealing(self._record, self._tolerance_s).breaches,),
             "ordered": (

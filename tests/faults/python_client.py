@@ -60,8 +60,9 @@ def subscribe(view, cluster):
     for message in comove.subscribe(cluster, view):
         fields = {"type": type(message).__name__.lower(), **dataclasses.asdict(message)}
         for group in fields.get("groups", []):
-            if not group["rests_on"]:
-                del group["rests_on"]
+            for mark in "rests_on", "warming_up":
+                if not group[mark]:
+                    del group[mark]
         if isinstance(message, comove.Skipped):
             fields |= {"from": message.first, "to": message.last}
         print(json.dumps(fields), flush=True)

@@ -20,27 +20,17 @@ class Sketch(Window):
         super().__init__(returns, result["version"], view)
 
     def _find_edges(self):
-        self.moved = np.count_nonzero(self.steps, 0) >= self.min_moves
-        units, size = self._unit_series(), len(self.column)
-        self.correlation, self.adjacent = np.zeros((size, size)), np.zeros((size, size), bool)
+        units, size = np.ascontiguousarray((self.units * self.moved).T), len(self.column)
+        self.adjacent = np.zeros((size, size), bool)
         least = self.view.threshold
         for group in self._result["groups"]:
-            members = [self.column[symbol] for symbol in group["members"]]
+            members = self.columns(group["members"])
             near = (units[members[:FIRST_MEMBERS]] @ units.T).min(0) >= least
             others = np.union1d(members, np.flatnonzero(near))
             pairs = np.ix_(members, others)
-            self.correlation[pairs] = units[members] @ units[others].T
             margin = np.where(np.isin(others, members), -ROUNDING, ROUNDING)
-            self.adjacent[pairs] = self.correlation[pairs] >= least + margin
+            self.adjacent[pairs] = units[members] @ units[others].T >= least + margin
         np.fill_diagonal(self.adjacent, False)
-
-    def _unit_series(self):
-        """Rows whose dot products are the view's correlations, or 0 where there can be no edge."""
-        series, market = self.capped - self.capped.mean(0), self.market - self.market.mean()
-        if self.view.market_neutral and market.any():
-            series -= np.outer(market, market @ series / (market @ market))
-        series *= self.moved
-        return np.ascontiguousarray((series / np.maximum(np.linalg.norm(series, axis=0), 1e-30)).T)
 
     @property
     def edges(self):

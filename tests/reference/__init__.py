@@ -4,6 +4,7 @@ It recomputes every window from scratch, so it is slow and plain.
 """
 
 from reference.returns import Returns, Rules, read_returns
-from reference.window import View, Window
+from reference.series import Series, View
+from reference.window import Window
 
-__all__ = ["Returns", "Rules", "View", "Window", "read_returns"]
+__all__ = ["Returns", "Rules", "Series", "View", "Window", "read_returns"]

@@ -1,6 +1,6 @@
 """From a CSV of quotes to the one-step returns of every version."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from decimal import Decimal
 
 import numpy as np
@@ -8,6 +8,7 @@ import pandas as pd
 
 SECOND = 10**9
 NEVER = -(2**62)
+LONGEST_HOLIDAY_S = 14 * 86_400
 
 
 @dataclass(frozen=True)
@@ -31,6 +32,8 @@ class Returns:
     joined: np.ndarray
     by_version: dict
     quoted_at: dict
+    changes: dict = field(default_factory=dict)  # As `by_version`, with the gaps too.
+    after_hours: set = field(default_factory=set)
 
     def at(self, version):
         return self.by_version.get(version, np.zeros(len(self.symbols), np.int64))
@@ -100,15 +103,34 @@ def returns_from(closing_quotes, rules):
     stamped = np.full(len(symbols), NEVER)
     for version, rows in quotes.groupby("version", sort=True):
         rows = rows[(rows.ts > NEVER) & (rows.ts >= stamped[rows.column])]
-        returns = np.zeros(len(symbols), np.int64)
+        changes = np.zeros(len(symbols), np.int64)
         shut_from = next(reversed(result.by_version), version) + rules.step
         aged_to = min(version, shut_from) if rules.step == 86_400 else version
         oldest = (aged_to - rules.max_gap * rules.step) * SECOND
         for column, b in zip(rows.column.tolist(), rows.price.tolist()):
-            if stamped[column] >= oldest:
-                returns[column] = one_step(int(price[column]), b)
+            if price[column]:
+                changes[column] = one_step(int(price[column]), b)
+        result.changes[int(version)] = changes
+        result.by_version[int(version)] = np.where(stamped >= oldest, changes, 0)
         price[rows.column] = rows.price
         stamped[rows.column] = rows.ts
-        result.by_version[int(version)] = returns
         result.quoted_at[int(version)] = stamped.copy()
+    result.after_hours = set(_after_hours(result.by_version))
     return result
+
+
+def _after_hours(by_version):
+    """The versions in which only a few instruments moved, in a market that is closed."""
+    breadths, stragglers = [], set()
+    for version, returns in by_version.items():
+        if not (movers := np.flatnonzero(returns).tolist()):
+            continue
+        recent = [n for v, n in breadths[-300:] if v >= version - LONGEST_HOLIDAY_S]
+        rank = max(3, len(recent) // 10)
+        usual = sorted(recent)[-rank] if len(recent) >= rank else 0
+        stragglers.update(movers)
+        if len(stragglers) <= min(usual // 10, 20 + usual // 100):
+            yield version
+        else:
+            breadths.append((version, len(movers)))
+            stragglers = set()

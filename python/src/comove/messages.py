@@ -13,6 +13,7 @@ class Group:
     return_bp: float
     quiet: list[str]
     rests_on: int | None = None
+    warming_up: bool = False
 
 
 @dataclass(frozen=True)

@@ -19,7 +19,7 @@ Moment = str | int | datetime.date
 
 GROUP_COLUMNS = [
     "version", "view", "rank", "id", "since", "size", "members", "mean_correlation", "return_bp",
-    "quiet", "warming_up", "digest", "late_quotes", "missing_lines", "silent_lines",
+    "quiet", "warming_up", "digest", "late_quotes", "missing_lines", "silent_lines", "rests_on",
 ]
 EVENT_COLUMNS = ["version", "kind", "id", "listed_at", "size_before", "size", "sample"]
 PAGE_STEPS = {"results": 120, "events": 3600}
@@ -65,7 +65,7 @@ def groups_frame(results: Iterable[Document], zone: str = "UTC") -> "DataFrame":
             for rank, group in enumerate(result["groups"], 1):
                 yield shared | group | {"rank": rank, "size": len(group["members"])}
 
-    return _frame(rows(), GROUP_COLUMNS, zone)
+    return _frame(rows(), GROUP_COLUMNS, zone).astype({"rests_on": "Int64"})
 
 
 def _frame(rows: Iterable[Document], columns: list[str], zone: str) -> "DataFrame":

@@ -1,0 +1,122 @@
+"""Moves, charts and correlations are those of the prices, across halts, nights and twin series."""
+
+import io
+import json
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from reference import Rules, Series, View, Window, answers, read_returns
+from support import LocalCluster, comove, json_lines, wait_for
+from support.made_market import START, link, names_of, noise, prices_of, write_quotes
+
+SECTOR = names_of(12)
+
+
+def replay(path, *flags):
+    return {r["version"] - START: r for r in json_lines(comove("replay", path, "--json", *flags).stdout)}
+
+
+def move_bp(prices, members, first, last):
+    """Between two versions, straight from the table."""
+    known = prices[members].ffill()
+    return 1e4 * np.log(known.loc[START + last - 1] / known.loc[START + first - 1]).mean()
+
+
+def halted(steps, since, until):
+    """A sector stops trading, and comes back 8% lower."""
+    returns = noise(steps, 40)
+    link(returns, slice(0, 12), 0.8)
+    prices = prices_of(returns)
+    prices.iloc[until:, :12] *= 0.92
+    prices.iloc[since:until, :12] = np.nan
+    return prices
+
+
+def overnight(future=False):
+    """Two sessions of 400 s, 1,000 s apart. A sector opens the second one 3% higher."""
+    returns = noise(1800, 60)
+    link(returns, slice(0, 12), 0.8)
+    prices = prices_of(returns)
+    prices.iloc[1400:, :12] *= 1.03
+    prices.iloc[400:1400, :-1 if future else None] = np.nan
+    return prices
+
+
+# In the second, the sector is gone for so long that its instruments are forgotten.
+@pytest.mark.parametrize("since, until", [(200, 230), (100, 500)])
+def test_a_move_includes_a_halt_and_a_correlation_does_not(tmp_path, since, until):
+    prices = halted(until + 80, since, until)
+    path, last = write_quotes(tmp_path / "q.csv", prices), until + 80
+    result = replay(path)[last]
+    [group] = result["groups"]
+    assert group["members"] == SECTOR and "rests_on" not in group
+    assert group["return_bp"] == pytest.approx(move_bp(prices, SECTOR, last - 300, last), abs=1)
+    assert group["return_bp"] < -750
+    Window(read_returns(path), START + last).check(result)
+
+
+@pytest.mark.parametrize("future", [False, True])
+def test_in_trading_time_a_night_is_in_the_move_and_not_in_the_window(tmp_path, future):
+    prices = overnight(future)
+    path = write_quotes(tmp_path / "q.csv", prices)
+    results = replay(path, "--trading-time")
+    # The first quotes of the morning start no return, so their version takes no place.
+    for version, places_today in (1401, 0), (1402, 1), (1500, 99):
+        [group] = results[version]["groups"]
+        assert group["members"] == SECTOR and not results[version]["warming_up"]
+        true = move_bp(prices, SECTOR, 100 + places_today, version)
+        assert group["return_bp"] == pytest.approx(true, abs=0.5)
+    assert not any(result.get("events") for result in results.values())
+    if future:
+        assert "counts as closed" in results[900]["notice"]
+        assert results[900]["digest"] == results[400]["digest"]
+    returns = read_returns(path, Rules(trading_time=True))
+    for version in list(results)[::37]:
+        Window(returns, START + version).check(results[version])
+
+
+def test_a_cluster_charts_the_prices_through_a_night_with_a_future(tmp_path):
+    path = write_quotes(tmp_path / "q.csv", overnight(future=True))
+    returns, replayed = read_returns(path, Rules(trading_time=True)), replay(path, "--trading-time")
+    with LocalCluster(tmp_path / "data", "--searchers", 1, "--trading-time") as cluster:
+        cluster.run("feed", path)
+        wait_for(lambda: cluster.get(f"/v1/results/{START + 1800}")[0] == 200)
+        for version in 900, 1401, 1402, 1500, 1701, 1702:
+            url, window = f"/v1/results/{START + version}", Window(returns, START + version)
+            result = json.loads(cluster.get(url)[1])
+            window.check(result)
+            assert result["digest"] == replayed[version]["digest"]
+            detail = json.loads(cluster.get(f"{url}/groups/{result['groups'][0]['id']}")[1])
+            answers.check_detail(window, detail)
+        span = "--from", START + 1500, "--to", START + 1500, "--json"
+        for source in [], ["--stored-returns"], ["--stored-returns", "--window", 300]:
+            [stored] = json_lines(cluster.run("replay", *source, *span).stdout)
+            Window(returns, START + 1500).check(stored)
+
+
+def test_identical_series_have_a_correlation_of_1_though_they_are_nearly_the_market(tmp_path):
+    returns = np.zeros((320, 11))
+    returns[:, :10] = 600 * (-1) ** np.arange(320)[:, None] + 100 * noise(320, 1)
+    returns[100:102, 10] = 0.001, -0.001
+    path = write_quotes(tmp_path / "q.csv", prices_of(returns))
+    results = [r for version, r in replay(path, "--market-neutral").items() if version > 110]
+    assert {group["mean_correlation"] for r in results for group in r["groups"]} == {1}
+    pairs = comove("export", "correlations", path, "--market-neutral", "--version", START + 320,
+                   "--among", ",".join(SECTOR[:10]))
+    assert np.allclose(pd.read_csv(io.StringIO(pairs.stdout)).correlation, 1, 0, 1e-9)
+
+
+def test_identical_series_that_rise_steadily_are_related_by_1(tmp_path):
+    returns = noise(101, 6)
+    returns[:, :2] = 900 + 0.002 * noise(101, 1, seed=2)
+    path = write_quotes(tmp_path / "q.csv", prices_of(returns))
+    with LocalCluster(tmp_path / "data", "--searchers", 1, "--window", 100) as cluster:
+        cluster.run("feed", path)
+        url = f"/v1/related?symbol=S000&version={START + 101}"
+        wait_for(lambda: cluster.get(url)[0] == 200)
+        answer = json.loads(cluster.get(url)[1])
+    assert answer["with"][0] == {"symbol": "S001", "correlation": 1}
+    series = Series(read_returns(path, Rules(window=100)), START + 101, View())
+    answers.check_related(series, {"groups": []}, answer)
