@@ -192,7 +192,14 @@ def test_a_sent_frame_is_fetched_as_it_replays(tmp_path):
     )
     assert [gap["cause"] for gap in groups.attrs["gaps"]] == ["no quotes", "not yet"]
     assert hour.time.dt.strftime("%H:%M").unique()[[0, -1]].tolist() == ["12:30", "13:29"]
-    assert list(zip(events.kind, events.time.dt.hour)) == [("formed", 11), ("broke_up", 14)]
+    assert list(zip(events.kind, events.time.dt.hour)) == [("formed", 12), ("broke_up", 14)]
+
+
+def test_a_frame_marks_the_groups_that_rest_on_one_step():
+    groups = replay(closes())
+    first = groups[groups["size"] == len(CROWD)].iloc[0]
+    assert first.rests_on == first.version and groups.rests_on.isna().mean() > 0.8
+    assert replay(closes().iloc[:5]).rests_on.dtype == "Int64"
 
 
 def test_fetched_groups_name_the_lines_whose_quotes_came_late(tmp_path):

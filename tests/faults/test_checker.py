@@ -376,6 +376,36 @@ def dispute_a_group(record):
     answer(record)["disputed"] = [1]
 
 
+def summary(record, subject):
+    return next(e["body"] for e in record.events["summary"] if e["subject"] == subject)
+
+
+def announce_a_break_up_of_an_intact_group(record):
+    result = answer(record)
+    group = result["groups"][0]
+    summary(record, "events")["events"].append({
+        "kind": "broke_up", "version": result["version"], "listed_at": result["version"],
+        "id": group["id"], "size_before": len(group["members"]), "size": 0,
+    })
+
+
+def invent_a_follower(record):
+    member = summary(record, "detail")["members"][0]
+    summary(record, "followers")["groups"][0]["against"].append(member)
+
+
+def drop_the_closest_related_name(record):
+    del summary(record, "related")["with"][0]
+
+
+def bend_a_path(record):
+    summary(record, "detail")["paths_bp"][0][-2] += 0.1
+
+
+def doubt_a_sound_group(mark, value):
+    return lambda record: answer(record)["groups"][0].update({mark: value})
+
+
 # Each falsification, with words of the breach that it must cause.
 DETAILS = [
     (show_other_groups_first, "history lacks what"),
@@ -395,6 +425,12 @@ DETAILS = [
     (misstate("warming_up", lambda value: not value), "the result says"),
     (misstate("instruments", lambda value: value + 1), "the result says"),
     (call_a_busy_member_quiet, "quiet members are"),
+    (doubt_a_sound_group("warming_up", True), "warming up is False"),
+    (doubt_a_sound_group("rests_on", 1), "it rests on []"),
+    (announce_a_break_up_of_an_intact_group, "its edges are intact"),
+    (invent_a_follower, "is not against group"),
+    (drop_the_closest_related_name, "the strongest with are"),
+    (bend_a_path, "not that of the prices"),
     (misstate("since", lambda value: value - 1), "and was since"),
     (rename_a_group, "is much the same"),
     (give_two_groups_one_id, "share an id"),

@@ -123,6 +123,22 @@ class Trail {
   const GroupOutline& group_;
 };
 
+/// The event for the largest listing of `whole` whose members' correlation is known to have fallen.
+std::optional<Event> proven_break_up(std::span<const OutlinePtr> past, const GroupOutline& whole) {
+  const Outline& now = *past.back();
+  std::optional<Event> event;
+  for (const wire::WatchedGroup& fallen : now.fallen) {
+    const auto then = std::ranges::find(past, to_version(fallen.listed_at()), &Outline::version);
+    if (then == past.end()) continue;
+    const auto named = std::ranges::find_if((*then)->groups, [&](const GroupOutline& group) {
+      return is_same_sample(group.members->trend, fallen.trend()) && is_same_group(group, whole);
+    });
+    if (named == (*then)->groups.end() || (event && event->size_before >= named->size)) continue;
+    event = Event{Event::Kind::kBrokeUp, now.version, (*then)->version, *named, named->size, 0};
+  }
+  return event;
+}
+
 /// A dissolving group leaves the list in pieces. The event is the whole group's, and comes when
 /// the last piece has gone.
 std::optional<Event> break_up(std::span<const OutlinePtr> past, const GroupOutline& piece) {
@@ -140,14 +156,7 @@ std::optional<Event> break_up(std::span<const OutlinePtr> past, const GroupOutli
   if (!now.trend_window) {
     return Event{Event::Kind::kBrokeUp, now.version, trail.at(peak).version, whole, whole.size, 0};
   }
-  // The event names the very members whose correlation is known to have fallen.
-  const auto fallen = std::ranges::find(now.fallen, whole.id, &Outline::Fallen::id);
-  if (fallen == now.fallen.end()) return {};
-  const auto then = std::ranges::find(past, fallen->listed_at, &Outline::version);
-  if (then == past.end()) return {};
-  const auto named = std::ranges::find((*then)->groups, whole.id, &GroupOutline::id);
-  if (named == (*then)->groups.end()) return {};
-  return Event{Event::Kind::kBrokeUp, now.version, fallen->listed_at, *named, named->size, 0};
+  return proven_break_up(past, whole);
 }
 
 /// The size of the largest crowd in the last kCrowdMemory results that shares a member with

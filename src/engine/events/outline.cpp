@@ -24,15 +24,12 @@ GroupOutline group_outline(const wire::Group& group) {
   const auto members = group.members().begin();
   std::vector sample(members,
                      members + std::min(group.members_size(), GroupOutline::kSampleMembers));
-  wire::Trend trend;
-  trend.set_now(group.trend().now());
-  *trend.mutable_earlier() = group.trend().earlier();
   return {.id = group.id(),
           .size = static_cast<std::uint32_t>(hashes.size()),
           .mean_correlation = group.mean_correlation(),
           .return_bp = group.return_bp(),
           .members = std::make_shared<const GroupOutline::Members>(
-              GroupOutline::Members{std::move(sketch), std::move(sample), std::move(trend)}),
+              GroupOutline::Members{std::move(sketch), std::move(sample), group.trend()}),
           .doubtful = is_doubtful(group)};
 }
 
@@ -54,9 +51,7 @@ OutlinePtr outline_of(const wire::Result& result, const wire::Settings& settings
                   entry_size(result, max_groups, min_size)};
   if (result.states_trends()) outline.trend_window = result.window();
   for (const wire::WatchedGroup& group : result.watched()) {
-    if (has_fallen(group, result.window())) {
-      outline.fallen.push_back({group.id(), to_version(group.listed_at())});
-    }
+    if (has_fallen(group, result.window())) outline.fallen.push_back(group);
   }
   outline.emerging = result.emerging();
   std::ranges::transform(result.groups(), std::back_inserter(outline.groups), group_outline);

@@ -26,7 +26,6 @@ struct GroupOutline {
     std::vector<std::uint32_t> sketch;
     /// Its first members, to label it with.
     std::vector<std::string> sample;
-    /// Without its slots.
     wire::Trend trend;
   };
 
@@ -66,12 +65,8 @@ struct Outline : Lineage {
   /// The view's window, if the result states trends.
   std::optional<std::uint32_t> trend_window;
   std::vector<GroupOutline> groups;
-  /// The groups that were lately firm and whose correlation has fallen, with where they are listed.
-  struct Fallen {
-    std::uint64_t id = 0;
-    Version listed_at;
-  };
-  std::vector<Fallen> fallen;
+  /// The watched groups whose correlation has fallen.
+  std::vector<wire::WatchedGroup> fallen;
   /// The events of this version, once they have been found.
   std::optional<std::vector<Event>> events;
 };

@@ -63,10 +63,11 @@ Watched still_watched(const wire::Result& previous) {
   Watched watched(previous.watched().begin(), previous.watched().end());
   for (const wire::Group& group : previous.groups()) {
     if (!group.has_trend()) continue;
-    auto kept = std::ranges::find(watched, group.id(), &wire::WatchedGroup::id);
+    auto kept = std::ranges::find_if(watched, [&](const wire::WatchedGroup& other) {
+      return is_same_sample(other.trend(), group.trend());
+    });
     if (kept == watched.end()) kept = watched.emplace(watched.end());
     if (is_outdated(*kept, group.members_size(), previous)) {
-      kept->set_id(group.id());
       kept->set_listed_at(previous.version());
       kept->set_size(group.members_size());
       kept->set_correlation(group.trend().now());
@@ -78,7 +79,7 @@ Watched still_watched(const wire::Result& previous) {
       previous.version() - std::int64_t{kEventLookbackSteps} * previous.step_s();
   std::erase_if(watched,
                 [&](const wire::WatchedGroup& group) { return group.listed_at() < oldest; });
-  // Where ids come and go quickly, those that have been gone longest make room.
+  // Where groups come and go quickly, those that have been gone longest make room.
   std::ranges::stable_sort(watched, std::greater{}, &wire::WatchedGroup::last_firm);
   watched.resize(std::min<std::size_t>(watched.size(), std::size_t{2} * previous.max_groups() + 4));
   return watched;
@@ -106,6 +107,12 @@ void add_trends(wire::Result& result, std::span<const Clique> groups, const Watc
     if (kept.last_firm() <= result.version() - hold_s) trends.push_back(group.mutable_trend());
   }
   crew.for_each(trends.size(), [&](std::size_t i) { measure(*trends[i], statistics); });
+}
+
+bool is_same_sample(const wire::Trend& a, const wire::Trend& b) {
+  const auto shared = std::ranges::count_if(
+      a.slots(), [&](Vertex slot) { return std::ranges::binary_search(b.slots(), slot); });
+  return 3 * shared > std::min(a.slots_size(), b.slots_size());
 }
 
 bool has_risen(const wire::Trend& trend, std::size_t age, std::uint32_t window) {

@@ -14,16 +14,19 @@
 /// states how the correlation of each group that could raise one has moved.
 namespace comove::events {
 
-/// A group that is not firm any more is watched from shortly before it could have broken up.
 using Watched = std::vector<wire::WatchedGroup>;
 
 /// The groups that the result after `previous` must report on, because they were lately firm.
+/// `previous` need not have been named.
 Watched still_watched(const wire::Result& previous);
 
 /// Gives the firm groups of a drafted result their trends, and adds those of the `watched`.
 /// `groups` are the result's, as slots of the statistics' window.
 void add_trends(wire::Result& result, std::span<const Clique> groups, const Watched& watched,
                 const GroupStatistics& statistics, Crew& crew = Crew::alone());
+
+/// Whether the two samples are of much the same instruments.
+bool is_same_sample(const wire::Trend& a, const wire::Trend& b);
 
 /// Whether the correlation is now above that of every stated window at least `age` places back, and
 /// clearly above one of them. `window` is the view's length.

@@ -33,6 +33,7 @@
  * @property {number} return_bp
  * @property {string[]} quiet
  * @property {number} [rests_on] The version of one step without which it would not hold.
+ * @property {boolean} [warming_up] Its members traded in too little of the window.
  */
 
 /**
@@ -90,7 +91,6 @@
  * @property {number} size_before
  * @property {number} size
  * @property {string[]} sample
- * @property {number} [rests_on]
  */
 
 /**

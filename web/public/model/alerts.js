@@ -56,16 +56,17 @@ export class Alerts {
       now - (before.get(key) ?? -Infinity) > REARM_RESULTS;
     /** @type {Alert[]} */
     const alerts = [];
+    const sound = circles.filter((circle) => !circle.isDoubtful);
     for (const symbol of watched) {
       const key = `symbol ${symbol.toUpperCase()}`;
-      const group = circles.find(({ members }) => holds(members, symbol));
+      const group = sound.find(({ members }) => holds(members, symbol));
       held.set(key, group ? now : (before.get(key) ?? -Infinity));
       // One that is in a group when it is first watched was not seen to join.
       if (!group || !before.has(key) || !isNews(key)) continue;
       alerts.push({ key, view, version, id: group.id, text: `${symbol} joined #${group.id}` });
     }
     for (const book of share === null ? [] : books) {
-      for (const circle of circles) {
+      for (const circle of sound) {
         const causes = crowding(book, circle, share ?? 1);
         // The members alone are the graver cause, and alert even if the wider one already has.
         const news = causes.find(({ key }) => isNews(key));

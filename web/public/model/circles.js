@@ -10,6 +10,7 @@
  * @property {string[]} following
  * @property {string[]} opposing
  * @property {boolean} isKnown Its followers have been read.
+ * @property {boolean} isDoubtful It rests on one step or is warming up, so it leads nobody.
  */
 
 /**
@@ -38,10 +39,12 @@
 export function circlesOf(groups, followers) {
   const grouped = new Set(followers && groups.flatMap((group) => group.members));
   const outside = (/** @type {string[]} */ names = []) => names.filter((n) => !grouped.has(n));
-  return groups.map(({ id, members }) => {
+  return groups.map(({ id, members, rests_on, warming_up }) => {
+    const isDoubtful = Boolean(rests_on ?? warming_up);
     const own = followers?.find((other) => other.id === id);
-    const [following, opposing] = [outside(own?.with), outside(own?.against)];
-    return { id, members, following, opposing, isKnown: own !== undefined };
+    const led = isDoubtful ? undefined : own;
+    const [following, opposing] = [outside(led?.with), outside(led?.against)];
+    return { id, members, following, opposing, isKnown: own !== undefined, isDoubtful };
   });
 }
 

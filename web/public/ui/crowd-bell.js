@@ -13,9 +13,8 @@ export function showCrowd(newest, visit) {
   const bell = byId("crowd");
   bell.hidden = !newest;
   if (!newest) return;
-  const doubt = newest.rests_on ? " (one step)" : "";
   const ago = `${duration(newest.age)} ago`;
-  setText(part(bell, "text"), `${counted(newest.size, "name")}${doubt}, ${ago}`);
+  setText(part(bell, "text"), `${counted(newest.size, "name")}, ${ago}`);
   setAttributes(bell, { title: `${newest.sample.join(" ")} …` });
   bell.onclick = () => visit(newest);
 }

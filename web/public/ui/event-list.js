@@ -2,7 +2,6 @@ import { isRecent } from "../model/crowds.js";
 import { clock, counted, day, moment, whole } from "../model/format.js";
 import { eventRemarks } from "../model/gaps.js";
 import { byId, keysOf, onItem, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
-import { showRestsOn } from "./rests-on.js";
 
 /** @import { EventLog } from "../data/event-log.js" */
 /** @import { GroupEvent } from "../data/types.js" */
@@ -75,7 +74,6 @@ export class EventList {
         "data-recent": isRecent(event, result),
         "data-day": newDay ? day(event.version) : "",
       });
-      showRestsOn(item, event.rests_on);
       setTexts(item, {
         time: clock(event.version),
         id: `#${event.id}`,

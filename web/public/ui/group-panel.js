@@ -4,7 +4,7 @@ import { byId, part, setAttributes, setText, setTexts } from "./dom.js";
 import { HeatMap } from "./heat-map.js";
 import { MemberList } from "./member-list.js";
 import { PathsChart } from "./paths-chart.js";
-import { showRestsOn } from "./rests-on.js";
+import { showDoubt } from "./rests-on.js";
 
 /** @import { Findings, Study } from "../data/study.js" */
 /** @import { Scene } from "../model/status.js" */
@@ -65,7 +65,7 @@ export class GroupPanel {
       "as-of": findings ? `as of ${clock(findings.result.version)}` : "",
       warning,
     });
-    showRestsOn(this.#root, findings?.group.rests_on);
+    showDoubt(this.#root, findings?.group);
     setAttributes(this.#root, {
       "data-empty": !findings,
       "data-old": warning !== "" || (history && findings?.result !== result),

@@ -4,7 +4,7 @@ import { area } from "../model/plot.js";
 import { SIZE_STEPS } from "../model/sizes.js";
 import { keepPlaces, steadyOrder } from "../model/steady.js";
 import { byId, onItem, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
-import { showRestsOn } from "./rests-on.js";
+import { showDoubt } from "./rests-on.js";
 
 /** @import { Group } from "../data/types.js" */
 /** @import { Scene } from "../model/status.js" */
@@ -128,7 +128,7 @@ function showFigures(row, group, { result, sizes }, { book }) {
     gross: exposure?.held ? money(exposure.gross) : "–",
     quiet: group.quiet.length > 0 ? `${group.quiet.length} quiet` : "",
   });
-  showRestsOn(row, group.rests_on);
+  showDoubt(row, group);
   setAttributes(part(row, "move"), { "data-sign": Math.sign(group.return_bp) });
   const series = sizes.of(group.id);
   setAttributes(part(row, "spark-area"), { d: area(series) });
