@@ -213,6 +213,18 @@ TEST_F(Twinned, TheLineEndsWithItsLastTwinAndComesBackWithTheNext) {
   finish(back);
 }
 
+TEST_F(Twinned, OneThatComesBackToAnEndedLineRevivesItBeforeItHasQuoted) {
+  Twin& first = start("a", 0, 300ms);
+  rig.produce("other", {.line = "other", .clock_stamped = true});
+  run_for(5s);
+  first.leave();
+  run_for(1s);
+  start("b", 0).until = 0;
+  const Watcher& watcher = rig.watch("watcher");
+  run_for(6s);
+  EXPECT_EQ(watcher.steps.back().lines_size(), 2);
+}
+
 TEST_F(Twinned, ANewNameFencesTheTwinsOfTheOld) {
   const Twin& old = start("a", 0);
   run_for(2s);

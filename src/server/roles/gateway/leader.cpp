@@ -131,7 +131,8 @@ std::optional<std::string> Leader::take(Session& session, const wire::Batch& bat
 std::optional<std::string> Leader::take_unpacked(Session& session, const wire::LineState& line,
                                                  const wire::Batch& batch, std::uint64_t first) {
   std::optional<std::string> notice;
-  if (!quotes_.empty() || batch.heartbeat_ns() != 0 || batch.ends() || !batch.cursor().empty()) {
+  if (!quotes_.empty() || batch.heartbeat_ns() != 0 || batch.ends() != line.ended() ||
+      !batch.cursor().empty()) {
     notice = store(session, line, batch, first);
   }
   // A producer that has yet to resend some of what it numbered is not idle, whatever it says. Nor
@@ -181,7 +182,7 @@ std::optional<std::string> Leader::store(Session& session, const wire::LineState
     logged.set_heartbeat_ns(batch.heartbeat_ns());
     logged.set_reached_ns(std::max(logged.reached_ns(), batch.heartbeat_ns()));
   }
-  if (logged.through() < next && logged.heartbeat_ns() == 0 && !logged.ends() &&
+  if (logged.through() < next && logged.heartbeat_ns() == 0 && logged.ends() == line.ended() &&
       logged.cursor().empty()) {
     return notice;
   }

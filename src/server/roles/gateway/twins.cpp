@@ -137,6 +137,10 @@ std::optional<wire::Batch> TwinWay::admit(const wire::LineState& line, const wir
   return marks_of(line, batch);
 }
 
+bool TwinWay::has_company() const {
+  return twins_->has_other(*member_, [](const Twins::Member&) { return true; });
+}
+
 void TwinWay::read_numbers(const wire::Batch& batch) {
   const auto& steps = batch.quotes().number_step();
   const int size = batch.quotes().symbol_size();
@@ -195,9 +199,10 @@ wire::Batch TwinWay::marks_of(const wire::LineState& line, const wire::Batch& ba
   if (batch.ends()) {
     state_ = State::kEnded;
     member_->has_left = true;
-    marks.set_ends(!twins_->has_other(*member_, [](const auto&) { return true; }));
-    if (marks.ends()) ends_line_after_ = line.moves();
   }
+  // What the twin's other way still carries must not bring the line back to life.
+  marks.set_ends(member_->has_left && !has_company() && (batch.ends() || line.ended()));
+  if (batch.ends() && marks.ends()) ends_line_after_ = line.moves();
   return marks;
 }
 
@@ -237,7 +242,8 @@ bool TwinWay::recall(const wire::LineState& line, Instant now) {
 void TwinWay::limit(const wire::LineState& line, wire::Receipt& receipt) const {
   receipt.set_through(std::min(line.through(), offered_));
   // Another twin may have brought the line back to life since.
-  const bool is_durable = !ends_line_after_ || line.ended() || line.moves() > *ends_line_after_ + 1;
+  const bool is_durable =
+      !ends_line_after_ || line.ended() || has_company() || line.moves() > *ends_line_after_ + 1;
   receipt.set_ended(state_ == State::kEnded && offered_ <= line.through() && is_durable);
 }
 

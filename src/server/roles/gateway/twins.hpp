@@ -110,6 +110,7 @@ class TwinWay {
   void limit(const wire::LineState& line, wire::Receipt& receipt) const;
 
  private:
+  bool has_company() const;
   void read_numbers(const wire::Batch& batch);
   void take_prints(std::span<const std::string> names, std::span<const Quote> quotes);
   void check_copies(const wire::LineState& line, std::span<const Quote> copies) const;
