@@ -52,6 +52,13 @@ void Peers::dial(std::size_t peer, const Address& address) {
   peers_[peer] = {.dialer = std::make_unique<Dialer>(
                       env_, std::vector{address}, hello_,
                       Dialer::Handlers{.on_open = on_open, .on_roster = handlers_.on_roster})};
+  const auto on_message = [this, peer](const wire::Message& message) {
+    handlers_.on_probed(peer, Instant(Duration(message.clock_probe().sent_ns())));
+  };
+  wire::Hello hello = config_.hello;
+  hello.set_purpose(wire::Hello::CLOCK);
+  peers_[peer].prober = std::make_unique<Dialer>(env_, std::vector{address}, hello,
+                                                 Dialer::Handlers{.on_message = on_message});
 }
 
 std::optional<std::size_t> Peers::identify(const wire::Hello& hello) const {
@@ -146,6 +153,14 @@ void Peers::send(std::size_t peer, wire::LogMessage message) {
 
 void Peers::send_to_all(const wire::LogMessage& message) {
   for (const std::size_t peer : ranks_) send(peer, message);
+}
+
+void Peers::probe() {
+  wire::Message message;
+  message.mutable_clock_probe()->set_sent_ns(env_.now().time_since_epoch().count());
+  for (const std::size_t peer : ranks_) {
+    if (peers_[peer].prober->backlog_bytes() == 0) peers_[peer].prober->send(message);
+  }
 }
 
 bool Peers::is_open(std::size_t peer) const {

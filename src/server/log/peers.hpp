@@ -33,6 +33,8 @@ class Peers {
     std::function<void(std::size_t peer)> on_accepted;
     /// The peer's link to us has closed.
     std::function<void(std::size_t peer)> on_lost;
+    /// The peer has answered the probe that was sent at that time.
+    std::function<void(std::size_t peer, Instant sent)> on_probed;
     /// Somebody has told us an agreed roster. May throw Error.
     std::function<void(const wire::Roster&)> on_roster;
   };
@@ -52,12 +54,16 @@ class Peers {
   void send_to_all(const wire::LogMessage& message);
   static constexpr std::size_t kMaxBacklogBytes = 64 << 20;
 
+  /// Times a round trip to each peer, on a second link in which no entries wait.
+  void probe();
+
   bool is_open(std::size_t peer) const;
   std::size_t backlog_bytes(std::size_t peer) const;
 
  private:
   struct Peer {
     std::unique_ptr<Dialer> dialer;
+    std::unique_ptr<Dialer> prober;
     std::unique_ptr<Link> caller;
     /// The boot that it has polled from, and the roster that we have sent, since our link opened.
     std::optional<std::uint64_t> boot;

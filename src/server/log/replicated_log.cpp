@@ -174,6 +174,7 @@ class Log final : public ReplicatedLog {
                   member_.lost(peer);
                   wake();
                 },
+            .on_probed = [this](std::size_t peer, Instant sent) { member_.probed(peer, sent); },
             .on_roster = [this](const wire::Roster& roster) { learn(roster); }};
   }
 

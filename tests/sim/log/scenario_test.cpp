@@ -91,6 +91,21 @@ TEST_F(Scenario, ASlowOrDistantLeaderHandsOverButOneAmongEqualsStays) {
   EXPECT_FALSE(is_replaced_within(10s));
 }
 
+TEST_F(Scenario, ALeaderWhosePollsQueueBehindItsEntriesStaysUnlessTheQueueIsLong) {
+  start(3, Config{});
+  Duration queue = 0ms;
+  // Each poll, and all that is behind it on its link, arrives `queue` after it was sent.
+  cluster->tamper = [&](std::size_t from, std::size_t, const wire::LogMessage& message) {
+    const Instant sent{Duration(message.poll().sent_ns())};
+    return from != leader || !message.has_poll() || cluster->machine(from).now() >= sent + queue;
+  };
+  for (; queue < 80ms; queue += 2ms) EXPECT_FALSE(is_replaced_within(200ms));
+  EXPECT_FALSE(is_replaced_within(30s));
+  queue = 600ms;
+  EXPECT_TRUE(is_replaced_within(2s));
+  cluster->tamper = nullptr;
+}
+
 /// Runs with whichever replica leads made distant, and returns how often the lead changed.
 std::uint64_t delay_the_leader(LogCluster& cluster, Duration delay, Duration duration) {
   const std::uint64_t term = cluster.status(0).term;

@@ -86,6 +86,7 @@ void Member::tick(bool can_apply) {
   if (ticks_ % (is_gated() ? kTicksPerHeartbeat : kTicksPerPoll) == 0) {
     poll();
   }
+  if (is_leader() && ticks_ % kTicksPerHeartbeat == 0) peers_.probe();
   if (!cadence_.is_deaf() && (was_paused || ticks_ % kTicksPerHeartbeat == 0)) {
     for (auto& [peer, shipper] : shippers_) {
       shipper.heartbeat();

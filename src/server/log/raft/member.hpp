@@ -47,6 +47,9 @@ class Member {
   void accepted(std::size_t peer);
   void lost(std::size_t peer) { timer_.lost(peer); }
 
+  /// The peer has answered a probe.
+  void probed(std::size_t peer, Instant sent) { health_.hear_probe(peer, sent); }
+
   /// The Store has finished a batch.
   void flushed();
 

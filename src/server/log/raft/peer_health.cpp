@@ -12,6 +12,10 @@ constexpr std::size_t kSamples = 3;
 /// A change of leader is not worth a smaller gain.
 constexpr Duration kMinGain = 25ms;
 constexpr int kMinRatio = 3;
+/// One quick probe in this many election timeouts shows that the leader's queues drain.
+constexpr int kProbeTimeouts = 4;
+/// A leader whose entries wait longer than this is slow, whatever its probes say.
+constexpr Duration kMaxQueueing = 400ms;
 /// Generous, because answers reach a slow leader late.
 constexpr int kSilentTimeouts = 6;
 
@@ -32,6 +36,24 @@ void PeerHealth::hear(std::size_t peer, const wire::LogAnswer& answer) {
   if (from.round_trips.size() > kSamples) from.round_trips.pop_front();
 }
 
+void PeerHealth::hear_probe(std::size_t peer, Instant sent) {
+  std::deque<Probe>& probes = peers_[peer].probes;
+  std::erase_if(probes, [this](const Probe& probe) { return probe.sent < oldest_probe(); });
+  if (oldest_probe() <= sent && sent <= env_.now()) probes.push_back({sent, env_.now() - sent});
+}
+
+Instant PeerHealth::oldest_probe() const {
+  return env_.now() - config_.election_timeout * kProbeTimeouts;
+}
+
+Duration PeerHealth::without_queueing(const Peer& peer, Duration round_trip) const {
+  Duration quickest = round_trip;
+  for (const Probe& probe : peer.probes) {
+    if (probe.sent >= oldest_probe()) quickest = std::min(quickest, probe.round_trip);
+  }
+  return std::max(quickest, round_trip - kMaxQueueing);
+}
+
 const wire::LogAnswer* PeerHealth::recent(std::size_t peer) const {
   const Peer& from = peers_[peer];
   const bool is_recent =
@@ -48,7 +70,8 @@ Duration PeerHealth::majority_round_trip(Case which) const {
     const Duration overdue =
         env_.now() - *from.heard_at + from.round_trips.back() - config_.election_timeout * 3 / 2;
     const auto [best, worst] = std::ranges::minmax(from.round_trips);
-    times.push_back(std::max(which == Case::kBest ? best : worst, overdue));
+    times.push_back(which == Case::kBest ? without_queueing(from, std::max(best, overdue))
+                                         : std::max(worst, overdue));
   }
   std::ranges::sort(times);
   const std::size_t half = members_.voters().count() / 2;

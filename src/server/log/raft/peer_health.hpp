@@ -11,11 +11,15 @@
 namespace comove::log {
 
 /// What the latest answers to our polls say of each peer, and of our own speed.
+///
+/// A leader's polls queue behind its entries, as any other leader's would. So it also sends probes,
+/// which do not, and a quick probe excuses a slow poll up to a point.
 class PeerHealth {
  public:
   PeerHealth(Env& env, const Config& config, const Membership& members);
 
   void hear(std::size_t peer, const wire::LogAnswer& answer);
+  void hear_probe(std::size_t peer, Instant sent);
 
   /// The peer's last answer, or null if it has fallen silent.
   const wire::LogAnswer* recent(std::size_t peer) const;
@@ -36,12 +40,19 @@ class PeerHealth {
 
  private:
   enum class Case { kBest, kWorst };
+  struct Probe {
+    Instant sent;
+    Duration round_trip{};
+  };
   struct Peer {
     std::optional<Instant> heard_at;
     wire::LogAnswer answer;
     std::deque<Duration> round_trips;
+    std::deque<Probe> probes;
   };
 
+  Instant oldest_probe() const;
+  Duration without_queueing(const Peer& peer, Duration round_trip) const;
   Duration majority_round_trip(Case which) const;
 
   Env& env_;
