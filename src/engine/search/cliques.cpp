@@ -33,6 +33,36 @@ VertexSet common_neighbours(const Graph& graph, VertexSet fitting, std::span<con
   return fitting;
 }
 
+/// Dropping one vertex at a time goes over all suspects for each, which is too slow beyond this.
+constexpr std::size_t kMostOneByOne = 1024;
+
+struct Suspect {
+  Vertex vertex;
+  std::uint32_t conflicts;
+};
+
+/// Counts each suspect's conflicts in `kept`, and forgets those that have none or are not in it.
+void recount(const Graph& graph, const VertexSet& kept, std::vector<Suspect>& suspects) {
+  const std::uint32_t size = kept.count();
+  for (Suspect& suspect : suspects) {
+    const bool is_kept = kept.contains(suspect.vertex);
+    suspect.conflicts = is_kept ? size - 1 - kept.count_in(graph.row(suspect.vertex)) : 0;
+  }
+  std::erase_if(suspects, [](Suspect suspect) { return suspect.conflicts == 0; });
+}
+
+/// Leaves at most half the suspects, for two passes over their rows.
+void drop_worse_half(const Graph& graph, VertexSet& kept, std::vector<Suspect>& suspects) {
+  std::ranges::stable_sort(suspects, std::greater{}, &Suspect::conflicts);
+  std::uint32_t size = kept.count();
+  for (const Suspect& suspect : std::span(suspects).first(suspects.size() / 2)) {
+    if (kept.count_in(graph.row(suspect.vertex)) == size - 1) continue;
+    kept.erase(suspect.vertex);
+    --size;
+  }
+  recount(graph, kept, suspects);
+}
+
 }  // namespace
 
 Clique repair_clique(const Graph& graph, const VertexSet& allowed,
@@ -42,16 +72,10 @@ Clique repair_clique(const Graph& graph, const VertexSet& allowed,
     if (allowed.contains(v)) kept.insert(v);
   }
 
-  struct Suspect {
-    Vertex vertex;
-    std::uint32_t conflicts;
-  };
   std::vector<Suspect> suspects;
-  const std::uint32_t size = kept.count();
-  for_each_bit(kept.words(), [&](Vertex v) {
-    const std::uint32_t conflicts = size - 1 - kept.count_in(graph.row(v));
-    if (conflicts > 0) suspects.push_back({v, conflicts});
-  });
+  for_each_bit(kept.words(), [&](Vertex v) { suspects.push_back({v}); });
+  recount(graph, kept, suspects);
+  while (suspects.size() > kMostOneByOne) drop_worse_half(graph, kept, suspects);
 
   while (!suspects.empty()) {
     const Vertex worst = std::ranges::max(suspects, {}, &Suspect::conflicts).vertex;

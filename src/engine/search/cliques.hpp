@@ -11,7 +11,8 @@
 namespace comove {
 
 /// Drops what is not allowed, then the member with the most conflicts until a clique is left.
-/// `vertices` may be unsorted, repeated or beyond the graph. Costs one row a vertex.
+/// `vertices` may be unsorted, repeated or beyond the graph. Costs one row a vertex, and a few more
+/// if over a thousand have conflicts, which are then dropped in halves.
 Clique repair_clique(const Graph& graph, const VertexSet& allowed,
                      std::span<const Vertex> vertices);
 

@@ -13,6 +13,25 @@ TEST(Cliques, RepairDropsTheMemberWithMostConflicts) {
   EXPECT_EQ(repair_clique(graph, VertexSet::all(graph), list), (Clique{1, 2, 3, 4}));
 }
 
+TEST(Cliques, RepairKeepsTheCoreOfAHugeCliqueThatHasFallenApart) {
+  Random random(1);
+  Graph graph = random_graph(random, 5000, 0.05);
+  const Clique core = random_set(random, graph, 600).members();
+  plant(graph, core);
+  const VertexSet all = VertexSet::all(graph);
+  EXPECT_EQ(repair_clique(graph, all, all.members()), core);
+}
+
+TEST(Cliques, RepairDropsOnlyOneEndOfEachOfManyMissingEdges) {
+  Random random(1);
+  Graph graph = random_graph(random, 3000, 1);
+  for (Vertex v = 0; v < graph.size(); v += 2) graph.flip(v, v + 1);
+  const VertexSet all = VertexSet::all(graph);
+  const Clique repaired = repair_clique(graph, all, all.members());
+  EXPECT_EQ(repaired.size(), 1500);
+  EXPECT_TRUE(graph.is_clique(repaired));
+}
+
 TEST(Cliques, RepairThenExtendGivesAMaximalClique) {
   on_every_instruction_set([] {
     for (std::uint64_t seed = 0; seed < 50; ++seed) {
