@@ -8,6 +8,7 @@
 
 #include <csignal>
 #include <filesystem>
+#include <future>
 #include <memory>
 #include <optional>
 
@@ -35,12 +36,22 @@ struct Options {
   double busy_mb_s = 32;
 };
 
-/// A searcher never takes a core from another role when it wakes. One that never rests gets only
-/// the cycles that nothing else wants; any other would then go unheard on a busy machine.
-void yield_to_other_roles(const Tuning& tuning) {
-  const int policy = tuning.search_duty >= 1 ? SCHED_IDLE : SCHED_BATCH;
+void set_policy_of_this_thread(int policy) {
   const sched_param none{};
   if (::sched_setscheduler(0, policy, &none) != 0) spdlog::warn("cannot lower the priority");
+}
+
+/// A searcher never takes a core from another role when it wakes. One that never rests gets only
+/// the cycles that nothing else wants; any other would then go unheard on a busy machine. The
+/// node's own thread must still answer, and cannot leave the idle class without privilege. So the
+/// role is made on another thread, whose class the role's threads inherit.
+std::unique_ptr<Role> make_searcher(Env& env, const Cluster& cluster, const NodeSpec& spec) {
+  set_policy_of_this_thread(SCHED_BATCH);
+  const auto make = [&] {
+    if (cluster.tuning.search_duty >= 1) set_policy_of_this_thread(SCHED_IDLE);
+    return make_role(env, cluster, spec);
+  };
+  return std::async(std::launch::async, make).get();
 }
 
 /// A gateway that waits a few milliseconds for a core delays every acknowledgement, and looks dead
@@ -94,12 +105,12 @@ void run(const Options& options) {
   }
   SystemEnv env(cluster.credentials, options.data, &metrics);
   // Before the role starts its threads, which inherit this.
-  if (spec.role == RoleKind::kSearcher) yield_to_other_roles(cluster.tuning);
   if (spec.role == RoleKind::kGateway) {
     ask_to_run_promptly();
     env.use_link_threads(options.busy_mb_s * 1e6);
   }
-  const auto role = make_role(env, cluster, spec);
+  const auto role =
+      (spec.role == RoleKind::kSearcher ? make_searcher : make_role)(env, cluster, spec);
   wire::NodeStatus identity;
   identity.set_pid(::getpid());
   identity.set_data(std::filesystem::absolute(options.data));
