@@ -22,6 +22,7 @@ struct MarketFlags {
   std::optional<std::uint32_t> instruments;
   std::uint64_t seed = 1;
   std::optional<double> tails;
+  bool crashes = false;
   std::uint32_t window = generator::kWindow;
   std::vector<std::string> views = {"plain"};
 
@@ -83,6 +84,7 @@ class MarketSteps {
     if (flags.instruments) profile = scaled(profile, *flags.instruments);
     profile.rate = 0;  // One quote an instrument and second gives the same returns.
     if (flags.tails) profile.tails = flags.tails;
+    profile.crashes = profile.crashes || flags.crashes;
     return profile;
   }
 

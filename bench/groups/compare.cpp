@@ -68,7 +68,7 @@ class Farm {
     score_.mean("describe_ms", cpu_ms([&] {
                   const bool complete = judge_.finish();
                   GroupStatistics statistics(market.window());
-                  now_.result = draft_result(statistics, graph, 0, judge_.groups(), complete);
+                  now_.result = draft_result(statistics, judge_.groups(), complete);
                   name_groups(now_.result, before_.result);
                 }));
     now_.groups = judge_.groups();

@@ -37,7 +37,7 @@ void Pipeline::push(const WindowPtr& window) {
 
 wire::Result Pipeline::choose(const WindowPtr& window, const wire::GraphUpdate& update) {
   round_.move_to(window, update, previous_);
-  wire::Result result = round_.decide(Round::work_alone(*window, budget_));
+  wire::Result result = round_.decide(Round::work_alone(*window, budget_), statistics_);
   result.set_searchers(1);
   name_groups(result, previous_);
   return previous_ = std::move(result);

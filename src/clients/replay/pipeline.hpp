@@ -44,8 +44,9 @@ class Pipeline {
   std::deque<std::future<wire::Result>> results_;
   Work budget_;
   Crew crew_;
-  /// This and the next are the search thread's.
+  /// This and the next two are the search thread's.
   Round round_;
+  MovingStatistics statistics_;
   wire::Result previous_;
   Crew stripe_crew_;
   /// The whole graph, as one stripe. It is the stripe thread's.

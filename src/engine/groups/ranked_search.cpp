@@ -44,9 +44,10 @@ bool is_unwieldy(const Graph& graph, const Clique& group) {
   return row_work(graph, kPassesToStart * group.size()) > kMaxFocusTurns * plain_turn(graph);
 }
 
-void RankedSearch::begin(const Graph& graph, GroupRules rules, std::span<const Clique> previous) {
+void RankedSearch::begin(const Graph& graph, GroupRules rules, std::span<const Clique> previous,
+                         std::span<const Clique> offered) {
   const VertexSet all = VertexSet::all(graph);
-  std::vector<Clique> carried;
+  std::vector<Clique> carried(offered.begin(), offered.end());
   for (const Clique& group : groups()) {
     if (std::ranges::find(previous, group) != previous.end()) continue;
     carried.push_back(repair_clique(graph, all, group));

@@ -58,7 +58,9 @@ class RankedSearch {
 
   /// Moves to a new version of the graph, which is borrowed and must not change until the next
   /// begin(). Repairs the groups held so far. Ties go to `previous`, which may be any numbers.
-  void begin(const Graph& graph, GroupRules rules, std::span<const Clique> previous);
+  /// `offered` are cliques of the new graph.
+  void begin(const Graph& graph, GroupRules rules, std::span<const Clique> previous,
+             std::span<const Clique> offered = {});
 
   /// Changes what ties go to, within a version.
   void prefer(std::span<const Clique> previous);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <iterator>
 
+#include "search/cliques.hpp"
+
 namespace comove {
 namespace {
 
@@ -18,19 +20,27 @@ Team::Team(std::uint64_t seed, Crew& crew) : crew_(&crew) {
   while (searches_.size() < kSearches) searches_.emplace_back(seeds());
 }
 
-void Team::search(const Graph& graph, GroupRules rules, std::span<const Clique> previous,
-                  Work work) {
-  const std::size_t menders = graph.size() < kSmallGraph ? kSearches - 1 : 1;
+void Team::search(const Graph& graph, GroupRules rules, std::span<const Clique> previous, Work work,
+                  Context context) {
+  const Vertex market = std::max(graph.size(), context.market);
+  const std::size_t menders = market < kSmallGraph ? kSearches - 1 : 1;
   at_work_ = !previous.empty() && is_unwieldy(graph, previous.front()) ? menders : kSearches;
+  std::vector<Clique> leads(context.leads.size());
+  const VertexSet all = VertexSet::all(graph);
+  crew_->for_each(leads.size(), [&](std::size_t i) {
+    if (std::ranges::count(previous, context.leads[i]) > 0) return;
+    leads[i] = repair_clique(graph, all, context.leads[i]);
+  });
+  std::erase(leads, Clique{});
   crew_->for_each(at_work_, [&](std::size_t i) {
     RankedSearch& search = searches_[i];
     if (i < menders) {
       search.assign(Manner::kMending, {.first = (i + 1) % menders, .stride = menders});
-      search.begin(graph, rules, previous);
+      search.begin(graph, rules, previous, leads);
       search.run(graph.size() < kLargeGraph ? work : work * 2 / 3);
     } else {
       search.assign(Manner::kFirstOnly, {});
-      search.begin(graph, {1, rules.min_size}, previous.first(previous.empty() ? 0 : 1));
+      search.begin(graph, {1, rules.min_size}, previous.first(previous.empty() ? 0 : 1), leads);
       search.run(work);
     }
   });

@@ -23,9 +23,23 @@ class Team {
   /// The crew is borrowed.
   Team(std::uint64_t seed, Crew& crew);
 
+  /// What else is known of a graph.
+  struct Context {
+    /// Further sets that are nearly cliques. They may be any numbers.
+    std::span<const Clique> leads;
+    /// The number of slots, if the graph holds only some.
+    Vertex market;
+  };
+
   /// Moves to a new version of the graph, as RankedSearch::begin() does, and gives each search
   /// about `work` on it.
-  void search(const Graph& graph, GroupRules rules, std::span<const Clique> previous, Work work);
+  void search(const Graph& graph, GroupRules rules, std::span<const Clique> previous, Work work,
+              Context context = {});
+
+  /// Several times `work` if there are no groups to start from.
+  static Work allow_for_cold_start(Work work, std::span<const Clique> previous) {
+    return previous.empty() ? 8 * work : work;
+  }
 
   /// These three do for the team what the same calls do for one RankedSearch.
   void offer(std::span<const Clique> cliques);

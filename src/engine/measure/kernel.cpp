@@ -15,6 +15,8 @@
 #include <hwy/foreach_target.h>  // Before highway.h.
 #include <hwy/highway.h>
 
+#include "measure/bits-inl.hpp"
+
 HWY_BEFORE_NAMESPACE();
 namespace comove::kernel::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
@@ -93,17 +95,6 @@ HWY_INLINE Floats read_cells(const std::int8_t& first) {
                                         hn::Set(whole, static_cast<std::int32_t>(cell::kOwnBits))));
 }
 
-/// Stores the bits of the rows from `row` on. Call it for each vector of a word in rising order.
-HWY_INLINE void store_bits(hn::Mask<decltype(kFloats)> mask, std::uint64_t& word, std::size_t row) {
-  if constexpr (kLanes >= 8) {
-    hn::StoreMaskBits(kFloats, mask, reinterpret_cast<std::uint8_t*>(&word) + row / 8);
-  } else {
-    std::uint8_t bytes[8];
-    hn::StoreMaskBits(kFloats, mask, bytes);
-    word = (row == 0 ? 0 : word) | std::uint64_t{bytes[0]} << row;
-  }
-}
-
 /// What a tile's columns or a block's rows bring to their margins.
 struct Side {
   explicit Side(std::size_t terms) : factors(terms) {}
@@ -165,8 +156,8 @@ HWY_INLINE void estimate_patch(const Line<std::int8_t>* HWY_RESTRICT cells, cons
     const Floats power = hn::And(kept, splat(HUGE_VALF));
     const Floats doubt = hn::MulAdd(hn::Mul(power, scale), splat(cell::kRelativeError),
                                     hn::Mul(load(rows.doubt[row]), splat(columns.doubt[c])));
-    store_bits(hn::Gt(margin, hn::Zero(kFloats)), positive[c], row);
-    store_bits(hn::Le(hn::Abs(margin), doubt), doubtful[c], row);
+    store_bits(kFloats, hn::Gt(margin, hn::Zero(kFloats)), positive[c], row);
+    store_bits(kFloats, hn::Le(hn::Abs(margin), doubt), doubtful[c], row);
   }
 }
 

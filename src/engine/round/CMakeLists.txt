@@ -1,1 +1,1 @@
-comove_library(round PUBLIC comove::view comove::groups comove::events)
+comove_library(round PUBLIC comove::arena comove::events)

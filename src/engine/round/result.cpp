@@ -4,28 +4,33 @@
 #include <string_view>
 #include <unordered_map>
 
-#include "base/error.hpp"
-#include "view/digest.hpp"
-
 namespace comove {
 namespace {
 
 constexpr const char* kUnprovenNotice =
-    "The search could not rule out further groups in time. A smaller min_size would let it.";
+    "The search could not rule out further groups in time. If this lasts, lower min_size.";
 
-void describe_group(GroupStatistics& statistics, Clique members, wire::Group& group) {
-  const Window& window = statistics.window();
-  const auto [mean_correlation, rests_on] = statistics.cohesion(members);
-  group.set_mean_correlation(mean_correlation);
-  group.set_rests_on(count(rests_on.value_or(Version{})));
-  group.set_warming_up(window.warming_up() || window.warming_up(members));
-  group.set_return_bp(statistics.return_bp(members));
+void list_members(const Window& window, Clique members, wire::Group& group) {
   const auto& names = window.symbols().names;
   std::ranges::sort(members, {}, [&](Vertex v) -> const std::string& { return names[v]; });
   for (const Vertex v : members) {
     group.add_members(names[v]);
     if (window.quiet(v)) group.add_quiet(names[v]);
   }
+}
+
+void describe_group(GroupStatistics& statistics, const Clique& members, wire::Group& group,
+                    Crew& crew) {
+  const Window& window = statistics.window();
+  GroupStatistics::Cohesion cohesion;
+  crew.for_each(2, [&](std::size_t task) {
+    if (task == 0) return list_members(window, members, group);
+    cohesion = statistics.cohesion(members, crew);
+  });
+  group.set_mean_correlation(cohesion.mean_correlation);
+  group.set_rests_on(count(cohesion.rests_on.value_or(Version{})));
+  group.set_warming_up(window.warming_up() || window.warming_up(members));
+  group.set_return_bp(statistics.return_bp(members));
 }
 
 /// Of the listed instruments. One that has stopped quoting may still have moved enough.
@@ -48,9 +53,8 @@ bool is_mostly_warming_up(const wire::Result& result) {
 
 }  // namespace
 
-wire::Result draft_result(GroupStatistics& statistics, const Graph& graph, std::uint64_t graph_hash,
-                          const Groups& groups, bool complete, const events::Watched& watched,
-                          Crew& crew) {
+wire::Result draft_result(GroupStatistics& statistics, const Groups& groups, bool complete,
+                          const events::Watched& watched, Crew& crew) {
   const Window& window = statistics.window();
   const wire::Step& step = window.step();
   wire::Result result;
@@ -65,8 +69,6 @@ wire::Result draft_result(GroupStatistics& statistics, const Graph& graph, std::
   result.set_instruments(step.instruments());
   result.set_too_few_moves(count_too_few_moves(window));
   result.set_clamped(window.clamped());
-  result.set_edges(graph.edges());
-  result.set_digest(digest(window, graph_hash));
   *result.mutable_missing_lines() = step.missing_lines();
   result.set_notice(complete ? window.notice() : kUnprovenNotice);
   result.mutable_lines()->Add(window.lines().begin(), window.lines().end());
@@ -74,14 +76,22 @@ wire::Result draft_result(GroupStatistics& statistics, const Graph& graph, std::
   result.set_sealed_at_ns(step.sealed_at_ns());
   statistics.gather(groups, crew);
   for (std::size_t g = 0; g < groups.size(); ++g) result.add_groups();
-  crew.for_each(2 * groups.size(), [&](std::size_t task) {
-    const std::size_t g = task / 2;
-    if (task % 2 == 0) return describe_group(statistics, groups[g], *result.mutable_groups(g));
-    invariant(graph.is_clique(groups[g]), "a chosen group is a clique");
+  crew.for_each(groups.size(), [&](std::size_t g) {
+    describe_group(statistics, groups[g], *result.mutable_groups(g), crew);
   });
   result.set_warming_up(window.warming_up() || is_mostly_warming_up(result));
   events::add_trends(result, groups, watched, statistics, crew);
   return result;
+}
+
+void MovingStatistics::move_to(const WindowPtr& window, Crew& crew) {
+  if (window == window_) return;
+  if (statistics_) {
+    statistics_->move_to(*window, crew);
+  } else {
+    statistics_.emplace(*window);
+  }
+  window_ = window;
 }
 
 Groups groups_of(const wire::Result& result, const Symbols& symbols) {

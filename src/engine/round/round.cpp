@@ -3,15 +3,16 @@
 #include <algorithm>
 #include <utility>
 
+#include "arena/drawing.hpp"
 #include "base/error.hpp"
 #include "groups/pool.hpp"
-#include "round/result.hpp"
+#include "search/cliques.hpp"
+#include "view/digest.hpp"
 
 namespace comove {
 namespace {
 
 constexpr Vertex kSlotsPerBudget = 4000;
-constexpr Work kColdStartBudgets = 8;
 
 }  // namespace
 
@@ -24,37 +25,72 @@ void Round::move_to(WindowPtr window, const wire::GraphUpdate& update,
   if (GraphName::of(update) != GraphName{window->version(), window->id()}) {
     throw Error("the graph of version {} came from another window", update.version());
   }
-  const WindowPtr last = std::exchange(window_, std::move(window));
-  if (fresh) statistics_.emplace(*window_);
-  crew_.for_each(3, [&](std::size_t task) {
+  window_ = std::move(window);
+  crew_.for_each(2, [&](std::size_t task) {
     if (task == 0) return copy_.apply(update, &window_->symbols());
-    if (task == 1) return statistics_->move_to(*window_, crew_);
     previous_ = groups_of(previous, window_->symbols());
     watched_ = events::still_watched(previous);
   });
   stage_ = Stage::kMoved;
 }
 
-wire::Result Round::decide(Work work) {
-  invariant(stage_ == Stage::kMoved, "a graph is decided once, and before offers for the next");
+void Round::search(GroupRules rules, Work work) {
+  invariant(stage_ == Stage::kMoved, "a graph is searched once, and before offers for the next");
   stage_ = Stage::kSearched;
-  team_.search(copy_.graph(), copy_.rules(), previous_,
-               work * (previous_.empty() ? kColdStartBudgets : 1));
+  team_.search(copy_.graph(), rules, previous_, Team::allow_for_cold_start(work, previous_));
+}
+
+wire::Result Round::decide(Work work, MovingStatistics& statistics) {
+  crew_.for_each(2, [&](std::size_t task) {
+    task == 0 ? search(copy_.rules(), work) : statistics.move_to(window_, crew_);
+  });
   const bool complete = team_.finish();
-  return draft_result(*statistics_, copy_.graph(), copy_.hash(), team_.groups(), complete, watched_,
-                      crew_);
+  const Groups& groups = team_.groups();
+  wire::Result result;
+  crew_.for_each(groups.size() + 1, [&](std::size_t task) {
+    if (task == 0) {
+      result = draft_result(*statistics, groups, complete, watched_, crew_);
+    } else {
+      invariant(copy_.graph().is_clique(groups[task - 1]), "a chosen group is a clique");
+    }
+  });
+  result.set_edges(copy_.graph().edges());
+  result.set_digest(digest(*window_, copy_.hash()));
+  return result;
+}
+
+wire::GraphReport Round::check(const wire::Result& early) const {
+  invariant(stage_ != Stage::kNoGraph && to_version(early.version()) == version(),
+            "a result is checked in its own graph");
+  const Graph& graph = copy_.graph();
+  wire::GraphReport report;
+  report.set_view(early.view());
+  report.set_version(early.version());
+  report.set_edges(graph.edges());
+  report.set_digest(digest(*window_, copy_.hash()));
+  const Groups groups = groups_of(early, window_->symbols());
+  VertexSet left = VertexSet::all(graph);
+  for (int rank = 0; const Clique& group : groups) {
+    const wire::Group& shown = early.groups(rank++);
+    if (std::ssize(group) != shown.members_size() || !graph.is_clique(group) ||
+        extend_clique(graph, left, group) != group) {
+      report.add_disputed(shown.id());
+    }
+    left.erase(group);
+  }
+  return report;
+}
+
+void Round::survey(Work work) {
+  search({copy_.rules().groups + kSpareGroups, copy_.rules().min_size}, work);
 }
 
 std::size_t Round::offer(std::vector<Clique> cliques) {
-  invariant(stage_ != Stage::kNoGraph, "cliques are offered for a graph");
+  invariant(stage_ == Stage::kSearched, "cliques are offered to a search");
   CliquePool pool(copy_.graph(), copy_.rules());
   std::size_t dropped = 0;
   for (Clique& clique : cliques) dropped += pool.add(std::move(clique)) ? 0 : 1;
-  if (std::exchange(stage_, Stage::kSearched) == Stage::kMoved) {
-    team_.search(copy_.graph(), copy_.rules(), previous_, 0);
-  }
   team_.offer(pool.best());
-  statistics_->gather(team_.groups(), crew_);
   return dropped;
 }
 

@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <vector>
 
 #include "base/crew.hpp"
@@ -11,16 +10,17 @@
 #include "events/trend.hpp"
 #include "groups/team.hpp"
 #include "round/graph_copy.hpp"
-#include "view/statistics.hpp"
+#include "round/result.hpp"
 
 namespace comove {
 
-/// One view from its graph on: it takes a version's window and flips, and gives its groups. A judge
-/// and a replay both use it, and differ only in who helps and in how long they search. It has no
-/// clock, so the same seed and the same calls give the same results with a crew of any size.
+/// One view from its whole graph on. It takes a version's window and flips. Then it either gives
+/// the version's result, or checks one that an EarlyRound gave and looks for what the next should
+/// try. A judge and a replay both use it, and differ only in who helps and in how long they search.
+/// It has no clock, so the same seed and the same calls give the same results with any crew.
 ///
-///     kNoGraph --move_to()--> kMoved --decide() or offer()--> kSearched
-///                               ^--------------move_to()---------'
+///     kNoGraph --move_to()--> kMoved --decide() or survey()--> kSearched --offer()--.
+///                               ^--------------move_to()----------' ^---------------'
 class Round {
  public:
   enum class Stage { kNoGraph, kMoved, kSearched };
@@ -42,23 +42,37 @@ class Round {
   /// The version's result, after each search has done about `work`, or several times that if there
   /// were no groups to start from. The caller adds `searchers` and the times after the seal, and
   /// calls name_groups() once it knows which result this one follows.
-  wire::Result decide(Work work);
+  wire::Result decide(Work work, MovingStatistics& statistics);
+
+  /// What the graph adds to `early`, a result of its version, and which groups it disagrees with.
+  /// The caller adds the time.
+  wire::GraphReport check(const wire::Result& early) const;
+
+  /// Searches as decide() does, for a few more groups, and makes no result.
+  void survey(Work work);
 
   /// Takes what others found in the graph held, as a start for the next one. They may be any
   /// numbers. Returns how many were dropped because they are not cliques.
   std::size_t offer(std::vector<Clique> cliques);
 
+  /// The best cliques that searching and offers have given.
+  const Groups& leads() const { return team_.groups(); }
+
   /// The work that finds good groups with no help: one `budget` for every 4,000 slots.
   static Work work_alone(const Window& window, Work budget = kBudgetAlone);
 
   Stage stage() const { return stage_; }
+  /// These two are of the graph held.
+  Version version() const { return copy_.version(); }
+  const Window& window() const { return *window_; }
 
  private:
+  void search(GroupRules rules, Work work);
+
   Crew& crew_;
   Stage stage_ = Stage::kNoGraph;
   GraphCopy copy_;
   WindowPtr window_;
-  std::optional<GroupStatistics> statistics_;
   Groups previous_;
   events::Watched watched_;
   std::uint64_t seed_;

@@ -1,6 +1,7 @@
 #include "view/single_step.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <cmath>
 #include <numeric>
 
@@ -9,8 +10,11 @@ namespace {
 
 using Series = std::vector<double>;
 
+/// The members of one task. It is fixed, so that sums do not depend on the crew.
+constexpr std::size_t kTaskMembers = 512;
+
 double dot(const Series& a, const Series& b) {
-  return std::inner_product(a.begin(), a.end(), b.begin(), 0.0);
+  return std::transform_reduce(a.begin(), a.end(), b.begin(), 0.0);
 }
 
 void add_scaled(Series& to, const Series& from, double scale) {
@@ -62,7 +66,7 @@ struct Stretch {
 /// Tries the stretch in which the members moved most together. `common` is the sum of their series.
 std::optional<Version> rests_on(const Stretch& stretch, const Window& window,
                                 std::span<const std::span<const std::int32_t>> members,
-                                const Series& common, double mean_correlation) {
+                                const Series& common, double mean_correlation, Crew& crew) {
   const std::size_t width = stretch.width;
   std::size_t loudest = 0;
   double most = 0;
@@ -79,15 +83,20 @@ std::optional<Version> rests_on(const Stretch& stretch, const Window& window,
   const std::size_t first = loudest - std::min(loudest, width - 1);
   const Fit without(window, first, loudest + 1 - first);
   Series sum(window.length() - (loudest + 1 - first));
-  double varying = 0;
-  for (const auto member : members) {
-    const Series series = without.residual(member);
-    // Returns are whole numbers, so less than this is rounding.
-    if (const double squares = dot(series, series); squares > 1e-3) {
-      add_scaled(sum, series, 1 / std::sqrt(squares));
-      ++varying;
+  std::vector<Series> sums((members.size() + kTaskMembers - 1) / kTaskMembers, sum);
+  std::atomic<int> varying = 0;
+  crew.for_each(sums.size(), [&](std::size_t task) {
+    const auto rest = members.subspan(task * kTaskMembers);
+    for (const auto member : rest.first(std::min(kTaskMembers, rest.size()))) {
+      const Series series = without.residual(member);
+      // Returns are whole numbers, so less than this is rounding.
+      if (const double squares = dot(series, series); squares > 1e-3) {
+        add_scaled(sums[task], series, 1 / std::sqrt(squares));
+        ++varying;
+      }
     }
-  }
+  });
+  for (const Series& part : sums) add_scaled(sum, part, 1);
   const double left = (dot(sum, sum) - varying) / (std::ssize(members) * (std::ssize(members) - 1));
   const bool rests =
       left < window.threshold_e4() / 1e4 && left < stretch.kept_share * mean_correlation;
@@ -102,7 +111,8 @@ std::optional<Version> rests_on(const Stretch& stretch, const Window& window,
 
 std::optional<Version> find_single_step(const Window& window,
                                         std::span<const std::span<const std::int32_t>> members,
-                                        std::span<const double> together, double mean_correlation) {
+                                        std::span<const double> together, double mean_correlation,
+                                        Crew& crew) {
   // A misprint is in two one-step returns, there and back, and each is in `horizon` of the view's.
   const Stretch step{window.view().horizon() + 1, 0.1, 2.0 / 3};
   // An opening bell rings on for a few steps. Any group loses much without its five loudest in a
@@ -110,9 +120,10 @@ std::optional<Version> find_single_step(const Window& window,
   const Stretch echo{step.width + 3, 0.5, 1.0 / 3};
   if (2 * step.width >= window.length() || members.size() < 2) return std::nullopt;
   const Series common(together.begin(), together.begin() + window.length());
-  const std::optional<Version> found = rests_on(step, window, members, common, mean_correlation);
+  const std::optional<Version> found =
+      rests_on(step, window, members, common, mean_correlation, crew);
   if (found || 4 * echo.width > window.length()) return found;
-  return rests_on(echo, window, members, common, mean_correlation);
+  return rests_on(echo, window, members, common, mean_correlation, crew);
 }
 
 }  // namespace comove

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/crew.hpp"
 #include "view/window.hpp"
 
 namespace comove {
@@ -17,6 +18,7 @@ namespace comove {
 /// `members` holds each member's returns, and `together` the sum of their directions.
 std::optional<Version> find_single_step(const Window& window,
                                         std::span<const std::span<const std::int32_t>> members,
-                                        std::span<const double> together, double mean_correlation);
+                                        std::span<const double> together, double mean_correlation,
+                                        Crew& crew);
 
 }  // namespace comove

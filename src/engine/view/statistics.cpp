@@ -106,7 +106,7 @@ void GroupStatistics::read(std::span<Member> members, std::size_t first_place, C
   });
 }
 
-GroupStatistics::Cohesion GroupStatistics::cohesion(const Clique& members) {
+GroupStatistics::Cohesion GroupStatistics::cohesion(const Clique& members, Crew& crew) {
   if (members.size() < 2) return {};
   hold(members);
   // The variance of the sum of the standardised members is the sum of all their correlations,
@@ -139,7 +139,7 @@ GroupStatistics::Cohesion GroupStatistics::cohesion(const Clique& members) {
   }
   const auto pairs = static_cast<double>(members.size() * (members.size() - 1));
   const double value = std::clamp((squares - varying) / pairs, -1.0, 1.0);
-  return {value, find_single_step(*window_, series, sums, value)};
+  return {value, find_single_step(*window_, series, sums, value, crew)};
 }
 
 double GroupStatistics::return_bp(const Clique& members) const {

@@ -46,7 +46,7 @@ class GroupStatistics {
   };
 
   /// In time proportional to members times window.
-  Cohesion cohesion(const Clique& members);
+  Cohesion cohesion(const Clique& members, Crew& crew = Crew::alone());
 
   /// The members' mean Window::price_change(), in basis points.
   double return_bp(const Clique& members) const;

@@ -23,6 +23,14 @@ Work judge_work(const Tuning& tuning, std::int64_t instruments) {
   return tuning.search_budget / 1ns * size / 4000;
 }
 
+Work early_work(const Tuning& tuning, std::int64_t instruments) {
+  return judge_work(tuning, std::min<std::int64_t>(instruments, 12'000));
+}
+
+bool is_sealed_late(const wire::Step& step) {
+  return to_time(step.sealed_at_ns()) - to_version(step.version()) >= 1s;
+}
+
 void Cadence::observe(Instant now) {
   if (last_) interval_before_ = std::exchange(interval_, now - *last_);
   last_ = now;
@@ -33,13 +41,8 @@ Duration Cadence::period() const {
   return std::clamp(2 * usual - interval_, usual / 2, usual);
 }
 
-Duration hold_back(const Tuning& tuning, Duration period, std::int64_t instruments) {
-  constexpr Duration kUsualLatency = 50ms;
-  return tuning.search_duty >= 1 ? 0ns : std::min(stretch(kUsualLatency, instruments), period / 6);
-}
-
 Duration report_time(const wire::GraphUpdate& update) {
-  return std::min<Duration>(update.period_ms() * 1ms, Cadence::kLongest) * 6 / 10;
+  return std::min<Duration>(update.period_ms() * 1ms, Cadence::kLongest) / 2;
 }
 
 void ParentClock::observe(std::int64_t sent_ns, Instant now) {

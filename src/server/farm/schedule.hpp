@@ -8,6 +8,7 @@
 #include "base/time.hpp"
 #include "cluster/cluster.hpp"
 #include "comove/farm.pb.h"
+#include "comove/step.pb.h"
 #include "search/search.hpp"
 
 /// When reports are due. A version's round starts when a root relay has its graph, and every
@@ -26,6 +27,12 @@ constexpr auto stretch(auto tuned, std::int64_t instruments) {
 /// again from 40,000 on, where the rows have become long.
 Work judge_work(const Tuning& tuning, std::int64_t instruments);
 
+/// The same for an arena, whose rows are short whatever the size of the market.
+Work early_work(const Tuning& tuning, std::int64_t instruments);
+
+/// Whether the step was sealed a second or more after its close, as history and delayed feeds are.
+bool is_sealed_late(const wire::Step& step);
+
 /// Guesses how soon the next graph will come, from when the last three did.
 class Cadence {
  public:
@@ -42,10 +49,6 @@ class Cadence {
   Duration interval_ = 1s;
   Duration interval_before_ = 1s;
 };
-
-/// How long a root keeps a graph from the farm, which is about as long as a result takes to reach
-/// the screens. Searchers that never rest run only on idle cores, and get it at once.
-Duration hold_back(const Tuning& tuning, Duration period, std::int64_t instruments);
 
 /// When searchers report on the update's graph at the latest.
 Duration report_time(const wire::GraphUpdate& update);

@@ -84,6 +84,7 @@ constexpr auto kGauges = std::to_array<Series>({
     {"site_backlog_seconds", "How far the site's newest prices are ahead of those in the main log"},
     {"children", "Relays and searchers linked to this relay"},
     {"searchers_heard", "Searchers whose reports went into the newest version"},
+    {"arena_slots", "Instruments among which the newest groups were searched for"},
     {"screens", "Screens connected to this publisher"},
     {"stale", "1 if the publisher has no current result"},
     {"unaided", "1 while groups are published with the whole graph out of reach"},

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "roles/factory/make_role.hpp"
+#include "roles/judge/judge.hpp"
 #include "sim/cluster/screens.hpp"
 #include "wire/settings.hpp"
 
@@ -46,8 +47,12 @@ wire::Settings usual_settings() {
 }
 
 struct Deployment::Node {
-  Node(Env& env, const Cluster& cluster, const NodeSpec& spec)
-      : role(make_role(env, cluster, spec)), reception(env, cluster, spec, *role) {}
+  Node(Env& env, const Cluster& cluster, const NodeSpec& spec, std::span<const ArenaLimits> limits)
+      : role(
+            spec.role == RoleKind::kJudge
+                ? std::make_unique<Judge>(env, cluster, spec, limits[env.entropy() % limits.size()])
+                : make_role(env, cluster, spec)),
+        reception(env, cluster, spec, *role) {}
 
   std::unique_ptr<Role> role;
   Reception reception;
@@ -60,7 +65,7 @@ Deployment::Deployment(World& world, History& history, int gateways, const wire:
     Machine& machine = world.machine(spec.name);
     machine.conditions.slice = spec.role == RoleKind::kSearcher ? 5ms : 100us;
     machine.boot([this, &history, &spec](Env& env) {
-      auto node = std::make_shared<Node>(env, cluster_, spec);
+      auto node = std::make_shared<Node>(env, cluster_, spec, judge_limits);
       if (auto* publisher = dynamic_cast<Publisher*>(node->role.get())) {
         node->screens.emplace(world_, history, spec, *publisher);
       }

@@ -3,12 +3,22 @@
 #include <map>
 #include <string>
 
+#include "arena/limits.hpp"
 #include "cluster/cluster.hpp"
 #include "node/reception.hpp"
 #include "sim/cluster/history.hpp"
 #include "sim/world/world.hpp"
 
 namespace comove::sim {
+
+/// Makes a judge treat a simulated market as a large one, with arenas that leave much of it out.
+inline constexpr ArenaLimits kTinyArenas{.cheap_products = 0,
+                                         .steady_places = 0,
+                                         .steady_members = 0,
+                                         .most_around = 1,
+                                         .margin = 0,
+                                         .loud = 2,
+                                         .vast = 6};
 
 /// A plain view and a market-neutral one with a horizon, over a short window.
 wire::Settings usual_settings();
@@ -29,6 +39,9 @@ class Deployment {
 
   /// As SIGTERM: the role hands over, and then the node stops.
   void stop_gracefully(const std::string& name);
+
+  /// A judge takes one of these at each start.
+  std::vector<ArenaLimits> judge_limits{ArenaLimits{}, kTinyArenas};
 
  private:
   struct Node;

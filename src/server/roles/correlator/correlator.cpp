@@ -26,6 +26,15 @@ unsigned count_threads(const Env& env, const Cluster& cluster, const NodeSpec& n
   return std::min<unsigned>((env.cores() + neighbours - 1) / neighbours, kMaxThreads);
 }
 
+/// Whether a version's groups pass through the node's machine on their way to the screens.
+bool shares_machine_with_results(const Cluster& cluster, const NodeSpec& node) {
+  return std::ranges::any_of(cluster.nodes, [&](const NodeSpec& other) {
+    return other.address.host == node.address.host &&
+           (other.role == RoleKind::kGateway || other.role == RoleKind::kJudge ||
+            other.role == RoleKind::kPublisher);
+  });
+}
+
 std::set<std::string> name_judges(const Cluster& cluster) {
   std::set<std::string> names;
   for (const NodeSpec* judge : cluster.with_role(RoleKind::kJudge)) names.insert(judge->name);
@@ -50,11 +59,20 @@ Correlator::Correlator(Env& env, const Cluster& cluster, const NodeSpec& node)
       id_(stripe_of(cluster, node)),
       judges_(name_judges(cluster)),
       crew_(count_threads(env, cluster, node)),
-      follower_(env, cluster, node.name,
-                {.on_restart = [this] { steps_ = {}; },
-                 .on_step = [this](const wire::Step& step, bool more) { take_step(step, more); },
-                 .on_rewind = [this] { drop_everything(); }}),
+      courtesy_(env, [this] { work(); }),
+      follower_(env, cluster, node.name, log_handlers(shares_machine_with_results(cluster, node))),
       lane_(env.make_lane("stripe")) {}
+
+LogFollower::Handlers Correlator::log_handlers(bool shares_machine) {
+  LogFollower::Handlers handlers{
+      .on_restart = [this] { steps_ = {}; },
+      .on_step = [this](const wire::Step& step, bool more) { take_step(step, more); },
+      .on_rewind = [this] { drop_everything(); }};
+  if (shares_machine) {
+    handlers.on_result = [this](const wire::Result& result) { courtesy_.note_result(result); };
+  }
+  return handlers;
+}
 
 void Correlator::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
   if (hello.purpose() != wire::Hello::STRIPES) throw Error("a correlator serves only its stripe");
@@ -105,6 +123,7 @@ void Correlator::take_step(const wire::Step& step, bool more) {
   views_ = std::move(views);
   idle_ = nullptr;
   unprepared_.clear();
+  if (!more && !step.in_turn()) courtesy_.note_step(step);
   work();
 }
 
@@ -143,14 +162,17 @@ void Correlator::work() {
 
 /// The view whose callers have had nothing new for longest, so that none starves when the node is
 /// behind. Among equals a running view comes before one that must be built, and then the settings'
-/// order decides. Null if no window waits.
+/// order decides. Null if no window waits, other than for the courtesy.
 std::shared_ptr<Correlator::View> Correlator::most_urgent() const {
-  const auto rank = [](const std::shared_ptr<View>& view) {
+  const auto is_due = [&](const View& view) {
+    return view.backlog.size() > (courtesy_.holds(view.name) ? 1 : 0);
+  };
+  const auto rank = [&](const std::shared_ptr<View>& view) {
     const WindowPtr& last = view->stripe.window();
-    return std::tuple(view->backlog.size() == 0, last ? last->version() : view->first, !last);
+    return std::tuple(!is_due(*view), last ? last->version() : view->first, !last);
   };
   const auto view = std::ranges::min_element(views_, {}, rank);
-  return view != views_.end() && (*view)->backlog.size() > 0 ? *view : nullptr;
+  return view != views_.end() && is_due(**view) ? *view : nullptr;
 }
 
 /// Does one short piece of the next step's work, so that a step which comes early hardly waits.
@@ -202,8 +224,8 @@ void Correlator::send_flips(View& view, const wire::Frame& frame) {
   for (const CallerId caller : view.current) send(caller, frame);
 }
 
-/// No result waits for a caller that is not a judge. So a crash's flips, which fill the network for
-/// a while, go to the judges first, and the other callers' frames wait their turn.
+/// No whole result waits for a caller that is not a judge. So a crash's flips, which fill the
+/// network for a while, go to the judges first, and the other callers' frames wait their turn.
 void Correlator::send(CallerId caller, const wire::Frame& frame) {
   const Caller& entry = callers_.at(caller);
   if (entry.is_judge || (held_.empty() && frame->size() <= kMaxCallerBacklogBytes)) {

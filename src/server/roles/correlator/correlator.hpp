@@ -14,6 +14,7 @@
 #include "farm/followed_tape.hpp"
 #include "measure/stripe.hpp"
 #include "roles/correlator/backlog.hpp"
+#include "roles/correlator/courtesy.hpp"
 #include "runtime/env.hpp"
 #include "runtime/role.hpp"
 
@@ -33,7 +34,7 @@ class Correlator : public Role {
   static constexpr std::size_t kMaxCallerBacklogBytes = 4 << 20;
   /// How long after its flips have left a node begins on the next step's work. Until then the other
   /// roles on its machine are busy with those flips.
-  static constexpr Duration kPrepareDelay = 200ms;
+  static constexpr Duration kPrepareDelay = 100ms;
   /// The longest that a large frame is held back from the other callers while judges receive it.
   static constexpr Duration kMaxHold = 500ms;
 
@@ -68,6 +69,7 @@ class Correlator : public Role {
     bool has_new_caller = false;
   };
 
+  LogFollower::Handlers log_handlers(bool shares_machine);
   void take_step(const wire::Step& step, bool more);
   void drop_everything();
   void receive(CallerId caller, const wire::Message& message);
@@ -100,6 +102,7 @@ class Correlator : public Role {
   /// Of the last step.
   int slots_ = 0;
   Handle release_;
+  Courtesy courtesy_;
   LogFollower follower_;
   std::unique_ptr<Lane> lane_;
 };

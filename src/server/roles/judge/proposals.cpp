@@ -7,37 +7,40 @@
 namespace comove {
 
 void Proposals::add(wire::Result draft, Version previous) {
-  if (draft.version() <= committed_.version()) return;
-  drafts_.push_back({std::move(draft), previous, env_.now()});
+  if (draft.version() <= committed_->version()) return;
+  drafts_.push_back({std::make_shared<wire::Result>(std::move(draft)), previous, env_.now()});
   const bool overflows = drafts_.size() > kMaxDrafts;
   if (overflows) drafts_.pop_front();
   if (overflows || drafts_.size() == 1) propose_first();
 }
 
 void Proposals::note_committed(const wire::Result& result) {
-  committed_ = result;
-  while (!drafts_.empty() && drafts_.front().result.version() <= result.version()) {
+  committed_ = std::make_shared<wire::Result>(result);
+  while (!drafts_.empty() && drafts_.front().result->version() <= result.version()) {
     drafts_.pop_front();
   }
   propose_first();
 }
 
 void Proposals::drop_until(Version version) {
-  const auto is_void = [&](const Draft& draft) { return draft.result.version() <= count(version); };
+  const auto is_void = [&](const Draft& draft) {
+    return draft.result->version() <= count(version);
+  };
   if (std::erase_if(drafts_, is_void) > 0) propose_first();
 }
 
 void Proposals::propose_first() {
   timer_.reset();
   if (drafts_.empty()) return;
-  Draft& draft = drafts_.front();
+  const Draft& draft = drafts_.front();
   const Duration waited = env_.now() - draft.made_at;
-  if (count(draft.previous) > committed_.version() && waited < kSkipDelay) {
+  if (count(draft.previous) > committed_->version() && waited < kSkipDelay) {
     timer_ = env_.after(kSkipDelay - waited, [this] { propose_first(); });
     return;
   }
-  name_groups(draft.result, committed_);
-  propose_(draft.result);
+  wire::Result named = *draft.result;
+  name_groups(named, *committed_);
+  propose_(named);
 }
 
 }  // namespace comove

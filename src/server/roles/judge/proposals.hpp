@@ -4,7 +4,7 @@
 #include <deque>
 #include <functional>
 
-#include "comove/result.pb.h"
+#include "round/result.hpp"
 #include "runtime/env.hpp"
 
 namespace comove {
@@ -20,9 +20,8 @@ class Proposals {
   /// A draft that would skip a version waits this long, in case another judge has that version.
   static constexpr Duration kSkipDelay = 100ms;
 
-  /// `committed` is the view's last result in the log, if it has one.
-  Proposals(Env& env, std::function<void(const wire::Result&)> propose, wire::Result committed = {})
-      : env_(env), propose_(std::move(propose)), committed_(std::move(committed)) {}
+  Proposals(Env& env, std::function<void(const wire::Result&)> propose)
+      : env_(env), propose_(std::move(propose)) {}
 
   /// `draft` is later than newest(). `previous` is the version of the step before it, or 0.
   void add(wire::Result draft, Version previous);
@@ -35,14 +34,15 @@ class Proposals {
   /// How many drafts have yet to be committed.
   std::size_t size() const { return drafts_.size(); }
 
-  /// The last draft, or else the last committed result, or else an empty one.
-  const wire::Result& newest() const {
-    return drafts_.empty() ? committed_ : drafts_.back().result;
-  }
+  /// The last draft, or else the last committed result, or else an empty one. It never changes, so
+  /// any thread may read it.
+  const ResultPtr& newest() const { return drafts_.empty() ? committed_ : drafts_.back().result; }
+
+  Version committed() const { return to_version(committed_->version()); }
 
  private:
   struct Draft {
-    wire::Result result;
+    ResultPtr result;
     Version previous;
     Instant made_at;
   };
@@ -51,7 +51,7 @@ class Proposals {
 
   Env& env_;
   std::function<void(const wire::Result&)> propose_;
-  wire::Result committed_;
+  ResultPtr committed_ = std::make_shared<wire::Result>();
   std::deque<Draft> drafts_;
   Handle timer_;
 };

@@ -29,6 +29,9 @@ class Reports {
   /// The next report on the graph held, whose searchers then count as heard. Each relay has one.
   std::optional<Tally> next();
 
+  /// The searchers heard so far on the graph of `version`, if that is the one held.
+  std::uint32_t heard_on(Version version) const { return version == held_ ? searchers_heard_ : 0; }
+
   /// The judge leaves the graph held for that of `version`. Returns the searchers heard on it.
   std::uint32_t move_to(Version version);
 

@@ -11,7 +11,6 @@ namespace comove {
 
 Root::Root(Env& env, const Cluster& cluster, const NodeSpec& self, Handlers handlers)
     : env_(env),
-      tuning_(cluster.tuning),
       handlers_(std::move(handlers)),
       feed_(env, cluster, self, Assembly::Check::kOnArrival,
             std::bind_front(&Root::start_round, this)) {
@@ -36,32 +35,23 @@ bool Root::is_connected() const {
 }
 
 void Root::start_round(const std::string& name) {
-  if (feed_.complete(name).empty()) return;
-  View& view = views_.find_or_add(name);
-  if (view.holding) return;
-  const Instant now = env_.now();
-  view.cadence.observe(now);
-  const Duration hold = hold_back(tuning_, view.cadence.period(), view.instruments);
-  view.holding = env_.after(hold, [=, this] { release(name, now); });
-}
-
-void Root::release(const std::string& name, Instant started_at) {
   const std::vector<GraphName> complete = feed_.complete(name);
-  if (complete.empty()) return views_.erase(name);
+  if (complete.empty()) return;
   wire::GraphUpdate update = feed_.take(name, complete.back());
-  View& view = *views_.find(name);
-  view.holding.reset();
-  view.instruments = update.instruments();
+  View& view = views_.find_or_add(name);
+  view.version = complete.back().version;
+  view.cadence.observe(env_.now());
   update.set_period_ms(view.cadence.period() / 1ms);
   std::optional<wire::Cliques> published = std::exchange(view.published, std::nullopt);
   views_.keep_only(update.views());
-  handlers_.on_update(update, started_at);
-  if (published) handlers_.on_published(*published);
+  handlers_.on_update(update, env_.now());
+  if (published) take_published(*published);
 }
 
 void Root::take_published(wire::Cliques& published) {
   View* view = views_.find(published.view());
-  if (view == nullptr || !view->holding) return handlers_.on_published(published);
+  if (view == nullptr) return;
+  if (to_version(published.version()) <= view->version) return handlers_.on_published(published);
   view->published = std::move(published);
 }
 

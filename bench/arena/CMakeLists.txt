@@ -1,0 +1,3 @@
+add_executable(arena_choice choice.cpp)
+target_include_directories(arena_choice PRIVATE ..)
+target_link_libraries(arena_choice PRIVATE groups_bench comove::farm comove::files)

@@ -1,0 +1,1 @@
+comove_library(arena PUBLIC comove::measure comove::groups)

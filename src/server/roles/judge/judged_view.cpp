@@ -1,0 +1,277 @@
+#include "roles/judge/judged_view.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.hpp"
+#include "farm/schedule.hpp"
+#include "wire/result.hpp"
+
+namespace comove {
+namespace {
+
+/// Of the windows that wait for their graphs. Beyond this the oldest is dropped.
+constexpr std::size_t kMaxOpen = wire::kMaxInTurnAhead + 8;
+/// A step is part of a backlog if it comes this soon after the last, and was sealed late.
+constexpr Duration kBacklogPace = 300ms;
+/// Until then the machine is busy with the other views, and with the screens.
+constexpr Duration kPrepareDelay = 100ms;
+
+}  // namespace
+
+JudgedView::JudgedView(const Court& court, std::string name, const wire::Result& committed)
+    : court_(court),
+      env_(court.env),
+      name_(std::move(name)),
+      proposals_(env_, [this](const wire::Result& result) { court_.log.propose(result); }),
+      reports_(env_.metrics()),
+      early_round_(env_.entropy(), statistics_, court.front_crew, court.limits),
+      round_(court.tuning.stripes, env_.entropy(), court.rear_crew),
+      front_lane_(env_.make_lane("front")),
+      rear_lane_(env_.make_lane("rear")) {
+  take_result(committed);
+}
+
+Duration JudgedView::wait_for_graph() const {
+  return waiting_since_ ? env_.now() - *waiting_since_ : 0s;
+}
+
+void JudgedView::take_window(WindowPtr window) {
+  const Instant now = env_.now();
+  const bool is_backlog = is_sealed_late(window->step()) &&
+                          (!newest_.window || now - newest_.arrived_at < kBacklogPace);
+  const Version version = window->version();
+  open_[version] = newest_ = {std::move(window), now, is_backlog};
+  if (open_.size() > kMaxOpen) open_.erase(open_.begin());
+  if (!waiting_since_) waiting_since_ = now;
+}
+
+void JudgedView::take_result(const wire::Result& result) {
+  proposals_.note_committed(result);
+  const Version version = to_version(result.version());
+  if (!result.graph_pending()) return take_final(version);
+  unchecked_[version] = result;
+  if (unchecked_.size() > wire::kMaxPendingGraphs) unchecked_.erase(unchecked_.begin());
+}
+
+void JudgedView::take_final(Version version) {
+  unchecked_.erase(unchecked_.begin(), unchecked_.upper_bound(version));
+}
+
+void JudgedView::take_report(const std::string& relay, const wire::Cliques& report) {
+  reports_.add(relay, report);
+}
+
+void JudgedView::advance() {
+  advance_front();
+  advance_rear();
+}
+
+void JudgedView::advance_front() {
+  if (front_ != Front::kIdle || rear_ == Rear::kDeciding) return;
+  const auto undecided = open_.upper_bound(version());
+  const std::size_t behind = std::distance(undecided, open_.end());
+  if (behind == 0) return prepare();
+  const Open& next = behind > kMaxBehind ? newest_ : undecided->second;
+  if (next.window->step().in_turn()) return;
+  if (awaits_graph(next) && !has_waited(next.arrived_at + kGraphPatience)) return;
+  if (!court_.has_room()) return;
+  if (behind > kMaxBehind) env_.metrics().add("versions_jumped", behind - 1);
+  choose(next.window);
+}
+
+bool JudgedView::has_waited(Instant until) {
+  if (env_.now() >= until) return true;
+  front_timer_ = env_.after(until - env_.now(), [this] { advance(); });
+  return false;
+}
+
+bool JudgedView::awaits_graph(const Open& open) const {
+  if (open.window->step().in_turn()) return true;
+  return wait_for_graph() < kUnaidedAfter &&
+         (open.is_backlog ||
+          way_after(*proposals_.newest(), *open.window, court_.limits) == Way::kAwaitGraph);
+}
+
+void JudgedView::choose(const WindowPtr& window) {
+  const Instant start = env_.now();
+  const std::uint32_t searchers = reports_.heard_on(to_version(window->step().previous()));
+  const bool unaided = wait_for_graph() >= kUnaidedAfter;
+  const Work work = early_work(court_.tuning, window->instruments());
+  // Shared, because a lane's jobs may be copied.
+  const auto draft = std::make_shared<wire::Result>();
+  front_ = Front::kChoosing;
+  front_lane_->post(
+      [=, this, previous = proposals_.newest(), leads = leads_]() mutable {
+        *draft = early_round_.decide(window, previous, std::move(leads), work);
+      },
+      [=, this] {
+        draft->set_unaided(unaided);
+        add_draft(std::move(*draft), *window, searchers);
+        env_.metrics().time("choose", env_.now() - start);
+        env_.metrics().set("arena_slots", early_round_.searched());
+        front_ = Front::kIdle;
+        court_.on_room();
+      });
+}
+
+/// Once the last result is known, the front gets ready to start from it.
+void JudgedView::prepare() {
+  if (proposals_.size() > 0 || prepared_for_ == proposals_.newest()) return;
+  if (!newest_.window) return;
+  const bool awaits = awaits_graph(newest_);
+  if (!awaits && !has_waited(newest_.arrived_at + kPrepareDelay)) return;
+  prepared_for_ = proposals_.newest();
+  front_ = Front::kPreparing;
+  front_lane_->post(
+      [this, last = newest_.window, previous = prepared_for_, awaits] {
+        // The statistics keep up even if another judge is always first.
+        statistics_.move_to(last, court_.front_crew);
+        if (!awaits) early_round_.prepare(last, previous);
+      },
+      [this] {
+        front_ = Front::kIdle;
+        advance();
+      });
+}
+
+/// What a result or a screen waits for comes first, and the farm last.
+void JudgedView::advance_rear() {
+  if (rear_ != Rear::kIdle) return;
+  const bool has_graph = round_.stage() != Round::Stage::kNoGraph;
+  if (has_graph) {
+    if (auto due = unchecked_.extract(round_.version())) return check(std::move(due.mapped()));
+  }
+  if (const std::optional<GraphName> graph = next_graph()) return move(*graph);
+  if (!has_graph) return;
+  if (round_.stage() == Round::Stage::kMoved) return survey();
+  if (std::optional<Tally> report = reports_.next()) hear(std::move(*report));
+}
+
+/// The version to go to, among those that have both their window and their graph.
+std::optional<GraphName> JudgedView::next_graph() {
+  std::vector<GraphName> ready = court_.graphs.complete(name_);
+  std::erase_if(ready, [&](GraphName graph) {
+    const auto open = open_.find(graph.version);
+    return open == open_.end() || open->second.window->id() != graph.window_id;
+  });
+  if (ready.empty()) return std::nullopt;
+
+  const Version committed = proposals_.committed();
+  const auto due = std::ranges::find_if(ready, [&](GraphName graph) {
+    return graph.version > committed || unchecked_.contains(graph.version);
+  });
+  const std::size_t behind = ready.end() - due;
+  // History that is to be browsed goes in turn, and at the pace at which the log takes results.
+  const bool in_turn = newest_.window->step().in_turn();
+  const bool jumps = behind > kMaxBehind && !in_turn;
+  const GraphName graph = behind == 0 || jumps ? ready.back() : *due;
+  if (graph.version > committed) {
+    // A draft of the front's is checked once it is known whose result the log took.
+    if (graph.version <= version() || front_ != Front::kIdle) return std::nullopt;
+    if (in_turn && proposals_.size() == Proposals::kMaxDrafts) return std::nullopt;
+  }
+  if (jumps) env_.metrics().add("versions_jumped", behind - 1);
+  return graph;
+}
+
+void JudgedView::move(GraphName graph) {
+  const Instant start = env_.now();
+  const WindowPtr window = open_.at(graph.version).window;
+  open_.erase(open_.begin(), open_.upper_bound(graph.version));
+  waiting_since_ = open_.empty() ? std::nullopt : std::optional(start);
+  const std::uint32_t searchers = reports_.move_to(graph.version);
+  const auto update = std::make_shared<wire::GraphUpdate>(court_.graphs.take(name_, graph));
+  const auto failure = std::make_shared<std::optional<Error>>();
+  rear_ = graph.version > version() ? Rear::kDeciding : Rear::kWorking;
+  rear_lane_->post(
+      [=, this, previous = proposals_.newest()] {
+        try {
+          round_.move_to(window, *update, *previous);
+        } catch (const Error& error) {
+          failure->emplace(error);
+        }
+      },
+      [=, this] {
+        env_.metrics().time("judge_apply", env_.now() - start);
+        graph_at_ = env_.wall_clock();
+        if (*failure) {
+          spdlog::warn("view {}: {}; starting again from snapshots", name_, (*failure)->what());
+          court_.graphs.restart(name_);
+        } else if (graph.version > version()) {
+          return decide(searchers);
+        }
+        rear_ = Rear::kIdle;
+        advance();
+      });
+}
+
+/// If another judge is first meanwhile, the draft goes no further.
+void JudgedView::decide(std::uint32_t searchers) {
+  invariant(rear_ == Rear::kDeciding, "a version is decided right after its graph");
+  const Window& window = round_.window();
+  // The farm cannot keep up with history, which is searched as a replay would.
+  const bool in_turn = window.step().in_turn();
+  const Work work =
+      in_turn ? Round::work_alone(window) : judge_work(court_.tuning, window.instruments());
+  const Instant start = env_.now();
+  const auto draft = std::make_shared<wire::Result>();
+  post_to_rear([=, this] { *draft = round_.decide(work, statistics_); },
+               [=, this] {
+                 draft->set_graph_at_ns(count(graph_at_));
+                 add_draft(std::move(*draft), round_.window(), in_turn ? 1 : searchers);
+                 env_.metrics().time("choose", env_.now() - start);
+               });
+}
+
+void JudgedView::check(wire::Result result) {
+  const auto report = std::make_shared<wire::GraphReport>();
+  post_to_rear([=, this, early = std::move(result)] { *report = round_.check(early); },
+               [=, this] {
+                 if (!report->disputed().empty()) {
+                   spdlog::error("view {}: the graph of version {} disagrees with {} of its groups",
+                                 name_, report->version(), report->disputed_size());
+                 }
+                 report->set_graph_at_ns(count(graph_at_));
+                 court_.log.propose(*report);
+               });
+}
+
+void JudgedView::survey() {
+  const Work work = judge_work(court_.tuning, round_.window().instruments());
+  post_to_rear([=, this] { round_.survey(work); }, [] {});
+}
+
+void JudgedView::hear(Tally report) {
+  const auto dropped = std::make_shared<std::size_t>();
+  post_to_rear(
+      [=, this, cliques = std::move(report.cliques)]() mutable {
+        *dropped = round_.offer(std::move(cliques));
+      },
+      [=, this] { env_.metrics().add("false_cliques", *dropped); });
+}
+
+/// For a job on the graph held, after which the rear is idle.
+void JudgedView::post_to_rear(std::function<void()> work, std::function<void()> done) {
+  if (rear_ == Rear::kIdle) rear_ = Rear::kWorking;
+  rear_lane_->post(std::move(work), [this, done = std::move(done)] {
+    done();
+    leads_ = round_.leads();
+    rear_ = Rear::kIdle;
+    advance();
+  });
+}
+
+void JudgedView::add_draft(wire::Result draft, const Window& window, std::uint32_t searchers) {
+  draft.set_searchers(searchers);
+  draft.set_chosen_at_ns(count(env_.wall_clock()));
+  proposals_.drop_until(court_.log.closed_until(name_));
+  proposals_.add(std::move(draft), to_version(window.step().previous()));
+  if (window.step().in_turn()) return;
+  searchers_heard_ = searchers;
+  env_.metrics().set("searchers_heard", searchers);
+}
+
+}  // namespace comove

@@ -1,0 +1,137 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "client/log_follower.hpp"
+#include "cluster/cluster.hpp"
+#include "farm/stripe_feed.hpp"
+#include "roles/judge/proposals.hpp"
+#include "roles/judge/reports.hpp"
+#include "round/early_round.hpp"
+#include "round/round.hpp"
+
+namespace comove {
+
+/// A judge's work on one view, which goes on in two places at once.
+///
+/// The *front* has a window as soon as its step is committed. It chooses the groups from that alone
+/// and proposes them. The *rear* has the same version's whole graph some time later. It checks the
+/// committed groups in it, reports its edges and digest, and then searches it and hears the farm,
+/// to give the front leads for the next version. Each has its own lane and crew, so nothing that
+/// the rear does holds up a result.
+///
+/// Some versions wait for their graphs, and the rear chooses their groups: history, and the views
+/// that arenas do not suit. If such a graph fails to come, the front goes on without it.
+///
+/// The front is idle whenever the rear is kDeciding, so versions are drafted in rising order.
+class JudgedView {
+ public:
+  /// With more versions than this ready at once, the judge is behind and takes only the newest.
+  static constexpr std::size_t kMaxBehind = 4;
+  /// The longest that a live version waits for its graph.
+  static constexpr Duration kGraphPatience = 700ms;
+  /// Once windows have had no graph for this long, results are `unaided`, and none waits.
+  static constexpr Duration kUnaidedAfter = 2500ms;
+
+  /// What the views of one judge share. All of it is borrowed.
+  struct Court {
+    Env& env;
+    const Tuning& tuning;
+    const ArenaLimits& limits;
+    Crew& front_crew;
+    Crew& rear_crew;
+    StripeFeed& graphs;
+    LogFollower& log;
+    /// Whether another front may begin to choose, and what to call when one has finished.
+    std::function<bool()> has_room;
+    std::function<void()> on_room;
+  };
+
+  /// `committed` is the view's last result in the log, if it has one.
+  JudgedView(const Court& court, std::string name, const wire::Result& committed);
+
+  /// Of the newest draft or result.
+  Version version() const { return to_version(proposals_.newest()->version()); }
+  /// How long windows have waited with no graph coming.
+  Duration wait_for_graph() const;
+  bool is_choosing() const { return front_ == Front::kChoosing; }
+  std::uint32_t searchers_heard() const { return searchers_heard_; }
+
+  /// Call advance() after any of these, and when a graph may have come.
+  void take_window(WindowPtr window);
+  void take_result(const wire::Result& result);
+  void take_final(Version version);
+  void take_report(const std::string& relay, const wire::Cliques& report);
+
+  /// Gives the front and the rear their next jobs, if they are idle.
+  void advance();
+
+ private:
+  enum class Front { kIdle, kPreparing, kChoosing };
+  /// kDeciding includes the move to a graph whose version has no result yet.
+  enum class Rear { kIdle, kWorking, kDeciding };
+
+  struct Open {
+    WindowPtr window;
+    Instant arrived_at;
+    /// It is part of a backlog of old versions, most of which will get no graph.
+    bool is_backlog = false;
+  };
+
+  void advance_front();
+  bool awaits_graph(const Open& open) const;
+  bool has_waited(Instant until);
+  void choose(const WindowPtr& window);
+  void prepare();
+
+  void advance_rear();
+  std::optional<GraphName> next_graph();
+  void move(GraphName graph);
+  void decide(std::uint32_t searchers);
+  void check(wire::Result result);
+  void survey();
+  void hear(Tally report);
+  void post_to_rear(std::function<void()> work, std::function<void()> done);
+
+  void add_draft(wire::Result draft, const Window& window, std::uint32_t searchers);
+
+  Court court_;
+  Env& env_;
+  std::string name_;
+  /// The windows whose graphs are yet to come; as many as an Assembly holds, and the oldest go.
+  std::map<Version, Open> open_;
+  Open newest_;
+  /// Since when windows have waited with no graph coming, if any do.
+  std::optional<Instant> waiting_since_;
+  /// Committed results that are `graph_pending`, and that this judge has not reported on.
+  std::map<Version, wire::Result> unchecked_;
+  Proposals proposals_;
+  Reports reports_;
+  std::uint32_t searchers_heard_ = 0;
+  /// The rear's, as of its last job.
+  Groups leads_;
+
+  /// The front's unless that is idle, and the rear's while that is kDeciding.
+  MovingStatistics statistics_;
+
+  Front front_ = Front::kIdle;
+  /// The front's lane has it unless the front is idle, and likewise for the rear's round.
+  EarlyRound early_round_;
+  ResultPtr prepared_for_;
+  /// Calls advance() when the front has waited long enough.
+  Handle front_timer_;
+
+  Rear rear_ = Rear::kIdle;
+  Round round_;
+  UnixNanos graph_at_;
+
+  std::unique_ptr<Lane> front_lane_;
+  std::unique_ptr<Lane> rear_lane_;
+};
+
+}  // namespace comove

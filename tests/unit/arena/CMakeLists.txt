@@ -1,0 +1,1 @@
+comove_test(arena comove::round Boost::headers hwy::hwy)
