@@ -121,7 +121,9 @@ def test_history_is_marked_holds_still_links_and_downloads(market, page, tmp_pat
     page.element("#time").send_keys("01012020", Keys.ENTER)
     page.await_text("#notices", "there is no result for 1 Jan 2020")
     assert page.state() == "history" and page.version() <= at
-    page.await_text("#events .remarks", "Not known")
+    # Which versions of the feed's history get a result is a race, and there may be no gap.
+    gaps = json.loads(market.get(f"/v1/events?from={page.version()}&to={at}")[1])["gaps"]
+    page.await_text("#events .remarks", "Not known" if gaps else "No group has formed")
     assert not page.element("#earlier-events").is_displayed()
 
 
