@@ -8,6 +8,10 @@ SPELL_S = 0.1
 """A connection that stays stalled costs the patience again after each such spell."""
 SPELL_QUOTES = 10_000
 """A spell also ends after this many, since copies weigh on a leader that is merely busy."""
+MANY_QUOTES = 5000
+PATIENCE_WITH_MANY_S = 0.02
+"""With this many quotes waiting, copies are dear. So receipts must have stopped for longer than a
+leader takes over a seal or a slow sync, which no other way would hide."""
 OVERLOAD_WAIT_S = 0.1
 OVERLOAD_QUOTES = 50_000
 """A receipt that comes this late, with this many quotes still waiting, shows an overloaded log.
@@ -31,7 +35,7 @@ class Hedge:
 
     def __init__(self) -> None:
         self._waiting: deque[_Sent] = deque()
-        self._sent = 0
+        self._sent = self._acknowledged = 0
         self._usual_wait_s = 0.02
         self._moved_at = self._overdue_at = 0.0
         self._overdue_sent = 0
@@ -45,7 +49,7 @@ class Hedge:
     def note_acknowledged(self, through: int, now: float) -> None:
         if not self._waiting or (oldest := self._waiting[0]).through > through:
             return
-        self._moved_at = now
+        self._moved_at, self._acknowledged = now, through
         is_late = now - oldest.at > OVERLOAD_WAIT_S
         self._is_overloaded = is_late and self._sent > through + OVERLOAD_QUOTES
         if self._is_overloaded:
@@ -62,7 +66,10 @@ class Hedge:
         if not self._waiting:
             return None
         # While receipts keep coming, the wait is the leader's, and copies would only add to it.
-        silence_s = OVERLOAD_WAIT_S if self._is_overloaded else MIN_PATIENCE_S
+        has_many = self._sent - self._acknowledged > MANY_QUOTES
+        silence_s = PATIENCE_WITH_MANY_S if has_many else MIN_PATIENCE_S
+        if self._is_overloaded:
+            silence_s = OVERLOAD_WAIT_S
         return max(self._waiting[0].at + self._patience_s(), self._moved_at + silence_s)
 
     def is_on(self, now: float) -> bool:

@@ -10,6 +10,10 @@ constexpr Duration kMinPatience = 5ms;
 constexpr Duration kSpell = 100ms;
 /// A spell also ends after this many quotes, since copies weigh on a leader that is merely busy.
 constexpr std::uint64_t kSpellQuotes = 10'000;
+/// With this many quotes waiting, copies are dear. So receipts must have stopped for longer than a
+/// leader takes over a seal or a slow sync, which no other way would hide.
+constexpr std::uint64_t kManyQuotes = 5000;
+constexpr Duration kPatienceWithMany = 20ms;
 /// A receipt that comes this late, with this many quotes still waiting, shows an overloaded log.
 /// Copies would add to its work, so they stop until receipts do, for as long again.
 constexpr Duration kOverloadWait = 100ms;
@@ -28,6 +32,7 @@ void Hedge::note_sent(std::uint64_t through, Instant now) {
 void Hedge::note_acknowledged(std::uint64_t through, Instant now) {
   if (waiting_.empty() || waiting_.front().through > through) return;
   moved_at_ = now;
+  acknowledged_ = through;
   is_overloaded_ = now - waiting_.front().at > kOverloadWait && sent_ > through + kOverloadQuotes;
   if (is_overloaded_) overdue_at_ = {};
   // A change of leader says little of the next receipt, so one long wait counts for little.
@@ -40,7 +45,9 @@ void Hedge::note_acknowledged(std::uint64_t through, Instant now) {
 std::optional<Instant> Hedge::due() const {
   if (waiting_.empty()) return std::nullopt;
   // While receipts keep coming, the wait is the leader's, and copies would only add to it.
-  return std::max(waiting_.front().at + patience(), moved_at_ + (is_overloaded_ ? kOverloadWait : kMinPatience));
+  Duration silence = sent_ - acknowledged_ > kManyQuotes ? kPatienceWithMany : kMinPatience;
+  if (is_overloaded_) silence = kOverloadWait;
+  return std::max(waiting_.front().at + patience(), moved_at_ + silence);
 }
 
 bool Hedge::is_on(Instant now) {

@@ -37,6 +37,7 @@ class Hedge {
 
   std::deque<Sent> waiting_;
   std::uint64_t sent_ = 0;
+  std::uint64_t acknowledged_ = 0;
   Duration usual_wait_ = 20ms;
   Instant moved_at_;
   bool is_overloaded_ = false;

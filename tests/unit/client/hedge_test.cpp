@@ -68,6 +68,17 @@ TEST_F(HedgedLine, LearnsThatTheLeaderHasBecomeSlower) {
   EXPECT_EQ(run(1s, 60ms, 62ms).hedged_ms, 0);
 }
 
+TEST(Hedge, ABusyLineSendsNoCopiesForALeadersShortPauses) {
+  Hedge hedge;
+  Instant now{1h};
+  std::uint64_t sent = 0;
+  for (int ms = 1; ms <= 2000; ++ms, now += 1ms) {
+    if (ms > 4 && ms % 500 < 488) hedge.note_acknowledged(sent - 9000, now);
+    ASSERT_FALSE(hedge.is_on(now)) << ms;
+    hedge.note_sent(sent += 3000, now);
+  }
+}
+
 TEST(Hedge, SendsFewCopiesToAnOverloadedLogButStillNoticesAStall) {
   Hedge hedge;
   Instant now{1h};
