@@ -71,6 +71,13 @@ void ask_to_run_promptly() {
   if (::syscall(SYS_sched_setattr, 0, &attributes, 0) != 0) spdlog::info("cannot set a time slice");
 }
 
+/// A gateway frees and takes megabytes at every seal. Were they given back to the system in
+/// between, faulting them in again would take as long as the seal itself.
+void keep_freed_memory() {
+  ::mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  ::mallopt(M_TRIM_THRESHOLD, 64 << 20);
+}
+
 /// Neither a crowd of callers nor the end of whatever reads our log may stop the node.
 void prepare_process() {
   constexpr std::size_t kSockets = Reception::kMaxStrangers + 2 * Reception::kMaxClients;
@@ -107,6 +114,7 @@ void run(const Options& options) {
   // Before the role starts its threads, which inherit this.
   if (spec.role == RoleKind::kGateway) {
     ask_to_run_promptly();
+    keep_freed_memory();
     env.use_link_threads(options.busy_mb_s * 1e6);
   }
   const auto role =

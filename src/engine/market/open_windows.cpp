@@ -56,6 +56,9 @@ void OpenWindows::add(std::span<const Quote> quotes, std::size_t symbols,
   for (const Quote& quote : quotes) {
     invariant(index(quote.symbol) < symbols, "a quote's symbol is in the book's table");
   }
+  for (const Quote& quote : quotes.first(std::min(kLookAhead, quotes.size()))) {
+    __builtin_prefetch(&places_[index(quote.symbol)]);
+  }
   const std::uint32_t max_spread_e4 = settings.max_spread_e4();
   // Neighbouring quotes nearly always share a second, and so a window.
   Version second = Version::min();

@@ -66,7 +66,10 @@ void SymbolTable::release(std::span<const SymbolId> symbols) {
 }
 
 SymbolTable::Contents& SymbolTable::own_contents() {
-  if (contents_.use_count() > 1) contents_ = std::make_shared<Contents>(*contents_);
+  // Counting alone would not order our writes after the reads of a copy that has just let go.
+  // Taking a further share does.
+  if (std::shared_ptr(contents_).use_count() > 2)
+    contents_ = std::make_shared<Contents>(*contents_);
   return *contents_;
 }
 

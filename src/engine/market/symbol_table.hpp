@@ -22,8 +22,7 @@ void validate_symbol(std::string_view name);
 
 /// Numbers up to kMaxSymbols symbols. A new one gets the lowest number that is not in use.
 ///
-/// Copies share their memory until one changes, so they must all be made, changed and destroyed on
-/// one thread. Another may read a copy meanwhile.
+/// Copies share their memory until one changes. Each may be used on a thread of its own.
 class SymbolTable {
  public:
   SymbolTable() = default;

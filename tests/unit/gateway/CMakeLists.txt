@@ -1,1 +1,1 @@
-comove_test(gateway comove::gateway)
+comove_test(gateway comove::gateway comove::system)

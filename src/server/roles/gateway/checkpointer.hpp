@@ -20,7 +20,6 @@ class Checkpointer {
 
  private:
   log::ReplicatedLog& log_;
-  /// It shares its symbols with the ledger, so only the loop may make or drop it.
   std::optional<Ledger> copy_;
   std::string encoded_;
   std::unique_ptr<Lane> lane_;

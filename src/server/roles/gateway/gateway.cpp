@@ -19,6 +19,13 @@ constexpr Duration kReportPeriod = 2s;
 /// Retention keeps this many steps before the newest window, for readers that are a little behind.
 constexpr int kSpareSteps = 10;
 
+/// When in each period a gateway takes its checkpoint. That slows its loop and its disk for a
+/// moment, so it does so neither at a close nor together with another, whose syncs then hide it.
+Duration report_phase(std::size_t rank) {
+  const auto place = static_cast<std::int64_t>(rank);
+  return place % 2 * 1s + (place / 2 + 1) * 250ms;
+}
+
 log::Config log_config(const Cluster& cluster, const NodeSpec& spec) {
   log::Config config;
   for (const NodeSpec* gateway : cluster.with_role(RoleKind::kGateway)) {
@@ -82,7 +89,10 @@ Gateway::Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec)
       sites_(committed_),
       uplink_(SiteUplink::of(env, cluster, spec, *log_, committed_)),
       ticker_(env.every(kTickPeriod, [this] { tick(); })),
-      reporter_(env.every(kReportPeriod, [this] { report(); })) {}
+      report_phase_(report_phase(cluster.rank(spec))) {
+  committed_.use_lane(env);
+  report_later();
+}
 
 void Gateway::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
   switch (hello.purpose()) {
@@ -106,11 +116,11 @@ void Gateway::describe(wire::NodeStatus& status) const {
   const log::Status log = log_->status();
   status.set_leader(leader_.has_value());
   if (committed_.is_started()) {
-    status.set_version(count(committed_.book().sealed()));
+    status.set_version(count(committed_.sealed()));
     status.set_detail(describe_lines(committed_) + (uplink_ ? "; " + uplink_->describe() : ""));
     if (const auto clock = clock_.earliest(); clock && leader_) {
       const auto lines =
-          committed_.lines().reports(*clock, committed_.book().sealed(), committed_.settings());
+          committed_.lines().reports(*clock, committed_.sealed(), committed_.settings());
       status.mutable_lines()->Add(lines.begin(), lines.end());
     }
   }
@@ -146,6 +156,7 @@ void Gateway::leave(const std::function<void()>& done) {
 
 void Gateway::on_restore(log::Index index, std::string_view checkpoint) {
   committed_ = Ledger(checkpoint);
+  committed_.use_lane(env_);
   applied_ = checkpointed_ = index;
   keep_from_.reset();
   readers_.restart();
@@ -158,19 +169,12 @@ bool Gateway::on_preview(log::Index index, std::shared_ptr<const std::string> pa
 void Gateway::on_apply(log::Index index, std::string_view payload) {
   wire::Record record;
   invariant(record.ParseFromArray(payload.data(), payload.size()), "a committed record parses");
-  // Applying a seal checks it, which takes milliseconds on a large market. Nobody need wait for
-  // that.
-  if (record.has_seal()) {
-    readers_.publish(record);
-    feeds_.acknowledge();
-  }
+  // The step is on the way to the screens, so it goes out before anything else is done with it.
+  if (record.has_seal()) readers_.publish(record);
   std::optional<std::vector<Quote>> quotes = unpacker_.take(index, payload);
   if (leader_) quotes = leader_->release_quotes(index);
-  if (quotes) {
-    committed_.apply(record.quotes(), *quotes);
-  } else {
-    committed_.apply(record);
-  }
+  if (quotes) record.mutable_quotes()->clear_packed();
+  committed_.apply(record, std::move(quotes));
   applied_ = index;
   if (record.has_prices() && uplink_) uplink_->offer(std::move(*record.mutable_prices()));
   if (record.has_seal()) {
@@ -257,6 +261,17 @@ void Gateway::tick() {
   if (const log::Status log = log_->status(); log.leader && !leader_) feeds_.follow(log.term);
   feeds_.regulate();
   if (leader_) leader_->poll();
+}
+
+void Gateway::report_later() {
+  // Never at once, in case the timer rang a little early by the wall clock.
+  constexpr Duration kSoonest = 100ms;
+  const Duration since =
+      (env_.wall_clock().time_since_epoch() + kSoonest - report_phase_) % kReportPeriod;
+  reporter_ = env_.after(kSoonest + kReportPeriod - since, [this] {
+    report_later();
+    report();
+  });
 }
 
 void Gateway::report() {

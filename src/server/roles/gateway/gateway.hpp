@@ -48,6 +48,7 @@ class Gateway : public Role, private log::Listener {
   std::unique_ptr<Dialer> dial_leader(const wire::Hello& hello, Dialer::Handlers handlers);
   void after_commits();
   void tick();
+  void report_later();
   void report();
 
   Env& env_;
@@ -70,6 +71,7 @@ class Gateway : public Role, private log::Listener {
   std::unique_ptr<SiteUplink> uplink_;  ///< Only at a site.
   Handle after_commits_;
   Handle ticker_;
+  Duration report_phase_;
   Handle reporter_;
   Handle leaving_;
 };

@@ -187,7 +187,7 @@ std::optional<std::string> Leader::store(Session& session, const wire::LineState
     return notice;
   }
   ledger_.apply(logged, quotes_);
-  appender_.append(std::move(record), {}, std::exchange(quotes_, {}));
+  appender_.append(std::move(record), {}, quotes_);
   poll();
   return notice;
 }

@@ -113,6 +113,7 @@ class Leader {
   Sealer sealer_;
   std::map<std::string, std::weak_ptr<Twins>> twins_;  ///< By line, while any is connected.
   bool was_congested_ = false;
+  /// The batch in hand. It is copied for the log, so that this memory stays in the cache.
   std::vector<Quote> quotes_;
   Handle timer_;
 };

@@ -3,6 +3,7 @@
 #include <google/protobuf/arena.h>
 
 #include "base/error.hpp"
+#include "market/quote_codec.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -11,7 +12,9 @@ Ledger::Ledger(std::string_view checkpoint) {
   wire::LedgerState state;
   invariant(state.ParseFromArray(checkpoint.data(), checkpoint.size()), "a checkpoint parses");
   require_record_format("checkpoint", state.format());
-  stepper_ = LogStepper(state.book());
+  keeper_ = Bookkeeper(LogStepper(state.book()));
+  settings_ = book().settings();
+  sealed_ = book().sealed();
   lines_ = Lines(state);
   results_ = ResultBook(state);
   settings_serial_ = state.settings_serial();
@@ -34,20 +37,24 @@ std::string Ledger::checkpoint() const {
   return state.SerializeAsString();
 }
 
-void Ledger::apply(const wire::Record& record) {
+void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>> unpacked) {
   invariant(is_started() || record.has_settings(), "the log starts with its settings");
-  stepper_.apply(record);
+  require_record_format("record", record.format());
   switch (record.kind_case()) {
     case wire::Record::kSettings:
+      keeper_.stepper().apply(record);
+      settings_ = record.settings();
       ++settings_serial_;
-      gaps_.add(record.settings(), count(book().sealed()));
+      gaps_.add(record.settings(), count(sealed_));
       return lines_.declare(record.settings());
     case wire::Record::kRun:
       return lines_.start_run(record.run(), settings());
     case wire::Record::kQuotes:
-      site_.take(record.quotes().line(), stepper_.quotes(), book().sealed(), settings());
-      return lines_.take(record.quotes(), stepper_.quotes(), book().sealed(), settings());
+      if (!unpacked) unpack_quotes(record.quotes().packed(), kMaxSymbols, unpacked.emplace());
+      return take_quotes(record.quotes(), std::move(*unpacked));
     case wire::Record::kSeal:
+      keeper_.queue(Bookkeeper::kQuotesWorthWaking + record.seal().returns_size(),
+                    [record = record](LogStepper& stepper) { stepper.apply(record); });
       return note_seal(record.seal());
     case wire::Record::kResult:
     case wire::Record::kEarlyResult:
@@ -60,14 +67,27 @@ void Ledger::apply(const wire::Record& record) {
 }
 
 void Ledger::apply(const wire::QuotesRecord& record, std::span<const Quote> quotes) {
-  stepper_.apply(record, quotes);
-  site_.take(record.line(), quotes, book().sealed(), settings());
-  lines_.take(record, quotes, book().sealed(), settings());
+  keeper_.stepper().apply(record, quotes);
+  note_quotes(record, quotes);
+}
+
+void Ledger::take_quotes(const wire::QuotesRecord& record, std::vector<Quote> quotes) {
+  note_quotes(record, quotes);
+  const std::size_t size = quotes.size();
+  keeper_.queue(size, [record = record, quotes = std::move(quotes)](LogStepper& stepper) {
+    stepper.apply(record, quotes);
+  });
+}
+
+void Ledger::note_quotes(const wire::QuotesRecord& record, std::span<const Quote> quotes) {
+  site_.take(record.line(), quotes, sealed_, settings());
+  lines_.take(record, quotes, sealed_, settings());
 }
 
 wire::Step Ledger::seal(Version version, std::span<const std::string> missing_lines,
                         UnixNanos sealed_at, std::uint32_t slot_limit, wire::Trail* trail) {
-  wire::Step step = stepper_.book().seal(version, slot_limit, trail);
+  wire::Step step = keeper_.stepper().book().seal(version, slot_limit, trail);
+  sealed_ = version;
   gaps_.add(step);
   for (const std::string& name : missing_lines) {
     const wire::LineState* line = find_line(name);
@@ -80,6 +100,7 @@ wire::Step Ledger::seal(Version version, std::span<const std::string> missing_li
 }
 
 void Ledger::note_seal(wire::Step step) {
+  sealed_ = to_version(step.version());
   if (step.in_turn()) {
     in_turn_reaches_.push_back(count(book().reaches_from()));
     if (std::ssize(in_turn_reaches_) > wire::kMaxInTurnAhead) in_turn_reaches_.pop_front();
@@ -92,7 +113,7 @@ void Ledger::note_seal(wire::Step step) {
 
 wire::Head Ledger::head() const {
   wire::Head head;
-  head.set_version(count(book().sealed()));
+  head.set_version(count(sealed_));
   head.set_reaches_from(count(book().reaches_from()));
   if (!in_turn_reaches_.empty()) head.set_history_from(in_turn_reaches_.front());
   *head.mutable_settings() = settings();

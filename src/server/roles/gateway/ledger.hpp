@@ -2,13 +2,15 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "comove/archive.pb.h"
 #include "comove/record.pb.h"
-#include "market/stepper.hpp"
+#include "roles/gateway/bookkeeper.hpp"
 #include "roles/gateway/gap_book.hpp"
 #include "roles/gateway/lines.hpp"
 #include "roles/gateway/result_book.hpp"
@@ -31,8 +33,11 @@ class Ledger {
   explicit Ledger(std::string_view checkpoint);
   std::string checkpoint() const;
 
-  /// Throws Error for a record in a newer format.
-  void apply(const wire::Record& record);
+  /// From now on, apply() leaves booking quotes and checking seals to a lane. See Bookkeeper.
+  void use_lane(Env& env) { keeper_.use_lane(env); }
+
+  /// Throws Error for a record in a newer format. `unpacked` are its quotes, if they are at hand.
+  void apply(const wire::Record& record, std::optional<std::vector<Quote>> unpacked = {});
 
   /// For the leader, which has the quotes unpacked already.
   void apply(const wire::QuotesRecord& record, std::span<const Quote> quotes);
@@ -42,12 +47,16 @@ class Ledger {
                   std::uint32_t slot_limit = 0, wire::Trail* trail = nullptr);
 
   /// For the leader, whose next record must list the symbol as new.
-  SymbolId intern(std::string_view symbol) { return stepper_.book().symbols().intern(symbol); }
+  SymbolId intern(std::string_view symbol) {
+    return keeper_.stepper().book().symbols().intern(symbol);
+  }
 
   /// False until the first record, which holds the settings. Until then there is no book.
-  bool is_started() const { return stepper_.is_started(); }
-  const PriceBook& book() const { return stepper_.book(); }
-  const wire::Settings& settings() const { return book().settings(); }
+  bool is_started() const { return settings_.has_value(); }
+  /// It waits for the lane, if there is one. The next two never do.
+  const PriceBook& book() const { return keeper_.stepper().book(); }
+  const wire::Settings& settings() const { return *settings_; }
+  Version sealed() const { return sealed_; }
   std::uint64_t settings_serial() const { return settings_serial_; }
   wire::Head head() const;
 
@@ -60,9 +69,14 @@ class Ledger {
   const SiteBook& site() const { return site_; }
 
  private:
+  void take_quotes(const wire::QuotesRecord& record, std::vector<Quote> quotes);
+  void note_quotes(const wire::QuotesRecord& record, std::span<const Quote> quotes);
   void note_seal(wire::Step step);
 
-  LogStepper stepper_;
+  Bookkeeper keeper_;
+  /// These two are as in the book.
+  std::optional<wire::Settings> settings_;
+  Version sealed_;
   Lines lines_;
   ResultBook results_;
   GapBook gaps_;

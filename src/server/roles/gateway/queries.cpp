@@ -208,7 +208,7 @@ Handle name_symbols(wire::Page& first, log::ReplicatedLog& log, const Ledger& le
 /// Adds the last version that was sealed before position `start`. The next seal names it.
 Handle find_sealed_before(wire::Page& first, log::Index start, log::ReplicatedLog& log,
                           const Ledger& ledger, const Reply& reply) {
-  const std::int64_t newest = count(ledger.book().sealed());
+  const std::int64_t newest = count(ledger.sealed());
   const auto done = [page = std::move(first), newest, reply](const log::ReadResult& seals) mutable {
     page.set_sealed_before(seals.records.empty() ? newest
                                                  : parse(seals.records[0]).seal().previous());
@@ -273,7 +273,7 @@ std::int64_t known_until(const wire::Query& query, const log::Status& status,
     case wire::Query::SUMMARY:
       return -1;
     case wire::Query::STEPS:
-      return count(ledger.book().sealed());
+      return count(ledger.sealed());
     case wire::Query::RESULTS:
     case wire::Query::NEWEST_RESULT:
       return count(query.groups_first() ? ledger.results().last(query.view())
