@@ -4,7 +4,7 @@
 
 It starts a cluster on this machine, or uses the empty one that --cluster names. Two generators
 carry one line, and are struck in turn while screens play. Afterwards the log is compared with the
-same market as a file. It prints one line of JSON, and fails if a quote is missing, late or repeated.
+same market as a file. It prints a line of JSON, and fails if a quote is missing, late or repeated.
 """
 
 import argparse
@@ -82,7 +82,8 @@ def measure(comove: Comove, options: argparse.Namespace, folder: Path) -> dict[s
         with running([*screens, "--seconds", str(seconds + 3)]) as playing:
             for turn in range(options.strikes if options.fault else 0):
                 offset_s = EARLIEST_S + (LATEST_S - EARLIEST_S) * turn / options.strikes
-                time.sleep(max(0, start + WARM_UP_S + turn * options.period + offset_s - time.time()))
+                close = start + WARM_UP_S + turn * options.period
+                time.sleep(max(0, close + offset_s - time.time()))
                 if not all(twin.is_live() for twin in both):
                     sys.exit(f"a twin was not back for strike {turn + 1}: give a longer --period")
                 both[turn % 2].strike(options.fault)

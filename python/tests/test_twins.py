@@ -75,13 +75,18 @@ def test_quotes_that_the_line_went_on_without_count_as_refused(cluster):
     assert stored(cluster) == list(range(50, 70))
 
 
-def test_a_twin_that_differs_gets_an_error(cluster):
+def test_a_twin_that_differs_gets_an_error_even_after_the_other_has_gone(cluster):
+    def expect_to_differ_at(number):
+        with pytest.raises(Error, match=f"differ at number {number}"):
+            with Feed(cluster.file, twin="day") as other:
+                other.send(f"S{number % 7}", number + 0.01, time_ns=time_ns(number), number=number)
+
     with Feed(cluster.file, twin="day") as one:
         send(one, range(1, 10))
         one.flush()
-        with pytest.raises(Error, match="differ at number 5"), Feed(cluster.file, twin="day") as two:
-            two.send("S5", 5.01, time_ns=time_ns(5), number=5)
+        expect_to_differ_at(5)
         send(one, range(10, 20))
+    expect_to_differ_at(15)
     assert stored(cluster) == list(range(1, 20))
 
 

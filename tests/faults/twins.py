@@ -25,10 +25,11 @@ class Twinned(Exchange):
     def start_twin(self, twin):
         line, place = twin.split("/")
         tape, recorder = self.sources[line].file, self._recorder
-        self.producers[twin] = (
-            recorder.launch("feed", tape, "--follow", "--line", line, "--twin", "tape")
-            if self.KINDS[line][int(place)] == "feed" else recorder.launch_python("twin", line, tape)
-        )
+        if self.KINDS[line][int(place)] == "feed":
+            process = recorder.launch("feed", tape, "--follow", "--line", line, "--twin", "tape")
+        else:
+            process = recorder.launch_python("twin", line, tape)
+        self.producers[twin] = process
 
 
 @contextlib.contextmanager

@@ -43,6 +43,8 @@ struct RoughLine {
   /// Each run opens with `history`, and goes live when it has caught up.
   bool history = false;
   bool every_version = false;
+  /// A second producer, on "producer-N-twin", carries the line too.
+  bool has_twins = false;
 };
 
 /// All that reaches the producer of line `number` of `lines`, for the exchange's times up to `end`.

@@ -11,9 +11,13 @@ ResumingProducer::ResumingProducer(World& world, Machine& machine, const Cluster
       source_(history.sources.at(name)),
       losses_(history.logs.size()),
       most_at_once_(line.every_version ? 500 : 20),
+      is_twin_(line.has_twins),
       live_(!line.history),
       client_(machine, cluster,
-              {.line = name, .history = line.history, .every_version = line.every_version},
+              {.line = name,
+               .history = line.history,
+               .every_version = line.every_version,
+               .twin = is_twin_ ? "source" : ""},
               {.on_acked = [this](std::uint64_t through) { on_acked(through); },
                .on_end =
                    [&](const std::optional<std::string>& error) {
@@ -25,6 +29,7 @@ void ResumingProducer::on_acked(std::uint64_t through) {
   if (!first_) {
     const std::string cursor = client_.stored_cursor().value();
     first_ = cursor.empty() ? 0 : std::stoul(cursor);
+    if (is_twin_) *first_ -= std::min<std::size_t>(*first_, 1 + world_.random().below(100));
   }
   if (losses_ == history_.logs.size()) source_.acked = std::max(source_.acked, *first_ + through);
 }
@@ -39,12 +44,14 @@ void ResumingProducer::tick() {
   }
   const std::size_t end = std::min(next + most_at_once_, arrivals.size());
   std::vector<Quote> quotes;
+  std::vector<std::uint64_t> numbers;
   for (; next < end && arrivals[next].at <= world_.true_time(); ++next) {
     const SentQuote& quote = arrivals[next].quote;
     quotes.push_back(
         {to_time(quote.time_ns), client_.symbol(quote.symbol), {quote.bid}, {quote.ask}});
+    if (is_twin_) numbers.push_back(2 * next + 1);
   }
-  if (!quotes.empty()) client_.send(quotes, std::to_string(next));
+  if (!quotes.empty()) client_.send_numbered(quotes, numbers, std::to_string(next));
   if (next < end && !std::exchange(live_, true)) client_.go_live();
 }
 

@@ -30,6 +30,8 @@ class ResumingProducer {
   std::size_t losses_;
   /// Quotes in one tick. A backlog takes a while to read, while a file outruns the farm.
   std::size_t most_at_once_;
+  /// A twin begins a little before the cursor, and its numbers leave gaps.
+  bool is_twin_;
   bool live_;
   /// Where this run began in the source. Not known until the line is open.
   std::optional<std::size_t> first_;

@@ -36,6 +36,7 @@ Plan declared(Plan plan) {
 class LaggingLines : public Seeded {};
 class Backfill : public Seeded {};
 class KilledProducers : public Seeded {};
+class TwinProducers : public Seeded {};
 
 TEST_P(LaggingLines, GiveTheWindowsOfTheFileAsSoonAsTheSlowestPasses) {
   Random random{mix(GetParam())};
@@ -97,6 +98,40 @@ TEST_P(KilledProducers, StoreEachQuoteOfTheirSourcesOnce) {
   }
 }
 
+TEST_P(TwinProducers, HideTheLossOfEither) {
+  const RoughLine line{.opens = kStart, .lag = 10ms, .activity = 0.5, .has_twins = true};
+  Scenario scenario(GetParam(), {.lines = {line, line}});
+  World& world = scenario.world;
+  world.run_for(10s);
+  for (int strike = 0; strike < 20; ++strike) {
+    const std::array faults{Fault::kKill, Fault::kPause, Fault::kPowerLoss, Fault::kIsolate};
+    const std::string host =
+        fmt::format("producer-{}{}", world.random().below(2), strike % 2 == 0 ? "" : "-twin");
+    world.run_for(1s - world.elapsed() % 1s - world.between(0ms, 20ms));
+    scenario.faults.inject(faults.at(world.random().below(4)), host, world.between(0s, 1s));
+    world.run_for(2500ms);
+  }
+  const Stream& screen = scenario.history.shown["screen-default"];
+  EXPECT_LE(to_millis(worst_latency(screen, kStart + 10s, scenario.now() - 1s)), 100);
+  expect_recovery_and_promises(scenario, 100ms);
+  EXPECT_EQ(late_quotes(scenario.history), 0);
+}
+
+TEST_P(TwinProducers, BreakNoPromiseUnderAnyFaults) {
+  const RoughLine line{
+      .opens = kStart, .lag = 50ms, .disorder = 30ms, .churns = true, .has_twins = true};
+  Scenario scenario(GetParam(), {.lines = {line, line}});
+  while (scenario.world.elapsed() < 30s) {
+    scenario.world.run_for(scenario.world.between(0s, 1s));
+    scenario.faults.inject_any();
+  }
+  expect_recovery_and_promises(scenario, 1s);
+  for (const auto& [name, source] : scenario.history.sources) {
+    EXPECT_GT(source.arrivals[source.acked].at, scenario.history.ended_at - 1s) << name;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, TwinProducers, seeds(8), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seed, LaggingLines, seeds(20), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seed, Backfill, seeds(6), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seed, KilledProducers, seeds(6), testing::PrintToStringParamName());

@@ -15,6 +15,7 @@ namespace {
 constexpr int kMaxLines = 3;
 
 std::string producer_host(int line) { return fmt::format("producer-{}", line); }
+std::string twin_host(int line) { return producer_host(line) + "-twin"; }
 
 /// A lone gateway whose checkpoint is newer than what is left of its log goes on from the
 /// checkpoint, and leaves the positions between blank. Their quotes still count, so the oracle gets
@@ -72,15 +73,22 @@ std::vector<std::string> Scenario::start_clients() {
     const std::string name = fmt::format("line-{}", line);
     history.sources[name] =
         make_source(world.random(), rough, line, lines, World::kStart + kLongestRun - rough.lag);
-    machine.boot([&, name](Env&) {
-      return std::make_shared<ResumingProducer>(world, machine, cluster, history, name, rough);
-    });
+    const auto produce_on = [&](Machine& host) {
+      host.boot([&, name](Env&) {
+        return std::make_shared<ResumingProducer>(world, host, cluster, history, name, rough);
+      });
+    };
+    produce_on(machine);
+    if (rough.has_twins) produce_on(world.machine(hosts.emplace_back(twin_host(line))));
   }
   return hosts;
 }
 
 void Scenario::stop_producers() {
   for (int line = 0; line < kMaxLines; ++line) world.machine(producer_host(line)).kill();
+  for (int line = 0; line < std::ssize(plan.lines); ++line) {
+    if (plan.lines[line].has_twins) world.machine(twin_host(line)).kill();
+  }
 }
 
 void Scenario::add_screen(const std::string& host, const std::string& view, int links,

@@ -82,18 +82,20 @@ Leader::Session Leader::open(const wire::OpenLine& request) {
     record.mutable_run()->set_history(request.history());
     record.mutable_run()->set_every_version(request.every_version());
     apply_and_append(record);
+    std::erase_if(twins_, [&](const auto& entry) {
+      return entry.first == request.line() || ledger_.find_line(entry.first) == nullptr;
+    });
     poll();
   }
   Session session{request.line(), run};
-  if (is_twin) session.twin = join_twins(request, run);
+  if (is_twin) session.twin = join_twins(request);
   return session;
 }
 
-TwinWay Leader::join_twins(const wire::OpenLine& request, std::uint64_t run) {
-  std::erase_if(twins_, [](const auto& entry) { return entry.second.expired(); });
-  std::shared_ptr<Twins> twins = twins_[request.line()].lock();
-  if (!twins || twins->run() != run) twins_[request.line()] = twins = std::make_shared<Twins>(run);
-  return {std::move(twins), request.run(), request.acknowledged()};
+TwinWay Leader::join_twins(const wire::OpenLine& request) {
+  std::shared_ptr<Twins>& twins = twins_[request.line()];
+  if (!twins) twins = std::make_shared<Twins>();
+  return {twins, request.run(), request.acknowledged()};
 }
 
 bool Leader::recall(Session& session) const {

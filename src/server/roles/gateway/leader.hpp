@@ -89,7 +89,7 @@ class Leader {
   void poll();
 
  private:
-  TwinWay join_twins(const wire::OpenLine& request, std::uint64_t run);
+  TwinWay join_twins(const wire::OpenLine& request);
   std::optional<std::string> take_unpacked(Session& session, const wire::LineState& line,
                                            const wire::Batch& batch, std::uint64_t first);
   std::optional<std::string> store(Session& session, const wire::LineState& line,
@@ -111,7 +111,7 @@ class Leader {
   Intake intake_;
   std::function<void()> on_room_;
   Sealer sealer_;
-  std::map<std::string, std::weak_ptr<Twins>> twins_;  ///< By line, while any is connected.
+  std::map<std::string, std::shared_ptr<Twins>> twins_;  ///< By line, for its present run.
   bool was_congested_ = false;
   /// The batch in hand. It is copied for the log, so that this memory stays in the cache.
   std::vector<Quote> quotes_;

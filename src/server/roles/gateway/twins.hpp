@@ -36,9 +36,6 @@ class Twins {
     bool has_left = false;
   };
 
-  explicit Twins(std::uint64_t run) : run_(run) {}
-
-  std::uint64_t run() const { return run_; }
   std::shared_ptr<Member> join(std::uint64_t producer);
   /// Whether a member other than `self` is there that has not left, and meets the condition.
   bool has_other(const Member& self, const std::function<bool(const Member&)>& condition) const;
@@ -71,7 +68,6 @@ class Twins {
     std::uint64_t skips_to = 0;
   };
 
-  std::uint64_t run_;
   std::map<std::uint64_t, std::weak_ptr<Member>> members_;
   std::deque<Taken> taken_;
   std::uint64_t known_from_ = 0;  ///< `taken_` has every quote from this number on.
