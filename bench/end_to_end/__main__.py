@@ -1,4 +1,4 @@
-"""Measures the main job: the time from a window's close to its result's arrival at a screen.
+"""Measures the main job: the time from a window's close to its groups' arrival at a screen.
 
     python3 bench/end_to_end --profile desk --seconds 600 --seed 7
 

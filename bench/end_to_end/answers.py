@@ -21,9 +21,15 @@ EFFORT = 12.5
 
 
 def read_results(record: Path, first: int, last: int) -> Results:
+    """Each version's groups, joined with what its graph added later."""
+    results: Results = {}
     with record.open() as lines:
-        whole = [json.loads(line)["message"] for line in lines if '"groups":' in line]
-    return {result["version"]: result for result in whole if first <= result["version"] <= last}
+        for message in (json.loads(line)["message"] for line in lines if '"message":' in line):
+            if "groups" in message:
+                results[message["version"]] = message
+            elif message["type"] == "graph" and message["version"] in results:
+                results[message["version"]] |= message
+    return {version: result for version, result in results.items() if first <= version <= last}
 
 
 def searchers_heard(results: Results) -> Json:
@@ -43,14 +49,16 @@ def replay(comove: Comove, *flags: object) -> Results:
 def compare_with_replay(comove: Comove, results: Results) -> Json:
     start = time.monotonic()
     replayed = replay(comove, "--from", min(results), "--to", max(results), "--effort", 0.01)
-    other = [v for v in results if replayed.get(v, {}).get("digest") != results[v]["digest"]]
+    digests = {v: result["digest"] for v, result in results.items() if "digest" in result}
+    other = [v for v, digest in digests.items() if replayed.get(v, {}).get("digest") != digest]
     seconds = round(time.monotonic() - start, 1)
-    return {"windows": len(results), "other_digests": other, "seconds": seconds}
+    return {"windows": len(digests), "other_digests": other, "seconds": seconds}
 
 
 def check_with_reference(comove: Comove, results: Results, count: int) -> int:
     """Raises if the second implementation disagrees with a sampled result."""
-    sample = [results[version] for version in spread(results, count)]
+    whole = {version: result for version, result in results.items() if "digest" in result}
+    sample = [whole[version] for version in spread(whole, count)]
     if not sample:
         return 0
     with tempfile.NamedTemporaryFile("w") as file:

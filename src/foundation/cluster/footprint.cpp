@@ -22,8 +22,11 @@ constexpr std::uint64_t kRanksThatDoubleASearch = 60;
 constexpr std::uint64_t kSymbolBytes = 500;
 constexpr std::uint64_t kReturnBytes = 4;
 constexpr std::uint64_t kScreenBytes = 80'000;
-/// Its four are short, and pack about half as much.
-constexpr std::uint64_t kSearchesOfAJudge = 2;
+/// Its eight are short, and pack about half as much.
+constexpr std::uint64_t kSearchesOfAJudge = 4;
+/// It has each view's series as floats and in 16 bits, and the graph of an arena.
+constexpr std::uint64_t kSeriesBytesPerPlace = 6;
+constexpr std::uint64_t kMostArenaSlots = 16'000;
 /// A judge keeps a copy of the returns of those who were in a group lately.
 constexpr std::uint64_t kMembersOfAGroup = 600;
 
@@ -31,6 +34,17 @@ constexpr std::uint64_t kMembersOfAGroup = 600;
 /// its correlators may take.
 constexpr double kSecondsPerPair = 0.7e-9;
 constexpr double kMaxCorrelatorShare = 0.6;
+
+std::uint64_t arena_bytes(const wire::Settings& settings, std::uint64_t instruments) {
+  const std::uint64_t slots = std::min(instruments, kMostArenaSlots);
+  std::uint64_t bytes = 0;
+  for (const wire::View& view : settings.views()) {
+    const std::uint64_t places =
+        window_of(view, settings) + (view.emerging() ? settings.window() : 0);
+    bytes += instruments * places * kSeriesBytesPerPlace + slots * slots / 8;
+  }
+  return bytes;
+}
 
 std::uint64_t node_bytes(const Cluster& cluster, const NodeSpec& node, const Demand& demand) {
   const std::uint64_t instruments = demand.instruments;
@@ -52,6 +66,7 @@ std::uint64_t node_bytes(const Cluster& cluster, const NodeSpec& node, const Dem
       return kProcessBytes + graphs + node.searchers * search;
     case RoleKind::kJudge:
       return kProcessBytes + graphs + graphs / 8 + windows + kSearchesOfAJudge * search +
+             arena_bytes(cluster.settings, instruments) +
              views * std::min(instruments, kMembersOfAGroup * cluster.settings.groups()) *
                  kReturnBytes * cluster.settings.window();
     case RoleKind::kPublisher:

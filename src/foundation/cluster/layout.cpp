@@ -59,7 +59,8 @@ Counts count_roles(Cluster cluster, std::span<const Machine> machines, const Dem
   return {
       .gateways = demand.gateways.value_or(plenty ? 5 : 3),
       .stripes = demand.stripes.value_or(stripes),
-      .judges = spares,
+      // Judges share the views among them, so a third helps as soon as there is one for it.
+      .judges = cluster.settings.views_size() >= 3 && machines.size() >= 3 ? 3 : spares,
       .publishers = std::max(
           {spares, divide_up(demand.screens, kMaxScreensPerPublisher) + 1,
            std::min(machines.size(), divide_up(demand.screens, kScreensPerPublisher) + 1)}),
@@ -186,7 +187,7 @@ void lay_out(Cluster& cluster, std::span<const Machine> machines, const Demand& 
   const std::span farm = std::span(slots).subspan(shared ? 0 : reserved.size());
 
   std::map<RoleKind, std::vector<std::string>> hosts;
-  // A graph waits for the busiest machine, so the correlators are placed first, and level.
+  // A whole result waits for the busiest machine, so the correlators are placed first, and level.
   std::vector<std::string>& correlators = hosts[RoleKind::kCorrelator];
   correlators.resize(kCopies * counts.stripes);
   for (std::size_t stripe = 0; stripe < counts.stripes; ++stripe) {
