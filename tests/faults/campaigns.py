@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Callable
 
-from faults import acts, feed_acts, settings_acts, tail_acts, twins
+from faults import acts, feed_acts, settings_acts, site_acts, tail_acts, twins
 from faults.acts import (
     AT_RESULT_S, cut, fill_disks, follower, kill, leader, machine_of, pause, return_damaged, shim,
     slow_tenfold, some, with_line,
@@ -13,6 +13,7 @@ from faults.feed_acts import wait
 from faults.garbage import send_garbage
 from faults.loads import RoughlyGenerated
 from faults.settings_acts import add, change, in_turn, remove, restart, view
+from faults.site_acts import follower_of, gateways_of, leader_of
 
 
 @dataclass(frozen=True)
@@ -286,12 +287,40 @@ RESTORES = [
     Scenario("judges restart after a restore", RESTART_JUDGES, single=False),
 ]
 
+SITES = [
+    faithful("sites: lines lag 5, 20, 60 and 150 ms", wait(4), missing_lines=none),
+    faithful("a site's leader killed at a close", kill(leader_of("east"))),
+    faithful("a site's leader killed as it seals", kill(leader_of("west"), 0.18)),
+    faithful("a site's leader paused", pause(leader_of("east"), 0.06)),
+    faithful("a site's follower killed", kill(follower_of("west"))),
+    faithful("a site's leader's machine cut off", cut(leader_of("west"), acts.EVERYTHING, 0.1)),
+    faithful("main leader killed between two sites' prices", kill(leader, 0.13)),
+    *(
+        faithful(f"a site's leader returns with {name}",
+                 return_damaged(leader_of("east"), DAMAGES[name]))
+        for name in ("an empty disk", "an old copy of its disk", "a torn tail")
+    ),
+    faithful("sites: junk, and then new listings", feed_acts.churn_after_junk("east", junk=20_000)),
+    # As in one log, a busy line that falls silent is waited for as long as one that lags.
+    Scenario("a site's only source is silent", feed_acts.silence("west"), lag_ms=1500,
+             shows={"late_lines": none, "silent_lines": lambda lines: lines == ["west"]}),
+    faithful("sites: the window is shortened", change(window=15)),
+    faithful("the main log's gateways killed", kill(gateways_of(None), 0.5), single=False),
+    Scenario("a site is cut off", site_acts.cut_off("east", 8), lag_ms=1000,
+             shows={"worst_ack_ms": lambda wait_ms: wait_ms < 1000, **misses("piped")}),
+    Scenario("a site's gateways killed", kill(gateways_of("west"), 0.5), lag_ms=1000,
+             shows=misses("west")),
+    Scenario("sites: producers are killed, and resume from their cursors",
+             feed_acts.kill_producers_at_random(seed=1, times=10), single=False),
+]
+SITE_FLAGS = "--site", "east=piped,probe", "--site", "west", "--gateways", 3
+
 # Short enough for late quotes and old symbols to leave it within a campaign.
 SHORT_WINDOW = "--window", 30, "--min-moves", 8
 
 
-def light(scenarios, load, *flags):
-    return Campaign(scenarios, light_load=load, flags=(*SHORT_WINDOW, *flags))
+def light(scenarios, load, *flags, **options):
+    return Campaign(scenarios, light_load=load, flags=(*SHORT_WINDOW, *flags), **options)
 
 
 def prompt_exchange():
@@ -310,6 +339,8 @@ CAMPAIGNS = {
     "procedures": Campaign(PROCEDURES, machines=3, supervised=True),
     "feeds": light(FEEDS, lambda: Exchange(["piped"], near=20, mid=150, far=900, piped=60)),
     "twins": light(TWINS, twins.Twinned),
+    "sites": light(SITES, lambda: Exchange(["piped"], home=5, east=20, piped=60, west=150),
+                   *SITE_FLAGS, machines=9),
     "views": light(VIEWS, prompt_exchange),
     "lone": light(LONE_GATEWAY, prompt_exchange, "--gateways", 1),
     "restores": light(RESTORES, prompt_exchange),

@@ -162,10 +162,11 @@ class Rig:
     def data(self, node):
         return self.machines[node["host"]].disk / node["name"]
 
-    def gateways(self):
-        """The leader first."""
+    def gateways(self, site=None):
+        """Those of a site, or else of the main log. The leader first."""
         def with_leader():
-            nodes = sorted(self.nodes("gateway"), key=lambda node: not node["leader"])
+            nodes = [node for node in self.nodes("gateway") if node["site"] == site]
+            nodes.sort(key=lambda node: not node["leader"])
             return nodes if nodes[0]["leader"] else None
 
         return wait_for(with_leader)

@@ -67,9 +67,14 @@ class Sealing:
             if version > due else []
 
     def _quotes_follow_the_cuts(self):
-        """A late quote shows which version was open, and nothing after it may count earlier."""
+        """A late quote shows which version was open, and nothing after it may count earlier.
+
+        At a site it shows nothing of the kind, since a later version may be the first to come late.
+        """
         first_open = 0
         for cut in self._record.events["cut"]:
+            if (cut["line"] or "probe") in self._record.run.get("site_lines", ()):
+                first_open = 0
             version = cut["version"] or math.inf
             if version < max(cut["due"], first_open) or cut["version"] % self._step:
                 yield f"a quote due at {cut['due']} counts for {version}, with {first_open} open"

@@ -1,5 +1,6 @@
 """The cluster under test, as a client that holds its cluster file sees it."""
 
+import copy
 import http.client
 import json
 import re
@@ -17,6 +18,9 @@ class Target:
         self._document = tomllib.loads(self.file.read_text())
         self.id = self._document["id"]
         self.views = self._document["views"]
+        self.sites_by_line = {
+            line: site["name"] for site in self._document.get("sites", []) for line in site["lines"]
+        }
         self.gateways = self.addresses("port", "gateway")
         self.publishers = self.addresses("http_port", "publisher")
         self._credentials = self._document.get("credentials")
@@ -25,11 +29,19 @@ class Target:
             self.tls = ssl.create_default_context(cadata=self.credential("authority"))
         self.headers = {"Authorization": f"Bearer {self.credential('view_token')}"}
 
-    def addresses(self, port_key, role=None):
+    def for_line(self, line):
+        """As the line's producer sees it. Only lines that a site lists by name are found there."""
+        seen = copy.copy(self)
+        if site := self.sites_by_line.get(line):
+            seen.id, seen.gateways = f"{self.id}/{site}", self.addresses("port", "gateway", site)
+        return seen
+
+    def addresses(self, port_key, role=None, site=None):
         return [
             (host, table[port_key] + offset)
             for table in self._document["nodes"]
             if port_key in table and role in (None, table["role"])
+            if role is None or table.get("site") == site
             for host in table["hosts"]
             for offset in range(table.get("per_host", 1))
         ]
@@ -55,13 +67,13 @@ class Target:
         tables = [("[settings]", self._document["settings"])]
         tables += [("[[views]]", view) for view in self.views]
         others = re.sub(r"(?ms)^\[(settings|\[views\])\].*?(?=^\[)", "", self.file.read_text())
-        copy = self.file.with_name("operator.toml")
-        copy.write_text(others + "".join(
+        edited = self.file.with_name("operator.toml")
+        edited.write_text(others + "".join(
             f"{heading}\n" + "".join(f"{key} = {json.dumps(table[key])}\n" for key in table)
             for heading, table in tables
         ))
         # The command also fails, once it has applied them, if the leader has another tuning.
-        [applied] = Target(copy).json_lines("settings", "--apply", check=False)
+        [applied] = Target(edited).json_lines("settings", "--apply", check=False)
         return applied
 
     def http(self, address, timeout_s):

@@ -1,0 +1,163 @@
+"""Sites, as the operators and producers of a real cluster meet them."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from support import LocalCluster, comove, wait_for
+from support.faithful import SHORT_WINDOW, digests
+from support.python_client import install_python_client
+
+LINES = ["home", "east", "nyse", "west-1"]
+SITES = ["--site", "east=nyse", "--site", "west"]
+PYTHON_PRODUCER = """
+import sys, time, comove
+with comove.Feed(sys.argv[1], line=sys.argv[2]) as feed:
+    feed.send(sys.argv[2].upper(), 1.0, 1.0)
+"""
+
+
+def deal_market(folder, lines):
+    """A market with churn and junk. Its rows go to the lines in turn, so all share each symbol."""
+    whole = folder / "whole.csv"
+    comove("gen", "--profile", "small", "--churn", 2, "--junk", 20, "--history", 0,
+           "--seconds", 30, "--out", whole)
+    header, *rows = whole.read_text().splitlines(keepends=True)
+    # Only a file has an order for two quotes of one symbol and time.
+    rows = list({tuple(row.split(",")[:2]): row for row in rows}.values())
+    whole.write_text(header + "".join(rows))
+    for turn, line in enumerate(lines):
+        (folder / f"{line}.csv").write_text(header + "".join(rows[turn::len(lines)]))
+    return whole, rows
+
+
+def exported(cluster, *flags):
+    return [row.split(",") for row in cluster.run("export", "quotes", *flags).stdout.split()[1:]]
+
+
+def gateways_of(cluster, site):
+    return [node for node in cluster.nodes("gateway") if node["site"] == site]
+
+
+@contextlib.contextmanager
+def paused(nodes):
+    for node in nodes:
+        os.kill(node["pid"], signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGCONT)
+
+
+def test_files_through_sites_give_the_digests_of_one_file(tmp_path):
+    whole, rows = deal_market(tmp_path, LINES)
+    expected = digests(comove("replay", whole, "--json", *SHORT_WINDOW))
+    assert len(set(expected.values())) > 20
+    declared = [word for line in LINES for word in ("--line", line)]
+    with LocalCluster(tmp_path / "cluster", *SHORT_WINDOW, *SITES, *declared) as cluster:
+        feeds = [cluster.spawn("feed", tmp_path / f"{line}.csv", "--line", line) for line in LINES]
+        assert [feed.wait(120) for feed in feeds] == [0] * len(LINES)
+        wait_for(lambda: gateways_of(cluster, None)[0]["version"] == max(expected))
+        assert digests(cluster.run("replay", "--json")) == expected
+
+        stored = exported(cluster)
+        assert sorted(",".join(row[:4]) + "\n" for row in stored) == sorted(rows)
+        assert all(int(row[4]) == int(row[0]) // 10**9 + 1 for row in stored)
+        assert len(exported(cluster, "--site", "west")) == len(rows[3::4])
+
+
+def test_a_site_is_added_to_a_running_cluster_and_outlasts_the_main_log(tmp_path):
+    with LocalCluster(tmp_path / "cluster", *SHORT_WINDOW, "--searchers", 1) as cluster:
+        cluster.spawn("gen", "--profile", "small", "--history", 10, "--line", "home")
+        wait_for(cluster.latest)
+        hosts = ["127.0.0.1"] * 3
+        assert "--only tokyo" in cluster.run("sites", "add", "tokyo", *hosts).stdout
+        assert "CANNOT take quotes at tokyo" in cluster.run("status", check=False).stdout
+        cluster.spawn("up", "--host", hosts[0], "--only", "tokyo", "--data", cluster.folder)
+        cluster.run("status", "--wait", 60)
+        assert cluster.run("gateways", "list").stdout.count("tokyo-gateway-") == 3
+
+        def produce_in_python(line):
+            environment = os.environ | {"PYTHONPATH": str(client)}
+            command = [sys.executable, "-c", PYTHON_PRODUCER, cluster.file, line]
+            subprocess.run(command, env=environment, check=True, timeout=60)
+
+        client = os.environ.get("COMOVE_PYTHON_SITE") or install_python_client(tmp_path / "client")
+        with paused(gateways_of(cluster, None)):
+            produce_in_python("tokyo-2")
+            cluster.run("gen", "--instruments", 20, "--history", 0, "--seconds", 2,
+                        "--line", "tokyo-3")
+            wait_for(lambda: all("CUT OFF" in n["detail"] for n in gateways_of(cluster, "tokyo")))
+        wait_for(lambda: all(row[4] for row in exported(cluster, "--site", "tokyo")))
+        assert "TOKYO-2" in {row[1] for row in exported(cluster, "--site", "tokyo")}
+
+        cluster.spawn("gen", "--instruments", 20, "--history", 0, "--line", "tokyo")
+        wait_for(lambda: "tokyo" in {
+            line["name"] for line in (cluster.latest() or {}).get("lines", [])
+        })
+        with paused(gateways_of(cluster, "tokyo")):
+            wait_for(lambda: (cluster.latest() or {}).get("missing_lines") == ["tokyo"])
+            failed = cluster.run("export", "quotes", check=False)
+            assert failed.returncode == 1 and "site tokyo" in failed.stderr
+        wait_for(lambda: (cluster.latest() or {}).get("missing_lines") == [])
+
+
+def plan(folder, hosts, *flags, check=True):
+    (folder / "hosts").write_text(hosts)
+    file = folder / "cluster.toml"
+    return comove("plan", "--hosts", folder / "hosts", "--out", file, *flags, check=check), file
+
+
+def test_a_plan_makes_sites_of_places(tmp_path):
+    hosts = "".join(f"{place}{n} 8 @{place}\n" for place in ("ny", "tokyo") for n in range(3))
+    _, file = plan(tmp_path, hosts, "--site", "tokyo=tse,ose-*")
+    listed = comove("sites", "list", "tse", "ose-1", "tokyo", "ny", "--cluster", file).stdout
+    assert [line.split()[-1] for line in listed.splitlines()] == ["tokyo."] * 3 + ["log."]
+
+
+def test_both_clients_share_lines_out_alike(tmp_path):
+    hosts = "".join(f"m{n} 8\n" for n in range(15))
+    _, file = plan(tmp_path, hosts, "--rate", 30_000_000, "--line", "nyse", "--line", "cme")
+    lines = ["nyse", "cme", "default", "a0", "7", "x" + "9" * 40, *(f"part-{n}" for n in range(9))]
+    listed = comove("sites", "list", *lines, "--cluster", file).stdout
+    sites = [line.split()[-1].rstrip(".") for line in listed.splitlines()]
+    assert sites[:2] == ["site-1", "site-2"] and sites[-4:] == [f"site-{n}" for n in range(1, 5)]
+
+    client = os.environ.get("COMOVE_PYTHON_SITE") or install_python_client(tmp_path / "client")
+    program = (
+        "import sys, comove; cluster = comove.Cluster.load(sys.argv[1]);"
+        "print(*(cluster.for_line(line).id.split('/')[1] for line in sys.argv[2:]))"
+    )
+    found = subprocess.run([sys.executable, "-c", program, file, *lines], capture_output=True,
+                           text=True, env=os.environ | {"PYTHONPATH": str(client)}, check=True)
+    assert found.stdout.split() == sites
+
+
+@pytest.mark.parametrize(("hosts", "flags", "cause"), [
+    ("a\nb\nc\nd\n", ["--rate", 30_000_000], "need 4 sites, and so 15 machines"),
+    ("root@a\n", [], "hosts:1: a host has no user name"),
+    ("a @x 8\n", [], "the place must come last"),
+    ("a\n", ["--site", "x=nyse", "--site", "y=nyse"], 'x and y both list "nyse"'),
+    ("a\n", ["--site", "x=n*e"], "its start and then a *"),
+])
+def test_a_plan_that_cannot_have_its_sites_says_why(tmp_path, hosts, flags, cause):
+    done, file = plan(tmp_path, hosts, *flags, check=False)
+    assert cause in done.stderr and not file.exists()
+
+
+def test_a_site_that_would_break_the_file_is_not_added(tmp_path):
+    _, file = plan(tmp_path, "a\nb\nc\n", "--site", "east=*")
+    before = file.read_text()
+    for arguments, cause in (
+        (["east", "d"], "two sites named east"),
+        (["west", "d", "e"], "2 gateways at site west"),
+        (["west", "d", "--lines", "*"], "would move its lines"),
+        (["west", "a", "--port", 7401], "both listen on"),
+    ):
+        assert cause in comove("sites", "add", *arguments, "--cluster", file, check=False).stderr
+    assert file.read_text() == before
