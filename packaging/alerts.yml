@@ -4,10 +4,25 @@ groups:
   - name: comove
     rules:
       - alert: ComoveNoLeader
-        expr: absent(comove_leader{role="gateway"} == 1)
+        expr: absent(comove_leader{role="gateway",site=""} == 1)
         for: 15s
         labels: {severity: page}
         annotations: {summary: "No gateway leads, so no quote is acknowledged."}
+
+      - alert: ComoveSiteNoLeader
+        # A site of which nothing answers is remembered for a day.
+        expr: >
+          count by (site) (last_over_time(comove_leader{site!=""}[1d]))
+          unless on (site) comove_leader == 1
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "No gateway of site {{ $labels.site }} leads, so its lines' quotes are not acknowledged."}
+
+      - alert: ComoveSiteCutOff
+        expr: max by (site) (comove_site_linked) == 0 or min by (site) (comove_site_behind_seconds) > 30
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "The prices of site {{ $labels.site }} do not reach the main log."}
 
       - alert: ComoveScreensStale
         expr: absent(comove_ready{role="publisher"} == 1)
@@ -58,7 +73,7 @@ groups:
         annotations: {summary: "{{ $labels.node }} keeps restarting."}
 
       - alert: ComoveLeaderFlapping
-        expr: sum(increase(comove_leaderships_total[15m])) > 5
+        expr: sum by (site) (increase(comove_leaderships_total[15m])) > 5
         labels: {severity: ticket}
         annotations: {summary: "The log keeps changing leader."}
 
@@ -77,7 +92,7 @@ groups:
         annotations: {summary: "Part of the log on {{ $labels.node }} is damaged, and no gateway has repaired it."}
 
       - alert: ComoveInstrumentsLeftOut
-        expr: max(comove_instruments_left_out) > 0
+        expr: max(comove_instruments_left_out{site=""}) > 0
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} instruments have no edges, because the correlators are full."}
@@ -93,25 +108,25 @@ groups:
         annotations: {summary: "Within three days, no node or client will be able to connect."}
 
       - alert: ComoveLineMissing
-        expr: comove_missing_lines > 0 and on (node) comove_leader == 1
+        expr: comove_missing_lines{site=""} > 0 and on (node) comove_leader == 1
         for: 30s
         labels: {severity: page}
         annotations: {summary: "Versions are being sealed without a feed line."}
 
       - alert: ComoveNoQuotes
-        expr: comove_no_quotes == 1 and on (node) comove_leader == 1
+        expr: comove_no_quotes{site=""} == 1 and on (node) comove_leader == 1
         for: 30s
         labels: {severity: page}
         annotations: {summary: "Producers are running, but no line sends a usable quote."}
 
       - alert: ComoveLineSilent
-        expr: comove_line_silent == 1 unless on (node) comove_no_quotes == 1
+        expr: comove_line_silent{site=""} == 1 unless on (node) comove_no_quotes == 1
         for: 30s
         labels: {severity: page}
         annotations: {summary: "Line {{ $labels.line }} is running, but sends no usable quote."}
 
       - alert: ComoveLineBehind
-        expr: comove_line_lag_seconds > 1.5
+        expr: comove_line_lag_seconds{site=""} > 1.5
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "Line {{ $labels.line }} is {{ $value }} s behind the clock."}
@@ -119,7 +134,7 @@ groups:
       - alert: ComoveLateQuotes
         # A line's counter appears when the line does, and may have counted before it is scraped.
         expr: >
-          sum by (line) (increase(comove_line_late_quotes_total[5m])) > 0
+          sum by (line) (increase(comove_line_late_quotes_total{site=""}[5m])) > 0
           or (max by (line) (comove_line_late_quotes_total) > 0
             unless on (line) comove_line_late_quotes_total offset 5m)
         labels: {severity: ticket}

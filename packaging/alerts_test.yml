@@ -22,6 +22,23 @@ tests:
     promql_expr_test:
       - {expr: ALERTS, eval_time: 45m, exp_samples: []}
 
+  - name: a site's leader does not stand for another log's, and a site that is cut off pages
+    interval: 1m
+    input_series:
+      - {series: 'comove_leader{node="gateway-1",role="gateway"}', values: 0x60}
+      - {series: 'comove_leader{node="a-gateway-1",role="gateway",site="a"}', values: 1x60}
+      - {series: 'comove_site_linked{node="a-gateway-1",site="a"}', values: 0x60}
+      - {series: 'comove_no_quotes{node="a-gateway-1",site="a"}', values: 1x60}
+      - {series: 'comove_leader{node="b-gateway-1",role="gateway",site="b"}', values: 1 1 stale}
+      - {series: 'comove_ready{node="publisher-1",role="publisher"}', values: 1x60}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 45m
+        exp_samples:
+          - {labels: '{alertname="ComoveNoLeader"}', value: 1}
+          - {labels: '{alertname="ComoveSiteCutOff",site="a"}', value: 1}
+          - {labels: '{alertname="ComoveSiteNoLeader",site="b"}', value: 1}
+
   - name: a lost quorum, stale screens and a filling disk page
     interval: 1m
     input_series:

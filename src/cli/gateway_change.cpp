@@ -49,9 +49,11 @@ std::string obstacle_to_seat(const SeatSurvey& found, std::size_t rank, const No
 
 }  // namespace
 
-GatewayChange::GatewayChange(std::filesystem::path file,
+GatewayChange::GatewayChange(std::filesystem::path file, std::string_view site,
                              std::optional<std::chrono::duration<double>> limit)
-    : file_(std::move(file)), cluster_(load_cluster(file_)), env_(cluster_.credentials) {
+    : file_(std::move(file)),
+      cluster_(load_cluster(file_).at_site(site)),
+      env_(cluster_.credentials) {
   if (limit) deadline_ = env_.now() + std::chrono::round<Duration>(*limit);
   for (const Address& address : cluster_.addresses(RoleKind::kGateway)) addresses_.insert(address);
 }
@@ -88,9 +90,10 @@ NodeSpec GatewayChange::make_gateway(std::size_t rank, const Address& address) c
   const NodeSpec& first = *cluster_.with_role(RoleKind::kGateway).front();
   const int metrics_port = first.metrics_port + address.port - first.address.port;
   const bool has_metrics = first.metrics_port != 0 && std::in_range<std::uint16_t>(metrics_port);
-  return {.name = node_name(RoleKind::kGateway, rank),
+  return {.name = node_name(RoleKind::kGateway, rank, cluster_.site),
           .address = address,
-          .metrics_port = static_cast<std::uint16_t>(has_metrics ? metrics_port : 0)};
+          .metrics_port = static_cast<std::uint16_t>(has_metrics ? metrics_port : 0),
+          .site = cluster_.site};
 }
 
 void GatewayChange::rewrite_file(const std::vector<NodeSpec>& gateways) const {

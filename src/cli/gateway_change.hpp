@@ -17,8 +17,9 @@ namespace comove::cli {
 /// be repeated, so a command that was interrupted is simply given again. They throw Error.
 class GatewayChange {
  public:
-  /// With a `limit`, all the waiting together may take that long.
-  GatewayChange(std::filesystem::path file, std::optional<std::chrono::duration<double>> limit);
+  /// `site` is empty for the main log. With a `limit`, all the waiting together may take that long.
+  GatewayChange(std::filesystem::path file, std::string_view site,
+                std::optional<std::chrono::duration<double>> limit);
 
   const Cluster& cluster() const { return cluster_; }
 

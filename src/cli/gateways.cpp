@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "cli/commands.hpp"
 #include "cli/gateway_change.hpp"
+#include "cluster/cluster_file.hpp"
 #include "wire/roster.hpp"
 
 namespace comove::cli {
@@ -13,6 +14,7 @@ namespace {
 
 struct Options {
   std::string cluster;
+  std::string site;
   std::string name;
   std::vector<std::string> hosts;
   std::optional<std::uint16_t> port;
@@ -21,7 +23,7 @@ struct Options {
 
   GatewayChange begin() const {
     for (const std::string& host : hosts) require_host(host);
-    return {cluster, wait_s ? std::optional(*wait_s * 1s) : std::nullopt};
+    return {cluster, site, wait_s ? std::optional(*wait_s * 1s) : std::nullopt};
   }
 };
 
@@ -33,7 +35,7 @@ std::string describe(const SeatSurvey& survey, const wire::Seat& seat) {
   return found->second.leads() ? "ready, leader" : "ready";
 }
 
-void list(const Options& options) {
+void list_one_log(const Options& options) {
   GatewayChange change = options.begin();
   const SeatSurvey survey = change.survey();
   const wire::Roster roster = survey.roster();
@@ -45,6 +47,34 @@ void list(const Options& options) {
   if (addresses != change.cluster().addresses(RoleKind::kGateway)) {
     fmt::print("\n{} lists other gateways than these.\n", options.cluster);
   }
+}
+
+/// A log that cannot be reached does not keep the others from being shown.
+void list(const Options& options) {
+  const std::vector<Site> sites = load_cluster(options.cluster).sites;
+  if (sites.empty() || !options.site.empty()) return list_one_log(options);
+  bool has_failed = false;
+  for (std::size_t i = 0; i <= sites.size(); ++i) {
+    Options one = options;
+    if (i > 0) one.site = sites[i - 1].name;
+    try {
+      list_one_log(one);
+    } catch (const Error& error) {
+      fmt::print("{}: {}\n", i > 0 ? "site " + one.site : "the main log", error.what());
+      has_failed = true;
+    }
+  }
+  if (has_failed) throw CLI::RuntimeError(1);
+}
+
+/// A gateway's name tells its site. The file may not list the gateway yet, if it is an older one.
+Options at_site_of_gateway(Options options) {
+  for (const Site& site : load_cluster(options.cluster).sites) {
+    if (options.name.substr(0, options.name.rfind("-gateway-")) == site.name) {
+      options.site = site.name;
+    }
+  }
+  return options;
 }
 
 /// The roster of a cluster that can be changed.
@@ -162,9 +192,11 @@ void add_gateways(CLI::App& app) {
     command->add_option("--cluster", options->cluster, "The cluster file")->required();
     return command->callback([options, run] { run(*options); });
   };
-  add_command("list", "Show the gateways that keep the log now", list);
+  CLI::App* listing = add_command("list", "Show the gateways that keep the log now", list);
 
-  CLI::App* replacing = add_command("replace", "Move a gateway to another address", replace);
+  CLI::App* replacing =
+      add_command("replace", "Move a gateway to another address",
+                  [](const Options& given) { replace(at_site_of_gateway(given)); });
   replacing->add_option("name", options->name, "The gateway, such as gateway-2")->required();
   replacing->add_option("host", options->hosts, "Its new host")->required()->expected(1);
   replacing->add_flag("--gone", options->gone,
@@ -173,6 +205,9 @@ void add_gateways(CLI::App& app) {
   CLI::App* adding = add_command("add", "Grow from three gateways to five", add);
   adding->add_option("hosts", options->hosts, "The hosts of gateway-4 and gateway-5")->required();
 
+  listing->add_option("--site", options->site,
+                      "Only this site's [the main log's and every site's]");
+  adding->add_option("--site", options->site, "Grow this site [the main log]");
   for (CLI::App* command : {replacing, adding}) {
     command->add_option("--port", options->port, "The new gateway's port [as the others']")
         ->check(CLI::Range(1, 65'534));

@@ -81,7 +81,7 @@ constexpr auto kGauges = std::to_array<Series>({
     {"line_lag_seconds", "How far a line's own time is behind the cluster's clock"},
     {"line_silent", "1 if a line's producer runs, but has sent no usable quote for max_gap steps"},
     {"site_linked", "1 if this gateway of a site has a link to the leader of the main log"},
-    {"site_backlog_seconds", "How far the site's newest prices are ahead of those in the main log"},
+    {"site_behind_seconds", "For how long the main log has lacked the site's newest prices"},
     {"children", "Relays and searchers linked to this relay"},
     {"searchers_heard", "Searchers whose reports went into the newest version"},
     {"arena_slots", "Instruments among which the newest groups were searched for"},

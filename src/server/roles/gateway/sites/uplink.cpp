@@ -19,6 +19,7 @@ constexpr std::size_t kPageBytes = 1 << 20;
 constexpr Duration kRereadPause = 250ms;
 /// Parts that no replica has sent for this long are taken to be lost to all of them.
 constexpr Duration kGapPatience = 10s;
+constexpr Duration kNoticeableDelay = 2s;
 
 wire::Hello site_hello(const Cluster& cluster, const NodeSpec& spec) {
   wire::Hello hello = cluster.at_site({}).hello(spec.name, wire::Hello::SITE);
@@ -40,6 +41,7 @@ SiteUplink::SiteUplink(Env& env, const Cluster& cluster, const NodeSpec& spec,
       cluster_(cluster),
       log_(log),
       committed_(committed),
+      level_at_(env.now()),
       gateways_(env, cluster.at_site({}).addresses(RoleKind::kGateway), site_hello(cluster, spec),
                 [this](std::size_t rank) { return add_gateway(rank); }),
       ticker_(env.every(kPulsePeriod, [this] { tick(); })) {}
@@ -94,7 +96,8 @@ void SiteUplink::offer(wire::SitePrices prices) {
 void SiteUplink::tick() {
   catch_up();
   env_.metrics().set("site_linked", target_ ? 1 : 0);
-  env_.metrics().set("site_backlog_seconds", backlog() / 1.0s);
+  if (acknowledged_ >= committed_.site().number()) level_at_ = env_.now();
+  env_.metrics().set("site_behind_seconds", (env_.now() - level_at_) / 1.0s);
   if (leader_ == nullptr || !has_room()) return;
   follow_settings();
   if (std::optional<wire::SitePulse> pulse = leader_->pulse()) {
@@ -161,17 +164,11 @@ bool SiteUplink::has_room() const {
   return target_ && gateways_[target_->gateway].backlog_bytes() < kMaxBacklogBytes;
 }
 
-/// Numbers are times. It is unknown, and given as 0, until the main log has had a part.
-Duration SiteUplink::backlog() const {
-  if (acknowledged_ == 0) return 0s;
-  return std::max(Duration{committed_.site().number() - acknowledged_}, Duration{});
-}
-
 std::string SiteUplink::describe() const {
   if (!target_) return fmt::format("CUT OFF from the main log ({})", trouble_);
-  // A version that is on its way is a step ahead.
-  if (backlog() <= wire::step_of(committed_.settings()) + 2s) return "linked to the main log";
-  return fmt::format("the main log is {:.0f} s behind", backlog() / 1.0s);
+  const Duration behind = env_.now() - level_at_;
+  if (behind < kNoticeableDelay) return "linked to the main log";
+  return fmt::format("the main log has been behind for {:.0f} s", behind / 1.0s);
 }
 
 }  // namespace comove

@@ -67,7 +67,6 @@ class SiteUplink {
   void follow_settings();
   bool may_give_up_on_gap();
   bool has_room() const;
-  Duration backlog() const;
 
   Env& env_;
   const Cluster& cluster_;
@@ -83,6 +82,7 @@ class SiteUplink {
   /// Since when this replica has lacked the part after `sent_`.
   std::optional<Instant> gap_since_;
   Instant read_again_at_;
+  Instant level_at_;  ///< When the main log last had all that the site had committed.
   std::string trouble_ = "no gateway has answered";
 
   GatewayDialers gateways_;
