@@ -108,7 +108,7 @@ groups:
         annotations: {summary: "Within three days, no node or client will be able to connect."}
 
       - alert: ComoveLineMissing
-        expr: comove_missing_lines{site=""} > 0 and on (node) comove_leader == 1
+        expr: comove_missing_lines > 0 and on (node) comove_leader == 1
         for: 30s
         labels: {severity: page}
         annotations: {summary: "Versions are being sealed without a feed line."}

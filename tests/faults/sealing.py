@@ -125,7 +125,11 @@ class Sealing:
             missed = self._missed(due, quote.version)
             sealed = max([due, *(seal.at for _, seal in missed)])
             if quote.version > due and quote.acked < sealed - self._tolerance_s:
-                if missed or quote.version < math.inf:
+                # A site that is cut off goes on acknowledging.
+                is_excused = run.line in self._record.run.get("site_lines", ()) and all(
+                    run.line in seal.missing for _, seal in missed
+                )
+                if (missed or quote.version < math.inf) and not (missed and is_excused):
                     yield f"{name} was acknowledged before a seal that left it out"
             if quote.version in self._seals and quote.sent > self._seals[quote.version].known_at:
                 yield f"{name} counts for a result that was out before it was sent"

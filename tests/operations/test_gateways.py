@@ -142,6 +142,24 @@ def test_every_gateway_is_replaced_under_load(cluster, load):
     load.check()
 
 
+def test_a_gateway_of_a_site_is_replaced_and_the_site_grows(tmp_path):
+    def at_site():
+        lines = cluster.run("gateways", "list", "--site", "east").stdout.splitlines()
+        return [line.split()[1].partition(":")[0] for line in lines]
+
+    with PlannedCluster(tmp_path, "--site", "east") as cluster:
+        founders = hosts(cluster)
+        cluster.spawn("gen", "--instruments", 200, "--history", 30, "--line", "east")
+        cluster.run("status", "--wait", 120, "--expect", "ready")
+        kept = at_site()
+        change(cluster, "replace", "east-gateway-2", SPARES[0], hosts=SPARES[:1])
+        change(cluster, "add", *SPARES[1:], "--site", "east", hosts=SPARES[1:])
+        assert at_site() == [kept[0], SPARES[0], kept[2], *SPARES[1:]]
+        assert hosts(cluster) == founders
+        changed_at = time.time()
+        wait_for(lambda: cluster.nodes("publisher")[0]["version"] > changed_at + 1)
+
+
 def test_three_grow_to_five_under_load_and_then_survive_two_losses(cluster, load):
     certificate = cluster.credential("node.pem")
     change(cluster, "add", *SPARES[:2], hosts=SPARES[:2])

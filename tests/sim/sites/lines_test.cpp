@@ -100,12 +100,34 @@ TEST(Sites, TheOnlyLineOfASiteIsNamedWhenItsProducerDies) {
   const Version hit = sites.now() + 1s;
   sites.kill_producer("east");
   sites.world.run_for(6s);
-  expect_timely(sites, hit, hit, 1900ms, {"east"});
+  expect_timely(sites, hit, hit + 1s, 600ms, {"east"});
   expect_timely(sites, hit + 2s, hit + 4s, 60ms, {"east"});
   sites.produce("east");
   sites.world.run_for(8s);
   expect_timely(sites, sites.now() - 2s, sites.now() - 1s, 60ms);
-  expect_promises(sites);
+  expect_same_as_file(sites);
+}
+
+TEST(Sites, TheLastQuotesOfASourceThatFallsSilentCountWhenTheyAreDue) {
+  SiteWorld sites(17);
+  sites.produce("home");
+  SiteProducer& only = sites.produce("east");
+  sites.world.run_for(8s);
+  sites.run_to_next_close(500ms);
+  only.quoting = false;
+  sites.world.run_for(10s);
+  EXPECT_TRUE(report_of(sites.steps().at(sites.now() - 1s), "east").silent());
+  expect_same_as_file(sites);
+}
+
+TEST(Sites, DoNotKeepEachOtherSealingWhenEveryProducerIsGone) {
+  SiteWorld sites(18);
+  start_lines(sites);
+  sites.run_to_next_close(500ms);
+  const Version last = sites.now() + 1s;
+  for (const char* line : {"home", "east", "west"}) sites.kill_producer(line);
+  sites.world.run_for(20s);
+  EXPECT_LE(sites.steps().rbegin()->first, last);
 }
 
 TEST(Sites, ASiteThatIsCutOffGoesOnAndRejoins) {

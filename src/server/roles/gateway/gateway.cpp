@@ -193,7 +193,6 @@ void Gateway::on_apply(log::Index index, std::string_view payload) {
 void Gateway::after_commits() {
   after_commits_.reset();
   feeds_.acknowledge();
-  sites_.acknowledge();
   if (leader_) leader_->poll();
 }
 
@@ -210,7 +209,7 @@ void Gateway::on_leadership(bool leading) {
   }
   leader_.emplace(env_, *log_, clock_, committed_, cluster_, [this] {
     feeds_.regulate();
-    sites_.regulate();
+    sites_.attend();
   });
   feeds_.set_leader(&*leader_, term);
   sites_.set_leader(&*leader_, term);

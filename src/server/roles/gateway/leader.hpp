@@ -82,6 +82,10 @@ class Leader {
   void take(const std::string& site_line, const wire::SitePulse& pulse);
   /// On the main log: the site has no connection left.
   void lose_site(const std::string& site_line) { sealer_.note_closed(site_line, env_.now()); }
+  /// On the main log: how far the lines outside a site have come.
+  Sealer::Elsewhere beside(const std::string& site_line) const;
+  /// On a site: takes that from the main log.
+  void note_elsewhere(const Sealer::Elsewhere& elsewhere);
   /// On a site: how its lines stand. Empty while the clock is unknown.
   std::optional<wire::SitePulse> pulse() const;
 

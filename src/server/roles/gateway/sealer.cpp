@@ -135,6 +135,11 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
     LineWatch& seen = watch(line, settings, now);
     if (is_full && seen.passed() >= *book.first_open()) seen.excuse(now);
     backlog_since_ = std::max(backlog_since_, to_time(line.timing().backlog_ns()));
+    // A site that has neither a running line nor a price to seal stands still.
+    if (line.run() != 0 && (!line.ended() || book.first_open())) {
+      front.passed = std::max(front.passed, elsewhere_.passed);
+      any_timely |= elsewhere_.is_timely && elsewhere_.passed >= overdue;
+    }
     // A run that has sent nothing may turn out to be a delayed feed. It keeps live windows closing,
     // but must not bring those of the past up to the present.
     if (line.reached_ns() == 0 && !line.ended() && !is_live) continue;

@@ -51,6 +51,13 @@ class Sealer {
     std::optional<Duration> wait;
   };
 
+  /// For a site: how far the lines of the other logs have come.
+  struct Elsewhere {
+    Version passed;
+    bool is_timely = false;
+    bool operator==(const Elsewhere&) const = default;
+  };
+
   explicit Sealer(Instant leading_since) : afresh_(leading_since) {}
 
   /// Call it after each change to the ledger. `clock` is a lower bound on cluster time.
@@ -65,6 +72,9 @@ class Sealer {
                   UnixNanos clock, Version empty_until) {
     watch(line, settings, now).note_heard(line, now, clock, empty_until);
   }
+
+  /// From now on, the site's lines are waited for as if those others were in the same log.
+  void note_elsewhere(const Elsewhere& elsewhere) { elsewhere_ = elsewhere; }
 
   /// By line, as of the last decision.
   const std::map<std::string, LineWatch>& watches() const { return watches_; }
@@ -122,6 +132,7 @@ class Sealer {
   /// When a run last began to send from the past.
   UnixNanos backlog_since_;
   std::optional<Gathering> gathering_;
+  Elsewhere elsewhere_;
   std::deque<Passage> passages_;
   std::map<std::string, LineWatch> watches_;
   Pacer pacer_;

@@ -145,6 +145,22 @@ std::optional<wire::SitePulse> Leader::pulse() const {
   return pulse;
 }
 
+void Leader::note_elsewhere(const Sealer::Elsewhere& elsewhere) {
+  sealer_.note_elsewhere(elsewhere);
+  poll();
+}
+
+Sealer::Elsewhere Leader::beside(const std::string& site_line) const {
+  Sealer::Elsewhere others{.passed = ledger_.book().sealed()};
+  for (const auto& [name, watch] : sealer_.watches()) {
+    const wire::LineState* line = ledger_.find_line(name);
+    if (name == site_line || line == nullptr || line->reached_ns() == 0) continue;
+    others.passed = std::max(others.passed, watch.passed());
+    others.is_timely |= watch.state() == LineWatch::State::kTimely;
+  }
+  return others;
+}
+
 void Leader::take(const std::string& site_line, const wire::SitePrices& prices) {
   const wire::SitePart& part = prices.part();
   const std::int64_t stored = state_of(ledger_.find_line(site_line)).number();

@@ -1,6 +1,7 @@
 #include "roles/gateway/sites/site_service.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.hpp"
 #include "cluster/site.hpp"
@@ -19,8 +20,7 @@ void SiteService::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello)
       .on_message = [this, caller](wire::Message& message) { receive(*caller, message.site()); },
       .on_close = [this, caller](std::string_view) { drop(caller); },
   });
-  acknowledge(*caller);
-  regulate();
+  attend();
 }
 
 void SiteService::receive(Caller& caller, const wire::SiteMessage& message) {
@@ -50,31 +50,30 @@ void SiteService::set_leader(Leader* leader, std::uint64_t term) {
   for (Caller& caller : callers_) {
     if (std::exchange(caller.told, std::nullopt)) caller.link->send(resignation);
   }
-  acknowledge();
-  regulate();
+  attend();
 }
 
-void SiteService::regulate() {
+void SiteService::attend() {
   for (Caller& caller : callers_) {
     const bool paused = leader_ != nullptr && !leader_->may_send(caller.session);
     if (std::exchange(caller.paused, paused) != paused) caller.link->set_paused(paused);
+    acknowledge(caller);
   }
-}
-
-void SiteService::acknowledge() {
-  for (Caller& caller : callers_) acknowledge(caller);
 }
 
 void SiteService::acknowledge(Caller& caller) {
   if (leader_ == nullptr || !committed_.is_started()) return;
   const wire::LineState* line = committed_.find_line(caller.session.line);
-  const std::pair news(line == nullptr ? 0 : line->site().number(), committed_.settings_serial());
+  const News news{line == nullptr ? 0 : line->site().number(), committed_.settings_serial(),
+                  leader_->beside(caller.session.line)};
   if (std::exchange(caller.told, news) == news) return;
   wire::Message message;
   wire::SiteReceipt& receipt = *message.mutable_site()->mutable_receipt();
   receipt.set_leads(true);
   receipt.set_term(term_);
-  receipt.set_number(news.first);
+  receipt.set_number(news.number);
+  receipt.set_others_passed(count(news.others.passed));
+  receipt.set_others_timely(news.others.is_timely);
   *receipt.mutable_settings() = committed_.settings();
   caller.link->send(message);
 }

@@ -6,7 +6,6 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <utility>
 
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/ledger.hpp"
@@ -30,18 +29,20 @@ class SiteService {
   /// Tells the sites. `leader` is null unless this gateway leads.
   void set_leader(Leader* leader, std::uint64_t term);
 
-  /// Pauses or resumes each caller, as the leader has room.
-  void regulate();
-
-  /// Sends a receipt to each caller whose site has moved, and to all if the settings have changed.
-  void acknowledge();
+  /// Pauses or resumes each caller as the leader has room, and sends it a receipt if there is news.
+  void attend();
 
  private:
+  struct News {
+    std::int64_t number = 0;
+    std::uint64_t settings_serial = 0;
+    Sealer::Elsewhere others;
+    bool operator==(const News&) const = default;
+  };
   struct Caller {
     std::unique_ptr<Link> link;
-    Leader::Session session;  ///< Only its line is set.
-    /// The number and the serial of the settings in its last receipt of this leadership.
-    std::optional<std::pair<std::int64_t, std::uint64_t>> told;
+    Leader::Session session;   ///< Only its line is set.
+    std::optional<News> told;  ///< In its last receipt of this leadership.
     bool paused = false;
   };
 

@@ -46,6 +46,11 @@ SiteUplink::SiteUplink(Env& env, const Cluster& cluster, const NodeSpec& spec,
                 [this](std::size_t rank) { return add_gateway(rank); }),
       ticker_(env.every(kPulsePeriod, [this] { tick(); })) {}
 
+void SiteUplink::set_leader(Leader* leader) {
+  leader_ = leader;
+  inform_leader();
+}
+
 Dialer::Handlers SiteUplink::add_gateway(std::size_t rank) {
   const auto on_close = [this, rank](std::string_view reason) {
     // Why the leader would not go on says more than why a follower cannot be reached.
@@ -78,6 +83,7 @@ void SiteUplink::retarget() {
     reading_.reset();
     sent_ = 0;
   }
+  inform_leader();
   if (!target_) return;
   if (std::exchange(acknowledged_, newest->second.number()) != acknowledged_ || target_ != before) {
     gap_since_.reset();
@@ -99,7 +105,6 @@ void SiteUplink::tick() {
   if (acknowledged_ >= committed_.site().number()) level_at_ = env_.now();
   env_.metrics().set("site_behind_seconds", (env_.now() - level_at_) / 1.0s);
   if (leader_ == nullptr || !has_room()) return;
-  follow_settings();
   if (std::optional<wire::SitePulse> pulse = leader_->pulse()) {
     wire::Message message;
     *message.mutable_site()->mutable_pulse() = std::move(*pulse);
@@ -153,11 +158,15 @@ void SiteUplink::send(wire::SitePrices prices) {
   gateways_[target_->gateway].send(std::move(frame));
 }
 
-void SiteUplink::follow_settings() {
-  const wire::Settings& main = claims_.at(target_->gateway).settings();
+void SiteUplink::inform_leader() {
+  if (leader_ == nullptr) return;
+  if (!target_) return leader_->note_elsewhere({});
+  const wire::SiteReceipt& receipt = claims_.at(target_->gateway);
   // The main log refuses the prices of a site with another step, and says why.
-  if (!committed_.is_started() || main.step_s() != committed_.settings().step_s()) return;
-  leader_->propose(cluster_.own_settings(main));
+  const wire::Settings& own = committed_.is_started() ? committed_.settings() : cluster_.settings;
+  if (receipt.settings().step_s() != own.step_s()) return;
+  leader_->propose(cluster_.own_settings(receipt.settings()));
+  leader_->note_elsewhere({to_version(receipt.others_passed()), receipt.others_timely()});
 }
 
 bool SiteUplink::has_room() const {

@@ -17,7 +17,7 @@ namespace comove {
 
 /// Passes a site's committed prices to the leader of the main log. Every replica of the site has
 /// one and sends everything, so the loss of a replica costs no timeout. While its gateway leads, it
-/// also sends pulses, and brings the main log's settings into the site's.
+/// also sends pulses, and tells the leader the main log's settings and how far the other lines are.
 ///
 /// It holds no prices. What cannot be sent at once is read from the log later, so a site that is
 /// cut off or held back needs only its disk. It is in one of these states:
@@ -38,7 +38,7 @@ class SiteUplink {
              const Ledger& committed);
 
   /// Null unless this gateway leads the site.
-  void set_leader(Leader* leader) { leader_ = leader; }
+  void set_leader(Leader* leader);
 
   /// Takes each part as it is committed.
   void offer(wire::SitePrices prices);
@@ -64,7 +64,7 @@ class SiteUplink {
   void catch_up();
   void take_page(const log::ReadResult& page);
   void send(wire::SitePrices prices);
-  void follow_settings();
+  void inform_leader();
   bool may_give_up_on_gap();
   bool has_room() const;
 
