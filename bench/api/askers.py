@@ -1,4 +1,4 @@
-"""Plays screens that ask about names, and prints how long the answers took.
+"""Plays screens that ask about names or history, and prints how long the answers took.
 
 Each screen has a connection of its own, and asks once in each period, at a moment of its own. Run
 `comove screens` beside it to see what that does to the live stream.
@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlencode, urlsplit
 
-KINDS = ("symbol", "group", "followers", "detail")
+KINDS = ("symbol", "group", "followers", "detail", "results", "csv", "sizes", "events")
 
 
 @dataclass
@@ -59,7 +59,13 @@ class Dialer:
 def question(kind: str, version: int, result: Any, symbols: list[str]) -> tuple[str, Any]:
     group = random.choice(result["groups"])["id"]
     third = version - version % (3 * result["step"])
+    longest = {"from": version - 119 * result["step"], "to": version}
+    hour = {"from": version - 3599 * result["step"], "to": version}
     return {
+        "results": ("/v1/results", longest),
+        "csv": ("/v1/results", longest | {"format": "csv"}),
+        "sizes": ("/v1/sizes", hour),
+        "events": ("/v1/events", hour),
         "symbol": ("/v1/related", {"version": version, "symbol": random.choice(symbols)}),
         "group": ("/v1/related", {"version": version, "group": group}),
         "followers": (f"/v1/results/{third}/followers", {"base": third - 3 * result["step"]}),

@@ -91,10 +91,12 @@ void prepare_process() {
 /// A window that is filling, or a crash, brings updates many times the usual size from every
 /// stripe at once, and the allocator would keep that memory for good.
 Handle give_back_freed_memory(Env& env, RoleKind role) {
-  if (role == RoleKind::kGateway || role == RoleKind::kPublisher) return {};
+  if (role == RoleKind::kGateway) return {};
   // Left alone, these bounds grow with the largest block that was ever freed.
   ::mallopt(M_MMAP_THRESHOLD, 4 << 20);
   ::mallopt(M_TRIM_THRESHOLD, 16 << 20);
+  // A publisher trims after its history queries, and not on the thread that feeds the screens.
+  if (role == RoleKind::kPublisher) return {};
   return env.every(1min, [] { ::malloc_trim(0); });
 }
 
@@ -117,6 +119,8 @@ void run(const Options& options) {
     keep_freed_memory();
     env.use_link_threads(options.busy_mb_s * 1e6);
   }
+  // History is read in bursts, whose parsing must not hold up the screens.
+  if (spec.role == RoleKind::kPublisher) env.use_link_threads(options.busy_mb_s * 1e6 / 8);
   const auto role =
       (spec.role == RoleKind::kSearcher ? make_searcher : make_role)(env, cluster, spec);
   wire::NodeStatus identity;

@@ -27,7 +27,8 @@ LogFollower::LogFollower(Env& env, const Cluster& cluster, std::string_view name
     : env_(env),
       handlers_(std::move(handlers)),
       recent_results_(recent_results),
-      archive_(env, cluster, name, Archive::kPatience, Archive::Results::kGroupsFirst),
+      archive_(env, cluster, name, Archive::kPatience,
+               handlers_.on_graph ? Archive::Results::kGroupsFirst : Archive::Results::kWhole),
       dialers_(env, cluster.addresses(RoleKind::kGateway),
                cluster.hello(name, purpose_for(cluster)),
                [this](std::size_t rank) { return add_gateway(rank); }) {
@@ -61,7 +62,7 @@ void LogFollower::greet(Gateway& gateway) {
   wire::Follow& follow = *message.mutable_archive()->mutable_follow();
   follow.set_steps(handlers_.on_step != nullptr);
   follow.set_results(handlers_.on_result ? recent_results_ : 0);
-  follow.set_groups_first(true);
+  follow.set_groups_first(handlers_.on_graph != nullptr);
   dialers_[gateway.rank].send(message);
 }
 
@@ -130,7 +131,8 @@ void LogFollower::take(wire::ArchiveMessage& message) {
   }
   if (message.has_result() && handlers_.on_result) {
     witness_.note(message.result());
-    chain_of(message.result().view()).add(message.result(), wire::step_of(*settings_));
+    ResultChain& chain = chain_of(message.result().view());
+    chain.add(std::move(*message.mutable_result()), wire::step_of(*settings_));
   }
 }
 

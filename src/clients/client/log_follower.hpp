@@ -45,11 +45,11 @@ class LogFollower {
     std::function<void(const wire::Step& step, bool more)> on_step;
     /// In rising order for each view, and independent of the steps: a result may come before its
     /// step. After a loss of all gateways only the newest `recent_results` are made up for, and
-    /// only if the log can be read: `follows` shows what is left out. A result may be
-    /// `graph_pending`, or be known already to be `graph_missing`.
+    /// only if the log can be read: `follows` shows what is left out. Results are whole
+    /// unless there is an on_graph. Then one may be `graph_pending`, or already `graph_missing`.
     std::function<void(const wire::Result& result)> on_result;
     /// For each result that was delivered as `graph_pending`, in rising order: what its graph adds,
-    /// or that it is `missing` for good. Left out only if the log cannot be read. Optional.
+    /// or that it is `missing` for good. Left out only if the log cannot be read.
     std::function<void(const wire::GraphReport& report)> on_graph;
     /// Called once the settings are known, before any step or result, and when they change.
     std::function<void(const wire::Settings& settings)> on_settings;

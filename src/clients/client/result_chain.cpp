@@ -14,22 +14,23 @@ constexpr Duration kGreetingWait = 20ms;
 
 }  // namespace
 
-void ResultChain::add(const wire::Result& result, std::chrono::seconds step) {
+void ResultChain::add(wire::Result result, std::chrono::seconds step) {
   view_ = result.view();
-  hold(result);
+  hold(std::move(result));
   release(step);
 }
 
-void ResultChain::hold(const wire::Result& result) {
+void ResultChain::hold(wire::Result result) {
   const Version version = to_version(result.version());
-  if (version > delivered_) {
-    wire::Result& held = waiting_.try_emplace(version, result).first->second;
-    if (held.graph_pending() && !result.graph_pending()) held = result;
+  if (!result.graph_pending()) {
+    newest_final_ = std::max(newest_final_, version);
+    if (const auto graph = graphs_.find(version); graph != graphs_.end()) {
+      graph->second = wire::report_of(result);
+    }
   }
-  if (result.graph_pending()) return;
-  newest_final_ = std::max(newest_final_, version);
-  if (const auto graph = graphs_.find(version); graph != graphs_.end()) {
-    graph->second = wire::report_of(result);
+  const auto held = waiting_.find(version);
+  if (version > delivered_ && (held == waiting_.end() || held->second.graph_pending())) {
+    waiting_[version] = std::move(result);
   }
 }
 
@@ -62,7 +63,7 @@ void ResultChain::fetch(std::chrono::seconds step) {
     release(step);
   };
   fetch_ = archive_.results(
-      result.view(), from, to, [this](const wire::Result& older) { hold(older); }, done);
+      result.view(), from, to, [this](wire::Result& older) { hold(std::move(older)); }, done);
 }
 
 /// The log makes results final in order, so one that a later one has overtaken was left out.
@@ -83,7 +84,7 @@ void ResultChain::fetch_graphs() {
     release_graphs();
   };
   graph_fetch_ = archive_.results(
-      view_, graphs_.begin()->first, to, [this](const wire::Result& result) { hold(result); },
+      view_, graphs_.begin()->first, to, [this](wire::Result& result) { hold(std::move(result)); },
       done);
 }
 

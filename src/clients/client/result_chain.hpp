@@ -32,7 +32,7 @@ class ResultChain {
       : env_(env), archive_(archive), depth_(depth), handlers_(std::move(handlers)) {}
 
   /// Takes results in any order and form, and repeats too. `step` is the time between versions.
-  void add(const wire::Result& result, std::chrono::seconds step);
+  void add(wire::Result result, std::chrono::seconds step);
 
   /// The version of the last result delivered, or 0.
   Version delivered() const { return delivered_; }
@@ -41,7 +41,7 @@ class ResultChain {
   Version newest_final() const { return newest_final_; }
 
  private:
-  void hold(const wire::Result& result);
+  void hold(wire::Result result);
   void release(std::chrono::seconds step);
   void fetch(std::chrono::seconds step);
   void release_graphs();

@@ -27,6 +27,8 @@ constexpr std::uint64_t kSearchesOfAJudge = 4;
 /// It has each view's series as floats and in 16 bits, and the graph of an arena.
 constexpr std::uint64_t kSeriesBytesPerPlace = 6;
 constexpr std::uint64_t kMostArenaSlots = 16'000;
+/// The windows and answers that a publisher holds while history is browsed hard.
+constexpr std::uint64_t kHistoryBytesPerInstrument = 15'000;
 /// A judge keeps a copy of the returns of those who were in a group lately.
 constexpr std::uint64_t kMembersOfAGroup = 600;
 
@@ -72,7 +74,7 @@ std::uint64_t node_bytes(const Cluster& cluster, const NodeSpec& node, const Dem
     case RoleKind::kPublisher:
       // The others take over the screens of one that is lost.
       const std::uint64_t left = cluster.with_role(RoleKind::kPublisher).size() - 1;
-      return kProcessBytes + windows +
+      return kProcessBytes + windows + kHistoryBytesPerInstrument * instruments +
              kScreenBytes * demand.screens / std::max<std::uint64_t>(left, 1);
   }
   return 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/memory.hpp"
 #include "documents/documents.hpp"
 #include "events/detector.hpp"
 #include "history/csv.hpp"
@@ -16,6 +17,11 @@ namespace {
 namespace json = boost::json;
 using events::OutlinePtr;
 using screen::array_of;
+
+constexpr Duration kTidyPeriod = 10s;
+constexpr Duration kTurnPatience = 10s;
+/// Outlines are made from this many results at a time.
+constexpr int kStretchSteps = 64;
 
 json::value version_or_null(std::optional<Version> version) {
   return version ? json::value(count(*version)) : json::value();
@@ -61,13 +67,18 @@ History::History(Env& env, const Cluster& cluster, std::string_view name, Publis
       extents_(env, archive_),
       shared_(env),
       builder_(env, archive_),
-      idle_timer_(env.every(kIdleTime / 10,
-                            [this] {
-                              if (questions_ == 0 && env_.now() - last_asked_ > kIdleTime)
-                                forget_windows();
-                            })),
+      turnstile_(env, kMaxBulkReads),
+      idle_timer_(env.every(kTidyPeriod, [this] { tidy_up(); })),
       lane_(env.make_lane("history")),
       question_lane_(env.make_lane("questions")) {}
+
+void History::tidy_up() {
+  if (questions_ == 0 && env_.now() - last_asked_ > kIdleTime && !stages_.empty()) {
+    forget_windows();
+    has_worked_ = true;
+  }
+  if (std::exchange(has_worked_, !queries_.empty())) lane_->post(release_free_memory, {});
+}
 
 void History::extent(const std::string& view, std::function<void(const Extent&)> found,
                      Reply failed) {
@@ -193,7 +204,8 @@ void History::results(const Range& range, Format format, Reply reply) {
   if (!begun) {
     return;
   }
-  read_results(*begun, range, [=, this, query = *begun] {
+  const auto query = *begun;
+  const auto encode = [=, this] {
     if (format == Format::kCsv) {
       return compute(query, [=, this] { return results_csv(query->results, names_); });
     }
@@ -204,7 +216,8 @@ void History::results(const Range& range, Format format, Reply reply) {
                           array_of(query->results, documents::past_result));
       });
     });
-  });
+  };
+  take_turn(query, [=, this] { read_results(query, range, encode); });
 }
 
 void History::sizes(const Range& range, Reply reply) {
@@ -304,23 +317,43 @@ void History::read_outlines(QueryRef query, const Range& range, const std::funct
     query->outlines = std::move(known);
     return next();
   }
-  // An hour of outlines is a second of work, which the screens must not wait for.
-  const auto read = std::make_shared<std::vector<OutlinePtr>>();
-  const auto settings = std::make_shared<const wire::Settings>(publisher_.settings().value());
-  const auto take = [=, this](wire::Result& result) {
-    lane_->post(
-        [=, result = std::move(result)] { read->push_back(events::outline_of(result, *settings)); },
-        {});
-  };
-  const auto join = [=, this] {
+  Range unknown = range;
+  unknown.to = unknown_to;
+  outline_results(query, unknown, [=, this] {
     events::Recent* recent = publisher_.recent(range.view);
-    if (recent != nullptr && query->rewinds == publisher_.rewinds()) recent->extend_back(*read);
-    query->outlines = std::move(*read);
+    if (recent != nullptr && query->rewinds == publisher_.rewinds()) {
+      recent->extend_back(query->outlines);
+    }
     query->outlines.insert(query->outlines.end(), known.begin(), known.end());
     next();
+  });
+}
+
+/// An hour of outlines is a second of work, which the screens must not wait for. So they are made
+/// on the lane, and the next stretch is read only once that has caught up.
+void History::outline_results(QueryRef query, const Range& range,
+                              const std::function<void()>& next) {
+  const std::optional<wire::Settings>& settings = publisher_.settings();
+  if (!settings) return finish(query, lost_tail());
+  Range rest = range;
+  rest.from = std::min(range.to, range.from + (kStretchSteps - 1) * range.step) + 1s;
+  const auto outline = [query, settings = *settings] {
+    for (const wire::Result& result : std::exchange(query->results, {})) {
+      query->outlines.push_back(events::outline_of(result, settings));
+    }
   };
-  query->reading = archive_.results(range.view, range.from, unknown_to, take,
-                                    then(query, [=, this] { lane_->post([] {}, join); }));
+  const auto go_on = [=, this] {
+    query->turn.reset();
+    rest.from > rest.to ? next() : outline_results(query, rest, next);
+  };
+  take_turn(query, [=, this] {
+    read_results(query, {range, range.from, rest.from - 1s},
+                 [=, this] { lane_->post(outline, go_on); });
+  });
+}
+
+Answer History::lost_tail() {
+  return {Answer::Status::kUnavailable, "the log has just lost its newest part; try again"};
 }
 
 Answer History::too_many() {
@@ -342,6 +375,7 @@ std::optional<History::QueryRef> History::begin(Reply reply, bool heavy) {
     return {};
   }
   notice_rewinds();
+  has_worked_ = true;
   return queries_.insert(queries_.end(),
                          {.reply = std::move(reply), .heavy = heavy, .rewinds = rewinds_});
 }
@@ -353,6 +387,12 @@ std::optional<History::QueryRef> History::begin_shared(const std::string& key, R
   const auto begun = to_all ? begin(std::move(to_all), heavy) : std::nullopt;
   if (begun) (*begun)->shared = true;
   return begun;
+}
+
+void History::take_turn(QueryRef query, std::function<void()> read) {
+  // The reading takes this timer's place.
+  query->reading = env_.after(kTurnPatience, [this, query] { finish(query, too_many()); });
+  query->turn = turnstile_.enter(std::move(read));
 }
 
 Archive::Done History::then(QueryRef query, std::function<void()> next) {

@@ -16,6 +16,7 @@
 #include "history/range.hpp"
 #include "history/scene_builder.hpp"
 #include "history/shared_answers.hpp"
+#include "history/turnstile.hpp"
 #include "roles/publisher/publisher.hpp"
 #include "runtime/env.hpp"
 
@@ -35,6 +36,9 @@ class History {
   static constexpr std::size_t kMaxQueries = 64;
   /// Of those, the ones that may hold many whole results or all symbols in memory.
   static constexpr std::size_t kMaxHeavyQueries = 8;
+  /// How many may be reading or encoding many results at once. The others wait their turn, so that
+  /// neither the gateways nor our memory are asked for more than the lane can work through.
+  static constexpr std::size_t kMaxBulkReads = 2;
   /// Questions about windows have a bound of their own. All about one scene need just one query.
   static constexpr std::size_t kMaxQuestions = 2048;
   static constexpr std::size_t kScenesPerTape = 2;
@@ -77,6 +81,7 @@ class History {
     bool shared = false;
     /// The publisher's count when the query began.
     std::uint64_t rewinds = 0;
+    Handle turn;  ///< At the turnstile.
     Handle reading;
     Extent extent;
     std::vector<wire::Result> results;
@@ -103,6 +108,7 @@ class History {
   };
 
   static Answer too_many();
+  static Answer lost_tail();
   /// Replies with what `make` returns on the lane. An Error from it means not found.
   static void run(Lane& lane, std::function<Answer()> make, Reply reply);
   /// Forgets what was read before the log last lost its tail.
@@ -112,6 +118,8 @@ class History {
   std::optional<QueryRef> begin(Reply reply, bool heavy);
   /// The same, and also empty if another query with this key gives the answer.
   std::optional<QueryRef> begin_shared(const std::string& key, Reply reply, bool heavy);
+  /// Calls `read` once the turnstile lets the query in, and ends the query if that takes too long.
+  void take_turn(QueryRef query, std::function<void()> read);
   /// Runs `next` if the reading succeeded, and otherwise ends the query.
   Archive::Done then(QueryRef query, std::function<void()> next);
   /// Ends the query with what `make` returns on the lane.
@@ -129,6 +137,9 @@ class History {
   void read_results(QueryRef query, const Range& range, std::function<void()> next);
   void read_outlines(QueryRef query, const Range& range, const std::function<void()>& next);
 
+  /// Adds the outlines of the log's results in the range to the query's, a stretch at a time.
+  void outline_results(QueryRef query, const Range& range, const std::function<void()>& next);
+
   void ask(const Subject& subject, Version version, Question question);
   /// Builds the stage's scene, and answers or fails those who wait for it.
   void prepare(const Subject& subject, const std::shared_ptr<Stage>& stage);
@@ -138,6 +149,7 @@ class History {
   /// Drops the scenes that have gone unused longest, down to this many.
   void make_room(std::size_t scenes);
   void forget_windows();
+  void tidy_up();
 
   Env& env_;
   Publisher& publisher_;
@@ -149,12 +161,15 @@ class History {
   Extents extents_;
   SharedAnswers shared_;
   SceneBuilder builder_;
+  Turnstile turnstile_;
   std::list<Query> queries_;
   /// The last used is last.
   std::list<std::shared_ptr<Stage>> stages_;
   /// How many have been asked and not yet answered.
   std::size_t questions_ = 0;
   Instant last_asked_;
+  /// Whether a query has begun since freed memory was last given back.
+  bool has_worked_ = false;
   Handle idle_timer_;
   /// Only the question lane touches this, and the scenes once they are built.
   Followers followers_;

@@ -84,10 +84,7 @@ void History::prepare(const Subject& subject, const std::shared_ptr<Stage>& stag
     if (stage->waiting.empty()) return finish(query, {});
     builder_.build(std::move(query->results.front()), subject.step,
                    [=, this](std::shared_ptr<Scene> scene, const Answer& failure) {
-                     if (query->rewinds != publisher_.rewinds()) {
-                       return finish(query, {Answer::Status::kUnavailable,
-                                             "the log has just lost its newest part; try again"});
-                     }
+                     if (query->rewinds != publisher_.rewinds()) return finish(query, lost_tail());
                      stage->scene = std::move(scene);
                      finish(query, failure);
                    });

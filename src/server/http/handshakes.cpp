@@ -3,9 +3,12 @@
 #include <poll.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/strand.hpp>
+
+#include "base/cores.hpp"
 
 namespace comove::http {
 namespace {
@@ -14,7 +17,8 @@ namespace asio = boost::asio;
 using boost::system::error_code;
 using screen::Transport;
 
-constexpr std::size_t kThreads = 2;
+/// Half the cores, so that the node's own threads and its neighbours still find one.
+std::size_t count_threads() { return std::clamp<std::size_t>(count_cores() / 2, 2, 8); }
 
 /// Hands an idle socket to another executor. If that fails, the socket is left closed.
 void move_to(Transport::Socket& socket, const Transport::executor_type& executor) {
@@ -91,7 +95,7 @@ class Handshakes::Attempt : public std::enable_shared_from_this<Attempt> {
 Handshakes::Handshakes(Duration patience, Ready ready)
     : patience_(patience),
       desk_(std::make_shared<Desk>(Desk{std::move(ready)})),
-      threads_(kThreads) {}
+      threads_(count_threads()) {}
 
 Handshakes::~Handshakes() {
   threads_.stop();

@@ -133,6 +133,18 @@ TEST_F(GroupsFirst, TheFirstReportMakesAResultWhole) {
   EXPECT_THAT(ask(kGroupsFirst, 9), ElementsAre("2 pending"));
 }
 
+TEST_F(GroupsFirst, AFollowerThatAsksForNoGraphsGetsWholeResults) {
+  std::vector<std::string> plain;
+  rig.world.machine("late").boot([&](Env& env) {
+    const auto take = [&](const wire::Result& result) { plain.push_back(describe(result)); };
+    return std::make_shared<LogFollower>(env, rig.cluster, "late",
+                                         LogFollower::Handlers{.on_result = take}, 8);
+  });
+  for (const int version : {1, 2, 3, 4}) choose(version);
+  for (const int version : {1, 3}) report(version, 10);
+  EXPECT_THAT(plain, ElementsAre("1", "3"));
+}
+
 TEST_F(GroupsFirst, AReportWaitsForItsResult) {
   report(1, 10);
   EXPECT_THAT(seen, IsEmpty());

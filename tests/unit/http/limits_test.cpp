@@ -129,5 +129,33 @@ TEST(Limits, HistoryQueriesBeyondTheCapsAreRefusedAndLiveOnesAreNot) {
   EXPECT_EQ(site.get("/v1/results").result(), Status::ok);
 }
 
+TEST(Limits, LongRangesAreReadAFewAtATime) {
+  Site site{false};
+  site.publish(to_version(1000));
+  site.log.mute = true;
+  site.log.asked.clear();
+  std::vector<screen::Transport> askers;
+  for (int number = 0; number < 16; ++number) {
+    const std::string request =
+        fmt::format("GET /v1/{}?from={}&to=1000 HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n",
+                    number % 2 == 0 ? "results" : "sizes", 900 + number);
+    boost::asio::write(askers.emplace_back(site.connect()).socket(), boost::asio::buffer(request));
+  }
+  // An unanswered query is repeated after a while, by when all requests have long been read.
+  const int before = site.log.queries;
+  site.run_until([&] { return site.log.queries >= before + 6; });
+  EXPECT_LE(site.log.asked.size(), history::History::kMaxBulkReads);
+  site.log.mute = false;
+  for (screen::Transport& asker : askers) {
+    EXPECT_EQ(site.meanwhile([&] {
+      Response response;
+      boost::beast::flat_buffer buffer;
+      boost::beast::http::read(asker.socket(), buffer, response);
+      return response.result_int();
+    }),
+              200);
+  }
+}
+
 }  // namespace
 }  // namespace comove::http

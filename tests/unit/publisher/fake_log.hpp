@@ -2,6 +2,7 @@
 
 #include <list>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "node/reception.hpp"
@@ -94,6 +95,8 @@ class FakeLog final : public Role {
   std::vector<wire::Step> steps;
   std::vector<wire::Result> endings;
   int queries = 0;
+  /// The ids of those, which a repeated query shares.
+  std::set<std::uint64_t> asked;
   int steps_sent = 0;
   int results_sent = 0;
   /// Queries are counted and not answered.
@@ -123,6 +126,7 @@ class FakeLog final : public Role {
 
   void answer(Link& caller, const wire::Query& query) {
     ++queries;
+    asked.insert(query.id());
     if (mute) return;
     wire::Message message;
     wire::Page& page = *message.mutable_archive()->mutable_page();

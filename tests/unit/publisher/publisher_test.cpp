@@ -39,6 +39,21 @@ TEST_F(PublisherTest, SparesGetEveryResultAfterAllOthersAndNotAllAtOnce) {
   for (Screen& one : crowd) EXPECT_EQ(one.take(), "1; 2; ");
 }
 
+TEST_F(PublisherTest, SparesAreNotStarvedWhenEachTurnOfTheLoopIsSlow) {
+  run_to(1500ms);
+  std::deque<Screen> crowd(2000);
+  for (Screen& one : crowd) {
+    one.subscription = publisher->subscribe("default", {}, [&one] { one.pull(); });
+    one.subscription->make_spare();
+  }
+  run_to(2041ms);
+  for (int turn = 0; turn < 12; ++turn) {
+    host.pause(50ms);
+    world.run_for(50ms + 10us);
+  }
+  for (Screen& one : crowd) ASSERT_EQ(one.take(), "1; 2; ");
+}
+
 TEST_F(PublisherTest, GoesStaleAStepAndASecondAfterTheLastVersionAndRecovers) {
   run_to(1500ms);
   attach();

@@ -169,8 +169,8 @@ bool Gateway::on_preview(log::Index index, std::shared_ptr<const std::string> pa
 void Gateway::on_apply(log::Index index, std::string_view payload) {
   wire::Record record;
   invariant(record.ParseFromArray(payload.data(), payload.size()), "a committed record parses");
-  // The step is on the way to the screens, so it goes out before anything else is done with it.
-  if (record.has_seal()) readers_.publish(record);
+  // These are on the way to the screens, so they go out before anything else is done with them.
+  if (record.has_seal() || record.has_early_result()) readers_.publish(record);
   std::optional<std::vector<Quote>> quotes = unpacker_.take(index, payload);
   if (leader_) quotes = leader_->release_quotes(index);
   if (quotes) record.mutable_quotes()->clear_packed();
@@ -184,7 +184,7 @@ void Gateway::on_apply(log::Index index, std::string_view payload) {
     env_.metrics().set("instruments_left_out", step.left_out());
     const Version start = wire::oldest_needed(step) - kSpareSteps * wire::step_of(step.settings());
     keep_from_ = {kStepStream, count(start)};
-  } else {
+  } else if (!record.has_early_result()) {
     readers_.publish(record);
   }
   if (leader_ && !after_commits_) after_commits_ = env_.after(0s, [this] { after_commits(); });

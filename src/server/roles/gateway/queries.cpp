@@ -14,8 +14,13 @@ namespace comove {
 namespace {
 
 constexpr std::size_t kPageBytes = 1 << 20;
+/// A page of results is many short names, and the log waits while they are parsed.
+constexpr std::size_t kResultPageBytes = 128 << 10;
 
-std::size_t page_bytes(const wire::Query& query) { return query.only_first() ? 1 : kPageBytes; }
+std::size_t page_bytes(const wire::Query& query) {
+  if (query.only_first()) return 1;
+  return query.kind() == wire::Query::RESULTS ? kResultPageBytes : kPageBytes;
+}
 
 using Reply = std::function<void(wire::Page&)>;
 

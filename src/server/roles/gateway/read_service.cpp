@@ -97,7 +97,11 @@ void ReadService::publish(wire::Record& record) {
     frame = wire::encode(message);
     step.Swap(record.mutable_seal());
   } else if (record.has_early_result()) {
-    frame = encode_result(std::move(*record.mutable_early_result()));
+    wire::Message message;
+    wire::Result& result = *message.mutable_archive()->mutable_result();
+    result.Swap(record.mutable_early_result());
+    frame = wire::encode(message);
+    result.Swap(record.mutable_early_result());
   } else if (record.has_result()) {
     frame = remember(std::move(*record.mutable_result()));
   } else if (record.has_settings()) {

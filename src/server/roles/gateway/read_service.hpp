@@ -44,8 +44,8 @@ class ReadService {
 
   void accept(std::unique_ptr<Link>&& link, bool may_propose);
 
-  /// Passes on a committed record. A seal is left as it was, and may be applied to the ledger
-  /// afterwards. Any other record must have been applied already.
+  /// Passes on a committed record. A seal or an early result is left as it was, and may be
+  /// applied to the ledger afterwards. Any other record must have been applied already.
   void publish(wire::Record& record);
 
   /// The ledger has been replaced by a checkpoint.
