@@ -10,7 +10,7 @@ paths:
   /v1/stream:
     get:
       operationId: stream
-      summary: A WebSocket of results, skips, stale messages and heartbeats
+      summary: A WebSocket of results, graphs, skips, stale messages and heartbeats
       parameters:
         - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/view"
@@ -26,6 +26,11 @@ paths:
           in: query
           description: This is a screen's second connection, and may be written to last.
           schema: { type: boolean, default: false }
+        - $ref: "#/components/parameters/groups_first"
+        - name: graphs_after
+          in: query
+          description: With groups_first, send the graphs after this version. The default is after.
+          schema: { $ref: "#/components/schemas/Version" }
         - name: after
           in: query
           description: Resume after this version.
@@ -38,6 +43,7 @@ paths:
               schema:
                 oneOf:
                   - $ref: "#/components/schemas/LiveResult"
+                  - $ref: "#/components/schemas/Graph"
                   - $ref: "#/components/schemas/Skipped"
                   - $ref: "#/components/schemas/Stale"
                   - $ref: "#/components/schemas/Heartbeat"
@@ -49,6 +55,7 @@ paths:
       operationId: latest
       summary: The newest result, if it is current
       parameters:
+        - $ref: "#/components/parameters/groups_first"
         - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/view"
       responses:
@@ -128,6 +135,7 @@ paths:
       operationId: range
       summary: The versions that can be browsed
       parameters:
+        - $ref: "#/components/parameters/groups_first"
         - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/view"
       responses:
@@ -152,6 +160,7 @@ paths:
       operationId: results
       summary: The results of up to 120 steps (10 by default)
       parameters:
+        - $ref: "#/components/parameters/groups_first"
         - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/view"
         - $ref: "#/components/parameters/from"
@@ -175,6 +184,7 @@ paths:
       operationId: result
       summary: One past result
       parameters:
+        - $ref: "#/components/parameters/groups_first"
         - $ref: "#/components/parameters/version"
         - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/view"
@@ -341,6 +351,11 @@ components:
       in: query
       description: The newest version by default.
       schema: { $ref: "#/components/schemas/Version" }
+    groups_first:
+      name: groups_first
+      in: query
+      description: Take results whose graph is pending or missing too.
+      schema: { type: boolean, default: false }
     format: { name: format, in: query, schema: { enum: [json, csv], default: json } }
   responses:
     Error:
@@ -361,7 +376,7 @@ components:
                   - $ref: "#/components/schemas/GapCause"
   schemas:
     GapCause:
-      enum: [no quotes, never computed, view not in force, deleted, not yet, warming up]
+      enum: [no quotes, never computed, view not in force, deleted, no graph, not yet, warming up]
     Version:
       type: integer
       minimum: 0
@@ -389,8 +404,12 @@ components:
         rests_on: { $ref: "#/components/schemas/Version" }
     Result:
       type: object
-      required: [type, version, view, step, threshold, warming_up, instruments, edges, digest,
-        searchers, missing_lines, late_quotes, lines, silent_lines, groups]
+      required: [type, version, view, step, threshold, warming_up, instruments, searchers,
+        missing_lines, late_quotes, lines, silent_lines, groups]
+      oneOf:
+        - required: [edges, digest]
+        - required: [graph_pending]
+        - required: [graph_missing]
       properties:
         type: { const: result }
         version: { $ref: "#/components/schemas/Version" }
@@ -402,6 +421,10 @@ components:
         instruments: { type: integer }
         edges: { type: integer }
         digest: { type: string, pattern: "^[0-9a-f]{16}$" }
+        graph_pending: { const: true }
+        graph_missing: { const: true }
+        disputed: { type: array, items: { type: integer } }
+        unaided: { const: true }
         searchers: { type: integer }
         missing_lines: { $ref: "#/components/schemas/Names" }
         window: { type: integer, description: Steps. }
@@ -419,14 +442,31 @@ components:
         no_quotes: { const: true }
         events: { type: array, items: { $ref: "#/components/schemas/Event" } }
         notice: { type: string }
-        stages_ms:
-          type: object
-          properties:
-            sealed: { type: number }
-            graph: { type: number }
-            chosen: { type: number }
-            decided: { type: number }
+        stages_ms: { $ref: "#/components/schemas/Stages" }
         groups: { type: array, items: { $ref: "#/components/schemas/Group" } }
+    Stages:
+      type: object
+      description: Milliseconds from the close.
+      properties:
+        sealed: { type: number }
+        graph: { type: number }
+        chosen: { type: number }
+        decided: { type: number }
+        whole: { type: number }
+    Graph:
+      type: object
+      required: [type, version]
+      oneOf:
+        - required: [edges, digest]
+        - required: [graph_missing]
+      properties:
+        type: { const: graph }
+        version: { $ref: "#/components/schemas/Version" }
+        edges: { type: integer }
+        digest: { type: string, pattern: "^[0-9a-f]{16}$" }
+        graph_missing: { const: true }
+        disputed: { type: array, items: { type: integer } }
+        stages_ms: { $ref: "#/components/schemas/Stages" }
     LiveResult:
       $ref: "#/components/schemas/Result"
       required: [late, age_ms]
