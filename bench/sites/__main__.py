@@ -16,6 +16,7 @@ import subprocess
 import time
 import tomllib
 import urllib.request
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -46,7 +47,7 @@ class Trial:
         }
         self.nodes = list(self._own_nodes(document))
 
-    def _own_nodes(self, document: Json) -> Any:
+    def _own_nodes(self, document: Json) -> Iterator[tuple[str, int]]:
         """The name and the port for metrics of each node on this machine."""
         counts: dict[str, int] = {}
         for table in document["nodes"]:
@@ -81,7 +82,8 @@ class Trial:
         command = "node", "--name", name, "--data", self._options.data / name
         process = self._launch(*command)
         if "gateway" not in name:
-            return sleep_until(self._end + self._options.linger)
+            sleep_until(self._end + self._options.linger)
+            return None
         sleep_until(self._options.start + SETTLE_S)
         before, struck = self._scrape(port), []
         for strike in self._options.strike:
@@ -125,16 +127,14 @@ class Trial:
 
     def run_screen(self) -> Json:
         sleep_until(self._options.start)
-        process = self._launch("watch", "--json")
-        messages = []
+        process = self._launch("watch", "--json", "--groups-first")
         with ThreadPoolExecutor(1) as reader:
             output = reader.submit(process.communicate)
             sleep_until(self._end)
             process.send_signal(signal.SIGINT)
         fields = "type", "version", "from", "to", "age_ms", "stages_ms", "missing_lines", "digest"
-        for message in map(json.loads, output.result()[0].splitlines()):
-            messages.append({key: message[key] for key in fields if key in message})
-        return {"screen": messages}
+        messages = map(json.loads, output.result()[0].splitlines())
+        return {"screen": [{key: m[key] for key in fields if key in m} for m in messages]}
 
 
 def main() -> None:
