@@ -161,7 +161,8 @@ def test_a_paused_publisher_leaves_nothing_old_under_a_new_selection(cluster, pa
 
 
 def test_a_symbol_is_found_and_announced_once_it_joins(page, tmp_path):
-    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+    """The window is short, since a group raises no alert until its members have filled it."""
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1, "--window", 30) as cluster:
         start_feed(cluster, [ENERGY])
         page.open(cluster)
         page.press("/", "gs", Keys.ENTER)
