@@ -11,6 +11,8 @@ options that lost.
 |---|---|
 | [sealing](sealing.md) | Why the cut of a window is a record in the log, and where the plain rule for it goes wrong |
 | [line-time](line-time.md) | Sealing by each line's own measured time, and telling a quiet line from a stalled one |
+| [lasting-time](lasting-time.md) | Keeping a line's time across runs and outliers, with fewer rules; sealing on a heartbeat at once |
+| [twins](twins.md) | Two producers on one line: sharing numbers, joining ahead, and comparing copies |
 | [cursors](cursors.md) | What a producer may vouch for, and how a killed one resumes |
 | [quote-encoding](quote-encoding.md) | The two forms of a quote, on the wire and in the log |
 | [python-columns](python-columns.md) | Sending quotes from Python at a desk's rate |
