@@ -49,10 +49,11 @@ How much confirmation to ask for is a trade. Asking for quotes that span 250 ms 
 But every bar of a history is a jump, and the last would stay unbelieved until the next came, a minute or a day later. So lines that flow get the strict rule, and history and bars
 need only a second quote. Two outliers in a row therefore still move a line of bars.
 
-Working through the cases on paper found three traps before any test did.
+Working through the cases on paper found four traps before any test did.
 
 - A lone symbol's bars would have stayed one bar behind for ever, since each was judged by the lag of the one before. A leap now carries its own lag.
 - The outlier can be a run's first quote. So until two quotes agree, the time can also move back.
+- After a stall the clock explains any stamp up to now, so an outlier in the backlog's first batch was believed. The clock now counts only until a quote goes on from where the line stood.
 - The book's bound relied on a line that fills it having passed its first window. Quotes that are never believed break that, so a book of twice the limit is sealed without waiting.
 
 The mirror image was there too: one straggler set a quiet line's lag to the length of its silence, so that it was named in every result. The lag now changes only when the time does.
@@ -66,7 +67,7 @@ A heartbeat is not doubted. It is the producer's promise, and closing windows at
 | Fields of `LineWatch`, beside its state | 17 | 8 |
 | Named lengths of time in the rules | 21 | 10 |
 
-Part of that is a move and not a saving: what depends only on arrivals is now in the ledger, which has nine more fields, and so survives a change of leader too. Part is
+Part of that is a move and not a saving: what depends only on arrivals is now in the ledger, which has twelve more fields, and so survives a change of leader too. Part is
 constants that had the same job and nearly the same value, and two lengths are now multiples of others. One rule is gone. A line was waited for after an
 outage only if the cluster had marked it as held up, with a second timer against doing so for ever. Now any line that gains on the clock is waited for, for 30 s from when the first line became timely.
 That is the state `Recovering`.

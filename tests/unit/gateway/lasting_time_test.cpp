@@ -178,6 +178,7 @@ TEST_F(LastingTime, AnOutlierDoesNotMoveALineThatEndsAndComesBack) {
 
 TEST_F(LastingTime, AnOutlierDoesNotCutHistoryShort) {
   open("a", true);
+  run_until(2s);
   for (int second = -5000; second < -4000; second += 10) {
     if (second == -4500) quote("a", -10s);
     quote("a", second * 1s);
@@ -185,6 +186,20 @@ TEST_F(LastingTime, AnOutlierDoesNotCutHistoryShort) {
   end("a");
   EXPECT_EQ(late("a"), 0U);
   EXPECT_EQ(steps.size(), 101U);
+}
+
+TEST_F(LastingTime, AnOutlierDoesNotMoveATimelyLineThatStartsOnABacklog) {
+  play({.line = "a", .until = 5s, .alive_until = 5s});
+  run_until(100s);
+  const SymbolId symbol = ledger.intern("A");
+  std::vector<Quote> quotes;
+  for (const Duration stamp : {5000ms, 5005ms, 100'000ms, 5010ms}) {
+    quotes.push_back({kT + stamp, symbol, {1}, {1}});
+  }
+  store(batch("a"), quotes);
+  for (Duration stamp = 5015ms; stamp < 100s; stamp += 100ms) quote("a", stamp);
+  EXPECT_EQ(late("a"), 0U);
+  EXPECT_GE(ledger.book().sealed(), kT + 98s);
 }
 
 TEST_F(LastingTime, AStragglerDoesNotPutAQuietLineBehind) {

@@ -44,7 +44,14 @@ class Walk {
   bool is_leaping() const { return timing_.leap_ns() != 0; }
 
   void expect_lag(Duration lag) {
-    horizon_ = std::max(horizon_, scrutiny_.arrived - lag + scrutiny_.tolerance);
+    by_clock_ = scrutiny_.arrived - lag + scrutiny_.tolerance;
+    stood_at_ = span_.newest;
+  }
+
+  /// The clock explains a jump only from where the line stood. If a quote has gone on from there,
+  /// the line was held up and not quiet, and this batch is its backlog.
+  bool is_leap(UnixNanos time) const {
+    return time > horizon_ && (time > by_clock_ || span_.newest != stood_at_);
   }
 
   void believe(UnixNanos time, Span& span, UnixNanos& horizon) const {
@@ -57,9 +64,9 @@ class Walk {
     const bool has_no_pace = timing_.witnesses() == 0 && timing_.lag_ns() == 0;
     if (is_tentative() && time < span_.newest - kMaxLag) {
       start_again(time);
-    } else if (time > horizon_ && !has_no_pace) {
+    } else if (is_leap(time) && !has_no_pace) {
       if (is_leaping()) weigh_leap(time);
-      if (time > horizon_) return hold_as_leap(time);
+      if (is_leap(time)) return hold_as_leap(time);
     }
     timing_.clear_leap_ns();
     timing_.set_witnesses(std::min(timing_.witnesses() + 1, kWitnessesToSettle));
@@ -68,7 +75,7 @@ class Walk {
 
   void start_again(UnixNanos time) {
     span_ = {.before = time, .newest = time};
-    horizon_ = time;
+    horizon_ = by_clock_ = time;
     timing_.clear_witnesses();
     timing_.clear_batches();
     timing_.clear_vouched_ns();
@@ -95,7 +102,9 @@ class Walk {
   Scrutiny scrutiny_;
   Duration stride_;
   Span span_;
-  UnixNanos horizon_;  ///< A quote that is stamped later is a leap.
+  UnixNanos horizon_;   ///< How far the line's usual gap explains a quote.
+  UnixNanos by_clock_;  ///< How far its lag does, while its time is `stood_at_`.
+  UnixNanos stood_at_;
 };
 
 }  // namespace
