@@ -96,7 +96,8 @@ def measure(options: argparse.Namespace, rate: int) -> Json:
             stack.enter_context(running(*node, "--name", name, "--data", folder / name)).pid
             for name in ("gateway-1", "gateway-2", "gateway-3")
         ]
-        return play(options, cluster, rate, gateways)
+        report = play(options, cluster, rate, gateways)
+    return report
 
 
 def main() -> None:
