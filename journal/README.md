@@ -27,6 +27,7 @@ options that lost.
 | [unclear-bars](unclear-bars.md) | One check for bars that repeat, jump or lie a step apart; and holidays |
 | [one-reader](one-reader.md) | Reading DataFrames with the reader of files, and the two examples |
 | [generator](generator.md) | How the synthetic market is made, and made hard to search |
+| [generator-parts](generator-parts.md) | Playing one market from many producers, with the same quotes for each seed |
 
 ## Correlation and views
 
@@ -68,6 +69,7 @@ options that lost.
 | [leader-or-quorum](leader-or-quorum.md) | Quick elections against a design with no leader, which was better and was not shipped |
 | [failover](failover.md) | Hiding a single fault: a patience that the leader measures, and producers that hedge |
 | [lead-in-circles](lead-in-circles.md) | The brake on hand-overs between overloaded gateways |
+| [one-log-rate](one-log-rate.md) | Taking work off the leader's loop: links on threads, lanes, and why it still has two ledgers |
 | [membership](membership.md) | Replacing and adding gateways |
 | [retention](retention.md) | Keeping steps and results after their quotes are deleted |
 

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -40,6 +41,12 @@ log::Config log_config(const Cluster& cluster, const NodeSpec& spec) {
   config.retention.all.max_bytes = cluster.tuning.retention_bytes;
   config.retention.all.max_age = std::chrono::days{cluster.tuning.retention_days};
   return config;
+}
+
+/// A version's groups wait for a judge to have its step, and for no other reader.
+bool is_judge(const Cluster& cluster, std::string_view name) {
+  return std::ranges::any_of(cluster.with_role(RoleKind::kJudge),
+                             [&](const NodeSpec* judge) { return judge->name == name; });
 }
 
 std::string describe_lines(const Ledger& ledger) {
@@ -102,7 +109,8 @@ void Gateway::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
       return feeds_.accept(std::move(link));
     case wire::Hello::READ:
     case wire::Hello::PROPOSE:
-      return readers_.accept(std::move(link), hello.purpose() == wire::Hello::PROPOSE);
+      return readers_.accept(std::move(link), hello.purpose() == wire::Hello::PROPOSE,
+                             is_judge(cluster_, hello.name()));
     case wire::Hello::SEATS:
       return seats_.accept(std::move(link));
     case wire::Hello::SITE:

@@ -22,10 +22,11 @@ bool takes(const wire::Follow& follow, bool is_whole) {
 
 }  // namespace
 
-void ReadService::accept(std::unique_ptr<Link>&& link, bool may_propose) {
+void ReadService::accept(std::unique_ptr<Link>&& link, bool may_propose, bool is_urgent) {
   if (readers_.size() == kMaxReaders)
     throw Error("this gateway has {} readers already", kMaxReaders);
-  const auto reader = readers_.insert(readers_.end(), {std::move(link), may_propose});
+  const auto reader = readers_.insert(is_urgent ? readers_.begin() : readers_.end(),
+                                      {std::move(link), may_propose});
   reader->link->set_max_frame_bytes(may_propose ? log::kMaxPayloadBytes / 2 : wire::kMaxHelloBytes);
   reader->link->set_handlers({
       .on_message =

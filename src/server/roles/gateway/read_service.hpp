@@ -42,7 +42,8 @@ class ReadService {
         tuning_(std::move(tuning)),
         propose_(std::move(propose)) {}
 
-  void accept(std::unique_ptr<Link>&& link, bool may_propose);
+  /// A reader that `is_urgent` is sent each record before the others are.
+  void accept(std::unique_ptr<Link>&& link, bool may_propose, bool is_urgent);
 
   /// Passes on a committed record. A seal or an early result is left as it was, and may be
   /// applied to the ledger afterwards. Any other record must have been applied already.
