@@ -12,6 +12,7 @@ import ssl
 import subprocess
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -53,6 +54,15 @@ def threaded_gateways(cluster):
     return ready and all(threaded_links(cluster, node) > 0 for node in gateways) and gateways
 
 
+def thread_names(gateways):
+    names = set()
+    for node in gateways:
+        for task in Path("/proc", str(node["pid"]), "task").iterdir():
+            with contextlib.suppress(OSError):
+                names.add((task / "comm").read_text().strip())
+    return names
+
+
 def kill(cluster, node):
     os.kill(node["pid"], signal.SIGKILL)
 
@@ -89,6 +99,7 @@ def test_every_quote_is_stored_once_through_faults(cluster):
     tapes = [part.splitlines(keepends=True) for part in parts]
     command = [BINARY, "feed", "-", "--follow", "--json", "--cluster", cluster.file, "--line"]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    threads = set()
     with contextlib.ExitStack() as stack:
         writers = stack.enter_context(ThreadPoolExecutor(len(LINES)))
         feeds = [stack.enter_context(subprocess.Popen([*command, line], **pipes)) for line in LINES]
@@ -97,16 +108,18 @@ def test_every_quote_is_stored_once_through_faults(cluster):
         share = max(map(len, tapes)) // len(FAULTS) + 1
         for turn, (fault, victim) in enumerate(FAULTS):
             gateways = wait_for(lambda: threaded_gateways(cluster), PATIENCE_S)
-            halves = [tape[turn * share:(turn + 1) * share] for tape in tapes]
+            threads |= thread_names(gateways)
+            shares = [tape[turn * share:(turn + 1) * share] for tape in tapes]
             # The fault strikes with the first half on its way, and the second right behind it.
-            list(writers.map(write, feeds, [rows[:share // 2] for rows in halves]))
-            rest = writers.map(write, feeds, [rows[share // 2:] for rows in halves])
+            list(writers.map(write, feeds, [rows[:share // 2] for rows in shares]))
+            rest = writers.map(write, feeds, [rows[share // 2:] for rows in shares])
             fault(cluster, gateways[victim])
             list(rest)
         totals = [json_lines(feed.communicate(timeout=PATIENCE_S)[0])[0] for feed in feeds]
 
     assert [total["acked"] for total in totals] == [len(tape) - 1 for tape in tapes]
-    wait_for(lambda: threaded_gateways(cluster), PATIENCE_S)
+    threads |= thread_names(wait_for(lambda: threaded_gateways(cluster), PATIENCE_S))
+    assert {"links", "pack", "unpack", "book", "checkpoint"} <= threads
 
     def as_values(rows):
         fields = (row.split(",") for row in rows)
