@@ -310,6 +310,8 @@ SITES = [
              shows={"worst_ack_ms": lambda wait_ms: wait_ms < 1000, **misses("piped")}),
     Scenario("a site's gateways killed", kill(gateways_of("west"), 0.5), lag_ms=1000,
              shows=misses("west")),
+    outage("the main log is restored while the sites run on",
+           tail_acts.restore(site_acts.all_sites, backfills=True)),
     Scenario("sites: producers are killed, and resume from their cursors",
              feed_acts.kill_producers_at_random(seed=1, times=10), single=False),
 ]

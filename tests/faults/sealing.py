@@ -61,6 +61,13 @@ class Sealing:
     def _due(self, stamp_ns):
         return (stamp_ns // (self._step * SECOND) + 1) * self._step
 
+    def _is_cut_off(self, line, at):
+        """A site that is cut off acknowledges quotes of which the main log knows nothing."""
+        return any(
+            line in cut["lines"] and cut["since"] <= at <= cut["at"] + self._tolerance_s
+            for cut in self._record.events["site cut off"]
+        )
+
     def _missed(self, due, version):
         """The seals that a quote came too late for."""
         return [(v, seal) for v, seal in self._seals.items() if due <= v < version] \
@@ -96,7 +103,7 @@ class Sealing:
     def _progress_is_waited_for(self, run):
         for version, seal in self._seals.items():
             was_missing = run.line in self._seals.get(version - self._step, seal).missing
-            if run.line not in seal.missing or was_missing:
+            if run.line not in seal.missing or was_missing or self._is_cut_off(run.line, seal.at):
                 continue
             before = seal.at - self._tolerance_s
             moves = any(
@@ -125,11 +132,7 @@ class Sealing:
             missed = self._missed(due, quote.version)
             sealed = max([due, *(seal.at for _, seal in missed)])
             if quote.version > due and quote.acked < sealed - self._tolerance_s:
-                # A site that is cut off goes on acknowledging.
-                is_excused = run.line in self._record.run.get("site_lines", ()) and all(
-                    run.line in seal.missing for _, seal in missed
-                )
-                if (missed or quote.version < math.inf) and not (missed and is_excused):
+                if (missed or quote.version < math.inf) and not self._is_cut_off(run.line, sealed):
                     yield f"{name} was acknowledged before a seal that left it out"
             if quote.version in self._seals and quote.sent > self._seals[quote.version].known_at:
                 yield f"{name} counts for a result that was out before it was sent"
@@ -157,6 +160,8 @@ class Sealing:
                 yield f"{version} does not name {line}, which had not passed it"
 
     def _had_passed(self, run, version, seal):
+        if self._is_cut_off(run.line, seal.at):
+            return False
         before = seal.at - self._tolerance_s
         return run.ended < before or any(
             quote.acked < before and self._passes(quote.stamp_ns, version) for quote in run.quotes

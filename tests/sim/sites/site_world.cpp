@@ -219,7 +219,8 @@ const SiteHistory& SiteWorld::finish() {
     producer->client().end();
   }
   for (const auto& [line, producer] : producers_) {
-    EXPECT_TRUE(world.run_until([&] { return producer.lock()->has_ended(); }, 60s)) << line;
+    EXPECT_TRUE(world.run_until([&] { return producer.lock()->has_ended(); }, 60s))
+        << line << ": " << producer.lock()->client().trouble();
   }
   world.run_for(20s);
   for (const std::string& site : kLogs) history.logs[site] = read_log(site);

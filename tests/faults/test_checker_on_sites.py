@@ -1,0 +1,92 @@
+"""The checker's rules bite on the lines of sites too, and excuse only a site that is cut off."""
+
+import copy
+import math
+import time
+
+import pytest
+
+from faults import feed_acts
+from faults.exchange import Exchange
+from faults.promises import Checker
+from faults.record import Record
+from faults.recorder import Recorder
+from faults.target import Target
+from support import LocalCluster
+
+
+@pytest.fixture(scope="module")
+def true_record(tmp_path_factory):
+    """The probe is at one site, and the only line of another falls behind."""
+    folder = tmp_path_factory.mktemp("record")
+    flags = "--window", 20, "--min-moves", 5, "--searchers", 1, "--line", "near", "--line", "far"
+    load = Exchange(near=20, far=150)
+    with (
+        LocalCluster(folder, *flags, "--site", "near=probe", "--site", "far") as cluster,
+        Recorder(Target(cluster.file), folder, load, crowd=2, uses_python_client=True) as recorder,
+    ):
+        time.sleep(2)
+        feed_acts.lag_by("far", 2500)(None, recorder)
+        recorder.finish()
+    return Record(folder)
+
+
+@pytest.fixture
+def record(true_record):
+    return copy.deepcopy(true_record)
+
+
+def breaches(record):
+    return "\n".join(text for some in Checker(record, samples=0).breaches().values() for text in some)
+
+
+def hide(field, nothing):
+    def sabotage(record):
+        for result in record.answers.values():
+            result[field] = nothing
+
+    return sabotage
+
+
+def lose_a_versions_prices(record):
+    quotes = record.closing_quotes
+    lost = (quotes.version == record.versions()[0]) & (quotes.symbol.map(record.line_of) == "near")
+    record.closing_quotes = quotes[~lost]
+
+
+def lose_an_acknowledged_quote(record):
+    record.events["stored"].pop(0)
+
+
+def blame_the_probe(record):
+    version = record.versions()[1]
+    for result in record.answers.values():
+        if result["version"] == version:
+            result["missing_lines"] = [*result["missing_lines"], "probe"]
+    return version
+
+
+def test_the_true_record_passes(record):
+    assert not breaches(record)
+    assert {line for line, _, counted, _ in record.late_quotes() if counted < math.inf} == {"far"}
+
+
+@pytest.mark.parametrize(("sabotage", "breach"), [
+    (hide("late_quotes", {}), "late_quotes is {}"),
+    (hide("missing_lines", []), "lacks quotes of far, and does not name it"),
+    (lose_a_versions_prices, " default: "),
+    (lose_an_acknowledged_quote, "is stored 0 times"),
+    (blame_the_probe, "names probe, which had passed it"),
+])
+def test_a_false_record_fails(record, sabotage, breach):
+    sabotage(record)
+    assert breach in breaches(record)
+
+
+@pytest.mark.parametrize(("line", "after_s", "is_excused"), [
+    ("probe", 0, True), ("far", 0, False), ("probe", 10, False),
+])
+def test_a_line_is_excused_only_while_its_own_site_is_cut_off(record, line, after_s, is_excused):
+    since = blame_the_probe(record) + after_s - 1
+    record.events["site cut off"].append({"lines": [line], "since": since, "at": since + 5})
+    assert ("names probe" not in breaches(record)) == is_excused
