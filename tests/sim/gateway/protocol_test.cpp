@@ -69,6 +69,14 @@ TEST_F(ProtocolTest, OverlappingBatchesAreStoredOnce) {
   EXPECT_THAT(bids, ElementsAre(Pair(1, 1), Pair(2, 1), Pair(3, 1), Pair(4, 1)));
 }
 
+TEST_F(ProtocolTest, SymbolsThatTrailTheEndDoNoHarm) {
+  open();
+  send(1, 2, [](wire::Batch& batch) { batch.set_ends(true); });
+  open();
+  rig.world.run_for(100ms);
+  EXPECT_EQ(fatal, "");
+}
+
 TEST_F(ProtocolTest, AWholeCopyIsNotUnpackedButItsSymbolsAndCursorCount) {
   open();
   send(1, 2);

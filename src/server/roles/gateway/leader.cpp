@@ -133,7 +133,9 @@ std::optional<std::string> Leader::take(Session& session, const wire::Batch& bat
 std::optional<std::string> Leader::take_unpacked(Session& session, const wire::LineState& line,
                                                  const wire::Batch& batch, std::uint64_t first) {
   std::optional<std::string> notice;
-  if (!quotes_.empty() || batch.heartbeat_ns() != 0 || batch.ends() != line.ended() ||
+  // A batch of symbols alone has no number, and may trail the end if it comes by a second way.
+  const bool revives = session.twin && line.ended() && first != 0;
+  if (!quotes_.empty() || batch.heartbeat_ns() != 0 || batch.ends() || revives ||
       !batch.cursor().empty()) {
     notice = store(session, line, batch, first);
   }
