@@ -402,6 +402,7 @@ components:
         return_bp: { type: number }
         quiet: { $ref: "#/components/schemas/Names" }
         rests_on: { $ref: "#/components/schemas/Version" }
+        warming_up: { type: boolean }
     Result:
       type: object
       required: [type, version, view, step, threshold, warming_up, instruments, searchers,
@@ -580,7 +581,6 @@ components:
         size_before: { type: integer }
         size: { type: integer }
         sample: { $ref: "#/components/schemas/Names" }
-        rests_on: { $ref: "#/components/schemas/Version" }
     GroupDetail:
       type: object
       required: [view, version, id, since, members, shown, times, paths_bp, mean_path_bp,

@@ -40,6 +40,9 @@ options that lost.
 | [slots](slots.md) | Giving a row of the pair matrix only to instruments that can have an edge |
 | [views](views.md) | Market-neutral views, and longer horizons |
 | [measures](measures.md) | Robust and emerging views, and calibration against chance |
+| [moves](moves.md) | Counting nights and halts in a move, and figures that lost their digits |
+| [market-hours](market-hours.md) | Whose window is warming up, and when a few instruments are no market |
+| [true-events](true-events.md) | Events that the prices bear out, the opening bell, and chance in calibration |
 | [end-to-end](end-to-end.md) | Why parts that each met their share missed the targets together; the runs that were not kept |
 | [baseline-0.2.0](baseline-0.2.0.md) | Release 0.2.0 against the first complete version, on one machine |
 | [view-owner](view-owner.md) | One owner for a view's state, and telling two histories of a version apart |

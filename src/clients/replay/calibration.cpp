@@ -8,6 +8,7 @@
 #include <string>
 #include <utility>
 
+#include "base/crew.hpp"
 #include "base/random.hpp"
 #include "graph/edge_set.hpp"
 #include "groups/ranked_search.hpp"
@@ -28,6 +29,10 @@ constexpr std::size_t kThresholds = kHighestE4 / kStrideE4;
 /// Between half of this many windows and this many are sampled, and fewer of a wide market.
 constexpr std::size_t kMostSamples = 24;
 constexpr std::size_t kMostSampledSlots = 50'000;
+
+/// The bounds on the further draws for the setting that is recommended.
+constexpr std::size_t kMostDraws = 48;
+constexpr std::size_t kMostDrawnSlots = 150'000;
 
 constexpr double kMostChanceShare = 0.1;
 /// A graph is sparse if an instrument has at most this share of the others as neighbours, or, in a
@@ -103,12 +108,13 @@ WindowPtr window_over(const Paths& paths, const Window& like, std::uint32_t leng
 }
 
 /// Goes down the thresholds until the graph has more than `limit` edges, or `most` have been tried.
-std::vector<Outcome> descend(const Window& window, double limit, std::size_t most) {
+std::vector<Outcome> descend(const Window& window, double limit, std::size_t most,
+                             std::uint32_t highest_e4 = kHighestE4) {
   Stripe stripe;
   Graph graph(window.instruments());
   RankedSearch search(1);
   std::vector<Outcome> outcomes;
-  for (std::uint32_t threshold = kHighestE4; outcomes.size() < most; threshold -= kStrideE4) {
+  for (std::uint32_t threshold = highest_e4; outcomes.size() < most; threshold -= kStrideE4) {
     apply_edge_set(
         stripe.advance(std::make_shared<Window>(window.with_threshold(threshold))).flips(), graph);
     Outcome& outcome = outcomes.emplace_back(Outcome{graph.edges()});
@@ -121,14 +127,18 @@ std::vector<Outcome> descend(const Window& window, double limit, std::size_t mos
   return outcomes;
 }
 
-Ladder climb(std::span<const WindowPtr> sample, std::uint32_t length, std::uint32_t horizon,
-             std::uint64_t seed) {
-  Paths paths = paths_of(sample);
-  const WindowPtr real = window_over(paths, *sample.back(), length, horizon);
+void flip_signs(Paths& paths, std::uint64_t seed) {
   Random random(seed);
   for (auto& [name, path] : paths) {
     for (std::int32_t& value : path) value = random.below(2) == 0 ? value : -value;
   }
+}
+
+Ladder climb(std::span<const WindowPtr> sample, std::uint32_t length, std::uint32_t horizon,
+             std::uint64_t seed) {
+  Paths paths = paths_of(sample);
+  const WindowPtr real = window_over(paths, *sample.back(), length, horizon);
+  flip_signs(paths, seed);
   Ladder ladder;
   for (Vertex v = 0; v < real->instruments(); ++v)
     ladder.instruments += real->moves_enough(v) ? 1 : 0;
@@ -145,10 +155,28 @@ std::uint32_t largest_of(const Outcome& outcome) {
                                : outcome.sizes.front();
 }
 
-/// Empty if some window was too dense before this threshold.
+/// The largest group that further draws of signs give, at a trial's horizon and threshold. A few
+/// windows are enough to choose those, but not to say how far chance can go.
+std::uint32_t largest_by_chance(std::span<const std::vector<WindowPtr>> samples,
+                                std::uint32_t length, const Trial& trial, unsigned threads) {
+  const std::size_t affordable =
+      kMostDrawnSlots / std::max<Vertex>(1, samples.back().back()->instruments());
+  std::vector<std::uint32_t> largest(std::clamp<std::size_t>(affordable, 1, kMostDraws));
+  Crew(threads).for_each(largest.size(), [&](std::size_t draw) {
+    const std::vector<WindowPtr>& sample = samples[draw % samples.size()];
+    Paths paths = paths_of(sample);
+    flip_signs(paths, samples.size() + draw);
+    const WindowPtr window = window_over(paths, *sample.back(), length, trial.horizon);
+    largest[draw] = largest_of(descend(*window, 0, 1, trial.threshold_e4).front());
+  });
+  return std::ranges::max(largest);
+}
+
+/// Empty if some window was too dense before this threshold. Chance is known to give `least`.
 std::optional<Trial> summarise(std::span<const Ladder> ladders, std::uint32_t horizon,
-                               std::size_t rung) {
+                               std::size_t rung, std::uint32_t least = 0) {
   Trial trial{horizon, static_cast<std::uint32_t>(kHighestE4 - rung * kStrideE4)};
+  trial.chance_largest = least;
   for (const Ladder& ladder : ladders) {
     if (rung >= ladder.by_chance.size()) return std::nullopt;
     trial.chance_largest = std::max(trial.chance_largest, largest_of(ladder.by_chance[rung]));
@@ -229,7 +257,12 @@ Calibration Calibrator::calibrate(unsigned threads) const {
   const auto chosen = std::ranges::find_if(calibration.trials, [&](const Trial& trial) {
     return trial.members >= kNearlyAsMuch * most;
   });
-  if (most > 0) calibration.recommended = *chosen;
+  if (most == 0) return calibration;
+  *chosen = summarise(by_horizon[chosen->horizon], chosen->horizon,
+                      (kHighestE4 - chosen->threshold_e4) / kStrideE4,
+                      largest_by_chance(samples_, length(), *chosen, threads))
+                .value_or(*chosen);
+  if (chosen->members > 0) calibration.recommended = *chosen;
   return calibration;
 }
 

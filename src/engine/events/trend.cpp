@@ -23,29 +23,30 @@ double clear_change(std::uint32_t window) { return std::min(0.05, 15.0 / window)
 /// Less than this may be the sample's doing, or that of the steps between two stated windows.
 double slight_change(std::uint32_t window) { return clear_change(window) / 5; }
 
+constexpr std::ptrdiff_t kSampled = 32;
+
 /// The members with the smallest keys: a fair sample, which changes only as far as they do.
 Clique sample_of(Clique members, const Symbols& symbols) {
-  const auto end =
-      members.begin() + std::min<std::ptrdiff_t>(std::ssize(members), Hindsight::kMostMembers);
+  const auto end = members.begin() + std::min(std::ssize(members), kSampled);
   std::ranges::nth_element(members, end, {}, [&](Vertex v) { return symbols.keys[v]; });
   members.erase(end, members.end());
   std::ranges::sort(members);
   return members;
 }
 
-/// Fills in a trend that has its slots. It stays empty if the window no longer has them all.
-void measure(wire::Trend& trend, const GroupStatistics& statistics) {
-  const Window& window = statistics.window();
+/// A watched group's slots come from an earlier version, which may have had more.
+bool fits(const wire::Trend& trend, const Window& window) {
+  return trend.slots_size() >= 2 && std::ranges::max(trend.slots()) < window.instruments();
+}
+
+/// Fills in a trend whose slots have been gathered.
+void measure(wire::Trend& trend, bool is_listed, const Window& window, const Hindsight& hindsight) {
   const Clique slots(trend.slots().begin(), trend.slots().end());
-  if (slots.size() < 2 || slots.size() > Hindsight::kMostMembers ||
-      std::ranges::max(slots) >= window.instruments()) {
-    return;
-  }
-  const auto [means, is_clique] =
-      statistics.hindsight().look_back(window, slots, ages_for(window.length()));
+  const std::vector<double> means =
+      hindsight.mean_correlations(window, slots, ages_for(window.length()));
   trend.set_now(static_cast<float>(means.front()));
   for (const double mean : std::span(means).subspan(1)) trend.add_earlier(static_cast<float>(mean));
-  trend.set_is_clique(is_clique);
+  trend.set_is_clique(is_listed || hindsight.is_clique(window, slots));
 }
 
 /// A group that dissolves is named as it was at its largest. One that has only shrunk a little, or
@@ -86,27 +87,37 @@ Watched still_watched(const wire::Result& previous) {
 }
 
 void add_trends(wire::Result& result, std::span<const Clique> groups, const Watched& watched,
-                const GroupStatistics& statistics, Crew& crew) {
+                GroupStatistics& statistics, Crew& crew) {
   result.set_states_trends(true);
   if (result.emerging()) return;
+  const Window& window = statistics.window();
   std::vector<wire::Trend*> trends;
   const std::uint32_t entry = entry_size(result, result.max_groups(), result.min_size());
   for (int g = 0; g < result.groups_size(); ++g) {
     wire::Group& group = *result.mutable_groups(g);
     if (is_doubtful(group) || !is_firm(group.members_size(), entry)) continue;
-    const Clique sample = sample_of(groups[g], statistics.window().symbols());
+    const Clique sample = sample_of(groups[g], window.symbols());
     trends.push_back(group.mutable_trend());
     trends.back()->mutable_slots()->Add(sample.begin(), sample.end());
   }
+  const std::size_t listed = trends.size();
   const std::int64_t hold_s = static_cast<std::int64_t>(kHoldResults - 1) * result.step_s();
   for (const wire::WatchedGroup& kept : watched) {
     wire::WatchedGroup& group = *result.add_watched() = kept;
     group.mutable_trend()->clear_now();
     group.mutable_trend()->clear_earlier();
     group.mutable_trend()->clear_is_clique();
-    if (kept.last_firm() <= result.version() - hold_s) trends.push_back(group.mutable_trend());
+    if (kept.last_firm() <= result.version() - hold_s && fits(kept.trend(), window)) {
+      trends.push_back(group.mutable_trend());
+    }
   }
-  crew.for_each(trends.size(), [&](std::size_t i) { measure(*trends[i], statistics); });
+  std::vector<Vertex> slots;
+  for (const wire::Trend* trend : trends)
+    slots.insert(slots.end(), trend->slots().begin(), trend->slots().end());
+  Hindsight& hindsight = statistics.hindsight();
+  hindsight.gather(window, slots, crew);
+  crew.for_each(trends.size(),
+                [&](std::size_t i) { measure(*trends[i], i < listed, window, hindsight); });
 }
 
 bool is_same_sample(const wire::Trend& a, const wire::Trend& b) {

@@ -23,7 +23,7 @@ Watched still_watched(const wire::Result& previous);
 /// Gives the firm groups of a drafted result their trends, and adds those of the `watched`.
 /// `groups` are the result's, as slots of the statistics' window.
 void add_trends(wire::Result& result, std::span<const Clique> groups, const Watched& watched,
-                const GroupStatistics& statistics, Crew& crew = Crew::alone());
+                GroupStatistics& statistics, Crew& crew = Crew::alone());
 
 /// Whether the two samples are of much the same instruments.
 bool is_same_sample(const wire::Trend& a, const wire::Trend& b);

@@ -14,6 +14,10 @@ namespace {
 constexpr std::size_t kMaxReleasedBytes = 2 << 20;
 constexpr std::size_t kTrailBytesPerSymbol = 5;
 
+/// Gaps beyond this are left out, so that a flood of long symbols cannot burst a log record.
+constexpr std::size_t kMaxGapBytes = 4 << 20;
+constexpr std::size_t kBytesPerGap = 7;
+
 /// Whatever the settings were, an instrument whose price is older has no move within reach.
 constexpr std::int64_t kLongestMemorySteps = wire::kMaxWindow + wire::kMaxHorizon + wire::kMaxGap;
 
@@ -154,15 +158,17 @@ wire::Step PriceBook::seal_format_1(Version version) {
 }
 
 void PriceBook::write_gaps(wire::Step& step, std::span<const Listings::Resumption> resumed) {
+  std::size_t bytes = 0;
   for (const auto& [symbol, turn, price_before] : resumed) {
     const std::int64_t to = listings_.all()[listings_.position(symbol)].tick.price;
     if (to == 0) continue;
     const std::string& name = symbols_.name(symbol);
     const std::int64_t from = price_before != 0 ? price_before : past_prices_.take(name);
-    if (const std::int32_t gap = from != 0 ? step_return(from, to) : 0; gap != 0) {
-      step.add_gap_symbols(name);
-      step.add_gap_returns(gap);
-    }
+    const std::int32_t gap = from != 0 ? step_return(from, to) : 0;
+    if (gap == 0 || bytes >= kMaxGapBytes) continue;
+    step.add_gap_symbols(name);
+    step.add_gap_returns(gap);
+    bytes += name.size() + kBytesPerGap;
   }
 }
 

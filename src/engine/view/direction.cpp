@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "view/add_capped.hpp"
+#include "view/fit.hpp"
 #include "view/robust.hpp"
 
 namespace comove {
@@ -15,10 +16,6 @@ constexpr std::size_t kBlock = 4096;
 
 /// What is left of a series after a fit, as a share of its length, is rounding if it is below this.
 constexpr double kRounding = 1e-10;
-
-double dot(const Direction& a, const Direction& b) {
-  return std::transform_reduce(a.begin(), a.end(), b.begin(), 0.0);
-}
 
 /// Scales the series to a length of 1, unless little is left of its length `before`.
 Direction normalised(Direction series, double before) {

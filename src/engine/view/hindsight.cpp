@@ -1,83 +1,11 @@
 #include "view/hindsight.hpp"
 
 #include <algorithm>
-#include <array>
-#include <cmath>
-#include <numeric>
 #include <utility>
 
-#include "base/error.hpp"
+#include "view/fit.hpp"
 
 namespace comove {
-namespace {
-
-/// One number for each member. Loops over all the lanes, used or not, are vectorised.
-using Lanes = std::array<double, Hindsight::kMostMembers>;
-constexpr std::size_t kLanes = Hindsight::kMostMembers;
-
-struct Row {
-  Lanes returns{};
-  double market = 0;
-};
-
-/// Each member's series less its fit to a constant and the market, scaled to a length of 1.
-std::vector<Row> standardised(std::span<const Row> given) {
-  std::vector<Row> rows(given.begin(), given.end());
-  const auto length = static_cast<double>(rows.size());
-  Row sums;
-  for (const Row& row : rows) {
-    sums.market += row.market;
-    for (std::size_t i = 0; i < kLanes; ++i) sums.returns[i] += row.returns[i];
-  }
-  Row with_market;
-  for (Row& row : rows) {
-    const double market = row.market -= sums.market / length;
-    with_market.market += market * market;
-    for (std::size_t i = 0; i < kLanes; ++i) {
-      row.returns[i] -= sums.returns[i] * (1 / length);
-      with_market.returns[i] += row.returns[i] * market;
-    }
-  }
-  Lanes scales{};
-  for (Row& row : rows) {
-    const double share = with_market.market > 0 ? row.market / with_market.market : 0;
-    for (std::size_t i = 0; i < kLanes; ++i) {
-      row.returns[i] -= with_market.returns[i] * share;
-      scales[i] += row.returns[i] * row.returns[i];
-    }
-  }
-  // Returns are whole numbers, so less than this is rounding.
-  for (double& scale : scales) scale = scale > 1e-3 ? 1 / std::sqrt(scale) : 0;
-  for (Row& row : rows) {
-    for (std::size_t i = 0; i < kLanes; ++i) row.returns[i] *= scales[i];
-  }
-  return rows;
-}
-
-double mean_correlation(std::span<const Row> rows, std::size_t members) {
-  Lanes own{};
-  double together = 0;
-  for (const Row& row : rows) {
-    const double sum = std::reduce(row.returns.begin(), row.returns.end());
-    together += sum * sum;
-    for (std::size_t i = 0; i < kLanes; ++i) own[i] += row.returns[i] * row.returns[i];
-  }
-  return (together - std::reduce(own.begin(), own.end())) /
-         static_cast<double>(members * (members - 1));
-}
-
-bool is_clique(std::span<const Row> rows, std::size_t members, double threshold) {
-  for (std::size_t a = 0; a + 1 < members; ++a) {
-    Lanes with{};
-    for (const Row& row : rows) {
-      for (std::size_t i = 0; i < kLanes; ++i) with[i] += row.returns[a] * row.returns[i];
-    }
-    if (std::ranges::min(std::span(with).first(members)) < threshold) return false;
-  }
-  return true;
-}
-
-}  // namespace
 
 void Hindsight::move_on(const Window& last, const Window& next, std::size_t shift) {
   for (const Place& place : last.places().first(shift)) {
@@ -97,29 +25,75 @@ void Hindsight::move_on(const Window& last, const Window& next, std::size_t shif
   }
 }
 
-Hindsight::Figures Hindsight::look_back(const Window& window, std::span<const Vertex> members,
-                                        std::span<const std::size_t> ages) const {
-  invariant(members.size() >= 2 && members.size() <= kLanes, "the members fit the lanes");
-  std::vector<Row> rows(places_.size() + window.length());
-  for (std::size_t t = 0; t < rows.size(); ++t) {
-    const bool is_past = t < places_.size();
-    const Place& place = is_past ? places_[t] : window.places()[t - places_.size()];
-    rows[t].market = static_cast<double>(place.market);
-    for (std::size_t i = 0; i < members.size(); ++i) {
-      if (!is_past || t >= foreign_[members[i]]) rows[t].returns[i] = window.at(place, members[i]);
+void Hindsight::gather(const Window& window, std::span<const Vertex> slots, Crew& crew) {
+  std::map<Vertex, Trace> before = std::exchange(traces_, {});
+  std::vector<std::pair<Vertex, Trace*>> due;
+  for (const Vertex v : slots) {
+    const auto [trace, is_new] = traces_.try_emplace(v, std::move(before[v]));
+    if (is_new) due.emplace_back(v, &trace->second);
+  }
+  constexpr std::size_t kAtOnce = 32;
+  crew.for_each((due.size() + kAtOnce - 1) / kAtOnce, [&](std::size_t task) {
+    for (std::size_t i = task * kAtOnce; i < std::min(due.size(), (task + 1) * kAtOnce); ++i) {
+      update(*due[i].second, window, due[i].first);
     }
+  });
+}
+
+void Hindsight::update(Trace& trace, const Window& window, Vertex v) const {
+  const std::size_t length = places_.size() + window.length();
+  const std::uint64_t shift = window.position() - trace.position;
+  const bool is_same = trace.key == window.symbols().keys[v] && trace.cap == window.cap(v);
+  const std::size_t kept = is_same && shift < length ? length - shift : 0;
+  trace.returns.erase(trace.returns.begin(),
+                      trace.returns.end() - static_cast<std::ptrdiff_t>(kept));
+  for (std::size_t t = kept; t < length; ++t) {
+    const bool is_foreign = t < places_.size() && t < foreign_[v];
+    trace.returns.push_back(is_foreign ? 0 : window.at(place_at(window, t), v));
   }
-  Figures figures;
+  trace = {window.symbols().keys[v], window.cap(v), window.position(), std::move(trace.returns)};
+}
+
+std::vector<double> Hindsight::market(const Window& window) const {
+  std::vector<double> series(places_.size() + window.length());
+  for (std::size_t t = 0; t < series.size(); ++t) {
+    series[t] = static_cast<double>(place_at(window, t).market);
+  }
+  return series;
+}
+
+std::vector<double> Hindsight::mean_correlations(const Window& window,
+                                                 std::span<const Vertex> members,
+                                                 std::span<const std::size_t> ages) const {
+  const std::vector<double> whole_market = market(window);
+  std::vector<double> means;
   for (const std::size_t age : ages) {
-    if (age + window.length() / 2 > rows.size()) break;
-    const auto until = std::span(rows).first(rows.size() - age);
-    const std::vector<Row> series =
-        standardised(until.last(std::min<std::size_t>(until.size(), window.length())));
-    figures.mean_correlations.push_back(mean_correlation(series, members.size()));
-    if (age == 0)
-      figures.is_clique = is_clique(series, members.size(), window.threshold_e4() / 1e4);
+    if (age + window.length() / 2 > whole_market.size()) break;
+    const std::size_t end = whole_market.size() - age;
+    const std::size_t length = std::min<std::size_t>(end, window.length());
+    Fit fit(std::span{whole_market}.subspan(end - length, length));
+    for (const Vertex v : members) {
+      fit.add(std::span(traces_.at(v).returns).subspan(end - length, length));
+    }
+    means.push_back(fit.mean_correlation());
   }
-  return figures;
+  return means;
+}
+
+bool Hindsight::is_clique(const Window& window, std::span<const Vertex> members) const {
+  const std::vector<double> whole_market = market(window);
+  Fit fit(std::span{whole_market}.last(window.length()));
+  std::vector<std::vector<double>> directions;
+  for (const Vertex v : members) {
+    const std::vector<double>& own =
+        fit.add(std::span(traces_.at(v).returns).last(window.length()));
+    const auto is_linked = [&](const auto& other) {
+      return dot(own, other) >= window.threshold_e4() / 1e4;
+    };
+    if (!std::ranges::all_of(directions, is_linked)) return false;
+    directions.push_back(own);
+  }
+  return true;
 }
 
 }  // namespace comove

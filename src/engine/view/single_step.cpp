@@ -1,58 +1,14 @@
 #include "view/single_step.hpp"
 
 #include <algorithm>
-#include <atomic>
-#include <cmath>
-#include <numeric>
+
+#include "view/fit.hpp"
 
 namespace comove {
 namespace {
 
-using Series = std::vector<double>;
-
 /// The members of one task. It is fixed, so that sums do not depend on the crew.
 constexpr std::size_t kTaskMembers = 512;
-
-double dot(const Series& a, const Series& b) {
-  return std::transform_reduce(a.begin(), a.end(), b.begin(), 0.0);
-}
-
-void add_scaled(Series& to, const Series& from, double scale) {
-  for (std::size_t t = 0; t < to.size(); ++t) to[t] += scale * from[t];
-}
-
-/// Takes from series of a window what a constant and the market explain, leaving some places out.
-class Fit {
- public:
-  Fit(const Window& window, std::size_t first_left_out, std::size_t left_out)
-      : length_(window.length()), first_left_out_(first_left_out), left_out_(left_out) {
-    Series market;
-    for (const Place& place : window.places()) market.push_back(static_cast<double>(place.market));
-    market_ = centred(market);
-    market_squares_ = dot(market_, market_);
-  }
-
-  Series residual(const auto& values) const {
-    Series series = centred(values);
-    if (market_squares_ > 0) add_scaled(series, market_, -dot(series, market_) / market_squares_);
-    return series;
-  }
-
- private:
-  Series centred(const auto& values) const {
-    Series series(values.begin(), values.begin() + length_);
-    series.erase(series.begin() + first_left_out_, series.begin() + first_left_out_ + left_out_);
-    const double mean = std::reduce(series.begin(), series.end()) / std::ssize(series);
-    for (double& value : series) value -= mean;
-    return series;
-  }
-
-  std::size_t length_;
-  std::size_t first_left_out_;
-  std::size_t left_out_;
-  Series market_;
-  double market_squares_ = 0;
-};
 
 /// A stretch of places that a group may rest on.
 struct Stretch {
@@ -66,7 +22,8 @@ struct Stretch {
 /// Tries the stretch in which the members moved most together. `common` is the sum of their series.
 std::optional<Version> rests_on(const Stretch& stretch, const Window& window,
                                 std::span<const std::span<const std::int32_t>> members,
-                                const Series& common, double mean_correlation, Crew& crew) {
+                                std::span<const double> common, double mean_correlation,
+                                Crew& crew) {
   const std::size_t width = stretch.width;
   std::size_t loudest = 0;
   double most = 0;
@@ -81,23 +38,28 @@ std::optional<Version> rests_on(const Stretch& stretch, const Window& window,
   if (most < stretch.least_share * dot(common, common)) return std::nullopt;
 
   const std::size_t first = loudest - std::min(loudest, width - 1);
-  const Fit without(window, first, loudest + 1 - first);
-  Series sum(window.length() - (loudest + 1 - first));
-  std::vector<Series> sums((members.size() + kTaskMembers - 1) / kTaskMembers, sum);
-  std::atomic<int> varying = 0;
-  crew.for_each(sums.size(), [&](std::size_t task) {
+  const auto without_stretch = [&](auto& kept, const auto& whole) {
+    kept.assign(whole.begin(), whole.begin() + static_cast<std::ptrdiff_t>(first));
+    kept.insert(kept.end(), whole.begin() + static_cast<std::ptrdiff_t>(loudest + 1),
+                whole.begin() + window.length());
+  };
+  std::vector<double> whole_market;
+  for (const Place& place : window.places())
+    whole_market.push_back(static_cast<double>(place.market));
+  std::vector<double> market;
+  without_stretch(market, whole_market);
+  Fit all(market);
+  std::vector<Fit> parts((members.size() + kTaskMembers - 1) / kTaskMembers, all);
+  crew.for_each(parts.size(), [&](std::size_t task) {
     const auto rest = members.subspan(task * kTaskMembers);
+    std::vector<std::int32_t> returns;
     for (const auto member : rest.first(std::min(kTaskMembers, rest.size()))) {
-      const Series series = without.residual(member);
-      // Returns are whole numbers, so less than this is rounding.
-      if (const double squares = dot(series, series); squares > 1e-3) {
-        add_scaled(sums[task], series, 1 / std::sqrt(squares));
-        ++varying;
-      }
+      without_stretch(returns, member);
+      parts[task].add(returns);
     }
   });
-  for (const Series& part : sums) add_scaled(sum, part, 1);
-  const double left = (dot(sum, sum) - varying) / (std::ssize(members) * (std::ssize(members) - 1));
+  for (const Fit& part : parts) all.join(part);
+  const double left = all.mean_correlation();
   const bool rests =
       left < window.threshold_e4() / 1e4 && left < stretch.kept_share * mean_correlation;
   if (!rests) return std::nullopt;
@@ -119,7 +81,7 @@ std::optional<Version> find_single_step(const Window& window,
   // short window, so it must lose nearly all.
   const Stretch echo{step.width + 3, 0.5, 1.0 / 3};
   if (2 * step.width >= window.length() || members.size() < 2) return std::nullopt;
-  const Series common(together.begin(), together.begin() + window.length());
+  const auto common = together.first(window.length());
   const std::optional<Version> found =
       rests_on(step, window, members, common, mean_correlation, crew);
   if (found || 4 * echo.width > window.length()) return found;

@@ -28,7 +28,7 @@ class GroupStatistics {
 
   const Window& window() const { return *window_; }
   /// Of the windows that it has moved through without a break.
-  const Hindsight& hindsight() const { return hindsight_; }
+  Hindsight& hindsight() { return hindsight_; }
 
   /// Borrows any other window instead, and keeps the members that were gathered lately if the two
   /// overlap. The window that it leaves must outlive the call.

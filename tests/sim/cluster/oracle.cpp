@@ -128,8 +128,23 @@ void Oracle::seal(const wire::Step& step) {
     const std::int64_t value = return_between(old, prices_[symbol], version, sealed.settings);
     if (value != 0) sealed.returns[symbol] = value;
   }
-  sealed.remembered = remember(version, sealed, step.after_hours());
+  sealed.remembered = remember(version, sealed, is_after_hours(sealed.returns));
   sealed_[version] = std::move(sealed);
+}
+
+/// No simulation lasts long enough for a breadth to expire by its age.
+bool Oracle::is_after_hours(const Returns& returns) {
+  if (returns.empty()) return false;
+  std::vector recent(breadths_.end() - std::min<std::ptrdiff_t>(300, std::ssize(breadths_)),
+                     breadths_.end());
+  std::ranges::sort(recent);
+  const std::size_t rank = std::max<std::size_t>(3, recent.size() / 10);
+  const std::size_t usual = recent.size() >= rank ? recent[recent.size() - rank] : 0;
+  for (const auto& [symbol, value] : returns) stragglers_.insert(symbol);
+  if (stragglers_.size() <= std::min(usual / 10, 20 + usual / 100)) return true;
+  breadths_.push_back(returns.size());
+  stragglers_.clear();
+  return false;
 }
 
 /// A version is forgotten once it is beyond the reach of the settings, and a longer reach does not

@@ -66,6 +66,7 @@ class Oracle {
   Window window(const Sealed& sealed, const std::set<std::string>& symbols, const wire::View& view,
                 std::int64_t lag) const;
   void seal(const wire::Step& step);
+  bool is_after_hours(const Returns& returns);
   std::vector<std::int64_t> remember(std::int64_t version, const Sealed& sealed,
                                      bool after_hours) const;
   std::int64_t one_step(const std::string& symbol, std::int64_t version) const;
@@ -78,6 +79,9 @@ class Oracle {
   std::set<std::string> ever_late_;
   std::map<std::string, SentQuote> prices_;
   std::map<std::int64_t, Sealed> sealed_;
+  /// How many moved in each version in which the market was open, and who has moved since.
+  std::vector<std::size_t> breadths_;
+  std::set<std::string> stragglers_;
 };
 
 }  // namespace comove::sim
