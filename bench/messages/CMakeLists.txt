@@ -1,3 +1,3 @@
 find_package(benchmark REQUIRED)
 add_executable(bench_messages messages.cpp)
-target_link_libraries(bench_messages PRIVATE benchmark::benchmark_main comove::documents)
+target_link_libraries(bench_messages PRIVATE benchmark::benchmark_main comove::publisher)

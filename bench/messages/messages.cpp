@@ -6,19 +6,20 @@
 #include <boost/json.hpp>
 
 #include "documents/documents.hpp"
+#include "roles/publisher/channel.hpp"
 #include "screen/encode.hpp"
 #include "screen/message.hpp"
 
 namespace comove {
 namespace {
 
-/// Ten groups of 250 members, which make about 20 KB.
-wire::Result large_result() {
+/// Ten groups of equal size. 2,500 members make about 20 KB.
+wire::Result large_result(std::int64_t members = 2500) {
   wire::Result result;
   result.set_view("default");
   result.set_version(1'800'000'000);
-  for (int member = 0; member < 2500; ++member) {
-    if (member % 250 == 0) result.add_groups()->set_mean_correlation(0.63);
+  for (int member = 0; member < members; ++member) {
+    if (member % (members / 10) == 0) result.add_groups()->set_mean_correlation(0.63);
     result.mutable_groups()->rbegin()->add_members(fmt::format("S{:04}", member));
   }
   return result;
@@ -38,6 +39,20 @@ void body(benchmark::State& state) {
   });
 }
 
+/// What a publisher does between a result's arrival and its first write, but for events.
+void take_in(benchmark::State& state) {
+  const std::string sent = large_result(state.range(0)).SerializeAsString();
+  publisher::Channel channel{1s};
+  repeat(state, [&] {
+    wire::Result result;
+    result.ParseFromString(sent);
+    result.set_version(count(channel.newest()) + 1);
+    result.set_graph_pending(true);
+    channel.add(result, {});
+    return channel.newest();
+  });
+}
+
 void decode_up_to_groups(benchmark::State& state) {
   repeat(state, [text = documents::result_json(large_result())] { return screen::decode(text); });
 }
@@ -49,6 +64,7 @@ void decode_whole(benchmark::State& state) {
 
 BENCHMARK(head);
 BENCHMARK(body);
+BENCHMARK(take_in)->Arg(5000)->Arg(20'000);
 BENCHMARK(decode_up_to_groups);
 BENCHMARK(decode_whole);
 

@@ -49,11 +49,17 @@ log = logging.getLogger("comove")
 def subscribe(
     cluster: ClusterLike, view: str = "", after: int | None = None, *,
     groups_first: Literal[False] = False,
-) -> Generator[Message, None, None]: ...
+) -> Generator[Message, None, None]:
+    ...
+
+
 @overload
 def subscribe(
     cluster: ClusterLike, view: str = "", after: int | None = None, *, groups_first: bool
-) -> Generator[GroupsFirstMessage, None, None]: ...
+) -> Generator[GroupsFirstMessage, None, None]:
+    ...
+
+
 def subscribe(
     cluster: ClusterLike, view: str = "", after: int | None = None, *, groups_first: bool = False
 ) -> Generator[GroupsFirstMessage, None, None]:
@@ -81,11 +87,17 @@ def subscribe(
 def subscribe_async(
     cluster: ClusterLike, view: str = "", after: int | None = None, *,
     groups_first: Literal[False] = False,
-) -> AsyncGenerator[Message, None]: ...
+) -> AsyncGenerator[Message, None]:
+    ...
+
+
 @overload
 def subscribe_async(
     cluster: ClusterLike, view: str = "", after: int | None = None, *, groups_first: bool
-) -> AsyncGenerator[GroupsFirstMessage, None]: ...
+) -> AsyncGenerator[GroupsFirstMessage, None]:
+    ...
+
+
 async def subscribe_async(
     cluster: ClusterLike, view: str = "", after: int | None = None, *, groups_first: bool = False
 ) -> AsyncGenerator[GroupsFirstMessage, None]:

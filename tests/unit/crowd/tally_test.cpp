@@ -53,5 +53,25 @@ TEST(Tally, CountsVersionsWhoseGroupsDifferBetweenThreads) {
   EXPECT_EQ(boost::json::parse(first.to_json(2, 0s)).at("disagreements"), 1);
 }
 
+TEST(Tally, TimesGroupsAndWholeResultsApart) {
+  Tally tally{{to_version(100), to_version(101)}};
+  for (const Version version : {to_version(100), to_version(101)}) {
+    Message message{.type = Message::Type::kResult, .from = version, .to = version};
+    message.graph_pending = true;
+    tally.add_shown(message, version + 20ms);
+    message.type = Message::Type::kGraph;
+    message.graph_missing = version == to_version(101);
+    tally.add_shown(message, version + 90ms);
+  }
+  tally.add_closed();
+  const auto report = boost::json::parse(tally.to_json(1, 0s));
+  EXPECT_EQ(report.at("latency_ms").at("worst"), 20);
+  EXPECT_EQ(report.at("whole_latency_ms").at("p50"), 90);
+  EXPECT_TRUE(report.at("whole_latency_ms").at("worst").is_null());
+  EXPECT_EQ(report.at("graphs_missing"), 1);
+  EXPECT_EQ(report.at("failed_dials"), 1);
+  EXPECT_EQ(report.at("disconnects"), 0);
+}
+
 }  // namespace
 }  // namespace comove::crowd

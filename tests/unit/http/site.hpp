@@ -17,13 +17,20 @@
 
 namespace comove::http {
 
+/// Keeps the counters and gauges of all the site's nodes together.
+struct Figures : Metrics {
+  void add(std::string_view name, double amount) override { values[std::string{name}] += amount; }
+  void set(std::string_view name, double value) override { values[std::string{name}] = value; }
+  std::map<std::string, double> values;
+};
+
 /// A stand-in log and two real publishers on loopback. They run while the test waits.
 class Site {
  public:
   explicit Site(bool secured, Limits bounds = {})
       : limits(bounds),
         cluster(make_cluster(secured)),
-        env(cluster.credentials),
+        env(cluster.credentials, {}, &figures),
         log(env, cluster, cluster.nodes[0]) {
     start(0);
     start(1);
@@ -104,6 +111,7 @@ class Site {
 
   Limits limits;
   Cluster cluster;
+  Figures figures;
   SystemEnv env;
   FakeLog log;
 

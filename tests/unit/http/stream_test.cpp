@@ -4,6 +4,7 @@
 
 #include "crowd/crowd.hpp"
 #include "screen/client.hpp"
+#include "screen/text.hpp"
 #include "unit/http/site.hpp"
 
 namespace comove::http {
@@ -94,6 +95,30 @@ TEST(Stream, TheLongestProbeIsAnsweredWhenItComesInFragmentsAroundAPing) {
       screen.read(buffer);
     }
   }));
+}
+
+TEST(Stream, DisputedGroupsAndALackOfHelpAreToldAndCounted) {
+  Site site{false};
+  site.stop(1);
+  std::string table;
+  const screen::Client client{
+      site.env,
+      site.cluster,
+      {.publishers = screen::publisher_addresses(site.cluster), .links = 1, .groups_first = true},
+      {.on_message = [&](const Message& message) { table += screen::to_text(message); }}};
+  wire::Result extras;
+  extras.set_graph_pending(true);
+  extras.set_unaided(true);
+  Version decided;
+  const Handle feed = site.env.every(10ms, [&] {
+    if (site.now() > decided) site.log.decide(decided = site.now(), "default", 3, extras);
+  });
+  site.run_until([&] {
+    return table.find("NO HELP") != std::string::npos && site.figures.values["unaided"] == 1;
+  });
+  site.log.settle(decided, false, {1});
+  site.run_until([&] { return table.find("7 edges  DISPUTED GROUPS: [1]") != std::string::npos; });
+  EXPECT_EQ(site.figures.values["disputed_groups"], 1);
 }
 
 TEST(Stream, AClientLearnsThatItsTokenIsWrong) {

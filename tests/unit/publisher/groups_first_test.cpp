@@ -118,6 +118,14 @@ TEST_F(GroupsFirstTest, GraphsThatComeLateAndTogetherMakeNobodyASlowReader) {
   EXPECT_THAT(screen.take(), testing::MatchesRegex("no graph; ([0-9]+ late; ){22}24; 25; "));
 }
 
+TEST_F(GroupsFirstTest, AWholeResultThatIsNoLongerKeptIsNotCurrent) {
+  wire::Result extras;
+  extras.set_graph_missing(true);
+  for (int version = 2; version < 70; ++version) log->decide(second(version), "default", 3, extras);
+  world.run_for(20ms);
+  EXPECT_TRUE(publisher->latest("default").stale);
+}
+
 TEST_F(GroupsFirstTest, AfterAnOutageTheWaitForTheFirstGraphIsNoNewReason) {
   choose(6);
   world.run_for(300ms);

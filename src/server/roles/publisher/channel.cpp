@@ -98,6 +98,8 @@ void Channel::give_up_before(Version version) {
 bool Channel::is_flowing(const Moment& moment, Form form) const {
   const Duration limit = step_ + screen::kStaleMargin;
   const Flow& own = flow(form);
+  // A fast feed can push the newest whole result out before it is old.
+  if (!entries_.empty() && own.shown < entries_.front().version) return false;
   return own.arrived && moment.latest && moment.now - *own.arrived <= limit &&
          *moment.latest - own.decided_at <= limit;
 }

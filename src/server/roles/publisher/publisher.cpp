@@ -194,7 +194,10 @@ void Publisher::publish(const wire::Result& result) {
     env_.metrics().time("publish", *now.latest - to_time(result.decided_at_ns()));
     env_.metrics().time("close_to_screens", *now.latest - to_version(result.version()));
   }
-  if (!result.graph_pending()) check_graph(wire::report_of(result), *topic);
+  // The old results that a publisher reads as it starts were counted when they were new.
+  if (!result.graph_pending() && topic->channel.is_flowing(moment(), Form::kGroupsFirst)) {
+    count_graph(wire::report_of(result), *topic);
+  }
 }
 
 void Publisher::publish(const wire::GraphReport& report) {
@@ -202,7 +205,7 @@ void Publisher::publish(const wire::GraphReport& report) {
   if (!topic) return;
   topic->channel.add(report, moment());
   announce(report.view(), false, true);
-  check_graph(report, *topic);
+  count_graph(report, *topic);
 }
 
 void Publisher::announce(const std::string& view, bool has_groups, bool has_graph) {
@@ -216,17 +219,14 @@ void Publisher::announce(const std::string& view, bool has_groups, bool has_grap
   });
 }
 
-/// Results that a publisher reads as it starts were counted when they were new.
-void Publisher::check_graph(const wire::GraphReport& report, const Topic& topic) {
-  const Moment now = moment();
-  if (!topic.channel.is_flowing(now, Form::kGroupsFirst)) return;
+void Publisher::count_graph(const wire::GraphReport& report, const Topic& topic) {
   if (report.missing()) return env_.metrics().add("missing_graphs", 1);
   if (!report.disputed().empty()) {
     spdlog::error("version {} of view {}: the whole graph disputes the groups {}", report.version(),
                   report.view(), fmt::join(report.disputed(), ", "));
     env_.metrics().add("disputed_groups", report.disputed_size());
   }
-  if (topic.channel.is_current(now)) {
+  if (const Moment now = moment(); topic.channel.is_current(now)) {
     env_.metrics().time("close_to_whole", *now.latest - to_version(report.version()));
   }
 }

@@ -166,7 +166,7 @@ class Publisher final : public Role {
   void publish(const wire::GraphReport& report);
   /// Wakes the view's screens, for new groups or a new graph or both.
   void announce(const std::string& view, bool has_groups, bool has_graph);
-  void check_graph(const wire::GraphReport& report, const Topic& topic);
+  void count_graph(const wire::GraphReport& report, const Topic& topic);
   void tick();
 
   Env& env_;
