@@ -7,14 +7,13 @@
 #include <memory>
 #include <utility>
 
-#include "base/csv.hpp"
 #include "cli/commands.hpp"
 #include "client/blocking.hpp"
 #include "cluster/cluster_file.hpp"
 #include "files/price_text.hpp"
 #include "market/prices.hpp"
-#include "market/quote_codec.hpp"
 #include "replay/site_versions.hpp"
+#include "replay/stored_quotes.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::cli {
@@ -37,47 +36,34 @@ class QuotePrinter {
         prints_(prints) {}
 
   void start(const Archive::RecordsStart& start) {
-    if (unconfirmed_quotes_) {
-      throw Error("the log has lost the seal that would confirm the symbols of the last quotes");
-    }
-    if (start.is_after_loss && !std::exchange(is_in_loss_, true)) {
+    const bool is_known = stored_.is_in_loss();
+    const Version before = stored_.sealed();
+    stored_.start(start);
+    if (start.is_after_loss && !is_known) {
       spdlog::warn("{}the log has lost some of the quotes that came after version {}", where_,
-                   count(sealed_));
+                   count(before));
     } else if (!start.is_whole) {
       spdlog::warn(where_ + start.describe_dropped());
     }
-    awaits_seal_ = start.is_after_loss || !start.is_whole;
-    sealed_ = start.sealed;
-    cells_.clear();
-    for (const std::string& symbol : start.symbols) cells_.push_back(csv_cell(symbol));
   }
 
   void print(const wire::Record& record) {
-    if (record.has_seal()) sealed_ = to_version(record.seal().version());
     if (record.has_prices()) passed_up_ = record.prices().part().number();
     const wire::QuotesRecord& batch = record.quotes();
-    for (int i = 0; i < std::min(batch.new_ids_size(), batch.new_symbols_size()); ++i) {
-      if (batch.new_ids(i) >= cells_.size()) cells_.resize(batch.new_ids(i) + 1);
-      cells_[batch.new_ids(i)] = csv_cell(batch.new_symbols(i));
-    }
-    unpack_quotes(batch.packed(), cells_.size(), quotes_);
-    is_in_loss_ = false;
-    awaits_seal_ = awaits_seal_ && !record.has_seal();
-    unconfirmed_quotes_ = awaits_seal_ && (unconfirmed_quotes_ || !quotes_.empty());
-    if (batch.has_site()) return note_prices(batch);
+    const std::span<const Quote> quotes = stored_.take(record);
+    if (batch.has_site()) return note_prices(batch, quotes);
     if (!prints_) return;
     text_.clear();
-    for (const Quote& quote : quotes_) {
+    for (const Quote& quote : quotes) {
       text_ += fmt::format_int(count(quote.time)).c_str();
-      text_.append(1, ',').append(cells_[index(quote.symbol)]).append(1, ',');
+      text_.append(1, ',').append(stored_.cell(quote)).append(1, ',');
       append_price(text_, quote.bid);
       text_ += ',';
       append_price(text_, quote.ask);
       text_ += ',';
-      Version version = first_version(quote.time, sealed_, step_);
+      Version version = first_version(quote.time, stored_.sealed(), step_);
       if (own_ != nullptr) {
-        version = own_->find(version, passed_up_, to_time(batch.arrived_ns()),
-                             cells_[index(quote.symbol)])
+        version = own_->find(version, passed_up_, to_time(batch.arrived_ns()), stored_.cell(quote))
                       .value_or(Version::max());
       }
       if (version <= newest_) text_ += fmt::format_int(count(version)).c_str();
@@ -87,12 +73,12 @@ class QuotePrinter {
   }
 
  private:
-  void note_prices(const wire::QuotesRecord& batch) {
+  void note_prices(const wire::QuotesRecord& batch, std::span<const Quote> quotes) {
     const wire::SitePart& part = batch.site();
     if (part.number() == 0) return;
     std::vector<std::string> symbols;
-    for (const Quote& quote : quotes_) symbols.push_back(cells_[index(quote.symbol)]);
-    const Version counted = std::max(to_version(part.version()), sealed_ + step_);
+    for (const Quote& quote : quotes) symbols.push_back(stored_.cell(quote));
+    const Version counted = std::max(to_version(part.version()), stored_.sealed() + step_);
     sites_[batch.line()].add(part, counted, std::move(symbols));
   }
 
@@ -103,15 +89,7 @@ class QuotePrinter {
   std::string where_;
   bool prints_;
   std::int64_t passed_up_ = 0;  ///< In the log of a site, the number of the last part.
-  Version sealed_;
-  /// A long loss takes several pages, and is reported once.
-  bool is_in_loss_ = false;
-  /// Names for a start in the middle of the log come from the next seal on. If entries are lost
-  /// before that seal, the names may have changed unseen.
-  bool awaits_seal_ = false;
-  bool unconfirmed_quotes_ = false;
-  std::vector<std::string> cells_;
-  std::vector<Quote> quotes_;
+  StoredQuotes stored_;
   std::string text_;
 };
 

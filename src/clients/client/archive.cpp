@@ -34,6 +34,7 @@ struct Archive::Request : std::enable_shared_from_this<Request> {
   wire::Query query;
   std::function<void(wire::Page&, Request&)> unpack;
   Done done;
+  Done on_overtaken;
   bool over = false;
   std::size_t gateway = 0;
   std::size_t attempts = 0;
@@ -42,6 +43,8 @@ struct Archive::Request : std::enable_shared_from_this<Request> {
   /// The gateways whose logs start too late for this page, and the best of their answers.
   std::set<std::size_t> late;
   wire::Page best;
+  /// Whether a gateway has declined this page because retention has dropped its start.
+  bool is_overtaken = false;
 
   void give(auto& items, const auto& each) {
     for (auto& item : items) {
@@ -129,7 +132,7 @@ std::string Archive::RecordsStart::describe_dropped() const {
 }
 
 Handle Archive::records(const wire::Summary& summary, Each<wire::Record> each, Done done,
-                        Each<RecordsStart> on_start, bool with_symbols) {
+                        Each<RecordsStart> on_start, bool with_symbols, Done on_overtaken) {
   wire::Query query;
   query.set_kind(wire::Query::RECORDS);
   query.set_to(summary.last_position());
@@ -150,15 +153,16 @@ Handle Archive::records(const wire::Summary& summary, Each<wire::Record> each, D
       each(record);
     });
   };
-  return start(std::move(query), unpack, std::move(done));
+  return start(std::move(query), unpack, std::move(done), std::move(on_overtaken));
 }
 
 Handle Archive::start(wire::Query query, std::function<void(wire::Page&, Request&)> unpack,
-                      Done done) {
+                      Done done, Done on_overtaken) {
   const auto request = std::make_shared<Request>();
   request->query = std::move(query);
   request->unpack = std::move(unpack);
   request->done = std::move(done);
+  request->on_overtaken = std::move(on_overtaken);
   request->gateway = preferred_;
   ask_for_page(*request);
   return Handle(request.get(), [request](void*) {
@@ -175,6 +179,7 @@ void Archive::ask_for_page(Request& request) {
   request.attempts = 0;
   request.waited = {};
   request.late.clear();
+  request.is_overtaken = false;
   ask(request);
 }
 
@@ -203,6 +208,7 @@ void Archive::move_on(Request& request) {
       return take(request, std::move(request.best));
     }
     if (request.waited < patience_) return ask(request);
+    if (request.is_overtaken && request.on_overtaken) request.done = request.on_overtaken;
     finish(request, Error("cannot read the log from any gateway ({})", last_failure_));
   });
 }
@@ -214,6 +220,7 @@ void Archive::receive(std::size_t gateway, wire::Page& page) {
   if (!request || request->over) return;
   if (!page.error().empty()) {
     last_failure_ = page.error();
+    if (page.starts_late_at() != 0) request->is_overtaken = true;
     return move_on(*request);
   }
   if (page.starts_late_at() == 0) return take(*request, std::move(page));

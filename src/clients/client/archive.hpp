@@ -76,14 +76,18 @@ class Archive {
   /// Every record up to the end of `summary` whose quotes are retained, in log order. LogStepper
   /// turns them into steps. `on_start`, if given, is called first. With `with_symbols`, it is
   /// called again wherever the log has lost entries, and the query fails if names are lost too.
+  /// If it fails because retention has dropped records that were still to be read, `on_overtaken`,
+  /// if given, is called in place of `done`.
   [[nodiscard]] Handle records(const wire::Summary& summary, Each<wire::Record> each, Done done,
-                               Each<RecordsStart> on_start = nullptr, bool with_symbols = false);
+                               Each<RecordsStart> on_start = nullptr, bool with_symbols = false,
+                               Done on_overtaken = nullptr);
 
  private:
   struct Request;
 
   Dialer::Handlers handlers_for(std::size_t gateway);
-  Handle start(wire::Query query, std::function<void(wire::Page&, Request&)> unpack, Done done);
+  Handle start(wire::Query query, std::function<void(wire::Page&, Request&)> unpack, Done done,
+               Done on_overtaken = nullptr);
   Handle start_steps(wire::Query query, Each<wire::Step> each, Done done);
   Handle start_results(wire::Query query, Each<wire::Result> each, Done done);
   void ask_for_page(Request& request);

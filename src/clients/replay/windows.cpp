@@ -116,7 +116,7 @@ class LogReader {
     LogStepper stepper;
     std::optional<std::string> dropped;
     Version reached;
-    bool in_record = false;  // An error now is about a record, and not about reading the log.
+    bool is_overtaken = false;
     const auto on_start = [&](const Archive::RecordsStart& start) {
       if (start.is_whole) return;
       dropped = start.describe_dropped();
@@ -124,21 +124,19 @@ class LogReader {
     };
     const auto wants_more = [&](const wire::Record& record) {
       if (dropped) return false;
-      in_record = true;
       std::optional<wire::Step> step = recompute(stepper, record);
       if (step) reached = to_version(step->version());
-      const bool goes_on = !step || selector.take(*step);
-      in_record = false;
-      return goes_on;
+      return !step || selector.take(*step);
     };
-    try {
-      await_query(env_, [&](Archive::Done done) {
-        return archive_.records(summary_, until_false(env_, wants_more), std::move(done), on_start);
-      });
-    } catch (const Error& error) {
-      if (in_record || !has_lost_its_start()) throw;
-      return read_rest(reached, selector);
-    }
+    await_query(env_, [&](const Archive::Done& done) {
+      const auto on_overtaken = [&, done](const std::optional<Error>& /*error*/) {
+        is_overtaken = true;
+        done(std::nullopt);
+      };
+      return archive_.records(summary_, until_false(env_, wants_more), done, on_start, false,
+                              on_overtaken);
+    });
+    if (is_overtaken) return read_rest(reached, selector);
     if (!dropped) return;
     spdlog::warn("{}, so this replay starts from the returns in the log's seals", *dropped);
     read_stored(selection, selector);
@@ -164,19 +162,6 @@ class LogReader {
   }
 
  private:
-  bool has_lost_its_start() {
-    bool is_whole = true;
-    await_query(env_, [&](const Archive::Done& done) {
-      return archive_.records(
-          summary_, [](const wire::Record&) {}, done,
-          [&](const Archive::RecordsStart& start) {
-            is_whole = start.is_whole;
-            env_.stop();
-          });
-    });
-    return !is_whole;
-  }
-
   /// Reads the seals after `reached`, which the selector has taken.
   void read_rest(Version reached, Selector& selector) {
     spdlog::warn("retention has dropped quotes that were being read, so after version {} {}",

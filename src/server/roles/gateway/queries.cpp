@@ -327,10 +327,12 @@ Handle read(const wire::Query& query, log::ReplicatedLog& log, const Ledger& led
                        before = late_start(query, log, ledger)](wire::Page& page) {
     page.set_starts_late_at(std::max(before, late_start(query, log, ledger)));
     if (query.kind() == wire::Query::RECORDS && query.from() != 0 && page.starts_late_at() != 0) {
-      decline("retention has dropped the records that were being read", send);
-    } else {
-      send(page);
+      const std::int64_t start = page.starts_late_at();
+      page.Clear();
+      page.set_error("retention has dropped the records that were being read");
+      page.set_starts_late_at(start);
     }
+    send(page);
   };
   switch (query.kind()) {
     case wire::Query::STEPS:
