@@ -52,6 +52,7 @@ options that lost.
 | Entry | About |
 |---|---|
 | [search](search.md) | The phased local search for one clique |
+| [search-claim](search-claim.md) | What the search's headline may say, and against which peer |
 | [choosing-groups](choosing-groups.md) | From one clique to ten disjoint groups |
 | [continuation](continuation.md) | Whether continuing a search across versions beats starting again |
 | [farm](farm.md) | Getting graphs to hundreds of searchers, and their cliques back |
@@ -111,5 +112,6 @@ options that lost.
 | [fault-testing](fault-testing.md) | Checking the promises from outside, on real processes |
 | [rough-campaigns](rough-campaigns.md) | Fault campaigns on rough feeds, changing views and lost tails |
 | [fault-runs-0.2.0](fault-runs-0.2.0.md) | The fault runs that release 0.2.0 was judged by |
+| [fault-runs-0.3.0](fault-runs-0.3.0.md) | The fault runs that release 0.3.0 was judged by, beside those of 0.2.0 |
 | [fuzzing-and-review](fuzzing-and-review.md) | Fuzzing, and reading the code against its libraries |
 | [changed-tests](changed-tests.md) | A review of the tests that changed with the rules |

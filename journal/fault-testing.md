@@ -233,7 +233,7 @@ The checker now knows own-window, robust and emerging views, and makes the lean 
 simulator's oracle knows those views too: 120 seeds passed at once, and with the earlier window's threshold at 0.35 in
 place of 0.3, seeds failed.
 
-**The system broke no promise.** `docs/guarantees.md` has the last run, at `d68b01c`. The three before it held 65.8, 67.3
+**The system broke no promise.** [Another entry](fault-runs-0.3.0.md#the-drill) has the last run. The three before it held 65.8, 67.3
 and 73.8 million quotes, and 1,512, 1,528 and 1,658 results. The first had no loss of power under load. After it, with no quotes left
 for its first 160 s, both publishers and a replay still gave all 1,512. On earlier commits all thirteen campaigns passed on idle
 machines, as did 1,100 new seeds of the simulated cluster and 1,480 of the log.
