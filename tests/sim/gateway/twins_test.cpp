@@ -239,7 +239,9 @@ TEST_F(Twinned, ANewNameFencesTheTwinsOfTheOld) {
 TEST_F(Twinned, ASourceThatCountsFromTheStartAgainIsNotTakenForCopies) {
   start("a", 0).until = 1000;
   run_for(3s);
+  // A new leader has no quotes to compare with.
   rig.world.machine("a").kill();
+  rig.world.machine(rig.leader()).kill();
   run_for(1s);
   Twin& b = start("b", present());
   b.tamper = [&, from = b.next](auto&, std::uint64_t& number) {

@@ -19,7 +19,8 @@ constexpr std::uint64_t kMaxNumber = std::numeric_limits<std::int64_t>::max();
 [[noreturn]] void throw_differ(std::uint64_t number, std::string_view how) {
   throw Error(
       "the twins of this line differ at number {}: {}. What came first stays stored. Twins must "
-      "give each quote the same number, symbol, time and prices",
+      "give each quote the same number, symbol, time and prices, and need a new name if their "
+      "source starts its numbers again",
       number, how);
 }
 
