@@ -95,12 +95,14 @@ def test_stocks_that_open_beside_a_future_are_warming_up_and_a_currency_bloc_is_
     results = json_lines(comove("replay", path, "--json", *flags).stdout)[720:]
     groups = [group for result in results for group in result["groups"]]
     assert max(len(group["members"]) for group in groups) > 20
-    assert all(g.get("warming_up") for g in groups if g["members"][len(g["members"]) * 2 // 3] < NAMES[200])
+    of_stocks = [g for g in groups if g["members"][len(g["members"]) * 2 // 3] < NAMES[200]]
+    assert all(group.get("warming_up") for group in of_stocks)
     assert all(result["warming_up"] for result in results[5:]) and events_of(results) == []
     reference = read_returns(path, Rules(window=600))
     Window(reference, results[-1]["version"], View(0.25, 20)).check(results[-1])
 
-    [result] = json_lines(comove("replay", path, "--json", "--from", START + 722, "--to", START + 722).stdout)
+    span = "--from", START + 722, "--to", START + 722
+    [result] = json_lines(comove("replay", path, "--json", *span).stdout)
     bloc = next(group for group in result["groups"] if group["members"] == NAMES[200:208])
     assert "warming_up" not in bloc
 
@@ -112,12 +114,14 @@ def test_calibrate_takes_a_volatile_step_for_chance(tmp_path):
     assert json.loads(comove("calibrate", path, "--json").stdout)["recommended"] is None
 
 
-@pytest.mark.parametrize("kind", [[], ["--market-neutral", "--robust"], ["--emerging", "--no-robust"]])
+@pytest.mark.parametrize("kind", [
+    [], ["--market-neutral", "--robust"], ["--emerging", "--no-robust"],
+])
 def test_every_command_takes_what_calibrate_advises(tmp_path, kind):
     returns = noise(800, 100)
     for since in range(0, 800, 100) if "--emerging" in kind else [0]:
-        first = since // 10
-        link(returns, slice(first, first + 10), 0.95, since=since, until=since + 100 if since else None)
+        first, until = since // 10, since + 100 if since else None
+        link(returns, slice(first, first + 10), 0.95, since, until)
     path = write_quotes(tmp_path / "q.csv", prices_of(returns))
     lines = comove("calibrate", path, *kind).stdout.splitlines()
     advice, view = (line.split(": ")[1].split() for line in lines[-3:-1])

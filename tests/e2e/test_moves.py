@@ -15,7 +15,8 @@ SECTOR = names_of(12)
 
 
 def replay(path, *flags):
-    return {r["version"] - START: r for r in json_lines(comove("replay", path, "--json", *flags).stdout)}
+    results = json_lines(comove("replay", path, "--json", *flags).stdout)
+    return {result["version"] - START: result for result in results}
 
 
 def move_bp(prices, members, first, last):
@@ -109,14 +110,15 @@ def test_identical_series_have_a_correlation_of_1_though_they_are_nearly_the_mar
 
 
 def test_identical_series_that_rise_steadily_are_related_by_1(tmp_path):
-    returns = noise(101, 6)
-    returns[:, :2] = 900 + 0.002 * noise(101, 1, seed=2)
+    returns = noise(101, 8)
+    returns[:, :6] = 900 + 0.001 * noise(101, 3, seed=2).repeat(2, 1)
     path = write_quotes(tmp_path / "q.csv", prices_of(returns))
+    series = Series(read_returns(path, Rules(window=100)), START + 101, View())
     with LocalCluster(tmp_path / "data", "--searchers", 1, "--window", 100) as cluster:
         cluster.run("feed", path)
-        url = f"/v1/related?symbol=S000&version={START + 101}"
-        wait_for(lambda: cluster.get(url)[0] == 200)
-        answer = json.loads(cluster.get(url)[1])
-    assert answer["with"][0] == {"symbol": "S001", "correlation": 1}
-    series = Series(read_returns(path, Rules(window=100)), START + 101, View())
-    answers.check_related(series, {"groups": []}, answer)
+        for name, twin in zip(SECTOR[0:6:2], SECTOR[1:6:2]):
+            url = f"/v1/related?symbol={name}&version={START + 101}"
+            wait_for(lambda: cluster.get(url)[0] == 200)
+            answer = json.loads(cluster.get(url)[1])
+            assert answer["with"][0] == {"symbol": twin, "correlation": 1}
+            answers.check_related(series, {"groups": []}, answer)

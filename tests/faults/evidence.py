@@ -4,7 +4,6 @@ import collections
 import contextlib
 import functools
 import io
-import itertools
 import json
 import multiprocessing
 import os

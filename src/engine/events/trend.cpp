@@ -52,10 +52,10 @@ void measure(wire::Trend& trend, bool is_listed, const Window& window, const Hin
 /// A group that dissolves is named as it was at its largest. One that has only shrunk a little, or
 /// long ago, is named as it is.
 bool is_outdated(const wire::WatchedGroup& kept, std::uint32_t size, const wire::Result& result) {
-  const auto steps =
-      static_cast<std::size_t>((result.version() - kept.listed_at()) / result.step_s());
-  return size >= kept.size() || (steps >= 2 * kHoldResults && 4 * size >= 3 * kept.size()) ||
-         steps >= 3 * kHoldResults;
+  const std::int64_t age_s = result.version() - kept.listed_at();
+  const std::int64_t spell_s = static_cast<std::int64_t>(kHoldResults) * result.step_s();
+  return size >= kept.size() || (age_s >= 2 * spell_s && 4 * size >= 3 * kept.size()) ||
+         age_s >= 3 * spell_s;
 }
 
 }  // namespace
