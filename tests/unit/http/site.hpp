@@ -14,6 +14,7 @@
 #include "http/server.hpp"
 #include "screen/transport.hpp"
 #include "unit/publisher/fake_log.hpp"
+#include "unit/system/held_port.hpp"
 
 namespace comove::http {
 
@@ -109,6 +110,7 @@ class Site {
                 number);
   }
 
+  const std::array<HeldPort, 3> ports;
   Limits limits;
   Cluster cluster;
   Figures figures;
@@ -124,20 +126,13 @@ class Site {
     Server server;
   };
 
-  static Cluster make_cluster(bool secured) {
-    using boost::asio::ip::tcp;
-    boost::asio::io_context io;
-    std::list<tcp::acceptor> held;
-    const auto free_port = [&] {
-      const tcp::endpoint any{boost::asio::ip::address_v4::loopback(), 0};
-      return held.emplace_back(io, any).local_endpoint().port();
-    };
+  Cluster make_cluster(bool secured) const {
     return {.id = "test",
             .settings = wire::default_settings(),
             .credentials = secured ? create_credentials({"127.0.0.1"}, 1) : Credentials{},
-            .nodes = {{"gateway-1", RoleKind::kGateway, {"127.0.0.1", free_port()}},
-                      {"publisher-1", RoleKind::kPublisher, {"127.0.0.1", 0}, free_port()},
-                      {"publisher-2", RoleKind::kPublisher, {"127.0.0.1", 0}, free_port()}}};
+            .nodes = {{"gateway-1", RoleKind::kGateway, {"127.0.0.1", ports[0].port()}},
+                      {"publisher-1", RoleKind::kPublisher, {"127.0.0.1", 0}, ports[1].port()},
+                      {"publisher-2", RoleKind::kPublisher, {"127.0.0.1", 0}, ports[2].port()}}};
   }
 
   boost::asio::io_context client_io_;

@@ -7,6 +7,7 @@
 #include "base/random.hpp"
 #include "cluster/credentials.hpp"
 #include "system/system_env.hpp"
+#include "unit/system/held_port.hpp"
 
 namespace comove {
 namespace {
@@ -53,8 +54,7 @@ class LinkThreadsTest : public testing::TestWithParam<bool> {
  protected:
   void connect(double busy_bytes_per_s) {
     env.use_link_threads(busy_bytes_per_s);
-    const tcp::endpoint free =
-        tcp::acceptor(env.io(), {boost::asio::ip::address_v4::loopback(), 0}).local_endpoint();
+    const HeldPort free;
     const Address address{"127.0.0.1", free.port()};
     listener = env.listen(address, [this](auto link) {
       server.take(std::move(link));

@@ -14,6 +14,7 @@
 
 #include "base/error.hpp"
 #include "cluster/credentials.hpp"
+#include "unit/system/held_port.hpp"
 
 namespace {
 
@@ -70,8 +71,8 @@ class SystemEnvTest : public testing::Test {
   }
 
   SystemEnv env;
-  const tcp::endpoint endpoint =
-      tcp::acceptor(env.io(), {boost::asio::ip::address_v4::loopback(), 0}).local_endpoint();
+  const HeldPort held;
+  const tcp::endpoint endpoint = held.endpoint();
   const Address address{"127.0.0.1", endpoint.port()};
   Handle listener;
   std::unique_ptr<Link> server;
