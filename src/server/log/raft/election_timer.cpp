@@ -92,6 +92,10 @@ bool ElectionTimer::trusts_leader() const {
   return !leader_is_gone_ && env_.now() - heard_at_ < patience_ * 3 / 4;
 }
 
+std::optional<Duration> ElectionTimer::silence() const {
+  return heard_at_ != Instant{} ? std::optional(env_.now() - heard_at_) : std::nullopt;
+}
+
 std::optional<Instant> ElectionTimer::alarm() const {
   return is_hurrying() ? std::optional(deadline_) : std::nullopt;
 }

@@ -52,6 +52,9 @@ class ElectionTimer {
   /// When this replica's turn comes, if that is too soon to be left to the ticks.
   std::optional<Instant> alarm() const;
 
+  /// How long ago a leader was last heard, if one has been.
+  std::optional<Duration> silence() const;
+
   /// How long ago this replica's turn came. Negative before that.
   Duration overdue() const { return env_.now() - deadline_; }
 

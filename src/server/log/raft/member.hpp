@@ -198,6 +198,7 @@ class Member {
 
   /// The term that this replica leads, or 0.
   Term led_term_ = 0;
+  Instant elected_at_{};
   std::map<std::size_t, Shipper> shippers_;
   std::optional<Index> reign_;
   /// Exists during a reign.

@@ -24,8 +24,13 @@ Member::Office Member::office() const {
 
 void Member::lead() {
   if (std::exchange(led_term_, core_->term()) == 0) {
-    spdlog::info("log: elected in term {}", led_term_);
+    const std::optional<Duration> silence = timer_.silence();
+    spdlog::info("log: elected in term {}{}", led_term_,
+                 silence
+                     ? fmt::format(", {:.0f} ms after a leader was last heard", to_millis(*silence))
+                     : "");
     env_.metrics().add("log_elections_won", 1);
+    elected_at_ = env_.now();
     assign_shippers();
   }
   timer_.heard(config_.rank, led_term_, cadence_.patience());
@@ -157,7 +162,7 @@ void Member::review_leadership() {
     }
   } else if (brake_.release_if_vindicated()) {
     announce({});
-  } else if (!brake_.holds() && start_handover(true)) {
+  } else if (!brake_.holds() && elected_at_ <= health_.oldest_probe() && start_handover(true)) {
     announce(brake_.apply());
   }
 }

@@ -20,6 +20,8 @@ class PeerHealth {
 
   void hear(std::size_t peer, const wire::LogAnswer& answer);
   void hear_probe(std::size_t peer, Instant sent);
+  /// Probes count if they were sent since then. A newer leader has too few to be judged by.
+  Instant oldest_probe() const;
 
   /// The peer's last answer, or null if it has fallen silent.
   const wire::LogAnswer* recent(std::size_t peer) const;
@@ -51,7 +53,6 @@ class PeerHealth {
     std::deque<Probe> probes;
   };
 
-  Instant oldest_probe() const;
   Duration without_queueing(const Peer& peer, Duration round_trip) const;
   Duration majority_round_trip(Case which) const;
 
