@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Callable
 
-from faults import acts, feed_acts, settings_acts, site_acts, tail_acts, twins
+from faults import acts, change_acts, feed_acts, settings_acts, site_acts, tail_acts, twins
 from faults.acts import (
     AT_RESULT_S, cut, fill_disks, follower, kill, leader, machine_of, pause, return_damaged, shim,
     slow_tenfold, some, with_line,
@@ -186,6 +186,12 @@ FIVE = [
     outage("five: the feed is silent for a minute", acts.fall_silent(60)),
 ]
 
+CHANGES = [
+    Scenario(f"a gateway that {fate} is replaced amid restarts with either file, and partitions",
+             change_acts.replace_amid_restarts(old_runs), single=False, holds_messages=True)
+    for fate, old_runs in (("runs", True), ("is dead", False))
+]
+
 PROCEDURES = [
     Scenario("rolling restart", acts.restart_each_machine),
     Scenario("leader's machine replaced", acts.replace_leaders_machine),
@@ -344,6 +350,7 @@ CAMPAIGNS = {
     "sites": light(SITES, lambda: Exchange(["piped"], home=5, east=20, piped=60, west=150),
                    *SITE_FLAGS, machines=9),
     "views": light(VIEWS, prompt_exchange),
+    "changes": Campaign(CHANGES, machines=8, light_load=prompt_exchange, flags=SHORT_WINDOW),
     "lone": light(LONE_GATEWAY, prompt_exchange, "--gateways", 1),
     "restores": light(RESTORES, prompt_exchange),
     "rough": light(on_rough_lines("C++"), lambda: RoughlyGenerated([20, 150, 900])),

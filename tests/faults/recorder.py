@@ -181,8 +181,8 @@ class Recorder:
         self._readers.append(self.run(screen.run()))
         return screen
 
-    def open_line(self, name):
-        line = Line(self.target.for_line(name), name, self.note)
+    def open_line(self, name, target=None):
+        line = Line(target or self.target.for_line(name), name, self.note)
         self.lines[line] = self.run(line.run())
         return line
 

@@ -1,4 +1,4 @@
-// COMOVE_SEEDS=FIRST:COUNT chooses the seeds, and SPDLOG_LEVEL=info shows the replicas' logs.
+// COMOVE_SEEDS=FIRST-LAST chooses the seeds, and SPDLOG_LEVEL=info shows the replicas' logs.
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
@@ -229,7 +229,7 @@ struct Variant {
 
 void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
   const bool thins = variant.thins;
-  SCOPED_TRACE(fmt::format("COMOVE_SEEDS={}:1", seed));
+  SCOPED_TRACE(fmt::format("COMOVE_SEEDS={}", seed));
   LogCluster cluster(seed, replicas, draw_config(seed), [=](Config& config) {
     config.trial = variant.trial;
     if (thins) draw_thinning(seed, config);
@@ -262,12 +262,12 @@ void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
 
 void run_seeds(std::size_t replicas, Variant variant) {
   std::uint64_t first = 1;
-  std::uint64_t count = 40;
+  std::uint64_t last = 40;
   if (const char* seeds = std::getenv("COMOVE_SEEDS")) {
-    char colon = 0;
-    std::istringstream(seeds) >> first >> colon >> count;
+    char dash = 0;
+    if (!(std::istringstream(seeds) >> first >> dash >> last)) last = first;
   }
-  for (std::uint64_t seed = first; seed < first + count; ++seed) run_seed(seed, replicas, variant);
+  for (std::uint64_t seed = first; seed <= last; ++seed) run_seed(seed, replicas, variant);
 }
 
 class RandomFaults : public testing::TestWithParam<std::size_t> {};
