@@ -75,6 +75,8 @@ options that lost.
 | [lead-in-circles](lead-in-circles.md) | The brake on hand-overs between overloaded gateways |
 | [one-log-rate](one-log-rate.md) | Taking work off the leader's loop: links on threads, lanes, and why it still has two ledgers |
 | [membership](membership.md) | Replacing and adding gateways |
+| [founding](founding.md) | Why a cluster file must never say who votes, and how the first roster is agreed |
+| [busy-leader](busy-leader.md) | Telling a leader that is busy from one that is slow |
 | [retention](retention.md) | Keeping steps and results after their quotes are deleted |
 
 ## Screens
