@@ -75,7 +75,7 @@ class Replacement:
                 stack.enter_context(self.rig.machines[host].dropping(
                     inward=f"ip saddr {hosts}", outward=f"ip daddr {hosts}"
                 ))
-            lines = [self.open_line("one", one), self.open_line("other", other)]
+            lines = [self.open_line("new-side", one), self.open_line("old-side", other)]
             time.sleep(PARTED_S)
             for line in lines:
                 self.recorder.kill_line(line)

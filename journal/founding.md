@@ -1,0 +1,108 @@
+# Founding the log
+
+This corrects [membership](membership.md), whose rules for changes all stand.
+
+## The problem
+
+Release 0.3.0 stored a roster only from the first change on. Until then each gateway's own cluster file said
+who votes. We had been pleased with that: nothing to migrate, and nothing new on the disk of a cluster that
+is never changed. But `gateways replace` rewrites the file *before* it changes the log, and then waits for the
+newcomer, for as long as the operator likes. A gateway that restarted in that time took the new file for the
+truth. Our one guard compared the *number* of founders, which a replacement leaves the same.
+
+With five gateways, three restarted with the new file and let the newcomer in as a wiped gateway-2. The old
+gateway-2 was still a voter to the other two. A partition then gave each side three of five, both
+acknowledged, and one side's quotes were lost. With fewer restarts the gateway merely stayed at `no quorum`.
+
+The tests missed it for two reasons. The simulated operator handed out files only after a change had ended,
+and it asked for the seat within 40 ms, so the dangerous time hardly existed.
+
+## Options
+
+Only the last was built. The others were dropped on paper.
+
+| Option | Why not |
+|---|---|
+| Rewrite the file after the change | The newcomer needs the new file to start, and operators edit files by hand. |
+| Compare the whole list when gateways meet, and nothing more | Safe while the processes run, but a gateway that restarts with the new file is shut out, so the change stops. |
+| The first leader logs the roster as its first entry | The obvious one. But that leader is itself elected by the files. Between its election and the commit we needed rules for a roster that is in some logs and not others, for one that is overwritten, and for a command that must wait until enough disks have it. And when one gateway grows to three, the first could restart with its old file just before the entry reached its disk, and be a majority alone. |
+| Store the file's list at first start | A mistyped file would bind for good, and an empty disk with the new file would bring a second list. |
+| Store the list once all founders have answered | The gateway that is to be replaced can be the only one to store it, while the others restart and found a second list. It then spreads the first. |
+| An identity for each disk, in place of name and address | A wiped gateway would need a logged change to come back, which a cluster that has lost its quorum cannot make. |
+| **Agree on the list unanimously, in two steps, before Raft starts** | Chosen. Raft never runs on a file's word, so none of its rules changed. |
+
+Unanimity costs nothing here. After a start of the whole cluster [the gate](rejoin-gate.md) already waits for
+every gateway, and both a new log and an upgrade from 0.3.0 are such starts.
+
+## The design
+
+A gateway is *proposed*, *promised* or *founded*. The first two link only to gateways with the very same list.
+When all on the list have answered, it stores the list in its `vote` file. When all say that they have stored
+it, the list is the roster, with serial 0. A roster heard from a peer makes it founded at once.
+
+1. **Nobody votes, stands or takes an entry before it is founded.** `Member` asserts this after every event.
+2. **When anybody is founded, every founder has had the same list on its disk.**
+3. **A gateway with a list on its disk does not heed its file,** except for its own address.
+4. **Only agreed rosters spread.** A promise is never passed on.
+
+By 2 and 3, a second list that shares gateways with the first can be founded only if all the shared ones lose
+their disks. A replacement shares all but one, and growth shares all three, which is more than the log
+survives anyway. An empty disk with either file hears the roster before any other message, by the rule that
+links already had. Data of 0.3.0 needs no code of its own: it is a disk with entries and no list.
+
+A first start takes two more polls and two more syncs, and no later start does.
+
+### One exception
+
+`up --port`, and a backup restored on other machines, had always worked by the file alone. So a roster that was
+never changed is set aside if the file has *no* gateway at its old address, and the log is founded again. No
+command writes such a file, and no process can be on both lists. The old roster stays on the disk until the new
+promise, so one start with a wrong file erases nothing. We first meant to have `up` edit the `vote` files
+instead, which would not have helped a restore.
+
+We also thought of letting all gateways of a new list outvote the roster when just one address differs, as
+editing the file used to do. It is probably as safe as `--gone`, but it is a second source of membership, which
+is what had just lost data. That procedure now needs the command.
+
+### The command
+
+- **A dead gateway loses its seat before the command waits.** Otherwise, of three, a restart of either survivor
+  during the wait would wait for the dead one for ever. With the old files that case had worked by accident. A
+  gateway that runs keeps its seat until the newcomer answers, since giving it up costs a vote.
+- **`--gone` had taken silence for success.** It ended with "the log also needs" any gateway that did not answer,
+  even if none did. Reports now say whether the roster is on the disk. The command ends when the newcomer is
+  ready and a majority has stored the change, or else when every gateway that has answered it at all has.
+
+## Evidence
+
+`MixedFiles` in `tests/sim/log` takes each change (replace a live gateway, a dead one, a stand-in, growth), each of
+five steps, and every subset of founders that can have the new file, with and without a wiped disk. It restarts
+all founders, parts them, feeds both sides, and requires the change to end: 640 schedules. The random
+operator now waits up to 4 s before it asks, and restarts machines with any file that ever listed them.
+
+For sabotage, the harness writes the file's list into the `vote` file at each start, which is 0.3.0's behaviour.
+The schedules then show two histories. The random faults found a committed entry without a majority in about a
+quarter of 400 seeds, within their first 6 s.
+
+SWEEP
+
+## What went wrong
+
+- **The first two versions of the schedules did not split the sabotaged log.** One parted the gateways exactly
+  by their files. The split needs a gateway with the *new* file on the old side, since the newcomer's gate takes
+  three witnesses and only two may go with it. The other restarted the old gateway last, where it stayed gated.
+  Without the sabotage test we would have kept schedules that prove little.
+- **Founding moved every seed, and two unrelated faults fell out.** Two followers that stood in the same tick
+  granted each other's pre-votes and split the vote, twice running, and commits stopped for 454 ms. The
+  tie-break of a [hurried election](failover.md) now applies to any two that stand within 5 ms. The other was
+  an oracle that lacked a new rule.
+- **The random operator changed logs that were not yet founded,** and three seeds of 40 stopped with mixed files.
+  That is the design: the real command needs a leader first, and the simulated one now does too.
+
+## Not done
+
+- A founding that is cut short, after which the files are edited, leaves some gateways promised to the old list.
+  They need the old file again, or `replace --gone`.
+- Of three gateways, if the one being replaced dies *during* the wait and another restarts, `--gone` is needed, as
+  after any restart while a gateway is down.
+- A single gateway with an empty disk and its old file still starts a new log, having nobody to ask.
