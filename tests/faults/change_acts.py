@@ -41,6 +41,9 @@ class Replacement:
         nodes = Target(file).json_lines("status", check=False)
         return {node["host"]: node for node in nodes if node["role"] == "gateway"}
 
+    def is_ready(self, node):
+        return self.gateways(self.old)[node["host"]]["ready"]
+
     def is_seated(self):
         words = Target(self.new).command("gateways", "list")
         return f"{self.spare.host}:" in subprocess.check_output(words, text=True)
@@ -50,7 +53,7 @@ class Replacement:
         stop([unit])
         self.rig.units[node["name"]] = self.unit(unit.machine, node, file)
         self.rig.units[node["name"]].start()
-        wait_for(lambda: self.gateways(self.old)[node["host"]]["ready"])
+        wait_for(lambda: self.is_ready(node))
 
     def shake(self):
         """Restarts the four that stay, so that one with the new file leads, and parts them."""
@@ -79,7 +82,7 @@ class Replacement:
             time.sleep(PARTED_S)
             for line in lines:
                 self.recorder.kill_line(line)
-        wait_for(lambda: all(self.gateways(self.old)[node["host"]]["ready"] for node in self.staying))
+        wait_for(lambda: all(map(self.is_ready, self.staying)))
         everyone = [*one, *other]
         for line in lines:
             successor = self.open_line(line.name, everyone)

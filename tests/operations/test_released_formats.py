@@ -114,7 +114,8 @@ def test_a_released_cluster_opens_whole_and_goes_on(release, lost, tmp_path):
 def test_a_released_checkpoint_stands_in_for_dropped_segments(release, tmp_path):
     with restore(release, tmp_path, SEALED) as cluster:
         wait_for(lambda: all(node["ready"] for node in cluster.nodes("gateway")))
-        assert {node["version"] for node in cluster.nodes("gateway")} == {START + recorded_s(release)}
+        versions = {node["version"] for node in cluster.nodes("gateway")}
+        assert versions == {START + recorded_s(release)}
         assert "threshold = 0.6" in cluster.run("settings").stdout
 
 

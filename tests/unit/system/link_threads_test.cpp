@@ -12,7 +12,6 @@
 namespace comove {
 namespace {
 
-using boost::asio::ip::tcp;
 using testing::HasSubstr;
 
 wire::Message numbered(std::int64_t number, std::size_t padding = 0) {
