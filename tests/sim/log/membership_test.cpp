@@ -57,6 +57,12 @@ TEST_P(Changing, ThreeGrowToFiveAndThenSurviveTheLossOfTwo) {
   EXPECT_THROW(cluster.log(cluster.leader().value()).seat(5, {"r5", {"r5", 1}}), Error);
 }
 
+TEST_P(Changing, AFormerLeaderThatMissedTheFourthSeatDoesNotRefuseTheFifth) {
+  EXPECT_THAT(cluster.log(leader).seat(4, {"r4", {"r4", 1}}), HasSubstr("those ahead of it"));
+  run_for(200ms);
+  EXPECT_EQ(serial(), 0U);
+}
+
 TEST_P(Changing, EveryFounderIsReplacedWhileItRuns) {
   cluster.load_period = 5ms;
   for (const std::size_t seat : {leader, other(0), other(1)}) {

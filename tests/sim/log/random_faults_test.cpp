@@ -267,7 +267,9 @@ void run_seeds(std::size_t replicas, Variant variant) {
     char dash = 0;
     if (!(std::istringstream(seeds) >> first >> dash >> last)) last = first;
   }
-  for (std::uint64_t seed = first; seed <= last; ++seed) run_seed(seed, replicas, variant);
+  for (std::uint64_t seed = first; seed <= last; ++seed) {
+    EXPECT_NO_THROW(run_seed(seed, replicas, variant)) << "COMOVE_SEEDS=" << seed;
+  }
 }
 
 class RandomFaults : public testing::TestWithParam<std::size_t> {};

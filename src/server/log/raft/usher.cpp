@@ -28,6 +28,10 @@ Usher::Usher(Env& env, const Config& config, const Store& store, const PeerHealt
       reign_(reign) {}
 
 std::string Usher::seat(std::size_t rank, const Replica& holder) {
+  // A leader that has been replaced, and has yet to notice, may not know of the seats ahead.
+  if (rank > members_.seats() && rank < wire::kMaxSeats) {
+    return fmt::format("{} cannot join before those ahead of it", holder.name);
+  }
   wire::Roster next =
       wire::with_holder(members_.roster(), rank, make_seat(holder.name, holder.address));
   next.mutable_seats(static_cast<int>(rank))->set_votes(false);
