@@ -9,6 +9,7 @@ find_dependency(Protobuf)
 find_dependency(spdlog)
 find_dependency(Threads)
 find_dependency(tomlplusplus)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 
 include(${CMAKE_CURRENT_LIST_DIR}/comove-targets.cmake)
