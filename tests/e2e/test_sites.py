@@ -2,9 +2,11 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -105,6 +107,44 @@ def test_a_site_is_added_to_a_running_cluster_and_outlasts_the_main_log(tmp_path
             failed = cluster.run("export", "quotes", check=False)
             assert failed.returncode == 1 and "site tokyo" in failed.stderr
         wait_for(lambda: (cluster.latest() or {}).get("missing_lines") == [])
+
+
+def test_retention_at_a_site_waits_for_the_main_log(tmp_path):
+    """The market fills several segments, and the site is told to keep none."""
+    start, market = 1_700_000_000, tmp_path / "market.csv.zst"
+    comove("gen", "--profile", "small", "--rate", 25_000, "--history", 0, "--seconds", 1200,
+           "--start", start, "--out", market)
+    expected = digests(comove("replay", market, "--json", "--effort", 0.01, *SHORT_WINDOW))
+
+    def main_log_has(version):
+        return all(node["version"] == version for node in gateways_of(cluster, None))
+
+    def has_dropped_its_start():
+        folders = [cluster.folder / node["name"] for node in gateways_of(cluster, "east")]
+        return not any(any(folder.glob("segment-0000000000000001.*")) for folder in folders)
+
+    with LocalCluster(tmp_path / "cluster", *SHORT_WINDOW, "--site", "east") as cluster:
+        cluster.stop()
+        text = cluster.file.read_text()
+        cluster.file.write_text(text.replace("retention_bytes = 0", "retention_bytes = 1"))
+        cluster.start()
+        with paused(gateways_of(cluster, None)):
+            cluster.spawn("feed", market, "--line", "east")
+            wait_for(lambda: gateways_of(cluster, "east")[0]["version"] == max(expected), 120)
+            time.sleep(3)
+            assert not has_dropped_its_start()
+        wait_for(lambda: main_log_has(max(expected)), 120)
+        assert digests(cluster.run("replay", "--json", "--effort", 0.01)) == expected
+        cluster.run("gen", "--instruments", 20, "--history", 0, "--seconds", 3, "--line", "east")
+        wait_for(has_dropped_its_start)
+
+        # The main log starts empty, and now lacks prices that the site no longer has.
+        newest = gateways_of(cluster, "east")[0]["version"]
+        cluster.stop()
+        for folder in cluster.folder.glob("gateway-?"):
+            shutil.rmtree(folder)
+        cluster.start()
+        wait_for(lambda: main_log_has(newest), 120)
 
 
 def plan(folder, hosts, *flags, check=True):

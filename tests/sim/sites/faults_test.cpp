@@ -2,6 +2,7 @@
 #include <cstdlib>
 
 #include "market/quote_codec.hpp"
+#include "roles/gateway/sealer.hpp"
 #include "sim/sites/expectations.hpp"
 
 namespace comove::sim {
@@ -148,6 +149,65 @@ TEST_P(SiteFaults, ThePromisesHoldThroughAnyMixOfFaults) {
   }
   expect_recovery(sites);
   expect_promises(sites);
+}
+
+TEST(SiteTrouble, AClockThatIsFarAheadHoldsThePricesBackAndLosesNone) {
+  SiteWorld sites(1);
+  sites.produce("home");
+  const auto set_clocks = [&](Duration error) {
+    for (const std::string& host : sites.hosts("east")) {
+      sites.world.machine(host).conditions.clock_error = error;
+    }
+  };
+  set_clocks(5s);
+  sites.world.run_for(3s);
+  sites.run({.options = {.line = "east"}, .lag = -5s});
+  bool has_said_why = false;
+  for (int i = 0; i < 100; ++i) {
+    sites.world.run_for(100ms);
+    const std::string detail = sites.status(sites.leader("east")).detail();
+    has_said_why |= detail.find("clock is more than a second ahead") != std::string::npos;
+  }
+  EXPECT_TRUE(has_said_why);
+  sites.kill_producer("east");
+  sites.world.run_for(15s);
+  expect_promises(sites);
+}
+
+TEST(SiteTrouble, HistoryThatIsFarAheadOfAnotherSitesWaitsOnItsOwnDisk) {
+  SiteWorld sites(2, [](wire::Settings& settings) {
+    settings.add_lines("east");
+    settings.add_lines("west");
+  });
+  const Version start = sites.now() - 1h;
+  SiteProducer& quick =
+      sites.run({.options = {.line = "east", .history = true}, .stays_past = true});
+  SiteProducer& slow =
+      sites.run({.options = {.line = "west", .history = true}, .stays_past = true});
+  constexpr int kSymbols = 10'000;
+  constexpr int kVersions = Sealer::kMaxOpenPrices / kSymbols * 3 / 2;
+  std::vector<Quote> quotes(kSymbols);
+  for (int version = 0; version < kVersions; ++version) {
+    for (int i = 0; i < kSymbols; ++i) {
+      const Price price{Price::kOne + version};
+      quotes[i] = {start + version * 1s, quick.client().symbol(std::to_string(i)), price, price};
+    }
+    quick.client().send(quotes);
+    slow.send(start + version * 1ms, "slow");
+    sites.world.run_for(50ms);
+  }
+  quick.client().end();
+  for (int i = 0; i < 4; ++i) {
+    slow.send(start + 500ms + i * 1ms, "slow");
+    sites.world.run_for(1s);
+  }
+  EXPECT_TRUE(quick.has_ended());
+  EXPECT_THAT(sites.status(sites.leader("east")).detail(), HasSubstr("has been behind"));
+
+  slow.client().end();
+  sites.world.run_for(10s);
+  EXPECT_THAT(sites.status(sites.leader("east")).detail(), HasSubstr("linked"));
+  EXPECT_EQ(to_version(sites.status(sites.leader("")).version()), start + kVersions * 1s);
 }
 
 /// Each test breaks something on purpose, and the audit must notice.

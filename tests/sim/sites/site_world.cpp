@@ -32,6 +32,8 @@ SiteProducer::SiteProducer(World& world, Env& env, const Cluster& cluster, LineP
       ticker_(env.every(kQuotePeriod, [this] {
         if (quoting) quote_at(world_.true_time() - plan_.lag);
       })) {
+  quoting = !plan_.stays_past;
+  if (plan_.stays_past) return;
   const UnixNanos present = world.true_time() - plan_.lag;
   for (UnixNanos time = present - plan_.history; time < present; time += 10 * kQuotePeriod) {
     quote_at(time);

@@ -21,6 +21,8 @@ struct LinePlan {
   Duration history{};
   /// Beside its own symbols and some that every line quotes, it has ever new ones.
   bool churns = false;
+  /// It never goes live, and sends only what the test gives it.
+  bool stays_past = false;
 };
 
 /// Sends a few quotes every 10 ms while `quoting`. No two quotes of a world have the same time.
