@@ -71,6 +71,8 @@ options that lost.
 | [log](log.md) | The choice of Raft and of libraft, the storage, and what went wrong with them |
 | [rejoin-gate](rejoin-gate.md) | Rejoining safely with a disk that may be old or empty |
 | [leader-or-quorum](leader-or-quorum.md) | Quick elections against a design with no leader, which was better and was not shipped |
+| [sites](sites.md) | How a site's prices are numbered, stored and waited for, so that either log can be restored |
+| [one-log-or-sites](one-log-or-sites.md) | One log, sites and quorum lines side by side |
 | [failover](failover.md) | Hiding a single fault: a patience that the leader measures, and producers that hedge |
 | [lead-in-circles](lead-in-circles.md) | The brake on hand-overs between overloaded gateways |
 | [one-log-rate](one-log-rate.md) | Taking work off the leader's loop: links on threads, lanes, and why it still has two ledgers |

@@ -1,0 +1,88 @@
+# Joining a site to the main log
+
+## The problem
+
+A site stores some lines and passes each version's last prices to the main log. The plan was about 900 lines: the site
+would be an ordinary producer of one line, with a run and numbers that follow from its log, and its replicas would
+be that line's twins. Four things stood in the way, and each changed the design. [One log or sites](one-log-or-sites.md)
+has the figures for the whole. Here, only the third choice was built both ways. The other options fell to a
+counter-example on paper, and each counter-example is now a test in `tests/sim/sites`.
+
+## 1. Numbers that survive a restore
+
+Three replicas send the same prices, and the first copy must win. So the copies need numbers.
+
+| Number a part by | Goes wrong when |
+|---|---|
+| Counting prices, as a producer does | The main log is restored. The site must find the price with a given count in its log, or start a new run and lose the tail. When the site is restored, its count goes back, and new prices are dropped as copies. |
+| Its version | The site is restored and seals old versions again, with quotes that the main log has never seen. They were acknowledged, and would be dropped without a word. |
+| Its version, and a run that changes at a restore | A log cannot tell that it was restored. |
+| **The time of its seal, raised so that numbers grow** | The site is restored *and* its clock is now behind what it was. Parts are then taken for copies until the clock has caught up. |
+
+With times, one rule covers every case: send each part whose number is above the one in the main log's receipt. Neither side
+keeps anything else, or knows that a restore happened. The number is also the part's key in the site's log, so catching up is one
+range read. Each part names the number before it, because a rebuilt replica may lack old parts, and must not jump the gap while
+another replica can still fill it.
+
+Twin producers compare copies, and stop a twin that differs. That is wrong for a site, whose log really can change.
+
+## 2. Where the prices are stored
+
+A replica could compute a version's prices when it applies the seal. But a site that was cut off needs them an hour later, when
+its book has moved on and its symbols may have new numbers. Keeping them in memory has no bound. So the leader logs them, each part
+with the text of its own symbols. A part can then be sent by any replica at any time with no state on the connection, and a
+copy is dropped before it is unpacked. It costs the bytes of the names, and a look-up for each price.
+
+The parts are logged *before* their seal. In the other order, a leader that dies in between leaves a sealed version whose prices no
+one will ever log. In this order the next leader seals the version again and repeats its prices, which moves nothing.
+
+A price keeps the time of its quote. Without it, a symbol that two sites quote would go to whichever site was slower.
+One of the sabotage tests removes the times, and the audit sees it.
+
+## 3. Who waits for whom
+
+The main log waits for a site as for a line, by the same code, and 300 ms longer. Without that margin it gave a site the same 1.5 s
+that the site gives one dead line, and would drop all the site's other lines for the sake of that one.
+
+**The first version let each site seal by its own lines alone.** It passed 41 simulator tests. The campaign of real processes then
+silenced the only source of one site:
+
+| | Worst result | Quotes of the source's last window |
+|---|--:|---|
+| A site that knows only its own lines | 1,814 ms | Late: they stayed unsealed at the site |
+| A site that is told of the others | 1,547 ms, as in one log | Counted when due |
+
+The rules for a line depend on whether *another* line is timely. A sole source may stall for 4 s, and a window is never sealed
+unless some line has passed it. So the site did the right thing for a cluster of its own, and the wrong thing for this one. Now the
+main log's receipt says how far the lines elsewhere have come, and the site's sealer takes that as one more line. It is five lines in the sealer.
+
+We had thought of this at the start and put it aside for fear of a loop: two sites that each seal because the other has. There is
+none, since a site is told only of versions that some line has really passed. Letting it go by its clock while others are timely
+would save a round trip for a site with a dead line, but that does loop, and a dead cluster would go on sealing.
+
+A site whose lines have never quoted seals nothing at all. Its pulses therefore say up to which version it has nothing, and the main log
+treats that as an idle line.
+
+## 4. Whose quotes were late
+
+The main log sees prices, and results must count quotes by line. So a site counts each line's quotes for each open version, and sends the counts along.
+If the version comes late, they are all late. A price never counts for an earlier version than it did at the site, even if the main log
+still has that one open. That is slightly further from the file than it could be, but the quote's line is named for it anyway, and
+`export quotes` can then say exactly where each quote counted.
+
+## What the tests found
+
+- **A fault outside sites.** In 5 of 1,000 simulated runs a producer never finished. A batch of symbols had trailed the line's end by the
+  spare way, and was refused as fatal.
+- **Another.** A history that fitted one batch was timely from its first record, so old windows did not wait for the other declared lines.
+- **The checker's own assumption.** It took an acknowledged quote to be known to the log that seals. At a site that is cut off it is not. The
+  checker now excuses a line only while the record shows its own site to be cut off, and a test shows that it excuses no other.
+- **A restored site repeats prices.** They move nothing, but are reported as late, and keep their instruments listed a little longer. We left that: it errs towards a warning.
+
+## What is left
+
+A site that was cut off sends every version, though only each symbol's last price matters once all are late. Folding them would
+shorten a long catching up, and lose the record of where each quote counted. A site also computes slots and returns that nobody reads,
+as the price of being the same code.
+
+It came to about 1,000 lines in the gateway, and 500 more for the cluster file and the commands.
