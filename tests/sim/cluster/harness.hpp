@@ -8,23 +8,11 @@
 
 #include "sim/cluster/promises.hpp"
 #include "sim/cluster/scenario.hpp"
+#include "sim/world/seeds.hpp"
 
 namespace comove::sim {
 
 class Seeded : public testing::TestWithParam<std::uint64_t> {};
-
-/// COMOVE_SEEDS=FIRST-LAST replaces the fixed seeds, and COMOVE_TRACE=1 shows the nodes' logs and
-/// the records.
-inline auto seeds(std::uint64_t fixed_count) {
-  spdlog::set_level(std::getenv("COMOVE_TRACE") != nullptr ? spdlog::level::debug
-                                                           : spdlog::level::off);
-  const char* range = std::getenv("COMOVE_SEEDS");
-  if (range == nullptr) return testing::Range<std::uint64_t>(0, fixed_count);
-  char* dash = nullptr;
-  const std::uint64_t first = std::strtoull(range, &dash, 10);
-  return testing::Range<std::uint64_t>(
-      first, (*dash == '-' ? std::strtoull(dash + 1, nullptr, 10) : first) + 1);
-}
 
 /// A line for each seal and each result.
 inline void print_log(const LogCopy& log) {

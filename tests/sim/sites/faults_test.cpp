@@ -1,9 +1,8 @@
 // The promises hold across sites when machines, disks and the tails of logs are lost.
-#include <cstdlib>
-
 #include "market/quote_codec.hpp"
 #include "roles/gateway/sealer.hpp"
 #include "sim/sites/expectations.hpp"
+#include "sim/world/seeds.hpp"
 
 namespace comove::sim {
 namespace {
@@ -14,17 +13,7 @@ using testing::IsEmpty;
 
 class SiteFaults : public testing::TestWithParam<std::uint64_t> {};
 
-/// COMOVE_SEEDS=FIRST-LAST replaces the fixed seeds.
-auto seeds() {
-  const char* range = std::getenv("COMOVE_SEEDS");
-  if (range == nullptr) return testing::Range<std::uint64_t>(0, 4);
-  char* dash = nullptr;
-  const std::uint64_t first = std::strtoull(range, &dash, 10);
-  return testing::Range<std::uint64_t>(
-      first, (*dash == '-' ? std::strtoull(dash + 1, nullptr, 10) : first) + 1);
-}
-
-INSTANTIATE_TEST_SUITE_P(Seeds, SiteFaults, seeds());
+INSTANTIATE_TEST_SUITE_P(Seed, SiteFaults, seeds(4));
 
 const std::string& pick(Random& random, const std::vector<std::string>& from) {
   return from[random.below(from.size())];

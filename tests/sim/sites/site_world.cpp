@@ -1,10 +1,8 @@
 #include "sim/sites/site_world.hpp"
 
 #include <gtest/gtest.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "client/archive.hpp"
 #include "node/reception.hpp"
@@ -71,8 +69,6 @@ struct SiteWorld::Node {
 
 SiteWorld::SiteWorld(std::uint64_t seed, const std::function<void(wire::Settings&)>& adjust)
     : cluster{.id = "test", .settings = wire::default_settings()}, world(seed) {
-  spdlog::set_level(std::getenv("COMOVE_TRACE") != nullptr ? spdlog::level::debug
-                                                           : spdlog::level::off);
   cluster.settings.set_window(8);
   cluster.settings.set_min_moves(2);
   cluster.settings.set_max_gap(4);
