@@ -60,6 +60,10 @@ We had thought of this at the start and put it aside for fear of a loop: two sit
 none, since a site is told only of versions that some line has really passed. Letting it go by its clock while others are timely
 would save a round trip for a site with a dead line, but that does loop, and a dead cluster would go on sealing.
 
+**A site that was cut off at first cost two versions.** It was waited for as a line that has gone quiet, up to 1.8 s, so the next
+version was late as well: we measured 1,289 and 289 ms. Now all its gateways send pulses, and silence from all of them counts as a closed
+connection, which ends the wait within a second. A site that is only electing a leader still gets the longer wait.
+
 A site whose lines have never quoted seals nothing at all. Its pulses therefore say up to which version it has nothing, and the main log
 treats that as an idle line.
 

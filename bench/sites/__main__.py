@@ -19,13 +19,10 @@ import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
-Json = dict[str, Any]
+from summary import SETTLE_S, Json
 
 BINARY = Path(__file__).parents[2] / "build" / "comove"
-SETTLE_S = 4
-"""Rates and means leave out the start, while new runs are still given a margin."""
 STRIKE_PHASE_S = 0.002
 STRIKE_LENGTH_S = 3
 GROWING = ("quotes_total", "sent_bytes_total", "site_bytes_sent_total", "log_bytes",

@@ -1,9 +1,7 @@
 """Sites, as the operators and producers of a real cluster meet them."""
 
-import contextlib
 import os
 import shutil
-import signal
 import subprocess
 import sys
 import time
@@ -11,6 +9,7 @@ import time
 import pytest
 
 from support import LocalCluster, comove, wait_for
+from support.cluster import frozen
 from support.faithful import SHORT_WINDOW, digests
 from support.python_client import install_python_client
 
@@ -43,17 +42,6 @@ def exported(cluster, *flags):
 
 def gateways_of(cluster, site):
     return [node for node in cluster.nodes("gateway") if node["site"] == site]
-
-
-@contextlib.contextmanager
-def paused(nodes):
-    for node in nodes:
-        os.kill(node["pid"], signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        for node in nodes:
-            os.kill(node["pid"], signal.SIGCONT)
 
 
 def test_files_through_sites_give_the_digests_of_one_file(tmp_path):
@@ -90,7 +78,7 @@ def test_a_site_is_added_to_a_running_cluster_and_outlasts_the_main_log(tmp_path
             subprocess.run(command, env=environment, check=True, timeout=60)
 
         client = os.environ.get("COMOVE_PYTHON_SITE") or install_python_client(tmp_path / "client")
-        with paused(gateways_of(cluster, None)):
+        with frozen(gateways_of(cluster, None)):
             produce_in_python("tokyo-2")
             cluster.run("gen", "--instruments", 20, "--history", 0, "--seconds", 2,
                         "--line", "tokyo-3")
@@ -102,7 +90,7 @@ def test_a_site_is_added_to_a_running_cluster_and_outlasts_the_main_log(tmp_path
         wait_for(lambda: "tokyo" in {
             line["name"] for line in (cluster.latest() or {}).get("lines", [])
         })
-        with paused(gateways_of(cluster, "tokyo")):
+        with frozen(gateways_of(cluster, "tokyo")):
             wait_for(lambda: (cluster.latest() or {}).get("missing_lines") == ["tokyo"])
             failed = cluster.run("export", "quotes", check=False)
             assert failed.returncode == 1 and "site tokyo" in failed.stderr
@@ -128,7 +116,7 @@ def test_retention_at_a_site_waits_for_the_main_log(tmp_path):
         text = cluster.file.read_text()
         cluster.file.write_text(text.replace("retention_bytes = 0", "retention_bytes = 1"))
         cluster.start()
-        with paused(gateways_of(cluster, None)):
+        with frozen(gateways_of(cluster, None)):
             cluster.spawn("feed", market, "--line", "east")
             wait_for(lambda: gateways_of(cluster, "east")[0]["version"] == max(expected), 120)
             time.sleep(3)

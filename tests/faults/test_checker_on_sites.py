@@ -37,7 +37,8 @@ def record(true_record):
 
 
 def breaches(record):
-    return "\n".join(text for some in Checker(record, samples=0).breaches().values() for text in some)
+    by_promise = Checker(record, samples=0).breaches()
+    return "\n".join(text for some in by_promise.values() for text in some)
 
 
 def hide(field, nothing):

@@ -1,6 +1,5 @@
 """`comove gateways`: replacing, adding and standing in, on clusters of real processes."""
 
-import contextlib
 import json
 import os
 import shutil
@@ -16,6 +15,7 @@ from operations.test_released_formats import (
     RELEASES, adopt_folders, like, observe, replace_gateway, restore,
 )
 from support import LocalCluster, comove, json_lines, wait_for
+from support.cluster import frozen
 from support.planned import PlannedCluster
 from support.python_client import install_python_client
 
@@ -114,17 +114,6 @@ def hosts(cluster, file=None):
 
 def leader(cluster):
     return wait_for(lambda: [node for node in cluster.nodes("gateway") if node["leader"]])[0]
-
-
-@contextlib.contextmanager
-def frozen(nodes):
-    for node in nodes:
-        os.kill(node["pid"], signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        for node in nodes:
-            os.kill(node["pid"], signal.SIGCONT)
 
 
 def test_every_gateway_is_replaced_under_load(cluster, load):

@@ -41,6 +41,17 @@ def try_to_reserve(first):
         return socket.create_server(("127.0.0.1", first + PORTS_PER_CLUSTER - 1))
 
 
+@contextlib.contextmanager
+def frozen(nodes):
+    for node in nodes:
+        os.kill(node["pid"], signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGCONT)
+
+
 def reserve_ports(first=None):
     """The first port of a block, and its reservation. A block that is asked for is waited for."""
     if first:

@@ -139,8 +139,8 @@ TEST(Sites, ASiteThatIsCutOffGoesOnAndRejoins) {
   sites.world.run_for(60s);
   for (const SentRun& run : sites.history.runs) EXPECT_LT(run.quotes.size() - run.acked, 20);
   EXPECT_THAT(sites.status(sites.leader("east")).detail(), testing::HasSubstr("CUT OFF"));
-  expect_timely(sites, hit, hit + 1s, 1900ms, {"east"});
-  expect_timely(sites, hit + 2s, hit + 58s, 60ms, {"east"});
+  expect_timely(sites, hit, hit, 1s, {"east"});
+  expect_timely(sites, hit + 1s, hit + 58s, 60ms, {"east"});
   EXPECT_GT(report_of(sites.steps().at(hit + 50s), "east").lag_ms(), 50'000);
 
   sites.world.network().heal();

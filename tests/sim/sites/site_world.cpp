@@ -207,12 +207,10 @@ std::map<Version, wire::Step> SiteWorld::steps() {
 }
 
 const SiteHistory& SiteWorld::finish() {
-  std::vector<std::string> lines;
-  for (const auto& [line, producer] : producers_) lines.push_back(line);
-  // A line whose producer is gone is retired.
-  for (const std::string& line : lines) {
-    if (producers_.at(line).expired()) run({.options = {.line = line, .history = true}});
-    const auto producer = producers_.at(line).lock();
+  for (const auto& [line, latest] : producers_) {
+    // A line whose producer is gone is retired.
+    if (latest.expired()) run({.options = {.line = line, .history = true}});
+    const auto producer = latest.lock();
     producer->quoting = false;
     producer->client().end();
   }

@@ -93,7 +93,7 @@ Gateway::Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec)
                  std::bind_front(&Gateway::dial_leader, this,
                                  cluster.hello(spec.name, wire::Hello::PROPOSE))),
       seats_(*log_, *this),
-      sites_(committed_),
+      sites_(env, committed_),
       uplink_(SiteUplink::of(env, cluster, spec, *log_, committed_)),
       ticker_(env.every(kTickPeriod, [this] { tick(); })),
       report_phase_(report_phase(cluster.rank(spec))) {

@@ -80,7 +80,7 @@ class Leader {
   void take(const std::string& site_line, const wire::SitePrices& prices);
   /// On the main log: notes how a site's lines stand. Throws Error as the above.
   void take(const std::string& site_line, const wire::SitePulse& pulse);
-  /// On the main log: the site has no connection left.
+  /// On the main log: the site is out of reach.
   void lose_site(const std::string& site_line) { sealer_.note_closed(site_line, env_.now()); }
   /// On the main log: how far the lines outside a site have come.
   Sealer::Elsewhere beside(const std::string& site_line) const;

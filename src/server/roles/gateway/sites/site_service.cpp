@@ -7,6 +7,13 @@
 #include "cluster/site.hpp"
 
 namespace comove {
+namespace {
+
+/// A site none of whose gateways is heard for this long is waited for as a line whose connection
+/// has closed. The first version without it is then sealed before the next one closes.
+constexpr Duration kLongestSilence = 150ms;
+
+}  // namespace
 
 void SiteService::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
   require_site_name(hello.site());
@@ -15,6 +22,7 @@ void SiteService::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello)
   }
   const auto caller =
       callers_.insert(callers_.end(), {std::move(link), {.line = line_of_site(hello.site())}});
+  caller->heard_at = env_.now();
   caller->link->set_max_frame_bytes(wire::kMaxClientFrameBytes);
   caller->link->set_handlers({
       .on_message = [this, caller](wire::Message& message) { receive(*caller, message.site()); },
@@ -27,10 +35,11 @@ void SiteService::receive(Caller& caller, const wire::SiteMessage& message) {
   if (!message.has_prices() && !message.has_pulse()) {
     throw Error("a site may send only prices and pulses");
   }
+  caller.heard_at = env_.now();
   if (leader_ == nullptr) return;
   if (message.has_prices()) {
     leader_->take(caller.session.line, message.prices());
-  } else {
+  } else if (message.pulse().at_ns() > 0) {
     leader_->take(caller.session.line, message.pulse());
   }
 }
@@ -38,8 +47,18 @@ void SiteService::receive(Caller& caller, const wire::SiteMessage& message) {
 void SiteService::drop(std::list<Caller>::iterator caller) {
   const std::string line = caller->session.line;
   callers_.erase(caller);
-  const auto is_same_site = [&](const Caller& other) { return other.session.line == line; };
-  if (leader_ != nullptr && std::ranges::none_of(callers_, is_same_site)) leader_->lose_site(line);
+  check_reach(line);
+}
+
+bool SiteService::is_silent(const Caller& caller) const {
+  return env_.now() > caller.heard_at + kLongestSilence;
+}
+
+void SiteService::check_reach(const std::string& line) {
+  const auto reaches = [&](const Caller& each) {
+    return each.session.line == line && !is_silent(each);
+  };
+  if (leader_ != nullptr && std::ranges::none_of(callers_, reaches)) leader_->lose_site(line);
 }
 
 void SiteService::set_leader(Leader* leader, std::uint64_t term) {
@@ -48,6 +67,7 @@ void SiteService::set_leader(Leader* leader, std::uint64_t term) {
   wire::Message resignation;
   resignation.mutable_site()->mutable_receipt()->set_term(term);
   for (Caller& caller : callers_) {
+    caller.heard_at = env_.now();
     if (std::exchange(caller.told, std::nullopt)) caller.link->send(resignation);
   }
   attend();
@@ -57,7 +77,11 @@ void SiteService::attend() {
   for (Caller& caller : callers_) {
     const bool paused = leader_ != nullptr && !leader_->may_send(caller.session);
     if (std::exchange(caller.paused, paused) != paused) caller.link->set_paused(paused);
+    if (paused) caller.heard_at = env_.now();
     acknowledge(caller);
+  }
+  for (const Caller& caller : callers_) {
+    if (is_silent(caller)) check_reach(caller.session.line);
   }
 }
 

@@ -9,7 +9,7 @@
 
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/ledger.hpp"
-#include "runtime/link.hpp"
+#include "runtime/env.hpp"
 
 namespace comove {
 
@@ -22,7 +22,7 @@ class SiteService {
   /// Further connections are refused. A gateway that dials again may briefly have two.
   static constexpr std::size_t kMaxCallers = 256;
 
-  explicit SiteService(const Ledger& committed) : committed_(committed) {}
+  SiteService(Env& env, const Ledger& committed) : env_(env), committed_(committed) {}
 
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello);
 
@@ -30,6 +30,8 @@ class SiteService {
   void set_leader(Leader* leader, std::uint64_t term);
 
   /// Pauses or resumes each caller as the leader has room, and sends it a receipt if there is news.
+  /// Tells the leader of sites that are out of reach. Call it at least every few hundredths of a
+  /// second.
   void attend();
 
  private:
@@ -44,12 +46,16 @@ class SiteService {
     Leader::Session session;   ///< Only its line is set.
     std::optional<News> told;  ///< In its last receipt of this leadership.
     bool paused = false;
+    Instant heard_at;
   };
 
   void receive(Caller& caller, const wire::SiteMessage& message);
   void drop(std::list<Caller>::iterator caller);
+  bool is_silent(const Caller& caller) const;
+  void check_reach(const std::string& line);
   void acknowledge(Caller& caller);
 
+  Env& env_;
   const Ledger& committed_;
   Leader* leader_ = nullptr;
   std::uint64_t term_ = 0;

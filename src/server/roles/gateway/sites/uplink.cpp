@@ -104,12 +104,11 @@ void SiteUplink::tick() {
   env_.metrics().set("site_linked", target_ ? 1 : 0);
   if (acknowledged_ >= committed_.site().number()) level_at_ = env_.now();
   env_.metrics().set("site_behind_seconds", (env_.now() - level_at_) / 1.0s);
-  if (leader_ == nullptr || !has_room()) return;
-  if (std::optional<wire::SitePulse> pulse = leader_->pulse()) {
-    wire::Message message;
-    *message.mutable_site()->mutable_pulse() = std::move(*pulse);
-    gateways_[target_->gateway].send(message);
-  }
+  if (!has_room()) return;
+  wire::Message message;
+  wire::SitePulse& pulse = *message.mutable_site()->mutable_pulse();
+  if (leader_ != nullptr) pulse = leader_->pulse().value_or(pulse);
+  gateways_[target_->gateway].send(message);
 }
 
 void SiteUplink::catch_up() {

@@ -16,8 +16,8 @@
 namespace comove {
 
 /// Passes a site's committed prices to the leader of the main log. Every replica of the site has
-/// one and sends everything, so the loss of a replica costs no timeout. While its gateway leads, it
-/// also sends pulses, and tells the leader the main log's settings and how far the other lines are.
+/// one and sends everything, so the loss of a replica costs no timeout. It also sends pulses. While
+/// its gateway leads, it tells the leader the main log's settings and how far the other lines are.
 ///
 /// It holds no prices. What cannot be sent at once is read from the log later, so a site that is
 /// cut off or held back needs only its disk. It is in one of these states:
