@@ -21,6 +21,9 @@ using asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr Duration kCheckPeriod = 200ms;
+/// A silent connection must also have made no progress for this many checks. They are rare while
+/// our own thread is busy, and an answer that we have yet to read is no fault of the publisher.
+constexpr int kIdleChecks = Merger::kMaxSilence / kCheckPeriod - 1;
 /// Once every publisher has been tried in vain we wait between one and two times this, so that a
 /// crowd does not come back in waves.
 constexpr Duration kRetryPause = 200ms;
@@ -75,6 +78,9 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
 
   Message decode(std::string_view text) { return reader_.read(text); }
 
+  /// Call at each check. Says whether nothing has come for kIdleChecks of them.
+  bool note_check() { return ++idle_checks_ >= kIdleChecks; }
+
   bool can_probe() const { return stream_.is_open() && !probing_; }
 
   void probe() {
@@ -85,6 +91,7 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   void secure() {
+    idle_checks_ = 0;
     Transport::Tls* tls = stream_.next_layer().tls();
     if (tls == nullptr) {
       return upgrade();
@@ -94,6 +101,7 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void upgrade() {
+    idle_checks_ = 0;
     const Credentials& credentials = client_.cluster_.credentials;
     if (credentials.secured()) {
       stream_.set_option(beast::websocket::stream_base::decorator(
@@ -109,6 +117,7 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void read() {
+    idle_checks_ = 0;
     buffer_.clear();
     stream_.async_read(
         buffer_, then([this](std::size_t bytes) {
@@ -135,6 +144,7 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
   LeanReader reader_;
   beast::websocket::response_type response_;
   beast::flat_buffer buffer_;
+  int idle_checks_ = 0;
   bool probing_ = false;
   bool closed_ = false;
 };
@@ -267,7 +277,7 @@ void Client::check() {
     if (!slots_[link].connection) {
       continue;
     }
-    if (merger_.is_silent(link, now)) {
+    if (slots_[link].connection->note_check() && merger_.is_silent(link, now)) {
       drop(link, "it went silent");
     } else if (has_spare && merger_.should_move(link, now)) {
       drop(link, "it is stale");

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <boost/json.hpp>
+#include <thread>
 
 #include "crowd/crowd.hpp"
 #include "screen/client.hpp"
@@ -119,6 +120,21 @@ TEST(Stream, DisputedGroupsAndALackOfHelpAreToldAndCounted) {
   site.log.settle(decided, false, {1});
   site.run_until([&] { return table.find("7 edges  DISPUTED GROUPS: [1]") != std::string::npos; });
   EXPECT_EQ(site.figures.values["disputed_groups"], 1);
+}
+
+TEST(Stream, AClientWhoseOwnThreadWasBusyKeepsItsDial) {
+  Site site{true};
+  int closes = 0;
+  bool is_up = false;
+  const screen::Client client{site.env,
+                              site.cluster,
+                              {.publishers = screen::publisher_addresses(site.cluster), .links = 1},
+                              {.on_message = [](const Message&) {},
+                               .on_close = [&](auto&&...) { ++closes; },
+                               .on_link = [&](std::size_t, bool up) { is_up = up; }}};
+  std::this_thread::sleep_for(screen::Merger::kMaxSilence + 100ms);
+  site.run_until([&] { return is_up; });
+  EXPECT_EQ(closes, 0);
 }
 
 TEST(Stream, AClientLearnsThatItsTokenIsWrong) {
