@@ -24,18 +24,18 @@ TEST_F(PublisherTest, StreamsResultsWithTheirTrueAgeWhateverItsOwnClockSays) {
 
 TEST_F(PublisherTest, SparesGetEveryResultAfterAllOthersAndNotAllAtOnce) {
   run_to(1500ms);
-  std::deque<Screen> crowd(2000);
+  std::deque<Screen> crowd(4000);
   for (std::size_t index = 0; index < crowd.size(); ++index) {
     Screen& one = crowd[index];
     one.subscription = publisher->subscribe("default", {}, [&one] { one.pull(); });
-    if (index < 1000) one.subscription->make_spare();
+    if (index < 2000) one.subscription->make_spare();
   }
   run_to(2500ms);
   const auto age = [&](std::size_t index) { return crowd[index].messages.back().age; };
-  EXPECT_LE(age(1999), 45ms);
-  EXPECT_GE(age(0), age(1999) + 40ms);
-  EXPECT_GE(age(999), age(0) + 40ms);
-  EXPECT_LE(age(999), age(1999) + 110ms);
+  EXPECT_LE(age(3999), 45ms);
+  EXPECT_GE(age(0), age(3999) + 40ms);
+  EXPECT_GE(age(1999), age(0) + 40ms);
+  EXPECT_LE(age(1999), age(3999) + 110ms);
   for (Screen& one : crowd) EXPECT_EQ(one.take(), "1; 2; ");
 }
 

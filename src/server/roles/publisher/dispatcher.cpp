@@ -5,7 +5,9 @@
 namespace comove::publisher {
 namespace {
 
-constexpr Duration kNetworkTimePerScreen = 50us;
+/// A little more than the slowest network that we know takes. It lets 20,000 connections have two
+/// messages a second.
+constexpr Duration kNetworkTimePerScreen = 25us;
 /// Waiting screens are woken about once a millisecond. If the node's thread was busy for longer,
 /// more are, so that they are not starved. But the next result is held up by no more than this.
 constexpr std::int64_t kUsualBatch = 1ms / kNetworkTimePerScreen;
