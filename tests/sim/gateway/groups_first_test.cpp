@@ -167,6 +167,20 @@ TEST_F(GroupsFirst, ALaterWholeVersionEndsTheWaitForEarlierGraphs) {
   EXPECT_THAT(ask(kGroupsFirst), ElementsAre("1", "2 missing", "3 missing", "4", "5 missing", "6"));
 }
 
+TEST_F(GroupsFirst, AGatewayThatIsBehindDoesNotCallAWholeResultPending) {
+  choose(1);
+  const std::string behind = rig.leader() == "g2" ? "g3" : "g2";
+  for (const auto& [name, node] : rig.gateways) {
+    if (name == behind) continue;
+    rig.world.network().cut(name, behind);
+    rig.world.network().cut(name, "reader");
+  }
+  report(1, 10);
+  ASSERT_THAT(seen, ElementsAre("1 pending", "1 has 10"));
+  rig.world.after(1s, [this] { rig.world.network().heal(); });
+  EXPECT_THAT(ask(kGroupsFirst, 1), ElementsAre("1"));
+}
+
 TEST_F(GroupsFirst, OnlySoManyResultsWait) {
   for (int version = 1; std::cmp_less_equal(version, wire::kMaxPendingGraphs + 2); ++version) {
     choose(version);

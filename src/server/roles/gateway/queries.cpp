@@ -281,8 +281,8 @@ std::int64_t known_until(const wire::Query& query, const log::Status& status,
       return count(ledger.sealed());
     case wire::Query::RESULTS:
     case wire::Query::NEWEST_RESULT:
-      return count(query.groups_first() ? ledger.results().last(query.view())
-                                        : ledger.results().last_final(query.view()));
+      // An early result may have become final meanwhile, so only the leader can vouch for one.
+      return count(ledger.results().last_final(query.view()));
     case wire::Query::RECORDS:
       return status.applied;
     default:
