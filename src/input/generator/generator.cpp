@@ -32,7 +32,7 @@ std::unique_ptr<Model> make_model(const Options& options, std::span<const Listin
   return std::make_unique<FactorMarket>(options.profile, listings, first_crash, random);
 }
 
-const Options& checked(const Options& options) {
+Options checked(Options options) {
   invariant(options.part < options.parts && options.parts <= options.profile.instruments,
             "every part has an instrument");
   return options;

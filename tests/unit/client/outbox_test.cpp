@@ -92,8 +92,8 @@ TEST(Outbox, SymbolsAndCursorsHoldThroughChurnAndNewConnections) {
 }
 
 TEST(Outbox, DefinesEachSymbolOfTheLargestMarketOnce) {
-  std::vector<std::string> names;
-  for (std::uint32_t i = 0; i < kMaxInstruments; ++i) names.push_back(fmt::format("S{}", i));
+  std::vector<std::string> names(kMaxInstruments);
+  for (std::size_t i = 0; i < names.size(); ++i) names[i] = fmt::format("S{}", i);
   Outbox outbox;
   for (int round = 0; round < 3; ++round) add(outbox, names, false);
   outbox.end();
