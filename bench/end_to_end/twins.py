@@ -1,6 +1,6 @@
 """Kills or pauses one of two twin producers, again and again, as a window closes.
 
-    python3 bench/twins --fault killed --strikes 20
+    python3 bench/end_to_end/twins.py --fault killed --strikes 20
 
 It starts a cluster on this machine, or uses the empty one that --cluster names. Two generators
 carry one line, and are struck in turn while screens play. Afterwards the log is compared with the
@@ -19,10 +19,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-sys.path.append(str(Path(__file__).parents[1] / "end_to_end"))
-
-import load  # noqa: E402
-from commands import BINARY, Comove, running  # noqa: E402
+import load
+from commands import BINARY, Comove, running
 
 HISTORY_S = 60
 WARM_UP_S = 15
