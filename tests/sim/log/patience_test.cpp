@@ -95,6 +95,19 @@ TEST_P(Patience, AnIdleLeaderWithdrawsItAndBeatsSlowly) {
 }
 
 /// Followers are told to wait for no more than one beat, so they suspect every leader all the time.
+TEST_P(Patience, IsWithdrawnWhileASurgeIsNewAndReturnsIfItLasts) {
+  cluster.world().run_for(5s);
+  const std::uint64_t before = term();
+  const std::size_t leader = cluster.settle();
+  ASSERT_GT(announced, 0ms);
+  cluster.load_period = 300us;
+  cluster.world().run_for(900ms);
+  cluster.machine(leader).pause(60ms);
+  cluster.world().run_for(5s);
+  EXPECT_EQ(term(), before);
+  EXPECT_GT(announced, 0ms);
+}
+
 TEST_P(Patience, EndlessFalseSuspicionLosesNothing) {
   cluster.audit_share = 1;
   cluster.network().conditions.max_delay = 8ms;

@@ -17,6 +17,10 @@ constexpr Duration kEpisode = 4s;
 constexpr Duration kIdleAfter = 2500ms;
 /// An idle leader withdraws its short patience, and beats for this much longer.
 constexpr Duration kWindDown = 500ms;
+/// Gaps that were learnt under a light load say nothing of one that is this many times heavier,
+/// such as a backfill or the opening of a market. It must also bring this much in a second.
+constexpr std::size_t kSurgeRatio = 4;
+constexpr std::size_t kMinSurgeBytes = 128 << 10;
 
 }  // namespace
 
@@ -25,9 +29,19 @@ void Cadence::reset() {
   answered_at_.clear();
 }
 
-void Cadence::note_entry() {
-  if (!is_quick()) quick_since_ = env_.now();
-  last_entry_ = env_.now();
+void Cadence::note_entry(std::size_t bytes) {
+  const Instant now = env_.now();
+  if (!is_quick()) {
+    quick_since_ = trial_since_ = now;
+    tried_bytes_ = 0;
+  }
+  last_entry_ = now;
+  if (now >= second_since_ + 1s) {
+    second_since_ = now;
+    tried_bytes_ = std::max(std::exchange(second_bytes_, 0), tried_bytes_ / 10 * 9);
+  }
+  second_bytes_ += bytes;
+  if (second_bytes_ > std::max(kMinSurgeBytes, kSurgeRatio * tried_bytes_)) trial_since_ = now;
 }
 
 void Cadence::note_answer(std::size_t peer, std::size_t needed) {
@@ -54,7 +68,7 @@ bool Cadence::is_deaf() const {
 
 Duration Cadence::patience() const {
   const Instant now = env_.now();
-  if (!last_entry_ || now >= *last_entry_ + kIdleAfter || now < quick_since_ + config_.trial)
+  if (!last_entry_ || now >= *last_entry_ + kIdleAfter || now < trial_since_ + config_.trial)
     return {};
   const Duration wanted = std::max(usual_gap_ * 3 / 2, kMinPatienceBeats * beat_period());
   return wanted < config_.election_timeout ? wanted : Duration{};

@@ -23,8 +23,8 @@ class Cadence {
 
   /// This replica has stopped leading. What it has learnt of gaps stays.
   void reset();
-  /// As leader, it has taken an entry.
-  void note_entry();
+  /// As leader, it has taken an entry of that size.
+  void note_entry(std::size_t bytes);
   /// `peer` has answered it. `needed` peers make a majority with the leader.
   void note_answer(std::size_t peer, std::size_t needed);
   /// A timer of this replica's, leading or not, has fired `delay` late.
@@ -56,6 +56,12 @@ class Cadence {
   Duration usual_gap_{};
   std::optional<Instant> last_entry_;
   Instant quick_since_;
+  /// The trial begins with the beats, and again with each surge of entries.
+  Instant trial_since_;
+  /// The bytes taken in the present second, and the most that the gaps were lately learnt under.
+  Instant second_since_;
+  std::size_t second_bytes_ = 0;
+  std::size_t tried_bytes_ = 0;
   std::map<std::size_t, Instant> answered_at_;
   Instant majority_at_;
   int unanswered_beats_ = 0;

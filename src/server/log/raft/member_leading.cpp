@@ -92,7 +92,7 @@ void Member::assign_shippers() {
 }
 
 Index Member::submit(wire::LogEntry entry) {
-  cadence_.note_entry();
+  cadence_.note_entry(entry.payload().size());
   return core_->submit(std::move(entry));
 }
 
