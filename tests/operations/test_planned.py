@@ -90,10 +90,12 @@ def test_alert_rules_name_real_metrics():
 
 
 def test_a_rolling_restart_skips_no_version(cluster, tmp_path):
-    record = tmp_path / "screen.jsonl"
+    record, start = tmp_path / "screen.jsonl", time.time()
 
     def messages():
-        return [json.loads(line) for line in record.read_text().split("\n")[:-1]]
+        """Not those of the generator's history, of which a screen is shown only part."""
+        shown = [json.loads(line) for line in record.read_text().split("\n")[:-1]]
+        return [message for message in shown if message.get("version", 0) > start]
 
     def await_results():
         seen = len(messages())
