@@ -34,14 +34,27 @@ excuse allowed, the test fails.
 The real runs had three gateways and `gen --profile stress --history 30` on tmpfs, with no other role. They shared a
 32-core VM that other jobs kept at a load of 60 to 90, so they are rough.
 
-RUNS
+| | Seconds | Hand-overs | Elections after the first |
+|---|---|---|---|
+| 0.3.0 | 45 | 1 | 1 |
+| Before the probes | 45, and 300 | 1, and 1 | 1, and 2 |
+| With probes | 45, 240 and 1,200 | 0, 1 and 0 | 1, 1 and 4 |
 
-The one hand-over with probes came 0.3 s after an election, at the height of the backfill, when the new leader had only a
-few probes. A leader is now not judged in its first 600 ms.
+So we did not reproduce the 12. The one hand-over with probes came 0.3 s after an election, at the height of the backfill, when the
+new leader had only a few probes. A leader is now not judged in its first 600 ms.
+
+## The election that every run had
+
+We first put all the elections down to the crowded machine. But every one of the six runs had one 2.3 to 3.6 s after its first,
+as the generator's backfill began. The leader had served its [trial](failover.md) on a nearly idle log and announced a patience of
+15 ms, and the first flood, with 40,000 new symbols, held it up for about 40. Each needless hand-over above followed that election.
+
+Gaps learnt under one load say nothing of a far heavier one. So a second with over 128 KiB of entries, and four times the
+recent most, starts the trial again. Of short runs at a load of 30 to 55, none of four kept their leader without this rule, and five of
+seven did with it. The price is that a leader which really fails within 2 s of a surge is replaced in 165 ms, and not 23.
 
 ## What remains
 
-The other changes were elections: followers [ran out of patience](failover.md) with a leader that had not been scheduled. We
-left the patience alone, since it could not be judged on that machine, and it decides how long a real failure lasts. A new leader
-now logs how long the last one had been silent, which tells the two causes apart. Twenty minutes without a change, on
-machines that run nothing else, have not been shown.
+The other elections were of leaders that had not been scheduled in time. We left the patience itself alone, since it could not be
+judged on that machine, and it decides how long a real failure lasts. A new leader now logs how long the last one had been silent. Twenty
+minutes without a change, with all roles on machines that run nothing else, have not been shown.

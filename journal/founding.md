@@ -84,7 +84,11 @@ For sabotage, the harness writes the file's list into the `vote` file at each st
 The schedules then show two histories. The random faults found a committed entry without a majority in about a
 quarter of 400 seeds, within their first 6 s.
 
-SWEEP
+On real processes, five of the nine tests in `test_mixed_files.py` fail with 0.3.0's program. The `changes` campaign fails with a
+build that obeys its file, at the first gateway that never rejoins.
+
+A first sweep of 20,000 seeds lost nothing, and found one fault. A leader that had been deposed without knowing it was asked for
+the fifth seat, had not heard of the fourth, and refused, which would have ended `gateways add`. It now says that it is waiting.
 
 ## What went wrong
 
