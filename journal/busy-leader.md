@@ -46,8 +46,8 @@ new leader had only a few probes. A leader is now not judged in its first 600 ms
 ## The election that every run had
 
 We first put all the elections down to the crowded machine. But every one of the six runs had one 2.3 to 3.6 s after its first,
-as the generator's backfill began. The leader had served its [trial](failover.md) on a nearly idle log and announced a patience of
-15 ms, and the first flood, with 40,000 new symbols, held it up for about 40. Each needless hand-over above followed that election.
+as the generator's backfill began. The leader had served its [trial](failover.md) on a nearly idle log and announced a short
+patience, and the first flood held it up for longer: 41 ms in the one run that logged it. Each needless hand-over above followed that election.
 
 Gaps learnt under one load say nothing of a far heavier one. So a second with over 128 KiB of entries, and four times the
 recent most, starts the trial again. Of short runs at a load of 30 to 55, none of four kept their leader without this rule, and five of
