@@ -5,8 +5,9 @@ import json
 import signal
 import sys
 import threading
+from pathlib import Path
 
-from faults import drill, report
+from faults import campaign, drill, report
 from faults.loads import Generated
 from faults.record import Record, read_timeline
 from faults.recorder import Recorder
@@ -43,6 +44,16 @@ def run_machine(options):
     drill.run_machine(options.cluster, options.spares, options.start, options.host, options.data)
 
 
+def run_campaign(options):
+    options.folder.mkdir(parents=True)
+    verdict = campaign.launch(options.name, options.folder, options.only)
+    print(report.to_text(verdict))
+    troubles = {name: trouble for name, trouble in verdict["troubles"].items() if trouble}
+    for name, trouble in troubles.items():
+        print(f"{name}: {trouble}")
+    sys.exit(bool(troubles) or not verdict["passed"])
+
+
 def check(options):
     faults = read_timeline(options.timeline) if options.timeline else []
     verdict = report.judge(
@@ -76,6 +87,11 @@ def main():
     command.set_defaults(run=run_machine)
     command.add_argument("--host", required=True)
     command.add_argument("--data", required=True)
+    command = commands.add_parser("campaign", help="run one campaign on this machine, as root")
+    command.set_defaults(run=run_campaign)
+    command.add_argument("name", choices=campaign.ALL)
+    command.add_argument("folder", type=Path)
+    command.add_argument("--only", default="", help="the scenarios whose names contain this")
     command = commands.add_parser("check", help="judge a record; needs no cluster")
     command.set_defaults(run=check)
     command.add_argument("folder")

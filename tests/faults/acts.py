@@ -59,12 +59,12 @@ def _machine(rig, pick):
 # Processes
 
 
-def kill(pick, phase_s=AT_CLOSE_S):
+def kill(pick, phase_s=AT_CLOSE_S, hold_s=HOLD_S):
     def act(rig, _):
         units = units_of(rig, pick(rig))
         wait_until(phase_s)
         stop(units)
-        time.sleep(HOLD_S)
+        time.sleep(hold_s)
         start(units)
 
     return act

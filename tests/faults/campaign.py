@@ -1,6 +1,7 @@
 """Runs one campaign in namespaces of its own, and leaves its record and report in a folder."""
 
 import dataclasses
+import itertools
 import json
 import os
 import subprocess
@@ -10,6 +11,7 @@ import traceback
 from pathlib import Path
 
 from faults import acts, report
+from faults.audits import AUDITS
 from faults.campaigns import CAMPAIGNS
 from faults.loads import Generated
 from faults.record import Fault, Record
@@ -17,6 +19,7 @@ from faults.recorder import Recorder
 from faults.rig import Rig, stop
 from support import wait_for
 
+ALL = CAMPAIGNS | AUDITS
 CORES = len(os.sched_getaffinity(0))
 CORES_FOR_FULL_LOAD = 6
 FULL_LOAD = CORES >= CORES_FOR_FULL_LOAD
@@ -85,8 +88,12 @@ def _run(campaign, folder, only):
         recorder.finish()
     stop(list(rig.units.values()))
     verdict = report.judge(Record(folder), faults, samples=4, tolerance_s=0.02)
+    for scenario, row in itertools.product(campaign.scenarios, verdict["faults"]):
+        if row["name"] == scenario.name and not troubles[scenario.name]:
+            unseen = {key: row[key] for key, test in scenario.shows.items() if not test(row[key])}
+            troubles[scenario.name] = f"it shows {unseen}" if unseen else None
     (folder / "report.json").write_text(json.dumps(verdict | {"troubles": troubles}))
 
 
 if __name__ == "__main__":
-    _run(CAMPAIGNS[sys.argv[1]], Path(sys.argv[2]), sys.argv[3])
+    _run(ALL[sys.argv[1]], Path(sys.argv[2]), sys.argv[3])

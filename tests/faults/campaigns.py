@@ -41,6 +41,13 @@ def outage(name, act, **options):
     return Scenario(name, act, single=False, shows={"refusing": bool}, **options)
 
 
+def without_correlators(name, seconds):
+    """Whole results stop, and groups go on."""
+    return Scenario(name, kill(some("correlator"), hold_s=seconds), single=False, shows={
+        "refusing": bool, "unaided": bool, "groups_skipped": lambda count: count == 0,
+    })
+
+
 def full_cut(name, *arguments):
     return Scenario(name, cut(*arguments), holds_messages=True)
 
@@ -144,6 +151,7 @@ RECOVERY = [
 
 MIXED = [
     outage("both correlators killed", kill(some("correlator"))),
+    without_correlators("both correlators lost for 8 s", 8),
     outage("both judges paused", pause(some("judge"), 0.012)),
     outage("both judges killed", kill(some("judge"), AT_RESULT_S)),
     Scenario("both relays killed", kill(some("relay")), single=False),

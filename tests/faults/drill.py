@@ -69,13 +69,8 @@ def _settings(name, remove=(), add=(), **changes):
 
 def _tapes(name, act, seconds, **options):
     """`act` is one of feed_acts.py, which expect the exchange to be the whole load."""
-    return Step(name, (RECORDER,), lambda recorder: act(None, _OnlyTapes(recorder.load.exchange)),
+    return Step(name, (RECORDER,), lambda recorder: feed_acts.on_tapes(act)(None, recorder),
                 seconds, **options)
-
-
-@dataclass
-class _OnlyTapes:
-    load: object
 
 
 def _replacement(hosts):

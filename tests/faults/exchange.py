@@ -49,7 +49,8 @@ class Source:
             rows.append(f"{tick_ns},{self.symbols[n]},{bid:g},{bid + 0.02:g}\n")
         if junk := self.junk:
             self.junk = 0
-            rows += [f"{tick_ns},J{tick_ns}.{n},{n % 2},{n % 2}\n" for n in range(junk)]
+            burst = f"{self.line.upper()}.J{tick_ns // TICK_NS}"
+            rows += [f"{tick_ns},{burst}.{n},{n % 2},{n % 2}\n" for n in range(junk)]
         if not self.silent:
             lag_ms = self.lag_ms + self._dice.uniform(0, JITTER_MS)
             self._on_the_way.append((tick_ns + lag_ms * 1e6, tick_ns, "".join(rows)))

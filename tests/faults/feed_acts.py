@@ -4,6 +4,7 @@ import contextlib
 import json
 import random
 import time
+from types import SimpleNamespace
 
 from faults.acts import HOLD_S, paused, wait_until
 from support import wait_for
@@ -13,6 +14,11 @@ SILENCE_S = 13  # Past the default `max_gap`.
 
 def wait(seconds):
     return lambda *_: time.sleep(seconds)
+
+
+def on_tapes(act):
+    """Gives one of these acts only the exchange of a `Mixed` load."""
+    return lambda rig, recorder: act(rig, SimpleNamespace(load=recorder.load.exchange))
 
 
 @contextlib.contextmanager

@@ -22,8 +22,8 @@ class Generated:
     lag_ms = 0  # The most that any of its lines is meant to be behind the clock.
     has_disorder = False
 
-    def __init__(self, profile="busy", seed=1):
-        self._market = ["--profile", profile, "--seed", seed]
+    def __init__(self, profile="busy", seed=1, *flags):
+        self._market = ["--profile", profile, "--seed", seed, *flags]
         self._naming = ["--line", LOAD_LINE]
         self.lines = [LOAD_LINE]
 
@@ -86,13 +86,13 @@ class Mixed(Generated):
     TAPES_MS = {"tape.near": 20, "tape.piped": 60, "tape.far": 900}
     LAG_MS, JITTER_MS = 150, 30
 
-    def __init__(self, profile, seed, instruments):
+    def __init__(self, profile, seed, instruments, exchange=None):
         super().__init__(profile, seed)
         self._market += [
             "--instruments", instruments, "--history", 40, "--lag", self.LAG_MS,
             "--jitter", self.JITTER_MS, "--churn", 2, "--junk", 1000,
         ]
-        self.exchange = Exchange(["tape.piped"], **self.TAPES_MS)
+        self.exchange = exchange or Exchange(["tape.piped"], **self.TAPES_MS)
         self.lines, self.lag_ms = [LOAD_LINE, *self.exchange.lines], self.exchange.lag_ms
 
     def start(self, recorder):

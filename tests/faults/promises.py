@@ -45,13 +45,13 @@ class Checker:
 
     def breaches(self):
         """The breaches of each promise, by its name."""
-        early = GroupsFirst(self._record, self._may_be_held, READING_S + self._tolerance_s)
+        early = GroupsFirst(self._record, self._tolerance_s)
         checks = {
             "durable": (self._load_is_stored, self._probes_are_stored),
             "replayable": (self._replay_agrees,),
             "true": (
                 self._results_are_right, self._instruments_are_counted,
-                self._groups_keep_their_names, early.nothing_is_disputed,
+                self._groups_keep_their_names, early.nothing_is_disputed, early.aid_is_told,
                 Sayings(self._record, self._returns).breaches,
             ),
             "sealed by the rules": (Sealing(self._record, self._tolerance_s).breaches,),
@@ -59,15 +59,15 @@ class Checker:
                 self._screens_are_ordered, self._crowd_is_ordered, self._skips_are_true,
                 early.versions_are_ordered, early.graphs_follow_their_groups,
             ),
-            "timely or marked": (
-                self._ages_are_honest, self._ages_cover_the_wait, early.ages_are_honest,
-            ),
+            "timely or marked": (self._ages_are_honest, self._ages_cover_the_wait),
             "never stale in disguise": (
                 self._latest_is_current, self._screens_are_told, self._quoting.silence_is_told,
+                early.missing_graphs_are_told,
             ),
             "one answer": (
                 self._screens_agree, self._history_agrees, self._look_ups_agree,
                 self._summaries_agree, self._subscribers_agree, early.groups_can_be_looked_up,
+                early.look_ups_agree,
             ),
             "faithful to the feed": (Faithfulness(self._record, self._returns).breaches,),
         }
@@ -115,6 +115,11 @@ class Checker:
             for name in sorted(names):
                 yield view, version, self._record.answers[name]
 
+    def _shown_results(self):
+        """Also those whose graphs never came, and whose groups no judge has checked again."""
+        graphless = ((each["view"], each["version"], each) for each in self._record.graphless())
+        return sorted([*self._live_results(), *graphless], key=lambda shown: shown[:2])
+
     def _replay_agrees(self):
         replayed = {(e["view"], e["version"]): e["digest"] for e in self._record.events["replayed"]}
         for view, version, result in self._live_results():
@@ -123,7 +128,7 @@ class Checker:
 
     def _results_are_right(self):
         """Every result by its own groups' edges, and some by the whole graph."""
-        results, exact, jobs = list(self._live_results()), self._chosen_for_exactness(), []
+        results, exact, jobs = self._shown_results(), self._chosen_for_exactness(), []
         for i, (name, version, result) in enumerate(results):
             era = self._record.era(version)
             if (result["view"], result["step"]) != (name, self._step):
@@ -143,13 +148,13 @@ class Checker:
 
     def _instruments_are_counted(self):
         counts = count_instruments(self._record, self._returns)
-        for view, version, result in self._live_results():
+        for view, version, result in self._shown_results():
             if (stated := result["instruments"]) != (count := counts.get(version)):
                 yield f"{version} {view}: the result says {stated} instruments, the log {count}"
 
     def _chosen_for_exactness(self):
         """The places of the first result after each fault's start, and of random others."""
-        results = list(self._live_results())
+        results = self._shown_results()
         chosen = set(random.Random(1).sample(range(len(results)), min(self._samples, len(results))))
         for fault, view in itertools.product(self._faults, self._record.views):
             later = (i for i, (of, v, _) in enumerate(results) if of == view and v > fault.start)
@@ -158,7 +163,7 @@ class Checker:
 
     def _groups_keep_their_names(self):
         for view in self._record.views:
-            results = {v: result for of, v, result in self._live_results() if of == view}
+            results = {v: result for of, v, result in self._shown_results() if of == view}
             yield from naming.breaches(results, self._step)
 
     def _screens_are_ordered(self):
@@ -220,7 +225,9 @@ class Checker:
                        "held": held}
 
     def _ages_are_honest(self):
-        events = self._record.results("message", "latest", "subscribed", lost=True)
+        events = self._record.results(
+            "message", "latest", "subscribed", "early", "early latest", lost=True
+        )
         for event in [*events, *self._crowd_events("result", lost=True)]:
             message = event["message"]
             version, late = message["version"], message["late"]
@@ -239,19 +246,22 @@ class Checker:
         Slow reading cannot move these moments, so no client is excused and none is given time.
         """
         decided_ms = {}
-        for view, version, result in self._live_results():
+        for view, version, result in self._shown_results():
             stated = result["stages_ms"]["decided"]
             decided_ms[view, version] = min(stated, decided_ms.get((view, version), stated))
         lacked_at = self._last_seen_lacking()
-        events = self._record.results("message", "latest", "subscribed")
+        events = self._record.results("message", "latest", "subscribed", "early", "early latest")
         for event in [*events, *self._crowd_events("result")]:
             version, age_ms = event["message"]["version"], event["message"]["age_ms"]
             key = event["view"], version
             moments = {
                 "it was asked for": event.get("asked") or event.get("dialed", version),
                 "it was decided": version + decided_ms.get(key, 0) / 1000,
-                "its publisher still lacked it": lacked_at.get((event["publisher"], *key), version),
             }
+            # A publisher has a version's groups while it still lacks the whole result.
+            if not event.get("kind", "").startswith("early"):
+                lacked = lacked_at.get((event["publisher"], *key), version)
+                moments["its publisher still lacked it"] = lacked
             for what, moment in moments.items():
                 if moment - version > age_ms / 1000 + self._tolerance_s:
                     yield (f"{event['at']:.3f}: {version} from {event['publisher']} has age_ms = "
@@ -278,13 +288,14 @@ class Checker:
         return lacked_at
 
     def _latest_is_current(self):
-        first_had = {}
-        for event in sorted(self._record.results("message", "latest"), key=lambda e: e["at"]):
-            version = event["message"]["version"]
-            since = first_had.setdefault((event["publisher"], event["view"], version), event["at"])
-            if event.get("asked", since) - since > self._step + 1 + self._tolerance_s:
-                yield f"{event['at']:.3f}: {event['publisher']} still served {version} as current"
-        for event in self._record.events["latest"]:
+        for kinds in ("message", "latest"), ("early", "early latest"):
+            first_had = {}
+            for event in sorted(self._record.results(*kinds), key=lambda e: e["at"]):
+                publisher, version = event["publisher"], event["message"]["version"]
+                since = first_had.setdefault((publisher, event["view"], version), event["at"])
+                if event.get("asked", since) - since > self._step + 1 + self._tolerance_s:
+                    yield f"{event['at']:.3f}: {publisher} still served {version} as current"
+        for event in self._record.events["latest"] + self._record.events["early latest"]:
             if (event["status"], event["message"]["type"]) not in ((200, "result"), (503, "stale")):
                 yield f"{event['at']:.3f}: /v1/latest gave {event['status']} {event['message']}"
 
@@ -369,10 +380,13 @@ def _check_results(returns, jobs):
         narrowed, view = era.narrowed(returns, name, result), era.views[name]
         result = result | {"instruments": len(narrowed.symbols)}  # The true count is judged apart.
         try:
-            if is_exact:
-                Window(narrowed, result["version"], view).check(result)
-            else:
-                Sketch(narrowed, view, result).check(result)
+            window = (
+                Window(narrowed, result["version"], view) if is_exact
+                else Sketch(narrowed, view, result)
+            )
+            if "digest" not in result:
+                result |= {"edges": window.edges, "digest": window.digest()}
+            window.check(result)
         except (AssertionError, KeyError) as error:
             breaches.append(f"{result['version']} {result['view']}: {error}")
     return breaches

@@ -2,7 +2,7 @@
 
     python_client.py produce LINE TAPE live|history CLUSTER
     python_client.py twin LINE TAPE CLUSTER
-    python_client.py subscribe VIEW CLUSTER
+    python_client.py subscribe VIEW whole|groups CLUSTER
 """
 
 import dataclasses
@@ -55,9 +55,9 @@ def twin(line, path, cluster):
                            numbers=itertools.islice(numbers, len(rows)))
 
 
-def subscribe(view, cluster):
+def subscribe(view, form, cluster):
     """Prints each message with the API's names for its fields."""
-    for message in comove.subscribe(cluster, view):
+    for message in comove.subscribe(cluster, view, groups_first=form == "groups"):
         fields = {"type": type(message).__name__.lower(), **dataclasses.asdict(message)}
         for group in fields.get("groups", []):
             for mark in "rests_on", "warming_up":
@@ -65,6 +65,10 @@ def subscribe(view, cluster):
                     del group[mark]
         if isinstance(message, comove.Skipped):
             fields |= {"from": message.first, "to": message.last}
+        if fields["type"] == "groups":
+            fields["type"] = "result"
+        if isinstance(message, comove.Graph) and message.digest is None:
+            fields = {"type": "graph", "version": message.version, "graph_missing": True}
         print(json.dumps(fields), flush=True)
 
 

@@ -30,10 +30,10 @@ class Quoting:
 
     def silence_is_told(self):
         record = self._record
-        for event in record.results("message", "latest", "subscribed"):
+        for event in record.results("message", "latest", "subscribed", "early", "early latest"):
             if self.is_silent(version := event["message"]["version"]):
                 yield f"{event['at']:.3f}: {version} was served, though every source was silent"
-        for event in record.events["message"] + record.events["latest"]:
+        for event in record.events["message"] + record.events["latest"] + record.events["early"]:
             stale = event["message"]
             if stale["type"] == "stale" and stale["reason"] == "no quotes":
                 since = range(stale["last_version"], int(event["at"]) + 2, self._step)

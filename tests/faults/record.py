@@ -15,8 +15,24 @@ from faults.eras import eras_of
 
 # What may differ between two messages that give the same answer.
 DELIVERY_FIELDS = ("late", "age_ms", "history", "events")
+GRAPH_FIELDS = ("edges", "digest", "graph_missing", "disputed")
+# What may also differ between a result's early and its whole form.
+FORM_FIELDS = (*DELIVERY_FIELDS, *GRAPH_FIELDS, "graph_pending", "stages_ms")
 # A version that closed this shortly before a lost part of the log may have had its result in it.
 LOSS_MARGIN_S = 2
+
+
+def _name_of(answer):
+    return hashlib.sha1(json.dumps(answer, sort_keys=True).encode()).hexdigest()[:16]
+
+
+def _heading(result):
+    return {key: result[key] for key in ("type", "version", *DELIVERY_FIELDS) if key in result}
+
+
+def groups_part(result):
+    """A name for all that a result says whether or not it has its graph."""
+    return _name_of({key: value for key, value in result.items() if key not in FORM_FIELDS})
 
 
 class Journal:
@@ -27,24 +43,30 @@ class Journal:
         self._lock = threading.Lock()
         self._answers = set()
         self.newest = {}  # By view, the highest version of any result so far.
+        self.newest_early = {}  # The same for screens that take groups first.
 
     def note(self, kind, **fields):
         event = {"kind": kind, "at": time.time(), **fields}
         with self._lock:
             is_result = fields.get("message", {}).get("type") == "result"
-            if is_result and kind not in ("subscribed", "early"):
+            if is_result and kind == "early":
+                view, version = fields["view"], fields["message"]["version"]
+                self.newest_early[view] = max(version, self.newest_early.get(view, 0))
+            elif is_result and kind in ("early latest", "early look-up"):
+                result = fields["message"]
+                event["message"] = _heading(result) | {"groups_part": groups_part(result)}
+            elif is_result and kind != "subscribed":
                 event["message"] = self._shorten(fields["message"])
             self._file.write(json.dumps(event) + "\n")
 
     def _shorten(self, result):
         answer = {key: value for key, value in result.items() if key not in DELIVERY_FIELDS}
-        name = hashlib.sha1(json.dumps(answer, sort_keys=True).encode()).hexdigest()[:16]
+        name = _name_of(answer)
         if name not in self._answers:
             self._answers.add(name)
             self.newest[result["view"]] = max(result["version"], self.newest.get(result["view"], 0))
             self._file.write(json.dumps({"kind": "answer", "name": name, "result": answer}) + "\n")
-        kept = ("type", "version", *DELIVERY_FIELDS)
-        return {key: result[key] for key in kept if key in result} | {"answer": name}
+        return _heading(result) | {"answer": name}
 
     def close(self):
         self._file.close()
@@ -117,7 +139,13 @@ class Record:
     def standing_answers(self):
         """Each distinct result that a client had, and that the log did not lose."""
         events = self.results("message", "latest", "look-up", "history")
-        return [self.answers[name] for name in {e["message"]["answer"]: 0 for e in events}]
+        whole = [self.answers[name] for name in {e["message"]["answer"]: 0 for e in events}]
+        return whole + self.graphless()
+
+    def graphless(self):
+        """Each distinct result that history has without its graph."""
+        results = (event["result"] for event in self.events["graphless"])
+        return list({groups_part(result): result for result in results}.values())
 
     def line_of(self, symbol):
         return (

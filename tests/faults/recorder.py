@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import json
 import os
@@ -110,7 +111,9 @@ class Recorder:
         if self._uses_python_client:
             # Clients that name no view must keep to the one that was first when they started.
             first = self.views[0]
-            self._listen(self._python_command("subscribe", ""), "subscribed", "python", first)
+            subscribe = functools.partial(self._python_command, "subscribe", "")
+            self._listen(subscribe("whole"), "subscribed", "python", first)
+            self._listen(subscribe("groups"), "early", "python groups", first)
             self._listen(self.target.command("watch", "--json"), "message", "watch", first)
         for address, questions in itertools.product(publishers, [self._latest, self._look_ups]):
             arguments = self.target, address, questions, self.note, self._stop_polling
@@ -151,6 +154,7 @@ class Recorder:
     def note_lost_tail(self, since):
         """The gateways are down, and may have lost whatever they took after the time `since`."""
         self._journal.newest.clear()
+        self._journal.newest_early.clear()
         self.note("tail lost", since=since)
 
     def _has_crowd_joined(self):
@@ -159,7 +163,11 @@ class Recorder:
         return len(set(links)) == self._crowd_size * min(2, len(self.target.publishers))
 
     def _latest(self):
-        return [(f"/v1/latest?view={view}", "latest", {"view": view}) for view in self.views]
+        return [
+            (f"/v1/latest?view={view}{query}", kind, {"view": view})
+            for view in self.views
+            for query, kind in (("", "latest"), ("&groups_first=true", "early latest"))
+        ]
 
     def _look_ups(self):
         """The newest result that any screen has had, which no publisher may deny."""
@@ -168,6 +176,10 @@ class Recorder:
             (f"/v1/results/{version}?view={view}", "look-up",
              {"view": view, "version": version, "known": known})
             for view, version in list(self._journal.newest.items())
+        ] + [
+            (f"/v1/results/{version}?view={view}&groups_first=true", "early look-up",
+             {"view": view, "version": version, "known": known})
+            for view, version in list(self._journal.newest_early.items())
         ]
 
     def run(self, coroutine):

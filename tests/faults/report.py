@@ -65,6 +65,15 @@ def _worst_groups_ms(record, versions):
     return round(1000 * max(delays, default=0))
 
 
+def _groups_skipped(record, versions):
+    """How many of those versions had a view whose groups did not reach `watch`."""
+    shown = {
+        (event["view"], event["message"]["version"])
+        for event in record.results("early", lost=True) if event["publisher"] is None
+    }
+    return sum(any((view, v) not in shown for view in record.era(v).views) for v in versions)
+
+
 def _acknowledgements(record):
     """By version, the longest that a probe quote of that window waited for its receipt."""
     acked_at, waits, step = record.acknowledgements(), defaultdict(float), record.rules.step
@@ -86,6 +95,11 @@ def _row(record, fault, versions, delays, acknowledgements):
         "single": fault.single,
         "versions": len(versions),
         "skipped": skipped,
+        "groups_skipped": _groups_skipped(record, versions),
+        "unaided": len({
+            event["message"]["version"] for event in record.results("early", lost=True)
+            if event["message"].get("unaided") and event["message"]["version"] in versions
+        }),
         "worst_groups_ms": _worst_groups_ms(record, versions),
         "worst_ms": worst_ms,
         "worst_ack_ms": round(1000 * max((acknowledgements[v] for v in versions), default=0)),
@@ -116,8 +130,8 @@ def to_text(report):
         lines += [f"    {breach}" for breach in breaches[:BREACHES_SHOWN]]
     columns = {
         "name": "Fault", "versions": "Versions", "skipped": "Skipped",
-        "worst_groups_ms": "Worst groups, ms", "worst_ms": "Worst result, ms",
-        "worst_ack_ms": "Worst receipt, ms",
+        "groups_skipped": "Without groups", "worst_groups_ms": "Worst groups, ms",
+        "worst_ms": "Worst result, ms", "worst_ack_ms": "Worst receipt, ms",
     }
     lines += ["", f"| {' | '.join(columns.values())} | Limits |", "|---" * (len(columns) + 1) + "|"]
     for row in report["faults"]:

@@ -181,10 +181,13 @@ class Sealing:
 
 def _seals(record):
     seals = {}
-    for event in sorted(record.results("message", "latest"), key=lambda event: event["at"]):
-        result = record.answers[event["message"]["answer"]]
-        at = result["version"] + result["stages_ms"]["sealed"] / 1000
-        seals.setdefault(result["version"], Seal(at, set(result["missing_lines"]), event["at"]))
+    for event in record.results("message", "latest", "early"):
+        result = record.answers.get(event["message"].get("answer"), event["message"])
+        if "stages_ms" in result:  # The Python client does not pass them on.
+            at = result["version"] + result["stages_ms"]["sealed"] / 1000
+            first = Seal(at, set(result["missing_lines"]), event["at"])
+            seal = seals.setdefault(result["version"], first)
+            seal.known_at = min(seal.known_at, event["at"])
     return seals
 
 

@@ -34,10 +34,10 @@ class Sketch(Window):
 
     @property
     def edges(self):
-        return self._result["edges"]
+        return self._result.get("edges")
 
     def digest(self):
-        return self._result["digest"]
+        return self._result.get("digest")
 
     def has_clique(self, among, size):
         return False

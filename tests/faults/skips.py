@@ -12,9 +12,8 @@ class Skips:
     def __init__(self, record, quoting, tolerance_s):
         self._record, self._quoting, self._tolerance_s = record, quoting, tolerance_s
         self._decided_at = defaultdict(dict)  # By view and version, for results that screens get.
-        graphless = [event["result"] for event in record.events["graphless"]]
-        self._graphless = {(result["view"], result["version"]) for result in graphless}
-        for result in record.standing_answers() + graphless:
+        self._graphless = {(result["view"], result["version"]) for result in record.graphless()}
+        for result in record.standing_answers():
             if not result.get("no_quotes"):
                 at = result["version"] + result["stages_ms"]["decided"] / 1000
                 self._decided_at[result["view"]][result["version"]] = at

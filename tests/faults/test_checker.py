@@ -376,6 +376,37 @@ def dispute_a_group(record):
     answer(record)["disputed"] = [1]
 
 
+def leave_a_member_out_where_no_graph_came(record):
+    result = copy.deepcopy(answer(record)) | {"graph_missing": True}
+    del result["edges"], result["digest"], result["groups"][0]["members"][0]
+    record.events["graphless"].append({"view": result["view"], "result": result})
+
+
+def claim_help_while_unaided(record):
+    answer(record).update(unaided=True, searchers=1)
+
+
+def blame_the_graph(kind, last_version):
+    def falsify(record):
+        stale = {"type": "stale", "reason": "no graph", "last_version": last_version}
+        record.events[kind].append(record.events[kind][-1] | {"message": stale})
+
+    return falsify
+
+
+def deny_groups_that_were_shown(record):
+    record.events["early look-up"][-1] |= {"status": 404, "message": {"type": "error"}}
+
+
+def poll_other_groups(record):
+    record.results("early latest")[-1]["message"]["groups_part"] = "other"
+
+
+def go_on_serving_old_groups(record):
+    poll = record.results("early latest")[0]
+    record.events["early latest"].append(poll | {"asked": poll["at"] + 5, "at": poll["at"] + 5})
+
+
 def summary(record, subject):
     return next(e["body"] for e in record.events["summary"] if e["subject"] == subject)
 
@@ -412,8 +443,15 @@ DETAILS = [
     (tell_another_digest_later, "another graph"),
     (never_tell_a_graph, "never told of the graph"),
     (leave_out_early_groups, "did not await"),
-    (deliver_early_groups_late_unmarked, "not told the age"),
+    (deliver_early_groups_late_unmarked, "not marked late"),
     (dispute_a_group, "disputes"),
+    (leave_a_member_out_where_no_graph_came, "could be extended"),
+    (claim_help_while_unaided, "cannot have helped"),
+    (blame_the_graph("early", last_version=0), "falsely blamed the graph"),
+    (blame_the_graph("message", last_version=2**40), "falsely blamed the graph"),
+    (deny_groups_that_were_shown, "for the groups of"),
+    (poll_other_groups, "for the groups of"),
+    (go_on_serving_old_groups, "still served"),
     (excuse_a_skip_with("no graph"), "false reason"),
     (leave_a_member_out, "could be extended"),
     (add_a_stranger_to_a_group, "not a clique"),

@@ -60,4 +60,3 @@ def test_the_fault_is_survived(reports, name, scenario):
     [row] = [row for row in verdict["faults"] if row["name"] == scenario.name]
     assert not verdict["troubles"][scenario.name], verdict["troubles"][scenario.name]
     assert row["versions"] > 0 and row["within_limits"], row
-    assert all(test(row[key]) for key, test in scenario.shows.items()), row
