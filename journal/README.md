@@ -89,6 +89,8 @@ options that lost.
 | [subscriptions](subscriptions.md) | Keeping a subscriber to one cluster and one view |
 | [gaps](gaps.md) | Giving the true reason why a version has no result |
 | [lean-stream](lean-stream.md) | Reaching ten thousand screens by sending only what changed |
+| [two-messages](two-messages.md) | Storing and sending a result whose graph comes later, or never |
+| [crowds-and-history](crowds-and-history.md) | Why a crowd that dialled at once never settled, and keeping history out of the stream's way |
 | [related-names](related-names.md) | Answering what moves with any name, for many screens at once |
 | [events](events.md) | Events that noise does not raise |
 | [screen](screen.md) | A steady screen over results that change every second |

@@ -54,6 +54,18 @@ TEST_F(PublisherTest, SparesAreNotStarvedWhenEachTurnOfTheLoopIsSlow) {
   for (Screen& one : crowd) ASSERT_EQ(one.take(), "1; 2; ");
 }
 
+TEST_F(PublisherTest, AWholeCrowdIsToldThatItIsStale) {
+  run_to(1500ms);
+  std::deque<Screen> crowd(3001);
+  for (Screen& one : crowd) {
+    one.subscription = publisher->subscribe("default", {}, [&one] { one.pull(); });
+    one.pull();
+  }
+  feeding = false;
+  run_to(3200ms);
+  for (Screen& one : crowd) ASSERT_EQ(one.take(), "1; no new version; ");
+}
+
 TEST_F(PublisherTest, GoesStaleAStepAndASecondAfterTheLastVersionAndRecovers) {
   run_to(1500ms);
   attach();

@@ -15,6 +15,8 @@ constexpr std::int64_t kMaxBatch = 512;
 /// A write with TLS takes about 20 us, so this many threads write as fast as a network carries.
 constexpr unsigned kMaxWriters = 4;
 constexpr std::size_t kScreensPerTask = 16;
+constexpr std::size_t kSlices = 16;
+constexpr std::size_t kLeastSlice = 128;
 
 }  // namespace
 
@@ -47,9 +49,19 @@ void Dispatcher::announce(const std::function<Turn(const Screen&)>& turn_of) {
 
 void Dispatcher::wake_idle() {
   std::erase_if(screens_, [](const auto& screen) { return screen.expired(); });
-  for_each([](Screen& screen) {
-    if (screen.waits_.none()) screen.wake_();
-  });
+  unswept_ = screens_.size();
+  sweep();
+}
+
+void Dispatcher::sweep() {
+  const std::size_t slice = std::min(unswept_, std::max(kLeastSlice, screens_.size() / kSlices));
+  for (std::size_t visited = 0; visited < slice; ++visited) {
+    sweep_at_ = (sweep_at_ + 1) % screens_.size();
+    const auto screen = screens_[sweep_at_].lock();
+    if (screen && screen->waits_.none()) screen->wake_();
+  }
+  unswept_ -= slice;
+  sweeper_ = unswept_ == 0 ? nullptr : env_.after(0s, [this] { sweep(); });
 }
 
 void Dispatcher::wake(const Screens& screens) {

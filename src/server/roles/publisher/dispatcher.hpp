@@ -50,7 +50,8 @@ class Dispatcher {
   /// Wakes each screen in the turn that is given for it.
   void announce(const std::function<Turn(const Screen&)>& turn_of);
 
-  /// Wakes all screens but those that are waiting their turn.
+  /// Wakes all screens but those that are waiting their turn. That takes milliseconds for a crowd,
+  /// so it goes on in slices, between which a new result can pass.
   void wake_idle();
 
  private:
@@ -59,6 +60,7 @@ class Dispatcher {
   /// The node's thread and a few helpers wake different screens at once.
   void wake(const Screens& screens);
   void wake_waiting();
+  void sweep();
   void set_timer();
 
   Env& env_;
@@ -68,6 +70,11 @@ class Dispatcher {
   Instant free_at_;
   /// Runs for as long as any screen is waiting.
   Handle timer_;
+  /// Where wake_idle() has got to, and how many screens it has yet to visit. It goes round and
+  /// round, so that a new call does not set the last ones back.
+  std::size_t sweep_at_ = 0;
+  std::size_t unswept_ = 0;
+  Handle sweeper_;
   Crew writers_;
 };
 
