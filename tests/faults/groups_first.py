@@ -123,12 +123,13 @@ class GroupsFirst:
         decided_at = defaultdict(dict)
         for (view, version), [result, *_] in self._stored.items():
             decided_at[view][version] = version + result["stages_ms"]["decided"] / 1000
-        for kind in "message", "latest", "subscribed", "early", "early latest":
+        for kind in "message", "latest", "early", "early latest":
             for event in self._record.events[kind]:
                 stale, at = event["message"], event["at"] + self._tolerance_s
                 if stale["type"] != "stale" or stale["reason"] != "no graph":
                     continue
-                is_ahead = self._record.is_lost(at, at) or any(
+                # Our clients pass on a publisher's reason beside a version of their own.
+                is_ahead = not event["publisher"] or self._record.is_lost(at, at) or any(
                     version > stale["last_version"] and decided <= at
                     for version, decided in decided_at[event["view"]].items()
                 )

@@ -389,7 +389,7 @@ def claim_help_while_unaided(record):
 def blame_the_graph(kind, last_version):
     def falsify(record):
         stale = {"type": "stale", "reason": "no graph", "last_version": last_version}
-        record.events[kind].append(record.events[kind][-1] | {"message": stale})
+        record.events[kind].append(delivery(record) | {"kind": kind, "message": stale})
 
     return falsify
 
