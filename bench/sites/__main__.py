@@ -120,7 +120,7 @@ class Trial:
         )
         sleep_until(self._end)
         process.send_signal(signal.SIGINT)
-        return {"part": part} | json.loads(process.communicate()[0].splitlines()[-1])
+        return {"part": part, **json.loads(process.communicate()[0].splitlines()[-1])}
 
     def run_screen(self) -> Json:
         sleep_until(self._options.start)

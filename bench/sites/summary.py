@@ -3,6 +3,7 @@
 import json
 import statistics
 import sys
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
@@ -62,7 +63,7 @@ def of_screen(messages: list[Json], start: int) -> Json:
 
 
 def summarize(reports: list[Json], start: int) -> Json:
-    parts = sorted((r for r in reports if "part" in r), key=lambda report: report["part"])
+    parts = sorted((r for r in reports if "part" in r), key=itemgetter("part"))
     screens = [of_screen(report["screen"], start) for report in reports if "screen" in report]
     return {
         "acknowledged_ms": {
