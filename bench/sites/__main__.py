@@ -116,6 +116,7 @@ class Trial:
     def run_producer(self, part: int) -> Json:
         process = self._launch(
             "gen", "--json", "--start", self._options.start, "--part", f"{part}/{self._lines}",
+            "--line", f"part-{part}",
             *self._options.gen,
         )
         sleep_until(self._end)
