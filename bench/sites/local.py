@@ -45,10 +45,10 @@ TRIALS = {
     "overload": Trial(1, 40, lines_a_site=8),
     "desk-none": Trial(0, 0.3, "desk", lines_a_site=1),
     "desk-one": Trial(1, 0.3, "desk", lines_a_site=1),
-    "near": Trial(3, 3, "stress", 30, 1, True),
-    "distance": Trial(3, 3, "stress", 30, 1, True, (0, 80, 200)),
-    "cut": Trial(3, 3, "stress", 85, 1, True, (0, 0, 0), cut_s=60),
-    "strikes": Trial(3, 3, "stress", 60, 1, True, strikes=STRIKES),
+    "near": Trial(3, 1, "market", 30, 1, True),
+    "distance": Trial(3, 1, "market", 30, 1, True, (0, 80, 200)),
+    "cut": Trial(3, 1, "market", 85, 1, True, (0, 0, 0), cut_s=60),
+    "strikes": Trial(3, 1, "market", 60, 1, True, strikes=STRIKES),
 }
 
 
@@ -63,7 +63,7 @@ def plan(options: argparse.Namespace, trial: Trial, folder: Path, lines: int) ->
     hosts.write_text("".join(
         f"{host} 8 {f'@s{site}' if site else ''}\n" for host, site in hosts_of(trial).items()
     ))
-    flags = ["--secure", "--port", options.port, "--instruments", 40_000, "--searchers", 2]
+    flags = ["--secure", "--port", options.port, "--instruments", 12_000, "--searchers", 2]
     flags += [word for s in range(trial.sites) for word in ("--site", f"s{s + 1}=part-*")]
     flags += [word for n in range(lines) for word in ("--line", f"part-{n + 1}")]
     command = [options.binary, "plan", "--hosts", hosts, "--out", file, *flags]
@@ -87,7 +87,7 @@ async def play(options: argparse.Namespace, trial: Trial, folder: Path) -> Json:
     logs = max(trial.sites, 1)
     lines = logs * trial.lines_a_site
     file = plan(options, trial, folder, lines)
-    start = int(time.time()) + (20 if trial.all_roles else 8)
+    start = int(time.time()) + (12 if trial.all_roles else 8)
     files, relays = {}, []
     for site, round_trip_ms in enumerate(trial.round_trips_ms, 1):
         cut_at = start + CUT_AT_S + 0.5

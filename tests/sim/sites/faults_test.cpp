@@ -1,4 +1,6 @@
 // The promises hold across sites when machines, disks and the tails of logs are lost.
+#include <set>
+
 #include "market/quote_codec.hpp"
 #include "roles/gateway/sealer.hpp"
 #include "sim/sites/expectations.hpp"
@@ -197,6 +199,11 @@ TEST(SiteTrouble, HistoryThatIsFarAheadOfAnotherSitesWaitsOnItsOwnDisk) {
   sites.world.run_for(10s);
   EXPECT_THAT(sites.status(sites.leader("east")).detail(), HasSubstr("linked"));
   EXPECT_EQ(to_version(sites.status(sites.leader("")).version()), start + kVersions * 1s);
+  // A hundred versions were due at once. Sealing them in one turn would have cost the leader its
+  // lead.
+  std::set<std::int64_t> moments;
+  for (const auto& [version, step] : sites.steps()) moments.insert(step.sealed_at_ns());
+  EXPECT_EQ(moments.size(), kVersions);
 }
 
 /// Each test breaks something on purpose, and the audit must notice.

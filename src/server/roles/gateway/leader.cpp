@@ -19,6 +19,8 @@ namespace {
 
 /// History can make thousands of versions due at once; the log's own timers must run in between.
 constexpr int kMaxSealsPerTurn = 16;
+/// A seal of this many instruments takes milliseconds, and is the last of its turn.
+constexpr std::size_t kLargeSeal = 10'000;
 constexpr Duration kClockRetry = 10ms;
 
 [[noreturn]] void throw_fenced(const std::string& line) {
@@ -268,9 +270,15 @@ std::optional<Duration> Leader::seal_due_versions() {
   for (int seals = 0; seals < kMaxSealsPerTurn; ++seals) {
     if (std::exchange(was_congested_, is_congested())) sealer_.start_afresh(env_.now());
     if (was_congested_) return std::nullopt;
+    if (after_large_seal_) return std::nullopt;
     const Sealer::Decision decision = sealer_.decide(ledger_, env_.now(), *clock);
     if (!decision.seal) return decision.wait;
     seal(*decision.seal, *clock);
+    if (ledger_.book().listings().all().size() < kLargeSeal) continue;
+    after_large_seal_ = env_.after(0s, [this] {
+      after_large_seal_.reset();
+      poll();
+    });
   }
   return 0s;
 }

@@ -120,6 +120,7 @@ class Leader {
   /// The batch in hand. It is copied for the log, so that this memory stays in the cache.
   std::vector<Quote> quotes_;
   Handle timer_;
+  Handle after_large_seal_;
 };
 
 }  // namespace comove

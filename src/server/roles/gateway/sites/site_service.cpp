@@ -38,6 +38,10 @@ void SiteService::receive(Caller& caller, const wire::SiteMessage& message) {
   caller.heard_at = env_.now();
   if (leader_ == nullptr) return;
   if (message.has_prices()) {
+    caller.resting = env_.after(0s, [this, &caller] {
+      caller.resting.reset();
+      attend();
+    });
     leader_->take(caller.session.line, message.prices());
   } else if (message.pulse().at_ns() > 0) {
     leader_->take(caller.session.line, message.pulse());
@@ -75,7 +79,8 @@ void SiteService::set_leader(Leader* leader, std::uint64_t term) {
 
 void SiteService::attend() {
   for (Caller& caller : callers_) {
-    const bool paused = leader_ != nullptr && !leader_->may_send(caller.session);
+    const bool paused =
+        leader_ != nullptr && (caller.resting || !leader_->may_send(caller.session));
     if (std::exchange(caller.paused, paused) != paused) caller.link->set_paused(paused);
     if (paused) caller.heard_at = env_.now();
     acknowledge(caller);

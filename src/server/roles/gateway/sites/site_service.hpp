@@ -47,6 +47,8 @@ class SiteService {
     std::optional<News> told;  ///< In its last receipt of this leadership.
     bool paused = false;
     Instant heard_at;
+    /// Set from a part to the next turn of the loop, so that a backlog does not hold up the log.
+    Handle resting;
   };
 
   void receive(Caller& caller, const wire::SiteMessage& message);
