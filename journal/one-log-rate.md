@@ -47,7 +47,9 @@ quotes a second. They were taken between calls of `epoll_wait`, over 8 s.
 Three ways were considered.
 
 - **Every link on a thread** is the simplest. But each message then costs two more wake-ups, a batch's
-  acknowledgement crosses six, and a laptop's gateway would have threads that it has no use for.
+  acknowledgement crosses six, and a laptop's gateway would have threads that it has no use for. At
+  4,000 instruments and 300,000 quotes a second here, a leader then took 1,190 ns a quote in all its
+  threads. With its links on the loop it took 790 to 905, and 0.3.0 took 800 to 920.
 - **Sockets on the loop, and only parsing on lanes,** which the simulator would see. On machines, with the
   lanes but no threads for links, the loop was 96% busy at 10 million and fell seconds behind. Parsing is
   about a third of what the links' threads do, so this might just have kept up, with no slack. We did not build it.
