@@ -33,6 +33,11 @@ Nanoseconds a quote here, overloaded by eight lines of `world`:
 | Unpacking | | 50 | 33 |
 | Booking | | | 7-8 |
 
+The threads buy rate with cores, and do not save any: a leader's threads together cost about a third more
+for each quote than 0.3.0's. With the VM at a load of 30, the log took 16.7 million a second, where 0.3.0 had taken 7.5 at a
+load of 20. At a load of 60, when the whole benchmark got only three cores or so, one pair of runs gave 8.5 against 6.7, and
+another, at 40,000 instruments, 6.1 against 7.0.
+
 The longest turns of the loop, in milliseconds of processor time here, at 100,000 instruments and 3 million
 quotes a second. They were taken between calls of `epoll_wait`, over 8 s.
 
@@ -99,6 +104,15 @@ hedge off, and the copies lengthened the next pause. A line with over 5,000 quot
   lane would add two wake-ups to the path from a close to the screens. Applying a seal parses it and
   encodes it again for the readers. Cutting the step out of the record's bytes would save about 0.5 ms at
   40,000 instruments, and is not done.
+
+## What is not known
+
+The runs on machines were made before the `book` lane, the checkpoints in turn and the hedge's longer
+patience, and no machines could be had afterwards. They took 10 million with a p99 of 72 to 76 ms, and 40 with the log in
+memory. So the target for the tail is not shown to be met, and the disks may yet forbid it: each had one or two
+syncs a second of 20 to 50 ms. Two thirds of the writer's time went to the kernel's clearing of fresh pages for
+the file cache, which is slow on a VM that has not yet used its memory. Dropping a segment's pages once they
+are synced is the next thing to try, though readers of old steps would then go to the disk.
 
 ## Threads and tests
 

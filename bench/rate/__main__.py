@@ -2,7 +2,8 @@
 
 Prints a JSON line for each rate: the quotes acknowledged a second, the time from a quote's due
 time to its acknowledgement, and what each thread of the leader and of a follower cost. A rate past
-the log's limit shows that limit. Any release can be measured, since `--generator` feeds them all.
+the log's limit shows that limit. Any release can be measured. The baseline needs its own
+generator, and `--profile stress --instruments 40000`.
 """
 
 import argparse
@@ -55,7 +56,7 @@ def plan(options: argparse.Namespace, folder: Path) -> Path:
 
 def play(options: argparse.Namespace, cluster: Path, rate: int, gateways: list[int]) -> Json:
     start = int(time.time()) + LEAD_S
-    gen = [options.generator, "gen", "--json", "--cluster", cluster, "--profile", "world"]
+    gen = [options.generator, "gen", "--json", "--cluster", cluster, "--profile", options.profile]
     gen += ["--instruments", options.instruments, "--rate", rate, "--seed", options.seed]
     gen += ["--start", start, "--history", HISTORY_S]
     with contextlib.ExitStack() as stack:
@@ -105,6 +106,7 @@ def main() -> None:
     parser.add_argument("--binary", type=Path, default=BINARY, help="the gateways' program")
     parser.add_argument("--generator", type=Path, default=BINARY, help="the producers' program")
     parser.add_argument("--rate", type=float, nargs="+", default=[10, 40], help="millions a second")
+    parser.add_argument("--profile", default="world")
     parser.add_argument("--instruments", type=int, default=100_000)
     parser.add_argument("--lines", type=int, default=4, help="producers, each with a line")
     parser.add_argument("--seconds", type=int, default=20)
