@@ -38,8 +38,12 @@ class Twin:
         with self._log.open("w") as log:
             self.process = subprocess.Popen(self._command, stdout=log, stderr=log)
 
-    def is_live(self) -> bool:
-        return self.process.poll() is None and "live, after" in self._log.read_text()
+    def require_live(self) -> None:
+        said = self._log.read_text()
+        if self.process.poll() is not None:
+            sys.exit(f"a twin has failed:\n{said}")
+        if "live, after" not in said:
+            sys.exit("a twin was not back for the next strike: give a longer --period")
 
     def strike(self, fault: str) -> None:
         self.process.send_signal(signal.SIGKILL if fault == "killed" else signal.SIGSTOP)
@@ -82,8 +86,8 @@ def measure(comove: Comove, options: argparse.Namespace, folder: Path) -> dict[s
                 offset_s = EARLIEST_S + (LATEST_S - EARLIEST_S) * turn / options.strikes
                 close = start + WARM_UP_S + turn * options.period
                 time.sleep(max(0, close + offset_s - time.time()))
-                if not all(twin.is_live() for twin in both):
-                    sys.exit(f"a twin was not back for strike {turn + 1}: give a longer --period")
+                for twin in both:
+                    twin.require_live()
                 both[turn % 2].strike(options.fault)
             report: dict[str, Any] = json.loads(playing.communicate()[0])
         report["twins_failed"] = sum(twin.process.wait() != 0 for twin in both)
