@@ -45,6 +45,14 @@ The later twin gets the error, since the earlier one's quote is stored. The late
 Stopping one twin for an upgrade must not end the line, so only the last to leave does. A new leader may hear one twin's end before the other has reconnected. That would have needed a timeout, had an end
 been final. It is not: any twin brings the line back.
 
+## What was measured
+
+[The figures](../docs/performance/failures.md#twin-producers) are from one overloaded machine. In 60 strikes no quote was missing, late or stored twice, and the seal's 99th percentile stayed under 10 ms.
+The worst results missed 100 ms, with nearly all of their time after the seal. In the simulator, where nothing competes, 168 seeds of 20 strikes each kept every result within 100 ms.
+
+Killing a twin at a million quotes a second gave no figure. A generator that starts again makes its market from the beginning, and was not back within 7 s for the thirteenth strike. A second run
+got through its ten strikes, and was stopped before its comparison had ended.
+
 ## What is left open
 
 - A run's `history` is decided by the twin that opens it first. If all twins of several lines die and return with backlogs, the lines wait for each other as after a stall, and not for the 5 s of a backfill.
