@@ -113,7 +113,6 @@ void Comparison::take(const WindowPtr& window, bool is_sampled) {
   const double early_cpu_ms = 1e3 * static_cast<double>(std::clock() - before) / CLOCKS_PER_SEC;
   name_groups(early, *last_early_);
   last_early_ = std::make_shared<wire::Result>(early);
-  early_.prepare(window, last_early_);
 
   wire::GraphUpdate update;
   const double graph_ms = time_ms([&] { add_part(update, stripe_.advance(window)); });
@@ -124,6 +123,7 @@ void Comparison::take(const WindowPtr& window, bool is_sampled) {
     invariant(rear_.check(early).disputed().empty(), "early groups hold in the whole graph");
     rear_.survey(judge_work(tuning_, slots));
   });
+  const double prepare_ms = time_ms([&] { early_.prepare(window, last_early_, rear_.leads()); });
   const double awaited_ms = time_ms([&] {
     awaited_.move_to(window, update, last_awaited_);
     last_awaited_ = awaited_.decide(judge_work({}, slots), awaited_statistics_);
@@ -137,6 +137,7 @@ void Comparison::take(const WindowPtr& window, bool is_sampled) {
   series_["early, ms"].push_back(early_ms);
   series_["early, ms of processor time"].push_back(early_cpu_ms);
   series_["early, slots searched"].push_back(static_cast<double>(early_.searched()));
+  series_["preparing, ms"].push_back(prepare_ms);
   series_["check and survey, ms"].push_back(rear_ms);
   series_["whole graph, ms"].push_back(graph_ms);
   series_["choice from it, ms"].push_back(awaited_ms);

@@ -43,7 +43,8 @@ int main(int argc, char** argv) {
     std::sort(ranked.begin(), ranked.end());
 
     Clique swept;
-    const double sweep_ms = bench::time_ms([&] { swept = sweep(links, ranked, crew); });
+    const double sweep_ms = bench::time_ms(
+        [&] { swept = clique_within(sweep(links, ranked, crew), 0, 1, crew).members; });
     const double stripe_ms = bench::time_ms([&] { share.advance(window); });
     while (share.prepare()) {
     }

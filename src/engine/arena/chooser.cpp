@@ -9,6 +9,9 @@
 namespace comove {
 namespace {
 
+/// A graph with more unused vertices than this is made anew, since its rows are needlessly long.
+constexpr Vertex kMostUnused = 768;
+
 /// The sets as vertices of the arena's graph, without what lies outside it.
 Groups to_vertices(const Groups& sets, const std::vector<Vertex>& vertex_of) {
   Groups mapped;
@@ -25,6 +28,12 @@ Groups to_vertices(const Groups& sets, const std::vector<Vertex>& vertex_of) {
 
 }  // namespace
 
+Groups Chooser::Hints::all() const {
+  Groups both = previous;
+  both.insert(both.end(), leads.begin(), leads.end());
+  return both;
+}
+
 Chooser::Choice Chooser::among_all(const Hints& hints, Work work) {
   std::vector<Vertex> slots(links_.slots());
   std::iota(slots.begin(), slots.end(), 0);
@@ -38,34 +47,37 @@ Chooser::Choice Chooser::among_all(const Hints& hints, Work work) {
   return {team_.groups(), complete, slots.size()};
 }
 
-Chooser::Choice Chooser::in_arena(const Hints& hints, Work work) {
-  Groups leads = hints.previous;
-  leads.insert(leads.end(), hints.leads.begin(), hints.leads.end());
-  Arena arena = draw_arena(links_, leads, rules(), limits_, random_, crew_);
-  Choice choice{.groups = std::move(arena.vast), .searched = arena.slots.size()};
+void Chooser::prepare(const Hints& hints) {
+  // New memory is slow to come by, so the graph is made here, and with room to spare.
+  const std::size_t wanted = drawing_.prepare(hints.all(), rules());
+  if (graph_.size() > wanted + kMostUnused) graph_ = Graph();
+  graph_.grow(wanted);
+  team_knows_slots_ = false;
+}
 
-  if (choice.groups.size() < rules().groups) {
+Chooser::Choice Chooser::in_arena(const Hints& hints, Work work) {
+  Arena arena = drawing_.draw(hints.all(), rules(), work);
+  std::vector<Candidate> found = std::move(arena.vast);
+  if (found.size() < rules().groups) {
     team_knows_slots_ = false;
     team_ = Team(random_(), crew_);
-    // New memory is slow to come by, so the graph stays unless it is far too large.
-    if (3 * std::size_t{graph_.size()} > 4 * arena.slots.size()) graph_ = Graph();
     links_.fill(graph_, arena.slots, arena.rings, crew_);
     std::vector<Vertex> vertex_of(links_.slots(), UINT32_MAX);
     for (Vertex i = 0; i < arena.slots.size(); ++i) vertex_of[arena.slots[i]] = i;
     GroupRules left = rules();
-    left.groups -= choice.groups.size();
+    left.groups -= found.size();
     team_.search(graph_, left, to_vertices(hints.previous, vertex_of), work,
                  {.leads = to_vertices(arena.leads, vertex_of), .market = links_.slots()});
     team_.finish();
     for (Clique group : team_.groups()) {
       for (Vertex& v : group) v = arena.slots[v];
       std::ranges::sort(group);
-      choice.groups.push_back(std::move(group));
+      found.push_back({std::move(group)});
     }
   }
-  choice.groups = close_groups(links_, std::move(choice.groups), rules(), crew_);
-  choice.complete = choice.groups.size() == rules().groups;
-  return choice;
+  Groups groups = close_groups(links_, std::move(found), rules(), crew_);
+  const bool complete = groups.size() == rules().groups;
+  return {std::move(groups), complete, arena.slots.size()};
 }
 
 }  // namespace comove

@@ -24,6 +24,8 @@ class Chooser {
     Groups previous;
     /// The best cliques of the last whole graph, with some to spare.
     Groups leads;
+
+    Groups all() const;
   };
 
   struct Choice {
@@ -36,12 +38,19 @@ class Chooser {
 
   /// The crew is borrowed.
   Chooser(std::uint64_t seed, Crew& crew, const ArenaLimits& limits = {})
-      : crew_(crew), limits_(limits), random_(seed), team_(random_(), crew) {}
+      : crew_(crew),
+        limits_(limits),
+        random_(seed),
+        drawing_(links_, limits, random_(), crew),
+        team_(random_(), crew) {}
   /// The searches borrow the graph.
   Chooser(Chooser&&) = delete;
 
   /// Moves to any window. That is quickest if it follows the last one on the same Tape.
   void move_to(const WindowPtr& window) { links_.move_to(window, crew_); }
+
+  /// Does ahead what it can of the next window's in_arena(), if that is given the same hints.
+  void prepare(const Hints& hints);
 
   /// The two ways to that window's groups. Each of the team's searches does about `work`.
   Choice among_all(const Hints& hints, Work work);
@@ -54,6 +63,7 @@ class Chooser {
   ArenaLimits limits_;
   Random random_;
   Links links_;
+  Drawing drawing_;
   Graph graph_;
   Team team_;
   /// Whether the vertices that the team remembers are slots, and not places in an arena.

@@ -14,9 +14,10 @@ using Slots = std::vector<Vertex>;
 constexpr std::size_t kPivotsPerGroup = 6;
 constexpr std::size_t kGroupsPerBlock = kTile / kPivotsPerGroup;
 constexpr std::size_t kTaskColumns = 1024;
+constexpr std::size_t kTaskCandidates = 512;
 constexpr std::uint32_t kNoRank = UINT32_MAX;
 
-/// Those of the candidates that share an edge with every one of the members, and are none of them.
+/// Those of the candidates that share an edge with every one of the members. None is a member.
 Slots keep_fitting(const Links& links, std::span<const Vertex> members, Slots candidates) {
   std::vector<std::uint64_t> words(candidates.size());
   for (std::size_t b = 0; b * kTile < members.size() && !candidates.empty(); ++b) {
@@ -34,21 +35,30 @@ Slots keep_fitting(const Links& links, std::span<const Vertex> members, Slots ca
 
 class Closing {
  public:
-  Closing(const Links& links, Groups cliques, GroupRules rules, Crew& crew)
-      : links_(links), rules_(rules), crew_(crew), groups_(std::move(cliques)) {}
+  Closing(const Links& links, std::vector<Candidate> cliques, GroupRules rules, Crew& crew)
+      : links_(links), rules_(rules), crew_(crew) {
+    for (Candidate& clique : cliques) groups_.push_back({std::move(clique)});
+  }
 
   Groups close() &&;
 
  private:
+  /// What it knows of who may join holds until the group loses a member.
+  struct Group : Candidate {
+    /// Once it is known: a set that has every slot of the market which fits all its members.
+    std::optional<Slots> hopefuls;
+  };
+
   void rank();
-  std::vector<Slots> fitting_pivots(std::size_t first_rank, std::span<const Slots> members) const;
-  std::vector<Slots> joiners(std::size_t first_rank) const;
+  void find_hopefuls(std::span<const std::size_t> ranks, std::span<const Slots> members);
+  std::vector<Slots> joiners(std::size_t first_rank);
   bool grow(std::size_t rank, Slots joiners);
+  std::size_t size_of(std::size_t rank) const { return groups_[rank].members.size(); }
 
   const Links& links_;
   GroupRules rules_;
   Crew& crew_;
-  Groups groups_;
+  std::vector<Group> groups_;
   /// By slot: the rank of its group.
   std::vector<std::uint32_t> ranks_;
 };
@@ -61,84 +71,90 @@ Groups Closing::close() && {
     std::vector<Slots> found = joiners(settled);
     for (; settled < groups_.size(); ++settled) {
       if (grow(settled, std::move(found[settled]))) continue;
-      const std::size_t size = groups_[settled].size();
-      while (settled > 0 && groups_[settled - 1].size() < size) --settled;
+      const std::size_t size = size_of(settled);
+      while (settled > 0 && size_of(settled - 1) < size) --settled;
       rank();
       break;
     }
   }
-  return std::move(groups_);
+  Groups closed;
+  for (Group& group : groups_) closed.push_back(std::move(group.members));
+  return closed;
 }
 
 void Closing::rank() {
-  std::erase_if(groups_, [&](const Clique& group) { return group.size() < rules_.min_size; });
-  std::ranges::stable_sort(groups_, std::greater{}, &Clique::size);
+  const auto size = [](const Group& group) { return group.members.size(); };
+  std::erase_if(groups_, [&](const Group& group) { return size(group) < rules_.min_size; });
+  std::ranges::stable_sort(groups_, std::greater{}, size);
   groups_.resize(std::min<std::size_t>(groups_.size(), rules_.groups));
   ranks_.assign(links_.slots(), kNoRank);
   for (std::size_t r = 0; r < groups_.size(); ++r) {
-    for (const Vertex v : groups_[r]) ranks_[v] = r;
+    for (const Vertex v : groups_[r].members) ranks_[v] = r;
   }
 }
 
-/// For each rank from the first on, the slots that are left for it and that fit a few members.
-std::vector<Slots> Closing::fitting_pivots(std::size_t first_rank,
-                                           std::span<const Slots> members) const {
-  Slots columns;
-  for (Vertex v = 0; v < ranks_.size(); ++v) {
-    if (ranks_[v] > first_rank && links_.is_eligible(v)) columns.push_back(v);
+/// For up to kGroupsPerBlock ranks. `members` are by rank, each group's with the loosest first.
+void Closing::find_hopefuls(std::span<const std::size_t> ranks, std::span<const Slots> members) {
+  Slots pivots;
+  for (const std::size_t r : ranks) {
+    for (std::size_t i = 0; i < kPivotsPerGroup; ++i) pivots.push_back(members[r][i % size_of(r)]);
   }
-  std::vector<Slots> fitting(groups_.size());
-  std::vector<std::uint64_t> words(columns.size());
-  for (std::size_t first = first_rank; first < groups_.size(); first += kGroupsPerBlock) {
-    const auto some = piece(members.subspan(first), 0, kGroupsPerBlock);
-    Slots pivots;
-    for (const Clique& group : some) {
-      for (std::size_t i = 0; i < kPivotsPerGroup; ++i) {
-        pivots.push_back(group[i % group.size()]);
-      }
-    }
-    const Links::Block block = links_.pack(pivots);
-    crew_.for_each(count_pieces(columns.size(), kTaskColumns), [&](std::size_t task) {
-      links_.link(block, piece<Vertex>(columns, task, kTaskColumns), &words[task * kTaskColumns]);
-    });
-    crew_.for_each(some.size(), [&](std::size_t g) {
-      const auto own = ((std::uint64_t{1} << kPivotsPerGroup) - 1) << g * kPivotsPerGroup;
-      for (std::size_t c = 0; c < columns.size(); ++c) {
-        if ((words[c] & own) == own && ranks_[columns[c]] > first + g) {
-          fitting[first + g].push_back(columns[c]);
-        }
-      }
-    });
-  }
-  return fitting;
+  const Links::Block block = links_.pack(pivots);
+  Slots all(links_.slots());
+  std::iota(all.begin(), all.end(), 0);
+  std::vector<std::uint64_t> words(all.size());
+  crew_.for_each(count_pieces(all.size(), kTaskColumns), [&](std::size_t task) {
+    links_.link(block, piece<Vertex>(all, task, kTaskColumns), &words[task * kTaskColumns]);
+  });
+  crew_.for_each(ranks.size(), [&](std::size_t g) {
+    Group& group = groups_[ranks[g]];
+    std::vector<bool> is_ruled_out(all.size());
+    for (const Vertex v : group.ruled_out) is_ruled_out[v] = true;
+    const auto own = ((std::uint64_t{1} << kPivotsPerGroup) - 1) << g * kPivotsPerGroup;
+    std::ranges::copy_if(all, std::back_inserter(group.hopefuls.emplace()),
+                         [&](Vertex v) { return (words[v] & own) == own && !is_ruled_out[v]; });
+  });
 }
 
 /// For each rank from the first on, the slots that are left for it and that fit all its members.
-std::vector<Slots> Closing::joiners(std::size_t first_rank) const {
+std::vector<Slots> Closing::joiners(std::size_t first_rank) {
   // The loosest members rule out most.
   std::vector<Slots> members(groups_.size());
   crew_.for_each(groups_.size() - first_rank, [&](std::size_t i) {
-    members[first_rank + i] = links_.series().loosest_first(groups_[first_rank + i]);
+    members[first_rank + i] = links_.series().loosest_first(groups_[first_rank + i].members);
   });
-  std::vector<Slots> found = fitting_pivots(first_rank, members);
+  std::vector<std::size_t> unknown;
+  for (std::size_t r = first_rank; r < groups_.size(); ++r) {
+    if (!groups_[r].hopefuls) unknown.push_back(r);
+  }
+  for (std::size_t b = 0; b * kGroupsPerBlock < unknown.size(); ++b) {
+    find_hopefuls(piece<std::size_t>(unknown, b, kGroupsPerBlock), members);
+  }
+
   struct Task {
     std::size_t rank;
     Slots candidates;
   };
   std::vector<Task> tasks;
   for (std::size_t r = first_rank; r < groups_.size(); ++r) {
-    const Slots candidates = std::exchange(found[r], {});
-    for (std::size_t p = 0; p * kTaskColumns < candidates.size(); ++p) {
-      const auto some = piece<Vertex>(candidates, p, kTaskColumns);
+    // Those of earlier groups stay hopeful, in case the order changes. The others are settled here.
+    Slots& hopefuls = *groups_[r].hopefuls;
+    const auto left =
+        std::ranges::stable_partition(hopefuls, [&](Vertex v) { return ranks_[v] <= r; });
+    for (std::size_t p = 0; p * kTaskCandidates < left.size(); ++p) {
+      const auto some = piece<Vertex>(left, p, kTaskCandidates);
       tasks.push_back({r, {some.begin(), some.end()}});
     }
+    hopefuls.erase(left.begin(), left.end());
   }
   crew_.for_each(tasks.size(), [&](std::size_t i) {
     Task& task = tasks[i];
     task.candidates = keep_fitting(links_, members[task.rank], std::move(task.candidates));
   });
+  std::vector<Slots> found(groups_.size());
   for (const Task& task : tasks) {
     std::ranges::copy(task.candidates, std::back_inserter(found[task.rank]));
+    std::ranges::copy(task.candidates, std::back_inserter(*groups_[task.rank].hopefuls));
   }
   return found;
 }
@@ -150,7 +166,7 @@ bool Closing::grow(std::size_t rank, Slots joiners) {
   if (joiners.empty()) return true;
   // Those of no group first.
   std::ranges::stable_sort(joiners, std::greater{}, [&](Vertex v) { return ranks_[v]; });
-  Clique& group = groups_[rank];
+  Clique& group = groups_[rank].members;
   bool has_taken = false;
   while (!joiners.empty()) {
     const auto next = piece<Vertex>(joiners, 0, kTile);
@@ -167,19 +183,22 @@ bool Closing::grow(std::size_t rank, Slots joiners) {
       added |= std::uint64_t{1} << c;
       group.push_back(v);
       if (const std::uint32_t from = std::exchange(ranks_[v], rank); from != kNoRank) {
-        groups_[from].erase(std::ranges::lower_bound(groups_[from], v));
+        Clique left_behind = std::move(groups_[from].members);
+        left_behind.erase(std::ranges::lower_bound(left_behind, v));
+        groups_[from] = {{std::move(left_behind)}};
         has_taken = true;
       }
     }
     joiners = std::move(left);
   }
   std::ranges::sort(group);
-  return !has_taken && (rank == 0 || groups_[rank - 1].size() >= group.size());
+  return !has_taken && (rank == 0 || size_of(rank - 1) >= group.size());
 }
 
 }  // namespace
 
-Groups close_groups(const Links& links, Groups cliques, GroupRules rules, Crew& crew) {
+Groups close_groups(const Links& links, std::vector<Candidate> cliques, GroupRules rules,
+                    Crew& crew) {
   return Closing(links, std::move(cliques), rules, crew).close();
 }
 

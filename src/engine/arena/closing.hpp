@@ -1,6 +1,8 @@
 #pragma once
 
-#include "arena/links.hpp"
+#include <vector>
+
+#include "arena/sweep.hpp"
 #include "groups/rules.hpp"
 
 namespace comove {
@@ -11,6 +13,7 @@ namespace comove {
 ///
 /// A few members of each group are compared with the whole market, which rules out nearly all of
 /// it. Only what is left is compared with the other members.
-Groups close_groups(const Links& links, Groups cliques, GroupRules rules, Crew& crew);
+Groups close_groups(const Links& links, std::vector<Candidate> cliques, GroupRules rules,
+                    Crew& crew);
 
 }  // namespace comove

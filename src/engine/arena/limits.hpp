@@ -19,7 +19,7 @@ struct ArenaLimits {
   std::uint32_t steady_places = 100;
   std::size_t steady_members = 32;
 
-  /// An arena has as many slots around each group as the group has members, up to the first of
+  /// The first ring has as many slots around its group as that has members, up to the first of
   /// these, and as many more as the second.
   std::size_t most_around = 512;
   std::size_t margin = 64;
@@ -27,7 +27,7 @@ struct ArenaLimits {
   /// moves in the step that has left the window.
   std::size_t loud = 128;
   /// A group of this size is swept, and not searched for.
-  std::size_t vast = 2048;
+  std::size_t vast = 6000;
 };
 
 }  // namespace comove

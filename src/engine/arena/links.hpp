@@ -27,6 +27,7 @@ class Links {
   void move_to(const WindowPtr& window, Crew& crew);
 
   const UnitSeries& series() const { return recent_; }
+  bool is_emerging() const { return earlier_.has_value(); }
   Vertex slots() const { return recent_.window().instruments(); }
 
   /// False only for a slot that has no edge.
@@ -53,15 +54,5 @@ class Links {
   /// For an emerging view.
   std::optional<UnitSeries> earlier_;
 };
-
-/// The piece of `all` that starts at `index * size`, and has that size unless it is the last.
-template <typename T>
-std::span<const T> piece(std::span<const T> all, std::size_t index, std::size_t size) {
-  return all.subspan(index * size, std::min(size, all.size() - index * size));
-}
-
-constexpr std::size_t count_pieces(std::size_t all, std::size_t size) {
-  return (all + size - 1) / size;
-}
 
 }  // namespace comove

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "arena/links.hpp"
+#include "arena/near_clique.hpp"
 
 namespace comove {
 
@@ -18,11 +20,12 @@ struct Contender {
   }
 };
 
-/// Finds a large clique among the first of the contenders, which are in order.
-///
-/// A huge clique is a few missing edges. So this goes down the list, notes the edges that each slot
-/// misses among those before it, and stops where most slots miss many. It then keeps the slots that
-/// miss fewest. It holds no graph, and its time is that of the pairs which it has passed.
-Clique sweep(const Links& links, std::span<const Contender> contenders, Crew& crew);
+/// `slots` by their closeness to those of `bearing`, the closest first.
+std::vector<Contender> rank_along(const Links& links, const std::vector<Vertex>& bearing,
+                                  std::span<const Vertex> slots, Crew& crew);
+
+/// Goes down the contenders, which are in order, and notes the edges that each misses among those
+/// before it. It stops where most miss many. Its time is that of the pairs which it has passed.
+NearClique sweep(const Links& links, std::span<const Contender> contenders, Crew& crew);
 
 }  // namespace comove

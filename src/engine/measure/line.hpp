@@ -17,6 +17,16 @@ inline constexpr Vertex kTile = 64;
 
 constexpr std::size_t count_tiles(Vertex slots) { return (slots + kTile - 1) / kTile; }
 
+/// The piece of `all` that starts at `index * size`, and has that size unless it is the last.
+template <typename T>
+std::span<const T> piece(std::span<const T> all, std::size_t index, std::size_t size) {
+  return all.subspan(index * size, std::min(size, all.size() - index * size));
+}
+
+constexpr std::size_t count_pieces(std::size_t all, std::size_t size) {
+  return (all + size - 1) / size;
+}
+
 /// A value for each slot of a tile, or for each row of a block. It is aligned for any vector.
 template <typename T>
 struct alignas(64) Line : std::array<T, kTile> {};

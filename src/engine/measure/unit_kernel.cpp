@@ -120,6 +120,28 @@ void compare_products(std::span<const Line<std::int32_t>> rows, Shelf shelf,
   });
 }
 
+void list_products(std::span<const Line<std::int32_t>> rows, Shelf shelf,
+                   std::span<const Vertex> columns, std::int32_t bar, Line<std::int32_t>* products,
+                   std::uint64_t* below) {
+  multiply(rows, shelf, columns, [=](std::size_t c, std::size_t row, Sums sums) HWY_ATTR {
+    hn::Store(sums, kSums, &products[c][row]);
+    store_bits(kSums, hn::Lt(sums, hn::Set(kSums, bar)), below[c], row);
+  });
+}
+
+float squared_distance(const std::int16_t* a, const std::int16_t* b, std::size_t places) {
+  const hn::Rebind<float, decltype(kSums)> floats;
+  const hn::Rebind<std::int16_t, decltype(kSums)> halves;
+  auto squares = hn::Zero(floats);
+  for (std::size_t t = 0; t < places; t += kSumLanes) {
+    const auto difference =
+        hn::ConvertTo(floats, hn::Sub(hn::PromoteTo(kSums, hn::LoadU(halves, a + t)),
+                                      hn::PromoteTo(kSums, hn::LoadU(halves, b + t))));
+    squares = hn::MulAdd(difference, difference, squares);
+  }
+  return hn::GetLane(hn::SumOfLanes(floats, squares));
+}
+
 void few_products(std::span<const Few> rows, Shelf shelf, std::span<const Vertex> columns,
                   Few* out) {
   multiply(rows, shelf, columns, [=](std::size_t c, std::size_t row, Sums sums) HWY_ATTR {
@@ -135,7 +157,19 @@ namespace comove::kernel {
 
 HWY_EXPORT(round_residual);
 HWY_EXPORT(compare_products);
+HWY_EXPORT(list_products);
+HWY_EXPORT(squared_distance);
 HWY_EXPORT(few_products);
+
+void list_products(std::span<const Line<std::int32_t>> rows, Shelf shelf,
+                   std::span<const Vertex> columns, std::int32_t bar, Line<std::int32_t>* products,
+                   std::uint64_t* below) {
+  HWY_DYNAMIC_DISPATCH(list_products)(rows, shelf, columns, bar, products, below);
+}
+
+float squared_distance(const std::int16_t* a, const std::int16_t* b, std::size_t places) {
+  return HWY_DYNAMIC_DISPATCH(squared_distance)(a, b, places);
+}
 
 float round_residual(const float* series, const Fit& fit, std::size_t places, std::int16_t* out) {
   return HWY_DYNAMIC_DISPATCH(round_residual)(series, fit, places, out);

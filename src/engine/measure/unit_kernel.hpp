@@ -39,6 +39,16 @@ void compare_products(std::span<const Line<std::int32_t>> rows, Shelf shelf,
                       std::span<const Vertex> columns, std::int32_t low, std::int32_t high,
                       std::uint64_t* above, std::uint64_t* between);
 
+/// Sets products[c][i] to the product of row i and columns[c], and bit i of below[c] if that is
+/// under `bar`.
+void list_products(std::span<const Line<std::int32_t>> rows, Shelf shelf,
+                   std::span<const Vertex> columns, std::int32_t bar, Line<std::int32_t>* products,
+                   std::uint64_t* below);
+
+/// The sum of the squares of the differences of two series. `places` is a multiple of
+/// kPlacesAtOnce.
+float squared_distance(const std::int16_t* a, const std::int16_t* b, std::size_t places);
+
 inline constexpr std::size_t kFewRows = 16;
 struct alignas(64) Few : std::array<std::int32_t, kFewRows> {};
 

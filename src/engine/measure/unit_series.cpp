@@ -10,9 +10,6 @@
 namespace comove {
 namespace {
 
-/// The length of a rounded series. No place passes 16 bits, and no sum of products 31.
-constexpr double kLength = 32'000;
-
 /// A residual in floats has passed through at most this many roundings, of 2^-24 each, of series
 /// that are no longer than the slot's returns.
 constexpr double kFloatError = 16 * 0x1p-24;

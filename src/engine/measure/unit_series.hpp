@@ -55,6 +55,11 @@ class UnitSeries {
   const Scores& leaving() const { return leaving_; }
 
  private:
+  friend class CloseCalls;
+
+  /// The length of a rounded series. No place passes 16 bits, and no sum of products 31.
+  static constexpr double kLength = 32'000;
+
   enum class Form : std::uint8_t {
     kIneligible,
     kRounded,

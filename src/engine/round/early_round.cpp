@@ -24,9 +24,11 @@ void EarlyRound::move_to(const WindowPtr& window, const ResultPtr& previous) {
   });
 }
 
-void EarlyRound::prepare(const WindowPtr& last, const ResultPtr& previous) {
+void EarlyRound::prepare(const WindowPtr& last, const ResultPtr& previous, Groups leads) {
   move_to(last, previous);
-  (*statistics_).gather(hints_.previous, crew_);
+  hints_.leads = std::move(leads);
+  (*statistics_).gather(hints_.all(), crew_);
+  if (way_after(*previous, *last, limits_) == Way::kArena) chooser_.prepare(hints_);
 }
 
 wire::Result EarlyRound::decide(const WindowPtr& window, const ResultPtr& previous, Groups leads,

@@ -21,8 +21,8 @@ class EarlyRound {
       : statistics_(statistics), crew_(crew), limits_(limits), chooser_(seed, crew, limits) {}
 
   /// Does what it can of the next decide(), which is to follow `previous` and the window `last`.
-  /// It may be left out, and changes only how long that takes.
-  void prepare(const WindowPtr& last, const ResultPtr& previous);
+  /// It may be left out, or called again with better leads.
+  void prepare(const WindowPtr& last, const ResultPtr& previous, Groups leads);
 
   /// A result that is `graph_pending`, after each search has done about `work`. Its groups resemble
   /// those of `previous`, and are looked for around those and the `leads`. A view that would do

@@ -27,7 +27,8 @@ constexpr auto stretch(auto tuned, std::int64_t instruments) {
 /// again from 40,000 on, where the rows have become long.
 Work judge_work(const Tuning& tuning, std::int64_t instruments);
 
-/// The same for an arena, whose rows are short whatever the size of the market.
+/// The same for an arena, whose rows are short whatever the size of the market, and whose leads
+/// have been searched in the graph before.
 Work early_work(const Tuning& tuning, std::int64_t instruments);
 
 /// Whether the step was sealed a second or more after its close, as history and delayed feeds are.

@@ -34,7 +34,9 @@ class Choosing : public testing::Test {
     const Chooser::Choice choice = chooser.in_arena(hints, kWork);
     market.expect_sound(choice.groups);
     searched = choice.searched;
-    return hints.previous = choice.groups;
+    hints.previous = choice.groups;
+    chooser.prepare(hints);
+    return hints.previous;
   }
 
   Market market{1, 1500, settings_for({}, 100, 5500)};
@@ -78,8 +80,10 @@ TEST_F(Choosing, ShowsAGroupInTheVersionAtWhichTheStepThatHidItLeaves) {
 TEST_F(Choosing, FindsItsGroupsAgainInTheVersionAtWhichACrashLeaves) {
   market.jump(range(0, 1500), -30);
   EXPECT_GT(choose().front().size(), 1400);
-  market.run(99);
-  EXPECT_GT(choose().front().size(), 1400);
+  for (const int steps : {1, 1, 1, 96}) {
+    market.run(steps);
+    EXPECT_GT(choose().front().size(), 1400);
+  }
   market.run(1);
   EXPECT_EQ(choose(), market.groups);
 }
@@ -112,8 +116,10 @@ TEST(Chooser, GivesSoundGroupsWhateverItIsToldAndTheSameWithAnyCrew) {
       sets->resize(random.below(6));
       for (Clique& set : *sets) set = range(random.below(520), random.below(350));
     }
-    alone.move_to(market.window());
-    helped.move_to(market.window());
+    for (Chooser* chooser : {&alone, &helped}) {
+      if (i % 2 == 1) chooser->prepare(hints);
+      chooser->move_to(market.window());
+    }
     const auto way = i % 4 == 0 ? &Chooser::among_all : &Chooser::in_arena;
     const Groups groups = (alone.*way)(hints, kWork / 10).groups;
     market.expect_sound(groups);
@@ -127,7 +133,7 @@ TEST(Closing, GrowsEachGroupTakingFromLaterOnesAndRanksThemAgain) {
   market.run(100);
   Links links;
   links.move_to(market.window(), Crew::alone());
-  const Groups closed = close_groups(links, {range(300, 40), range(0, 5), range(10, 4)},
+  const Groups closed = close_groups(links, {{range(300, 40)}, {range(0, 5)}, {range(10, 4)}},
                                      {.groups = 10, .min_size = 3}, Crew::alone());
   EXPECT_EQ(closed, market.groups);
 }

@@ -126,10 +126,10 @@ void JudgedView::prepare() {
   prepared_for_ = proposals_.newest();
   front_ = Front::kPreparing;
   front_lane_->post(
-      [this, last = newest_.window, previous = prepared_for_, awaits] {
+      [this, last = newest_.window, previous = prepared_for_, leads = leads_, awaits] {
         // The statistics keep up even if another judge is always first.
         statistics_.move_to(last, court_.front_crew);
-        if (!awaits) early_round_.prepare(last, previous);
+        if (!awaits) early_round_.prepare(last, previous, leads);
       },
       [this] {
         front_ = Front::kIdle;
@@ -258,6 +258,7 @@ void JudgedView::post_to_rear(std::function<void()> work, std::function<void()> 
   if (rear_ == Rear::kIdle) rear_ = Rear::kWorking;
   rear_lane_->post(std::move(work), [this, done = std::move(done)] {
     done();
+    if (leads_ != round_.leads()) prepared_for_ = nullptr;
     leads_ = round_.leads();
     rear_ = Rear::kIdle;
     advance();

@@ -122,6 +122,7 @@ class JudgedView {
   Front front_ = Front::kIdle;
   /// The front's lane has it unless the front is idle, and likewise for the rear's round.
   EarlyRound early_round_;
+  /// The result that it has prepared to follow, with the present leads.
   ResultPtr prepared_for_;
   /// Calls advance() when the front has waited long enough.
   Handle front_timer_;
