@@ -89,6 +89,7 @@ build that obeys its file, at the first gateway that never rejoins.
 
 A first sweep of 20,000 seeds lost nothing, and found one fault. A leader that had been deposed without knowing it was asked for
 the fifth seat, had not heard of the fourth, and refused, which would have ended `gateways add`. It now says that it is waiting.
+Then `scripts/simulate --changes 200000 219999` passed, with each seed run from three replicas and from five.
 
 ## What went wrong
 
