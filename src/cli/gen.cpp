@@ -114,8 +114,8 @@ void generate_to_cluster(const GenFlags& flags, generator::Options options) {
     send.line = fmt::format("part-{}", flags.part.first);
   }
   const feeding::Schedule schedule{
-      .not_before = earliest_time(feeding::read_log_head(cluster, send.line_name()),
-                                  flags.start.has_value()),
+      .not_before =
+          earliest_time(feeding::read_log_head(cluster, send.line_name()), flags.start.has_value()),
       .twin = send.twin};
   const Version now = std::chrono::floor<seconds>(std::chrono::system_clock::now()) -
                       options.profile.delivery.delay;

@@ -24,7 +24,8 @@ Market crashed_market(Kind kind) {
 }
 
 /// Returns how many pairs are missing.
-std::size_t expect_exact(const CloseCalls& calls, const CloseCalls::Answer& answer, const Graph& graph) {
+std::size_t expect_exact(const CloseCalls& calls, const CloseCalls::Answer& answer,
+                         const Graph& graph) {
   std::multiset<std::pair<Vertex, Vertex>> given;
   for (const auto [a, b] : answer.missing) given.emplace(std::max(a, b), std::min(a, b));
   const std::set<Vertex> strays(answer.strays.begin(), answer.strays.end());
@@ -47,7 +48,8 @@ TEST(CloseCalls, GiveTheMissingEdgesOfLaterWindowsWhileSomeSlotsJump) {
     const CloseCalls calls(series, range(0, kSlots), crew);
     std::size_t strays = 0;
     for (Vertex i = 0; i < 4; ++i) {
-      market.jump(range(100 * i, 4), i == 2 && !kind.market_neutral ? 90 : 2 + 2 * static_cast<int>(i));
+      market.jump(range(100 * i, 4),
+                  i == 2 && !kind.market_neutral ? 90 : 2 + 2 * static_cast<int>(i));
       series.move_to(market.window(), crew);
       const auto answer = calls.missing_pairs(series, crew);
       ASSERT_TRUE(answer) << i;
@@ -71,7 +73,8 @@ TEST(CloseCalls, GiveUpWhenTheWholeMarketHasMovedAgain) {
 TEST(NearClique, SearchingFindsWhatTakingTheLeastMissingDoesNot) {
   // Places 3, 4, 5 and 8 miss each other. Places 1, 2 and 7 miss those, and place 0, which has the
   // fewest misses but for 6.
-  NearClique near{.slots = range(10, 9), .missing = {{4, 3}, {5, 3}, {5, 4}, {8, 3}, {8, 4}, {8, 5}}};
+  NearClique near{.slots = range(10, 9),
+                  .missing = {{4, 3}, {5, 3}, {5, 4}, {8, 3}, {8, 4}, {8, 5}}};
   for (const Vertex place : {1, 2, 7}) {
     for (const Vertex other : {0, 3, 4, 5, 8}) near.missing.push_back({place, other});
   }
