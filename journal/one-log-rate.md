@@ -34,9 +34,9 @@ Nanoseconds a quote here, overloaded by eight lines of `world`:
 | Booking | | | 7-8 |
 
 The threads buy rate with cores, and do not save any: a leader's threads together cost about a third more
-for each quote than 0.3.0's. With the VM at a load of 30, the log took 16.7 million a second, where 0.3.0 had taken 7.5 at a
-load of 20. At a load of 60, when the whole benchmark got only three cores or so, one pair of runs gave 8.5 against 6.7, and
-another, at 40,000 instruments, 6.1 against 7.0.
+for each quote than 0.3.0's. Run alternately here at a load of 40 to 55, the log took 16.9 and 14.8 million a
+second, and 0.3.0 took 8.2 and 8.1. At a load of 60, when the whole benchmark got only three cores or so, one
+pair of runs gave 8.5 against 6.7, and another, at 40,000 instruments, 6.1 against 7.0.
 
 The longest turns of the loop, in milliseconds of processor time here, at 100,000 instruments and 3 million
 quotes a second. They were taken between calls of `epoll_wait`, over 8 s.
