@@ -1,17 +1,20 @@
 """`watch` and the Python subscriber keep to one cluster and one view, and get its events."""
 
 import contextlib
+import gc
 import json
 import os
 import random
 import re
 import signal
+import socket
 import time
 from dataclasses import asdict, replace
 
 import pytest
 
 import comove
+from comove.cluster import as_cluster
 from support.cluster import LocalCluster, comove as run, json_lines, wait_for
 
 
@@ -152,3 +155,15 @@ def test_a_crowd_is_one_event_to_every_reader(tmp_path):
     assert asdict(event) == {"rests_on": None} | listed
     assert (event.version, event.sample) == (replayed["version"], replayed["sample"])
     assert text.count("formed: 0 to 12 members") == 1
+
+
+def test_leaving_while_a_link_is_being_made_leaves_no_task_behind(live, caplog):
+    with socket.create_server(("127.0.0.1", 0)) as mute:
+        cluster = as_cluster(live.file)
+        publishers = cluster.publishers[0], comove.Address(*mute.getsockname())
+        for _ in range(10):
+            messages = comove.subscribe(replace(cluster, publishers=publishers))
+            until(messages, is_result)
+            messages.close()
+        gc.collect()
+    assert "Task was destroyed" not in caplog.text

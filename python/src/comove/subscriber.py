@@ -78,9 +78,17 @@ def subscribe(
     async def receive() -> GroupsFirstMessage:
         return await anext(messages)
 
+    async def close() -> None:
+        await messages.aclose()
+
     with asyncio.Runner() as runner:
-        while True:
-            yield runner.run(receive())
+        try:
+            while True:
+                yield runner.run(receive())
+        except GeneratorExit:
+            # Ending a link starts tasks, which the runner would miss if it ended the link itself.
+            runner.run(close())
+            raise
 
 
 @overload
