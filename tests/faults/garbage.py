@@ -64,7 +64,10 @@ def _send(address, tls, payload):
 def send_garbage(rig, _):
     target, dice = rig.target, random.Random(1)
     frames, requests = _frames(dice), _requests(target, dice)
-    greetings = [b"", *(wire.hello(target, purpose, key) for purpose, key in TOKENS.items())]
+    greetings = [b""] + [
+        wire.hello(target, purpose, key, protocol=2 if purpose == REPLICA else 1)
+        for purpose, key in TOKENS.items()
+    ]
     framed = [greeting + frame for greeting in greetings for frame in frames]
     for port_key, payloads in ("port", framed), ("http_port", requests), ("metrics_port", requests):
         for address in target.addresses(port_key):

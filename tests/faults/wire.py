@@ -60,6 +60,7 @@ def frame(message):
     return len(body).to_bytes(4, "little") + body
 
 
-def hello(target, purpose, token_key):
+def hello(target, purpose, token_key, protocol=1):
     token = target.credential(token_key).encode()
-    return frame({HELLO: {1: 1, 2: target.id.encode(), 3: b"recorder", 4: purpose, 5: token}})
+    fields = {1: protocol, 2: target.id.encode(), 3: b"recorder", 4: purpose, 5: token}
+    return frame({HELLO: fields})

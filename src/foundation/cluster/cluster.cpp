@@ -132,7 +132,8 @@ void Cluster::require_room(std::uint32_t instruments, const wire::Settings& view
 
 wire::Hello Cluster::hello(std::string_view name, wire::Hello::Purpose purpose) const {
   wire::Hello greeting;
-  greeting.set_protocol(wire::kProtocol);
+  const bool writes = purpose == wire::Hello::REPLICA || purpose == wire::Hello::PROPOSE;
+  greeting.set_protocol(writes ? wire::kWritersProtocol : wire::kProtocol);
   greeting.set_cluster_id(log_id());
   greeting.set_name(std::string(name));
   greeting.set_purpose(purpose);

@@ -112,9 +112,11 @@ void Reception::admit(std::uint64_t ticket, const wire::Message& first) {
 void Reception::check(const wire::Message& first) const {
   if (!first.has_hello()) throw Error("the first message must be a Hello");
   const wire::Hello& hello = first.hello();
-  if (hello.protocol() != wire::kProtocol) {
-    throw Error("{} speaks protocol {}, not {}", identity_.name(), wire::kProtocol,
-                hello.protocol());
+  // An older caller may be understood, but an older replica could not read what it would be sent.
+  const bool is_replica = hello.purpose() == wire::Hello::REPLICA;
+  const std::uint32_t oldest = is_replica ? wire::kWritersProtocol : wire::kProtocol;
+  if (hello.protocol() < oldest || hello.protocol() > wire::kWritersProtocol) {
+    throw Error("{} speaks protocol {}, not {}", identity_.name(), oldest, hello.protocol());
   }
   check_token(hello, cluster_.credentials);
   if (hello.cluster_id() != cluster_.log_id()) {

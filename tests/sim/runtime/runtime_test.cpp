@@ -107,6 +107,18 @@ TEST_F(RuntimeTest, AnotherClusterOrProtocolIsRefusedByName) {
   EXPECT_THAT(try_hello(hello), HasSubstr("not 99"));
 }
 
+TEST_F(RuntimeTest, ReleasesThatMisreadEachOthersRecordsShareNoLog) {
+  // Release 0.3.0 refuses every protocol but 1. It would store an early result as a whole one.
+  EXPECT_NE(cluster.hello("judge", wire::Hello::PROPOSE).protocol(), 1);
+  EXPECT_EQ(cluster.hello("producer", wire::Hello::FEED).protocol(), 1);
+  wire::Hello hello = cluster.hello("gateway", wire::Hello::REPLICA);
+  EXPECT_EQ(try_hello(hello), "open");
+  hello.set_protocol(1);
+  EXPECT_THAT(try_hello(hello), HasSubstr("protocol 2, not 1"));
+  hello.set_purpose(wire::Hello::PROPOSE);
+  EXPECT_EQ(try_hello(hello), "open");
+}
+
 TEST_F(RuntimeTest, ADialerStaysWithAQuietNodeAndLeavesASilentOne) {
   const Dialer dialer(client, cluster.addresses(RoleKind::kGateway),
                       cluster.hello("client", wire::Hello::READ), {});
