@@ -63,16 +63,15 @@ void Drawing::bar(const Clique& members) {
 
 std::size_t Drawing::prepare(const Groups& leads, GroupRules rules) {
   begin(leads, rules);
-  if (!vast_leads_.empty() && (!calls_ || calls_are_worn_) && !links_.is_emerging()) {
-    const Clique& vast = vast_leads_.front();
-    std::vector<Contender> closest = rank_along(links_, vast, free_, crew_);
-    closest.resize(std::min(closest.size(), vast.size() + vast.size() / kBeyondVastDivisor));
-    Slots slots(closest.size());
-    std::ranges::transform(closest, slots.begin(), &Contender::slot);
+  for (const Clique& vast : vast_leads_) {
+    bar(vast);
+    if (&vast != &vast_leads_.front() || (calls_ && !calls_are_worn_) || links_.is_emerging())
+      continue;
+    Slots slots = nearest(links_, vast, free_, vast.size() / kBeyondVastDivisor, crew_);
+    slots.insert(slots.begin(), vast.begin(), vast.end());
     calls_.emplace(links_.series(), slots, crew_);
     calls_are_worn_ = false;
   }
-  for (const Clique& vast : vast_leads_) bar(vast);
   prepared_for_ = leads;
   prepared_ = ring_leads(links_, leads_, free_, rules, vast_leads_.size(), limits_, crew_);
   return links_.slots() - std::ranges::count(prepared_->of_slot, 0) + 3 * limits_.loud;

@@ -19,10 +19,10 @@ struct ArenaLimits {
   std::uint32_t steady_places = 100;
   std::size_t steady_members = 32;
 
-  /// The first ring has as many slots around its group as that has members, up to the first of
-  /// these, and as many more as the second.
-  std::size_t most_around = 512;
-  std::size_t margin = 64;
+  /// The first ring has twice as many slots around its group as that has members, up to the first
+  /// of these, and as many more as the second.
+  std::size_t most_around = 2400;
+  std::size_t margin = 96;
   /// It also has this many of the step's largest rises, of its largest falls, and of the largest
   /// moves in the step that has left the window.
   std::size_t loud = 128;

@@ -1,5 +1,6 @@
 #include "arena/rings.hpp"
 
+#include <bit>
 #include <numeric>
 #include <utility>
 
@@ -8,6 +9,11 @@ namespace {
 
 /// On average, with the variants of each.
 constexpr std::size_t kLeadsPerRing = 3;
+/// A slot's mean correlation with a group is a poor guide to how many members it misses. So it only
+/// picks this many times as many slots as are wanted, whose misses are then counted.
+constexpr std::size_t kShortlistFactor = 4;
+constexpr std::size_t kMostLoosest = 512;
+constexpr std::size_t kTaskColumns = 512;
 constexpr std::uint32_t kBarred = UINT32_MAX;
 constexpr std::uint32_t kNowhere = kBarred - 1;
 
@@ -15,11 +21,38 @@ constexpr std::uint32_t kNowhere = kBarred - 1;
 /// and a spare one need only be watched.
 std::size_t count_around(std::size_t size, bool may_be_first, bool is_spare,
                          const ArenaLimits& limits) {
-  const std::size_t divisor = may_be_first ? 1 : is_spare ? 8 : 3;
-  return (std::min(size, limits.most_around) + limits.margin) / divisor;
+  const std::size_t divisor = may_be_first ? 1 : is_spare ? 16 : 6;
+  return (std::min(2 * size, limits.most_around) + limits.margin) / divisor;
 }
 
 }  // namespace
+
+std::vector<Vertex> nearest(const Links& links, const Clique& members,
+                            std::span<const Vertex> outsiders, std::size_t count, Crew& crew) {
+  if (outsiders.size() <= count) return {outsiders.begin(), outsiders.end()};
+  std::vector<Vertex> loosest = links.series().loosest_first(members);
+  loosest.resize(std::min(loosest.size(), kMostLoosest));
+  std::vector<Links::Block> blocks;
+  for (std::size_t b = 0; b * kTile < loosest.size(); ++b) {
+    blocks.push_back(links.pack(piece<Vertex>(loosest, b, kTile)));
+  }
+  std::vector<Contender> contenders(outsiders.size());
+  crew.for_each(count_pieces(outsiders.size(), kTaskColumns), [&](std::size_t task) {
+    const std::span<const Vertex> columns = piece(outsiders, task, kTaskColumns);
+    const std::span<Contender> own = std::span(contenders).subspan(task * kTaskColumns);
+    std::vector<std::uint64_t> words(columns.size());
+    for (const Links::Block& block : blocks) {
+      links.link(block, columns, words.data());
+      for (std::size_t c = 0; c < columns.size(); ++c) {
+        own[c] = {own[c].score + std::popcount(words[c]), columns[c]};
+      }
+    }
+  });
+  std::nth_element(contenders.begin(), contenders.begin() + count, contenders.end());
+  std::vector<Vertex> found(count);
+  for (std::size_t i = 0; i < count; ++i) found[i] = contenders[i].slot;
+  return found;
+}
 
 Rings ring_leads(const Links& links, std::vector<Clique> leads, std::span<const Vertex> free,
                  GroupRules rules, std::size_t taken, const ArenaLimits& limits, Crew& crew) {
@@ -60,10 +93,14 @@ Rings ring_leads(const Links& links, std::vector<Clique> leads, std::span<const 
   std::vector<std::vector<Vertex>> around(centres.size());
   crew.for_each(centres.size(), [&](std::size_t i) {
     const std::size_t size = centres[i].size();
-    const bool may_be_first = taken == 0 && 8 * size >= 7 * centres.front().size();
-    around[i] =
-        highest(free, count_around(size, may_be_first, taken + i >= rules.groups, limits), bar,
-                [&, &score = scores[i]](Vertex v) { return homes[v] <= i ? bar : score[v]; });
+    const bool may_be_first = taken == 0 && 6 * size >= 5 * centres.front().size();
+    const std::size_t count = count_around(size, may_be_first, taken + i >= rules.groups, limits);
+    // A group that may be first can take members from any other, and the rest only from later ones.
+    const std::vector<Vertex> shortlist =
+        highest(free, kShortlistFactor * count, bar, [&, &score = scores[i]](Vertex v) {
+          return homes[v] == i || (homes[v] < i && !may_be_first) ? bar : score[v];
+        });
+    around[i] = nearest(links, centres[i], shortlist, count, crew);
   });
   for (const std::vector<Vertex>& slots : around) rings.add(slots, rings.count++);
   return rings;

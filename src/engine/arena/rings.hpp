@@ -27,10 +27,14 @@ struct Rings {
   }
 };
 
-/// Gives each of the largest leads a ring of its members and the slots that are closest to them.
+/// Gives each of the largest leads a ring of its members and the slots that miss fewest of them.
 /// All are among the `free` slots, which rise. `taken` ranks have gone to vast groups.
 Rings ring_leads(const Links& links, std::vector<Clique> leads, std::span<const Vertex> free,
                  GroupRules rules, std::size_t taken, const ArenaLimits& limits, Crew& crew);
+
+/// The `count` of the `outsiders` that miss fewest edges to the loosest of the `members`.
+std::vector<Vertex> nearest(const Links& links, const Clique& members,
+                            std::span<const Vertex> outsiders, std::size_t count, Crew& crew);
 
 /// Up to `count` of `slots`, with the highest scores above `bar`, in no order.
 std::vector<Vertex> highest(std::span<const Vertex> slots, std::size_t count, std::int32_t bar,

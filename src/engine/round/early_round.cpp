@@ -4,6 +4,12 @@
 #include <vector>
 
 namespace comove {
+namespace {
+
+constexpr Work kMembersPerWork = 400;
+constexpr Work kMostWorks = 3;
+
+}  // namespace
 
 Way way_after(const wire::Result& previous, const Window& window, const ArenaLimits& limits) {
   std::vector<std::size_t> sizes;
@@ -36,6 +42,10 @@ wire::Result EarlyRound::decide(const WindowPtr& window, const ResultPtr& previo
   move_to(window, previous);
   hints_.leads = std::move(leads);
   work = Team::allow_for_cold_start(work, hints_.previous);
+  // A large first group has far more ways to change.
+  if (!hints_.previous.empty() && hints_.previous.front().size() < limits_.vast) {
+    work *= std::clamp<Work>(hints_.previous.front().size() / kMembersPerWork, 1, kMostWorks);
+  }
   const bool all_pairs = way_after(*previous, *window, limits_) == Way::kAllPairs;
   Chooser::Choice choice =
       all_pairs ? chooser_.among_all(hints_, work) : chooser_.in_arena(hints_, work);
