@@ -65,6 +65,9 @@ def test_every_shape_of_frame_replays_alike():
         long.assign(symbol=long.symbol.str.encode("utf-8")),
         long.astype({"symbol": "category", "price": "Float64"}).assign(tags=[[1, 2]] * len(long)),
         wide.rename_axis(index="Zeit"),
+        long.rename(columns={"price": "last"}),
+        long.assign(ts=long.ts.map(lambda time: time.value // 10**6)),
+        long.assign(ts=long.ts.map(lambda time: time.isoformat())),
         pd.concat({"Close": wide, "Volume": wide * 0 + 7}, axis=1),
     ):
         assert replay(frame).digest.tolist() == groups.digest.tolist()
@@ -192,7 +195,9 @@ def test_a_sent_frame_is_fetched_as_it_replays(tmp_path):
     )
     assert [gap["cause"] for gap in groups.attrs["gaps"]] == ["no quotes", "not yet"]
     assert hour.time.dt.strftime("%H:%M").unique()[[0, -1]].tolist() == ["12:30", "13:29"]
-    assert list(zip(events.kind, events.time.dt.hour)) == [("formed", 12), ("broke_up", 14)]
+    # The crowd lasts from 11:43 to 13:56. Each event needs 15 results in a row.
+    times = events.time.dt.strftime("%H:%M")
+    assert list(zip(events.kind, times)) == [("formed", "12:03"), ("broke_up", "14:30")]
 
 
 def test_a_frame_marks_the_groups_that_rest_on_one_step():

@@ -27,6 +27,7 @@ def test_a_screen_that_waits_for_a_file_ends_on_its_newest_version(page, tmp_pat
         assert page.state() == "history" and "newest version" in page.text("#notices")
         page.await_text("#range", " Nov 2023")
         page.await_text("#events .remarks", "warming up")
+        assert "Not known for" in page.text("#events .remarks")
         assert not page.element("#earlier-events").is_displayed()
 
         newest = page.version()

@@ -48,14 +48,20 @@ class Skips:
             case "slow reader":
                 return self._results_after(event, skip["from"] - 1) > MOST_UNREAD
             case "not kept":
-                # A publisher keeps none of the results of a view that has been removed.
-                return self._results_after(event, skip["to"]) >= KEPT_RESULTS or any(
-                    view not in era.views and skip["to"] <= era.after <= event["at"]
-                    for era in self._record.eras
-                )
+                is_old = self._results_after(event, skip["to"]) >= KEPT_RESULTS
+                return is_old or self._was_removed_since(event, skip["to"])
             case "changed publisher":
                 return event["publisher"] is None and self._may_have_two_beginnings(event)
         return False
+
+    def _was_removed_since(self, event, version):
+        """A publisher keeps nothing of a removed view from before that view's last result."""
+        view = event["view"]
+        return any(
+            view not in era.views and era.after <= event["at"]
+            and any(version <= decided <= era.after for decided in self._decided_at[view])
+            for era in self._record.eras
+        )
 
     def _results_after(self, event, version):
         """How many newer results there were when the notice arrived."""

@@ -340,6 +340,13 @@ def keep_too_few_results(record):
     }
 
 
+def blame_a_removal_for_versions_that_never_had_a_result(record):
+    newest = max(answer["version"] for answer in record.answers.values())
+    record.eras.append(dataclasses.replace(record.eras[0], after=newest + 5, views={}))
+    skip = {"type": "skipped", "from": newest + 3, "to": newest + 5, "reason": "not kept"}
+    record.events["message"].append(delivery(record) | {"message": skip, "at": newest + 6})
+
+
 def list_other_events_on_one_publisher(record):
     record.events["summary"][-1]["body"] = {}
 
@@ -493,6 +500,7 @@ DETAILS = [
         ("no quotes", "pipeline behind", "slow reader", "not kept", "changed publisher", "whim")
     ),
     (keep_too_few_results, "false reason"),
+    (blame_a_removal_for_versions_that_never_had_a_result, "false reason"),
     (list_other_events_on_one_publisher, "differs from the first"),
 ]
 

@@ -36,8 +36,8 @@ function books(text, picked, answers) {
 const totals = (text, picked, answers) =>
   books(text, picked, answers).map((b) => [b.name, b.total.net, b.total.gross]);
 
-function values(text, picked) {
-  const [book] = books(text, picked);
+function values(text, picked, answers) {
+  const [book] = books(text, picked, answers);
   return Object.fromEntries(book.symbols.map((symbol) => [symbol, book.exposure([symbol]).net]));
 }
 
@@ -71,6 +71,18 @@ for (const [name, content] of Object.entries(SAME_AS_CLEAN)) {
     assert.deepEqual(values(content), { XOM: 1250000.5, "BRK.B": -3000, NA: 40 });
   });
 }
+
+test("so do a symbol's long and short rows, and an empty side, once they are answered for", () => {
+  for (const [text, answers] of [
+    ["Symbol,Value\nXOM,1250000\nBRK.B,1000\nxom,0.5\nBRK.B,-4000\nNA,40", { netting: "net" }],
+    [
+      "Symbol,Long/Short,Value\nXOM,Long,1250000.5\nBRK.B,SHORT,3000\nNA,,40",
+      { "empty-side": "none" },
+    ],
+  ]) {
+    assert.deepEqual(values(text, {}, answers), values(CLEAN));
+  }
+});
 
 // Each of these sheets is long 80,000 and short 65,000.
 const RIGHT = [["", 15_000, 145_000]];

@@ -199,6 +199,8 @@ void LogAudit::check_result(const wire::Result& result, Breaches& breaches) cons
                    "replayable: the graph of {} in {} differs", version, result.view());
   breaches.require(result.threshold_e4() == view->threshold_e4(),
                    "true: {} has the wrong threshold", version);
+  breaches.require(result.disputed().empty(), "true: groups of {} in {} are disputed", version,
+                   result.view());
   check_cliques(result, graph, sealed->second.settings, breaches);
   check_faithful(result, *view, breaches);
 }

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/cluster/harness.hpp"
+#include "wire/result.hpp"
 
 namespace comove::sim {
 namespace {
@@ -51,12 +52,12 @@ RoughLine draw_line(Random& random, Duration delay) {
   return line;
 }
 
-/// Every view of `settings`, whether or not a screen has it, has had a result of late.
+/// Every view of `settings`, whether or not a screen has it, has had a whole result of late.
 void expect_results_in_all_views(const History& history, const wire::Settings& settings,
                                  Duration lag) {
   for (const wire::View& view : settings.views()) {
     EXPECT_TRUE(std::ranges::any_of(history.logs.back().results, [&](const wire::Result& result) {
-      return result.view() == view.name() &&
+      return result.view() == view.name() && wire::is_whole(result) &&
              to_version(result.version()) > history.ended_at - lag - 2s;
     })) << view.name();
   }

@@ -5,6 +5,7 @@
 
 #include "sim/cluster/harness.hpp"
 #include "sim/cluster/oracle.hpp"
+#include "wire/result.hpp"
 
 namespace comove::sim {
 namespace {
@@ -194,7 +195,8 @@ TEST_P(BrowsableHistory, HasAResultForEveryVersion) {
   if (HasFatalFailure()) return;
 
   // Both views have each of the 150 versions, but for the 30 of the silence.
-  EXPECT_EQ(scenario.history.logs.back().results.size(), 2 * 120U) << scenario.faults.diary();
+  EXPECT_EQ(std::ranges::count_if(scenario.history.logs.back().results, wire::is_whole), 2 * 120)
+      << scenario.faults.diary();
   EXPECT_EQ(late_quotes(scenario.history), 0);
 }
 

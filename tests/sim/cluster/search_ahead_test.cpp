@@ -1,5 +1,6 @@
 // The farm can make a result better, but never late.
 #include "sim/cluster/harness.hpp"
+#include "wire/result.hpp"
 
 namespace comove::sim {
 namespace {
@@ -20,6 +21,8 @@ TEST_P(SearchAhead, AStalledFarmDelaysNoResultAndIsNotCounted) {
 
   const std::size_t all = scenario.deployment.cluster().with_role(RoleKind::kSearcher).size();
   std::map<std::uint32_t, int> results_with;
+  Duration longest_before{};
+  Duration longest_after{};
   for (const wire::Result& result : scenario.history.logs.back().results) {
     const Version version = to_version(result.version());
     if (version < first || version > stalled + 5s) continue;
@@ -28,9 +31,14 @@ TEST_P(SearchAhead, AStalledFarmDelaysNoResultAndIsNotCounted) {
     if (version != stalled + 1s) {
       EXPECT_EQ(result.searchers(), version <= stalled ? all : 0);
     }
-    // Simulated work takes no time but the wait for a lane.
-    EXPECT_LT((result.chosen_at_ns() - result.graph_at_ns()) * 1ns, 25ms);
+    ASSERT_TRUE(wire::is_whole(result));
+    // From the seal to the groups and to the graph. Simulated work takes no time but the waits for
+    // lanes and the network.
+    const std::int64_t done_at_ns = std::max(result.decided_at_ns(), result.whole_at_ns());
+    Duration& longest = version <= stalled ? longest_before : longest_after;
+    longest = std::max(longest, (done_at_ns - result.sealed_at_ns()) * 1ns);
   }
+  EXPECT_LT(longest_after, longest_before + 25ms);
   EXPECT_GE(results_with[all], 4);
   EXPECT_GE(results_with[0], 4);
 }
