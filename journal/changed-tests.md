@@ -78,3 +78,45 @@ or altered.
 |---|---|---|
 | Retention: whole windows | The cluster is fed a thin file and then the market, and was compared with a replay of the market alone. They differ while the window holds the return from one file to the next. Retention usually deletes past that; this time it kept one such version. A replay of both files gave the cluster's digest. | Both files are replayed, and every version is compared. |
 | The demo shows groups | The first result after `ready` had no groups. By the nodes' log it came while the demo's history was being computed from its first, empty window. The result itself was not recorded. | The first live result that it sees must have groups. |
+
+## The tests that changed with groups first, sites, twins and the new file rules
+
+107 test files were changed and none deleted. A reader who wrote none of the changes read every piece of them that
+removes or alters a line, and all changes to the two checkers. Tests that were only added were not read.
+
+The worst loss was in tests that nobody had touched. The simulator's copy of the log began to hold results that have no
+graph, and a result's stages changed their order, so three old assertions came to mean less without a word of them
+changing. A list of differences cannot show that. They were found by searching for every use of what had changed its meaning.
+
+| Test | What was lost | Now |
+|---|---|---|
+| A stalled farm delays no result | It bounded `chosen` less `graph` by 25 ms. Groups are now chosen before the graph, so that is negative for a live result, however long the judge waits. | From the seal to the whole result takes at most 25 ms longer than before the stall. Over 12 seeds the most was 7 ms. |
+| A file gets every version; every view has a recent result | Results without a graph counted | Only whole ones do |
+| Simulator: a result is right | A false dispute passed | Any dispute is a breach |
+| The log's random faults, while members change | The steward now lingers, and the same 80 runs began 612 changes where they had begun 1,067 | 70 seeds in place of 40, which begin 1,163 |
+| Fault checker: `not kept` | Any later settings without the view excused it, even for versions that never had a result | The view must have had a result at that version or later, as in the simulator. A falsified record tests that. |
+| Browser: history is marked | It expects "Not known" only if the API has gaps, which is a race, so the words might never be looked for | Also required where a file's warm-up is always a gap |
+| Frames: refusals | Times in milliseconds or as text, and a price headed `last`, are no longer refused, and nothing tested what they give | Each must give the clean frame's digests |
+| Frames: events | The hour of `formed` went from 11 to 12, since a group's first steps rest on one step | The minutes are pinned: 12:03 and 14:30 |
+| Positions | Two sheets were edited so that they need no question | The old sheets are back, with their answers |
+
+None of the tightened tests found a fault in the system. These changes were sound:
+
+| Test | Change | Why |
+|---|---|---|
+| Sealer: heartbeats, a long resend | Sealed at the close, and 200 ms sooner | A heartbeat needs no grace. The times are exact, and a new test keeps the grace for quotes. |
+| Sealer: history makes progress | A quote is sent twice | One quote far ahead no longer moves its line. The seals are the same. |
+| Browser: a symbol is announced | A window of 30 | A group that is warming up raises no alert, which has its own test. |
+| Simulator: digests | Not compared for a result with no graph | It has none. Its cliques are still checked, a skip for `no graph` must be in the log, and recovery still needs whole results on screens. |
+| Simulator: `after_hours` | The oracle at first trusted the step's flag | It now works it out from its own returns. |
+| Fault recorder: `--wait-for-graph` | The crowd waits for whole results | So the limits on delay mean what they did. Groups first has screens of its own, but no crowd, under faults. |
+| Fault checker: a missing digest | It is filled in from the reference | The comparison with the replay still needs one in every whole result. |
+| Fault scenarios' `shows` | Judged in the campaign, and not in the test | The same predicates |
+| A rolling restart skips no version | Versions from before the test's start are ignored | They are the generator's history. Two live results are awaited before the first restart. |
+| A lost machine is replaced | It takes `gateways replace --gone` | The file alone moves no vote, which is now asserted. |
+| Founders whose files differ | Replaced | The log says who votes. The new test shows that three of the file's five commit nothing. |
+| Endless false suspicion | It waits for its four elections | Their number was a check of the workload, and is the same. |
+| Spares are spread out | Twice the screens, with the same times | The publisher allows 25 µs for a screen, not 50. |
+| Outbox | More rounds and larger batches | Tables hold four times the symbols. |
+| The reference | Means within 0.0001, not 0.006 | Stricter |
+| The Parquet example | 300 s for a run, not 120 | It only guards against a hang. |

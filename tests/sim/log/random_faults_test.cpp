@@ -225,6 +225,7 @@ struct Variant {
   bool thins = false;
   bool changes_members = false;
   Duration trial = Config{}.trial;
+  std::uint64_t seeds = 40;
 };
 
 void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
@@ -262,7 +263,7 @@ void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
 
 void run_seeds(std::size_t replicas, Variant variant) {
   std::uint64_t first = 1;
-  std::uint64_t last = 40;
+  std::uint64_t last = variant.seeds;
   if (const char* seeds = std::getenv("COMOVE_SEEDS")) {
     char dash = 0;
     if (!(std::istringstream(seeds) >> first >> dash >> last)) last = first;
@@ -282,8 +283,9 @@ TEST_P(RandomFaults, LoseNoHistoryWhileThinning) { run_seeds(GetParam(), {.thins
 /// many suspicions are false.
 TEST_P(RandomFaults, LoseNothingInHurriedElections) { run_seeds(GetParam(), {.trial = 0s}); }
 
+/// The steward lingers over some changes, so it takes more seeds to see about 500 of them.
 TEST_P(RandomFaults, LoseNothingWhileMembersChange) {
-  run_seeds(GetParam(), {.changes_members = true});
+  run_seeds(GetParam(), {.changes_members = true, .seeds = 70});
 }
 
 TEST(RandomFaultsSabotage, FindEntriesWithoutAMajorityIfEachReplicaObeysItsFile) {
