@@ -99,10 +99,13 @@ def test_a_site_is_added_to_a_running_cluster_and_outlasts_the_main_log(tmp_path
 
 def test_retention_at_a_site_waits_for_the_main_log(tmp_path):
     """The market fills several segments, and the site is told to keep none."""
-    start, market = 1_700_000_000, tmp_path / "market.csv.zst"
-    comove("gen", "--profile", "small", "--rate", 25_000, "--history", 0, "--seconds", 1200,
-           "--start", start, "--out", market)
-    expected = digests(comove("replay", market, "--json", "--effort", 0.01, *SHORT_WINDOW))
+    # A large file is stored far ahead of its seals. The thin one puts prices in the first segment.
+    expected, files = {}, {}
+    for start, rate, seconds in (1_699_990_000, 1000, 10), (1_700_000_000, 25_000, 1200):
+        file = files[start + seconds] = tmp_path / f"east-{start}.csv.zst"
+        comove("gen", "--profile", "small", "--rate", rate, "--history", 0, "--seconds", seconds,
+               "--start", start, "--out", file)
+        expected |= digests(comove("replay", file, "--json", "--effort", 0.01, *SHORT_WINDOW))
 
     def main_log_has(version):
         return all(node["version"] == version for node in gateways_of(cluster, None))
@@ -117,8 +120,9 @@ def test_retention_at_a_site_waits_for_the_main_log(tmp_path):
         cluster.file.write_text(text.replace("retention_bytes = 0", "retention_bytes = 1"))
         cluster.start()
         with frozen(gateways_of(cluster, None)):
-            cluster.spawn("feed", market, "--line", "east")
-            wait_for(lambda: gateways_of(cluster, "east")[0]["version"] == max(expected), 120)
+            for last, file in files.items():
+                cluster.spawn("feed", file, "--line", file.name)
+                wait_for(lambda: gateways_of(cluster, "east")[0]["version"] == last, 120)
             time.sleep(3)
             assert not has_dropped_its_start()
         wait_for(lambda: main_log_has(max(expected)), 120)

@@ -1,6 +1,5 @@
 """The checker's rules bite on the lines of sites too, and excuse only a site that is cut off."""
 
-import copy
 import math
 import time
 
@@ -16,7 +15,7 @@ from support import LocalCluster
 
 
 @pytest.fixture(scope="module")
-def true_record(tmp_path_factory):
+def recorded(tmp_path_factory):
     """The probe is at one site, and the only line of another falls behind."""
     folder = tmp_path_factory.mktemp("record")
     flags = "--window", 20, "--min-moves", 5, "--searchers", 1, "--line", "near", "--line", "far"
@@ -28,12 +27,12 @@ def true_record(tmp_path_factory):
         time.sleep(2)
         feed_acts.lag_by("far", 2500)(None, recorder)
         recorder.finish()
-    return Record(folder)
+    return folder
 
 
 @pytest.fixture
-def record(true_record):
-    return copy.deepcopy(true_record)
+def record(recorded):
+    return Record(recorded)
 
 
 def breaches(record):
