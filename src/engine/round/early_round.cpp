@@ -39,6 +39,7 @@ void EarlyRound::prepare(const WindowPtr& last, const ResultPtr& previous, Group
 
 wire::Result EarlyRound::decide(const WindowPtr& window, const ResultPtr& previous, Groups leads,
                                 Work work) {
+  const Crew::Alert alert(crew_);
   move_to(window, previous);
   hints_.leads = std::move(leads);
   work = Team::allow_for_cold_start(work, hints_.previous);

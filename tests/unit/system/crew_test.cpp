@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <latch>
+#include <optional>
 
 #include "base/error.hpp"
 
@@ -19,6 +20,22 @@ TEST(Crew, RunsTasksSideBySide) {
     ++met;
   });
   EXPECT_EQ(met, 3);
+}
+
+TEST(Crew, WorksAlikeAsAlertsComeAndGo) {
+  Crew crew(4);
+  std::atomic<int> calls = 0;
+  const auto use = [&] {
+    for (int round = 0; round < 100; ++round) {
+      std::optional<Crew::Alert> alert;
+      if (round % 3 != 0) alert.emplace(crew);
+      crew.for_each(5, [&](std::size_t) { crew.for_each(3, [&](std::size_t) { ++calls; }); });
+    }
+  };
+  std::thread other(use);
+  use();
+  other.join();
+  EXPECT_EQ(calls, 2 * 100 * 15);
 }
 
 TEST(Crew, DoesEachTaskOnceEvenIfTasksUseIt) {

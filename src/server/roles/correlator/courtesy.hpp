@@ -20,7 +20,7 @@ namespace comove {
 class Courtesy {
  public:
   /// About how long publishers take to write a result to thousands of screens.
-  static constexpr Duration kPublishingTime = 20ms;
+  static constexpr Duration kPublishingTime = 60ms;
   /// The longest hold, for when no judge answers.
   static constexpr Duration kMaxHold = 250ms;
 
