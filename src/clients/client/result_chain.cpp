@@ -35,12 +35,17 @@ void ResultChain::hold(wire::Result result) {
 }
 
 void ResultChain::release(std::chrono::seconds step) {
-  release_graphs();
+  release_graphs(step);
   while (!waiting_.empty()) {
     const Version follows = to_version(waiting_.begin()->second.follows());
     if (follows > delivered_ && follows != asked_until_ && waiting_.size() < depth_) {
       if (!fetch_) fetch_ = env_.after(kGreetingWait, [this, step] { fetch(step); });
       return;
+    }
+    // A final result tells its taker that no earlier graph will come, so those go first.
+    if (!waiting_.begin()->second.graph_pending() && !graphs_.empty()) {
+      fetch_.reset();
+      return release_graphs(step);
     }
     const auto next = waiting_.extract(waiting_.begin());
     delivered_ = next.key();
@@ -67,21 +72,21 @@ void ResultChain::fetch(std::chrono::seconds step) {
 }
 
 /// The log makes results final in order, so one that a later one has overtaken was left out.
-void ResultChain::release_graphs() {
+void ResultChain::release_graphs(std::chrono::seconds step) {
   while (!graphs_.empty() && graphs_.begin()->second) {
     handlers_.on_graph(*graphs_.extract(graphs_.begin()).mapped());
   }
   if (graphs_.empty() || graphs_.begin()->first > newest_final_) return graph_fetch_.reset();
-  if (!graph_fetch_) graph_fetch_ = env_.after(kGreetingWait, [this] { fetch_graphs(); });
+  if (!graph_fetch_) graph_fetch_ = env_.after(kGreetingWait, [this, step] { fetch_graphs(step); });
 }
 
-void ResultChain::fetch_graphs() {
+void ResultChain::fetch_graphs(std::chrono::seconds step) {
   const Version to = std::min(newest_final_, graphs_.rbegin()->first);
-  const auto done = [this, to](const std::optional<Error>& error) {
+  const auto done = [this, to, step](const std::optional<Error>& error) {
     if (error) spdlog::warn("fetching graphs: {}", error->what());
     graph_fetch_.reset();
     std::erase_if(graphs_, [to](const auto& graph) { return graph.first <= to && !graph.second; });
-    release_graphs();
+    release(step);
   };
   graph_fetch_ = archive_.results(
       view_, graphs_.begin()->first, to, [this](wire::Result& result) { hold(std::move(result)); },

@@ -23,7 +23,8 @@ class ResultChain {
   struct Handlers {
     /// Once for each version, in whichever form its result has by then.
     std::function<void(const wire::Result& result)> on_result;
-    /// For a result that was delivered as `graph_pending`, once it has its final form.
+    /// For a result that was delivered as `graph_pending`, once it has its final form. It comes
+    /// before any later result that is final.
     std::function<void(const wire::GraphReport& report)> on_graph;
   };
 
@@ -44,8 +45,8 @@ class ResultChain {
   void hold(wire::Result result);
   void release(std::chrono::seconds step);
   void fetch(std::chrono::seconds step);
-  void release_graphs();
-  void fetch_graphs();
+  void release_graphs(std::chrono::seconds step);
+  void fetch_graphs(std::chrono::seconds step);
 
   Env& env_;
   Archive& archive_;

@@ -215,6 +215,19 @@ TEST_F(GroupsFirst, AFollowerThatWasCutOffFetchesTheGraphsThatItMissed) {
               ElementsAre("1 pending", "2 pending", "3 pending", "1 has 1", "2 has 2", "3 has 3"));
 }
 
+TEST_F(GroupsFirst, AWholeResultDoesNotOvertakeAGraphThatMustBeFetched) {
+  std::vector<std::string> late;
+  follow("late", late);
+  choose(1);
+  rig.world.network().isolate("late");
+  report(1, 10);
+  choose(2, false);
+  restart_gateways();
+  rig.world.network().heal();
+  rig.world.run_for(5s);
+  EXPECT_THAT(late, ElementsAre("1 pending", "1 has 10", "2"));
+}
+
 TEST_F(GroupsFirst, RemovingAViewEndsItsWaitsAndClosesItsVersionsForGood) {
   choose(1);
   Dialer operator_link(rig.world.machine("judge"), {{rig.leader(), 1}},
