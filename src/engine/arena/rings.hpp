@@ -54,6 +54,7 @@ std::vector<Vertex> highest(std::span<const Vertex> slots, std::size_t count, st
   }
   if (kept.size() > count) cut();
   std::vector<Vertex> found;
+  found.reserve(kept.size());
   for (const Contender& contender : kept) found.push_back(contender.slot);
   return found;
 }

@@ -127,6 +127,7 @@ void Judge::advance(const std::string& name) {
 /// Those that are furthest behind go first, so that none starves.
 void Judge::advance_all() {
   std::vector<JudgedView*> views;
+  views.reserve(order_.size());
   for (const std::string& name : order_) views.push_back(views_.find(name));
   std::ranges::stable_sort(views, {}, &JudgedView::version);
   for (JudgedView* view : views) view->advance();

@@ -84,7 +84,8 @@ void Searcher::take_published(const wire::Cliques& message) {
 void Searcher::post(std::string_view counter, std::function<void()> job,
                     std::function<void()> done) {
   busy_ = true;
-  lane_->post(std::move(job), [=, this, before = env_.metrics().cpu_time()] {
+  const Duration before = env_.metrics().cpu_time();
+  lane_->post(std::move(job), [this, counter, before, done = std::move(done)] {
     env_.metrics().add(counter, (env_.metrics().cpu_time() - before) / 1.0s);
     busy_ = false;
     done();
