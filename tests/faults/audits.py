@@ -7,7 +7,6 @@ import contextlib
 import os
 import re
 import time
-import urllib.request
 
 from faults import acts, change_acts, feed_acts, site_acts, twins
 from faults.acts import (
@@ -67,10 +66,12 @@ def lose_power(pick):
 def confirm_arenas(rig, _):
     """A judge that computed all pairs would leave arenas untested."""
     for node in rig.nodes("judge"):
-        address = f"{node['host']}:{node['metrics_port']}"
-        with urllib.request.urlopen(f"http://{address}/metrics") as page:
-            [slots] = re.findall(r"(?m)^comove_arena_slots\S* (\S+)", page.read().decode())
-        assert 0 < float(slots) < ARENA_MARKET * 0.9, f"{node['name']} searched {slots} slots"
+        address = node["host"], node["metrics_port"]
+        with contextlib.closing(rig.target.http(address, 10)) as connection:
+            page = rig.target.get(connection, "/metrics")[1].decode()
+        [slots] = re.findall(r"(?m)^comove_arena_slots\S* (\S+)", page)
+        print(f"{node['name']} searched {slots} slots", flush=True)
+        assert 0 < float(slots) < ARENA_MARKET * 0.9
 
 
 def several(name, act, **options):
