@@ -119,6 +119,7 @@ options that lost.
 | [rough-campaigns](rough-campaigns.md) | Fault campaigns on rough feeds, changing views and lost tails |
 | [fault-runs-0.2.0](fault-runs-0.2.0.md) | The fault runs that release 0.2.0 was judged by |
 | [fault-runs-0.3.0](fault-runs-0.3.0.md) | The fault runs that release 0.3.0 was judged by, beside those of 0.2.0 |
+| [audit-0.4.0](audit-0.4.0.md) | Checking release 0.4.0 from outside, and what a half-upgraded cluster did |
 | [fuzzing-and-review](fuzzing-and-review.md) | Fuzzing, and reading the code against its libraries |
 | [outside-the-checkout](outside-the-checkout.md) | The packages of 0.4.0 in a fresh Debian root; two causes that the code had guessed |
 | [changed-tests](changed-tests.md) | A review of the tests that changed with the rules |
