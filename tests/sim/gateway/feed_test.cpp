@@ -289,6 +289,35 @@ TEST(Feed, GatewaysThatCannotKeepUpStopReadingAndDropNothing) {
   EXPECT_EQ(a.client.acked(), a.sent.size());
 }
 
+TEST(Feed, ProducersThatAreHeldBackGetTheRoomInTurn) {
+  Rig rig(1);
+  std::map<std::string, Producer*> producers;
+  for (const char* line : {"a", "b", "c", "d"})
+    producers[line] = &rig.produce(line, {.line = line});
+  rig.world.run_for(1s);
+  const std::string leader = rig.leader();
+  for (const NodeSpec& spec : rig.cluster.nodes) {
+    rig.world.machine(spec.name).conditions.lane_delay = 3ms;
+  }
+  constexpr std::size_t kFlood = 1'000'000;
+  std::map<std::string, std::size_t> taken;
+  std::optional<std::size_t> least_when_one_was_done;
+  rig.world.network().inspector = [&](const auto& from, const auto& to, const auto& message) {
+    if (to != leader || !producers.contains(from)) return true;
+    taken[from] += message.feed().batch().quotes().symbol_size();
+    if (taken[from] >= kFlood && !least_when_one_was_done) {
+      least_when_one_was_done = std::min({taken["a"], taken["b"], taken["c"], taken["d"]});
+    }
+    return true;
+  };
+  const UnixNanos now = rig.world.true_time();
+  for (const auto& [line, producer] : producers) {
+    for (std::size_t i = 0; i < kFlood; ++i) producer->send(now - rig.world.between(0s, 1h));
+  }
+  rig.world.run_for(3s);
+  EXPECT_GT(least_when_one_was_done.value_or(0), kFlood * 3 / 4);
+}
+
 TEST(Feed, ALaggingLineIsWaitedForUpToALimitAndThenNamed) {
   Rig rig(1);
   Producer& a = rig.produce("a", {.line = "a", .clock_stamped = true});

@@ -32,6 +32,8 @@ void FeedService::accept(std::unique_ptr<Link>&& link) {
           [this, producer](wire::Message& message) {
             receive(*producer, message);
             regulate(*producer);
+            // Reading resumes in the list's order, so whoever used up the room goes last.
+            if (producer->paused) producers_.splice(producers_.end(), producers_, producer);
           },
       .on_close =
           [this, producer](std::string_view) {
