@@ -79,6 +79,10 @@ std::optional<SymbolId> SymbolTable::find(std::string_view name) const {
   return found->second;
 }
 
+void SymbolTable::prefetch(std::string_view name) const {
+  contents_->ids.prefetch(absl::string_view(name.data(), name.size()));
+}
+
 void SymbolMap::refresh(std::span<const std::string> names, const SymbolTable& table) {
   numbers_.resize(names.size());
   if (std::exchange(generation_, table.generation()) == table.generation()) return;
@@ -92,6 +96,16 @@ void SymbolMap::refresh(std::span<const std::string> names, const SymbolTable& t
 void SymbolMap::set(SymbolId own, SymbolId number) {
   numbers_[index(own)] = number;
   mapped_.push_back(own);
+}
+
+void SymbolMap::find_all(std::span<const std::string> names, const SymbolTable& table) {
+  constexpr std::uint32_t kLookAhead = 16;
+  refresh(names, table);
+  for (std::uint32_t i = 0; i < names.size(); ++i) {
+    if (i + kLookAhead < names.size()) table.prefetch(names[i + kLookAhead]);
+    if (numbers_[i]) continue;
+    if (const auto number = table.find(names[i])) set(SymbolId{i}, *number);
+  }
 }
 
 void SymbolMap::renumber(std::span<Quote> quotes, std::span<const std::string> names,

@@ -39,6 +39,8 @@ class SymbolTable {
   std::uint64_t generation() const { return generation_; }
 
   std::optional<SymbolId> find(std::string_view name) const;
+  /// Brings into the cache what find() will read for this name.
+  void prefetch(std::string_view name) const;
   /// By number. The text is empty for a number that is not in use.
   std::span<const std::string> names() const { return contents_->names; }
   const std::string& name(SymbolId symbol) const { return contents_->names[index(symbol)]; }
@@ -74,7 +76,11 @@ class SymbolMap {
   const std::optional<SymbolId>& operator[](SymbolId own) const { return numbers_[index(own)]; }
   void set(SymbolId own, SymbolId number);
 
-  /// All three at once: gives the quotes the numbers of `table`, which takes any symbol it lacks.
+  /// Sets the number of each name that `table` has. For many new names, it is quicker than finding
+  /// them one by one.
+  void find_all(std::span<const std::string> names, const SymbolTable& table);
+
+  /// Gives the quotes the numbers of `table`, which takes any symbol it lacks.
   void renumber(std::span<Quote> quotes, std::span<const std::string> names, SymbolTable& table);
 
  private:

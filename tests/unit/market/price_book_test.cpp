@@ -174,6 +174,18 @@ TEST(SymbolTable, RefusesWhatIsNotShortText) {
   EXPECT_THROW(table.intern("one more"), Error);
 }
 
+TEST(SymbolMap, FindsAllTheNamesThatTheTableHas) {
+  SymbolTable table;
+  std::vector<std::string> names;
+  names.reserve(100);
+  for (int i = 0; i < 100; ++i) names.push_back(std::to_string(i));
+  for (int i = 99; i >= 0; i -= 3) table.intern(names[i]);
+  SymbolMap map;
+  map.find_all(names, table);
+  for (std::uint32_t i = 0; i < names.size(); ++i)
+    EXPECT_EQ(map[SymbolId{i}], table.find(names[i]));
+}
+
 /// Gives one quote a block.
 struct ListSource : QuoteSource {
   std::span<const Quote> next() override {

@@ -239,6 +239,7 @@ void Leader::store_from_site(const std::string& site_line, const wire::SitePart&
   logged.set_arrived_ns(count(*clock_.latest()));
   *logged.mutable_site() = part;
   Intake::Symbols symbols{.names = std::move(names)};
+  symbols.logged_as.find_all(symbols.names, ledger_.book().symbols());
   intake_.sift(symbols, line->through() + 1, *clock_.latest(), quotes, logged);
   for (const wire::RefusedQuotes& refusal : logged.refusals()) {
     spdlog::warn("line {}: prices were refused: {}", site_line, refusal.reason());
