@@ -20,6 +20,8 @@ from summary import Json, summarize
 BINARY = Path(__file__).parents[2] / "build" / "comove"
 MAIN = "127.0.100."
 CUT_AT_S = 10
+INSTRUMENTS = {"desk": 4_000, "market": 12_000, "world": 100_000}
+"""A plan for too few leaves the rest without slots, and then every seal lists them by name."""
 
 
 @dataclass(frozen=True)
@@ -61,9 +63,10 @@ def hosts_of(trial: Trial) -> dict[str, int]:
 def plan(options: argparse.Namespace, trial: Trial, folder: Path, lines: int) -> Path:
     hosts, file = folder / "hosts", folder / "cluster.toml"
     hosts.write_text("".join(
-        f"{host} 8 {f'@s{site}' if site else ''}\n" for host, site in hosts_of(trial).items()
+        f"{host} 8 64 {f'@s{site}' if site else ''}\n" for host, site in hosts_of(trial).items()
     ))
-    flags = ["--secure", "--port", options.port, "--instruments", 12_000, "--searchers", 2]
+    flags = ["--secure", "--port", options.port, "--searchers", 2]
+    flags += ["--instruments", INSTRUMENTS[trial.profile]]
     flags += [word for s in range(trial.sites) for word in ("--site", f"s{s + 1}=part-*")]
     flags += [word for n in range(lines) for word in ("--line", f"part-{n + 1}")]
     command = [options.binary, "plan", "--hosts", hosts, "--out", file, *flags]
