@@ -37,6 +37,22 @@ def test_a_node_outlives_its_log_reader_and_a_crowd_beyond_the_soft_limit(tmp_pa
         assert all_ready()
 
 
+def test_a_searcher_that_never_rests_searches_in_the_idle_class_and_answers_outside_it(tmp_path):
+    with LocalCluster(tmp_path, "--searchers", 1) as cluster:
+        cluster.stop()
+        text = cluster.file.read_text()
+        cluster.file.write_text(text.replace("search_duty = 0.25", "search_duty = 1"))
+        command = [BINARY, "node", "--cluster", cluster.file, "--name", "searcher-1"]
+        with subprocess.Popen([*command, "--data", tmp_path / "searcher-1"]) as node:
+            try:
+                wait_for(lambda: cluster.nodes("searcher")[0]["state"] == "cut off")
+                threads = map(int, os.listdir(f"/proc/{node.pid}/task"))
+                assert os.SCHED_IDLE in map(os.sched_getscheduler, threads)
+                assert os.sched_getscheduler(node.pid) == os.SCHED_BATCH
+            finally:
+                node.terminate()
+
+
 def test_up_outlives_its_log_reader(tmp_path):
     cluster = LocalCluster(tmp_path)
     command = [BINARY, "up", "--data", tmp_path, "--port", str(cluster.port), "--searchers", "1"]

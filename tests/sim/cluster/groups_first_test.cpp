@@ -1,0 +1,126 @@
+// The judge's side of groups first: early groups, their check in the whole graph, and its loss.
+#include "sim/cluster/harness.hpp"
+#include "wire/result.hpp"
+
+namespace comove::sim {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+/// Makes a judge wait for every graph, as in a large view that arenas do not suit.
+constexpr ArenaLimits kAwaiting{.cheap_products = 0, .most_products = 0, .steady_places = 1000};
+
+void inject_on_all(Scenario& scenario, RoleKind role, Fault fault, Duration duration) {
+  for (const NodeSpec* spec : scenario.deployment.cluster().with_role(role)) {
+    scenario.faults.inject(fault, spec->name, duration);
+  }
+}
+
+void restart_judges_with(Scenario& scenario, std::vector<ArenaLimits> limits) {
+  scenario.deployment.judge_limits = std::move(limits);
+  inject_on_all(scenario, RoleKind::kJudge, Fault::kKill, 100ms);
+  scenario.world.run_for(15s);
+  ASSERT_TRUE(scenario.settle(30s)) << scenario.describe();
+}
+
+/// The first view's results after `after` and up to `until`, in their final forms.
+std::vector<wire::Result> results_of(const Scenario& scenario, Version after, Version until) {
+  std::vector<wire::Result> results = scenario.history.logs.back().results;
+  std::erase_if(results, [&](const wire::Result& result) {
+    return result.view() != "default" || result.version() <= count(after) ||
+           result.version() > count(until);
+  });
+  return results;
+}
+
+class GroupsFirst : public Seeded {};
+
+TEST_P(GroupsFirst, AreCommittedBeforeTheirGraphsWhichDisputeNone) {
+  Scenario scenario(GetParam());
+  restart_judges_with(scenario, {kTinyArenas});
+  const Version from = scenario.now();
+  scenario.world.run_for(10s);
+  expect_promises(scenario);
+  const std::vector<wire::Result> results = results_of(scenario, from, from + 8s);
+  EXPECT_EQ(results.size(), 8);
+  for (const wire::Result& result : results) {
+    EXPECT_TRUE(wire::is_whole(result));
+    EXPECT_GT(result.whole_at_ns(), result.decided_at_ns());
+    EXPECT_EQ(result.disputed_size(), 0);
+  }
+}
+
+TEST_P(GroupsFirst, GoOnWithoutAnyCorrelatorAndSayThatTheFarmDidNotHelp) {
+  Scenario scenario(GetParam());
+  restart_judges_with(scenario, {GetParam() % 2 == 0 ? kTinyArenas : kAwaiting});
+  // Halfway through a second, when the last graph has come.
+  scenario.world.run_for(scenario.now() + 1500ms - scenario.world.true_time());
+  const Version from = scenario.now() + 1s;
+  inject_on_all(scenario, RoleKind::kCorrelator, Fault::kKill, 12s);
+  scenario.world.run_for(13s);
+  expect_recovery_and_promises(scenario);
+  const std::vector<wire::Result> results = results_of(scenario, from - 1s, from + 9s);
+  EXPECT_EQ(results.size(), 10);
+  for (const wire::Result& result : results) {
+    const Version version = to_version(result.version());
+    const bool is_long_lost = version >= from + 3s;
+    EXPECT_TRUE(result.graph_missing());
+    EXPECT_EQ(result.unaided(), to_time(result.decided_at_ns()) - from >= 2500ms);
+    EXPECT_LT(to_time(result.decided_at_ns()) - version, is_long_lost ? 300ms : 1s);
+  }
+  EXPECT_FALSE(scenario.history.logs.back().results.back().unaided());
+}
+
+TEST_P(GroupsFirst, BreakNoPromiseUnderFaultsWhileSomeJudgesWaitForTheirGraphs) {
+  Scenario scenario(GetParam());
+  restart_judges_with(scenario, {kAwaiting, kTinyArenas});
+  for (int i = 0; i < 15; ++i) {
+    scenario.world.run_for(scenario.world.between(0s, 3s));
+    scenario.faults.inject_any();
+  }
+  scenario.world.run_for(5s);
+  expect_recovery_and_promises(scenario);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, GroupsFirst, seeds(10), testing::PrintToStringParamName());
+
+/// Changes the first group of each early result on its way to the log. Both the simulator's checker
+/// and the judges' own check must notice.
+void expect_caught(const std::function<void(wire::Result&)>& spoil, const std::string& breach) {
+  Scenario scenario(3);
+  scenario.world.run_for(15s);
+  const Version from = scenario.now();
+  scenario.world.network().inspector = [&](auto&, const std::string& to, wire::Message& message) {
+    const wire::Result& result = message.archive().result();
+    if (to.starts_with("gateway") && result.graph_pending() && result.groups_size() > 1) {
+      spoil(*message.mutable_archive()->mutable_result());
+    }
+    return true;
+  };
+  scenario.world.run_for(8s);
+  scenario.world.network().inspector = nullptr;
+  ASSERT_TRUE(scenario.read_back());
+  EXPECT_THAT(find_breaches(scenario.history), Contains(HasSubstr(breach)));
+  const auto disputes_first = [](const wire::Result& result) {
+    return result.groups_size() > 1 && std::ranges::count(result.disputed(), result.groups(0).id());
+  };
+  EXPECT_TRUE(std::ranges::any_of(results_of(scenario, from, from + 6s), disputes_first));
+}
+
+TEST(EarlySabotage, AFalsePair) {
+  expect_caught(
+      [](wire::Result& result) {
+        result.mutable_groups(0)->add_members(result.groups(1).members(0));
+      },
+      "is no member of its clique");
+}
+
+TEST(EarlySabotage, AGroupThatCouldTakeOneMore) {
+  expect_caught(
+      [](wire::Result& result) { result.mutable_groups(0)->mutable_members()->RemoveLast(); },
+      "extends a group");
+}
+
+}  // namespace
+}  // namespace comove::sim
