@@ -1,5 +1,6 @@
 """Checks the results that the first screen received, and measures their quality."""
 
+import hashlib
 import json
 import os
 import statistics
@@ -35,6 +36,12 @@ def read_results(record: Path, first: int, last: int) -> Results:
 def searchers_heard(results: Results) -> Json:
     counts = [result["searchers"] for result in results.values()]
     return {"least": min(counts), "median": statistics.median(counts)}
+
+
+def hash_digests(results: Results) -> str:
+    """Equal for two runs that made the same graphs in the same order."""
+    digests = " ".join(results[version].get("digest", "none") for version in sorted(results))
+    return hashlib.sha256(digests.encode()).hexdigest()[:8]
 
 
 def spread(results: Results, count: int) -> list[int]:

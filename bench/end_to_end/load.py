@@ -84,7 +84,8 @@ def latency_over_time(record: Path, first: int, last: int) -> Json:
 def measure(comove: Comove, options: argparse.Namespace, folder: Path) -> Json:
     with contextlib.ExitStack() as stack:
         gen = ["gen", "--json", "--profile", options.profile, "--seed", options.seed]
-        gen += ["--start", int(time.time()) + 1]
+        market_start = int(time.time()) + 1
+        gen += ["--start", market_start]
         gen += ["--rate", options.rate] if options.rate else []
         gen += options.gen.split()
         producer = Comove(options.generator or comove.binary, comove.cluster)
@@ -96,6 +97,10 @@ def measure(comove: Comove, options: argparse.Namespace, folder: Path) -> Json:
         comove.run("watch", "--count", 1)
 
         nodes = comove.json("status", "--wait", 60)
+        if options.after:
+            # In mid-second, so that the time to start `screens` cannot shift the windows.
+            time.sleep((0.4 - time.time()) % 1)
+            options.warm_up = max(1, market_start + options.after - int(time.time()) - 1)
         if options.until:
             options.seconds = options.until - int(time.time()) - options.warm_up
         screens = ["screens", "--screens", options.screens, "--links", options.links]
@@ -115,6 +120,7 @@ def measure(comove: Comove, options: argparse.Namespace, folder: Path) -> Json:
         for feed in feeds:
             feed.send_signal(signal.SIGINT)
         totals = [json.loads(feed.communicate()[0].splitlines()[-1]) for feed in feeds]
+    report["market_start"] = market_start
     report["quotes"] = sum(total["acked"] for total in totals)
     report["ack_ms"] = {
         name: max(total[f"ack_{name}_ms"] for total in totals) for name in ACK_QUANTILES
