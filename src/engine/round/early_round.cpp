@@ -9,6 +9,14 @@ namespace {
 constexpr Work kMembersPerWork = 400;
 constexpr Work kMostWorks = 3;
 
+/// Steady groups need half the work of those that change fast, but a large first group has far more
+/// ways to change.
+Work arena_work(Work work, const Groups& previous, const ArenaLimits& limits) {
+  const std::size_t first = previous.empty() ? 0 : previous.front().size();
+  return work / 2 *
+         (first < limits.vast ? std::clamp<Work>(first / kMembersPerWork, 1, kMostWorks) : 1);
+}
+
 }  // namespace
 
 Way way_after(const wire::Result& previous, const Window& window, const ArenaLimits& limits) {
@@ -43,13 +51,10 @@ wire::Result EarlyRound::decide(const WindowPtr& window, const ResultPtr& previo
   move_to(window, previous);
   hints_.leads = std::move(leads);
   work = Team::allow_for_cold_start(work, hints_.previous);
-  // A large first group has far more ways to change.
-  if (!hints_.previous.empty() && hints_.previous.front().size() < limits_.vast) {
-    work *= std::clamp<Work>(hints_.previous.front().size() / kMembersPerWork, 1, kMostWorks);
-  }
   const bool all_pairs = way_after(*previous, *window, limits_) == Way::kAllPairs;
   Chooser::Choice choice =
-      all_pairs ? chooser_.among_all(hints_, work) : chooser_.in_arena(hints_, work);
+      all_pairs ? chooser_.among_all(hints_, work)
+                : chooser_.in_arena(hints_, arena_work(work, hints_.previous, limits_));
   if (!all_pairs && !choice.complete && count_products(*window) <= limits_.most_products) {
     hints_.leads = choice.groups;
     choice = chooser_.among_all(hints_, work);

@@ -24,7 +24,7 @@ Work judge_work(const Tuning& tuning, std::int64_t instruments) {
 }
 
 Work early_work(const Tuning& tuning, std::int64_t instruments) {
-  return judge_work(tuning, std::min<std::int64_t>(instruments, 12'000)) / 2;
+  return judge_work(tuning, std::min<std::int64_t>(instruments, 12'000));
 }
 
 bool is_sealed_late(const wire::Step& step) {

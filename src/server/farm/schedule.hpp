@@ -27,8 +27,7 @@ constexpr auto stretch(auto tuned, std::int64_t instruments) {
 /// again from 40,000 on, where the rows have become long.
 Work judge_work(const Tuning& tuning, std::int64_t instruments);
 
-/// The same for an arena, whose rows are short whatever the size of the market, and whose leads
-/// have been searched in the graph before.
+/// The same for groups that come before the graph, whose rows are short whatever the market's size.
 Work early_work(const Tuning& tuning, std::int64_t instruments);
 
 /// Whether the step was sealed a second or more after its close, as history and delayed feeds are.
