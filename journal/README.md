@@ -57,6 +57,9 @@ options that lost.
 | [continuation](continuation.md) | Whether continuing a search across versions beats starting again |
 | [farm](farm.md) | Getting graphs to hundreds of searchers, and their cliques back |
 | [search-ahead](search-ahead.md) | Letting the farm search the graph before, so that no result waits for it |
+| [arenas](arenas.md) | Choosing the groups from a few million pairs, before the graph is known |
+| [vast-groups](vast-groups.md) | Finding a crash's group of 18,000 from its missing edges |
+| [stripes-behind](stripes-behind.md) | Arenas against staggered stripes, and whether a stripe still needs its twin |
 | [sharing](sharing.md) | What searchers share, and how often |
 | [specialising](specialising.md) | Why searchers do not divide the ranks among them |
 | [flips-or-returns](flips-or-returns.md) | Sending searchers the flips, or the returns |
