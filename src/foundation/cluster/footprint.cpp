@@ -11,7 +11,7 @@
 namespace comove {
 namespace {
 
-// These are rounded up from running nodes; docs/performance/farm.md has the comparison.
+// These are rounded up from running nodes; docs/performance/end-to-end.md has some of those.
 constexpr std::uint64_t kProcessBytes = 30'000'000;
 constexpr std::uint64_t kGatewayBytes = 100'000'000;
 constexpr std::uint64_t kGatewayBytesPerInstrument = 1500;
