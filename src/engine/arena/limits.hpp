@@ -11,8 +11,9 @@ struct ArenaLimits {
   /// A judge computes all the pairs of any view if that takes no more products than this: those of
   /// some 2,000 instruments in a window of 300, or a millisecond of one core.
   std::uint64_t cheap_products = 700'000'000;
-  /// It affords this many for a view that arenas do not suit.
-  std::uint64_t most_products = 7'000'000'000;
+  /// It affords this many for a view that arenas do not suit. Beyond it the correlators are
+  /// quicker.
+  std::uint64_t most_products = 3'000'000'000;
 
   /// Groups change too fast for arenas in a window with fewer places than this, and so do groups of
   /// fewer members than this, which are mostly chance.

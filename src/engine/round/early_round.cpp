@@ -4,20 +4,6 @@
 #include <vector>
 
 namespace comove {
-namespace {
-
-constexpr Work kMembersPerWork = 400;
-constexpr Work kMostWorks = 3;
-
-/// Steady groups need half the work of those that change fast, but a large first group has far more
-/// ways to change.
-Work arena_work(Work work, const Groups& previous, const ArenaLimits& limits) {
-  const std::size_t first = previous.empty() ? 0 : previous.front().size();
-  return work / 2 *
-         (first < limits.vast ? std::clamp<Work>(first / kMembersPerWork, 1, kMostWorks) : 1);
-}
-
-}  // namespace
 
 Way way_after(const wire::Result& previous, const Window& window, const ArenaLimits& limits) {
   std::vector<std::size_t> sizes;
@@ -51,10 +37,10 @@ wire::Result EarlyRound::decide(const WindowPtr& window, const ResultPtr& previo
   move_to(window, previous);
   hints_.leads = std::move(leads);
   work = Team::allow_for_cold_start(work, hints_.previous);
+  // The steady groups of an arena need half the search of those that change fast.
   const bool all_pairs = way_after(*previous, *window, limits_) == Way::kAllPairs;
   Chooser::Choice choice =
-      all_pairs ? chooser_.among_all(hints_, work)
-                : chooser_.in_arena(hints_, arena_work(work, hints_.previous, limits_));
+      all_pairs ? chooser_.among_all(hints_, work) : chooser_.in_arena(hints_, work / 2);
   if (!all_pairs && !choice.complete && count_products(*window) <= limits_.most_products) {
     hints_.leads = choice.groups;
     choice = chooser_.among_all(hints_, work);

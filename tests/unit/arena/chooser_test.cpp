@@ -152,7 +152,8 @@ TEST(Way, IsAnArenaOnlyForALargeMarketWithSteadyGroups) {
   EXPECT_EQ(way(4000, 300, {200, 5}), Way::kArena);
   EXPECT_EQ(way(40'000, 300, {18'000, 800}), Way::kArena);
   EXPECT_EQ(way(4000, 300, {28, 25}), Way::kAllPairs);
-  EXPECT_EQ(way(12'000, 300, {200, 100}, true), Way::kAllPairs);
+  EXPECT_EQ(way(8000, 300, {200, 100}, true), Way::kAllPairs);
+  EXPECT_EQ(way(12'000, 300, {1000, 100}), Way::kAwaitGraph);
   EXPECT_EQ(way(40'000, 300, {200, 100}, true), Way::kAwaitGraph);
   EXPECT_EQ(way(40'000, 30, {200, 100}), Way::kAwaitGraph);
   EXPECT_EQ(way(40'000, 300, {200}), Way::kAwaitGraph);

@@ -15,8 +15,6 @@ namespace {
 
 /// More threads than this find too few tasks.
 constexpr unsigned kMaxHands = 8;
-/// One view leaves cores idle between its stages, and a second fills them.
-constexpr std::ptrdiff_t kMaxChoosing = 2;
 
 }  // namespace
 
@@ -135,7 +133,7 @@ void Judge::advance_all() {
 
 bool Judge::has_room() const {
   const auto is_choosing = [](const auto& entry) { return entry.second.is_choosing(); };
-  return std::ranges::count_if(views_, is_choosing) < kMaxChoosing;
+  return std::ranges::none_of(views_, is_choosing);
 }
 
 }  // namespace comove
