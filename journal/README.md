@@ -45,6 +45,7 @@ options that lost.
 | [true-events](true-events.md) | Events that the prices bear out, the opening bell, and chance in calibration |
 | [end-to-end](end-to-end.md) | Why parts that each met their share missed the targets together; the runs that were not kept |
 | [baseline-0.2.0](baseline-0.2.0.md) | Release 0.2.0 against the first complete version, on one machine |
+| [baseline-0.3.0](baseline-0.3.0.md) | Release 0.3.0 against 0.2.0 and the first complete version |
 | [view-owner](view-owner.md) | One owner for a view's state, and telling two histories of a version apart |
 
 ## Searching
