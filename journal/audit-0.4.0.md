@@ -71,3 +71,37 @@ Reading the founding, twins, the result book, sites, the judge, the closing of g
 - The first check of `no graph` compared the reason with the `last_version` beside it. Our clients give a publisher's
   reason with a version of their own, which after a restore can be ahead of the log. Only a publisher's own messages are judged so.
 - A run seemed to have stored a quote that was never sent. The junk symbols of a tape lacked its prefix, and were taken for the generator's.
+
+## The repeat on the final code
+
+The runs were repeated on 10939b5, side by side, at a load average of 16 to 59. No promise was broken, but two runs failed, as told below.
+
+| Record | Quotes | Whole results | Breaches | Slowest whole result under a single fault |
+|---|--:|--:|--:|---|
+| `together` | 1,171,426 | 1,586 | 0 | 1,692 ms, with a line 3 s behind. Otherwise 1,256 ms, with one 900 ms behind. |
+| Its replacement of a gateway, alone and on 6 cores | 202,597 | 188 | 0 | It has no single fault. |
+| `arenas`, also checked with `--samples 200` | 4,144,248 | 201 | 0 | 346 ms |
+| The upgrade from 0.3.0 | 333,062 | 104 | 0 | 1,062 ms, with a line 900 ms behind. The upgrade itself delayed results by up to 4.1 s. |
+| The same, after a change of gateways and with one that came back new too early | 424,263 | 136 | 0 | 1,014 ms, and 2.8 s for the upgrade |
+
+Every time limit was met. The gateway that came back too early stayed out of the old log until the others were upgraded. The examples of 0.3.0 all ran on the upgraded folder.
+
+| Simulator | Seeds | Failures |
+|---|---|--:|
+| The whole cluster, 14 scenarios a seed | 5000 to 5199 | 1 |
+| `--sites` | 5000 to 5099 | 0 |
+| `--changes` | 300000 to 314739; time ran out before 319999 | 0 |
+
+**`together` failed, it seems through the way it was started.** In its replacement of a gateway, the newcomer had no seat after 60 s.
+The leaver had just been elected, so we first suspected its hand-over, and then the empty and old disks before it. Four runs that forced
+the first, two of them also the second, all gave the seat. The record also spoke against a fault of the leader: no seat was given after every gateway had restarted.
+That left the command. The scenario pauses `comove gateways replace` for 7 s, and just then the shell that had started the campaign in the background ended.
+Its paused processes then get SIGHUP, while the others run on. We saw that with 12 such commands and with a plain `sleep`. For the failed run
+it is inferred from the times, since the scenario does not report how the command ended. Run in the foreground, the scenario passed.
+The whole campaign was not run again.
+
+**Seed 5179 of `TwinProducers.BreakNoPromiseUnderAnyFaults` fails, and still does.** Its checker finds no breach. The test also requires that
+no quote has waited 1 s for its receipt at the end, and one had waited 1.003 s. The last fault cut the power of all five gateways at 30.628 s, and the test ended
+exactly 1 s later: `Scenario::settle` saw every node ready, and judged the latency of versions from before that fault. Sealing went on at 32.142 s,
+and both lines catch up if the run is continued. So `settle` can return before the producers have recovered. It should judge only versions
+that close after the last fault. The test is unchanged, and the seed is not among those that `scripts/test` runs.
