@@ -72,9 +72,10 @@ Reading the founding, twins, the result book, sites, the judge, the closing of g
   reason with a version of their own, which after a restore can be ahead of the log. Only a publisher's own messages are judged so.
 - A run seemed to have stored a quote that was never sent. The junk symbols of a tape lacked its prefix, and were taken for the generator's.
 
-## The repeat on the final code
+## The repeat
 
 The runs were repeated on 10939b5, side by side, at a load average of 16 to 59. No promise was broken, but two runs failed, as told below.
+Later changes to the judge and its arenas are not covered.
 
 | Record | Quotes | Whole results | Breaches | Slowest whole result under a single fault |
 |---|--:|--:|--:|---|
