@@ -60,8 +60,9 @@ Processor milliseconds for one version of `stress`, on a loaded machine whose co
 | As many, by fewest misses among the loosest members | 11 of 120 | 29 of 120 |
 | **Twice as many, by fewest misses** | **1 of 120** | **22 of 120**, by one member in 18 |
 
-  The one miss was a large market step that lifted a natural group by 23 at once. After the last row we gave a
-  group of over 800 two or three times the search. We did not get the large natural group to 99%.
+  The one miss was a large market step that lifted a natural group by 23 at once. We did not get the large natural group to 99%,
+  and on a small cluster its wide ring was no quicker than the correlators. So a view whose first group has 800 to 6,000
+  members now takes all pairs, or waits for its graph.
 
 ## Where the time goes on a virtual machine
 
@@ -86,8 +87,8 @@ halted virtual core is slow to wake; and waking the threads at the close gave a 
 
 | View, 12,000 instruments unless stated | Arena | Whole graph, no farm | Way chosen |
 |---|--:|--:|---|
-| A window of 60 | first group 6 of 10 | 10 of 10 | All pairs |
-| Emerging | 79% inside (prototype) | | All pairs: 47 ms on four cores, no quicker than waiting |
+| A window of 60 | first group 6 of 10 | 10 of 10 | Waits for its graph |
+| Emerging | 79% inside (prototype) | | Waits for its graph, since all pairs took 47 ms on four cores |
 | `hard`, 4,000 | 3 of 10 | 4 of 10 | All pairs |
 | The US week, 2,760 | 80 of 80; 99.67% | 80 of 80; 99.68% | All pairs, being cheap |
 
@@ -100,7 +101,7 @@ view takes all pairs or waits.
 ## Sharing views among judges
 
 Every judge used to do every view at once, so a second judge bought no speed. Each now starts at a different view, takes
-two at a time, and skips one whose result is committed. That needs no message, and a lost judge only doubles the time.
+one at a time, and skips one whose result is committed. With two at a time, the second mostly repeated another judge's work. That needs no message, and a lost judge only doubles the time.
 
 ## What we left
 

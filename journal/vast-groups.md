@@ -45,7 +45,18 @@ or more are swept. Release 0.3.0 did not search those either.
 `experiments/missing_edges` sets the sweep beside the least that the other design could take: one correlator's stripe of five, and the
 listing of missing edges, with no network.
 
-MISSING_TABLE
+| On one virtual machine of eight cores | As the crash enters | The versions after | Group |
+|---|--:|--:|--:|
+| The judge sweeps | 117 ms | 112 to 130, before close calls | 19,399 |
+| A correlator's stripe, and then listing 19,000 missing edges on one thread | 74 + 17 ms | 12 to 16, + 17 | 19,253 |
+
+So the correlators could be about a quarter quicker at the entry, if a machine ran one stripe alone. Ours run two each, and the list would
+still have to cross the network. They would also all have to agree on the ranking and on how far down it to go, which the experiment
+simply tells them. **We kept the judge,** which needs nobody, and whose close calls removed the gap in the later versions.
+
+On the running cluster the entry took 606 ms to the screens, of which 454 were up to the choice: far more than this sweep. The
+correlators start at 250 ms whatever happens, and then compete with it; the group's returns must also be gathered for its figures,
+and its names encoded. We did not get to a profile of that version.
 
 ## Leaving
 
