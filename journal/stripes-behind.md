@@ -50,3 +50,17 @@ stays away would stop them altogether, since no other takes its stripe over. **W
 On a shared machine a correlator now waits until the version's result is committed, and 60 ms more for the screens. We
 began with 20, but writing to 2,000 screens takes 50 ms through these machines' tunnels. The longer wait did not measurably
 help the screens, whose network was the limit, and makes whole results 40 ms later there. We kept it for networks that are not.
+
+## Where we are slower than before
+
+With several views on three machines of four cores, the slowest view is later than in release 0.3.0 on the same machines and seeds. We found this
+last, because we had tuned on one view of 40,000 instruments, and on a machine with cores to spare.
+
+| p50 / p99, ms | Release 0.3.0 | Now | Two judges | No spinning under eight cores |
+|---|--:|--:|--:|--:|
+| `market`, three views | 117 / 159 | 161 / 225 | 181 / 247 | No better |
+| `desk`, eight views | 124 / 156 | 167 / 219 | | 215 / 302 |
+
+We guessed that the judge's spinning hands took cores from the others. Letting them sleep did not help, so we dropped it; these are single runs, and the hosts'
+noise may hide a small gain. The cause is not established. The next thing to try is to skip the arena where a view's whole graph is as cheap, as it is at 4,000
+instruments, so that those pairs are computed once.
