@@ -120,3 +120,12 @@ None of the tightened tests found a fault in the system. These changes were soun
 | Outbox | More rounds and larger batches | Tables hold four times the symbols. |
 | The reference | Means within 0.0001, not 0.006 | Stricter |
 | The Parquet example | 300 s for a run, not 120 | It only guards against a hang. |
+
+## The recorder read its own clients late
+
+The first run of all 16 campaigns together failed one promise in `disks`, before any fault: `watch` had shown a result "over 2.089 s old and
+not marked late". The record showed otherwise. `watch` printed that line at an age of 1,944 ms, and the recorder read it 245 ms later, in the same
+2 ms as seven lines of four processes, written at different times. Its event loop had been busy starting the other clients, while its
+polling threads ran on time.
+
+Each client's pipe now has a thread, from the moment the process starts. The promise, its 100 ms for reading, the load and the seeds are the same.

@@ -12,6 +12,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from faults import evidence, screens
@@ -33,7 +34,9 @@ class Recorder:
         self._crowd_size, self._uses_python_client = crowd, uses_python_client
         self._cleanup = contextlib.ExitStack()
         self._stop_polling = threading.Event()
+        self._stop_listening = threading.Event()
         self._readers = []
+        self._listeners = {}  # The future of each client process's reader.
         self.screens = {}  # By name.
         self.lines = {}  # Each running Line's future.
 
@@ -140,7 +143,12 @@ class Recorder:
             self.open_screen(f"{label(address)}/{view}", view, [address], after=after)
 
     def _listen(self, command, kind, name, view):
-        self._readers.append(self.run(screens.listen(command, kind, name, view, self.note)))
+        thread = self._cleanup.enter_context(ThreadPoolExecutor(1))
+        process = self._spawn(command)
+        self._cleanup.callback(self._stop_listening.set)
+        self._listeners[process] = thread.submit(
+            screens.listen, process, kind, name, view, self.note, self._stop_listening
+        )
 
     def apply(self, **changes):
         """Changes the settings, and from then on also records the views that are new."""
@@ -215,6 +223,10 @@ class Recorder:
         for client in self._readers:
             if not client.cancel() and not client.cancelled():
                 client.result()
+        self._stop_listening.set()
+        for process, listener in self._listeners.items():
+            process.kill()
+            listener.result()
         self._crowd.send_signal(signal.SIGINT)
         totals = self.load.stop()
         self._crowd.communicate(timeout=60)

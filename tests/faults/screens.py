@@ -1,7 +1,6 @@
 """Readers of the screen API. They note what arrives and when, and correct nothing."""
 
 import asyncio
-import contextlib
 import http.client
 import itertools
 import json
@@ -126,19 +125,18 @@ def _edited(members, edits):
         assert place <= len(members), "an edit passes the end of the old members"
 
 
-async def listen(command, kind, name, view, note):
-    """One of our own clients, which must check ages and go stale by itself."""
-    process = await asyncio.create_subprocess_exec(
-        *command, stdout=asyncio.subprocess.PIPE, limit=1 << 24
-    )
-    try:
-        async for text in process.stdout:
-            note(kind, screen=name, view=view, publisher=None, message=json.loads(text), held=False)
+def listen(process, kind, name, view, note, stop):
+    """Reads one of our own clients, which must check ages and go stale by itself.
+
+    It needs a thread, or a line's wait in the pipe would count as the client's delay. Set the event
+    `stop` before killing the process.
+    """
+    for text in process.stdout:
+        if stop.is_set():
+            return
+        note(kind, screen=name, view=view, publisher=None, message=json.loads(text), held=False)
+    if not stop.is_set():
         note("client quit", screen=name)
-    finally:
-        with contextlib.suppress(ProcessLookupError):
-            process.kill()
-        await process.wait()
 
 
 def poll(target, address, questions, note, stop):
