@@ -72,6 +72,7 @@ def test_a_hangup_stops_up_only_in_a_terminal(tmp_path, in_terminal):
     with contextlib.ExitStack() as stack:
         _, terminal = (stack.enter_context(open(end, "rb", 0)) for end in os.openpty())
         session = ["setsid", "--ctty"] if in_terminal else ["setsid"]
+        session += ["env", "--default-signal=HUP"]  # These tests may themselves run under nohup.
         up = stack.enter_context(subprocess.Popen(session + command, stdin=terminal))
         stack.callback(up.terminate)
         cluster.run("status", "--wait", 60, "--expect", "up")
