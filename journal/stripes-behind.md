@@ -64,3 +64,6 @@ last, because we had tuned on one view of 40,000 instruments, and on a machine w
 We guessed that the judge's spinning hands took cores from the others. Letting them sleep did not help, so we dropped it; these are single runs, and the hosts'
 noise may hide a small gain. The cause is not established. The next thing to try is to skip the arena where a view's whole graph is as cheap, as it is at 4,000
 instruments, so that those pairs are computed once.
+
+Reading the judge gave two more suspects, neither measured. It chooses one view at a time (`Judge::has_room`), so the last of eight ends at 132 ms where the first
+ends at 43. And a finished view starts to prepare its next arena 100 ms after the step (`kPrepareDelay`), on the same threads, while the last views are still being chosen.
