@@ -1,2 +1,3 @@
 add_executable(bench_quotes quotes.cpp)
-target_link_libraries(bench_quotes PRIVATE CLI11::CLI11 comove::files comove::generator comove::market)
+target_link_libraries(bench_quotes PRIVATE CLI11::CLI11 comove::files comove::generator comove::market
+                      hwy::hwy)

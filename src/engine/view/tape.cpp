@@ -8,6 +8,8 @@
 #include "base/quote.hpp"
 #include "base/random.hpp"
 #include "view/digest.hpp"
+#include "view/moves.hpp"
+#include "view/vectorised.hpp"
 #include "wire/settings.hpp"
 #include "wire/view.hpp"
 
@@ -54,11 +56,23 @@ bool is_all_quiet(const wire::Step& step) {
   return quiet >= step.returns_size();
 }
 
+bool is_within(const google::protobuf::RepeatedField<std::int32_t>& returns, std::int32_t limit) {
+  return vectorised([limit, all = std::span(returns.data(), returns.size())] {
+    std::int32_t lowest = 0;
+    std::int32_t highest = 0;
+    for (const std::int32_t x : all) {
+      lowest = std::min(lowest, x);
+      highest = std::max(highest, x);
+    }
+    return -limit <= lowest && highest <= limit;
+  });
+}
+
 std::vector<Jump> gaps_of(const wire::Step& step) {
   std::vector<Jump> gaps;
   gaps.reserve(step.gap_symbols_size());
   for (int i = 0; i < step.gap_symbols_size(); ++i) {
-    gaps.push_back({symbol_key(step.gap_symbols(i)), step.gap_returns(i)});
+    gaps.push_back({symbol_key(step.gap_symbols(i)), growth_of(step.gap_returns(i))});
   }
   return gaps;
 }
@@ -90,6 +104,14 @@ void Tape::absorb(const wire::Step& step) {
   windows_.clear();
 }
 
+void Tape::prepare() {
+  if (!spare_symbols_) spare_symbols_ = *symbols_;
+  for (auto& [name, view] : views_) {
+    view.recent.prepare();
+    if (view.earlier) view.earlier->prepare();
+  }
+}
+
 WindowPtr Tape::open(std::string_view view) {
   for (int i = 0; step_ && i < step_->settings().views_size(); ++i) {
     if (step_->settings().views(i).name() == view) return open(i);
@@ -108,7 +130,11 @@ WindowPtr Tape::open(int view_index) {
     window.earlier_ = std::make_shared<Window>(make_window(*view.earlier, view_index));
   }
   window.spacing_ = spacing();
-  window.lines_ = lines_over(reach(definition, step_->settings()));
+  const std::size_t places = reach(definition, step_->settings());
+  window.lines_ = lines_over(places);
+  for (auto entry = entries_.end() - places; entry != entries_.end(); ++entry) {
+    window.gaps_left_out_ += entry->gaps_left_out;
+  }
   window.id_ = identify(window);
   return std::make_shared<Window>(std::move(window));
 }
@@ -139,9 +165,7 @@ void Tape::check(const wire::Step& step) const {
     throw Error("step {} has {} returns, which do not fit its symbols", version, slots);
   }
   const std::int32_t limit = step.settings().whole_returns() ? kWholeReturnLimit : kReturnLimit;
-  const auto in_range = [limit](std::int32_t x) { return -limit <= x && x <= limit; };
-  if (!std::ranges::all_of(step.returns(), in_range) ||
-      !std::ranges::all_of(step.unslotted_returns(), in_range)) {
+  if (!is_within(step.returns(), limit) || !is_within(step.unslotted_returns(), limit)) {
     throw Error("step {} has a return beyond the limit", version);
   }
 }
@@ -156,7 +180,8 @@ void Tape::assign_slots(const wire::Step& step) {
   if (slots == symbols_->names.size() && step.new_symbols().empty() && step.reassigned().empty()) {
     return;
   }
-  auto symbols = std::make_shared<Symbols>(*symbols_);
+  if (!spare_symbols_) spare_symbols_ = *symbols_;
+  auto symbols = std::make_shared<Symbols>(*std::exchange(spare_symbols_, std::nullopt));
   // Columns are let go only at the end, so that none changes hands within one step.
   std::vector<Column> vacated;
   const auto assign = [&](Vertex slot, const std::string& name) {
@@ -190,15 +215,15 @@ SlicePtr Tape::make_slice(const wire::Step& step) {
   std::vector<Column> unslotted;
   for (const std::string& name : step.unslotted_symbols()) unslotted.push_back(columns_.hold(name));
   std::vector<std::int32_t> returns(columns_.keys().size());
-  for (int v = 0; v < step.returns_size(); ++v) {
-    returns[index(symbols_->columns[v])] = step.returns(v);
+  for (const std::int32_t* value = step.returns().data(); const Column column : symbols_->columns) {
+    returns[index(column)] = *value++;
   }
   for (int i = 0; i < step.unslotted_returns_size(); ++i) {
     returns[index(unslotted[i])] = step.unslotted_returns(i);
   }
   returns[index(kNoColumn)] = 0;
-  SlicePtr slice = Slice::make(returns, columns_.keys());
-  slice->for_each_move([&](Column column, std::int32_t) { columns_.hold(column); });
+  SlicePtr slice = Slice::make(std::move(returns), columns_.keys());
+  columns_.hold(*slice);
   for (const Column column : unslotted) columns_.release(column);
   return slice;
 }
@@ -220,16 +245,19 @@ void Tape::take_places(const wire::Step& step, SlicePtr slice) {
   } else {
     append({version, std::move(slice), add_jumps({}, gaps_of(step))});
   }
+  entries_.back().gaps_left_out += step.gaps_left_out();
   // Late quotes in a step that takes no place belong to an earlier one, so they go with the last.
   for (const wire::LineReport& line : step.lines()) {
-    if (line.late_quotes() > 0) entries_.back().late_quotes[line.name()] += line.late_quotes();
+    if (line.late_quotes() == 0) continue;
+    entries_.back().late_quotes[line.name()] += line.late_quotes();
+    late_at_ = position_;
   }
 }
 
 /// Keeps the changes of price of a step that takes no place, with the last one that did.
 void Tape::pass_over(const Slice& slice, std::vector<Jump> changes) {
   slice.for_each_move([&](Column column, std::int32_t value) {
-    changes.push_back({columns_.keys()[index(column)], value});
+    changes.push_back({columns_.keys()[index(column)], growth_of(value)});
     columns_.release(column);
   });
   TapeEntry& last = entries_.back();
@@ -249,8 +277,7 @@ void Tape::append(TapeEntry entry) {
 }
 
 void Tape::drop_oldest() {
-  entries_.front().returns->for_each_move(
-      [&](Column column, std::int32_t) { columns_.release(column); });
+  columns_.release(*entries_.front().returns);
   entries_.pop_front();
   if (unseen_ > 0) --unseen_;
 }
@@ -324,7 +351,8 @@ std::vector<wire::LineReport> Tape::lines_over(std::size_t places) const {
   for (const wire::LineReport& line : step_->lines()) {
     (by_name[line.name()] = line).clear_late_quotes();
   }
-  for (auto entry = entries_.end() - places; entry != entries_.end(); ++entry) {
+  const std::size_t without = std::min<std::uint64_t>(places, position_ - late_at_);
+  for (auto entry = entries_.end() - places; entry != entries_.end() - without; ++entry) {
     for (const auto& [name, late] : entry->late_quotes) {
       wire::LineReport& line = by_name[name];
       line.set_name(name);

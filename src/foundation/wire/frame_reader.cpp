@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "wire/client_frame.hpp"
+#include "wire/long_columns.hpp"
 
 namespace comove::wire {
 namespace {
@@ -44,9 +45,10 @@ std::optional<Message> FrameReader::next() {
   if (end_ - begin_ < kFrameHeaderBytes + size) return std::nullopt;
   last_frame_bytes_ = kFrameHeaderBytes + size;
   begin_ += last_frame_bytes_;
-  if (expects_client_) check_client_frame({reinterpret_cast<const char*>(body), size});
+  const std::string_view bytes{reinterpret_cast<const char*>(body), size};
+  if (expects_client_) check_client_frame(bytes);
   std::optional<Message> message(std::in_place);
-  if (!message->ParseFromArray(body, static_cast<int>(size))) {
+  if (!parse(bytes, *message)) {
     throw Error("a frame of {} bytes is not a comove message", size);
   }
   return message;

@@ -9,15 +9,14 @@ namespace comove {
 
 /// The bar of `symbol` at `time` has two readings. A quote has no line, so the cause names none.
 struct UnclearBar : Error {
-  UnclearBar(const Quote& bar, const Census& census, bool repeats, const std::string& cause)
-      : Error("{}", cause),
-        symbol(census.name_of(bar.symbol)),
-        time(bar.time),
-        is_repeat(repeats) {}
+  UnclearBar(const Quote& bar, const Census& census, std::optional<UnixNanos> repeats,
+             const std::string& cause)
+      : Error("{}", cause), symbol(census.name_of(bar.symbol)), time(bar.time), other(repeats) {}
 
   std::string symbol;
   UnixNanos time;
-  bool is_repeat;
+  /// The time of the bar that it repeats, if that is the cause.
+  std::optional<UnixNanos> other;
 };
 
 /// Follows each symbol's bars in time order, and throws UnclearBar at what one instrument's bars
@@ -40,7 +39,7 @@ class BarCheck {
   };
 
   void take_jump(Last& last, const Quote& bar, double price, Census& census);
-  void check_hour(const Quote& bar, const Census& census);
+  void check_hour(const Last& last, const Quote& bar, const Census& census);
 
   const ReadOptions& options_;
   std::vector<Last> last_;

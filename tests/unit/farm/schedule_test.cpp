@@ -32,12 +32,12 @@ TEST(ParentClock, GivesNoFutureTimeAndRefusesAbsurdOnes) {
   EXPECT_THROW(clock.translate(INT64_MAX, kOurs), Error);
 }
 
-TEST(Cadence, FollowsTheFeedsPaceAndExpectsTheGraphAfterALateOneSooner) {
-  Cadence cadence;
+TEST(GraphForecast, FollowsTheFeedsPaceAndExpectsTheGraphAfterALateOneSooner) {
+  GraphForecast forecast;
   Instant now = kOurs;
   const auto after = [&](Duration interval) {
-    cadence.observe(now += interval);
-    return cadence.period();
+    forecast.observe(now += interval);
+    return forecast.period();
   };
   EXPECT_EQ(after(0s), 1s);
   EXPECT_EQ(after(1s), 1s);

@@ -42,11 +42,14 @@ export function reasonOf(error) {
 }
 
 /**
- * The address that served the page comes first: it is known to work, even through a tunnel.
+ * The address that served the page comes first: it is known to work, even through a tunnel. The
+ * others follow from there round the list, so that each publisher gets its share of second links.
  * @param {Cluster} cluster
  */
 export function originsOf(cluster) {
-  return [location.origin, ...cluster.publishers.filter((other) => other !== cluster.publisher)];
+  const { publishers, publisher } = cluster;
+  const own = publishers.indexOf(publisher);
+  return [location.origin, ...publishers.slice(own + 1), ...publishers.slice(0, Math.max(own, 0))];
 }
 
 /**
@@ -57,7 +60,7 @@ export function originsOf(cluster) {
  */
 export async function signIn(token) {
   // A header holds bytes, one for each character.
-  const headers = bearing(String.fromCharCode(...new TextEncoder().encode(token.trim())));
+  const headers = authorization(String.fromCharCode(...new TextEncoder().encode(token.trim())));
   if (!(await fetch("/v1/session", { method: "POST", headers })).ok) return null;
   const response = await fetch("/v1/cluster", { headers });
   if (!response.ok) throw new Refusal(response.status, {});
@@ -70,7 +73,7 @@ export async function signIn(token) {
  * @returns {Promise<number>} The status with which the page's own publisher answers, or 0.
  */
 export function statusAtHome(cluster, ticket) {
-  const options = { headers: bearing(ticket), signal: AbortSignal.timeout(PATIENCE_MS) };
+  const options = { headers: authorization(ticket), signal: AbortSignal.timeout(PATIENCE_MS) };
   return fetch(`/v1/cluster?cluster=${cluster}`, { method: "HEAD", ...options }).then(
     ({ status }) => status,
     () => 0,
@@ -81,7 +84,7 @@ export function statusAtHome(cluster, ticket) {
  * @param {string | null | undefined} secret
  * @returns {Record<string, string>}
  */
-function bearing(secret) {
+function authorization(secret) {
   return secret ? { Authorization: `Bearer ${secret}` } : {};
 }
 
@@ -282,7 +285,7 @@ export class Api {
     if (id) url.searchParams.set("cluster", id);
     try {
       const response = await fetch(url, {
-        headers: bearing(this.ticket),
+        headers: authorization(this.ticket),
         signal: AbortSignal.any([done, AbortSignal.timeout(PATIENCE_MS)]),
       });
       if (response.ok) return await response.blob();

@@ -5,10 +5,7 @@
 
 namespace comove::log {
 
-Gate::Gate(const wire::Roster& roster) {
-  follow(roster);
-  if (peers_.size() == 1) floor_ = kOrigin;
-}
+Gate::Gate(const wire::Roster& roster) { follow(roster); }
 
 void Gate::follow(const wire::Roster& roster) {
   peers_.assign(roster.seats_size(), {});

@@ -1,0 +1,27 @@
+// The library's parsing and encoding, but with wire/varints.hpp for the long columns of numbers:
+// the quotes of a batch, and the returns of a step.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "comove/message.pb.h"
+#include "comove/record.pb.h"
+#include "wire/frame.hpp"
+
+namespace comove::wire {
+
+/// Each takes an empty message, and returns false if the bytes are malformed.
+[[nodiscard]] bool parse(std::string_view bytes, Message& message);
+[[nodiscard]] bool parse(std::string_view bytes, Record& record);
+
+/// The same, but a seal is left without its trail and all that it says of single instruments.
+[[nodiscard]] bool parse_outline(std::string_view bytes, Record& record);
+
+/// The frame of a message that holds only this batch.
+Frame encode_batch(Batch batch);
+
+/// The step is left as it was.
+std::string serialize(Step& step);
+
+}  // namespace comove::wire
