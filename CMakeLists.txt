@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(comove VERSION 0.5.0 LANGUAGES C CXX)
+project(comove VERSION 0.4.0 LANGUAGES C CXX)
 
 include(cmake/Compiler.cmake)
 include(cmake/Dependencies.cmake)
@@ -7,7 +7,7 @@ include(cmake/Targets.cmake)
 
 # A library may link only those before it.
 comove_layer(foundation base wire runtime cluster system)
-comove_layer(engine universe market graph view measure figures search groups arena events round)
+comove_layer(engine universe market graph view measure search groups arena events round)
 comove_layer(input files generator)
 comove_layer(clients client feeding screen crowd replay)
 comove_layer(server log farm documents

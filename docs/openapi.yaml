@@ -418,7 +418,6 @@ components:
         step: { type: integer, description: Seconds. }
         threshold: { type: number }
         warming_up: { type: boolean }
-        unmoved_steps: { type: integer, description: The newest steps that hold no price move. Absent if none. }
         clamped: { type: integer, description: Returns in the window that were clamped. Absent if none. }
         instruments: { type: integer }
         edges: { type: integer }
@@ -467,7 +466,6 @@ components:
         edges: { type: integer }
         digest: { type: string, pattern: "^[0-9a-f]{16}$" }
         graph_missing: { const: true }
-        not_kept: { const: true, description: Only this stream lacks the graph. Ask history. }
         disputed: { type: array, items: { type: integer } }
         stages_ms: { $ref: "#/components/schemas/Stages" }
     LiveResult:
@@ -596,7 +594,7 @@ components:
         shown: { $ref: "#/components/schemas/Names" }
         times: { type: array, items: { type: integer } }
         paths_bp: { type: array, items: { type: array, items: { type: number } } }
-        mean_path_bp: { description: The median of all members, type: array, items: { type: number } }
+        mean_path_bp: { type: array, items: { type: number } }
         correlations: { type: array, items: { type: array, items: { type: [number, "null"] } } }
     Correlated:
       type: array

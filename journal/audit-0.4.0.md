@@ -101,8 +101,8 @@ Its paused processes then get SIGHUP, while the others run on. We saw that with 
 it is inferred from the times, since the scenario does not report how the command ended. Run in the foreground, the scenario passed.
 The whole campaign was not run again.
 
-**Seed 5179 of `TwinProducers.BreakNoPromiseUnderAnyFaults` failed in that release.** Its checker finds no breach. The test also requires that
+**Seed 5179 of `TwinProducers.BreakNoPromiseUnderAnyFaults` fails, and still does.** Its checker finds no breach. The test also requires that
 no quote has waited 1 s for its receipt at the end, and one had waited 1.003 s. The last fault cut the power of all five gateways at 30.628 s, and the test ended
 exactly 1 s later: `Scenario::settle` saw every node ready, and judged the latency of versions from before that fault. Sealing went on at 32.142 s,
 and both lines catch up if the run is continued. So `settle` can return before the producers have recovered. It should judge only versions
-that close after the last fault. The test is unchanged, and the seed is not among those that `scripts/test` runs. [It was settled later](twin-holes.md#seed-5179).
+that close after the last fault. The test is unchanged, and the seed is not among those that `scripts/test` runs.

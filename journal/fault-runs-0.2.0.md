@@ -46,7 +46,7 @@ One more record of each cluster, at `8778d74`, struck the leader's machine 16 ti
 Its 260 million quotes and 995 results showed no breach and no skip. The worst result under a single fault took
 331 ms, and after a total loss of power 3,690.
 
-[End to end](figures-0.4.0/end-to-end.md) has failures on 64 machines, and a restart and a refill with an
+[End to end](../docs/performance/end-to-end.md) has failures on 64 machines, and a restart and a refill with an
 hour of data.
 
 ## With real processes on one machine

@@ -130,8 +130,8 @@ A long log was not measured. It is copied as a wiped gateway's is.
 ## Not done
 
 - A healthy gateway's replacement is not filled before the old one leaves.
-- Five cannot become three, and one cannot grow while it runs: that needs a stop, and
-  [a founding](founding.md).
+- Five cannot become three, and one cannot grow while it runs: a single founder that was wiped and had the old
+  file would start a new log, with nobody to ask.
 - The gateways in an old cluster file could found a second log if all of them were wiped or ignorant, and out of
   reach of the present ones. Replaced machines have to be stopped.
 - `status` goes by the cluster file, and does not follow the roster.

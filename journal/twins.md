@@ -2,8 +2,6 @@
 
 Every role had a spare but the producer. When one died, windows waited for it, and then its symbols stood still until it was back.
 
-This is the design of 0.4.0. It could acknowledge a quote and not store it, and [twin-holes.md](twin-holes.md) says what replaced its refusals of skipped numbers and its errors for a lost quote.
-
 ## One rule
 
 The leader already took one run by several connections and kept the first copy, for a producer's [second way](failover.md). Twins need only to share the run and its numbers. So
@@ -51,7 +49,7 @@ been final. It is not: any twin brings the line back.
 
 The first figures were from one machine at a load of 40 to 120. In 60 strikes no quote was missing, late or stored twice, and the seal's 99th percentile stayed under 10 ms.
 The worst groups took 107 ms (killed), 153 (paused) and 184 (paused at a million quotes a second), with nearly all of their time after the seal. In the simulator, where nothing competes, 168 seeds of 20 strikes each kept every result within 100 ms.
-[On separate machines](figures-0.4.0/failures.md#twin-producers) the worst took 40 and 46 ms, so the misses were the load's.
+[On separate machines](../docs/performance/failures.md#twin-producers) the worst took 40 and 46 ms, so the misses were the load's.
 
 Killing a twin at a million quotes a second gave no figure. A generator that starts again makes its market from the beginning, and was not back within 7 s for the thirteenth strike. A second run
 got through its ten strikes, and was stopped before its comparison had ended.

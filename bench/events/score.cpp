@@ -15,7 +15,6 @@
 
 #include "base/error.hpp"
 #include "events/detector.hpp"
-#include "wire/members.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::events {
@@ -46,7 +45,9 @@ wire::Result parse_result(const json::object& line) {
   for (const json::value& listed : line.at("groups").as_array()) {
     wire::Group& group = *result.add_groups();
     group.set_id(listed.at("id").as_int64());
-    wire::set_members(group, json::value_to<std::vector<std::string>>(listed.at("members")));
+    for (const json::value& member : listed.at("members").as_array()) {
+      group.add_members(member.as_string().c_str());
+    }
   }
   return result;
 }
@@ -63,11 +64,9 @@ Event parse_event(const json::value& fields) {
 
 Plant* plant_of(const wire::Group& group, std::int64_t version, std::vector<Plant>& plants) {
   const auto found = std::ranges::find_if(plants, [&](const Plant& plant) {
-    const auto is_planted = [&](std::string_view name) {
-      return plant.members.contains(std::string{name});
-    };
+    const auto is_planted = [&](const std::string& name) { return plant.members.contains(name); };
     return plant.starts < version && version < plant.fades &&
-           2 * std::ranges::count_if(wire::members_of(group), is_planted) > wire::size_of(group);
+           2 * std::ranges::count_if(group.members(), is_planted) > group.members_size();
   });
   return found == plants.end() ? nullptr : &*found;
 }

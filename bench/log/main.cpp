@@ -58,10 +58,8 @@ class Loaded final : public Role, public Listener {
         log_(ReplicatedLog::open(env, configure(shared, rank), *this)),
         reception_(env, shared.cluster, shared.cluster.nodes[rank], *this),
         feeder_(env.every(1ms, [this] { feed(); })),
-        saver_(
-            env.every(1s, [this] { log_->save_checkpoint(applied_, std::string(1 << 20, 'c')); })) {
-    log_->found();
-  }
+        saver_(env.every(1s,
+                         [this] { log_->save_checkpoint(applied_, std::string(1 << 20, 'c')); })) {}
 
   Status status() const { return log_->status(); }
 

@@ -1,22 +1,16 @@
 // What one quote costs at each stage of a gateway, on one core, and the room that it takes.
 
 #include <fmt/format.h>
-#include <hwy/targets.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <chrono>
 #include <ctime>
 
-#include "base/error.hpp"
 #include "files/quote_file.hpp"
 #include "generator/generator.hpp"
 #include "market/price_book.hpp"
 #include "market/quote_codec.hpp"
-#include "market/seal_arena.hpp"
-#include "wire/client_frame.hpp"
-#include "wire/frame.hpp"
-#include "wire/long_columns.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -40,45 +34,37 @@ void measure(std::span<const Quote> quotes, std::span<const std::string> symbols
              std::size_t batch_size) {
   PriceBook book(wire::default_settings());
   SymbolMap numbers;
-  enum Stage { kEncode, kParse, kDecode, kCompress, kExpand, kPack, kUnpack, kBook, kStages };
+  enum Stage { kEncode, kDecode, kPack, kUnpack, kBook, kStages };
   std::array<Duration, kStages> taken{};
   const auto time = [&](Stage stage, const auto& work) {
-    const auto start = std::chrono::steady_clock::now();
+    const Duration start = processor_time();
     work();
-    taken[stage] += std::chrono::steady_clock::now() - start;
+    taken[stage] += processor_time() - start;
   };
   double sent_bytes = 0;
-  double compressed_bytes = 0;
-  double packed_bytes = 0;
+  double stored_bytes = 0;
   std::vector<Quote> read;
   std::string bytes;
   for (std::size_t done = 0; done < quotes.size(); done += batch_size) {
     const auto batch = quotes.subspan(done, std::min(batch_size, quotes.size() - done));
-    time(kEncode, [&] {
-      wire::Batch message;
-      *message.mutable_quotes() = to_columns(batch);
-      bytes = wire::encode_batch(std::move(message))->substr(wire::kFrameHeaderBytes);
-    });
+    time(kEncode, [&] { bytes = to_columns(batch).SerializeAsString(); });
     sent_bytes += bytes.size();
-    wire::Message message;
-    time(kParse, [&] {
-      wire::check_client_frame(bytes);
-      invariant(wire::parse(bytes, message), "a batch parses");
+    time(kDecode, [&] {
+      wire::QuoteColumns columns;
+      columns.ParseFromString(bytes);
+      from_columns(columns, symbols.size(), read);
     });
-    time(kDecode, [&] { from_columns(message.feed().batch().quotes(), symbols.size(), read); });
-    time(kCompress, [&] { bytes = compress_quotes(read); });
-    compressed_bytes += bytes.size();
-    time(kExpand, [&] { unpack_quotes(bytes, symbols.size(), read); });
     time(kPack, [&] { bytes = pack_quotes(read); });
-    packed_bytes += bytes.size();
+    stored_bytes += bytes.size();
     time(kUnpack, [&] { unpack_quotes(bytes, symbols.size(), read); });
-    invariant(std::ranges::equal(read, batch), "every form holds the quotes");
     numbers.renumber(read, symbols, book.symbols());
-    time(kBook, [&] { book.add(read); });
-    while (book.first_open() <= read.back().time) book.seal(*book.first_open());
+    time(kBook, [&] {
+      book.add(read);
+      while (book.first_open() <= read.back().time) book.seal(*book.first_open());
+    });
   }
-  fmt::print("{:>6} {:>7.2f} {:>7.2f} {:>7.2f}", batch_size, sent_bytes / quotes.size(),
-             compressed_bytes / quotes.size(), packed_bytes / quotes.size());
+  fmt::print("{:>6} {:>7.2f} {:>9.2f}", batch_size, sent_bytes / quotes.size(),
+             stored_bytes / quotes.size());
   for (const Duration stage : taken) fmt::print(" {:>7.1f}", 1.0 * stage.count() / quotes.size());
   fmt::print("\n");
 }
@@ -92,7 +78,7 @@ void evict_caches() {
 
 void print_millis(std::string_view what, std::vector<double> millis) {
   std::ranges::sort(millis);
-  fmt::print("{}: median {:.3f} ms, worst {:.3f} ms\n", what, millis[millis.size() / 2],
+  fmt::print("{}: median {:.2f} ms, worst {:.2f} ms\n", what, millis[millis.size() / 2],
              millis.back());
 }
 
@@ -114,9 +100,11 @@ void measure_checkpoints(const PriceBook& book) {
 }
 
 /// What a seal costs once every instrument has its slot. It lies between a close and its result.
-void measure_seals(const generator::Profile& profile) {
+void measure_seals(generator::Profile profile) {
   constexpr std::size_t kWarmUp = 40;
   constexpr std::size_t kSeals = 40;
+  // Quotes at random, as well as one for each instrument, so that they come in no fixed order.
+  profile.rate = std::min<decltype(profile.rate)>(profile.rate, 2 * profile.instruments);
   generator::Generator source(
       {.profile = profile, .start = to_version(1'800'000'000), .history = 0s});
   PriceBook book(wire::default_settings());
@@ -124,9 +112,7 @@ void measure_seals(const generator::Profile& profile) {
   std::vector<double> first;
   std::vector<double> warm;
   std::vector<double> cold;
-  std::vector<double> trails;
   std::size_t bytes = 0;
-  int unslotted = 0;
   for (std::size_t seals = 0; cold.size() < kSeals;) {
     const auto block = source.next();
     std::vector<Quote> quotes(block.begin(), block.end());
@@ -139,25 +125,19 @@ void measure_seals(const generator::Profile& profile) {
       const bool is_cold = ++seals > kWarmUp + kSeals;
       if (is_cold) evict_caches();
       const Duration start = processor_time();
-      SealArena arena;
-      auto& step = arena.make<wire::Step>();
-      book.begin_seal(*book.first_open(), 0, step);
-      const std::size_t step_bytes = wire::serialize(step).size();
-      const Duration made = processor_time();
-      auto& trail = arena.make<wire::Trail>();
-      book.finish_seal(step, trail);
-      bytes = std::max(bytes, step_bytes + trail.SerializeAsString().size());
-      unslotted = step.unslotted_symbols_size();
-      (is_cold ? cold : seals > kWarmUp ? warm : first).push_back(to_millis(made - start));
-      if (is_cold) trails.push_back(to_millis(processor_time() - made));
+      wire::Record record;
+      *record.mutable_seal() = book.seal(*book.first_open(), 0, record.mutable_trail());
+      bytes = std::max(bytes, record.SerializeAsString().size());
+      (is_cold           ? cold
+       : seals > kWarmUp ? warm
+                         : first)
+          .push_back(to_millis(processor_time() - start));
     }
   }
   print_millis("the first seals, which give out the slots", first);
-  print_millis("an encoded step, with warm caches", warm);
-  print_millis("an encoded step, with cold caches", cold);
-  print_millis("the rest of its seal", trails);
-  fmt::print("the largest seal: {} bytes; the last spells {} instruments without a slot\n", bytes,
-             unslotted);
+  print_millis("a seal, with warm caches", warm);
+  print_millis("a seal, with cold caches", cold);
+  fmt::print("the largest seal: {} bytes\n", bytes);
   measure_checkpoints(book);
 }
 
@@ -175,14 +155,7 @@ int main(int argc, char** argv) try {
   std::optional<double> tails;
   app.add_option("--instruments", instruments);
   app.add_option("--tails", tails);
-  bool only_seals = false;
-  app.add_flag("--only-seals", only_seals);
-  bool only_quotes = false;
-  app.add_flag("--only-quotes", only_quotes);
-  bool avx2 = false;
-  app.add_flag("--avx2", avx2, "Use no wider vectors");
   CLI11_PARSE(app, argc, argv);
-  if (avx2) hwy::DisableTargets(HWY_AVX2 - 1);
 
   generator::Profile market = generator::find_profile(profile);
   if (instruments) market.instruments = *instruments;
@@ -194,15 +167,10 @@ int main(int argc, char** argv) try {
   } else {
     source = open_quote_file(file, {});
   }
-  if (!only_seals) {
-    const std::vector<Quote> quotes = read_quotes(*source, 6'000'000);
-    fmt::print(
-        "       bytes a quote           nanoseconds a quote\n"
-        " batch    sent    zstd  packed  encode   parse  decode    zstd  unzstd    pack  unpack    "
-        "book\n");
-    for (const std::size_t size : {30, 300, 3000, 8192}) measure(quotes, source->symbols(), size);
-  }
-  if (file.empty() && !only_quotes) measure_seals(market);
+  const std::vector<Quote> quotes = read_quotes(*source, 6'000'000);
+  fmt::print(" batch  B sent  B stored  encode  decode    pack  unpack    book (ns)\n");
+  for (const std::size_t batch_size : {600, 8192}) measure(quotes, source->symbols(), batch_size);
+  if (file.empty()) measure_seals(market);
   return 0;
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());

@@ -3,7 +3,6 @@
 import contextlib
 import csv
 import os
-import shutil
 import signal
 import subprocess
 import sys
@@ -193,18 +192,3 @@ def test_each_token_opens_only_its_own_door(secured):
         results(comove.subscribe(swapped), 1, [])
     with pytest.raises(comove.Error, match="no such view"):
         results(comove.subscribe(cluster, view="absent"), 1, [])
-
-
-def test_a_feed_refuses_a_log_that_was_founded_in_place_of_its_own(tmp_path):
-    with LocalCluster(tmp_path) as cluster:
-        feed = comove.Feed(cluster.file)
-        feed.send("A", 1)
-        assert feed.flush().acked == 1
-        cluster.stop()
-        for folder in tmp_path.glob("gateway-*"):
-            shutil.rmtree(folder)
-        cluster.start()
-        with pytest.raises(comove.Error, match="two logs are never joined"):
-            feed.send("A", 2)
-            feed.finish()
-        feed.close()

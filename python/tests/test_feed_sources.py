@@ -181,21 +181,6 @@ def test_the_kafka_example_keeps_partitions_abreast_and_passes_over_tombstones(c
     assert {int(row["version"]) - int(row["ts"]) // 10**9 for row in stored(cluster)} == {1}
 
 
-def test_the_kafka_example_warns_of_a_null_and_makes_nothing_up_for_it(cluster):
-    kafka, command = kafka_example(cluster)
-    quote = {"ts": START_NS, "symbol": "A", "bid": 1, "ask": 1}
-    for change in [*({key: None} for key in quote), {"bid": 2, "ask": 2}]:
-        kafka.produce("quotes", json.dumps(quote | change), partition=0)
-    kafka.flush(60)
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as relay:
-        try:
-            wait_for(lambda: 2 in stored_bids(cluster))
-        finally:
-            relay.kill()
-        assert relay.stderr.read().count("WARNING:root:partition 0") == len(quote)
-    assert stored_bids(cluster) == [2]
-
-
 def test_the_kafka_example_resumes_from_the_stored_offset(cluster):
     kafka, command = kafka_example(cluster)
     bid = 0
@@ -216,25 +201,3 @@ def test_the_kafka_example_resumes_from_the_stored_offset(cluster):
             finally:
                 relay.kill()
     assert stored_bids(cluster) == list(range(1, bid + 1))
-
-
-def test_a_producer_whose_cursor_was_dropped_stores_nothing_again(cluster):
-    def resume(line, start_ns, **options):
-        with comove.Feed(cluster.file, line, history=True, **options) as feed:
-            for row in range(int(feed.stored_cursor() or 0), 3):
-                feed.send(line, 1, time_ns=start_ns + row, cursor=row + 1)
-
-    resume("first", START_NS)
-    for line in range(330):
-        resume(f"other{line}", START_NS + 10, new_line=True)
-    with pytest.raises(comove.Error, match="new_line=True"):
-        resume("first", START_NS)
-    with comove.Feed(cluster.file, "first", history=True) as feed:
-        assert feed.stored_cursor() == b""
-        with pytest.raises(comove.Error, match="new_line=True"):
-            feed.send_many(["first"] * 2, [1, 1], times_ns=[START_NS, START_NS + 99], cursor=2)
-    assert [row["symbol"] for row in stored(cluster)].count("first") == 3
-
-    resume("later", START_NS + 10**9)
-    resume("new", START_NS, new_line=True)
-    assert [row["symbol"] for row in stored(cluster)][-6:] == ["later"] * 3 + ["new"] * 3

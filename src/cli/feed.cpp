@@ -1,8 +1,5 @@
-#include <fmt/chrono.h>
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <filesystem>
 #include <memory>
 #include <optional>
@@ -47,35 +44,16 @@ feeding::Bookmarks bookmarks_for(const FeedFlags& flags) {
   return flags.from_start ? feeding::Bookmarks::kStore : feeding::Bookmarks::kResume;
 }
 
-/// Says once that a live line's quotes are from a step before the newest version's. A quote that is
-/// less late than that is an ordinary straggler.
-auto warn_if_behind(const wire::Head& head) {
-  return [sealed = to_version(head.version()), step = wire::step_of(head.settings()),
-          has_warned = false](std::span<const Quote> quotes) mutable {
-    if (has_warned || quotes.empty()) return;
-    const Version newest =
-        std::chrono::floor<std::chrono::seconds>(std::ranges::max(quotes, {}, &Quote::time).time);
-    if (newest >= sealed - step) return;
-    has_warned = true;
-    spdlog::warn(
-        "these quotes are older than the cluster's newest version, and change no past window: they "
-        "reach {:%F %T} UTC, and it has sealed {:%F %T} UTC. If their times are local, give --zone",
-        fmt::gmtime(count(newest)), fmt::gmtime(count(sealed)));
-  };
-}
-
-void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& head) {
-  feeding::SendTally tally;
+void follow(const FeedFlags& flags, const Cluster& cluster) {
+  feeding::Ledger ledger;
   std::optional<feeding::Pacer> pacer;
   feeding::FollowedFile file{flags.file, flags.read, [&] { return pacer->keep_waiting(); },
                              flags.numbered};
-  feeding::Schedule schedule{.pace = feeding::Pace::kArrival,
-                             .bookmarks = bookmarks_for(flags),
-                             .on_send = warn_if_behind(head),
-                             .twin = flags.send.twin};
+  feeding::Schedule schedule{
+      .pace = feeding::Pace::kArrival, .bookmarks = bookmarks_for(flags), .twin = flags.send.twin};
   if (flags.numbered) schedule.numbers = [&] { return file.numbers(); };
-  pacer.emplace(cluster, flags.send.line_name(), file, schedule, tally);
-  const Sender sender{tally, [&](const std::stop_token& stop) { pacer->run(stop); }};
+  pacer.emplace(cluster, flags.send.line_name(), file, schedule, ledger);
+  const Sender sender{ledger, [&](const std::stop_token& stop) { pacer->run(stop); }};
   run_senders({&sender, 1}, flags.send.json);
   fmt::print(stderr, "{}", to_string(file.report()));
 }
@@ -84,7 +62,7 @@ void feed(FeedFlags& flags) {
   const Cluster cluster = load_cluster(flags.send.cluster);
   const wire::Head head = feeding::read_log_head(cluster, flags.send.line_name());
   fit_to(flags.read, head.settings());
-  if (flags.follow) return follow(flags, cluster, head);
+  if (flags.follow) return follow(flags, cluster);
   const auto file = open_quote_file(flags.file, flags.read);
   const bool has_report = !flags.read.in_order;
   if (has_report) fmt::print(stderr, "{}", to_string(file->report()));

@@ -99,8 +99,8 @@ void feed_history(const SendFlags& flags, const Cluster& cluster, const wire::He
   }
   Milestones milestones{head.settings()};
   schedule.on_read = [&](std::span<const Quote> block) { milestones.add(block); };
-  feeding::SendTally tally;
-  feeding::Pacer pacer{cluster, flags.line_name(), source, schedule, tally};
+  feeding::Ledger ledger;
+  feeding::Pacer pacer{cluster, flags.line_name(), source, schedule, ledger};
   const auto run = [&](const std::stop_token& stop) {
     ProgressLine progress{milestones, quotes};
     Version last_result;
@@ -113,7 +113,7 @@ void feed_history(const SendFlags& flags, const Cluster& cluster, const wire::He
     if (last_result == Version{}) return;
     fmt::print(stderr, "the newest result is of {}\n", to_text(last_result));
   };
-  const Sender sender{tally, run};
+  const Sender sender{ledger, run};
   run_senders({&sender, 1}, flags.json);
 }
 

@@ -25,7 +25,8 @@ class RelayedLine {
         is_twin_(!twin.empty()),
         not_before_(not_before),
         courier_(options),
-        feed_(cluster, {.line = name, .history = true, .twin = twin}, handlers_for(tally_)) {}
+        feed_(cluster, {.line = name, .history = true, .linger = 1ms, .twin = twin},
+              handlers_for(ledger_)) {}
 
   void wait_until_open() { feed_.flush(); }
 
@@ -48,7 +49,7 @@ class RelayedLine {
     feed_.finish();
   }
 
-  const feeding::SendTally& tally() const { return tally_; }
+  const feeding::Ledger& ledger() const { return ledger_; }
 
  private:
   void send(generator::Courier::Packet& packet, bool live) {
@@ -63,7 +64,7 @@ class RelayedLine {
       feed_.symbol(symbol);
       ++symbols_named_;
     }
-    tally_.add_sent(packet.quotes.size(), live ? std::optional{packet.arrives} : std::nullopt);
+    ledger_.add_sent(packet.quotes.size(), live ? std::optional{packet.arrives} : std::nullopt);
     feed_.send_numbered(packet.quotes, numbers);
   }
 
@@ -73,7 +74,7 @@ class RelayedLine {
   UnixNanos not_before_;
   generator::Courier courier_;
   std::size_t symbols_named_ = 0;
-  feeding::SendTally tally_;
+  feeding::Ledger ledger_;
   Feed feed_;
 };
 
@@ -99,7 +100,7 @@ void send_lines(const SendFlags& flags, const Cluster& cluster, const generator:
   for (RelayedLine& line : lines) {
     // Every line is open before any sends, so that the cluster waits for the history of each.
     line.wait_until_open();
-    senders.push_back({line.tally(), [&line](const std::stop_token& stop) { line.run(stop); }});
+    senders.push_back({line.ledger(), [&line](const std::stop_token& stop) { line.run(stop); }});
   }
   run_senders(senders, flags.json);
 }

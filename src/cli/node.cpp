@@ -1,9 +1,14 @@
+#include <linux/sched.h>
 #include <malloc.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <filesystem>
+#include <future>
 #include <memory>
 #include <optional>
 
@@ -17,7 +22,6 @@
 #include "roles/publisher/publisher.hpp"
 #include "supervisor/hangup.hpp"
 #include "system/open_files.hpp"
-#include "system/scheduling.hpp"
 #include "system/system_env.hpp"
 
 namespace comove::cli {
@@ -29,8 +33,43 @@ struct Options {
   std::string cluster;
   std::string name;
   std::string data;
-  double busy_mb_s = 100;
+  double busy_mb_s = 32;
 };
+
+void set_policy_of_this_thread(int policy) {
+  const sched_param none{};
+  if (::sched_setscheduler(0, policy, &none) != 0) spdlog::warn("cannot lower the priority");
+}
+
+/// A searcher never takes a core from another role when it wakes. One that never rests gets only
+/// the cycles that nothing else wants; any other would then go unheard on a busy machine. The
+/// node's own thread must still answer, and cannot leave the idle class without privilege. So the
+/// role is made on another thread, whose class the role's threads inherit.
+std::unique_ptr<Role> make_searcher(Env& env, const Cluster& cluster, const NodeSpec& spec) {
+  set_policy_of_this_thread(SCHED_BATCH);
+  const auto make = [&] {
+    if (cluster.tuning.search_duty >= 1) set_policy_of_this_thread(SCHED_IDLE);
+    return make_role(env, cluster, spec);
+  };
+  return std::async(std::launch::async, make).get();
+}
+
+/// A gateway that waits a few milliseconds for a core delays every acknowledgement, and looks dead
+/// to its peers. A short time slice lets it take a core as soon as it wakes, though no larger a
+/// share. That needs no privilege, and kernels before Linux 6.12 ignore it.
+void ask_to_run_promptly() {
+  struct {
+    std::uint32_t size = sizeof *this;
+    std::uint32_t policy = SCHED_OTHER;
+    std::uint64_t flags = SCHED_FLAG_KEEP_POLICY;
+    std::int32_t nice = ::getpriority(PRIO_PROCESS, 0);
+    std::uint32_t priority = 0;
+    std::uint64_t slice_ns = Duration{300us}.count();
+    std::uint64_t deadline_ns = 0;
+    std::uint64_t period_ns = 0;
+  } attributes;
+  if (::syscall(SYS_sched_setattr, 0, &attributes, 0) != 0) spdlog::info("cannot set a time slice");
+}
 
 /// A gateway frees and takes megabytes at every seal. Were they given back to the system in
 /// between, faulting them in again would take as long as the seal itself.
@@ -55,11 +94,7 @@ Handle give_back_freed_memory(Env& env, RoleKind role) {
   if (role == RoleKind::kGateway) return {};
   // Left alone, these bounds grow with the largest block that was ever freed.
   ::mallopt(M_MMAP_THRESHOLD, 4 << 20);
-  // This one is for each thread, and only the path to the screens minds fresh pages.
-  const bool is_on_path = role == RoleKind::kJudge || role == RoleKind::kPublisher;
-  ::mallopt(M_TRIM_THRESHOLD, (is_on_path ? 16 : 4) << 20);
-  // A result's freed names would wait in the fast bins, and be coalesced just after the next close.
-  if (role == RoleKind::kJudge) ::mallopt(M_MXFAST, 0);
+  ::mallopt(M_TRIM_THRESHOLD, 16 << 20);
   // A publisher trims after its history queries, and not on the thread that feeds the screens.
   if (role == RoleKind::kPublisher) return {};
   return env.every(1min, [] { ::malloc_trim(0); });
@@ -84,16 +119,10 @@ void run(const Options& options) {
     keep_freed_memory();
     env.use_link_threads(options.busy_mb_s * 1e6);
   }
-  if (spec.role == RoleKind::kCorrelator || spec.role == RoleKind::kRelay ||
-      spec.role == RoleKind::kSearcher) {
-    wait_for_turns();
-  }
-  if (spec.role == RoleKind::kPublisher) ask_to_run_promptly();
-  // A crash's flips take a thread for hundreds of milliseconds, and the next step must not wait.
-  if (spec.role == RoleKind::kJudge) {
-    env.use_link_threads_for(cluster.addresses(RoleKind::kCorrelator));
-  }
-  const auto role = make_role(env, cluster, spec);
+  // History is read in bursts, whose parsing must not hold up the screens.
+  if (spec.role == RoleKind::kPublisher) env.use_link_threads(options.busy_mb_s * 1e6 / 8);
+  const auto role =
+      (spec.role == RoleKind::kSearcher ? make_searcher : make_role)(env, cluster, spec);
   wire::NodeStatus identity;
   identity.set_pid(::getpid());
   identity.set_data(std::filesystem::absolute(options.data));

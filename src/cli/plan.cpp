@@ -81,21 +81,12 @@ void print_memory(const Cluster& cluster, std::span<const Machine> machines, con
     fmt::print("{:>6.1f} GB {:>6.1f} GB  {}\n", bytes / 1e9, in_a_crash(bytes) / 1e9,
                fmt::join(hosts, ", "));
   }
-  fmt::print("There is room for {} instruments with edges\n",
-             cluster.max_instruments(cluster.settings));
 }
 
 void print_next_steps(const Cluster& cluster, const std::string& file) {
   fmt::print("\nWrote {}{}. Copy its folder to each machine, and run there:\n", file,
              cluster.credentials.secured() ? " and the credentials beside it" : "");
   fmt::print("  comove up --cluster {} --host HOST --data DIR\n", file);
-  if (cluster.with_role(RoleKind::kGateway).size() == 1) {
-    fmt::print("A single gateway starts a log only when it is told to. Run once, anywhere:\n");
-    fmt::print("  {}\n", founding_command(file, ""));
-    for (const Site& site : cluster.sites) {
-      fmt::print("  {}\n", founding_command(file, site.name));
-    }
-  }
   fmt::print("The screen will be at {}\n",
              screen_url(cluster, *cluster.with_role(RoleKind::kPublisher).front()));
 }
@@ -108,7 +99,6 @@ void run(const Options& options) {
   lay_out_with_sites(cluster, machines, options.demand);
   cluster.require_room(options.demand.instruments, cluster.settings);
   require_fit(cluster, machines, options.demand);
-  cluster.machines = declare(cluster, machines, options.demand);
 
   std::vector<std::string> hosts = options.aliases;
   std::ranges::for_each(hosts, require_host);

@@ -119,7 +119,7 @@ def test_every_quote_is_stored_once_through_faults(cluster):
 
     assert [total["acked"] for total in totals] == [len(tape) - 1 for tape in tapes]
     threads |= thread_names(wait_for(lambda: threaded_gateways(cluster), PATIENCE_S))
-    assert {"links", "pack", "book", "checkpoint"} <= threads
+    assert {"links", "pack", "unpack", "book", "checkpoint"} <= threads
 
     def as_values(rows):
         fields = (row.split(",") for row in rows)

@@ -80,10 +80,3 @@ def test_plan_refuses_too_few_stripes_and_defaults_to_trading_time_for_days(tmp_
     assert "trading_time = true" in plan("d", "--trading-time")
     text = plan("e", "--view", "new,threshold=0.8,emerging,robust")
     assert re.search(r"0\.8\n.*\n.*\nwindow = 20\nrobust = true\nemerging = true", text)
-
-
-def test_plan_writes_the_memory_that_bounds_the_slots(tmp_path):
-    (hosts := tmp_path / "hosts").write_text("127.0.0.1 4 3\n")
-    said = comove("plan", "--hosts", hosts, "--out", tmp_path / "cluster.toml").stdout
-    assert 4000 < int(re.search(r"room for (\d+) instruments", said)[1]) < 25_000
-    assert "memory_gb = 3" in (tmp_path / "cluster.toml").read_text()

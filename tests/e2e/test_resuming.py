@@ -100,22 +100,6 @@ def test_a_file_is_known_by_its_quotes(cluster, tmp_path):
     assert feed(cluster, file)["acked"] == 25_000
 
 
-def test_a_file_whose_cursor_was_dropped_is_not_stored_again(cluster, tmp_path):
-    (first := tmp_path / "first.csv").write_text(HEADER + rows(0, 5))
-    (other := tmp_path / "other.csv").write_text(HEADER + rows(5, 6))
-    feed(cluster, first, "--line", "first")
-    for line in range(330):
-        feed(cluster, other, "--line", f"other{line}", "--from-start")
-    for _ in range(2):
-        done = cluster.run("feed", first, "--line", "first", check=False)
-        assert done.returncode == 1 and "--from-start" in done.stderr
-    assert stored_bids(cluster).count(1) == 1
-
-    assert feed(cluster, first, "--line", "first", "--from-start")["acked"] == 5
-    other.write_text(HEADER + rows(5000, 5005))
-    assert feed(cluster, other, "--line", "new")["acked"] == 5
-
-
 def test_a_file_of_ever_new_symbols_is_stored_whole(cluster, tmp_path):
     text = "".join(f"{START + n // 5000},N{n},1,1\n" for n in range(150_000))
     (file := tmp_path / "quotes.csv").write_text(HEADER + text)

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from support import LocalCluster, comove, json_lines, wait_for
+from support import LocalCluster, comove, wait_for
 from support.cluster import frozen
 from support.faithful import SHORT_WINDOW, digests
 from support.python_client import install_python_client
@@ -78,87 +78,30 @@ def test_a_site_is_added_to_a_running_cluster_and_outlasts_the_main_log(tmp_path
             subprocess.run(command, env=environment, check=True, timeout=60)
 
         client = os.environ.get("COMOVE_PYTHON_SITE") or install_python_client(tmp_path / "client")
-        generate = ["gen", "--instruments", 20, "--history", 0, "--seconds", 2, "--line", "tokyo-3"]
-        produce_in_python("tokyo-2")
-        cluster.run(*generate)
         with frozen(gateways_of(cluster, None)):
             produce_in_python("tokyo-2")
-            cluster.run(*generate)
+            cluster.run("gen", "--instruments", 20, "--history", 0, "--seconds", 2,
+                        "--line", "tokyo-3")
             wait_for(lambda: all("CUT OFF" in n["detail"] for n in gateways_of(cluster, "tokyo")))
         wait_for(lambda: all(row[4] for row in exported(cluster, "--site", "tokyo")))
-        assert [row[1] for row in exported(cluster, "--site", "tokyo")].count("TOKYO-2") == 2
+        assert "TOKYO-2" in {row[1] for row in exported(cluster, "--site", "tokyo")}
 
         cluster.spawn("gen", "--instruments", 20, "--history", 0, "--line", "tokyo")
         wait_for(lambda: "tokyo" in {
             line["name"] for line in (cluster.latest() or {}).get("lines", [])
         })
         with frozen(gateways_of(cluster, "tokyo")):
-            names = ["tokyo", "site.tokyo"]
-            wait_for(lambda: (cluster.latest() or {}).get("missing_lines") == names)
+            wait_for(lambda: (cluster.latest() or {}).get("missing_lines") == ["tokyo"])
             failed = cluster.run("export", "quotes", check=False)
             assert failed.returncode == 1 and "site tokyo" in failed.stderr
         wait_for(lambda: (cluster.latest() or {}).get("missing_lines") == [])
 
 
-def test_a_followed_file_moves_to_a_new_site_and_back_and_is_stored_once(tmp_path):
-    (file := tmp_path / "live.csv").write_text("time,symbol,price\n")
-
-    def follow_another_row():
-        rows = len(file.read_text().splitlines())
-        with file.open("a") as end:
-            end.write(f"{time.time_ns()},AAA,{rows}\n")
-        feed = cluster.spawn("feed", file, "--follow", "--line", "tokyo")
-        wait_for(lambda: any(float(row[2]) == rows for row in exported(cluster)))
-        return feed
-
-    with LocalCluster(tmp_path / "cluster", *SHORT_WINDOW, "--searchers", 1) as cluster:
-        without_site = cluster.file.read_text()
-        at_home = follow_another_row()
-        cluster.run("sites", "add", "tokyo", *["127.0.0.1"] * 3)
-        cluster.spawn("up", "--host", "127.0.0.1", "--only", "tokyo", "--data", cluster.folder)
-        cluster.run("status", "--wait", 60)
-        at_site = cluster.spawn("feed", file, "--follow", "--line", "tokyo")
-        assert at_home.wait(60) == 1
-        at_site.kill()
-        at_site = follow_another_row()
-        wait_for(lambda: exported(cluster, "--site", "tokyo"))
-        at_site.terminate()
-        assert at_site.wait(60) == 0
-        assert [float(row[2]) for row in exported(cluster)] == [1, 2]
-
-        cluster.file.write_text(without_site)
-        follow_another_row()
-        assert [float(row[2]) for row in exported(cluster)] == [1, 3]
-
-
-def test_a_site_that_starts_empty_is_missing_until_it_is_retired(tmp_path):
-    def missing():
-        return set((cluster.latest() or {}).get("missing_lines", ["no result"]))
-
-    flags = *SHORT_WINDOW, "--searchers", 1, "--site", "east=*", "--line", "nyse"
-    market = "gen", "--instruments", 20, "--history", 0, "--line"
-    with LocalCluster(tmp_path / "cluster", *flags) as cluster:
-        cluster.run(*market, "nyse", "--seconds", 2)
-        cluster.stop()
-        for folder in cluster.folder.glob("east-gateway-?"):
-            shutil.rmtree(folder)
-        cluster.spawn("up", "--host", "127.0.0.1", "--data", cluster.folder)
-        wait_for(lambda: "retire site.east" in cluster.run("status", check=False).stdout)
-        cluster.run("retire", "site.east")
-        cluster.run("status", "--wait", 60)
-        cluster.spawn(*market, "cme")
-        wait_for(lambda: missing() == {"nyse"})
-        cluster.spawn(*market, "nyse")
-        wait_for(lambda: missing() == set())
-
-
 def test_retention_at_a_site_waits_for_the_main_log(tmp_path):
     """The market fills several segments, and the site is told to keep none."""
-    # A large file is stored far ahead of its seals. A thin one makes the line the site's own, and
-    # another puts prices in the first segment.
+    # A large file is stored far ahead of its seals. The thin one puts prices in the first segment.
     expected, files = {}, {}
-    markets = (1_699_980_000, 1000, 10), (1_699_990_000, 1000, 10), (1_700_000_000, 25_000, 1200)
-    for start, rate, seconds in markets:
+    for start, rate, seconds in (1_699_990_000, 1000, 10), (1_700_000_000, 25_000, 1200):
         file = files[start + seconds] = tmp_path / f"east-{start}.csv.zst"
         comove("gen", "--profile", "small", "--rate", rate, "--history", 0, "--seconds", seconds,
                "--start", start, "--out", file)
@@ -176,10 +119,9 @@ def test_retention_at_a_site_waits_for_the_main_log(tmp_path):
         text = cluster.file.read_text()
         cluster.file.write_text(text.replace("retention_bytes = 0", "retention_bytes = 1"))
         cluster.start()
-        cluster.run("feed", files.pop(min(files)), "--line", "east-files")
         with frozen(gateways_of(cluster, None)):
             for last, file in files.items():
-                cluster.spawn("feed", file, "--line", "east-files")
+                cluster.spawn("feed", file, "--line", file.name)
                 wait_for(lambda: gateways_of(cluster, "east")[0]["version"] == last, 120)
             time.sleep(3)
             assert not has_dropped_its_start()
@@ -195,9 +137,6 @@ def test_retention_at_a_site_waits_for_the_main_log(tmp_path):
             shutil.rmtree(folder)
         cluster.start()
         wait_for(lambda: main_log_has(newest), 120)
-        results = json_lines(cluster.run("replay", "--json", "--effort", 0.01).stdout)
-        assert "site.east" in results[0]["missing_lines"]
-        assert not results[-1]["missing_lines"]
 
 
 def plan(folder, hosts, *flags, check=True):

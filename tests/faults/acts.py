@@ -200,22 +200,10 @@ def put_back(folder, old_copy):
     shutil.move(old_copy, folder)
 
 
-def written_size(segment):
-    """An open segment is zeroed ahead of its entries, by up to 1 MiB.
-
-    Only the end is read, or a running gateway would have written more by the time it is reached.
-    """
-    with segment.open("rb") as file:
-        start = file.seek(max(0, segment.stat().st_size - (1 << 20) - 4096))
-        entries = file.read().rstrip(b"\0")
-    assert entries or start == 0, f"{segment} ends in more zeroes than a gateway writes"
-    return start + len(entries)
-
-
 def tear_tail(folder, _):
     """Loses about a second of synced entries, and leaves rubbish in their place."""
     newest = segments(folder)[-1]
-    size = written_size(newest)
+    size = newest.stat().st_size
     os.truncate(newest, size - min(3_000_001, size // 4))
     with newest.open("ab") as file:
         file.write(os.urandom(777))
@@ -238,7 +226,7 @@ def flip_bit(path, offset):
 
 def flip_recent_bit(folder, _):
     newest = segments(folder)[-1]
-    size = written_size(newest)
+    size = newest.stat().st_size
     flip_bit(newest, size - 1 - min(1_000_000, size // 4))
 
 

@@ -50,15 +50,13 @@ def lose_power(pick):
             for machine in machines:
                 stack.enter_context(machine.shimmed("syncs_stall"))
             newest = [acts.segments(rig.data(node))[-1] for node in gateways]
-            synced = {segment: acts.written_size(segment) for segment in newest}
+            synced = {segment: segment.stat().st_size for segment in newest}
             time.sleep(UNSYNCED_S)
             for machine in machines:
                 stack.enter_context(machine.dropping(**acts.EVERYTHING))
             stop(units)
             for segment, size in synced.items():
-                whole = segment.stat().st_size
                 os.truncate(segment, size)
-                os.truncate(segment, whole)
             time.sleep(acts.HOLD_S)
         start(units)
 

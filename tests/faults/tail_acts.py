@@ -10,7 +10,6 @@ import time
 
 from faults.acts import (
     HOLD_S, copy_of, flip_bit, follower, put_back, segments, units_of, wait_until, wipe,
-    written_size,
 )
 from faults.rig import start, stop
 
@@ -52,7 +51,7 @@ def flip_a_lone_gateways_bit(backfills):
         [node] = rig.gateways()
         since, checkpoint = time.time(), rig.data(node) / "checkpoint"
         saved, newest = checkpoint.read_bytes(), segments(rig.data(node))[-1]
-        offset = written_size(newest)
+        offset = newest.stat().st_size
         with _losing_the_tail(rig, recorder, since, units_of(rig, [node]), backfills):
             flip_bit(newest, offset + 100)
             checkpoint.write_bytes(saved)

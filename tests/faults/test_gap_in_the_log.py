@@ -10,7 +10,7 @@ import signal
 import time
 from pathlib import Path
 
-from faults.acts import flip_bit, segments, written_size
+from faults.acts import flip_bit, segments
 from reference import Rules, View, Window
 from reference.returns import read_returns
 from support import LocalCluster, comove, json_lines, wait_for
@@ -25,7 +25,6 @@ def test_results_resume_and_are_true(tmp_path):
            "--gateways", 1, "--searchers", 1, "--window", RULES.window,
            "--min-moves", RULES.min_moves, "--threshold", VIEW.threshold)
     market = "gen", "--profile", "small", "--history", 10, "--start", int(time.time())
-    cluster.founds = True
     with cluster:
         generator = cluster.spawn(*market)
         screen = cluster.spawn("watch", "--json")
@@ -33,7 +32,7 @@ def test_results_resume_and_are_true(tmp_path):
         [gateway] = cluster.nodes("gateway")
         folder = Path(gateway["data"])
         wait_for((folder / "checkpoint").exists)
-        offset, damaged_from = written_size(segments(folder)[-1]), time.time()
+        offset, damaged_from = segments(folder)[-1].stat().st_size, time.time()
         wait_for(lambda: (folder / "checkpoint").stat().st_mtime > damaged_from + 3)
         generator.kill()
         os.kill(gateway["pid"], signal.SIGSTOP)

@@ -22,8 +22,7 @@ struct Site {
 
   SmallCluster target;
   const NodeSpec& spec = target.cluster.node("publisher-1");
-  http::Api api{target.world.machine(spec.name), target.cluster, spec,
-                target.publisher().outlook()};
+  http::Api api{target.world.machine(spec.name), target.cluster, spec, target.publisher()};
 };
 
 void check(http::Response response) {
@@ -49,9 +48,8 @@ void run(Input& input) {
     check(std::move(response));
     ++answers;
   };
-  const auto stream = [&](const std::shared_ptr<publisher::Subscription>& subscription) {
-    subscription->next(*site.target.publisher().outlook().board()->newest(),
-                       Instant{} + site.target.world.elapsed());
+  const auto stream = [&](const http::StreamRequest& wanted) {
+    site.target.publisher().subscribe(wanted.view, wanted.after, [] {})->next();
     ++answers;
   };
   must_succeed([&] { site.api.handle(parser.get(), {respond, stream}); });

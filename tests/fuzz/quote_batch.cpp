@@ -1,4 +1,4 @@
-// Whatever quotes any form of a batch decodes to, every form holds them exactly.
+// Whatever quotes either form of a batch decodes to, both forms hold them exactly.
 
 #include <zstd.h>
 
@@ -45,9 +45,7 @@ void run(Input& input) {
   must_succeed([&] { from_columns(to_columns(quotes), kSymbols, copy); });
   invariant(copy == quotes, "columns hold any quote");
   must_succeed([&] { unpack_quotes(pack_quotes(quotes), kSymbols, copy); });
-  invariant(copy == quotes, "the quick stored form holds any quote");
-  must_succeed([&] { unpack_quotes(compress_quotes(quotes), kSymbols, copy); });
-  invariant(copy == quotes, "the compressed form holds any quote");
+  invariant(copy == quotes, "the stored form holds any quote");
 }
 
 }  // namespace comove::fuzz

@@ -43,7 +43,7 @@ def test_each_node_is_a_process_with_its_own_folder(cluster):
     for node in nodes:
         assert node["data"] == str(cluster.folder / node["name"])
         yields = os.sched_getscheduler(node["pid"]) == os.SCHED_BATCH
-        assert yields == (node["role"] in ("correlator", "relay", "searcher"))
+        assert yields == (node["role"] == "searcher")
 
 
 def test_a_killed_node_comes_back_each_time(cluster):

@@ -56,8 +56,6 @@ class Feed:
 
     With `twin`, the producer shares the line with all others that give that name, such as the
     trading day. Twins give each quote the same `number`, time and prices, and the first is stored.
-
-    `new_line` says that the line has stored nothing, so it has not lost a cursor either.
     """
 
     def __init__(
@@ -68,7 +66,6 @@ class Feed:
         history: bool = False,
         every_version: bool = False,
         twin: str = "",
-        new_line: bool = False,
         max_unacked: int = 1_000_000,
         patience_s: float = 120,
     ) -> None:
@@ -80,9 +77,6 @@ class Feed:
         self._max_unacked = max_unacked
         self._patience_s = patience_s
         self._failure = ""
-        # A twin's numbers tell which of its quotes are stored.
-        self._needs_cursor = not new_line and not twin
-        self._doubtful_until_ns = 0
         self._awaited = AwaitedResults(cluster) if every_version else None
         self._loop = asyncio.new_event_loop()
         self._task = self._loop.create_task(self._line.run())
@@ -91,29 +85,26 @@ class Feed:
 
     def stored_cursor(self) -> bytes:
         """Waits until the line is open, and returns the last cursor that an earlier run stored, or
-        b"". A producer that continues its source from there leaves no gap and repeats nothing: if
-        the cluster may have dropped a cursor that covered its first quotes, those raise Error."""
+        b"". A producer that continues its source from there leaves no gap and repeats nothing."""
         with self._line.changed:
-            self._await_open()
-            if self._needs_cursor:
-                self._doubtful_until_ns = self._line.forgotten_until_ns
+            self._wait(lambda: self._line.stored_cursor is not None)
             return self._line.stored_cursor or b""
 
     def stored_number(self) -> int:
         """Waits until the line is open, and returns the last number that twins had stored by then,
-        or 0. A twin that starts earlier also fills what the others have missed."""
-        self._await_open()
+        or 0. A twin need not send those again."""
+        self.stored_cursor()
         return self._line.stored_number
 
     def note_gap(self) -> None:
         """For a twin that has missed a part of its source: there may be quotes before the next that
-        it sends. Until another twin brings them, results name the line."""
+        it sends. The line waits a little for another twin to bring them."""
         with self._line.changed:
             self._outbox.note_gap()
 
     def step_s(self) -> int:
         """Waits until the line is open, and returns the cluster's step."""
-        self._await_open()
+        self.stored_cursor()
         return self._outbox.receipt.step_s
 
     def send(
@@ -141,8 +132,6 @@ class Feed:
             self._await_room()
             numbers = None if number is None else [operator.index(number)]
             self._check_numbers(numbers, given is not None)
-            if given and self._doubtful_until_ns:
-                self._check_resumption(given)
             if self._outbox.add(symbol, given or time.time_ns(), bid_nanos, ask_nanos, place):
                 self._wake()
             if self._outbox.twin and numbers:
@@ -194,8 +183,6 @@ class Feed:
             self._outbox.check_symbols(distinct)
             if names:
                 self._check_numbers(numbers, stamps is not None)
-            if stamps and self._doubtful_until_ns:
-                self._check_resumption(min(stamps))
         # A batch at a time, so that the lock is never held for long.
         size = MAX_BATCH_QUOTES if place else BATCH_QUOTES
         for first in range(0, max(len(names), bool(place)), size):
@@ -225,7 +212,7 @@ class Feed:
         """Waits until the line is open, and all that was sent is either durable or refused."""
         with self._line.changed:
             sent = self._outbox.sent
-            self._await_open()
+            self.stored_cursor()
             self._wait(lambda: self._outbox.receipt.through >= sent)
             return self._outbox.totals()
 
@@ -278,18 +265,6 @@ class Feed:
                 with self._line.changed:
                     self._failure = str(error) or "the feed is closed"
                     self._line.changed.notify_all()
-
-    def _await_open(self) -> None:
-        with self._line.changed:
-            self._wait(lambda: self._line.stored_cursor is not None)
-
-    def _check_resumption(self, oldest_ns: int) -> None:
-        if self._outbox.sent == 0 and oldest_ns <= self._doubtful_until_ns:
-            raise Error(
-                "the line may have stored these quotes already: it has no cursor, and the cluster "
-                "has had so many lines that it has dropped the cursors of quotes as old as these. "
-                "Nothing was sent; if they are new to it, give the feed new_line=True"
-            )
 
     def _check_numbers(self, numbers: list[int] | None, has_times: bool) -> None:
         if self._outbox.twin:

@@ -25,30 +25,20 @@ def write_frames(pieces: Iterable["DataFrame"], file: Path) -> "DataFrame | None
                 text.write(_header(piece))
             elif _header(piece) != _header(first):
                 raise ValueError("the pieces of a table must all have the same columns")
-            has_clock = _has_clock(piece)
             rows = max(CELLS_AT_ONCE // (1 + piece.shape[1]), 1000)
             for start in range(0, len(piece), rows):
                 part = piece.iloc[start:start + rows]
                 columns = [*map(part.index.get_level_values, _levels(part))]
                 columns += [column for _, column in part.items()]
-                text.write(_rows(columns, has_clock))
+                text.write(_rows(columns))
     return None if first is None else first.iloc[:0]
 
 
 def time_heading(frame: "DataFrame | None") -> str | None:
-    """An index of datetimes is the time, whatever its name, unless a column is headed ts, or it
-    is the date of a time of day."""
+    """An index of datetimes is the time, whatever its name, unless a column is headed ts."""
     if frame is None or frame.index.dtype.kind != "M" or frame.columns.nlevels > 1:
         return None
-    name = str(frame.index.name or "ts")
-    return None if "ts" in frame.columns or (name.lower() == "date" and _has_clock(frame)) else name
-
-
-def _has_clock(frame: "DataFrame") -> bool:
-    """Whether times of day have a column of their own, as kdb+ keeps them."""
-    levels = [(frame.index.names[i], frame.index.get_level_values(i).dtype) for i in _levels(frame)]
-    return any(dtype.kind == "m" or (dtype.kind == "O" and str(name).lower() == "time")
-               for name, dtype in [*levels, *frame.dtypes.items()])
+    return None if "ts" in frame.columns else str(frame.index.name or "ts")
 
 
 def _levels(frame: "DataFrame") -> list[int]:
@@ -67,33 +57,27 @@ def _header(frame: "DataFrame") -> bytes:
         rows = [[""] * len(_levels(frame)) + [*columns.get_level_values(level)]
                 for level in range(columns.nlevels)]
     else:
-        unnamed = {"M": "" if "ts" in columns else "ts", "m": "" if "time" in columns else "time"}
+        unnamed = {"M": "" if "ts" in columns else "ts"}
         rows = [[index.names[level] or unnamed.get(index.get_level_values(level).dtype.kind, "")
                  for level in _levels(frame)] + [*columns]]
     return b"".join(b",".join(map(_cell, row)) + b"\n" for row in rows)
 
 
-def _rows(columns: list[Any], has_clock: bool) -> Any:
+def _rows(columns: list[Any]) -> Any:
     import numpy
 
     comma = numpy.full((len(columns[0]), 1), ord(","), numpy.uint8)
-    rows = numpy.hstack([part for column in columns for part in (*_text(column, has_clock), comma)])
+    rows = numpy.hstack([part for column in columns for part in (*_text(column), comma)])
     rows[:, -1] = ord("\n")
     return rows[rows != 0]
 
 
-def _text(column: Any, has_clock: bool) -> list[Any]:
+def _text(column: Any) -> list[Any]:
     import numpy
     import pandas
 
     if column.dtype.kind == "M":
-        times = pandas.DatetimeIndex(column)
-        if has_clock and times.tz is None and times.dropna().is_normalized:
-            places, days = pandas.factorize(times)
-            return [_spread(days.strftime("%Y-%m-%d"), places)]
-        return _times(times)
-    if column.dtype.kind == "m":
-        return _clocks(pandas.TimedeltaIndex(column))
+        return _times(pandas.DatetimeIndex(column))
     try:
         places, values = pandas.factorize(column)
     except TypeError:  # Its cells are lists or the like.
@@ -115,7 +99,8 @@ def _times(times: Any) -> list[Any]:
     seconds, nanos = numpy.divmod(local.view("int64"), 10**9)
     places, values = pandas.factorize(seconds)
     parts = [_spread((f"{text}." for text in values.astype("datetime64[s]").astype(str)), places)]
-    parts += _nine_digits(nanos)
+    for unit in (10**6, 10**3, 1):
+        parts.append(_spread(map("{:03}".format, range(1000)), nanos // unit % 1000))
     if times.tz is not None:
         offsets = (local - times.tz_convert(None).to_numpy("datetime64[ns]")).view("int64")
         places, values = pandas.factorize(offsets // (60 * 10**9))
@@ -125,25 +110,6 @@ def _times(times: Any) -> list[Any]:
     for part in parts:
         part[times.isna()] = 0
     return parts
-
-
-def _clocks(spans: Any) -> list[Any]:
-    """As times of day. The program refuses one that is negative or too long, if it reads it."""
-    import numpy
-    import pandas
-
-    seconds, nanos = numpy.divmod(spans.to_numpy("timedelta64[ns]").view("int64"), 10**9)
-    places, values = pandas.factorize(seconds)
-    clocks = (f"{s // 3600:02}:{s // 60 % 60:02}:{s % 60:02}." for s in values.tolist())
-    parts = [_spread(clocks, places), *_nine_digits(nanos)]
-    for part in parts:
-        part[spans.isna()] = 0
-    return parts
-
-
-def _nine_digits(nanos: Any) -> list[Any]:
-    thousand = [*map("{:03}".format, range(1000))]
-    return [_spread(thousand, nanos // unit % 1000) for unit in (10**6, 10**3, 1)]
 
 
 def _spread(texts: Iterable[str | bytes], places: Any) -> Any:

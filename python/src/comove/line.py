@@ -14,7 +14,7 @@ from comove.cluster import Cluster
 from comove.error import Error
 from comove.feed_pb2 import Batch, FeedMessage, Leadership, OpenLine, Receipt
 from comove.hedge import Hedge
-from comove.leader_link import ANOTHER_LOG, LeaderLink
+from comove.leader_link import LeaderLink
 from comove.link import Link
 from comove.message_pb2 import Message
 from comove.outbox import Outbox, Position
@@ -77,8 +77,6 @@ class Line:
         self.stored_cursor: bytes | None = None
         """What earlier runs left. It is known once any leader has confirmed this one."""
         self.stored_number = 0
-        self.forgotten_until_ns = 0
-        """If there is no cursor: one may have been dropped that covered quotes up to this time."""
         self.trouble = "no gateway has answered"
         self.work = asyncio.Event()
         """To be set, on the loop, when the outbox has something new."""
@@ -123,7 +121,7 @@ class Line:
 
     def on_lost(self, reason: str, denied: bool) -> None:
         self._enter(Status.SEEKING, reason)
-        if denied and (self.stored_cursor is None or ANOTHER_LOG in reason):
+        if denied and self.stored_cursor is None:
             raise Error(reason)
 
     def on_message(self, link: Link, message: FeedMessage) -> None:
@@ -149,13 +147,12 @@ class Line:
             if not self._floors[link] <= receipt.through <= sent:
                 raise Error(f"the gateway has {receipt.through} quotes of this run, but {acked} "
                             f"were acknowledged and {sent} sent")
-            # A twin's receipts start again from each OpenLine, which may be older than the last.
-            if not self.outbox.twin:
-                self._floors[link] = receipt.through
+            self._floors[link] = receipt.through
+            if twin := self.outbox.twin:
+                twin.note_refusals(receipt)
             if receipt.through < acked:
                 return
-            if twin := self.outbox.twin:
-                receipt = twin.translate(receipt)
+            receipt = twin.translate(receipt) if twin else receipt
         self._acknowledge(receipt)
 
     def _acknowledge(self, receipt: Receipt) -> None:
@@ -175,7 +172,6 @@ class Line:
             self.outbox.take_receipt(receipt)
             if self.stored_cursor is None:
                 self.stored_cursor, self.stored_number = receipt.cursor, receipt.stored_number
-                self.forgotten_until_ns = receipt.forgotten_until_ns
             self.changed.notify_all()
 
     async def _pump(self) -> None:
@@ -193,9 +189,7 @@ class Line:
                 is_drained = all(self.outbox.is_drained(route.position) for route in ready)
             for route, batch in zip(ready, batches):
                 if batch:
-                    message = Message()
-                    message.feed.batch.CopyFrom(batch)  # A constructor copies value by value.
-                    route.link.send(message)
+                    route.link.send(Message(feed=FeedMessage(batch=batch)))
             if any(batches):
                 has_quotes = any(batch.HasField("quotes") for batch in batches if batch)
                 await (self._linger() if is_drained and has_quotes else asyncio.sleep(0))

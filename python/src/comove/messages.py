@@ -55,7 +55,6 @@ class Groups:
     window: int = 0
     too_few_moves: int = 0
     clamped: int = 0
-    unmoved_steps: int = 0
     late_quotes: dict[str, int] = field(default_factory=dict)
     lines: list[LineLag] = field(default_factory=list)
     silent_lines: list[str] = field(default_factory=list)
@@ -73,15 +72,11 @@ class Result(Groups):
 
 @dataclass(frozen=True)
 class Graph:
-    """What the graph adds to earlier `Groups`. Both are None if it could not be computed.
-
-    They are None with `not_kept` too: the publisher no longer has the graph, and history does.
-    """
+    """What the graph adds to earlier `Groups`. Both are None if it could not be computed."""
 
     version: int
     edges: int | None = None
     digest: str | None = None
-    not_kept: bool = False
 
 
 @dataclass(frozen=True)

@@ -120,12 +120,9 @@ class Outbox:
     ) -> None:
         """Puts checked quotes in one batch, together with their cursor."""
         assert len(symbols) <= MAX_BATCH_QUOTES
+        self._place(list(dict.fromkeys(symbols)))
         numbers = [0] * (4 * len(symbols))
-        try:
-            numbers[0::4] = map(self._places.__getitem__, symbols)
-        except KeyError:
-            self._place(list(dict.fromkeys(symbols)))
-            numbers[0::4] = map(self._places.__getitem__, symbols)
+        numbers[0::4] = map(self._places.__getitem__, symbols)
         numbers[1::4], numbers[2::4], numbers[3::4] = times_ns, bids, asks
         self._make_room(len(symbols))
         self._filling += numbers
@@ -151,8 +148,9 @@ class Outbox:
             pending = self._pending[index]
             if position.table is not pending.table or position.symbols < pending.symbols:
                 return _define_symbols(position, pending)
-            batch = Batch(first=pending.first, cursor=pending.cursor)
-            batch.quotes.MergeFromString(pending.quotes)
+            quotes = QuoteColumns.FromString(pending.quotes)
+            batch = Batch(first=pending.first, quotes=quotes)
+            batch.cursor = pending.cursor
             position.through = pending.last
         elif position.marks != self.marks:
             batch = Batch(first=self.next_number())

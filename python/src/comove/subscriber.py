@@ -71,9 +71,7 @@ def subscribe(
     use `subscribe_async`.
 
     With `groups_first` it yields Groups in place of each Result, as soon as they are known, and a
-    Graph for each of them later. Groups come 30 ms sooner at 4,000 instruments, and 200 at 40,000.
-    It is off because they lack `edges` and `digest`; turn it on if you act on the groups alone
-    (journal/two-messages.md).
+    Graph for each of them later.
     """
     messages = subscribe_async(cluster, view, after, groups_first=groups_first)
 

@@ -20,6 +20,7 @@ class TwinNumbers:
         self.last = 0
         self.acknowledged = 0
         self._unacknowledged: list[int] = []
+        self._refusing = Receipt()  # The newest that had the run's refusals.
         self._own_through = self._own_refused = 0
 
     def check(self, numbers: Sequence[int]) -> None:
@@ -40,21 +41,26 @@ class TwinNumbers:
             return first, []
         return first, list(map(operator.sub, numbers, [first - 1, *numbers]))
 
+    def note_refusals(self, receipt: Receipt) -> None:
+        """Keeps the refusals of a receipt, even of one that another has overtaken."""
+        if receipt.refusals and receipt.refused > self._refusing.refused:
+            self._refusing = receipt
+
     def translate(self, receipt: Receipt) -> Receipt:
         """The receipt as it would be if the line had only this twin's quotes. It lists only the
         refusals that are new. Its `through` must be from `acknowledged` to `last`."""
 
         def count_through(number: int) -> int:
-            return bisect.bisect_right(self._unacknowledged, number)
+            return bisect.bisect_right(self._unacknowledged, min(number, receipt.through))
 
         own = Receipt()
         own.CopyFrom(receipt)
         del own.refusals[:]
-        for each in receipt.refusals:
+        for each in self._refusing.refusals:
             before, until = count_through(each.first - 1), count_through(each.last)
-            if refused := until - before:
+            if refused := min(until - before, each.last - each.first + 1 - each.stored):
                 own.refusals.add(first=self._own_through + before + 1, reason=each.reason,
-                                 last=self._own_through + until)
+                                 last=self._own_through + until, stored=until - before - refused)
                 self._own_refused += refused
         covered = count_through(receipt.through)
         del self._unacknowledged[:covered]

@@ -13,15 +13,6 @@
 #include "system/system_env.hpp"
 
 namespace comove {
-namespace {
-
-/// The Worker checks a resumption itself, since only it knows whether the cursor was asked for.
-FeedOptions for_client(FeedOptions options) {
-  options.new_line = true;
-  return options;
-}
-
-}  // namespace
 
 /// The caller's thread fills an inbox under the mutex, and the feed's thread empties it into the
 /// client. So one quote a call costs a lock, and not a wake-up.
@@ -33,7 +24,7 @@ class Feed::Worker {
         patience_(patience),
         handlers_(std::move(handlers)),
         env_(cluster_.credentials),
-        client_(env_, cluster_, for_client(options_),
+        client_(env_, cluster_, options_,
                 {[this](std::uint64_t through) { on_acked(through); },
                  [this](const wire::RefusedQuotes& quotes) { on_refused(quotes); },
                  [this](const std::optional<std::string>& error) { on_end(error); },
@@ -63,13 +54,7 @@ class Feed::Worker {
   std::string stored_cursor() {
     std::unique_lock lock(mutex_);
     wait(lock, [&] { return state_.stored_cursor.has_value(); });
-    doubtful_until_ = state_.forgotten_until;
     return state_.stored_cursor.value_or("");
-  }
-
-  UnixNanos forgotten_until() {
-    stored_cursor();
-    return doubtful_until_;
   }
 
   std::uint64_t stored_number() {
@@ -83,7 +68,6 @@ class Feed::Worker {
     check_send(options_, symbols_.size(), quotes, cursor);
     check_numbers(options_, last_number_, quotes.size(), numbers);
     std::unique_lock lock(mutex_);
-    if (sent_ == 0) check_resumption(options_, doubtful_until_, quotes);
     wait(lock, [&] { return sent_ == state_.through || !is_full(); });
     if (state_.ended) throw Error("the line has ended, and takes no more quotes");
     if (quotes.empty() && cursor.empty()) return;
@@ -148,7 +132,6 @@ class Feed::Worker {
     std::optional<std::string> error;
     std::string trouble;
     std::optional<std::string> stored_cursor;
-    UnixNanos forgotten_until;
     std::uint64_t stored_number = 0;
   };
 
@@ -234,7 +217,6 @@ class Feed::Worker {
     state_.open = client_.is_open();
     state_.trouble = client_.trouble();
     state_.stored_cursor = client_.stored_cursor();
-    state_.forgotten_until = client_.forgotten_until();
     state_.stored_number = client_.stored_number();
     changed_.notify_all();
   }
@@ -271,7 +253,6 @@ class Feed::Worker {
   // The caller's thread's.
   SymbolNumbers symbols_;
   std::uint64_t last_number_ = 0;
-  UnixNanos doubtful_until_;  ///< Set once the caller has asked for its cursor.
 
   std::mutex mutex_;
   std::condition_variable changed_;
@@ -303,8 +284,6 @@ SymbolId Feed::symbol(std::string_view name) { return worker_->symbol(name); }
 void Feed::forget_symbols() { worker_->forget_symbols(); }
 
 std::string Feed::stored_cursor() { return worker_->stored_cursor(); }
-
-UnixNanos Feed::forgotten_until() { return worker_->forgotten_until(); }
 
 void Feed::send(std::span<const Quote> quotes, std::string_view cursor) {
   worker_->send(quotes, {}, cursor);

@@ -41,11 +41,8 @@ class Feed {
   void forget_symbols();
 
   /// Waits until the line is open, and returns the last cursor that an earlier run stored, or empty
-  /// text. A producer that continues its source from there leaves no gap and repeats nothing: if
-  /// the cursor may have been dropped, its first send() throws as check_resumption() does.
+  /// text. A producer that continues its source from there leaves no gap and repeats nothing.
   std::string stored_cursor();
-  /// Waits likewise, and returns FeedClient::forgotten_until().
-  UnixNanos forgotten_until();
 
   /// Queues quotes as FeedClient::send() does. Blocks only while too many are unacknowledged.
   void send(std::span<const Quote> quotes, std::string_view cursor = {});

@@ -47,7 +47,6 @@ FeedClient::FeedClient(Env& env, const Cluster& cluster, FeedOptions options, Ha
       run_(env.entropy() | 1),
       phase_(starts_with_history(options_) ? Phase::kHistory : Phase::kLive),
       outbox_(!options_.twin.empty()),
-      linger_(options_.linger),
       pulse_(options_.clock_stamped ? Pulse::Basis::kClock : Pulse::Basis::kSource),
       link_(env, cluster.for_line(options_.line), options_.line,
             {[this](LeaderLink::Way way, const auto& leadership) { open_by(way, leadership); },
@@ -78,11 +77,15 @@ void FeedClient::send_numbered(std::span<const Quote> quotes,
   }
   check_send(options_, outbox_.symbols().size(), quotes, cursor);
   check_numbers(options_, outbox_.last_number(), quotes.size(), numbers);
-  if (sent() == 0 && !cursor.empty()) check_resumption(options_, forgotten_until_, quotes);
   if (TwinNumbers* twin = outbox_.twin()) twin->add(numbers);
   if (!quotes.empty()) pulse_.note_quotes(env_.now());
   outbox_.add(quotes, cursor);
-  if (!quotes.empty() && phase_ == Phase::kLive) linger_.note_live(quotes.back().time);
+  if (outbox_.is_filling() && !linger_timer_) {
+    linger_timer_ = env_.after(options_.linger, [this] {
+      outbox_.cut();
+      pump();
+    });
+  }
   pump();
 }
 
@@ -90,7 +93,6 @@ void FeedClient::heartbeat(UnixNanos time) {
   check_time(options_, time);
   if (phase_ == Phase::kEnding) return;
   outbox_.set_heartbeat(time);
-  linger_.note_vouched(time);
   pump();
 }
 
@@ -124,19 +126,8 @@ std::vector<LeaderLink::Way> FeedClient::ways_in_use() {
   return {std::ranges::min_element(routes_, {}, is_forwarded)->first};
 }
 
-/// Even a batch that is overdue waits for the turn's end, so that the calls of one turn share it.
-void FeedClient::cut_when_due() {
-  linger_.note_cut(outbox_.cut_through(), !outbox_.is_filling(), env_.now());
-  if (!outbox_.is_filling()) return cut_timer_.reset();
-  if (std::exchange(cut_at_, linger_.due()) == linger_.due() && cut_timer_) return;
-  cut_timer_ = env_.after(std::max(cut_at_ - env_.now(), Duration{}), [this] {
-    outbox_.cut();
-    pump();
-  });
-}
-
 void FeedClient::pump() {
-  cut_when_due();
+  if (!outbox_.is_filling()) linger_timer_.reset();
   const std::vector<LeaderLink::Way> ways = ways_in_use();
   for (const LeaderLink::Way way : ways) {
     Dialer& link = link_.link(way);
@@ -217,7 +208,6 @@ void FeedClient::open_by(LeaderLink::Way way, const wire::Leadership& leadership
   open.set_history(starts_with_history(options_));
   open.set_every_version(options_.every_version);
   open.set_existing(options_.existing);
-  open.set_retires(options_.retires);
   open.set_twin(options_.twin);
   if (outbox_.twin() != nullptr) open.set_acknowledged(outbox_.acknowledged_number());
   open.set_term(term);
@@ -230,7 +220,7 @@ void FeedClient::open_by(LeaderLink::Way way, const wire::Leadership& leadership
 void FeedClient::lose(const std::string& reason, bool denied) {
   if (status_ == Status::kFinished) return;
   enter(Status::kSeeking, reason);
-  if (denied && (!has_opened() || is_about_another_log(reason))) finish(reason);
+  if (denied && !has_opened()) finish(reason);
 }
 
 void FeedClient::receive(LeaderLink::Way way, const wire::FeedMessage& message) {
@@ -253,9 +243,9 @@ void FeedClient::take_receipt(LeaderLink::Way way, const wire::Receipt& receipt)
         fmt::format("the gateway has {} quotes of this run, but {} were acknowledged and {} sent",
                     receipt.through(), outbox_.acknowledged_number(), outbox_.last_number()));
   }
+  floors_[way] = receipt.through();
   TwinNumbers* twin = outbox_.twin();
-  // A twin's receipts start again from each OpenLine, which may be older than the last receipt.
-  if (twin == nullptr) floors_[way] = receipt.through();
+  if (twin != nullptr) twin->note_refusals(receipt);
   if (receipt.through() < outbox_.acknowledged_number()) return;
   acknowledge(twin != nullptr ? twin->translate(receipt) : receipt);
 }
@@ -268,7 +258,6 @@ void FeedClient::acknowledge(const wire::Receipt& receipt) {
   if (!has_opened()) {
     stored_cursor_ = receipt.cursor();
     stored_number_ = receipt.stored_number();
-    forgotten_until_ = to_time(receipt.forgotten_until_ns());
   }
   if (status_ == Status::kOpening) {
     enter(Status::kOpen,

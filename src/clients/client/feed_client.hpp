@@ -13,7 +13,6 @@
 #include "client/feed_options.hpp"
 #include "client/hedge.hpp"
 #include "client/leader_link.hpp"
-#include "client/linger.hpp"
 #include "client/outbox.hpp"
 #include "client/pulse.hpp"
 #include "cluster/cluster.hpp"
@@ -24,9 +23,9 @@ namespace comove {
 /// One run of a feed line. Quotes are numbered from 1 in the order given, and each is stored once
 /// whichever gateways fail. Handlers may call any method, but must not destroy the client.
 ///
-/// The Outbox holds what is to be sent, the Linger decides when, and the Pulse what a quiet line
-/// says. The LeaderLink finds the ways to send it by, and the Hedge decides when one way is not
-/// enough. This class is the conversation that joins them.
+/// The Outbox holds what is to be sent, the Pulse decides what a quiet line says, the LeaderLink
+/// finds the ways to send it by, and the Hedge decides when one way is not enough. This class is
+/// the conversation that joins them.
 class FeedClient {
  public:
   /// Any may be empty.
@@ -58,7 +57,7 @@ class FeedClient {
 
   /// Takes the quotes even when full: a caller that respects is_full() keeps the buffer bounded.
   /// A `cursor` says where the source stands after them, and is stored with all of them or not at
-  /// all. Throws Error as check_send() and check_resumption() do, and then takes nothing.
+  /// all. Throws Error as check_send() does, and then takes nothing.
   void send(std::span<const Quote> quotes, std::string_view cursor = {}) {
     send_numbered(quotes, {}, cursor);
   }
@@ -69,7 +68,7 @@ class FeedClient {
                      std::string_view cursor = {});
 
   /// For a twin that has missed a part of its source: there may be quotes before the next that it
-  /// sends. Until another twin brings them, results name the line.
+  /// sends. The line waits a little for another twin to bring them.
   void note_gap();
 
   /// For a twin: the last number that was stored when the line first opened, or 0.
@@ -78,8 +77,6 @@ class FeedClient {
   /// The last cursor that an earlier run of the line stored, which is empty text if none did. It
   /// is known once the line has first opened, and from then on those runs can store nothing more.
   const std::optional<std::string>& stored_cursor() const { return stored_cursor_; }
-  /// If that is empty: quotes up to this time may be stored, under a cursor that has been dropped.
-  UnixNanos forgotten_until() const { return forgotten_until_; }
 
   /// Vouches that no quote stamped before `time` is to come, so that windows up to it close at
   /// once.
@@ -131,7 +128,6 @@ class FeedClient {
   void finish(const std::optional<std::string>& error);
 
   std::vector<LeaderLink::Way> ways_in_use();
-  void cut_when_due();
   void pump();
   void pump_again_at(Instant time);
   void beat();
@@ -146,12 +142,10 @@ class FeedClient {
   Phase phase_;
   std::string trouble_ = "no gateway has answered";
   std::optional<std::string> stored_cursor_;
-  UnixNanos forgotten_until_;
   std::uint64_t stored_number_ = 0;
   std::uint64_t refused_ = 0;
 
   Outbox outbox_;
-  Linger linger_;
   Pulse pulse_;
   Hedge hedge_;
   LeaderLink link_;
@@ -161,8 +155,7 @@ class FeedClient {
   /// it. These outlast a route, since the answer to its OpenLine can come after the next has begun.
   std::map<LeaderLink::Way, std::uint64_t> floors_;
 
-  Instant cut_at_;
-  Handle cut_timer_;
+  Handle linger_timer_;
   Instant pump_at_;
   Handle pump_timer_;
   Handle beat_timer_;

@@ -1,6 +1,5 @@
 #include "client/feed_options.hpp"
 
-#include <algorithm>
 #include <limits>
 
 #include "base/error.hpp"
@@ -14,20 +13,6 @@ void check_time(const FeedOptions& options, UnixNanos time) {
         "the time {} is before May 1970: times are nanoseconds since 1970, not seconds, "
         "milliseconds or microseconds",
         count(time));
-  }
-}
-
-void check_resumption(const FeedOptions& options, UnixNanos forgotten_until,
-                      std::span<const Quote> quotes) {
-  // A twin's numbers tell which of its quotes are stored.
-  if (options.new_line || !options.twin.empty() || forgotten_until == UnixNanos{}) return;
-  if (std::ranges::any_of(quotes,
-                          [&](const Quote& each) { return each.time <= forgotten_until; })) {
-    throw Error(
-        "line \"{}\" may have stored these quotes already: it has no cursor, and the cluster has "
-        "had so many lines that it has dropped the cursors of quotes as old as these. Nothing was "
-        "sent; if they are new to it, set the option `new_line`",
-        options.line);
   }
 }
 

@@ -51,11 +51,6 @@ bool LogFollower::is_connected() const {
                              [this](const Gateway& each) { return dialers_[each.rank].is_open(); });
 }
 
-void LogFollower::describe_objection(wire::NodeStatus& status) const {
-  const std::string why = dialers_.objection();
-  if (!why.empty()) status.set_detail(fmt::format("{}; {}", status.detail(), why));
-}
-
 Version LogFollower::closed_until(const std::string& view) const {
   const auto found = std::ranges::find(head_.removals(), view, &wire::Removal::view);
   return to_version(found == head_.removals().end() ? 0 : found->version());
@@ -68,8 +63,6 @@ void LogFollower::greet(Gateway& gateway) {
   follow.set_steps(handlers_.on_step != nullptr);
   follow.set_results(handlers_.on_result ? recent_results_ : 0);
   follow.set_groups_first(handlers_.on_graph != nullptr);
-  follow.set_omissions(handlers_.on_omissions != nullptr);
-  follow.set_steps_ahead(handlers_.takes_steps_ahead);
   dialers_[gateway.rank].send(message);
 }
 
@@ -81,7 +74,7 @@ void LogFollower::distrust(Gateway& gateway) {
 
 void LogFollower::receive(Gateway& gateway, wire::ArchiveMessage& message) {
   invariant(gateway.trust != Trust::kClosed, "a closed link brings nothing");
-  if (gateway.trust == Trust::kTrusted) return take(gateway, message);
+  if (gateway.trust == Trust::kTrusted) return take(message);
   if (gateway.trust == Trust::kGreeting && !message.has_head()) return;
   if (gateway.held.size() == kMaxHeldMessages) throw Error("the log could not be checked in time");
   gateway.held.push_back(std::move(message));
@@ -97,47 +90,40 @@ void LogFollower::take_verdict(Gateway& gateway, LogWitness::Verdict verdict) {
     return dialers_[gateway.rank].redial("the log cannot be read");
   if (verdict == LogWitness::Verdict::kLost) {
     spdlog::warn("the log has lost records that this node had seen, so it starts afresh");
-    return rewind();
+    start_afresh();
+    if (handlers_.on_rewind) handlers_.on_rewind();
+    // What any link has brought may be from before the loss.
+    for (Gateway& each : gateways_) {
+      if (each.trust != Trust::kClosed) dialers_[each.rank].redial("the log has gone back");
+    }
+    return;
   }
   gateway.trust = Trust::kTrusted;
   try {
-    for (wire::ArchiveMessage& message : std::exchange(gateway.held, {})) take(gateway, message);
+    for (wire::ArchiveMessage& message : std::exchange(gateway.held, {})) take(message);
   } catch (const Error& error) {
     return dialers_[gateway.rank].redial(error.what());
   }
   offer_all();
 }
 
-void LogFollower::rewind() {
-  start_afresh();
-  if (handlers_.on_rewind) handlers_.on_rewind();
-  // What any link has brought may be from before the loss.
-  for (Gateway& each : gateways_) {
-    if (each.trust != Trust::kClosed) dialers_[each.rank].redial("the log has gone back");
-  }
-}
-
 void LogFollower::start_afresh() {
   witness_ = LogWitness(archive_);
   settings_.reset();
   head_.Clear();
-  ahead_.reset();
-  const auto on_restart = [this] {
-    if (ahead_) return take_back_ahead();
-    if (handlers_.on_restart) handlers_.on_restart();
+  const auto on_step = [this](const wire::Step& step, bool more) {
+    witness_.note(step);
+    handlers_.on_step(step, more);
   };
-  steps_.emplace(
-      env_, archive_,
-      StepChain::Handlers{on_restart, std::bind_front(&LogFollower::take_committed, this)});
+  steps_.emplace(env_, archive_, StepChain::Handlers{handlers_.on_restart, on_step});
   chains_.clear();
   proposals_.clear();
   reports_.clear();
 }
 
-void LogFollower::take(const Gateway& from, wire::ArchiveMessage& message) {
+void LogFollower::take(wire::ArchiveMessage& message) {
   if (message.has_head()) take_head(message.head());
   if (!settings_) return;
-  if (message.has_step_ahead()) take_ahead(from, message.step_ahead());
   if (message.has_step() && handlers_.on_step) {
     wire::validate(message.step().settings());
     witness_.note(message.step());
@@ -150,47 +136,6 @@ void LogFollower::take(const Gateway& from, wire::ArchiveMessage& message) {
   }
 }
 
-/// The witness is not told of it: the log may rightly come to lack it.
-void LogFollower::take_ahead(const Gateway& from, const wire::Step& step) {
-  if (!handlers_.takes_steps_ahead || step.seal_id() == 0 || ahead_) return;
-  if (!steps_->is_next(step)) {
-    unused_seal_id_ = step.seal_id();
-    return tell_if_overtaken();
-  }
-  wire::validate(step.settings());
-  ahead_ = {step.version(), step.seal_id(), from.rank};
-  env_.metrics().add("steps_ahead", 1);
-  handlers_.on_step(step, false);
-}
-
-void LogFollower::take_committed(const wire::Step& step, bool more) {
-  witness_.note(step);
-  committed_seal_id_ = step.seal_id();
-  if (!ahead_) {
-    handlers_.on_step(step, more);
-    return more ? void() : tell_if_overtaken();
-  }
-  if (ahead_->rewind || step.seal_id() != ahead_->seal_id) return take_back_ahead();
-  ahead_.reset();
-  for (const auto& [view, reports] : reports_) offer_reports(view);
-}
-
-/// The chain delivers a moment after it receives, so either of the two may be known first.
-void LogFollower::tell_if_overtaken() {
-  if (unused_seal_id_ == 0 || unused_seal_id_ != committed_seal_id_) return;
-  unused_seal_id_ = 0;
-  if (handlers_.on_overtaken) handlers_.on_overtaken();
-}
-
-/// Not at once, since the chain of steps is in the middle of a call.
-void LogFollower::take_back_ahead() {
-  if (ahead_->rewind) return;
-  spdlog::warn("the seal of version {} was not committed, so this node starts afresh",
-               ahead_->version);
-  env_.metrics().add("steps_taken_back", 1);
-  ahead_->rewind = env_.after(0s, [this] { rewind(); });
-}
-
 void LogFollower::take_head(const wire::Head& head) {
   wire::validate(head.settings());
   witness_.note(head);
@@ -199,7 +144,6 @@ void LogFollower::take_head(const wire::Head& head) {
     head_ = head;
     if (handlers_.on_settings) handlers_.on_settings(*settings_);
   }
-  if (handlers_.on_omissions) std::ranges::for_each(head.omissions(), handlers_.on_omissions);
   if (handlers_.on_step && settings_) steps_->add(head);
 }
 
@@ -213,7 +157,8 @@ ResultChain& LogFollower::chain_of(const std::string& view) {
 
 void LogFollower::take_result(const wire::Result& result) {
   std::erase_if(proposals_, [&](const auto& entry) {
-    return entry.first == result.view() && entry.second.follows < result.version();
+    return entry.first == result.view() &&
+           entry.second.archive().result().follows() < result.version();
   });
   // A report that came before its result was ignored.
   offer_reports(result.view());
@@ -222,15 +167,10 @@ void LogFollower::take_result(const wire::Result& result) {
 
 void LogFollower::propose(const wire::Result& result) {
   if (to_version(result.follows()) < chain_of(result.view()).delivered()) return;
+  wire::Message& message = proposals_[result.view()];
+  *message.mutable_archive()->mutable_result() = result;
   offer_reports(result.view());
-  const Proposal& proposal =
-      proposals_[result.view()] = {result.version(), result.follows(), result.SerializeAsString()};
-  // The leader that sent a step ahead is known, and other copies would only delay its own.
-  if (is_ahead(result.version()) && gateways_[ahead_->rank].trust == Trust::kTrusted) {
-    dialers_[ahead_->rank].send(encode(proposal));
-  } else {
-    send_to_all(encode(proposal));
-  }
+  send_to_all(message);
   keep_offering();
 }
 
@@ -248,15 +188,13 @@ void LogFollower::offer_reports(const std::string& view) {
   if (found == reports_.end()) return;
   auto& reports = found->second;
   reports.erase(reports.begin(), reports.upper_bound(chain_of(view).newest_final()));
-  for (const auto& [version, report] : reports) {
-    if (!is_ahead(count(version))) send_to_all(wire::encode(report));
-  }
+  for (const auto& [version, report] : reports) send_to_all(report);
 }
 
 void LogFollower::offer_all() {
   for (const auto& [view, reports] : reports_) offer_reports(view);
   std::erase_if(reports_, [](const auto& entry) { return entry.second.empty(); });
-  for (const auto& [view, proposal] : proposals_) send_to_all(encode(proposal));
+  for (const auto& [view, proposal] : proposals_) send_to_all(proposal);
 }
 
 void LogFollower::keep_offering() {
@@ -275,17 +213,9 @@ void LogFollower::withdraw_all_but(std::span<const std::string> views) {
   std::erase_if(reports_, is_other);
 }
 
-/// A seal is named only until it is committed: a leader that starts from a checkpoint does not know
-/// its id. Two encoded messages in a row read as one.
-wire::Frame LogFollower::encode(const Proposal& proposal) const {
-  wire::Result seal;
-  if (is_ahead(proposal.version)) seal.set_seal_id(ahead_->seal_id);
-  return wire::encode_archive(wire::ArchiveMessage::kResultFieldNumber,
-                              proposal.encoded + seal.SerializeAsString());
-}
-
-/// Every gateway keeps a proposal, so one that comes to lead logs it at once.
-void LogFollower::send_to_all(const wire::Frame& frame) {
+/// Every gateway keeps the proposal, so one that comes to lead logs it at once.
+void LogFollower::send_to_all(const wire::Message& message) {
+  const wire::Frame frame = wire::encode(message);
   for (const Gateway& gateway : gateways_) {
     if (gateway.trust == Trust::kTrusted) dialers_[gateway.rank].send(frame);
   }

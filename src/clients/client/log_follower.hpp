@@ -53,18 +53,9 @@ class LogFollower {
     std::function<void(const wire::GraphReport& report)> on_graph;
     /// Called once the settings are known, before any step or result, and when they change.
     std::function<void(const wire::Settings& settings)> on_settings;
-    /// Why a view's earlier versions have no whole result. Called after on_settings, and whenever
-    /// a gateway is linked, so that it covers what on_result has left out.
-    std::function<void(const wire::Omissions& omissions)> on_omissions;
     /// The log has lost some of what was delivered. Drop everything: settings, steps and results
     /// all start again, and versions may repeat with other contents.
     std::function<void()> on_rewind;
-    /// For a judge: on_step may be given the newest step before it is committed. Results and
-    /// reports of its version are then kept from the log unless that very step is in it. If the log
-    /// commits another, on_rewind takes it back.
-    bool takes_steps_ahead = false;
-    /// The step last given to on_step was also sent ahead, but another gateway's commit came first.
-    std::function<void()> on_overtaken;
   };
 
   /// Starts with up to `recent_results` (1 to 64) of each view's latest results. Uses the node
@@ -99,22 +90,10 @@ class LogFollower {
   /// The newest version known to be sealed, or 0. Kept up to date only if steps are followed.
   Version newest() const { return steps_->newest(); }
 
-  /// Whether the newest step delivered is not known to be committed.
-  bool is_ahead() const { return ahead_.has_value(); }
-
   /// Whether any gateway is linked.
   bool is_connected() const;
-  /// If a gateway is refused for keeping another log, adds why to the node's detail.
-  void describe_objection(wire::NodeStatus& status) const;
 
  private:
-  struct Proposal {
-    std::int64_t version = 0;
-    std::int64_t follows = 0;
-    /// The result, without a `seal_id`.
-    std::string encoded;
-  };
-
   enum class Trust { kClosed, kGreeting, kVerifying, kTrusted };
 
   struct Gateway {
@@ -125,37 +104,20 @@ class LogFollower {
     Handle verification;
   };
 
-  /// A step that has been delivered, and is not known to be committed.
-  struct Ahead {
-    std::int64_t version = 0;
-    std::uint64_t seal_id = 0;
-    /// Of the leader that sealed it.
-    std::size_t rank = 0;
-    /// Set once the log has gone another way, until the step has been taken back.
-    Handle rewind;
-  };
-
   Dialer::Handlers add_gateway(std::size_t rank);
   void greet(Gateway& gateway);
   static void distrust(Gateway& gateway);
   void receive(Gateway& gateway, wire::ArchiveMessage& message);
   void take_verdict(Gateway& gateway, LogWitness::Verdict verdict);
-  void rewind();
   void start_afresh();
-  void take(const Gateway& from, wire::ArchiveMessage& message);
-  void take_ahead(const Gateway& from, const wire::Step& step);
-  void take_committed(const wire::Step& step, bool more);
-  void take_back_ahead();
-  void tell_if_overtaken();
-  wire::Frame encode(const Proposal& proposal) const;
-  bool is_ahead(std::int64_t version) const { return ahead_ && version >= ahead_->version; }
+  void take(wire::ArchiveMessage& message);
   void take_head(const wire::Head& head);
   void take_result(const wire::Result& result);
   ResultChain& chain_of(const std::string& view);
   void offer_reports(const std::string& view);
   void offer_all();
   void keep_offering();
-  void send_to_all(const wire::Frame& frame);
+  void send_to_all(const wire::Message& message);
 
   Env& env_;
   Handlers handlers_;
@@ -165,11 +127,8 @@ class LogFollower {
   std::optional<wire::Settings> settings_;
   wire::Head head_;  ///< The one that brought those settings.
   std::optional<StepChain> steps_;
-  std::optional<Ahead> ahead_;
-  std::uint64_t committed_seal_id_ = 0;  ///< Of the newest committed step that was delivered.
-  std::uint64_t unused_seal_id_ = 0;     ///< Of the newest step that was sent ahead in vain.
   std::map<std::string, ResultChain, std::less<>> chains_;
-  std::map<std::string, Proposal, std::less<>> proposals_;
+  std::map<std::string, wire::Message, std::less<>> proposals_;
   std::map<std::string, std::map<Version, wire::Message>, std::less<>> reports_;
   std::deque<Gateway> gateways_;
   GatewayDialers dialers_;

@@ -5,13 +5,12 @@
 
 #include "base/error.hpp"
 #include "market/quote_codec.hpp"
-#include "wire/long_columns.hpp"
 
 namespace comove {
 namespace {
 
 /// A batch is cut at this size, unless a cursor covers more.
-constexpr std::size_t kBatchQuotes = 16'000;
+constexpr std::size_t kBatchQuotes = 8192;
 constexpr std::size_t kBatchSymbols = 8192;
 /// A new table defines every symbol again, so it is as large as a gateway takes.
 constexpr std::size_t kTableSymbols = kMaxLineSymbols;
@@ -81,14 +80,14 @@ void Outbox::end() {
 
 void Outbox::cut() {
   if (filling_.empty()) return;
-  wire::Batch batch;
+  wire::Message message;
+  wire::Batch& batch = *message.mutable_feed()->mutable_batch();
   batch.set_first(added_ - filling_.size() + 1);
   *batch.mutable_quotes() = to_columns(filling_);
   if (twin_) twin_->cut(batch);
   write_changes(std::exchange(marks_at_last_cut_, marks_), marks_, batch);
   batch.set_cursor(marks_.cursor);
-  batches_.push_back(
-      {added_, table_, table_->size(), marks_, wire::encode_batch(std::move(batch))});
+  batches_.push_back({added_, table_, table_->size(), marks_, wire::encode(message)});
   filling_.clear();
 }
 

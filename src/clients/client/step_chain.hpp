@@ -42,12 +42,6 @@ class StepChain {
   /// The newest version known to be sealed, or 0.
   Version newest() const { return newest_; }
 
-  /// Whether `step` would be delivered next, and with nothing `more`, if it were committed.
-  bool is_next(const wire::Step& step) const {
-    return state_ == State::kFollowing && delivered() != Version{} && delivered() == newest_ &&
-           to_version(step.previous()) == newest_ && is_whole();
-  }
-
  private:
   void note_newest(const auto& head_or_step);
   void advance_after(Duration delay);

@@ -23,21 +23,27 @@ void TwinNumbers::cut(wire::Batch& batch) {
   }
 }
 
-wire::Receipt TwinNumbers::translate(const wire::Receipt& told) {
+void TwinNumbers::note_refusals(const wire::Receipt& receipt) {
+  if (!receipt.refusals().empty() && receipt.refused() > refusing_.refused()) refusing_ = receipt;
+}
+
+wire::Receipt TwinNumbers::translate(wire::Receipt receipt) {
   const auto count_through = [&](std::uint64_t number) -> std::uint64_t {
-    return std::ranges::upper_bound(unacknowledged_, number) - unacknowledged_.begin();
+    return std::ranges::upper_bound(unacknowledged_, std::min(number, receipt.through())) -
+           unacknowledged_.begin();
   };
-  wire::Receipt receipt = told;
   receipt.clear_refusals();
-  for (const wire::RefusedQuotes& range : told.refusals()) {
+  for (const wire::RefusedQuotes& range : refusing_.refusals()) {
     const std::uint64_t before = count_through(range.first() - 1);
     const std::uint64_t within = count_through(range.last()) - before;
     if (within == 0) continue;
+    const std::uint64_t refused =
+        std::min(within, range.last() - range.first() + 1 - range.stored());
     wire::RefusedQuotes& own = *receipt.add_refusals() = range;
     own.set_first(own_through_ + before + 1);
     own.set_last(own_through_ + before + within);
-    own.clear_stored();
-    own_refused_ += within;
+    own.set_stored(within - refused);
+    own_refused_ += refused;
   }
   const std::uint64_t covered = count_through(receipt.through());
   unacknowledged_.erase(unacknowledged_.begin(),

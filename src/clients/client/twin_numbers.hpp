@@ -26,9 +26,11 @@ class TwinNumbers {
   std::uint64_t last() const { return last_; }
   std::uint64_t acknowledged() const { return acknowledged_; }
 
+  /// Keeps the refusals of a receipt, even of one that another has overtaken.
+  void note_refusals(const wire::Receipt& receipt);
   /// The receipt as it would be if the line had only this twin's quotes. It lists only the refusals
   /// that are new. Its `through` must be from acknowledged() to last().
-  wire::Receipt translate(const wire::Receipt& told);
+  wire::Receipt translate(wire::Receipt receipt);
 
  private:
   std::deque<std::uint64_t> unacknowledged_;
@@ -36,6 +38,7 @@ class TwinNumbers {
   std::uint64_t next_ = 0;
   std::uint64_t last_ = 0;
   std::uint64_t acknowledged_ = 0;
+  wire::Receipt refusing_;  ///< The newest that had the run's refusals.
   std::uint64_t own_through_ = 0;
   std::uint64_t own_refused_ = 0;
 };

@@ -1,1 +1,1 @@
-comove_library(crowd PUBLIC comove::screen)
+comove_library(crowd PUBLIC comove::screen PRIVATE PkgConfig::xxhash)

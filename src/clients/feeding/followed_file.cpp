@@ -51,10 +51,8 @@ void FollowedFile::take_row(std::span<const Quote> quotes) {
                 lines_);
   }
   if (number <= last_number_) {
-    throw Error(
-        "{}:{}: the rows' numbers must rise from 1, but {} follows {}. If the source has started "
-        "its numbers again, send the rows from here on with a new --twin name",
-        input_.name(), lines_, number, last_number_);
+    throw Error("{}:{}: the rows' numbers must rise from 1, but {} follows {}", input_.name(),
+                lines_, number, last_number_);
   }
   quotes_.push_back(quotes.front());
   numbers_.push_back(last_number_ = number);

@@ -19,37 +19,36 @@ UnixNanos now() { return std::chrono::system_clock::now(); }
 
 }  // namespace
 
-FeedClient::Handlers handlers_for(SendTally& tally) {
-  return {.on_acked = [&tally](std::uint64_t through) { tally.add_acked(through, now()); },
+FeedClient::Handlers handlers_for(Ledger& ledger) {
+  return {.on_acked = [&ledger](std::uint64_t through) { ledger.add_acked(through, now()); },
           .on_refused =
-              [&tally](const wire::RefusedQuotes& quotes) {
-                if (tally.refused() == 0) {
+              [&ledger](const wire::RefusedQuotes& quotes) {
+                if (ledger.refused() == 0) {
                   spdlog::warn("quotes are being refused: {}", quotes.reason());
                 }
-                tally.add_refused(quotes.last() - quotes.first() + 1 - quotes.stored());
+                ledger.add_refused(quotes.last() - quotes.first() + 1 - quotes.stored());
               }};
 }
 
 Pacer::Pacer(const Cluster& cluster, const std::string& line, QuoteSource& source,
-             Schedule schedule, SendTally& tally)
+             Schedule schedule, Ledger& ledger)
     : source_(source),
       schedule_(std::move(schedule)),
-      tally_(tally),
+      ledger_(ledger),
       keeper_(schedule_.playing),
       feed_(cluster,
             {.line = line,
              .history = true,
+             .linger = 1ms,
              .every_version = schedule_.pace == Pace::kResults,
              .any_time = true,
-             .twin = schedule_.twin,
-             .new_line = true},  // resume() decides that, and says so in the terms of `feed`.
-
+             .twin = schedule_.twin},
             handlers()) {
   set_shift(schedule_.shift);
 }
 
 FeedClient::Handlers Pacer::handlers() {
-  FeedClient::Handlers handlers = handlers_for(tally_);
+  FeedClient::Handlers handlers = handlers_for(ledger_);
   handlers.holds_quotes = [this] { return !is_source_dry_; };
   return handlers;
 }
@@ -139,14 +138,6 @@ void Pacer::take(std::span<const Quote> quotes) {
 }
 
 void Pacer::resume() {
-  if (const std::optional<UnixNanos> first = next_time();
-      first && feed_.forgotten_until() != UnixNanos{} && *first <= feed_.forgotten_until()) {
-    feed_.finish();
-    throw Error(
-        "the line may have stored these quotes already: it has no cursor, and the cluster has had "
-        "so many lines that it has dropped the cursors of quotes as old as these. Nothing was "
-        "sent; if they are new to it, give --from-start");
-  }
   const std::optional<Bookmark> stored = parse_bookmark(feed_.stored_cursor());
   if (!stored || stored->quotes == 0) return;
   if (stored->opening != keeper_.bookmark().opening) {
@@ -158,7 +149,7 @@ void Pacer::resume() {
   if (stop_.stop_requested()) return;
   spdlog::info("resuming after the {} quotes that an earlier run stored; --from-start sends all",
                fmt::group_digits(stored->quotes));
-  tally_.set_resumed_after(stored->quotes);
+  ledger_.set_resumed_after(stored->quotes);
 }
 
 void Pacer::skip_to(const Bookmark& stored) {
@@ -185,7 +176,7 @@ void Pacer::skip_to(const Bookmark& stored) {
 void Pacer::set_shift(std::chrono::seconds shift) {
   schedule_.shift = shift;
   keeper_.set_shift(shift);
-  tally_.set_shift(shift);
+  ledger_.set_shift(shift);
 }
 
 void Pacer::send(std::span<const Quote> quotes, std::optional<UnixNanos> due) {
@@ -194,8 +185,7 @@ void Pacer::send(std::span<const Quote> quotes, std::optional<UnixNanos> due) {
   take(quotes);
   shifted_.assign(quotes.begin(), quotes.end());
   for (Quote& quote : shifted_) quote.time += schedule_.shift;
-  if (schedule_.on_send) schedule_.on_send(shifted_);
-  tally_.add_sent(quotes.size(), due);
+  ledger_.add_sent(quotes.size(), due);
   const bool has_bookmark = schedule_.bookmarks != Bookmarks::kNone;
   feed_.send_numbered(shifted_, numbers, has_bookmark ? to_cursor(keeper_.bookmark()) : "");
 }

@@ -10,7 +10,7 @@
 #include "base/quote_source.hpp"
 #include "client/feed.hpp"
 #include "feeding/bookmark.hpp"
-#include "feeding/send_tally.hpp"
+#include "feeding/ledger.hpp"
 
 namespace comove::feeding {
 
@@ -44,23 +44,21 @@ struct Schedule {
   std::uint64_t playing = 0;
   /// Sees each block that is read, before any shift. May be empty.
   std::function<void(std::span<const Quote>)> on_read;
-  /// Sees the quotes of each send, shifted. May be empty.
-  std::function<void(std::span<const Quote>)> on_send;
   /// As FeedOptions::twin.
   std::string twin;
   /// A twin's numbers for the block that was just read. If empty, it counts the source's quotes.
   std::function<std::span<const std::uint64_t>()> numbers;
 };
 
-/// Handlers that enter a feed's acknowledgements and refusals in `tally`.
-FeedClient::Handlers handlers_for(SendTally& tally);
+/// Handlers that enter a feed's acknowledgements and refusals in `ledger`.
+FeedClient::Handlers handlers_for(Ledger& ledger);
 
 /// Sends a source down a feed line.
 class Pacer {
  public:
-  /// `cluster` is dialled at once. `source` and `tally` must outlive this.
+  /// `cluster` is dialled at once. `source` and `ledger` must outlive this.
   Pacer(const Cluster& cluster, const std::string& line, QuoteSource& source, Schedule schedule,
-        SendTally& tally);
+        Ledger& ledger);
 
   /// Returns when the source has ended or a stop is requested, and the line has ended cleanly.
   /// Throws Error as Feed does, and if the source starts as the bookmarked one did but then
@@ -97,7 +95,7 @@ class Pacer {
 
   QuoteSource& source_;
   Schedule schedule_;
-  SendTally& tally_;
+  Ledger& ledger_;
   std::stop_token stop_;
   BookmarkKeeper keeper_;
   std::vector<Quote> block_;

@@ -2,6 +2,8 @@
 
 #include <boost/asio/post.hpp>
 
+#include "groups/naming.hpp"
+
 namespace comove {
 namespace {
 
@@ -34,11 +36,11 @@ void Pipeline::push(const WindowPtr& window) {
 }
 
 wire::Result Pipeline::choose(const WindowPtr& window, const wire::GraphUpdate& update) {
-  round_.move_to(window, update, *previous_);
-  wire::Result result = round_.decide(Round::work_alone(*window, budget_), previous_, drafter_);
+  round_.move_to(window, update, previous_);
+  wire::Result result = round_.decide(Round::work_alone(*window, budget_), statistics_);
   result.set_searchers(1);
-  previous_ = std::make_shared<wire::Result>(result);
-  return result;
+  name_groups(result, previous_);
+  return previous_ = std::move(result);
 }
 
 void Pipeline::finish() {

@@ -1,1 +1,1 @@
-comove_library(screen PUBLIC comove::system Boost::json Boost::url PRIVATE PkgConfig::xxhash)
+comove_library(screen PUBLIC comove::system Boost::json Boost::url)

@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "screen/transport.hpp"
+#include "system/verify_node.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::screen {
@@ -59,13 +60,7 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
         target_(std::move(target)),
         resolver_(client.env_.io()),
         stream_(tcp::socket{client.env_.io()}, client.env_.client_tls()),
-        reader_(*client.options_.expander) {
-    if (client.options_.copies == nullptr) return;
-    stream_.next_layer().set_gate([this] {
-      const bool is_behind = !closed_ && reader_.version() < client_.merger_.covered();
-      return is_behind ? client_.options_.copies : nullptr;
-    });
-  }
+        reader_(*client.options_.expander) {}
 
   void start() {
     resolver_.async_resolve(address_.host, std::to_string(address_.port),
@@ -97,8 +92,12 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
  private:
   void secure() {
     idle_checks_ = 0;
-    stream_.next_layer().call(address_.host);
-    stream_.next_layer().async_handshake(then([this] { upgrade(); }));
+    Transport::Tls* tls = stream_.next_layer().tls();
+    if (tls == nullptr) {
+      return upgrade();
+    }
+    tls->set_verify_callback(verify_node(address_.host));
+    tls->async_handshake(Transport::Tls::client, then([this] { upgrade(); }));
   }
 
   void upgrade() {
@@ -110,7 +109,6 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
             request.set(beast::http::field::authorization, "Bearer " + token);
           }));
     }
-    stream_.set_option(deflate_options());
     stream_.read_message_max(kMaxMessageBytes);
     stream_.async_handshake(response_, url_authority(address_), target_, then([this] {
                               client_.probe(link_);

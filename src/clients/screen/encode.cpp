@@ -1,27 +1,24 @@
 #include "screen/encode.hpp"
 
-#include <fmt/compile.h>
+#include <boost/json/serialize.hpp>
 
 #include "screen/json.hpp"
 
 namespace comove::screen {
 
 std::string result_head(Version version, Duration age) {
-  return fmt::format(FMT_COMPILE(R"({{"type":"result","version":{},"late":{},"age_ms":{},)"),
-                     count(version), age > kLateAfter,
-                     std::chrono::ceil<std::chrono::milliseconds>(age).count());
+  std::string head = boost::json::serialize(
+      boost::json::object{{"type", "result"},
+                          {"version", count(version)},
+                          {"late", age > kLateAfter},
+                          {"age_ms", std::chrono::ceil<std::chrono::milliseconds>(age).count()}});
+  head.back() = ',';  // The body closes the object.
+  return head;
 }
 
 std::string skipped_json(Version from, Version to, std::string_view reason) {
   return compact(
       {{"type", "skipped"}, {"from", count(from)}, {"to", count(to)}, {"reason", reason}});
-}
-
-std::string no_graph_json(Version version, bool not_kept) {
-  boost::json::object fields{
-      {"type", "graph"}, {"version", count(version)}, {"graph_missing", true}};
-  if (not_kept) fields["not_kept"] = true;
-  return compact(fields);
 }
 
 std::string stale_json(Version last, std::string_view reason) {

@@ -31,9 +31,6 @@ std::string result_head(Version version, Duration age);
 /// Both ends are included.
 std::string skipped_json(Version from, Version to, std::string_view reason);
 
-/// A `graph` message without the graph. If that is only `not_kept`, history has it.
-std::string no_graph_json(Version version, bool not_kept);
-
 /// `last` is 0 if there has been no version.
 std::string stale_json(Version last, std::string_view reason);
 

@@ -2,7 +2,6 @@
 
 #include <boost/json/object.hpp>
 #include <cstddef>
-#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -33,8 +32,6 @@ struct Message {
   /// A `graph` message is all head.
   std::string_view head;
   std::string_view groups;
-  /// Equal wherever the groups are. Set by a LeanReader.
-  std::uint64_t groups_hash = 0;
   /// The version that a lean result's groups were sent as edits of.
   std::optional<Version> base;
   /// The view that a result or a `settings` message names.

@@ -10,8 +10,7 @@
 namespace comove::events {
 namespace {
 
-/// What a group can be at one result. One that is rising is firm too.
-enum class State { kAbsent, kFirm, kRising };
+enum class Level { kAbsent, kMarginal, kFirm };
 
 /// One group, followed back in time from a result. Age 0 is that result, 1 the one before it.
 class Trail {
@@ -44,10 +43,10 @@ class Trail {
 
   const Outline& at(std::size_t age) const { return *past_[past_.size() - 1 - age]; }
 
-  /// If the group has just completed a spell in state `now`, and its last of the two was in state
+  /// If the group has just completed a spell at level `now`, and its last one was at level
   /// `before`, the age at which that one ended.
-  std::optional<std::size_t> turned(State before, State now) const {
-    if (!is(0, now) || is(kHoldResults, now) || !holds(0, now)) {
+  std::optional<std::size_t> turned(Level before, Level now) const {
+    if (level(0) != now || level(kHoldResults) == now || !holds(0, now)) {
       return {};
     }
     for (std::size_t age = kHoldResults; age + kHoldResults <= past_.size(); ++age) {
@@ -76,17 +75,18 @@ class Trail {
   /// Growth compares the last spell with the older half of this many results.
   static constexpr std::size_t kGrowthSpan = 4 * kHoldResults;
 
-  bool is(std::size_t age, State state) const {
+  Level level(std::size_t age) const {
     const GroupOutline* group = listing(age);
-    if (state == State::kAbsent) return group == nullptr;
-    if (group == nullptr || !group->firm) return false;
-    return state == State::kFirm || !at(age).trend_window ||
-           !group->members->trend.earlier().empty();
+    if (group == nullptr) {
+      return Level::kAbsent;
+    }
+    return !group->doubtful && is_firm(group->size, at(age).entry_size) ? Level::kFirm
+                                                                        : Level::kMarginal;
   }
 
-  bool holds(std::size_t from_age, State wanted) const {
+  bool holds(std::size_t from_age, Level wanted) const {
     for (std::size_t age = from_age; age < from_age + kHoldResults; ++age) {
-      if (!is(age, wanted)) {
+      if (level(age) != wanted) {
         return false;
       }
     }
@@ -143,13 +143,13 @@ std::optional<Event> proven_break_up(std::span<const OutlinePtr> past, const Gro
 /// the last piece has gone.
 std::optional<Event> break_up(std::span<const OutlinePtr> past, const GroupOutline& piece) {
   const Trail trail{past, piece};
-  const std::optional<std::size_t> last_firm = trail.turned(State::kFirm, State::kAbsent);
+  const std::optional<std::size_t> last_firm = trail.turned(Level::kFirm, Level::kAbsent);
   if (!last_firm) {
     return {};
   }
   const std::size_t peak = trail.peak(*last_firm);
   const GroupOutline& whole = *trail.listing(peak);
-  if (!Trail{past, whole}.turned(State::kFirm, State::kAbsent)) {
+  if (!Trail{past, whole}.turned(Level::kFirm, Level::kAbsent)) {
     return {};
   }
   const Outline& now = *past.back();
@@ -159,37 +159,20 @@ std::optional<Event> break_up(std::span<const OutlinePtr> past, const GroupOutli
   return proven_break_up(past, whole);
 }
 
-bool are_kin(const GroupOutline& a, const GroupOutline& b) {
-  const std::vector<std::uint32_t>& sketch = a.members->sketch;
-  return a.id == b.id || std::ranges::find_first_of(sketch, b.members->sketch) != sketch.end();
-}
-
-/// Whether a group with one of its members has lately formed. The search cuts a cluster that is
-/// drawing together in one way and then in another, and only the first is news.
-bool has_kin_formed(std::span<const OutlinePtr> past, const GroupOutline& group) {
-  constexpr std::size_t kMemory = 4 * kHoldResults;
-  for (std::size_t age = 1; age <= kMemory && age + kHoldResults < past.size(); ++age) {
-    const auto earlier = past.first(past.size() - age);
-    for (const GroupOutline& other : earlier.back()->groups) {
-      if (other.members->trend.rising() && are_kin(group, other) &&
-          Trail{earlier, other}.turned(State::kAbsent, State::kRising)) {
-        return true;
-      }
-    }
-  }
-  return false;
-}
-
 /// The size of the largest crowd in the last kCrowdMemory results that shares a member with
 /// `group`. A crowd first shows as several cliques that trade members, and they are not each news.
 std::uint32_t largest_kin(std::span<const OutlinePtr> earlier, const GroupOutline& group) {
   constexpr std::size_t kCrowdMemory = 30;
+  const std::vector<std::uint32_t>& sketch = group.members->sketch;
   std::uint32_t largest = 0;
   for (const OutlinePtr& outline : earlier.last(std::min(earlier.size(), kCrowdMemory))) {
     for (const GroupOutline& other : outline->groups) {
       if (other.size < std::max(kCrowdSize, largest)) break;
       if (other.doubtful) continue;
-      if (are_kin(group, other)) largest = other.size;
+      if (other.id == group.id ||
+          std::ranges::find_first_of(sketch, other.members->sketch) != sketch.end()) {
+        largest = other.size;
+      }
     }
   }
   return largest;
@@ -220,8 +203,8 @@ void add_events(std::span<const OutlinePtr> past, std::vector<Event>& events) {
     const auto is_tighter_than_at = [&](std::size_t age) {
       return !now.trend_window || has_risen(group.members->trend, age, *now.trend_window);
     };
-    if (const auto absent = trail.turned(State::kAbsent, State::kRising)) {
-      if (!is_tighter_than_at(*absent) || has_kin_formed(past, group)) continue;
+    if (const auto absent = trail.turned(Level::kAbsent, Level::kFirm)) {
+      if (!is_tighter_than_at(*absent)) continue;
       events.push_back({Event::Kind::kFormed, now.version, now.version, group, 0, group.size});
     } else if (const auto before = trail.grew(); before && is_tighter_than_at(2 * kHoldResults)) {
       events.push_back({Event::Kind::kGrew, now.version, now.version, group, *before, group.size});

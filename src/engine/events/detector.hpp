@@ -21,9 +21,11 @@ inline constexpr int kEventLookbackSteps = 120;
 /// The events from version `from` on. `outlines` are in order, and reach kEventLookbackSteps
 /// further back. Those that hold their events already are not worked out again.
 ///
-/// A group has formed when it has been firm and rising for kHoldResults, for the first time since
-/// a spell of absence. It has broken up when a spell of absence follows a firm one. Its result says
-/// whether it is firm, and its trend whether the prices bear the change out (events/trend.hpp).
+/// A group is *firm* when it is a third larger than the smallest that gets listed. It has formed
+/// when it has been firm for kHoldResults and its last such spell was one of absence, and it has
+/// broken up in the opposite case. Groups that trade places at the bottom of the list are never
+/// firm, and so raise nothing. Nor does a doubtful one, or one whose trend (events/trend.hpp) shows
+/// that only the list has changed.
 std::vector<Event> find_events(std::span<const OutlinePtr> outlines, Version from,
                                std::chrono::seconds step);
 

@@ -2,14 +2,10 @@
 
 #include <algorithm>
 #include <array>
-#include <cmath>
 #include <functional>
-#include <numeric>
 
 #include "events/detector.hpp"
 #include "events/outline.hpp"
-#include "view/fit.hpp"
-#include "wire/members.hpp"
 
 namespace comove::events {
 namespace {
@@ -27,27 +23,15 @@ double clear_change(std::uint32_t window) { return std::min(0.05, 15.0 / window)
 /// Less than this may be the sample's doing, or that of the steps between two stated windows.
 double slight_change(std::uint32_t window) { return clear_change(window) / 5; }
 
-constexpr std::size_t kSampled = 32;
+constexpr std::ptrdiff_t kSampled = 32;
 
 /// The members with the smallest keys: a fair sample, which changes only as far as they do.
-Clique sample_of(std::span<const Vertex> members, const Symbols& symbols,
-                 std::size_t size = kSampled) {
-  // Keys are spread evenly, so the sample is nearly always among the twice as many under this.
-  const std::uint64_t bound =
-      members.size() > 2 * size ? UINT64_MAX / members.size() * 2 * size : UINT64_MAX;
-  Clique sample(members.size());
-  std::size_t found = 0;
-  for (const Vertex v : members) {
-    sample[found] = v;
-    found += symbols.keys[v] <= bound ? 1 : 0;
-  }
-  sample.resize(found);
-  if (found < size) sample.assign(members.begin(), members.end());
-  const auto end = sample.begin() + static_cast<std::ptrdiff_t>(std::min(sample.size(), size));
-  std::ranges::nth_element(sample, end, {}, [&](Vertex v) { return symbols.keys[v]; });
-  sample.erase(end, sample.end());
-  std::ranges::sort(sample);
-  return sample;
+Clique sample_of(Clique members, const Symbols& symbols) {
+  const auto end = members.begin() + std::min(std::ssize(members), kSampled);
+  std::ranges::nth_element(members, end, {}, [&](Vertex v) { return symbols.keys[v]; });
+  members.erase(end, members.end());
+  std::ranges::sort(members);
+  return members;
 }
 
 /// A watched group's slots come from an earlier version, which may have had more.
@@ -55,133 +39,14 @@ bool fits(const wire::Trend& trend, const Window& window) {
   return trend.slots_size() >= 2 && std::ranges::max(trend.slots()) < window.instruments();
 }
 
-/// Whether the group at `rank` is more than a slice of one above it. The search cuts a broad
-/// cluster into cliques in any of many ways that are as good, and a slice is about as correlated
-/// with the others as with itself.
-bool stands_apart(const wire::Result& result, std::span<const Listing> listings, int rank) {
-  constexpr double kMostShared = 0.75;
-  const Listing& own = listings[rank];
-  const double most = kMostShared * result.groups(rank).mean_correlation();
-  return std::ranges::none_of(listings.first(rank), [&](const Listing& above) {
-    const auto pairs = static_cast<double>(own.members.size() * above.members.size());
-    return dot(own.together, above.together) > most * pairs;
-  });
-}
-
-std::span<const Vertex> slots_of(const wire::Trend& trend) {
-  return {trend.slots().data(), static_cast<std::size_t>(trend.slots_size())};
-}
-
-/// What the newest steps say about a sample, whatever has left the window meanwhile. Most groups
-/// fail the first test of each kind, which reads only those steps.
-class NewestSteps {
- public:
-  NewestSteps(const Window& window, const Hindsight& hindsight, const wire::Trend& trend)
-      : hindsight_(hindsight),
-        slots_(slots_of(trend)),
-        window_(window.length()),
-        newest_(ages_for(window_)[2]) {}
-
-  /// Whether they lift the correlation above that of the steps before them, do so without the
-  /// weight of a bell, and have not stopped. `now` is that of the whole window.
-  bool show_rise(double now) const {
-    constexpr double kLeastEvened = 0.4;
-    const bool is_long = window_ >= 2 * newest_;
-    if (is_long && mean({0, newest_}) <= now) return false;
-    // Little or nothing of a short window is older, so the steps that have just left stand in.
-    const Stretch older{newest_, is_long ? window_ - newest_ : std::min(window_, newest_)};
-    const double before = mean(older);
-    if (evened({0, kHoldResults}) < std::midpoint(before, now)) return false;
-    const auto is_lifted_by = [&, lift = mean({0, window_}) - before](double plain, double even) {
-      return lift >= plain && evened({0, window_}) - evened(older) >= even;
-    };
-    const double clear = clear_change(window_);
-    const double slight = slight_change(window_);
-    return is_lifted_by(clear, kLeastEvened * clear) ||
-           (is_long && is_new_link() && is_lifted_by(slight, slight));
-  }
-
-  /// Whether they have lost a third of the correlation with which the group was `listed`, and of
-  /// the one that it had in usual steps before them.
-  bool show_fall(double listed) const {
-    constexpr double kMostKept = 2.0 / 3;
-    const double newest = evened({0, std::min(newest_, window_)});
-    return newest <= kMostKept * listed && newest <= kMostKept * evened({newest_, window_});
-  }
-
- private:
-  using Stretch = Hindsight::Stretch;
-
-  /// Whether the newest steps are far above both of the stretches that left the window last. A link
-  /// just over the threshold makes a group only when it fills most of the window, and so the newest
-  /// steps add little. Loud steps that have just left would spoil only one of the two.
-  bool is_new_link() const {
-    constexpr double kLeastGap = 0.3;
-    const double most = evened({0, newest_}) - kLeastGap;
-    return evened({window_, newest_}) <= most && evened({window_ + newest_, newest_}) <= most;
-  }
-
-  /// NaN if too little of the stretch is known, which speaks neither for a change nor against it.
-  double mean(Stretch stretch, Hindsight::Steps steps = Hindsight::Steps::kAsTheyAre) const {
-    return hindsight_.mean_correlation(slots_, stretch, steps).value_or(std::nan(""));
-  }
-  double evened(Stretch stretch) const { return mean(stretch, Hindsight::Steps::kEvened); }
-
-  const Hindsight& hindsight_;
-  std::span<const Vertex> slots_;
-  std::size_t window_;
-  /// How many places count as the newest.
-  std::size_t newest_;
-};
-
-/// Fills in the correlations of a trend whose slots have been gathered.
-void measure(wire::Trend& trend, const Window& window, const Hindsight& hindsight) {
-  for (const std::size_t age : ages_for(window.length())) {
-    const auto mean = hindsight.mean_correlation(slots_of(trend), {age, window.length()});
-    if (!mean) return;
-    if (age == 0) {
-      trend.set_now(static_cast<float>(*mean));
-    } else {
-      trend.add_earlier(static_cast<float>(*mean));
-    }
-  }
-}
-
-void measure_if_risen(wire::Group& group, const Window& window, const Hindsight& hindsight) {
-  wire::Trend& trend = *group.mutable_trend();
-  if (NewestSteps(window, hindsight, trend).show_rise(group.mean_correlation())) {
-    trend.set_rising(true);
-    measure(trend, window, hindsight);
-  }
-}
-
-void measure_if_fallen(wire::WatchedGroup& group, const Window& window,
-                       const Hindsight& hindsight) {
-  wire::Trend& trend = *group.mutable_trend();
-  if (NewestSteps(window, hindsight, trend).show_fall(group.correlation())) {
-    measure(trend, window, hindsight);
-    trend.set_is_clique(hindsight.is_clique(slots_of(trend)));
-  }
-}
-
-/// A few loud steps leave a short window so few that count that chance makes crowds.
-void mark_bells(wire::Result& result, std::span<const Listing> listings, const Window& window,
-                Hindsight& hindsight) {
-  constexpr double kLeastKept = 0.85;
-  std::vector<Clique> samples;
-  std::vector<Vertex> slots;
-  for (const Listing& listing : listings) {
-    if (listing.members.size() < kCrowdSize) break;
-    samples.push_back(sample_of(listing.members, window.symbols()));
-    slots.insert(slots.end(), samples.back().begin(), samples.back().end());
-  }
-  hindsight.gather(slots);
-  for (int g = 0; const Clique& sample : samples) {
-    wire::Group& group = *result.mutable_groups(g++);
-    const auto evened =
-        hindsight.mean_correlation(sample, {0, window.length()}, Hindsight::Steps::kEvened);
-    group.set_rests_on_bell(evened && *evened < kLeastKept * group.mean_correlation());
-  }
+/// Fills in a trend whose slots have been gathered.
+void measure(wire::Trend& trend, bool is_listed, const Window& window, const Hindsight& hindsight) {
+  const Clique slots(trend.slots().begin(), trend.slots().end());
+  const std::vector<double> means =
+      hindsight.mean_correlations(window, slots, ages_for(window.length()));
+  trend.set_now(static_cast<float>(means.front()));
+  for (const double mean : std::span(means).subspan(1)) trend.add_earlier(static_cast<float>(mean));
+  trend.set_is_clique(is_listed || hindsight.is_clique(window, slots));
 }
 
 /// A group that dissolves is named as it was at its largest. One that has only shrunk a little, or
@@ -203,10 +68,10 @@ Watched still_watched(const wire::Result& previous) {
       return is_same_sample(other.trend(), group.trend());
     });
     if (kept == watched.end()) kept = watched.emplace(watched.end());
-    if (is_outdated(*kept, wire::size_of(group), previous)) {
+    if (is_outdated(*kept, group.members_size(), previous)) {
       kept->set_listed_at(previous.version());
-      kept->set_size(wire::size_of(group));
-      kept->set_correlation(static_cast<float>(group.mean_correlation()));
+      kept->set_size(group.members_size());
+      kept->set_correlation(group.trend().now());
       *kept->mutable_trend()->mutable_slots() = group.trend().slots();
     }
     kept->set_last_firm(previous.version());
@@ -221,26 +86,21 @@ Watched still_watched(const wire::Result& previous) {
   return watched;
 }
 
-void add_trends(wire::Result& result, std::span<const Listing> listings, const Watched& watched,
-                Hindsight& hindsight) {
+void add_trends(wire::Result& result, std::span<const Clique> groups, const Watched& watched,
+                GroupStatistics& statistics, Crew& crew) {
   result.set_states_trends(true);
-  const Window& window = hindsight.window();
-  if (result.emerging()) return mark_bells(result, listings, window, hindsight);
-
-  std::vector<Vertex> slots;
-  std::vector<wire::Group*> firm;
+  if (result.emerging()) return;
+  const Window& window = statistics.window();
+  std::vector<wire::Trend*> trends;
+  const std::uint32_t entry = entry_size(result, result.max_groups(), result.min_size());
   for (int g = 0; g < result.groups_size(); ++g) {
     wire::Group& group = *result.mutable_groups(g);
-    if (is_doubtful(group) || !is_well_above(wire::size_of(group), result.min_size()) ||
-        !stands_apart(result, listings, g)) {
-      continue;
-    }
-    const Clique sample = sample_of(listings[g].members, window.symbols());
-    group.mutable_trend()->mutable_slots()->Add(sample.begin(), sample.end());
-    slots.insert(slots.end(), sample.begin(), sample.end());
-    firm.push_back(&group);
+    if (is_doubtful(group) || !is_firm(group.members_size(), entry)) continue;
+    const Clique sample = sample_of(groups[g], window.symbols());
+    trends.push_back(group.mutable_trend());
+    trends.back()->mutable_slots()->Add(sample.begin(), sample.end());
   }
-  std::vector<wire::WatchedGroup*> gone;
+  const std::size_t listed = trends.size();
   const std::int64_t hold_s = static_cast<std::int64_t>(kHoldResults - 1) * result.step_s();
   for (const wire::WatchedGroup& kept : watched) {
     wire::WatchedGroup& group = *result.add_watched() = kept;
@@ -248,29 +108,16 @@ void add_trends(wire::Result& result, std::span<const Listing> listings, const W
     group.mutable_trend()->clear_earlier();
     group.mutable_trend()->clear_is_clique();
     if (kept.last_firm() <= result.version() - hold_s && fits(kept.trend(), window)) {
-      slots.insert(slots.end(), kept.trend().slots().begin(), kept.trend().slots().end());
-      gone.push_back(&group);
+      trends.push_back(group.mutable_trend());
     }
   }
-  hindsight.gather(slots);
-  for (wire::Group* group : firm) measure_if_risen(*group, window, hindsight);
-  for (wire::WatchedGroup* group : gone) measure_if_fallen(*group, window, hindsight);
-}
-
-void prepare_trends(std::vector<Clique> likely, const Watched& watched, Hindsight& hindsight) {
-  // Those next in line take the places of members who leave.
-  constexpr std::size_t kWithNextInLine = kSampled + kSampled / 4;
-  const Window& window = hindsight.window();
-  for (const wire::WatchedGroup& group : watched) {
-    likely.emplace_back(group.trend().slots().begin(), group.trend().slots().end());
-  }
   std::vector<Vertex> slots;
-  for (Clique& group : likely) {
-    std::erase_if(group, [&](Vertex v) { return v >= window.instruments(); });
-    const Clique sample = sample_of(group, window.symbols(), kWithNextInLine);
-    slots.insert(slots.end(), sample.begin(), sample.end());
-  }
-  hindsight.prepare(slots);
+  for (const wire::Trend* trend : trends)
+    slots.insert(slots.end(), trend->slots().begin(), trend->slots().end());
+  Hindsight& hindsight = statistics.hindsight();
+  hindsight.gather(window, slots, crew);
+  crew.for_each(trends.size(),
+                [&](std::size_t i) { measure(*trends[i], i < listed, window, hindsight); });
 }
 
 bool is_same_sample(const wire::Trend& a, const wire::Trend& b) {

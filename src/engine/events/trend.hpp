@@ -5,8 +5,9 @@
 #include <span>
 #include <vector>
 
+#include "base/crew.hpp"
 #include "comove/result.pb.h"
-#include "figures/hindsight.hpp"
+#include "view/statistics.hpp"
 
 /// The evidence for events. A list of groups cannot tell whether one came because its names drew
 /// together or because a larger one went, and whoever finds events has no window. So a result
@@ -19,24 +20,10 @@ using Watched = std::vector<wire::WatchedGroup>;
 /// `previous` need not have been named.
 Watched still_watched(const wire::Result& previous);
 
-/// One of a result's groups, in the hindsight's window.
-struct Listing {
-  std::span<const Vertex> members;
-  /// As in Cohesion.
-  std::vector<double> together;
-};
-
-/// Gives the firm groups of a drafted result their trends, and adds those of the `watched`. A group
-/// is *firm* if it is well above `min_size`, not doubtful, and no mere slice of a larger one. A
-/// trend has figures only if the newest steps bear out a rise, or for a watched group a fall.
-///
-/// An emerging view has no trends. Its crowds are marked if they rest on an opening bell.
-void add_trends(wire::Result& result, std::span<const Listing> listings, const Watched& watched,
-                Hindsight& hindsight);
-
-/// Reads ahead what add_trends() needs at the next window, if its groups are much like these. They
-/// may be any numbers.
-void prepare_trends(std::vector<Clique> likely, const Watched& watched, Hindsight& hindsight);
+/// Gives the firm groups of a drafted result their trends, and adds those of the `watched`.
+/// `groups` are the result's, as slots of the statistics' window.
+void add_trends(wire::Result& result, std::span<const Clique> groups, const Watched& watched,
+                GroupStatistics& statistics, Crew& crew = Crew::alone());
 
 /// Whether the two samples are of much the same instruments.
 bool is_same_sample(const wire::Trend& a, const wire::Trend& b);

@@ -62,7 +62,7 @@ void RankedSearch::begin(const Graph& graph, GroupRules rules, std::span<const C
     worker.allowed.reset();
     worker.focused_on.clear();
   }
-  low_degrees_.allowed.reset();
+  scout_.allowed.reset();
   turn_ = {};
   may_focus_ = true;
   settled_ = false;
@@ -95,7 +95,17 @@ void RankedSearch::run(Work work) {
   }
 }
 
-bool RankedSearch::finish() { return ranking_->fill(); }
+bool RankedSearch::finish() {
+  const Graph& graph = ranking_->graph();
+  while (!ranking_->full()) {
+    const std::size_t rank = groups().size();
+    const VertexSet left = ranking_->left_for(rank);
+    const ExactAnswer answer = find_clique(graph, left, ranking_->rules().min_size);
+    if (!answer.clique) return answer.complete;
+    record_gain(*answer.clique, rank);
+  }
+  return true;
+}
 
 const Groups& RankedSearch::groups() const {
   static const Groups none;
@@ -154,12 +164,12 @@ void RankedSearch::start_turn() {
   while (passes_over(next_rank_)) ++next_rank_;
   const std::size_t rank = next_rank_++;
   spent_ += rows(rank + 1);
-  turn_ = rank == ranks_in_play() ? prepare_low_degrees() : prepare_rank(rank);
+  turn_ = rank == ranks_in_play() ? prepare_scout() : prepare_rank(rank);
 }
 
 void RankedSearch::end_turn() {
   const Turn turn = std::exchange(turn_, {});
-  if (turn.search == &low_degrees_.search) return;
+  if (turn.search == &scout_.search) return;
   Worker& worker = workers_[turn.rank];
   if (turn.search == &focus_) {
     settled_ = focus_.proven() && !turn.gained && ranking_->graph().size() >= kLeastToSettle;
@@ -201,17 +211,17 @@ RankedSearch::Turn RankedSearch::prepare_focus(std::size_t rank) {
   return {.rank = rank, .search = &focus_, .work_left = work};
 }
 
-RankedSearch::Turn RankedSearch::prepare_low_degrees() {
+RankedSearch::Turn RankedSearch::prepare_scout() {
   std::vector<Vertex> free = hopefuls();
   dive_from(free, free);
   const Graph& graph = ranking_->graph();
-  const Turn turn{.search = &low_degrees_.search, .work_left = plain_turn(graph)};
-  if (low_degrees_.allowed) return turn;
+  const Turn turn{.search = &scout_.search, .work_left = plain_turn(graph)};
+  if (scout_.allowed) return turn;
   // The lowest quarter, half or three quarters by degree.
   const auto end = free.begin() + free.size() * (1 + random_.below(3)) / 4;
   std::ranges::nth_element(free, end, {}, [&](Vertex v) { return std::pair{graph.degree(v), v}; });
-  low_degrees_.allowed.emplace(VertexSet::none(graph)).insert({free.begin(), end});
-  rebase(low_degrees_.search, *low_degrees_.allowed);
+  scout_.allowed.emplace(VertexSet::none(graph)).insert({free.begin(), end});
+  rebase(scout_.search, *scout_.allowed);
   return turn;
 }
 
@@ -268,8 +278,8 @@ void RankedSearch::dive_from(const std::vector<Vertex>& starts, const std::vecto
 /// Takes a clique if it, or what the earlier groups leave of it, improves some rank.
 bool RankedSearch::consider(Clique clique) {
   const Graph& graph = ranking_->graph();
-  // A search of low degrees sees only part of a group.
-  if (turn_.search == &low_degrees_.search) {
+  // A scout sees only part of a group.
+  if (turn_.search == &scout_.search) {
     clique = extend_clique(graph, VertexSet::all(graph), std::move(clique));
   }
   VertexSet left = VertexSet::all(graph);

@@ -21,7 +21,7 @@ enum class Manner {
   /// For a search that is short of time: every group has its focused turn before any full turn.
   kMending,
   /// For rules with one group: focused turns come again and again, until one proves that it
-  /// cannot gain, and the low degrees get no turn.
+  /// cannot gain, and there is no scout.
   kFirstOnly,
 };
 
@@ -34,15 +34,15 @@ bool is_unwieldy(const Graph& graph, const Clique& group);
 /// First each group, from the top down, gets a short turn that is focused on the few vertices that
 /// nearly fit it, which mends most of what a new version broke. In between and after that, the
 /// ranks take full turns: each has a phased local search of its own, among all that the earlier
-/// ranks leave, and one that has been gaining gets longer turns. After the last rank comes one
-/// that searches only the vertices of low degree that the others seldom visit.
+/// ranks leave, and one that has been gaining gets longer turns. After the last rank comes a scout,
+/// which searches only the vertices of low degree that the others seldom visit.
 class RankedSearch {
  public:
   explicit RankedSearch(std::uint64_t seed, Manner manner = Manner::kUsual)
       : manner_(manner),
         random_(seed),
         focus_(random_(), Search::Terrain::kAroundOneGroup),
-        low_degrees_{Search(random_())} {}
+        scout_{Search(random_())} {}
 
   /// The ranks that get focused turns: `first`, and every `stride`-th after it.
   struct Share {
@@ -71,7 +71,9 @@ class RankedSearch {
   /// Searches for about `work`, and less if it stops being promising().
   void run(Work work);
 
-  /// As Ranking::fill().
+  /// Fills any vacant rank by exhaustive search. Returns whether the list is full or no clique of
+  /// min_size is left; false only if that proof is too long, which takes a far larger min_size than
+  /// the default.
   bool finish();
 
   /// The best disjoint cliques so far, largest first. Empty before begin().
@@ -112,7 +114,7 @@ class RankedSearch {
   void end_turn();
   Turn prepare_rank(std::size_t rank);
   Turn prepare_focus(std::size_t rank);
-  Turn prepare_low_degrees();
+  Turn prepare_scout();
   void rebase(Search& search, const VertexSet& allowed);
   std::vector<Vertex> hopefuls() const;
   /// The size that a new group must exceed.
@@ -129,9 +131,9 @@ class RankedSearch {
   std::optional<Ranking> ranking_;
   std::vector<Worker> workers_;
   Search focus_;
-  Worker low_degrees_;
+  Worker scout_;
   Turn turn_;
-  /// Whose full turn is next. Past the last rank in play, it is that of the low degrees.
+  /// Whose full turn is next. Past the last rank in play, it is the scout's.
   std::size_t next_rank_ = 0;
   bool may_focus_ = true;
   /// Whether the last focused turn proved, in a large graph, that nothing near its group is larger.

@@ -4,7 +4,7 @@
 #include <tuple>
 #include <utility>
 
-#include "market/step_returns.hpp"
+#include "market/prices.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -13,56 +13,14 @@ namespace {
 /// Release 0.2.0 stored no return beyond 10%, and its logs replay as they were sealed.
 constexpr std::int32_t kEarlierClamp = 1'000'000;
 
-/// The time of the oldest tick that is recent enough to start a return at `version`.
+}  // namespace
+
 std::int64_t recent_from_ns(Version version, const wire::Settings& settings) {
   const Version from = version - settings.max_gap() * wire::step_of(settings);
   // Nanoseconds reach only some 292 years from 1970. The lower bound still leaves out Tick::kNever.
   constexpr std::int64_t kFurthest = std::numeric_limits<std::int64_t>::max() / 1'000'000'000;
   return count(UnixNanos{to_version(std::clamp(count(from), -kFurthest, kFurthest))});
 }
-
-/// Lists the returns that are not 0, at most `bound` in size. They are worked out a block at a
-/// time.
-class MoveList {
- public:
-  MoveList(std::size_t most, std::int32_t bound) : bound_(bound) {
-    // It is kept, which spares zeroing it.
-    thread_local std::vector<Move> room;
-    if (room.size() < most) room.resize(most);
-    first_ = block_ = room.data();
-  }
-
-  void add(const Tick& end, std::int64_t from, std::uint32_t turn) {
-    block_[waiting_].symbol = end.symbol;
-    block_[waiting_].turn = turn;
-    pairs_.from[waiting_] = from;
-    pairs_.to[waiting_] = end.price;
-    if (++waiting_ == StepReturns::kMost) finish();
-  }
-
-  std::span<const Move> finish() {
-    const std::span<const Move> block{block_, std::exchange(waiting_, 0)};
-    pairs_.find(block.size());
-    // Whether a price has moved cannot be predicted, so this does without a branch.
-    Move* next = block_;
-    for (std::size_t i = 0; i < block.size(); ++i) {
-      const std::int32_t value = std::min(std::max(pairs_.returns[i], -bound_), bound_);
-      *next = {block[i].symbol, value, block[i].turn};
-      next += value != 0 ? 1 : 0;
-    }
-    block_ = next;
-    return {first_, block_};
-  }
-
- private:
-  std::int32_t bound_;
-  Move* first_;
-  Move* block_;
-  std::size_t waiting_ = 0;
-  StepReturns pairs_;
-};
-
-}  // namespace
 
 Listings::Listings(const wire::BookState& state) {
   const wire::PriceColumns& columns = state.sealed();
@@ -81,38 +39,33 @@ void Listings::save(wire::BookState& state) const {
   }
 }
 
-Listings::Changes Listings::update(OpenWindows& open, Version version,
+Listings::Changes Listings::update(std::span<const Tick> ticks, Version version,
                                    const wire::Settings& settings) {
   const std::int64_t recent_ns = recent_from_ns(aged_to(version, settings), settings);
   const std::int32_t bound =
       settings.whole_returns() ? std::numeric_limits<std::int32_t>::max() : kEarlierClamp;
-  MoveList moves(listings_.size(), bound);
-  // The prices that symbols with further ticks to come start from.
-  std::vector<Tick> starts;
+  // A symbol may have several ticks, so moves come last. These are the prices that they start from.
+  struct Start {
+    std::uint32_t position;
+    std::uint32_t turn;
+    std::int64_t price;
+  };
+  std::vector<Start> starts;
+  starts.reserve(ticks.size());
   std::vector<Tick> unlisted;
   std::vector<Resumption> resumed;
-  open.take(version, [&, listings = listings_.data(), positions = std::span{position_of_}, version,
-                      recent_ns](const Tick tick, auto is_last) {
-    if (index(tick.symbol) >= positions.size() || positions[index(tick.symbol)] == kUnlisted)
-        [[unlikely]] {
-      return unlisted.push_back({tick.symbol, tick.turn, tick.time_ns, tick.price});
+  for (const Tick& tick : ticks) {
+    if (!has(tick.symbol)) [[unlikely]] {
+      unlisted.push_back(tick);
+      continue;
     }
-    Listing& listing = listings[positions[index(tick.symbol)]];
-    const bool is_first = listing.seen != version;
-    const bool is_recent = listing.tick.time_ns >= recent_ns;
-    const std::int64_t price_before = listing.tick.price;
+    Listing& listing = listings_[position(tick.symbol)];
+    if (listing.seen != version && listing.tick.time_ns >= recent_ns) {
+      starts.push_back({position(tick.symbol), tick.turn, listing.tick.price});
+    } else if (listing.seen != version) {
+      resumed.push_back({tick.symbol, tick.turn, listing.tick.price});
+    }
     listing.take(tick, version);
-    if (!is_first) return;
-    if (!is_recent) [[unlikely]] {
-      resumed.push_back({tick.symbol, tick.turn, price_before});
-    } else if (is_last) {
-      moves.add(listing.tick, price_before, tick.turn);
-    } else {
-      starts.push_back({.symbol = tick.symbol, .turn = tick.turn, .price = price_before});
-    }
-  });
-  for (const Tick& start : starts) {
-    moves.add(listings_[position(start.symbol)].tick, start.price, start.turn);
   }
   std::ranges::sort(unlisted, {}, &Tick::turn);
   for (const Tick& tick : unlisted) {
@@ -120,27 +73,18 @@ Listings::Changes Listings::update(OpenWindows& open, Version version,
     list(tick.symbol).take(tick, version);
   }
   std::ranges::stable_sort(resumed, {}, &Resumption::turn);
-  return {moves.finish(), std::move(resumed)};
-}
 
-std::vector<SymbolId> Listings::quiet(Version version, const wire::Settings& settings) const {
-  const std::int64_t recent_ns = recent_from_ns(version, settings);
-  const auto is_quiet = [recent_ns](const Listing& each) { return each.tick.time_ns < recent_ns; };
-  std::vector<SymbolId> found;
-  auto next = listings_.begin();
-  if (recent_ns <= foresight_.recent_ns) {
-    std::ranges::copy_if(foresight_.stale, std::back_inserter(found),
-                         [&](SymbolId symbol) { return is_quiet(listings_[position(symbol)]); });
-    next += foresight_.listed;
+  std::vector<Move> moves(starts.size());
+  std::size_t moved = 0;
+  for (const Start& start : starts) {
+    const Tick& end = listings_[start.position].tick;
+    const std::int32_t value = std::clamp(step_return(start.price, end.price), -bound, bound);
+    // Whether a price has moved cannot be predicted, so this does without a branch.
+    moves[moved] = {end.symbol, value, start.turn};
+    moved += value != 0 ? 1 : 0;
   }
-  for (; (next = std::find_if(next, listings_.end(), is_quiet)) != listings_.end(); ++next) {
-    found.push_back(next->tick.symbol);
-  }
-  return found;
-}
-
-void Listings::foresee(Version version, const wire::Settings& settings) {
-  foresight_ = {listings_.size(), recent_from_ns(version, settings), quiet(version, settings)};
+  moves.resize(moved);
+  return {std::move(moves), std::move(resumed)};
 }
 
 Version Listings::aged_to(Version version, const wire::Settings& settings) const {
@@ -155,9 +99,8 @@ void Listings::mark_all_seen(Version version) {
   for (Listing& listing : listings_) listing.seen = version;
 }
 
-std::vector<Tick> Listings::delist(Version version, std::span<const SymbolId> quiet,
-                                   const wire::Settings& settings, const Universe& universe,
-                                   const SymbolTable& symbols) {
+std::vector<Tick> Listings::delist(Version version, const wire::Settings& settings,
+                                   const Universe& universe, const SymbolTable& symbols) {
   // One with a price is kept for longer than returns need, so that a thinly quoted instrument does
   // not come and go between its quotes.
   const std::chrono::seconds step = wire::step_of(settings);
@@ -165,8 +108,7 @@ std::vector<Tick> Listings::delist(Version version, std::span<const SymbolId> qu
   const Version priceless_due = version - settings.max_gap() * step;
   const Version priced_due = std::min(priceless_due, version - wire::reach(settings) * step);
   std::vector<Tick> gone;
-  for (const SymbolId symbol : quiet) {
-    const auto& [tick, seen] = listings_[position(symbol)];
+  for (const auto& [tick, seen] : listings_) {
     if (seen <= (tick.price == 0 ? priceless_due : priced_due) &&
         universe.activity().moves(tick.symbol) == 0) {
       gone.push_back(tick);
@@ -216,7 +158,6 @@ Listings::Listing& Listings::list(SymbolId symbol) {
 
 void Listings::remove(std::span<const Tick> ticks) {
   if (ticks.empty()) return;
-  foresight_ = {};
   for (const Tick& tick : ticks) position_of_[index(tick.symbol)] = kUnlisted;
   std::erase_if(listings_, [this](const Listing& listing) { return !has(listing.tick.symbol); });
   for (std::uint32_t i = 0; i < listings_.size(); ++i) {

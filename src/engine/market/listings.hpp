@@ -13,6 +13,9 @@
 
 namespace comove {
 
+/// The time of the oldest tick that is recent enough to start a return at `version`.
+std::int64_t recent_from_ns(Version version, const wire::Settings& settings);
+
 /// The instruments that are listed, with their prices as of the last sealed version.
 ///
 /// A symbol is listed by the first version that one of its quotes counts for. It is delisted once
@@ -21,7 +24,7 @@ namespace comove {
 class Listings {
  public:
   /// Beyond either bound, instruments without a slot are delisted early. The second bound keeps a
-  /// seal within its budget (market/seal_budget.hpp).
+  /// seal within the size of a log record.
   static constexpr std::size_t kMaxListed = kMaxSymbols / 2;
   static constexpr std::size_t kMaxListedBytes = 6 << 20;
   static_assert(kMaxListed >= std::size_t{2} * kMaxInstruments);
@@ -32,9 +35,7 @@ class Listings {
 
     void take(const Tick& later, Version version) {
       seen = version;
-      if (later.time_ns < tick.time_ns) return;
-      tick.time_ns = later.time_ns;
-      tick.price = later.price;
+      if (later.time_ns >= tick.time_ns) tick = later;
     }
   };
 
@@ -50,28 +51,19 @@ class Listings {
     std::int64_t price_before = 0;
   };
   struct Changes {
-    /// Valid until this thread's next update().
-    std::span<const Move> moves;
+    std::vector<Move> moves;
     std::vector<Resumption> resumed;
   };
 
-  /// Takes the ticks that count for `version` out of `open`.
-  Changes update(OpenWindows& open, Version version, const wire::Settings& settings);
+  /// Takes the ticks that count for `version`.
+  Changes update(std::span<const Tick> ticks, Version version, const wire::Settings& settings);
 
   /// Takes it that every instrument had a quote for `version`.
   void mark_all_seen(Version version);
 
-  /// Those without a usable quote in the last max_gap steps, in the order of all().
-  std::vector<SymbolId> quiet(Version version, const wire::Settings& settings) const;
-
-  /// Does ahead of time most of the work of quiet() for that version.
-  void foresee(Version version, const wire::Settings& settings);
-
-  /// Delists the instruments that are due to go at `version`, which are among the `quiet` ones or
-  /// beyond the bounds, and returns their last ticks.
-  std::vector<Tick> delist(Version version, std::span<const SymbolId> quiet,
-                           const wire::Settings& settings, const Universe& universe,
-                           const SymbolTable& symbols);
+  /// Delists the instruments that are due to go at `version`, and returns their last ticks.
+  std::vector<Tick> delist(Version version, const wire::Settings& settings,
+                           const Universe& universe, const SymbolTable& symbols);
 
   /// In the order in which they were listed.
   std::span<const Listing> all() const { return listings_; }
@@ -92,13 +84,6 @@ class Listings {
 
   std::vector<Listing> listings_;
   std::vector<std::uint32_t> position_of_;  ///< By symbol.
-
-  /// Of the first `listed` listings, only the `stale` ones can have a tick before `recent_ns`.
-  struct Foresight {
-    std::size_t listed = 0;
-    std::int64_t recent_ns = Tick::kNever;
-    std::vector<SymbolId> stale;
-  } foresight_;
 };
 
 }  // namespace comove

@@ -1,21 +1,17 @@
 #include "market/open_windows.hpp"
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 #include "base/error.hpp"
 #include "market/prices.hpp"
-#include "market/quote_survey.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
 namespace {
 
-/// Quotes are taken in blocks. A quote's place is seldom in the cache, so it is fetched a block
-/// early.
-constexpr std::size_t kBlock = 64;
-constexpr std::uint64_t kSecondNs = 1'000'000'000;
+/// A quote's place is seldom in the cache, so it is fetched this many quotes early.
+constexpr std::size_t kLookAhead = 64;
 
 }  // namespace
 
@@ -31,7 +27,7 @@ OpenWindows::OpenWindows(const wire::BookState& state) : places_(state.symbols_s
     Window& window = windows_[version];
     for (int row = 0; row < columns.symbol_size(); ++row) {
       const Tick tick = read_tick(columns, row);
-      put(version, window, places_[index(tick.symbol)], tick.time_ns, tick.price);
+      put(version, window, tick.symbol, tick.time_ns, tick.price);
     }
   }
 }
@@ -57,48 +53,42 @@ void OpenWindows::save(wire::BookState& state) const {
 void OpenWindows::add(std::span<const Quote> quotes, std::size_t symbols,
                       const wire::Settings& settings, Version sealed) {
   places_.resize(symbols);
-  Place* const places = places_.data();
-  // An address is only a hint, so it need not be checked first.
-  const auto prefetch = [places](const Quote& quote) {
-    __builtin_prefetch(places + index(quote.symbol), 1);
-  };
-  std::ranges::for_each(quotes.first(std::min(kBlock, quotes.size())), prefetch);
-  std::array<std::int64_t, kBlock> prices{};
+  for (const Quote& quote : quotes) {
+    invariant(index(quote.symbol) < symbols, "a quote's symbol is in the book's table");
+  }
+  for (const Quote& quote : quotes.first(std::min(kLookAhead, quotes.size()))) {
+    __builtin_prefetch(&places_[index(quote.symbol)]);
+  }
+  const std::uint32_t max_spread_e4 = settings.max_spread_e4();
+  // Neighbouring quotes nearly always share a second, and so a window.
+  Version second = Version::min();
   Version version;
   Window* window = nullptr;
-  std::uint64_t second_ns = 0;
-  while (!quotes.empty()) {
-    const std::span<const Quote> block = quotes.first(std::min(kBlock, quotes.size()));
-    const Quote* ahead =
-        &quotes[quotes.size() >= 2 * kBlock ? kBlock : quotes.size() - block.size()];
-    quotes = quotes.subspan(block.size());
-    find_prices(block, settings.max_spread_e4(), prices.data());
-    const std::int64_t* price = prices.data();
-    for (const Quote *quote = block.data(), *end = quote + block.size(); quote != end;) {
-      // Neighbouring quotes nearly always share a second, and so a window.
-      if (window == nullptr || count(quote->time) - second_ns >= kSecondNs) {
-        version = first_version(quote->time, sealed, wire::step_of(settings));
-        window = &windows_[version];
-        if (window->size > 2 * symbols) compact(version, *window);
-        second_ns = count(std::chrono::floor<std::chrono::seconds>(quote->time)) * kSecondNs;
-      }
-      do {
-        prefetch(*ahead++);
-        invariant(index(quote->symbol) < symbols, "a quote's symbol is in the book's table");
-        put(version, *window, places[index(quote->symbol)],
-            *price != 0 ? count(quote->time) : Tick::kNever, *price);
-        ++price;
-        ++quote;
-      } while (quote != end && count(quote->time) - second_ns < kSecondNs);
+  for (std::size_t i = 0; i < quotes.size(); ++i) {
+    const Quote& quote = quotes[i];
+    const auto quote_second = std::chrono::floor<std::chrono::seconds>(quote.time);
+    if (quote_second != second) {
+      second = quote_second;
+      version = first_version(quote.time, sealed, wire::step_of(settings));
+      window = &windows_[version];
+      if (window->size > 2 * symbols) compact(version, *window);
     }
+    if (i + kLookAhead < quotes.size()) {
+      __builtin_prefetch(&places_[index(quotes[i + kLookAhead].symbol)]);
+    }
+    const bool usable = is_usable(quote, max_spread_e4);
+    put(version, *window, quote.symbol, usable ? count(quote.time) : Tick::kNever,
+        usable ? quote.bid.nanos + quote.ask.nanos : 0);
   }
 }
 
 // It takes fields, because copying a Tick that has only just been built stalls the processor.
-[[gnu::always_inline]] inline void OpenWindows::put(Version version, Window& window, Place& place,
-                                                    std::int64_t time_ns, std::int64_t price) {
+[[gnu::always_inline]] inline void OpenWindows::put(Version version, Window& window,
+                                                    SymbolId symbol, std::int64_t time_ns,
+                                                    std::int64_t price) {
+  Place& place = places_[index(symbol)];
   if (place.version != version) [[unlikely]] {
-    claim(version, window, static_cast<SymbolId>(&place - places_.data()));
+    claim(version, window, symbol);
   } else if (time_ns < place.time_ns) {
     return;
   }
@@ -118,11 +108,14 @@ void OpenWindows::claim(Version version, Window& window, SymbolId symbol) {
 
 // Quotes that go back and forth between windows leave several ticks of a symbol in each.
 void OpenWindows::compact(Version version, Window& window) {
-  std::vector<Tick> ticks;
-  drain(version, window, [&](const Tick& tick, bool /*is_last*/) { ticks.push_back(tick); });
+  std::vector<Tick> ticks = drain(version, window);
   std::ranges::sort(ticks, {}, &Tick::turn);
-  for (const Tick& tick : ticks)
-    put(version, window, places_[index(tick.symbol)], tick.time_ns, tick.price);
+  for (const Tick& tick : ticks) put(version, window, tick.symbol, tick.time_ns, tick.price);
+}
+
+std::vector<Tick> OpenWindows::take(Version version) {
+  const auto window = windows_.extract(version);
+  return window ? drain(version, window.mapped()) : std::vector<Tick>{};
 }
 
 std::vector<Tick> OpenWindows::peek(Version version) const {
@@ -134,6 +127,23 @@ std::vector<Tick> OpenWindows::peek(Version version) const {
     if (places_[i].version == version) ticks.push_back(places_[i].tick(SymbolId{i}));
   }
   return ticks;
+}
+
+/// Empties the window. The ticks that were still in their places come last, being the newest.
+std::vector<Tick> OpenWindows::drain(Version version, Window& window) {
+  auto [ticks, size] = std::exchange(window, {});
+  size_ -= size;
+  for (const Tick& tick : ticks) --places_[index(tick.symbol)].ticks;
+  std::size_t found = ticks.size();
+  ticks.resize(size);
+  for (std::uint32_t i = 0; found < size; ++i) {
+    Place& place = places_[i];
+    if (place.version != version) continue;
+    ticks[found++] = place.tick(SymbolId{i});
+    place.version = kEmpty;
+    --place.ticks;
+  }
+  return std::move(ticks);
 }
 
 std::optional<Version> OpenWindows::first() const {

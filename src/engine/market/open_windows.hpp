@@ -7,8 +7,6 @@
 #include <map>
 #include <optional>
 #include <span>
-#include <type_traits>
-#include <utility>
 #include <vector>
 
 #include "base/quote.hpp"
@@ -59,12 +57,9 @@ class OpenWindows {
   void add(std::span<const Quote> quotes, std::size_t symbols, const wire::Settings& settings,
            Version sealed);
 
-  /// Removes a version's ticks, and calls `visit(tick, is_last)` for each. A symbol may have
-  /// several, of which the later wins a tie, and has no more once `is_last`. Apart from that, only
-  /// their turns tell in which order they came.
-  void take(Version version, auto visit) {
-    if (const auto window = windows_.extract(version)) drain(version, window.mapped(), visit);
-  }
+  /// Removes a version's ticks. A symbol may have several, of which the later wins a tie. Apart
+  /// from that, only their turns tell in which order they came.
+  std::vector<Tick> take(Version version);
 
   /// The same ticks in the same order, which stay.
   std::vector<Tick> peek(Version version) const;
@@ -95,25 +90,10 @@ class OpenWindows {
     std::uint32_t size = 0;  ///< With the ticks that are still in their places.
   };
 
-  void put(Version version, Window& window, Place& place, std::int64_t time_ns, std::int64_t price);
+  void put(Version version, Window& window, SymbolId symbol, std::int64_t time_ns,
+           std::int64_t price);
   void claim(Version version, Window& window, SymbolId symbol);
-  /// Empties the window. The ticks that were still in their places come last, being the newest.
-  void drain(Version version, Window& window, auto visit) {
-    const auto [displaced, size] = std::exchange(window, {});
-    size_ -= size;
-    for (const Tick& tick : displaced) {
-      --places_[index(tick.symbol)].ticks;
-      visit(tick, std::false_type{});
-    }
-    Place* place = places_.data();
-    for (std::uint32_t symbol = 0, left = size - displaced.size(); left > 0; ++symbol, ++place) {
-      if (place->version != version) continue;
-      place->version = kEmpty;
-      --place->ticks;
-      --left;
-      visit(place->tick(SymbolId{symbol}), std::true_type{});
-    }
-  }
+  std::vector<Tick> drain(Version version, Window& window);
   void compact(Version version, Window& window);
 
   std::vector<Place> places_;  ///< By symbol.

@@ -16,13 +16,9 @@
 #include "market/past_prices.hpp"
 #include "market/prices.hpp"
 #include "market/symbol_table.hpp"
-#include "market/twin_ranks.hpp"
 #include "universe/universe.hpp"
 
 namespace comove {
-
-/// The format in which records and checkpoints are written. Every earlier one is read too.
-inline constexpr std::uint32_t kRecordFormat = 4;
 
 /// Turns quotes, in log order, into one Step for each sealed version.
 ///
@@ -60,9 +56,6 @@ class PriceBook {
     open_.add(quotes, symbols_.size(), settings_, std::max(sealed_, earliest - 1s));
   }
 
-  /// The same for a record of twins. Among one run's quotes, the higher number wins a tie.
-  void add(std::span<const Quote> quotes, const wire::TwinNumbers& numbers);
-
   /// The prices that count for a version that is not sealed.
   std::vector<Tick> open_ticks(Version version) const { return open_.peek(version); }
 
@@ -87,17 +80,11 @@ class PriceBook {
 
   /// Seals `version`, a multiple of the step after sealed() and not after first_open(), together
   /// with the empty versions before it. Leaves what concerns feed lines and the clock to the
-  /// caller. A `slot_limit` of 0 stands for kMaxInstruments. `format`, from 2 up, is that of the
-  /// record whose seal is replayed. The step and its trail keep to market/seal_budget.hpp.
-  wire::Step seal(Version version, std::uint32_t slot_limit = 0, wire::Trail* trail = nullptr,
-                  std::uint32_t format = kRecordFormat);
+  /// caller. A `slot_limit` of 0 stands for kMaxInstruments.
+  wire::Step seal(Version version, std::uint32_t slot_limit = 0, wire::Trail* trail = nullptr);
 
-  /// The same in two halves, for a caller that passes the step on before the rest is done. Nothing
-  /// may change the book between them, nor what the book wrote into the step.
-  /// Each fills an empty message, which had best be from a SealArena.
-  void begin_seal(Version version, std::uint32_t slot_limit, wire::Step& step,
-                  std::uint32_t format = kRecordFormat);
-  void finish_seal(const wire::Step& step, wire::Trail& trail);
+  /// The same as a log of format 2 did it, which knew no gaps and no hours.
+  wire::Step seal_format_2(Version version, std::uint32_t slot_limit);
 
   /// The same as a log of format 1 did it, with a slot for every instrument and nothing forgotten.
   /// Only before the first seal().
@@ -110,17 +97,18 @@ class PriceBook {
   Version reassigned_at() const { return reassigned_at_; }
 
  private:
+  wire::Step seal(Version version, std::uint32_t slot_limit, wire::Trail* trail, bool is_format_2);
   void write_gaps(wire::Step& step, std::span<const Listings::Resumption> resumed);
-  void begin_step(Version version, wire::Step& step) const;
+  wire::Step begin_step(Version version) const;
   std::vector<SymbolId> holders() const;
   void leave_format_1();
-  bool has_unlisted() const { return symbols_.in_use() != listings_.all().size(); }
-  std::vector<SymbolId> find_unneeded(std::size_t room) const;
+  /// `slot_of` gives a listed symbol's slot, or Universe::kNoSlot. Returns whether all are quiet.
+  bool write_quiet(wire::Step& step, const auto& slot_of) const;
+  std::vector<SymbolId> find_unneeded() const;
 
   wire::Settings settings_;
   SymbolTable symbols_;
   OpenWindows open_;
-  TwinRanks twin_ranks_;
   Listings listings_;
   Universe universe_;
   MarketHours hours_;
@@ -129,13 +117,6 @@ class PriceBook {
   Version trail_from_;
   Version reassigned_at_;
   std::uint32_t trail_turn_ = 0;
-
-  /// From begin_seal() for finish_seal().
-  struct Unfinished {
-    std::vector<SymbolId> holders_before;
-    /// The size of the step as the book made it. Empty if that has no bearing on what is released.
-    std::optional<std::size_t> step_bytes;
-  } unfinished_;
 };
 
 /// Sets the bit of Step::quiet for one slot.

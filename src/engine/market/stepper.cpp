@@ -4,7 +4,6 @@
 
 #include "base/error.hpp"
 #include "market/quote_codec.hpp"
-#include "market/seal_arena.hpp"
 
 namespace comove {
 namespace {
@@ -69,7 +68,7 @@ std::optional<wire::Step> LogStepper::apply(const wire::Record& record) {
   if (record.has_quotes()) {
     define_symbols(record.quotes());
     unpack_quotes(record.quotes().packed(), book_->symbols().size(), quotes_);
-    add(record.quotes(), quotes_);
+    book_->add(quotes_, to_version(record.quotes().site().version()));
   }
   if (!record.has_seal()) return std::nullopt;
   check_seal(record);
@@ -78,21 +77,7 @@ std::optional<wire::Step> LogStepper::apply(const wire::Record& record) {
 
 void LogStepper::apply(const wire::QuotesRecord& record, std::span<const Quote> quotes) {
   define_symbols(record);
-  add(record, quotes);
-}
-
-void LogStepper::add(const wire::QuotesRecord& record, std::span<const Quote> quotes) {
-  if (record.has_twin()) return book_->add(quotes, record.twin());
   book_->add(quotes, to_version(record.site().version()));
-}
-
-wire::QuotesRecord LogStepper::head_of(const wire::QuotesRecord& record) {
-  wire::QuotesRecord head;
-  *head.mutable_new_symbols() = record.new_symbols();
-  *head.mutable_new_ids() = record.new_ids();
-  if (record.has_site()) head.mutable_site()->set_version(record.site().version());
-  if (record.has_twin()) *head.mutable_twin() = record.twin();
-  return head;
 }
 
 void LogStepper::define_symbols(const wire::QuotesRecord& record) {
@@ -112,14 +97,10 @@ void LogStepper::check_seal(const wire::Record& record) {
       (is_old && book_->trail_from() != Version{})) {
     throw Error("the log seals version {} out of order", logged.version());
   }
-  SealArena arena;
-  auto& step = arena.make<wire::Step>();
-  if (is_old) {
-    step = book_->seal_format_1(version);
-  } else {
-    book_->begin_seal(version, logged.slot_limit(), step, record.format());
-    book_->finish_seal(step, arena.make<wire::Trail>());
-  }
+  const wire::Step step = is_old ? book_->seal_format_1(version)
+                          : record.format() == 2
+                              ? book_->seal_format_2(version, logged.slot_limit())
+                              : book_->seal(version, logged.slot_limit());
   if (!is_same_market(step, logged)) {
     throw Error("the log's quotes do not give the returns sealed as version {}", logged.version());
   }

@@ -11,6 +11,9 @@
 
 namespace comove {
 
+/// The format in which records and checkpoints are written. Every earlier one is read too.
+inline constexpr std::uint32_t kRecordFormat = 3;
+
 /// Throws Error, naming `what`, if this program cannot read that format.
 void require_record_format(std::string_view what, std::uint32_t format);
 
@@ -48,11 +51,6 @@ class LogStepper {
 
   /// The same for a record whose quotes the caller has unpacked already.
   void apply(const wire::QuotesRecord& record, std::span<const Quote> quotes);
-  /// As much of the record as that reads.
-  static wire::QuotesRecord head_of(const wire::QuotesRecord& record);
-
-  /// The same for a seal in a format that this program reads.
-  void check_seal(const wire::Record& record);
 
   /// The quotes of the last record that apply() unpacked.
   std::span<const Quote> quotes() const { return quotes_; }
@@ -64,7 +62,7 @@ class LogStepper {
 
  private:
   void define_symbols(const wire::QuotesRecord& record);
-  void add(const wire::QuotesRecord& record, std::span<const Quote> quotes);
+  void check_seal(const wire::Record& record);
 
   std::optional<PriceBook> book_;
   std::vector<Quote> quotes_;

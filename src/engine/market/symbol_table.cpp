@@ -84,12 +84,12 @@ void SymbolTable::prefetch(std::string_view name) const {
 }
 
 void SymbolMap::refresh(std::span<const std::string> names, const SymbolTable& table) {
-  numbers_.resize(names.size(), kNone);
+  numbers_.resize(names.size());
   if (std::exchange(generation_, table.generation()) == table.generation()) return;
   std::erase_if(mapped_, [&](SymbolId own) {
-    SymbolId& number = numbers_[index(own)];
-    if (index(number) >= table.size() || table.name(number) != names[index(own)]) number = kNone;
-    return number == kNone;
+    std::optional<SymbolId>& number = numbers_[index(own)];
+    if (index(*number) >= table.size() || table.name(*number) != names[index(own)]) number.reset();
+    return !number;
   });
 }
 
@@ -103,7 +103,7 @@ void SymbolMap::find_all(std::span<const std::string> names, const SymbolTable& 
   refresh(names, table);
   for (std::uint32_t i = 0; i < names.size(); ++i) {
     if (i + kLookAhead < names.size()) table.prefetch(names[i + kLookAhead]);
-    if (numbers_[i] != kNone) continue;
+    if (numbers_[i]) continue;
     if (const auto number = table.find(names[i])) set(SymbolId{i}, *number);
   }
 }
@@ -111,25 +111,13 @@ void SymbolMap::find_all(std::span<const std::string> names, const SymbolTable& 
 void SymbolMap::renumber(std::span<Quote> quotes, std::span<const std::string> names,
                          SymbolTable& table) {
   refresh(names, table);
-  while (!(quotes = quotes.subspan(renumber_known(quotes))).empty()) {
-    set(quotes[0].symbol, table.intern(names[index(quotes[0].symbol)]));
-  }
-}
-
-std::size_t SymbolMap::renumber_known(std::span<Quote> quotes) const {
-  // A large table is not in the cache, so each number is fetched this many quotes early.
-  constexpr std::size_t kLookAhead = 32;
-  const SymbolId* const numbers = numbers_.data();
-#pragma GCC unroll 4
-  for (std::size_t i = 0; i < quotes.size(); ++i) {
-    __builtin_prefetch(numbers + index(quotes[std::min(i + kLookAhead, quotes.size() - 1)].symbol));
-    const SymbolId number = numbers[index(quotes[i].symbol)];
-    if (number == kNone) [[unlikely]] {
-      return i;
+  for (Quote& quote : quotes) {
+    const std::optional<SymbolId>& number = (*this)[quote.symbol];
+    if (!number) [[unlikely]] {
+      set(quote.symbol, table.intern(names[index(quote.symbol)]));
     }
-    quotes[i].symbol = number;
+    quote.symbol = *number;
   }
-  return quotes.size();
 }
 
 }  // namespace comove

@@ -73,10 +73,7 @@ class SymbolMap {
   /// `names` are the file's or line's own, and may only have grown.
   void refresh(std::span<const std::string> names, const SymbolTable& table);
 
-  std::optional<SymbolId> operator[](SymbolId own) const {
-    const SymbolId number = numbers_[index(own)];
-    return number != kNone ? std::optional(number) : std::nullopt;
-  }
+  const std::optional<SymbolId>& operator[](SymbolId own) const { return numbers_[index(own)]; }
   void set(SymbolId own, SymbolId number);
 
   /// Sets the number of each name that `table` has. For many new names, it is quicker than finding
@@ -86,13 +83,8 @@ class SymbolMap {
   /// Gives the quotes the numbers of `table`, which takes any symbol it lacks.
   void renumber(std::span<Quote> quotes, std::span<const std::string> names, SymbolTable& table);
 
-  /// The same up to the first quote whose symbol has no number. Returns how many those were.
-  std::size_t renumber_known(std::span<Quote> quotes) const;
-
  private:
-  static constexpr SymbolId kNone{~0U};
-
-  std::vector<SymbolId> numbers_;
+  std::vector<std::optional<SymbolId>> numbers_;
   std::vector<SymbolId> mapped_;  ///< Those that have a number.
   std::uint64_t generation_ = 0;
 };

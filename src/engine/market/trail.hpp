@@ -15,22 +15,18 @@ namespace comove {
 /// The trails of this many seals in a row name every place.
 inline constexpr std::uint32_t kTrailSeals = 64;
 
-/// Writes the trail of `step`, which changed the slots from `before` to `after`. `names` is the
-/// table of symbols, and `turn` counts the seals, modulo kTrailSeals.
-void write_trail(std::uint32_t turn, const wire::Step& step, std::span<const SymbolId> before,
-                 std::span<const SymbolId> after, std::span<const std::string> names,
-                 wire::Trail& trail);
-
-/// Adds the symbols that the seal is about to release from the table.
-void add_released(wire::Trail& trail, std::span<const SymbolId> released,
-                  std::span<const std::string> names);
+/// Writes the trail of the seal that changed the slots from `before` to `after`, and is about to
+/// release these symbols from the table `names`. `turn` counts the seals, modulo kTrailSeals.
+wire::Trail make_trail(std::uint32_t turn, std::span<const SymbolId> before,
+                       std::span<const SymbolId> after, std::span<const SymbolId> released,
+                       std::span<const std::string> names);
 
 /// Works out what the places of one table held at some position, from the seals that follow it.
 /// The first word on each place is the right one.
 class TrailReader {
  public:
-  /// Takes the next seal's part of the trail, and its step.
-  void take(const wire::NamedPlaces& trail, const wire::Step& step);
+  /// Takes the next seal's part of the trail.
+  void take(const wire::NamedPlaces& trail);
 
   /// Takes the whole table as it stands after the last seal that was taken, or at any later time
   /// once is_complete().

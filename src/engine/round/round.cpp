@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "arena/drawing.hpp"
 #include "base/error.hpp"
 #include "groups/pool.hpp"
 #include "search/cliques.hpp"
 #include "view/digest.hpp"
-#include "wire/members.hpp"
 
 namespace comove {
 namespace {
@@ -29,6 +29,7 @@ void Round::move_to(WindowPtr window, const wire::GraphUpdate& update,
   crew_.for_each(2, [&](std::size_t task) {
     if (task == 0) return copy_.apply(update, &window_->symbols());
     previous_ = groups_of(previous, window_->symbols());
+    watched_ = events::still_watched(previous);
   });
   stage_ = Stage::kMoved;
 }
@@ -39,16 +40,16 @@ void Round::search(GroupRules rules, Work work) {
   team_.search(copy_.graph(), rules, previous_, Team::allow_for_cold_start(work, previous_));
 }
 
-wire::Result Round::decide(Work work, const ResultPtr& previous, Drafter& drafter) {
+wire::Result Round::decide(Work work, MovingStatistics& statistics) {
   crew_.for_each(2, [&](std::size_t task) {
-    task == 0 ? search(copy_.rules(), work) : drafter.prepare(window_, previous);
+    task == 0 ? search(copy_.rules(), work) : statistics.move_to(window_, crew_);
   });
   const bool complete = team_.finish();
   const Groups& groups = team_.groups();
   wire::Result result;
   crew_.for_each(groups.size() + 1, [&](std::size_t task) {
     if (task == 0) {
-      result = drafter.draft(window_, previous, {groups, complete}, crew_);
+      result = draft_result(*statistics, groups, complete, watched_, crew_);
     } else {
       invariant(copy_.graph().is_clique(groups[task - 1]), "a chosen group is a clique");
     }
@@ -71,7 +72,7 @@ wire::GraphReport Round::check(const wire::Result& early) const {
   VertexSet left = VertexSet::all(graph);
   for (int rank = 0; const Clique& group : groups) {
     const wire::Group& shown = early.groups(rank++);
-    if (std::ssize(group) != wire::size_of(shown) || !graph.is_clique(group) ||
+    if (std::ssize(group) != shown.members_size() || !graph.is_clique(group) ||
         extend_clique(graph, left, group) != group) {
       report.add_disputed(shown.id());
     }

@@ -7,9 +7,10 @@
 #include "base/crew.hpp"
 #include "comove/farm.pb.h"
 #include "comove/result.pb.h"
+#include "events/trend.hpp"
 #include "groups/team.hpp"
-#include "round/drafter.hpp"
 #include "round/graph_copy.hpp"
+#include "round/result.hpp"
 
 namespace comove {
 
@@ -39,8 +40,9 @@ class Round {
   void move_to(WindowPtr window, const wire::GraphUpdate& update, const wire::Result& previous);
 
   /// The version's result, after each search has done about `work`, or several times that if there
-  /// were no groups to start from. It is as Drafter::draft() leaves it, with `edges` and `digest`.
-  wire::Result decide(Work work, const ResultPtr& previous, Drafter& drafter);
+  /// were no groups to start from. The caller adds `searchers` and the times after the seal, and
+  /// calls name_groups() once it knows which result this one follows.
+  wire::Result decide(Work work, MovingStatistics& statistics);
 
   /// What the graph adds to `early`, a result of its version, and which groups it disagrees with.
   /// The caller adds the time.
@@ -72,6 +74,7 @@ class Round {
   GraphCopy copy_;
   WindowPtr window_;
   Groups previous_;
+  events::Watched watched_;
   std::uint64_t seed_;
   Team team_;
 };

@@ -1,29 +1,11 @@
 #include "universe/activity.hpp"
 
 #include <algorithm>
-#include <array>
-#include <numeric>
 #include <utility>
 
 #include "wire/settings.hpp"
 
 namespace comove {
-
-// A thin market has thousands to sort at each close, and every comparison would be a guess.
-void sort_by_turn(std::span<Move> moves) {
-  constexpr std::uint32_t kDigitBits = 9;
-  constexpr std::uint32_t kDigits = 1 << kDigitBits;
-  if (moves.size() < kDigits / 8) return void(std::ranges::stable_sort(moves, {}, &Move::turn));
-  const std::uint64_t last = std::ranges::max(moves, {}, &Move::turn).turn;
-  std::vector<Move> unsorted;
-  for (std::uint32_t shift = 0; last >> shift != 0; shift += kDigitBits) {
-    unsorted.assign(moves.begin(), moves.end());
-    std::array<std::uint32_t, kDigits> next{};
-    for (const Move& move : unsorted) ++next[(move.turn >> shift) % kDigits];
-    std::exclusive_scan(next.begin(), next.end(), next.begin(), 0U);
-    for (const Move& move : unsorted) moves[next[(move.turn >> shift) % kDigits]++] = move;
-  }
-}
 
 Activity::Activity(const wire::UniverseState& state)
     : tick_(state.tick()),
@@ -78,45 +60,34 @@ void Activity::assume_busy(SymbolId symbol) {
   moves.last = tick_;
 }
 
-bool Activity::advance(const wire::Step& step, std::span<const Move> moves) {
+void Activity::advance(const wire::Step& step, std::span<const Move> moves) {
   if (wire::is_passed_over(step)) moves = {};
   take_places(step, !moves.empty());
-  const bool has_aged = age_counters();
+  age_counters();
   std::vector<Move> first_moves;
-  const std::span<Counter> counters = counters_;
-  const std::int64_t tick = tick_;
   for (const Move& move : moves) {
-    if (index(move.symbol) < counters.size() && counters[index(move.symbol)].total() > 0)
-        [[likely]] {
-      counters[index(move.symbol)].add_move(tick);
-    } else {
+    if (this->moves(move.symbol) == 0) [[unlikely]] {
       first_moves.push_back(move);
+    } else {
+      counters_[index(move.symbol)].add_move(tick_);
     }
   }
   sort_by_turn(first_moves);
   for (const Move& move : first_moves) counter(move.symbol).add_move(tick_);
-  return has_aged;
 }
 
-/// Starts a new period if it is due, and drops the counts that have gone out of reach. Returns
-/// false if there was nothing to look for.
-bool Activity::age_counters() {
+/// Starts a new period if it is due, and drops the counts that have gone out of reach.
+void Activity::age_counters() {
   const bool period_ends = tick_ - period_start_ >= reach_;
-  const std::int64_t places = std::ssize(places_);
-  if (!period_ends && tick_ - moved_since_ < places) return false;
   if (period_ends) period_start_ = tick_;
+  const std::size_t places = places_.size();
   std::size_t still_moving = 0;
-  std::uint32_t longest_idle = 0;
   for (Counter& counted : counters_) {
     if (period_ends) counted.before = std::exchange(counted.now, 0);
     if (idle_ticks(counted) >= places) counted = {};
-    if (counted.total() == 0) continue;
-    ++still_moving;
-    longest_idle = std::max(longest_idle, idle_ticks(counted));
+    still_moving += counted.total() > 0 ? 1 : 0;
   }
-  moved_since_ = tick_ - longest_idle;
   if (still_moving < movers_.size()) drop_idle_movers();
-  return true;
 }
 
 void Activity::take_places(const wire::Step& step, bool has_moves) {

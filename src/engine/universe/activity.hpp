@@ -1,8 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
-#include <limits>
 #include <span>
 #include <vector>
 
@@ -19,7 +19,9 @@ struct Move {
   std::uint32_t turn = 0;
 };
 
-void sort_by_turn(std::span<Move> moves);
+inline void sort_by_turn(std::span<Move> moves) {
+  std::ranges::stable_sort(moves, {}, &Move::turn);
+}
 
 /// Knows which versions the windows reach back to, and about how often each instrument moved in
 /// them.
@@ -39,8 +41,8 @@ class Activity {
   /// Takes it that an instrument has moved at every one of those unseen versions.
   void assume_busy(SymbolId symbol);
 
-  /// Moves on to the version of `step`, under its settings. Returns false if no count has fallen.
-  bool advance(const wire::Step& step, std::span<const Move> moves);
+  /// Moves on to the version of `step`, under its settings.
+  void advance(const wire::Step& step, std::span<const Move> moves);
 
   /// At least the instrument's moves within reach, and 0 exactly if it has none.
   std::uint32_t moves(SymbolId symbol) const {
@@ -71,15 +73,13 @@ class Activity {
   };
 
   void take_places(const wire::Step& step, bool has_moves);
-  bool age_counters();
+  void age_counters();
   Counter& counter(SymbolId symbol);
   std::uint32_t idle_ticks(const Counter& counter) const { return tick_ - counter.last; }
   void drop_idle_movers();
 
   std::int64_t tick_ = 0;
   std::int64_t period_start_ = 0;
-  /// No instrument with a count has been still since before this tick.
-  std::int64_t moved_since_ = std::numeric_limits<std::int32_t>::min();
   /// The versions of the last ticks, oldest first: as many as every node remembers.
   std::deque<Version> places_;
   std::uint32_t reach_ = 0;        ///< Under the settings of the last step; 0 before the first.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <utility>
 
 #include "base/error.hpp"
 #include "wire/view.hpp"
@@ -39,7 +38,6 @@ Universe::Universe(Version last, const wire::Settings& settings, std::span<const
 
 void Universe::set_slots(std::span<const SymbolId> holders) {
   shrink_to(0);
-  fewest_moves_ = 0;
   for (const SymbolId symbol : holders) assign(slots_.size(), symbol);
 }
 
@@ -51,7 +49,7 @@ void Universe::save(wire::UniverseState& state) const {
 
 void Universe::advance(wire::Step& step, std::span<const Move> moves,
                        std::span<const std::string> names) {
-  if (activity_.advance(step, moves)) fewest_moves_ = 0;
+  activity_.advance(step, moves);
   step.set_reaches_from(count(activity_.reaches_from(to_version(step.version()))));
 
   const std::vector<SymbolId> before = slots_;
@@ -64,7 +62,8 @@ void Universe::advance(wire::Step& step, std::span<const Move> moves,
     vacate_below(needed);
     step.set_left_out(admit(needed, limit));
   }
-  if (vacant() >= kVacantWorthShrinking && 2 * vacant() > held_) shrink_to(held_);
+  const std::uint32_t vacant = slots_.size() - held_;
+  if (vacant >= kVacantWorthShrinking && 2 * vacant > held_) shrink_to(held_);
   invariant(held_ <= slots_.size() && slots_.size() <= limit, "the slots are within their limit");
 
   write_changes(step, before, names);
@@ -76,16 +75,14 @@ void Universe::write_returns(wire::Step& step, std::span<const Move> moves,
   step.mutable_returns()->Resize(slots_.size(), 0);
   std::int32_t* const returns = step.mutable_returns()->mutable_data();
   std::vector<Move> unslotted;
-  const std::span<const std::uint32_t> slots = slot_of_;
   for (const Move& move : moves) {
-    if (index(move.symbol) < slots.size() && slots[index(move.symbol)] != kNoSlot) [[likely]] {
-      returns[slots[index(move.symbol)]] = move.value;
+    if (const std::uint32_t slot = slot_of(move.symbol); slot != kNoSlot) {
+      returns[slot] = move.value;
     } else {
       unslotted.push_back(move);
     }
   }
   sort_by_turn(unslotted);
-  for (const Move& move : unslotted) __builtin_prefetch(&names[index(move.symbol)]);
   for (const Move& move : unslotted) {
     step.add_unslotted_symbols(names[index(move.symbol)]);
     step.add_unslotted_returns(move.value);
@@ -113,7 +110,6 @@ void Universe::assign(std::uint32_t slot, SymbolId symbol) {
 }
 
 void Universe::vacate_below(std::uint32_t moves) {
-  if (std::exchange(fewest_moves_, moves) >= moves) return;
   for (std::uint32_t i = 0; i < slot_of_.size(); ++i) {
     if (activity_.moves(SymbolId{i}) < moves && slot_of_[i] != kNoSlot)
       assign(slot_of_[i], kVacant);

@@ -45,7 +45,6 @@ class Universe {
 
   /// The holder of each slot, or kVacant.
   std::span<const SymbolId> slots() const { return slots_; }
-  std::uint32_t vacant() const { return slots_.size() - held_; }
   void set_slots(std::span<const SymbolId> holders);
   std::uint32_t slot_of(SymbolId symbol) const {
     return index(symbol) < slot_of_.size() ? slot_of_[index(symbol)] : kNoSlot;
@@ -73,7 +72,6 @@ class Universe {
   Activity activity_;
   std::vector<SymbolId> slots_;
   std::vector<std::uint32_t> slot_of_;  ///< By symbol.
-  std::uint32_t fewest_moves_ = 0;      ///< No holder has fewer.
   std::uint32_t held_ = 0;              ///< Slots that are not vacant.
 };
 

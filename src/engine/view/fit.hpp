@@ -20,11 +20,14 @@ class Fit {
   /// scaled to a length of 1 or else all 0, which is valid until the next call.
   const std::vector<double>& add(std::span<const std::int32_t> returns);
 
+  /// Takes the members of another over the same places.
+  void join(const Fit& other);
+
   /// Over all pairs of the two or more members. One without variance counts as uncorrelated.
   double mean_correlation() const;
 
  private:
-  /// Less its mean, and scaled to a length of 1. Empty if nothing is left.
+  /// Less its mean, and scaled to a length of 1 if anything is left.
   std::vector<double> market_;
   std::vector<double> last_;
   std::vector<double> sum_;

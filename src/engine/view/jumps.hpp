@@ -10,7 +10,7 @@ namespace comove {
 struct Jump {
   /// The instrument's symbol_key().
   std::uint64_t key = 0;
-  /// A Growth, from view/moves.hpp.
+  /// In the unit of returns.
   std::int64_t value = 0;
 };
 

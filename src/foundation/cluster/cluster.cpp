@@ -6,11 +6,9 @@
 #include <array>
 #include <cctype>
 #include <cmath>
-#include <ranges>
 
 #include "base/error.hpp"
 #include "base/quote.hpp"
-#include "cluster/footprint.hpp"
 
 namespace comove {
 namespace {
@@ -115,10 +113,7 @@ std::size_t Cluster::rank(const NodeSpec& node) const {
 
 std::uint32_t Cluster::max_instruments(const wire::Settings& views) const {
   const double fits = std::sqrt(2 * kMaxStripePairs * tuning.stripes / count_windows(views));
-  const std::uint32_t in_stripes = std::min(kMaxInstruments, static_cast<std::uint32_t>(fits));
-  const auto counts = std::views::iota(2U, in_stripes + 1);
-  const auto fits_memory = [&](std::uint32_t count) { return !find_shortage(*this, views, count); };
-  return 1 + (std::ranges::partition_point(counts, fits_memory) - counts.begin());
+  return std::min(kMaxInstruments, static_cast<std::uint32_t>(fits));
 }
 
 void Cluster::require_room(std::uint32_t instruments, const wire::Settings& views) const {
@@ -126,13 +121,6 @@ void Cluster::require_room(std::uint32_t instruments, const wire::Settings& view
   if (instruments > kMaxInstruments) {
     throw Error("{} instruments could have edges, and the limit is {}: raise min_moves",
                 instruments, kMaxInstruments);
-  }
-  if (const auto shortage = find_shortage(*this, views, instruments)) {
-    throw Error(
-        "with these settings, {} instruments would need {:.1f} GB on {} in a market crash, and its "
-        "memory_gb is {}: use fewer views or a shorter window, or give it more memory, say so in "
-        "the cluster file and restart the nodes",
-        instruments, shortage->needed_gb, shortage->host, machines.memory_gb.at(shortage->host));
   }
   const double pairs = 0.5 * instruments * instruments * count_windows(views);
   throw Error(
@@ -153,11 +141,6 @@ wire::Hello Cluster::hello(std::string_view name, wire::Hello::Purpose purpose) 
   const std::string& client_token = feeds ? credentials.feed_token : credentials.view_token;
   greeting.set_token(credentials.node_token.empty() ? client_token : credentials.node_token);
   return greeting;
-}
-
-std::string founding_command(std::string_view file, std::string_view site) {
-  return fmt::format("comove gateways found --cluster {}{}{}", file, site.empty() ? "" : " --site ",
-                     site);
 }
 
 std::string screen_url(const Cluster& cluster, const NodeSpec& publisher) {

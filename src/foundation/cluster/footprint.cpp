@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
 
 #include "base/error.hpp"
 #include "cluster/correlator_memory.hpp"
@@ -25,12 +24,12 @@ constexpr std::uint64_t kReturnBytes = 4;
 constexpr std::uint64_t kScreenBytes = 80'000;
 /// Its eight are short, and pack about half as much.
 constexpr std::uint64_t kSearchesOfAJudge = 4;
-/// It has each view's series as floats and in 16 bits, and a graph of the slots that it searches.
+/// It has each view's series as floats and in 16 bits, and the graph of an arena.
 constexpr std::uint64_t kSeriesBytesPerPlace = 6;
-constexpr std::uint64_t kMostSearchedSlots = 16'000;
+constexpr std::uint64_t kMostArenaSlots = 16'000;
 /// The windows and answers that a publisher holds while history is browsed hard.
 constexpr std::uint64_t kHistoryBytesPerInstrument = 15'000;
-/// A judge that has not prepared copies the returns of its groups' members.
+/// A judge keeps a copy of the returns of those who were in a group lately.
 constexpr std::uint64_t kMembersOfAGroup = 600;
 
 /// A correlator's time for one pair of one window in each step, and the share of a machine that
@@ -38,8 +37,8 @@ constexpr std::uint64_t kMembersOfAGroup = 600;
 constexpr double kSecondsPerPair = 0.7e-9;
 constexpr double kMaxCorrelatorShare = 0.6;
 
-std::uint64_t chooser_bytes(const wire::Settings& settings, std::uint64_t instruments) {
-  const std::uint64_t slots = std::min(instruments, kMostSearchedSlots);
+std::uint64_t arena_bytes(const wire::Settings& settings, std::uint64_t instruments) {
+  const std::uint64_t slots = std::min(instruments, kMostArenaSlots);
   std::uint64_t bytes = 0;
   for (const wire::View& view : settings.views()) {
     const std::uint64_t places =
@@ -49,30 +48,29 @@ std::uint64_t chooser_bytes(const wire::Settings& settings, std::uint64_t instru
   return bytes;
 }
 
-std::uint64_t node_bytes(const Cluster& cluster, const wire::Settings& settings,
-                         const NodeSpec& node, const Demand& demand) {
+std::uint64_t node_bytes(const Cluster& cluster, const NodeSpec& node, const Demand& demand) {
   const std::uint64_t instruments = demand.instruments;
-  const std::uint64_t views = settings.views_size();
+  const std::uint64_t views = cluster.settings.views_size();
   const std::uint64_t graphs = views * instruments * instruments / 8;
   const std::uint64_t search =
       views * std::min(instruments, kMostInstrumentsPacked) * kSearchBytesPerInstrument *
-      (kRanksThatDoubleASearch + settings.groups()) / kRanksThatDoubleASearch;
+      (kRanksThatDoubleASearch + cluster.settings.groups()) / kRanksThatDoubleASearch;
   const std::uint64_t windows =
-      instruments * (views * kSymbolBytes + kReturnBytes * wire::reach(settings));
+      instruments * (views * kSymbolBytes + kReturnBytes * wire::reach(cluster.settings));
   switch (node.role) {
     case RoleKind::kGateway:
       return kProcessBytes + kGatewayBytes + instruments * kGatewayBytesPerInstrument;
     case RoleKind::kCorrelator:
-      return correlator_bytes(demand.instruments, cluster.tuning.stripes, settings);
+      return correlator_bytes(demand.instruments, cluster.tuning.stripes, cluster.settings);
     case RoleKind::kRelay:
       return kProcessBytes + graphs + graphs / 4;
     case RoleKind::kSearcher:
       return kProcessBytes + graphs + node.searchers * search;
     case RoleKind::kJudge:
       return kProcessBytes + graphs + graphs / 8 + windows + kSearchesOfAJudge * search +
-             chooser_bytes(settings, instruments) +
-             views * std::min(instruments, kMembersOfAGroup * settings.groups()) * kReturnBytes *
-                 settings.window();
+             arena_bytes(cluster.settings, instruments) +
+             views * std::min(instruments, kMembersOfAGroup * cluster.settings.groups()) *
+                 kReturnBytes * cluster.settings.window();
     case RoleKind::kPublisher:
       // The others take over the screens of one that is lost.
       const std::uint64_t left = cluster.with_role(RoleKind::kPublisher).size() - 1;
@@ -80,10 +78,6 @@ std::uint64_t node_bytes(const Cluster& cluster, const wire::Settings& settings,
              kScreenBytes * demand.screens / std::max<std::uint64_t>(left, 1);
   }
   return 0;
-}
-
-unsigned memory_gb(const Machine& machine) {
-  return machine.memory_gb.value_or(kUsualGbPerCore * machine.cores);
 }
 
 double correlator_cores(const Cluster& cluster, const std::string& host, const Demand& demand) {
@@ -100,33 +94,9 @@ double correlator_cores(const Cluster& cluster, const std::string& host, const D
 std::uint64_t memory_needed(const Cluster& cluster, const std::string& host, const Demand& demand) {
   std::uint64_t bytes = 0;
   for (const NodeSpec& node : cluster.nodes) {
-    if (node.address.host == host) bytes += node_bytes(cluster, cluster.settings, node, demand);
+    if (node.address.host == host) bytes += node_bytes(cluster, node, demand);
   }
   return bytes;
-}
-
-std::optional<Shortage> find_shortage(const Cluster& cluster, const wire::Settings& settings,
-                                      std::uint32_t instruments) {
-  const Demand demand{.instruments = instruments, .screens = cluster.machines.screens};
-  std::map<std::string_view, std::uint64_t> bytes;
-  for (const NodeSpec& node : cluster.nodes) {
-    if (!cluster.machines.memory_gb.contains(node.address.host)) continue;
-    bytes[node.address.host] += node_bytes(cluster, settings, node, demand);
-  }
-  for (const auto& [host, has_gb] : cluster.machines.memory_gb) {
-    const double needed_gb = static_cast<double>(in_a_crash(bytes[host])) / 1e9;
-    if (needed_gb > has_gb) return Shortage{host, needed_gb};
-  }
-  return std::nullopt;
-}
-
-Machines declare(const Cluster& cluster, std::span<const Machine> machines, const Demand& demand) {
-  Machines declared{.screens = demand.screens};
-  for (const Machine& machine : machines) {
-    if (memory_needed(cluster, machine.host, demand) == 0) continue;
-    declared.memory_gb[machine.host] = memory_gb(machine);
-  }
-  return declared;
 }
 
 void require_fit(const Cluster& cluster, std::span<const Machine> machines, const Demand& demand) {
@@ -140,7 +110,7 @@ void require_fit(const Cluster& cluster, std::span<const Machine> machines, cons
     }
     const double needed_gb =
         static_cast<double>(in_a_crash(memory_needed(cluster, machine.host, demand))) / 1e9;
-    const unsigned has_gb = memory_gb(machine);
+    const unsigned has_gb = machine.memory_gb.value_or(kUsualGbPerCore * machine.cores);
     if (needed_gb <= has_gb) continue;
     throw Error(
         "{} would need {:.1f} GB of memory in a market crash, and {} {} GB: {}{}", machine.host,

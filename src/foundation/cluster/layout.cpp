@@ -17,8 +17,6 @@ constexpr std::size_t kPlentyOfMachines = 8;
 constexpr std::uint64_t kQuickPairsPerCore = 10'000'000;
 constexpr std::size_t kMachinesPerQuickStripe = 4;
 constexpr std::size_t kCopies = 2;
-/// A gateway's machine with this many cores has room for a judge and a publisher too.
-constexpr unsigned kCoresForAWholePath = 3;
 /// A second publisher on a machine shares its network and keeps the same windows again, so it is
 /// added only beyond the second figure.
 constexpr std::size_t kScreensPerPublisher = 2000;
@@ -42,11 +40,6 @@ struct Counts {
   std::size_t publishers;
 
   std::size_t nodes() const { return gateways + kCopies * stripes + judges + publishers; }
-
-  /// The machines that these fill if only judges and publishers share, and only with gateways.
-  std::size_t machines(bool have_room) const {
-    return nodes() - (have_room ? std::min(judges, gateways) + std::min(publishers, gateways) : 0);
-  }
 };
 
 Counts count_roles(Cluster cluster, std::span<const Machine> machines, const Demand& demand) {
@@ -66,7 +59,8 @@ Counts count_roles(Cluster cluster, std::span<const Machine> machines, const Dem
   return {
       .gateways = demand.gateways.value_or(plenty ? 5 : 3),
       .stripes = demand.stripes.value_or(stripes),
-      .judges = spares,
+      // Judges share the views among them, so a third helps as soon as there is one for it.
+      .judges = cluster.settings.views_size() >= 3 && machines.size() >= 3 ? 3 : spares,
       .publishers = std::max(
           {spares, divide_up(demand.screens, kMaxScreensPerPublisher) + 1,
            std::min(machines.size(), divide_up(demand.screens, kScreensPerPublisher) + 1)}),
@@ -80,11 +74,10 @@ struct Slot {
 };
 
 /// Places `count` nodes that stand in for each other: on different machines while there are any,
-/// and otherwise where there is most room. Those of `hosts` are placed already.
-std::vector<std::string> place(std::span<Slot> slots, std::size_t count, unsigned weight = 1,
-                               std::vector<std::string> hosts = {}) {
-  std::vector<std::size_t> placed;
-  for (const Slot& slot : slots) placed.push_back(std::ranges::count(hosts, slot.machine.host));
+/// and otherwise where there is most room.
+std::vector<std::string> place(std::span<Slot> slots, std::size_t count, unsigned weight = 1) {
+  std::vector<std::string> hosts;
+  std::vector<std::size_t> placed(slots.size());
   const auto crowding = [&](const Slot& slot) {
     return std::pair(placed[&slot - slots.data()], 1.0 * slot.load / slot.machine.cores);
   };
@@ -97,31 +90,12 @@ std::vector<std::string> place(std::span<Slot> slots, std::size_t count, unsigne
   return hosts;
 }
 
-/// Places a role that does best beside the gateways: one on each of the first `most_beside` of
-/// their machines that have room, and elsewhere as many as are then lacking of `count`.
-std::vector<std::string> place_beside(std::span<Slot> slots,
-                                      const std::vector<std::string>& gateways, std::size_t count,
-                                      std::size_t most_beside) {
-  std::vector<std::string> hosts;
-  for (const std::string& host : gateways) {
-    Slot& slot =
-        *std::ranges::find(slots, host, [](const Slot& each) { return each.machine.host; });
-    if (hosts.size() < most_beside && slot.machine.cores >= kCoresForAWholePath &&
-        std::ranges::count(hosts, host) == 0) {
-      hosts.push_back(host);
-      ++slot.load;
-    }
-  }
-  return place(slots, count, 1, std::move(hosts));
-}
-
 /// How many of the largest machines are kept for the roles that a version must pass through: one
 /// each while that leaves a third to the searchers, and in any case a core each and a machine for
 /// each copy of a stripe. If that leaves the searchers under a quarter, all are shared.
 std::size_t count_reserved(std::span<const Slot> slots, const Counts& counts) {
-  const std::size_t wanted = counts.machines(slots.front().machine.cores >= kCoresForAWholePath);
-  const std::size_t least =
-      std::max({counts.gateways, kCopies * counts.stripes, std::min(wanted, 2 * slots.size() / 3)});
+  const std::size_t least = std::max(
+      {counts.gateways, kCopies * counts.stripes, std::min(counts.nodes(), 2 * slots.size() / 3)});
   std::size_t reserved = 0;
   std::size_t cores = 0;
   while (reserved < slots.size() && (reserved < least || cores < counts.nodes())) {
@@ -220,11 +194,9 @@ void lay_out(Cluster& cluster, std::span<const Machine> machines, const Demand& 
     const std::vector<std::string> copies = place(reserved, kCopies);
     for (std::size_t i = 0; i < kCopies; ++i) correlators[i * counts.stripes + stripe] = copies[i];
   }
-  const auto& gateways = hosts[RoleKind::kGateway] = place(reserved, counts.gateways, 2);
-  // Any gateway may lead, and a judge on its machine saves two crossings. A publisher saves one.
-  hosts[RoleKind::kJudge] = place_beside(reserved, gateways, counts.judges, gateways.size());
-  hosts[RoleKind::kPublisher] =
-      place_beside(reserved, gateways, counts.publishers, counts.publishers);
+  hosts[RoleKind::kGateway] = place(reserved, counts.gateways, 2);
+  hosts[RoleKind::kJudge] = place(reserved, counts.judges);
+  hosts[RoleKind::kPublisher] = place(reserved, counts.publishers);
   std::vector<std::string>& searchers = hosts[RoleKind::kSearcher];
   searchers = place_searchers(farm, shared, demand.searchers);
   std::map<std::string, std::uint32_t> threads;

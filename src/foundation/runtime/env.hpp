@@ -16,7 +16,7 @@ namespace comove {
 /// called again. It may be dropped or replaced from inside that callback.
 using Handle = std::shared_ptr<void>;
 
-/// A thread for work that must not hold up the node's own. Jobs run one at a time, in order.
+/// A background thread for work that blocks, such as fsync. Jobs run one at a time, in order.
 class Lane {
  public:
   /// Waits for the running job, drops the rest, and calls no further `done`. Declare a lane after
@@ -28,33 +28,9 @@ class Lane {
   virtual void post(std::function<void()> work, std::function<void()> done) = 0;
 };
 
-class Crew;
-
-/// Threads for computing that no group and no acknowledgement waits for. They run only on cores
-/// that nothing else wants, and leave them at once. A job must not wait for a disk or a socket.
-class Background {
- public:
-  /// What happens to the jobs while the machine has no time to spare.
-  enum class Need {
-    /// They get an ordinary thread's share.
-    kTimely,
-    /// They wait, for however long.
-    kSpareTimeOnly,
-  };
-
-  /// Its lanes go first.
-  virtual ~Background() = default;
-
-  /// Its lanes take turns on its threads.
-  virtual std::unique_ptr<Lane> make_lane() = 0;
-
-  /// The same threads, for the jobs of those lanes to share their tasks with.
-  virtual Crew& crew() = 0;
-};
-
 /// All that a role knows of the world. src/foundation/system provides the real one and tests/sim a
 /// simulated one, so a role uses no other clock, socket, file or randomness, and no thread but a
-/// lane's, a Background's or those of a Crew of at most cores().
+/// lane's or those of a Crew of at most cores().
 ///
 /// Every callback runs on the node's one thread, and never from inside the call that set it up.
 class Env {
@@ -71,12 +47,8 @@ class Env {
   /// long computation can go on in slices.
   [[nodiscard]] virtual Handle after(Duration delay, std::function<void()> callback) = 0;
 
-  /// The same, or up to `leeway` sooner if that saves waking the thread for it.
-  [[nodiscard]] virtual Handle by(Duration delay, Duration leeway, std::function<void()> callback);
-
   /// Calls `callback` again and again, `period` after the end of the last call.
   [[nodiscard]] Handle every(Duration period, std::function<void()> callback);
-  [[nodiscard]] Handle every(Duration period, Duration leeway, std::function<void()> callback);
 
   /// Starts to connect. Frames sent meanwhile are queued; a failure arrives as on_close.
   virtual std::unique_ptr<Link> connect(const Address& address) = 0;
@@ -86,10 +58,6 @@ class Env {
                                       std::function<void(std::unique_ptr<Link>)> on_accept) = 0;
 
   virtual std::unique_ptr<Lane> make_lane(std::string_view name) = 0;
-
-  /// Up to `hands` of its threads work at once.
-  virtual std::unique_ptr<Background> make_background(std::string_view name, unsigned hands,
-                                                      Background::Need need) = 0;
 
   /// How many threads can work at once, for a Crew (base/crew.hpp). In a simulation it is one.
   virtual unsigned cores() const { return 1; }

@@ -18,8 +18,6 @@ constexpr Duration kReviewPeriod = 200ms;
 constexpr double kMemory = 5;
 /// A link with less than this share of a busy node's bytes gains less than its wake-ups cost.
 constexpr double kFairShare = 1.0 / 64;
-/// Links come back once the node's bytes have fallen under this share of a busy one's.
-constexpr double kCalmShare = 0.75;
 constexpr unsigned kMaxThreads = 4;
 
 }  // namespace
@@ -85,8 +83,7 @@ class LinkThreads::WatchedLink final : public Link {
 
   void move_to(Thread& thread) {
     thread_ = &thread;
-    static Metrics uncounted;
-    at_home_->move_to(thread.io, uncounted, [this](Handlers handlers, bool was_paused) {
+    at_home_->move_to(thread.io, [this](Handlers handlers, bool was_paused) {
       away_ =
           make_threaded_link(std::move(at_home_), owner_.home_, thread_->io, owner_.env_.metrics());
       away_->set_handlers(std::move(handlers));
@@ -94,23 +91,14 @@ class LinkThreads::WatchedLink final : public Link {
     });
   }
 
-  void bring_home() {
-    if (!away_) return;
-    away_->bring_home([this](std::unique_ptr<MovableLink> link) {
-      at_home_ = std::move(link);
-      away_.reset();
-      thread_ = nullptr;
-    });
-  }
-
  private:
-  Link& link() const { return at_home_ ? static_cast<Link&>(*at_home_) : *away_; }
+  Link& link() const { return at_home_ ? *at_home_ : *away_; }
 
   LinkThreads& owner_;
   std::list<WatchedLink*>::iterator place_;
   /// Exactly one of these two is set.
   std::unique_ptr<MovableLink> at_home_;
-  std::unique_ptr<ThreadedLink> away_;
+  std::unique_ptr<Link> away_;
   Thread* thread_ = nullptr;
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t measured_bytes_ = 0;
@@ -141,9 +129,6 @@ void LinkThreads::review() {
     ++moved;
   }
   env_.metrics().set("threaded_links", moved);
-  if (bytes_per_s < kCalmShare * busy_bytes_per_s_) {
-    for (WatchedLink* link : links_) link->bring_home();
-  }
   if (bytes_per_s < busy_bytes_per_s_) return;
   for (WatchedLink* link : links_) {
     if (!link->may_move() || link->bytes_per_s() < kFairShare * busy_bytes_per_s_) continue;

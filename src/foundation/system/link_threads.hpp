@@ -17,8 +17,7 @@ namespace comove {
 ///
 /// A thread costs each message two more wake-ups, so a link starts on the loop, and a quiet node
 /// has no such threads. Once the node's links together are busy, those that carry a fair share of
-/// the bytes move to the threads. They come back when the node has calmed down, as after a
-/// backfill.
+/// the bytes move to the threads, and they stay there until they close.
 class LinkThreads {
  public:
   /// The node is busy at `busy_bytes_per_s`, sent and received. With 0, every link moves.

@@ -4,22 +4,20 @@
 
 #include <utility>
 
-#include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/ssl/context.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <csignal>
 #include <optional>
 
 #include "base/cores.hpp"
 #include "base/error.hpp"
 #include "system/folder_disk.hpp"
-#include "system/idle_background.hpp"
 #include "system/link_threads.hpp"
 #include "system/tcp_link.hpp"
 #include "system/tcp_listener.hpp"
 #include "system/thread_lane.hpp"
-#include "system/timers.hpp"
 
 namespace comove {
 
@@ -30,18 +28,14 @@ struct SystemEnv::Parts {
   std::optional<asio::ssl::context> client_tls;
   std::optional<asio::ssl::context> server_tls;
   asio::io_context io{1};
-  Timers timers{io};
   std::unique_ptr<Disk> disk;
   Metrics discarded_metrics;
   Metrics* metrics = &discarded_metrics;
   // After `io`, to which its threads post.
   std::optional<LinkThreads> link_threads;
-  /// If there are any, the threads are only for links to these.
-  std::vector<Address> threaded_peers;
 
-  std::unique_ptr<Link> watch(std::unique_ptr<MovableLink> link, const Address& dialled = {}) {
+  std::unique_ptr<Link> watch(std::unique_ptr<MovableLink> link) {
     if (!link_threads) return link;
-    if (!threaded_peers.empty() && std::ranges::count(threaded_peers, dialled) == 0) return link;
     return link_threads->watch(std::move(link));
   }
 };
@@ -69,10 +63,7 @@ SystemEnv::~SystemEnv() = default;
 
 void SystemEnv::run() {
   const auto busy = asio::make_work_guard(io());
-  do {
-    io().poll();
-    parts_->timers.review();
-  } while (io().run_one() > 0);
+  io().run();
   io().restart();
 }
 
@@ -90,11 +81,6 @@ Handle SystemEnv::on_interrupt(std::function<void()> callback) {
 
 void SystemEnv::use_link_threads(double busy_bytes_per_s) {
   parts_->link_threads.emplace(*this, io(), busy_bytes_per_s);
-}
-
-void SystemEnv::use_link_threads_for(std::vector<Address> peers) {
-  parts_->threaded_peers = std::move(peers);
-  use_link_threads(0);
 }
 
 asio::io_context& SystemEnv::io() { return parts_->io; }
@@ -130,17 +116,16 @@ Handle SystemEnv::after(Duration delay, std::function<void()> callback) {
     });
     return owned;
   }
-  return by(delay, {}, std::move(callback));
-}
-
-Handle SystemEnv::by(Duration delay, Duration leeway, std::function<void()> callback) {
-  const Instant from = now();
-  return parts_->timers.add(from + std::min(delay, Instant::max() - from), leeway,
-                            std::move(callback));
+  auto timer = std::make_shared<asio::steady_timer>(io(), delay);
+  // A timer that has already fired cannot be cancelled, so the handler looks for itself.
+  timer->async_wait([alive = std::weak_ptr(timer), callback = std::move(callback)](auto) {
+    if (!alive.expired()) callback();
+  });
+  return timer;
 }
 
 std::unique_ptr<Link> SystemEnv::connect(const Address& address) {
-  return parts_->watch(dial_tcp(io(), client_tls(), metrics(), address), address);
+  return parts_->watch(dial_tcp(io(), client_tls(), metrics(), address));
 }
 
 Handle SystemEnv::listen(const Address& address,
@@ -156,11 +141,6 @@ Handle SystemEnv::listen(const Address& address,
 
 std::unique_ptr<Lane> SystemEnv::make_lane(std::string_view name) {
   return make_thread_lane(name, [this](std::function<void()> done) { post(std::move(done)); });
-}
-
-std::unique_ptr<Background> SystemEnv::make_background(std::string_view name, unsigned hands,
-                                                       Background::Need need) {
-  return make_idle_background(*this, io(), name, hands, need);
 }
 
 unsigned SystemEnv::cores() const { return count_cores(); }

@@ -3,7 +3,6 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
-#include <vector>
 
 #include "cluster/cluster.hpp"
 #include "runtime/env.hpp"
@@ -37,8 +36,6 @@ class SystemEnv final : public Env {
   /// From now on, links that are made may move to other threads, whenever all of them together
   /// carry this many bytes a second. Their handlers are still called by run().
   void use_link_threads(double busy_bytes_per_s);
-  /// Instead of that: the links that are dialled to these nodes always move, and no others.
-  void use_link_threads_for(std::vector<Address> peers);
 
   boost::asio::io_context& io();
   /// Null without credentials. The client's trusts only the cluster's authority; the server's is
@@ -50,13 +47,10 @@ class SystemEnv final : public Env {
   UnixNanos wall_clock() const override;
   std::uint64_t entropy() override;
   Handle after(Duration delay, std::function<void()> callback) override;
-  Handle by(Duration delay, Duration leeway, std::function<void()> callback) override;
   std::unique_ptr<Link> connect(const Address& address) override;
   Handle listen(const Address& address,
                 std::function<void(std::unique_ptr<Link>)> on_accept) override;
   std::unique_ptr<Lane> make_lane(std::string_view name) override;
-  std::unique_ptr<Background> make_background(std::string_view name, unsigned hands,
-                                              Background::Need need) override;
   unsigned cores() const override;
   Disk& disk() override;
   Metrics& metrics() override;

@@ -7,6 +7,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
 #include <deque>
 #include <optional>
 
@@ -24,12 +25,7 @@ using boost::system::error_code;
 
 constexpr Duration kLinger = 1s;
 constexpr std::size_t kMaxFramesPerWrite = 64;
-/// A link writes this much in one turn of the loop, and each write counts for kWriteCostBytes more.
-/// So a few frames go out the moment that they are sent, and a flood of them shares its writes.
-constexpr std::size_t kTurnBytes = 512 << 10;
-constexpr std::size_t kWriteCostBytes = 64 << 10;
-/// The peer decrypts one such piece while the next is being encrypted.
-constexpr std::size_t kMaxEncryptedPerWrite = 128 << 10;
+constexpr std::size_t kMaxEncryptedPerWrite = 256 << 10;
 // Callers are sent keepalives, so this is how long a vanished one holds its place.
 constexpr unsigned kCallerTimeoutMs = 20'000;
 
@@ -94,20 +90,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   /// `on_moved` gets the successor of this connection, which is then closed in silence.
-  void move_to(asio::io_context& io, Metrics& metrics,
-               std::function<void(std::shared_ptr<Connection>)> on_moved) {
+  void move_to(asio::io_context& io, std::function<void(std::shared_ptr<Connection>)> on_moved) {
     if (state_ != State::kOpen) return;
-    move_ = {&io, &metrics, std::move(on_moved)};
+    move_ = {&io, std::move(on_moved)};
     soon([this] { go_on_moving(); });
   }
 
   bool is_paused() const { return paused_; }
 
-  void resume(std::deque<wire::Message> undelivered) {
-    std::ranges::move(undelivered_, std::back_inserter(undelivered));
-    undelivered_ = std::move(undelivered);
+  void resume() {
     write();
-    soon([this] { deliver(); });
+    deliver();
   }
 
   std::shared_ptr<const Link::Handlers> handlers;
@@ -121,7 +114,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   struct Move {
     asio::io_context* io = nullptr;
-    Metrics* metrics = nullptr;
     std::function<void(std::shared_ptr<Connection>)> on_moved;
   };
 
@@ -153,7 +145,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void start() {
     error_code ignored;
     socket_.set_option(tcp::no_delay(true), ignored);  // NOLINT(bugprone-unused-return-value)
-    socket_.non_blocking(true, ignored);               // NOLINT(bugprone-unused-return-value)
     connected_ = true;
     if (tls_) return decrypt();
     write();
@@ -161,10 +152,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void read() {
-    if (!connected_ || reading_) return;
-    if (move_) return soon([this] { go_on_moving(); });
-    if (paused_ && state_ == State::kOpen && !is_shaking_hands()) return;
+    if (!connected_ || reading_ || (paused_ && state_ == State::kOpen && !is_shaking_hands()))
+      return;
     if (read_error_) return soon([this] { fail(describe(read_error_)); });
+    if (move_ && !writing_) return soon([this] { go_on_moving(); });
     reading_ = true;
     const std::span<char> space = tls_ ? tls_->space() : reader.space();
     socket_.async_read_some(asio::buffer(space.data(), space.size()),
@@ -182,16 +173,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
     tls_ ? decrypt() : deliver();
   }
 
-  /// A read and a wait for room are cancelled, and the end of either leads back here.
+  /// A write is left to finish, and a read is cancelled. The end of either leads back here.
   void go_on_moving() {
-    if (!move_ || state_ != State::kOpen) return;
+    if (!move_ || state_ != State::kOpen || writing_) return;
     error_code error;
-    if (reading_ || awaits_room_) return void(socket_.cancel(error));
+    if (reading_) return void(socket_.cancel(error));
     const tcp protocol = socket_.local_endpoint(error).protocol();
+    static Metrics uncounted;
     auto next = std::make_shared<Connection>(tcp::socket(*move_->io, protocol, socket_.release()),
-                                             nullptr, *move_->metrics, 0);
-    next->socket_.non_blocking(true, error);  // NOLINT(bugprone-unused-return-value)
-    next->undelivered_ = std::move(undelivered_);
+                                             nullptr, uncounted, 0);
     next->reader = std::move(reader);
     next->peer = peer;
     next->backlog_bytes = backlog_bytes.load();
@@ -199,9 +189,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     next->tls_ = std::move(tls_);
     next->outbox_ = std::move(outbox_);
     next->front_written_ = front_written_;
-    next->encrypted_bytes_ = encrypted_bytes_;
     next->read_error_ = read_error_;
-    next->write_error_ = write_error_;
     next->connected_ = next->has_shaken_hands_ = true;
     state_ = State::kClosed;
     std::exchange(move_, std::nullopt)->on_moved(std::move(next));
@@ -230,13 +218,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (state_ == State::kOpen) reader.filled(bytes);
   }
 
-  std::optional<wire::Message> next_message() {
-    if (undelivered_.empty()) return reader.next();
-    std::optional<wire::Message> message = std::move(undelivered_.front());
-    undelivered_.pop_front();
-    return message;
-  }
-
   void deliver() {
     const Instant turn_ends = std::chrono::steady_clock::now() + kClientTurn;
     try {
@@ -245,7 +226,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
         if (reader.expects_client() && std::chrono::steady_clock::now() > turn_ends) {
           return soon([this] { deliver(); });
         }
-        auto message = next_message();
+        auto message = reader.next();
         if (!message) break;
         metrics_.add("received_messages", 1);
         if (message->has_refusal()) {
@@ -262,70 +243,45 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (state_ != State::kClosed) read();
   }
 
-  /// Gives the socket all that it and this turn have room for, and sees to the rest later.
   void write() {
-    if (!connected_ || awaits_room_ || write_error_ || state_ == State::kClosed) return;
+    if (!connected_ || writing_) return;
     if (move_) return soon([this] { go_on_moving(); });
-    error_code error;
-    while (!error && turn_bytes_ < kTurnBytes && has_output()) {
-      if (turn_bytes_ == 0) soon([this] { end_turn(); });
-      turn_bytes_ += kWriteCostBytes + (tls_ ? write_encrypted(error) : write_plain(error));
+    const std::size_t encrypted = tls_ ? encrypt() : 0;
+    if (tls_ && !tls_->output().empty()) {
+      writing_ = true;
+      const auto bytes = std::make_shared<std::string>(std::exchange(tls_->output(), {}));
+      asio::async_write(socket_, asio::buffer(*bytes), whole,
+                        [self = shared_from_this(), bytes, encrypted](error_code error, auto) {
+                          self->wrote(error, encrypted);
+                        });
+    } else if (!tls_ && !outbox_.empty()) {
+      writing_ = true;
+      socket_.async_write_some(unwritten(),
+                               [self = shared_from_this()](error_code error, auto bytes) {
+                                 self->drop_written(bytes);
+                                 self->wrote(error, bytes);
+                               });
+    } else if (outbox_.empty() && state_ == State::kFinishing && !is_shaking_hands()) {
+      error_code ignored;
+      socket_.shutdown(tcp::socket::shutdown_send, ignored);  // NOLINT
     }
-    if (error == asio::error::would_block) return await_room();
-    if (error) return fail_writing(error);
-    if (state_ == State::kFinishing && !is_shaking_hands() && !has_output()) {
-      socket_.shutdown(tcp::socket::shutdown_send, error);  // NOLINT(bugprone-unused-return-value)
-    }
   }
 
-  void end_turn() {
-    turn_bytes_ = 0;
-    write();
+  /// Asio would otherwise write 64 KiB in each turn.
+  static std::size_t whole(error_code error, std::size_t /*written*/) {
+    return error ? 0 : 2 * kMaxEncryptedPerWrite;
   }
 
-  void await_room() {
-    awaits_room_ = true;
-    socket_.async_wait(tcp::socket::wait_write, [self = shared_from_this()](error_code error) {
-      self->awaits_room_ = false;
-      if (error && error != asio::error::operation_aborted) return self->fail(describe(error));
-      self->write();
-    });
-  }
-
-  /// The reader reports the end, after any refusal that the peer sent before it. A paused link has
-  /// no reader.
-  void fail_writing(error_code error) {
-    write_error_ = error;
-    if (paused_) soon([this] { fail(describe(write_error_)); });
-  }
-
-  bool has_output() const {
-    return (tls_ && !tls_->output().empty()) || (!outbox_.empty() && !is_shaking_hands());
-  }
-
-  std::size_t write_plain(error_code& error) {
-    const std::size_t bytes = socket_.write_some(unwritten(), error);
-    drop_written(bytes);
-    backlog_bytes -= bytes;
-    return bytes;
-  }
-
-  std::size_t write_encrypted(error_code& error) {
-    if (tls_->output().empty()) encrypt(error);
-    if (error) return 0;
-    const std::size_t bytes = socket_.write_some(asio::buffer(tls_->output()), error);
-    tls_->drained(bytes);
-    if (tls_->output().empty()) backlog_bytes -= std::exchange(encrypted_bytes_, 0);
-    return bytes;
-  }
-
-  /// Moves bytes from the outbox to the codec's output.
-  void encrypt(error_code& error) {
-    while (!error && !outbox_.empty() && encrypted_bytes_ < kMaxEncryptedPerWrite) {
-      const std::size_t bytes = tls_->encrypt(unwritten(), error);
+  /// Moves bytes from the outbox to the codec's output, and returns how many.
+  std::size_t encrypt() {
+    std::size_t total = 0;
+    error_code status;
+    while (has_shaken_hands_ && !status && !outbox_.empty() && total < kMaxEncryptedPerWrite) {
+      const std::size_t bytes = tls_->encrypt(unwritten(), status);
       drop_written(bytes);
-      encrypted_bytes_ += bytes;
+      total += bytes;
     }
+    return total;
   }
 
   std::vector<asio::const_buffer> unwritten() const {
@@ -343,6 +299,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
       front_written_ -= outbox_.front()->size();
       outbox_.pop_front();
     }
+  }
+
+  void wrote(error_code error, std::size_t bytes) {
+    // The reader reports the end, after any refusal that the peer sent before it. A paused link has
+    // no reader.
+    write_error_ = error;
+    if (error) return paused_ ? fail(describe(error)) : void();
+    writing_ = false;
+    backlog_bytes -= bytes;
+    if (state_ != State::kClosed) write();
   }
 
   void fail(std::string_view reason) {
@@ -365,13 +331,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::unique_ptr<TlsCodec> tls_;
   tcp::resolver resolver_;
   asio::steady_timer linger_;
-  std::deque<wire::Message> undelivered_;
   std::deque<wire::Frame> outbox_;
   std::size_t front_written_ = 0;
-  /// How much of the backlog has left the outbox for the codec's output.
-  std::size_t encrypted_bytes_ = 0;
-  /// What this turn's writes count for against kTurnBytes.
-  std::size_t turn_bytes_ = 0;
   error_code read_error_;
   error_code write_error_;
   std::optional<Move> move_;
@@ -379,7 +340,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool connected_ = false;
   bool has_shaken_hands_ = false;
   bool reading_ = false;
-  bool awaits_room_ = false;
+  bool writing_ = false;
   bool paused_ = false;
 };
 
@@ -406,16 +367,14 @@ class TcpLink final : public MovableLink {
   void expect_client() override { connection_->reader.expect_client(); }
   std::string peer() const override { return connection_->peer; }
 
-  void move_to(asio::io_context& io, Metrics& metrics, OnMoved on_moved) override {
-    connection_->move_to(io, metrics, [this, on_moved = std::move(on_moved)](auto successor) {
+  void move_to(asio::io_context& io, OnMoved on_moved) override {
+    connection_->move_to(io, [this, on_moved = std::move(on_moved)](auto successor) {
       const auto old = std::exchange(connection_, std::move(successor));
       const auto handlers = std::exchange(old->handlers, nullptr);
       on_moved(handlers ? *handlers : Handlers{}, old->is_paused());
     });
   }
-  void resume(std::deque<wire::Message> undelivered) override {
-    connection_->resume(std::move(undelivered));
-  }
+  void resume() override { connection_->resume(); }
   std::size_t last_frame_bytes() const override { return connection_->reader.last_frame_bytes(); }
 
  private:

@@ -5,7 +5,6 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl/context.hpp>
-#include <deque>
 #include <functional>
 #include <memory>
 
@@ -25,12 +24,13 @@ class MovableLink : public Link {
   /// Gives back what the link leaves behind.
   using OnMoved = std::function<void(Handlers handlers, bool was_paused)>;
 
-  /// Stops within a few turns of its loop, and then calls `on_moved`, unless it has closed or is
-  /// gone. From then on it belongs to the thread that runs `io`, and counts in those `metrics`.
-  virtual void move_to(boost::asio::io_context& io, Metrics& metrics, OnMoved on_moved) = 0;
+  /// Stops at the next point at which no read or write is under way, and then calls `on_moved`,
+  /// unless it has closed or is gone. From then on it belongs to the thread that runs `io`, and
+  /// counts nothing in the metrics. Call it once.
+  virtual void move_to(boost::asio::io_context& io, OnMoved on_moved) = 0;
 
-  /// Goes on after a move, and first delivers these messages, which it had parsed before.
-  virtual void resume(std::deque<wire::Message> undelivered) = 0;
+  /// Goes on after the move.
+  virtual void resume() = 0;
 
   /// The length of the last frame that it has delivered, with its header, or 0.
   virtual std::size_t last_frame_bytes() const = 0;

@@ -1,9 +1,13 @@
 #include "system/thread_lane.hpp"
 
-#include <deque>
+#include <pthread.h>
+
 #include <utility>
 
-#include "base/workers.hpp"
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <deque>
+#include <string>
 
 namespace comove {
 namespace {
@@ -11,11 +15,16 @@ namespace {
 class ThreadLane final : public Lane {
  public:
   ThreadLane(std::string_view name, std::function<void(std::function<void()>)> to_node)
-      : to_node_(std::move(to_node)), thread_(name, 1) {}
+      : to_node_(std::move(to_node)) {
+    constexpr std::size_t kMaxThreadName = 15;
+    boost::asio::post(thread_, [label = std::string(name.substr(0, kMaxThreadName))] {
+      pthread_setname_np(pthread_self(), label.c_str());
+    });
+  }
 
   void post(std::function<void()> work, std::function<void()> done) override {
     waiting_->push_back(std::move(done));
-    thread_.post([this, work = std::move(work), alive = std::weak_ptr(waiting_)] {
+    boost::asio::post(thread_, [this, work = std::move(work), alive = std::weak_ptr(waiting_)] {
       work();
       to_node_([alive] {
         const auto waiting = alive.lock();
@@ -32,7 +41,7 @@ class ThreadLane final : public Lane {
   // The `done` callbacks never leave the node's thread, so neither does what they own.
   std::shared_ptr<std::deque<std::function<void()>>> waiting_ =
       std::make_shared<std::deque<std::function<void()>>>();
-  Workers thread_;
+  boost::asio::thread_pool thread_{1};
 };
 
 }  // namespace

@@ -29,10 +29,10 @@ struct News {
 
 /// Carries frames from the node's thread ("home") to the link's ("away"), and messages back. Each
 /// method runs on one of the two, and each member belongs to one or to the mutex.
-class ThreadChannel : public std::enable_shared_from_this<ThreadChannel> {
+class Ferry : public std::enable_shared_from_this<Ferry> {
  public:
-  ThreadChannel(std::unique_ptr<MovableLink> link, asio::io_context& home, asio::io_context& away,
-                Metrics& metrics)
+  Ferry(std::unique_ptr<MovableLink> link, asio::io_context& home, asio::io_context& away,
+        Metrics& metrics)
       : home_(home),
         away_(away),
         metrics_(metrics),
@@ -46,36 +46,30 @@ class ThreadChannel : public std::enable_shared_from_this<ThreadChannel> {
     go(away_, [this] {
       link_->set_handlers({[this](wire::Message& message) { hear(message); },
                            [this](std::string_view reason) { hear_end(reason); }});
-      link_->resume({});
+      link_->resume();
     });
   }
 
   void send(wire::Frame frame) {
     if (!is_open_) return;
+    metrics_.add("sent_messages", 1);
+    metrics_.add("sent_bytes", frame->size());
+    unsent_bytes_ += frame->size();
     const std::scoped_lock lock{mutex_};
+    if (unsent_.empty()) go(away_, [this] { pass_frames(); });
+    unsent_.push_back(std::move(frame));
     // As on one thread, a paused link learns of its end by writing.
     if (const auto& end = taken_.end ? taken_.end : posted_.end; paused_ && end) {
       go(home_, [this, reason = *end] { return paused_ ? close(reason) : void(); });
     }
-    if (return_) {
-      return_->backlog_bytes += frame->size();
-      return tell_link([frame = std::move(frame)](Link& link) { link.send(frame); });
-    }
-    metrics_.add("sent_messages", 1);
-    metrics_.add("sent_bytes", frame->size());
-    unsent_bytes_ += frame->size();
-    if (unsent_.empty()) go(away_, [this] { pass_frames(); });
-    unsent_.push_back(std::move(frame));
   }
 
   /// A frame is in the link's count before it leaves ours, so it is never missed.
   std::size_t backlog_bytes() const {
-    if (return_) return return_->backlog_bytes;
     const std::size_t unsent = unsent_bytes_;
     return is_open_ ? unsent + counters_.backlog_bytes() : 0;
   }
   std::uint64_t received_bytes() const {
-    if (return_) return return_->received_bytes;
     return is_open_ ? counters_.received_bytes() : counted_bytes_;
   }
 
@@ -85,26 +79,12 @@ class ThreadChannel : public std::enable_shared_from_this<ThreadChannel> {
 
   /// Runs `action` on the link's thread, after the frames that were sent before.
   void tell_link(std::function<void(Link&)> action) {
-    if (!is_open_) return;
-    if (return_) return return_->actions.push_back(std::move(action));
-    go(away_, [this, action = std::move(action)] { action(*link_); });
-  }
-
-  void bring_home(ThreadedLink::OnReturned on_returned) {
-    if (!is_open_ || return_) return;
-    return_ = Return{std::move(on_returned), backlog_bytes(), received_bytes(), {}};
-    go(away_, [this] {
-      link_->move_to(home_, metrics_, [this](const Link::Handlers& /*ours*/, bool /*was_paused*/) {
-        has_left_ = true;
-        post_news();
-        go(home_, [this] { hand_back(); });
-      });
-    });
+    if (is_open_) go(away_, [this, action = std::move(action)] { action(*link_); });
   }
 
   /// Calls on_close, if there are still handlers.
   void close(std::string_view reason) {
-    if (std::exchange(is_open_, false)) go(away_, [this] { drop_link(); });
+    if (std::exchange(is_open_, false)) go(away_, [this] { link_.reset(); });
     const auto last = std::exchange(handlers, nullptr);
     if (last && last->on_close) last->on_close(reason);
   }
@@ -112,15 +92,6 @@ class ThreadChannel : public std::enable_shared_from_this<ThreadChannel> {
   std::shared_ptr<const Link::Handlers> handlers;
 
  private:
-  /// The link is on its way home, and meanwhile neither thread may be asked about it.
-  struct Return {
-    ThreadedLink::OnReturned on_returned;
-    std::size_t backlog_bytes = 0;
-    std::uint64_t received_bytes = 0;
-    /// What the link has yet to be told.
-    std::vector<std::function<void(Link&)>> actions;
-  };
-
   void go(asio::io_context& where, auto action) {
     asio::post(where, [self = shared_from_this(), action = std::move(action)] { action(); });
   }
@@ -164,32 +135,7 @@ class ThreadChannel : public std::enable_shared_from_this<ThreadChannel> {
     if (taken_.bytes >= kMaxReadAheadBytes) tell_link([](Link& link) { link.set_paused(false); });
   }
 
-  void hand_back() {
-    if (!std::exchange(is_open_, false)) return;
-    metrics_.add("received_bytes", link_->received_bytes() - counted_bytes_);
-    {
-      const std::scoped_lock lock{mutex_};
-      std::ranges::move(posted_.messages, std::back_inserter(taken_.messages));
-    }
-    for (const auto& action : return_->actions) action(*link_);
-    link_->set_handlers(handlers ? *handlers : Link::Handlers{});
-    link_->set_paused(paused_);
-    link_->resume(std::move(taken_.messages));
-    return_->on_returned(std::move(link_));
-  }
-
   // Away.
-
-  /// On the thread that the link now belongs to. Home has closed, and changes `return_` no more.
-  void drop_link() {
-    const auto drop = [this] {
-      if (return_) {
-        for (const auto& action : return_->actions) action(*link_);
-      }
-      link_.reset();
-    };
-    has_left_ ? go(home_, drop) : drop();
-  }
 
   void pass_frames() {
     std::vector<wire::Frame> frames;
@@ -222,7 +168,7 @@ class ThreadChannel : public std::enable_shared_from_this<ThreadChannel> {
     posted_.bytes += heard_.bytes;
     if (heard_.end) posted_.end = heard_.end;
     heard_ = {};
-    if (!has_left_ && link_ && posted_.bytes >= kMaxReadAheadBytes) link_->set_paused(true);
+    if (link_ && posted_.bytes >= kMaxReadAheadBytes) link_->set_paused(true);
     if (std::exchange(is_home_idle_, false)) go(home_, [this] { deliver(); });
   }
 
@@ -237,12 +183,10 @@ class ThreadChannel : public std::enable_shared_from_this<ThreadChannel> {
   bool is_open_ = true;
   bool paused_ = false;
   bool has_turn_ = false;
-  std::optional<Return> return_;
 
-  // Away's, but the link is home's once it has left.
+  // Away's.
   std::unique_ptr<MovableLink> link_;
   News heard_;
-  bool has_left_ = false;
 
   std::atomic<std::size_t> unsent_bytes_ = 0;
   std::mutex mutex_;
@@ -252,46 +196,44 @@ class ThreadChannel : public std::enable_shared_from_this<ThreadChannel> {
   bool is_home_idle_ = true;
 };
 
-class ChannelLink final : public ThreadedLink {
+class ThreadedLink final : public Link {
  public:
-  ChannelLink(std::shared_ptr<ThreadChannel> channel, std::string peer)
-      : channel_(std::move(channel)), peer_(std::move(peer)) {
-    channel_->start();
+  ThreadedLink(std::shared_ptr<Ferry> ferry, std::string peer)
+      : ferry_(std::move(ferry)), peer_(std::move(peer)) {
+    ferry_->start();
   }
-  ChannelLink(const ChannelLink&) = delete;
-  ChannelLink& operator=(const ChannelLink&) = delete;
-  ~ChannelLink() override {  // NOLINT(bugprone-exception-escape)
-    channel_->handlers.reset();
-    channel_->close({});
+  ThreadedLink(const ThreadedLink&) = delete;
+  ThreadedLink& operator=(const ThreadedLink&) = delete;
+  ~ThreadedLink() override {  // NOLINT(bugprone-exception-escape)
+    ferry_->handlers.reset();
+    ferry_->close({});
   }
 
   void set_handlers(Handlers handlers) override {
-    channel_->handlers = std::make_shared<const Handlers>(std::move(handlers));
+    ferry_->handlers = std::make_shared<const Handlers>(std::move(handlers));
   }
-  void send(wire::Frame frame) override { channel_->send(std::move(frame)); }
-  std::size_t backlog_bytes() const override { return channel_->backlog_bytes(); }
-  std::uint64_t received_bytes() const override { return channel_->received_bytes(); }
-  void set_paused(bool paused) override { channel_->set_paused(paused); }
+  void send(wire::Frame frame) override { ferry_->send(std::move(frame)); }
+  std::size_t backlog_bytes() const override { return ferry_->backlog_bytes(); }
+  std::uint64_t received_bytes() const override { return ferry_->received_bytes(); }
+  void set_paused(bool paused) override { ferry_->set_paused(paused); }
   void set_max_frame_bytes(std::size_t bytes) override {
-    channel_->tell_link([bytes](Link& link) { link.set_max_frame_bytes(bytes); });
+    ferry_->tell_link([bytes](Link& link) { link.set_max_frame_bytes(bytes); });
   }
-  void expect_client() override { channel_->tell_link(&Link::expect_client); }
+  void expect_client() override { ferry_->tell_link(&Link::expect_client); }
   std::string peer() const override { return peer_; }
-  void bring_home(OnReturned on_returned) override { channel_->bring_home(std::move(on_returned)); }
 
  private:
-  std::shared_ptr<ThreadChannel> channel_;
+  std::shared_ptr<Ferry> ferry_;
   std::string peer_;
 };
 
 }  // namespace
 
-std::unique_ptr<ThreadedLink> make_threaded_link(std::unique_ptr<MovableLink> moved,
-                                                 asio::io_context& home, asio::io_context& away,
-                                                 Metrics& metrics) {
+std::unique_ptr<Link> make_threaded_link(std::unique_ptr<MovableLink> moved, asio::io_context& home,
+                                         asio::io_context& away, Metrics& metrics) {
   std::string peer = moved->peer();
-  return std::make_unique<ChannelLink>(
-      std::make_shared<ThreadChannel>(std::move(moved), home, away, metrics), std::move(peer));
+  return std::make_unique<ThreadedLink>(
+      std::make_shared<Ferry>(std::move(moved), home, away, metrics), std::move(peer));
 }
 
 }  // namespace comove

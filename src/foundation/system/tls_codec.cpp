@@ -38,13 +38,6 @@ std::size_t TlsCodec::encrypt(std::span<const asio::const_buffer> buffers, Statu
   return stream_.write_some(buffers, status);
 }
 
-void TlsCodec::drained(std::size_t bytes) {
-  drained_ += bytes;
-  if (!output().empty()) return;
-  stream_.next_layer().output.clear();
-  drained_ = 0;
-}
-
 std::size_t TlsCodec::Wire::read_some(asio::mutable_buffer into, Status& status) {
   const std::size_t bytes = asio::buffer_copy(into, unread);
   unread += bytes;

@@ -5,7 +5,6 @@
 #include <cstddef>
 #include <span>
 #include <string>
-#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -34,12 +33,8 @@ class TlsCodec {
   /// Takes some of `buffers`, and returns how many bytes that was.
   std::size_t encrypt(std::span<const boost::asio::const_buffer> buffers, Status& status);
 
-  /// The bytes for the peer that the calls above have made, and that it has yet to be sent.
-  std::string_view output() const {
-    return std::string_view(stream_.next_layer().output).substr(drained_);
-  }
-  /// The first `bytes` of output() have been sent.
-  void drained(std::size_t bytes);
+  /// The bytes for the peer that the calls above have made. The caller empties it.
+  std::string& output() { return stream_.next_layer().output; }
 
  private:
   /// What Asio's stream takes for its socket.
@@ -60,7 +55,6 @@ class TlsCodec {
   boost::asio::ssl::stream<Wire> stream_;
   boost::asio::ssl::stream_base::handshake_type side_ = boost::asio::ssl::stream_base::server;
   std::vector<char> input_;
-  std::size_t drained_ = 0;
 };
 
 }  // namespace comove

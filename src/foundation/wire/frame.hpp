@@ -3,9 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <string>
-#include <string_view>
 
 #include "base/quote.hpp"
 #include "comove/message.pb.h"
@@ -15,7 +13,7 @@ namespace comove::wire {
 inline constexpr std::uint32_t kProtocol = 1;
 /// Callers that write to the log say this instead. It rises with the format of the records, so that
 /// a gateway is never handed a record or a result that it would misread.
-inline constexpr std::uint32_t kWritersProtocol = 3;
+inline constexpr std::uint32_t kWritersProtocol = 2;
 inline constexpr std::size_t kFrameHeaderBytes = 4;
 /// The bound on a frame from a caller that has not yet been admitted.
 inline constexpr std::size_t kMaxHelloBytes = 4096;
@@ -29,12 +27,6 @@ static_assert(kMaxFrameBytes > std::size_t{kMaxInstruments} * (kMaxInstruments /
 using Frame = std::shared_ptr<const std::string>;
 
 Frame encode(const Message& message);
-
-/// The frame of an ArchiveMessage whose `field` holds a message that is encoded already.
-Frame encode_archive(int field, std::string_view encoded);
-
-/// The bytes of the first `field` in an encoded message, if that holds a message or text.
-std::optional<std::string_view> find_field(std::string_view encoded, int field);
 
 Message refusal(std::string reason);
 

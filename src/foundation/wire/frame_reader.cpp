@@ -6,7 +6,6 @@
 
 #include "base/error.hpp"
 #include "wire/client_frame.hpp"
-#include "wire/long_columns.hpp"
 
 namespace comove::wire {
 namespace {
@@ -45,10 +44,9 @@ std::optional<Message> FrameReader::next() {
   if (end_ - begin_ < kFrameHeaderBytes + size) return std::nullopt;
   last_frame_bytes_ = kFrameHeaderBytes + size;
   begin_ += last_frame_bytes_;
-  const std::string_view bytes{reinterpret_cast<const char*>(body), size};
-  if (expects_client_) check_client_frame(bytes);
+  if (expects_client_) check_client_frame({reinterpret_cast<const char*>(body), size});
   std::optional<Message> message(std::in_place);
-  if (!parse(bytes, *message)) {
+  if (!message->ParseFromArray(body, static_cast<int>(size))) {
     throw Error("a frame of {} bytes is not a comove message", size);
   }
   return message;

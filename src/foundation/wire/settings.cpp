@@ -110,10 +110,9 @@ std::string crowding_notice(const Step& step) {
   const bool is_planned = step.slot_limit() != 0 && step.slot_limit() < kMaxInstruments;
   return fmt::format("{} instruments have no edges, because there is room for only {}: {}",
                      step.left_out(), is_planned ? step.slot_limit() : kMaxInstruments,
-                     is_planned
-                         ? "remove a view, or give the cluster more memory or stripes, say so "
-                           "in its file (`memory_gb`, `stripes`) and restart the nodes"
-                         : "raise min_moves, or leave some symbols out");
+                     is_planned ? "remove a view, or raise `stripes` in the cluster file, list as "
+                                  "many correlators there and restart the nodes"
+                                : "raise min_moves, or leave some symbols out");
 }
 
 }  // namespace comove::wire

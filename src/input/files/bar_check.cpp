@@ -15,35 +15,30 @@ using std::chrono::floor;
 constexpr auto kRoundFactors = std::to_array<double>(
     {2, 3, 4, 5, 6, 7, 8, 10, 15, 20, 25, 30, 40, 50, 100, 200, 1e3, 1e4, 1e5, 1e6});
 
-bool is_jump(double from, double to, double factor) {
-  return from != 0 && (to >= from * factor || to * factor <= from);
-}
-
 }  // namespace
 
 void BarCheck::apply(std::vector<Quote>& rows, Census& census) {
   last_.resize(census.symbol_of().size());
+  // Returns over longer steps are not clamped, so there a two-for-one split is enough to matter.
+  const double jump = options_.step > 1h ? kLeastJump : 3;
   std::size_t kept = 0;
   for (Quote bar : rows) {
     if (const RowKind kind = census.kind_of(bar.symbol);
         kind != RowKind::kQuote && bar.bid.nanos > 0 && bar.ask.nanos > 0) {
       Last& last = last_[index(bar.symbol)];
       const double price = std::midpoint<double>(bar.bid.nanos, bar.ask.nanos) / Price::kOne;
-      const bool is_repeat = kind == RowKind::kDailyBar && options_.step >= 24h
-                                 ? last.time >= floor<std::chrono::days>(bar.time)
-                                 : last.time == bar.time;
-      const bool is_tick = kind == RowKind::kTickOrBar && options_.repeats == RepeatRule::kAsk &&
-                           !is_jump(last.price, price, 1.1);
-      if (is_repeat && !is_tick && price != last.price && options_.repeats != RepeatRule::kLast) {
+      if (bar.time == last.time && price != last.price && options_.repeats != RepeatRule::kLast) {
         if (options_.repeats == RepeatRule::kFirst) continue;
         throw UnclearBar(
-            bar, census, last.time,
+            bar, census, true,
             fmt::format("{} has two different bars at {}, {} and {}; give --repeats first or last "
                         "if one of them is to count",
                         shown(census.name_of(bar.symbol)), in_utc(bar.time), last.price, price));
       }
-      if (is_jump(last.price, price, kLeastJump)) take_jump(last, bar, price, census);
-      if (kind == RowKind::kDailyBar && !options_.next_day_from) check_hour(last, bar, census);
+      if (last.price != 0 && (price >= last.price * jump || price * jump <= last.price)) {
+        take_jump(last, bar, price, census);
+      }
+      if (kind == RowKind::kDailyBar && !options_.next_day_from) check_hour(bar, census);
       last.time = bar.time;
       last.price = price;
       if (last.scale != 1) {
@@ -60,12 +55,11 @@ void BarCheck::apply(std::vector<Quote>& rows, Census& census) {
 void BarCheck::take_jump(Last& last, const Quote& bar, double price, Census& census) {
   std::string what = fmt::format("{} jumps from {} to {} at {}", shown(census.name_of(bar.symbol)),
                                  last.price, price, in_utc(bar.time));
-  // At a short step, returns are clamped and none spans a night, so few jumps can spoil a graph.
-  const bool is_return = bar.time - last.time <= options_.max_gap * options_.step;
+  // At a short step, no return spans a night or a long silence.
   if (options_.jumps == JumpRule::kAsk &&
-      (options_.step > 1h || (is_return && is_jump(last.price, price, 3)))) {
+      (options_.step > 1h || bar.time - last.time <= options_.max_gap * options_.step)) {
     throw UnclearBar(
-        bar, census, {},
+        bar, census, false,
         what +
             "; give --jumps rescale if such jumps are splits or changes of unit, --jumps "
             "keep if they are true moves, or --price-column if these are not prices");
@@ -76,30 +70,25 @@ void BarCheck::take_jump(Last& last, const Quote& bar, double price, Census& cen
         kRoundFactors, {}, [&](double round) { return std::abs(std::log(round) - size); });
     last.scale *= price < last.price ? factor : 1 / factor;
     what += fmt::format(", and was rescaled by {}", factor);
-  } else if (options_.jumps == JumpRule::kAsk) {
-    what += ", and counts as a move; give --jumps rescale if such jumps are splits";
   }
   const bool is_named = ++jumps_ <= ReadReport::Symbols::kMaxNamed;
   census.report().note(is_named ? what : "and so do further bars");
 }
 
-/// A daily bar stamped late in the day may be the close of that date, or the start of the
+/// A daily bar at a round hour late in the day may be the close of that date, or the start of the
 /// next. That moves all bars alike, unless others are stamped at another hour.
-void BarCheck::check_hour(const Last& last, const Quote& bar, const Census& census) {
+void BarCheck::check_hour(const Quote& bar, const Census& census) {
   const UnixNanos day = floor<std::chrono::days>(bar.time);
   if (opening_.time < day) opening_ = bar;
   const Duration clock = bar.time - day;
-  // A download made during the day ends with one bar that has the time of the download.
-  const bool is_usual =
-      clock % 30min == 0s || (last.price != 0 && (bar.time - last.time + 15min) % 24h < 30min);
-  if (bar.time - opening_.time < 1h || bar.symbol == opening_.symbol || clock < 9h ||
-      clock >= 23h + 59min || !is_usual) {
+  if (bar.time == opening_.time || bar.symbol == opening_.symbol || clock < 9h ||
+      clock % 30min != 0s) {
     return;
   }
   // An hour earlier takes in the same stamps in summer time.
   const auto hour = floor<std::chrono::hours>(std::max(clock - 1h, opening_.time - day + 1h));
   throw UnclearBar(
-      bar, census, {},
+      bar, census, false,
       fmt::format("the daily bars of {} and {} are stamped differently, at {} and {}; give "
                   "--next-day-from {} if those from that hour on belong to the next date, or "
                   "--next-day-from 24 if none does",

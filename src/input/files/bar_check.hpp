@@ -9,14 +9,15 @@ namespace comove {
 
 /// The bar of `symbol` at `time` has two readings. A quote has no line, so the cause names none.
 struct UnclearBar : Error {
-  UnclearBar(const Quote& bar, const Census& census, std::optional<UnixNanos> repeats,
-             const std::string& cause)
-      : Error("{}", cause), symbol(census.name_of(bar.symbol)), time(bar.time), other(repeats) {}
+  UnclearBar(const Quote& bar, const Census& census, bool repeats, const std::string& cause)
+      : Error("{}", cause),
+        symbol(census.name_of(bar.symbol)),
+        time(bar.time),
+        is_repeat(repeats) {}
 
   std::string symbol;
   UnixNanos time;
-  /// The time of the bar that it repeats, if that is the cause.
-  std::optional<UnixNanos> other;
+  bool is_repeat;
 };
 
 /// Follows each symbol's bars in time order, and throws UnclearBar at what one instrument's bars
@@ -39,7 +40,7 @@ class BarCheck {
   };
 
   void take_jump(Last& last, const Quote& bar, double price, Census& census);
-  void check_hour(const Last& last, const Quote& bar, const Census& census);
+  void check_hour(const Quote& bar, const Census& census);
 
   const ReadOptions& options_;
   std::vector<Last> last_;

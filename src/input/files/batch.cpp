@@ -10,9 +10,8 @@
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "files/best_quotes.hpp"
-#include "files/columns.hpp"
 #include "files/csv.hpp"
-#include "files/series_check.hpp"
+#include "files/headings.hpp"
 #include "market/prices.hpp"
 
 namespace comove {
@@ -36,37 +35,34 @@ constexpr std::uint64_t kMaxBadRows = 1'000;
 
 class BatchParser {
  public:
-  BatchParser(const Layout& layout, std::string_view text, const ReadOptions& options,
-              UnixNanos after)
+  BatchParser(const Layout& layout, std::string_view text, const ReadOptions& options)
       : layout_(layout),
-        text_(text),
         options_(options),
         rows_(text, layout.separator),
-        times_(layout.time_style, after) {
+        times_(layout.time_style) {
     constexpr std::size_t kShortRowBytes = 32;
     column_listings_.resize(layout.series.size());
     batch_.quotes.reserve(text.size() / kShortRowBytes);
   }
 
   Batch parse(BatchOrder order) && {
-    for (; rows_.next() && (options_.skip_bad_rows || bad_rows() < kMaxBadRows);
-         row_start_ = rows_.bytes_read()) {
+    while (rows_.next() && (options_.skip_bad_rows || bad_rows() < kMaxBadRows)) {
       try {
         parse_row(rows_.cells());
       } catch (const Error& error) {
         reject_row(rows_.cells(), error);
       }
-      if (batch_.unclear_date_line == 0 && !times_.seen().dates.unclear.empty()) {
+      if (batch_.unclear_date_line == 0 && !times_.dates().unclear.empty()) {
         batch_.unclear_date_line = rows_.line();
       }
     }
-    if (order == BatchOrder::kByTime) {
-      if (!batch_.misread) batch_.misread = find_mixed_series(layout_, batch_, text_, starts_);
-      put_in_order();
-    }
+    if (order == BatchOrder::kByTime) put_in_order();
     check_prices();
     batch_.lines = rows_.lines_read();
-    batch_.times = times_.seen();
+    batch_.dates = times_.dates();
+    // A date is the same in every zone.
+    batch_.assumed_utc = times_.assumed_utc() && !layout_.calendar;
+    batch_.saw_absolute = times_.saw_absolute() && !layout_.calendar;
     return std::move(batch_);
   }
 
@@ -82,8 +78,8 @@ class BatchParser {
 
   void parse_row(Cells cells) {
     check_width(cells);
-    for (const auto& [column, value] : layout_.wanted) {
-      if (cells[column] != value) return skip(Skip::kUnwanted);
+    if (layout_.wanted && cells[layout_.wanted->first] != layout_.wanted->second) {
+      return skip(Skip::kUnwanted);
     }
     auto time = times_.parse(cells[layout_.time], layout_.date ? cells[*layout_.date] : "");
     if (!time) {
@@ -122,7 +118,7 @@ class BatchParser {
     const Layout::Series& series = layout_.series.front();
     PriceCell bid = price_in(cells, series.bid);
     PriceCell ask = series.ask == series.bid ? bid : price_in(cells, series.ask);
-    if ((bid.price.nanos == 0 || ask.price.nanos == 0) && !fill_sides(cells, bid, ask)) {
+    if ((bid.price.nanos == 0 || ask.price.nanos == 0) && !fill_sides(bid, ask)) {
       return skip(Skip::kNoPrice);
     }
     const std::string_view symbol = layout_.symbol ? symbol_of(cells, time) : series.symbol;
@@ -142,38 +138,14 @@ class BatchParser {
     if (layout_.split) {
       check_split(quote, cells[*layout_.split]);
     }
-    if (layout_.holds_closes || !times_.seen().saw_absolute) {
-      const auto before = std::exchange(neighbours_[index(listing)].time, time);
-      if (layout_.holds_closes && !layout_.calendar) batch_.bars.add(time, before);
-      if (before > time && !times_.seen().saw_absolute) check_step_back(*before - time, time);
+    if (layout_.holds_closes && !layout_.calendar) {
+      batch_.bars.add(time, std::exchange(neighbours_[index(listing)].time, time));
     }
     add(quote);
   }
 
-  /// A symbol's clock that turns back leaves two stretches under one time, or in the wrong order.
-  void check_step_back(Duration back, UnixNanos time) {
-    if (layout_.newest_first || options_.row_order != RowOrder::kDetect) return;
-    const std::chrono::weekday day{std::chrono::floor<std::chrono::days>(time)};
-    std::string_view how;
-    if (times_.seen().took_day && back > 18h && back < 24h) {
-      how = "as at midnight, and the date stays; give each row its own calendar date";
-    } else if (!times_.seen().saw_24_hours && back >= 11h && back < 12h) {
-      how = "from 12 to 1, with no AM or PM; export the times with 24 hours";
-    } else if (back >= 30min && back <= 1h && day.iso_encoding() > 5) {
-      how = "an hour, as when summer time ends; give --zone a name such as America/New_York";
-    }
-    if (how.empty()) return;
-    refuse(fmt::format(
-        "the clock turns back {}, or --row-order oldest-first if the rows are only out of order",
-        how));
-  }
-
-  void refuse(std::string cause) {
-    if (!batch_.misread) batch_.misread = {rows_.line(), std::move(cause)};
-  }
-
   /// Marks what a side that is empty or 0 means. False if the row tells nothing.
-  bool fill_sides(Cells cells, PriceCell& bid, PriceCell& ask) {
+  bool fill_sides(PriceCell& bid, PriceCell& ask) {
     const auto is_empty = [](PriceCell cell) { return cell.status == PriceStatus::kMissing; };
     const auto lacks = [](PriceCell cell) {
       return cell.status <= PriceStatus::kMissing && cell.price.nanos == 0;
@@ -183,8 +155,6 @@ class BatchParser {
       if (lacks(bid)) bid = {.price = kUnchanged};
       if (lacks(ask)) ask = {.price = kUnchanged};
     } else if (layout_.venue) {
-      if (lacks(bid) && lacks(ask) && layout_.trade && rough_price(cells[*layout_.trade]) > 0)
-        return false;
       if (is_empty(bid)) bid = {.price = kWithdrawn};
       if (is_empty(ask)) ask = {.price = kWithdrawn};
     } else if (layout_.missing_side == MissingSide::kDetect && lacks(bid) != lacks(ask)) {
@@ -199,17 +169,14 @@ class BatchParser {
     double own = 0;
     std::from_chars(cell.begin(), cell.end(), own);
     const double ratio = layout_.newest_first ? other.split : own;
-    if (ratio > 0 && other.price.nanos > 0 && quote.bid.nanos > 0) {
+    if (ratio > 0 && other.price.nanos > 0 && quote.bid.nanos > 0 && !batch_.unadjusted) {
       const double change = std::abs(
           std::log(static_cast<double>(quote.bid.nanos) / static_cast<double>(other.price.nanos)));
       const double expected = std::abs(std::log(ratio));
       const bool is_rescaled =
           options_.jumps == JumpRule::kRescale && change >= std::log(kLeastJump);
       if (expected > std::log(1.2) && !is_rescaled && std::abs(change - expected) < expected / 2) {
-        refuse(
-            fmt::format("{} splits here, and its prices are not adjusted for that; export the "
-                        "adjusted close too, or give --jumps keep to count the split as a move",
-                        shown(batch_.listings[index(quote.symbol)].symbol())));
+        batch_.unadjusted = {rows_.line(), quote.symbol};
       }
     }
     other.price = quote.bid;
@@ -231,16 +198,25 @@ class BatchParser {
   /// Counts the quotes that will move no price. Parts are judged as the quotes that they make up.
   void check_prices() {
     std::vector<Quote> joined;
-    if (layout_.has_parts()) BestQuotes{}.apply(joined = batch_.quotes, batch_.first_listings());
+    if (layout_.has_parts()) {
+      // Each symbol goes by its first listing.
+      std::map<std::string_view, SymbolId> firsts;
+      std::vector<SymbolId> first_of;
+      first_of.reserve(batch_.listings.size());
+      for (const Batch::Listing& listing : batch_.listings) {
+        first_of.push_back(
+            firsts.try_emplace(listing.symbol(), static_cast<SymbolId>(first_of.size()))
+                .first->second);
+      }
+      BestQuotes{}.apply(joined = batch_.quotes, first_of);
+    }
     for (const Quote& quote : layout_.has_parts() ? joined : batch_.quotes) {
       if (is_usable(quote, options_.max_spread_e4)) {
         batch_.listings[index(quote.symbol)].has_price = true;
-        ++batch_.open;
       } else if (quote.bid.nanos <= 0 || quote.ask < quote.bid) {
         // A quote that moves one side at a time is often crossed half way.
-        if (layout_.missing_side == MissingSide::kUnchanged) continue;
-        count_fault(quote.symbol, PriceFault::kNotPositive);
-        batch_.crossed += quote.bid.nanos > 0 && quote.ask.nanos > 0 ? 1 : 0;
+        if (layout_.missing_side != MissingSide::kUnchanged)
+          count_fault(quote.symbol, PriceFault::kNotPositive);
       } else {
         const bool is_huge =
             !is_usable({.bid = quote.ask, .ask = quote.ask}, options_.max_spread_e4);
@@ -332,14 +308,9 @@ class BatchParser {
       batch_.opening_line = rows_.line();
     } else if (quote.time < batch_.closing) {
       tally(batch_.steps_back);
-      if (layout_.is_named_for_symbol && layout_.kind == RowKind::kQuote && !layout_.newest_first &&
-          quote.time - batch_.opening < batch_.closing - quote.time) {
-        batch_.restarts.push_back(batch_.quotes.size());
-      }
     }
     batch_.closing = quote.time;
     batch_.quotes.push_back(quote);
-    if (!layout_.unread.empty() || layout_.is_named_for_symbol) starts_.push_back(row_start_);
   }
 
   std::uint64_t bad_rows() const {
@@ -355,12 +326,8 @@ class BatchParser {
   }
 
   const Layout& layout_;
-  std::string_view text_;
   const ReadOptions& options_;
   CsvRows rows_;
-  /// Where this row starts in the text, and where each quote's does if they may be mixed.
-  std::size_t row_start_ = 0;
-  std::vector<std::size_t> starts_;
   TimeParser times_;
   absl::flat_hash_map<std::string, SymbolId> ids_;
   /// By listing.
@@ -376,18 +343,9 @@ class BatchParser {
 
 }  // namespace
 
-std::vector<SymbolId> Batch::first_listings() const {
-  absl::flat_hash_map<std::string_view, SymbolId> firsts;
-  std::vector<SymbolId> first_of(listings.size());
-  for (std::size_t i = 0; i < listings.size(); ++i) {
-    first_of[i] = firsts.try_emplace(listings[i].symbol(), static_cast<SymbolId>(i)).first->second;
-  }
-  return first_of;
-}
-
 Batch parse_batch(const Layout& layout, std::string_view text, const ReadOptions& options,
-                  BatchOrder order, UnixNanos after) {
-  return BatchParser{layout, text, options, after}.parse(order);
+                  BatchOrder order) {
+  return BatchParser{layout, text, options}.parse(order);
 }
 
 }  // namespace comove

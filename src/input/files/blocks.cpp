@@ -44,11 +44,7 @@ std::optional<Block> BlockReader::open_file(std::string& buffer) {
   const std::string_view start = without_byte_order_mark(buffer);
   const auto header = find_header(name, start, options);
   if (!header) {
-    // A folder or an archive often holds a README, checksums or a list of names beside its data.
-    const std::string why = fmt::format("{}: {}", name, why_no_header(start, options));
-    if (!input_.is_member() || has_rows_of_prices(start, options)) throw Error("{}", why);
-    file_ended_ = true;
-    report_.skip(Skip::kFile, 1, why);
+    skip_file(why_no_header(start, options));
     return std::nullopt;
   }
   Layout layout = choose_layout(name, input_.is_member(), *header, options);
@@ -83,6 +79,15 @@ ReadOptions BlockReader::open_lobster(const std::string& book) {
           .zone = options_.zone.empty() ? "America/New_York" : options_.zone,
           .time_unit_ns = Duration{1s}.count(),
           .price_decimals = 4};
+}
+
+/// A folder or an archive often holds a README, checksums or a list of names beside its data.
+void BlockReader::skip_file(std::string_view why) {
+  if (!input_.is_member()) {
+    throw Error("{}: {}", input_.name(), why);
+  }
+  file_ended_ = true;
+  report_.skip(Skip::kFile, 1, fmt::format("{}: {}", input_.name(), why));
 }
 
 void BlockReader::read_rows(std::string& text, bool is_start) {

@@ -25,15 +25,11 @@ void note_lookalikes(std::span<const std::string> symbols, ReadReport& report) {
 }  // namespace
 
 void Census::start_file(const Layout& layout, std::uint64_t header_lines) {
-  check_file();
-  file_ = {layout.file, shown(layout.headings[layout.series[0].bid]),
-           shown(layout.headings[layout.series[0].ask])};
   lines_before_ = header_lines;
   has_parts_ |= layout.has_parts();
   if (layout.kind != RowKind::kQuote)
     (layout.is_stamped_at_end ? ended_file_ : started_file_) = layout.file;
   ++report_.files;
-  named_files_.add_words(layout);
   for (const std::string& note : layout.notes) {
     report_.note(note);
   }
@@ -42,15 +38,17 @@ void Census::start_file(const Layout& layout, std::uint64_t header_lines) {
 void Census::take(const Layout& layout, Batch& batch) {
   if (batch.unclear_date_line != 0) {
     throw UnclearDate("{}: {}", place(layout, batch.unclear_date_line),
-                      ask_for_date_order(batch.times.dates.unclear));
+                      ask_for_date_order(batch.dates.unclear));
   }
   count_skips(layout, batch);
   check_zones(layout, batch);
-  if (batch.misread)
-    throw Error("{}: {}", place(layout, batch.misread->first), batch.misread->second);
-  file_.open += batch.open;
-  file_.crossed += batch.crossed;
-  file_.passes |= batch.times.passes;
+  if (batch.unadjusted) {
+    const auto [line, listing] = *batch.unadjusted;
+    throw Error(
+        "{}: {} splits here, and its prices are not adjusted for that; export the adjusted close "
+        "too, or give --jumps keep to count the split as a move",
+        place(layout, line), shown(batch.listings[index(listing)].symbol()));
+  }
   if (!batch.quotes.empty()) {
     count_times(layout, batch);
     check_daily_ids(layout, batch);
@@ -60,26 +58,6 @@ void Census::take(const Layout& layout, Batch& batch) {
   if (options_.in_order) check_sides();
   renumber(layout, batch);
   lines_before_ += batch.lines;
-}
-
-void Census::check_file() const {
-  if (file_.passes.count() == 1)
-    throw Error("{}: has times in an hour that comes twice, {}", file_.name, kUnclearHour);
-  check_crossed(0.25);
-}
-
-void Census::check_crossed(double share) const {
-  if (file_.crossed < 5 || file_.crossed < share * (file_.crossed + file_.open) ||
-      options_.skip_bad_rows) {
-    return;
-  }
-  throw Error(
-      "{}: the bid, {}, is above the ask, {}, in {} quotes and not in {}; give {}, or "
-      "--skip-bad-rows to take no price from those",
-      file_.name, file_.bid, file_.ask, file_.crossed, file_.open,
-      file_.open * 4 < file_.crossed
-          ? fmt::format("--bid-column {} --ask-column {} if they are swapped", file_.ask, file_.bid)
-          : "--bid-column and --ask-column if one is another price");
 }
 
 void Census::count_skips(const Layout& layout, const Batch& batch) {
@@ -103,9 +81,8 @@ void Census::count_skips(const Layout& layout, const Batch& batch) {
 }
 
 void Census::check_zones(const Layout& layout, const Batch& batch) {
-  if (layout.calendar) return;  // A date is the same in every zone.
-  assumed_utc_ |= batch.times.assumed_utc;
-  saw_absolute_ |= batch.times.saw_absolute;
+  assumed_utc_ |= batch.assumed_utc;
+  saw_absolute_ |= batch.saw_absolute;
   if (assumed_utc_ && saw_absolute_) {
     throw Error("{}: some times have a zone and some have none; give --zone for those without",
                 layout.file);
@@ -129,9 +106,8 @@ void Census::count_times(const Layout& layout, const Batch& batch) {
   report_.first = std::min(report_.first, first);
   report_.last = std::max(report_.last, last);
   bars_.add(batch.bars);
-  // Ticks under one heading in two files would show as no repeat.
-  if (layout.is_named_for_symbol || (layout.is_wide && layout.kind == RowKind::kTickOrBar)) {
-    named_files_.add(layout, !options_.symbol_pattern.empty(), first, last);
+  if (layout.is_named_for_symbol) {
+    named_files_.add(layout.file, layout.series[0].symbol, first, last);
   }
 }
 
@@ -218,7 +194,6 @@ Duration Census::bar_delay() const {
 }
 
 void Census::finish() {
-  check_file();
   check_sides();
   named_files_.check();
   note_lookalikes(symbols_, report_);
@@ -232,26 +207,14 @@ void Census::finish() {
   for (std::size_t symbol = 0; symbol < symbols_.size(); ++symbol) {
     if (!health_[symbol].has_price) report_.unpriced.add(symbols_[symbol]);
   }
-  std::uint64_t unusable = 0;
-  for (const auto& [fault, found] : report_.unusable) unusable += found.quotes;
-  // A report may write a symbol or a time only where it changes, which leaves out half the rows.
-  for (const auto& [why, found] : report_.skipped) {
-    if (why == Skip::kNoSymbol || why == Skip::kNoTime) unusable += found.count;
-  }
-  const bool has_none = report_.unpriced.count == symbols_.size();
-  if (!has_none && (unusable < 10 || unusable * 2 <= report_.quotes || options_.skip_bad_rows))
-    return;
+  if (report_.unpriced.count != symbols_.size()) return;
   if (const auto files = report_.skipped.find(Skip::kFile);
       report_.files == 0 && files != report_.skipped.end()) {
     throw Error("{}", files->second.first);
   }
   std::string summary = to_string(report_);
   summary.pop_back();
-  throw Error("{}: {}: {}", input_,
-              has_none ? "holds no quotes that can be used"
-                       : "most quotes cannot be used; check the columns, and that each row has its "
-                         "own time and symbol, or give --skip-bad-rows to go on with the rest",
-              summary);
+  throw Error("{}: holds no quotes that can be used: {}", input_, summary);
 }
 
 std::string Census::place(const Layout& layout, std::uint64_t line) const {

@@ -36,9 +36,6 @@ class Census {
   /// Throws Error if so many rows have one side alone that the other may be meant as unchanged.
   void check_sides() const;
 
-  /// Throws Error if this share of the file's quotes so far have their bid above their ask.
-  void check_crossed(double share) const;
-
   /// Makes the checks that need the whole input.
   void finish();
 
@@ -53,9 +50,6 @@ class Census {
     return symbols_[index(symbol_of_[index(listing)])];
   }
 
-  /// Of the last row, or the epoch.
-  UnixNanos last_time() const { return previous_time_; }
-
   /// How far every time must move so that no bar counts before it ends.
   Duration bar_delay() const;
 
@@ -68,17 +62,6 @@ class Census {
     std::bitset<kPriceFaults> faults;
   };
 
-  /// What is judged when a file ends.
-  struct File {
-    std::string name;
-    std::string bid;
-    std::string ask;
-    std::uint64_t open = 0;
-    std::uint64_t crossed = 0;
-    std::bitset<2> passes;
-  };
-
-  void check_file() const;
   void count_skips(const Layout& layout, const Batch& batch);
   void check_zones(const Layout& layout, const Batch& batch);
   void count_times(const Layout& layout, const Batch& batch);
@@ -91,7 +74,6 @@ class Census {
   const ReadOptions& options_;
   ReadReport report_;
   std::uint64_t lines_before_ = 0;
-  File file_;
 
   std::vector<std::string> symbols_;
   std::vector<Health> health_;  ///< By symbol.
@@ -103,7 +85,7 @@ class Census {
   /// The day of the ids that are unique only within one.
   std::optional<std::chrono::sys_days> ids_day_;
 
-  UnixNanos previous_time_;
+  UnixNanos previous_time_ = UnixNanos::min();
   bool assumed_utc_ = false;
   bool saw_absolute_ = false;
   BarLength bars_;

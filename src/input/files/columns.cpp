@@ -1,10 +1,10 @@
 #include "files/columns.hpp"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "base/error.hpp"
 #include "files/csv.hpp"
@@ -46,7 +46,10 @@ FoundColumn find_column(const Header& header, std::string_view flag, const std::
       exact != header.headings.end()) {
     return exact - header.headings.begin();
   }
-  if (std::size_t number = 0; absl::SimpleAtoi(given, &number) && number - 1 < header.keys.size()) {
+  std::size_t number = 0;
+  if (std::from_chars(given.data(), given.data() + given.size(), number).ptr ==
+          given.data() + given.size() &&
+      number >= 1 && number <= header.keys.size()) {
     return number - 1;
   }
   const std::string key = heading_key(given);
@@ -67,8 +70,8 @@ FoundColumn find_only_column(const Header& header, std::string_view flag, const 
   return column;
 }
 
-double rough_price(std::string_view cell, char usual_mark) try {
-  const Price price = parse_price(cell, {proven_decimal_mark(cell).value_or(usual_mark)}).price;
+double rough_price(std::string_view cell) try {
+  const Price price = parse_price(cell, {proven_decimal_mark(cell).value_or('.')}).price;
   return static_cast<double>(price.nanos) / Price::kOne;
 } catch (const Error&) {
   return 0;

@@ -36,6 +36,6 @@ FoundColumn find_only_column(const Header& header, std::string_view flag, const 
                              Keys usual);
 
 /// A cell's price with either decimal mark, or 0. It serves to judge a sample, never for a quote.
-double rough_price(std::string_view cell, char usual_mark = '.');
+double rough_price(std::string_view cell);
 
 }  // namespace comove

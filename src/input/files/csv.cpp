@@ -156,12 +156,6 @@ std::string heading_key(std::string_view heading) {
   return key;
 }
 
-Row keys_of(const Row& headings) {
-  Row keys;
-  std::ranges::transform(headings, std::back_inserter(keys), heading_key);
-  return keys;
-}
-
 std::optional<std::size_t> find_heading(std::span<const std::string> keys,
                                         std::span<const std::string_view> wanted) {
   for (const std::string_view key : wanted) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -17,8 +16,6 @@ inline constexpr std::string_view kSeparators = ",;\t|";
 /// A header is looked for among this many rows; those above it are titles.
 inline constexpr std::size_t kMaxTitleRows = 50;
 
-using Row = std::vector<std::string>;
-
 /// The rows of CSV text (RFC 4180, with any separator), trimmed, without the empty ones.
 class CsvRows {
  public:
@@ -30,7 +27,6 @@ class CsvRows {
 
   /// Valid until the next call of next().
   std::span<const std::string_view> cells() const { return cells_; }
-  Row row() const { return {cells_.begin(), cells_.end()}; }
 
   /// The line on which the row starts, from 1.
   std::uint64_t line() const { return line_; }
@@ -67,7 +63,6 @@ inline constexpr std::string_view kNotText = "is not UTF-8 text; save or export 
 
 /// A heading's letters and digits in lower case, so that "Bid Price" and "bid_price" are equal.
 std::string heading_key(std::string_view heading);
-Row keys_of(const Row& headings);
 
 /// The place in `keys` of the first of `wanted` that is there.
 std::optional<std::size_t> find_heading(std::span<const std::string> keys,
@@ -76,13 +71,9 @@ std::optional<std::size_t> find_heading(std::span<const std::string> keys,
 /// Whether a cell says that it has no value: empty, NaN, null, N/A, kdb+'s 0n and the like.
 bool is_missing(std::string_view cell);
 
-constexpr bool is_digit(char c) { return c >= '0' && c <= '9'; }
-
-inline std::size_t leading_digits(std::string_view text) {
-  return std::ranges::find_if_not(text, is_digit) - text.begin();
+inline bool has_digit(std::string_view cell) {
+  return cell.find_first_of("0123456789") != cell.npos;
 }
-
-inline bool has_digit(std::string_view cell) { return std::ranges::any_of(cell, is_digit); }
 
 /// A cell as a message shows it: in quotes, cut short, with control characters escaped.
 std::string shown(std::string_view cell);

@@ -1,16 +1,16 @@
 #pragma once
 
-#include <functional>
-#include <string>
 #include <string_view>
 
 namespace comove {
 
-/// Gives the next bytes, valid until the next call, and nothing at their end. Throws Error.
-using ByteSource = std::function<std::string_view()>;
+/// A kind of compression that Input does not leave to libarchive.
+class Decompressor {
+ public:
+  virtual ~Decompressor() = default;
 
-/// What `packed` holds, if its first bytes, `start`, are gzip or zstd, which Input does not leave
-/// to libarchive. Otherwise null. Messages say `name`.
-ByteSource decompress(std::string_view start, const std::string& name, const ByteSource& packed);
+  /// The next bytes, valid until the next call. Empty at the end. Throws Error.
+  virtual std::string_view read() = 0;
+};
 
 }  // namespace comove

@@ -10,7 +10,8 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "files/decompressor.hpp"
+#include "files/gunzip.hpp"
+#include "files/unzstd.hpp"
 
 namespace comove {
 namespace {
@@ -73,7 +74,7 @@ class Input::Layer {
     return false;
   }
 
-  std::string_view read() { return decompressor_ ? decompressor_() : read_stored(); }
+  std::string_view read() { return decompressor_ ? decompressor_->read() : read_stored(); }
 
   /// Whether read() gives a file's own bytes, with nothing more to unpack.
   bool is_innermost() const { return is_plain() && !decompressor_; }
@@ -96,7 +97,12 @@ class Input::Layer {
     plain_ = archive_format(archive_.get()) == ARCHIVE_FORMAT_RAW;
     entry_ended_ = false;
     peeked_ = plain_ ? read_stored() : std::string_view{};
-    decompressor_ = decompress(peeked_, name_, [this] { return read_stored(); });
+    const auto source = [this] { return read_stored(); };
+    if (Gunzip::recognises(peeked_)) {
+      decompressor_ = std::make_unique<Gunzip>(name_, source);
+    } else if (Unzstd::recognises(peeked_)) {
+      decompressor_ = std::make_unique<Unzstd>(name_, source);
+    }
   }
 
   std::string_view read_stored() {
@@ -149,7 +155,7 @@ class Input::Layer {
   bool plain_ = false;
   bool entry_ended_ = false;
   std::string_view peeked_;
-  ByteSource decompressor_;
+  std::unique_ptr<Decompressor> decompressor_;
 };
 
 Input::Input(const fs::path& path) : is_folder_(fs::is_directory(path)) {
@@ -203,17 +209,27 @@ LineReader::LineReader(const fs::path& path, std::string_view name) : input_(pat
 }
 
 std::optional<std::string_view> LineReader::next() {
+  joined_.clear();
   std::size_t end = 0;
-  while ((end = text_.find('\n', taken_)) == std::string::npos) {
-    text_.erase(0, std::exchange(taken_, 0));
-    if (text_.size() > kMaxLineBytes) {
+  while ((end = unread_.find('\n')) == std::string_view::npos) {
+    joined_ += unread_;
+    if (joined_.size() > kMaxLineBytes) {
       throw Error("{}:{}: the line is longer than {} bytes", name(), line_ + 1, kMaxLineBytes);
     }
-    const std::string_view bytes = input_.read();
-    if (bytes.empty() && text_.empty()) return std::nullopt;
-    text_ += bytes.empty() ? "\n" : bytes;
+    unread_ = ended_ ? std::string_view{} : input_.read();
+    ended_ = unread_.empty();
+    if (ended_) {
+      if (joined_.empty()) {
+        return std::nullopt;
+      }
+      unread_ = "\n";
+    }
   }
-  const auto text = std::string_view{text_}.substr(0, end).substr(std::exchange(taken_, end + 1));
+  std::string_view text = unread_.substr(0, end);
+  unread_.remove_prefix(end + 1);
+  if (!joined_.empty()) {
+    text = joined_ += text;
+  }
   ++line_;
   return text.ends_with('\r') ? text.substr(0, text.size() - 1) : text;
 }

@@ -68,9 +68,10 @@ class LineReader {
 
  private:
   Input input_;
-  std::string text_;
-  std::size_t taken_ = 0;
+  std::string_view unread_;
+  std::string joined_;
   std::uint64_t line_ = 0;
+  bool ended_ = false;
 };
 
 }  // namespace comove

@@ -2,7 +2,6 @@
 
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,8 +15,7 @@
 
 namespace comove {
 
-/// Closes or a wide table's rows that are seconds apart may be ticks, several to a stamp.
-enum class RowKind : std::uint8_t { kQuote, kTickOrBar, kBar, kDailyBar };
+enum class RowKind : std::uint8_t { kQuote, kBar, kDailyBar };
 
 /// How one file's rows become quotes. Columns count from 0.
 struct Layout {
@@ -29,18 +27,7 @@ struct Layout {
     std::string symbol;
   };
 
-  /// What an unread column says in the sample of a file that is named for its symbol.
-  struct Words {
-    std::string heading;
-    /// The first few.
-    std::set<std::string> seen;
-    /// Every row has one of a few, and they share a time or take turns.
-    bool mingle = false;
-  };
-
   std::string file;
-  /// The file is one of a folder or an archive.
-  bool is_member = false;
   char separator = ',';
   Row headings;
   std::size_t time = 0;
@@ -49,15 +36,12 @@ struct Layout {
   std::optional<std::size_t> suffix;
   std::vector<Series> series;
   bool is_wide = false;
-  /// Only rows that have these texts in these columns are read.
-  std::vector<std::pair<std::size_t, std::string>> wanted;
-  /// The columns that may tell series apart, though they were not taken to.
-  std::vector<std::size_t> unread;
-  std::vector<Words> words;
+  /// If it is set, only rows that have this text in this column are read.
+  std::optional<std::pair<std::size_t, std::string>> wanted;
   TimeStyle time_style;
   PriceStyle price_style;
 
-  /// The symbol was taken from the file's path.
+  /// The symbol was taken from the file's name, by the usual rules.
   bool is_named_for_symbol = false;
   /// The symbol column holds ids that are unique only within a day. `symbology` may name them.
   bool has_daily_ids = false;
@@ -65,8 +49,6 @@ struct Layout {
 
   /// Rows are the quotes of the venue in this column.
   std::optional<std::size_t> venue;
-  /// The price of a trade. A row that has it and neither side says nothing of its venue's quote.
-  std::optional<std::size_t> trade;
   /// If it is still kDetect, a missing side is taken as withdrawn for as long as few are missing.
   MissingSide missing_side = MissingSide::kDetect;
   /// A column of split ratios, beside prices that may not have been adjusted for them.
@@ -83,16 +65,11 @@ struct Layout {
   /// For ReadReport::notes.
   std::vector<std::string> notes;
 
-  /// The column's heading, or else its number, as a flag takes it.
-  std::string name_of(std::size_t column) const {
-    return headings[column].empty() ? std::to_string(column + 1) : headings[column];
-  }
-
   /// Whether a row may be less than a symbol's whole quote.
   bool has_parts() const { return venue || missing_side == MissingSide::kUnchanged; }
 };
 
-/// Decides what the columns mean.
+/// Decides what the columns mean. `is_member` says that the file is one of a folder or an archive.
 /// Throws Error, naming the flag that would settle it, where there is more than one reading.
 Layout choose_layout(std::string_view file, bool is_member, const Header& header,
                      const ReadOptions& options);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -14,17 +13,13 @@ namespace comove {
 /// Turns an input's rows, in time order, into quotes.
 class MarketStages {
  public:
-  /// Fixes the length of bars from what the census has seen, unless that has been done.
-  void measure_bars(const Census& census) {
-    if (!bar_delay_) bar_delay_ = census.bar_delay();
-  }
+  /// The length of bars is fixed now, from what the census has seen so far.
+  explicit MarketStages(const Census& census) : bar_delay_(census.bar_delay()) {}
 
   /// It may leave fewer quotes than there were rows, or none.
   void apply(std::vector<Quote>& rows, const Census& census) {
-    if (rows.empty()) return;
-    measure_bars(census);
     if (bar_delay_ != 0s) {
-      for (Quote& row : rows) row.time += *bar_delay_;
+      for (Quote& row : rows) row.time += bar_delay_;
     }
     if (census.has_parts()) {
       best_.apply(rows, census.symbol_of());
@@ -36,7 +31,7 @@ class MarketStages {
   std::span<const std::string> symbols() const { return table_.symbols(); }
 
  private:
-  std::optional<Duration> bar_delay_;
+  Duration bar_delay_;
   BestQuotes best_;
   FirstUse table_;
 };

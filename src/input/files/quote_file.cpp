@@ -27,7 +27,7 @@ class OrderedFile : public QuoteFile {
       }
       if (needs_no_sorter()) {
         checked_ = scan_->report();
-        stages_.measure_bars(scan_->census());
+        stages_.emplace(scan_->census());
         options_.in_order = true;
         options_.on_progress = nullptr;
         scan_.emplace(path, options_);
@@ -44,12 +44,15 @@ class OrderedFile : public QuoteFile {
       block_ = sorter_ ? sorter_->next() : scan_->next();
       if (block_.empty()) break;
       if (!sorter_ && scan_->census().has_bars()) bar_check_.apply(block_, scan_->census());
-      stages_.apply(block_, scan_->census());
+      if (!stages_) stages_.emplace(scan_->census());
+      stages_->apply(block_, scan_->census());
     } while (block_.empty());
     return block_;
   }
 
-  std::span<const std::string> symbols() const override { return stages_.symbols(); }
+  std::span<const std::string> symbols() const override {
+    return stages_ ? stages_->symbols() : std::span<const std::string>{};
+  }
   const ReadReport& report() const override { return checked_ ? *checked_ : scan_->report(); }
 
  private:
@@ -87,7 +90,7 @@ class OrderedFile : public QuoteFile {
   std::unique_ptr<Sorter> sorter_;
   /// The report of the first pass, if there are two.
   std::optional<ReadReport> checked_;
-  MarketStages stages_;
+  std::optional<MarketStages> stages_;
   std::vector<Quote> block_;
 };
 

@@ -13,33 +13,49 @@
 #include "files/price_text.hpp"
 
 namespace comove {
+namespace {
+
+class Output {
+ public:
+  explicit Output(const std::filesystem::path& path) : name_(path.string()) {
+    const auto extension = path.extension();
+    const int filter = extension == ".gz"    ? ARCHIVE_FILTER_GZIP
+                       : extension == ".xz"  ? ARCHIVE_FILTER_XZ
+                       : extension == ".zst" ? ARCHIVE_FILTER_ZSTD
+                                             : ARCHIVE_FILTER_NONE;
+    check(archive_write_add_filter(archive_.get(), filter));
+    check(archive_write_set_format_raw(archive_.get()));
+    check(archive_write_set_bytes_in_last_block(archive_.get(), 1));
+    check(archive_write_open_filename(archive_.get(), path == "-" ? nullptr : path.c_str()));
+    const std::unique_ptr<archive_entry, decltype(&archive_entry_free)> entry{archive_entry_new(),
+                                                                              &archive_entry_free};
+    archive_entry_set_filetype(entry.get(), AE_IFREG);
+    check(archive_write_header(archive_.get(), entry.get()));
+  }
+
+  void write(std::string_view text) {
+    check(archive_write_data(archive_.get(), text.data(), text.size()));
+  }
+
+  void close() { check(archive_write_close(archive_.get())); }
+
+ private:
+  void check(la_ssize_t status) const {
+    if (status < 0) {
+      throw Error("{}: cannot be written: {}", name_, std::strerror(archive_errno(archive_.get())));
+    }
+  }
+
+  std::string name_;
+  std::unique_ptr<archive, decltype(&archive_write_free)> archive_{archive_write_new(),
+                                                                   &archive_write_free};
+};
+
+}  // namespace
 
 std::uint64_t write_quote_file(const std::filesystem::path& path, QuoteSource& source) {
-  const std::unique_ptr<archive, decltype(&archive_write_free)> output{archive_write_new(),
-                                                                       &archive_write_free};
-  const std::unique_ptr<archive_entry, decltype(&archive_entry_free)> entry{archive_entry_new(),
-                                                                            &archive_entry_free};
-  const auto check = [&](la_ssize_t status) {
-    if (status >= 0) return;
-    throw Error("{}: cannot be written: {}", path.string(),
-                std::strerror(archive_errno(output.get())));
-  };
-  const auto write = [&](std::string_view text) {
-    check(archive_write_data(output.get(), text.data(), text.size()));
-  };
-  const auto extension = path.extension();
-  const int filter = extension == ".gz"    ? ARCHIVE_FILTER_GZIP
-                     : extension == ".xz"  ? ARCHIVE_FILTER_XZ
-                     : extension == ".zst" ? ARCHIVE_FILTER_ZSTD
-                                           : ARCHIVE_FILTER_NONE;
-  check(archive_write_add_filter(output.get(), filter));
-  check(archive_write_set_format_raw(output.get()));
-  check(archive_write_set_bytes_in_last_block(output.get(), 1));
-  check(archive_write_open_filename(output.get(), path == "-" ? nullptr : path.c_str()));
-  archive_entry_set_filetype(entry.get(), AE_IFREG);
-  check(archive_write_header(output.get(), entry.get()));
-
-  write("ts,symbol,bid,ask\n");
+  Output output{path};
+  output.write("ts,symbol,bid,ask\n");
   std::uint64_t written = 0;
   std::vector<std::string> cells;
   std::string text;
@@ -56,10 +72,10 @@ std::uint64_t write_quote_file(const std::filesystem::path& path, QuoteSource& s
       append_price(text, quote.ask);
       text += '\n';
     }
-    write(text);
+    output.write(text);
     written += quotes.size();
   }
-  check(archive_write_close(output.get()));
+  output.close();
   return written;
 }
 

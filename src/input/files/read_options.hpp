@@ -37,10 +37,10 @@ struct ReadOptions {
   std::string price_column;
   /// "none" reads each row as the whole market's quote.
   std::string venue_column;
-  /// Columns that hold no prices, and do not tell series apart.
+  /// Columns of a wide table that hold no prices.
   std::vector<std::string> ignored_columns;
-  /// COLUMN=VALUE: only the rows that have all of these are read.
-  std::vector<std::string> where;
+  /// COLUMN=VALUE: only such rows are read.
+  std::string where;
   /// The headings of a file that has none, separated by commas.
   std::string header;
 

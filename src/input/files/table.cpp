@@ -15,6 +15,21 @@ namespace {
 
 using Places = std::vector<std::optional<std::size_t>>;
 
+/// Where each of `columns` is, if this row is the header.
+std::optional<Places> match_header(std::span<const std::string_view> cells,
+                                   const std::vector<TableColumn>& columns) {
+  std::vector<std::string> keys;
+  std::ranges::transform(cells, std::back_inserter(keys), heading_key);
+  Places places;
+  for (const TableColumn& column : columns) {
+    places.push_back(find_heading(keys, column.headings));
+    if (column.required && !places.back()) {
+      return std::nullopt;
+    }
+  }
+  return places;
+}
+
 std::vector<TableRow> read_rows(std::string_view name, CsvRows& rows, const Places& places) {
   const std::size_t width = rows.cells().size();
   std::vector<TableRow> table;
@@ -48,12 +63,9 @@ std::vector<TableRow> parse_table(std::string_view name, std::string_view text,
   for (const char separator : kSeparators) {
     CsvRows rows{lines, separator};
     for (std::size_t row = 0; row < kMaxTitleRows && rows.next(); ++row) {
-      const Row keys = keys_of(rows.row());
-      Places places;
-      const auto is_found = [&](const TableColumn& column) {
-        return places.emplace_back(find_heading(keys, column.headings)) || !column.required;
-      };
-      if (std::ranges::all_of(columns, is_found)) return read_rows(name, rows, places);
+      if (const auto places = match_header(rows.cells(), columns)) {
+        return read_rows(name, rows, *places);
+      }
     }
   }
   std::vector<std::string_view> required;

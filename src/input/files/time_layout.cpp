@@ -1,5 +1,7 @@
 #include "files/time_layout.hpp"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <map>
 
@@ -15,35 +17,33 @@ bool is_daily_taq(const Header& header) {
   return has_key(header, "offerprice") && has_key(header, "sequencenumber");
 }
 
+/// Whether the sample has times, and all of them pass the test.
+bool all_times(const Layout& layout, const Header& header, const auto& test) {
+  const auto has_time = [&](const Row& row) { return !is_missing(row[layout.time]); };
+  return std::ranges::any_of(header.sample, has_time) &&
+         std::ranges::all_of(header.sample, [&](const Row& row) {
+           return !has_time(row) || test(row[layout.time]);
+         });
+}
+
 /// Recognises the numbers that are neither epoch times nor dates.
 void choose_number_form(Layout& layout, const Header& header) {
   TimeStyle& style = layout.time_style;
   if (style.unit_ns != 0 || style.clock_digits != 0 || !style.format.empty()) return;
-  const auto all_times = [&](const auto& test) {
-    const auto fails = [&](std::string_view time) { return !is_missing(time) && !test(time); };
-    return header.any_in(layout.time, test) && !header.any_in(layout.time, fails);
-  };
   // A count from midnight starts with few digits and is never padded.
   const auto has_six_digits = [](std::string_view time) {
-    return time.size() == 6 && leading_digits(time) == 6;
+    return time.size() == 6 && std::ranges::all_of(time, absl::ascii_isdigit);
   };
   const auto is_day_number = [](std::string_view time) {
     return is_spreadsheet_day(time) && time >= "25934";  // 1971 began on this day.
   };
-  if (layout.headings[layout.time].empty() && !header.sample.empty() &&
-      header.sample[0][layout.time].size() < 4 && has_digit(header.sample[0][layout.time])) {
-    throw Error(
-        "the first column numbers the rows, and no time was found among the headings {}; give "
-        "--time-column",
-        listed(header));
-  }
   if (is_daily_taq(header)) {
     style.clock_digits = 6;
-  } else if (layout.date && all_times(has_six_digits)) {
+  } else if (layout.date && all_times(layout, header, has_six_digits)) {
     style.clock_digits = 6;
     layout.notes.emplace_back("times of day are HHMMSS");
   } else if (!layout.date && header.keys[layout.time].find("date") != std::string::npos &&
-             all_times(is_day_number)) {
+             all_times(layout, header, is_day_number)) {
     style.unit_ns = kSpreadsheetDayNs;
     layout.notes.emplace_back("dates are a spreadsheet's day numbers");
   }
@@ -66,8 +66,9 @@ std::optional<absl::TimeZone> choose_zone(Layout& layout, const Header& header,
 
 struct SampleTimes {
   std::vector<Stamp> stamps;
-  TimeEvidence seen;
-  /// A symbol has one time a date. Its closes may also have a few more, or all in one hour.
+  DateOrder proven_order = DateOrder::kUnknown;
+  bool are_absolute = false;
+  /// No symbol has prices at two times of one date.
   bool one_a_day = true;
 };
 
@@ -77,8 +78,6 @@ SampleTimes read_sample(const Layout& layout, const Header& header) {
   // A file whose every row is bad would otherwise pay for thousands of exceptions.
   int failures_left = 20;
   std::map<std::pair<std::string_view, std::chrono::sys_days>, UnixNanos> days;
-  std::size_t strays = 0;
-  const bool are_closes = layout.holds_closes || layout.is_wide;
   for (auto row = header.sample.begin(); row != header.sample.end() && failures_left > 0; ++row) {
     try {
       const auto time = parser.parse((*row)[layout.time],
@@ -89,26 +88,24 @@ SampleTimes read_sample(const Layout& layout, const Header& header) {
       for (const Layout::Series& series : layout.series) {
         if (!sample.one_a_day || !has_digit((*row)[series.bid])) continue;
         const std::string& symbol = layout.symbol ? (*row)[*layout.symbol] : series.symbol;
-        const UnixNanos first =
+        sample.one_a_day =
             days.try_emplace({symbol, std::chrono::floor<std::chrono::days>(local)}, local)
-                .first->second;
-        strays += std::chrono::abs(local - first) > (are_closes ? 59min : 0min) ? 1 : 0;
-        sample.one_a_day = strays <= (are_closes ? header.sample.size() / 10 : 0);
+                .first->second == local;
       }
     } catch (const Error&) {
       --failures_left;  // The row is reported when it is parsed for its quote.
     }
   }
-  sample.seen = parser.seen();
+  sample.proven_order = parser.dates().proven();
+  sample.are_absolute = parser.saw_absolute();
   return sample;
 }
 
-/// 0 if there are not two times.
+/// 0 if there are not two rows.
 Duration least_gap(std::span<const Stamp> stamps) {
-  Duration least = 0s;
+  Duration least = stamps.size() > 1 ? Duration::max() : 0s;
   for (std::size_t i = 1; i < stamps.size(); ++i) {
-    const Duration gap = std::chrono::abs(stamps[i].time - stamps[i - 1].time);
-    if (gap != 0s && (least == 0s || gap < least)) least = gap;
+    least = std::min(least, std::chrono::abs(stamps[i].time - stamps[i - 1].time));
   }
   return least;
 }
@@ -144,13 +141,13 @@ void choose_times(Layout& layout, const Header& header, const ReadOptions& optio
 
   // The sample is read with no zone, so that it shows the clock as it is written.
   SampleTimes sample = read_sample(layout, header);
-  if (const DateOrder proven = sample.seen.dates.proven(); proven != DateOrder::kUnknown) {
-    style.date_order = proven;
+  if (sample.proven_order != DateOrder::kUnknown) {
+    style.date_order = sample.proven_order;
     sample = read_sample(layout, header);
   }
   const auto zone = choose_zone(layout, header, options);
   layout.calendar = DailyCalendar::of(sample.stamps, sample.one_a_day, options,
-                                      sample.seen.saw_absolute ? zone : std::nullopt);
+                                      sample.are_absolute ? zone : std::nullopt);
   if (layout.calendar) {
     layout.notes.emplace_back("daily bars: each counts on its own calendar date");
   } else {
@@ -159,12 +156,9 @@ void choose_times(Layout& layout, const Header& header, const ReadOptions& optio
 
   // A wide table does not say what its prices are. Rows this far apart are nearly always closes,
   // and if they are not, counting them late at least uses no price before it was known.
-  const Duration gap = least_gap(sample.stamps);
-  layout.holds_closes |= layout.series.size() > 1 && gap >= 15min;
+  layout.holds_closes |= layout.series.size() > 1 && least_gap(sample.stamps) >= 15min;
   if (!layout.has_parts() && (layout.calendar || layout.holds_closes || layout.is_wide)) {
-    layout.kind = layout.calendar          ? RowKind::kDailyBar
-                  : gap > 0s && gap < 1min ? RowKind::kTickOrBar
-                                           : RowKind::kBar;
+    layout.kind = layout.calendar ? RowKind::kDailyBar : RowKind::kBar;
   }
   // No bar starts in the last second of a minute.
   const auto ends_minute = [](Stamp stamp) { return stamp.time.time_since_epoch() % 1min >= 59s; };

@@ -34,6 +34,11 @@ bool Callers::keeps_up(const std::string& name) const {
          env_.now() < caller.clear_at + kBacklogGrace;
 }
 
+bool Callers::flushed(const std::string& name) const {
+  const auto found = links_.find(name);
+  return found == links_.end() || found->second.link->backlog_bytes() == 0;
+}
+
 void Callers::send(const std::string& name, wire::Frame frame) {
   Caller& caller = links_.at(name);
   if (caller.link->backlog_bytes() <= kMaxBacklogBytes) caller.clear_at = env_.now();

@@ -35,6 +35,8 @@ class Callers {
 
   /// Whether the caller is taking what it is sent.
   bool keeps_up(const std::string& name) const;
+  /// Whether the network has taken all that was sent to the caller, if it is still here.
+  bool flushed(const std::string& name) const;
   void send(const std::string& name, wire::Frame frame);
   /// To all that keep up.
   void broadcast(const wire::Frame& frame);

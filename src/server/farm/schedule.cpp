@@ -31,18 +31,18 @@ bool is_sealed_late(const wire::Step& step) {
   return to_time(step.sealed_at_ns()) - to_version(step.version()) >= 1s;
 }
 
-void GraphForecast::observe(Instant now) {
+void Cadence::observe(Instant now) {
   if (last_) interval_before_ = std::exchange(interval_, now - *last_);
   last_ = now;
 }
 
-Duration GraphForecast::period() const {
+Duration Cadence::period() const {
   const Duration usual = std::min({interval_, interval_before_, kLongest});
   return std::clamp(2 * usual - interval_, usual / 2, usual);
 }
 
 Duration report_time(const wire::GraphUpdate& update) {
-  return std::min<Duration>(update.period_ms() * 1ms, GraphForecast::kLongest) / 2;
+  return std::min<Duration>(update.period_ms() * 1ms, Cadence::kLongest) / 2;
 }
 
 void ParentClock::observe(std::int64_t sent_ns, Instant now) {

@@ -34,7 +34,7 @@ Work early_work(const Tuning& tuning, std::int64_t instruments);
 bool is_sealed_late(const wire::Step& step);
 
 /// Guesses how soon the next graph will come, from when the last three did.
-class GraphForecast {
+class Cadence {
  public:
   static constexpr Duration kLongest = 60s;
 

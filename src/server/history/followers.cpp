@@ -6,7 +6,7 @@
 
 #include "events/outline.hpp"
 #include "screen/json.hpp"
-#include "screen/listing.hpp"
+#include "screen/lean.hpp"
 
 namespace comove::history {
 

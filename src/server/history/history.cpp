@@ -14,9 +14,6 @@
 namespace comove::history {
 namespace {
 
-/// Its own two, and those of its SceneBuilder.
-constexpr unsigned kLanes = 3 + SceneBuilder::kMaxRebuilds;
-
 namespace json = boost::json;
 using events::OutlinePtr;
 using screen::array_of;
@@ -61,8 +58,7 @@ json::array sorted_names(std::vector<std::string> names) {
 
 }  // namespace
 
-History::History(Env& env, const Cluster& cluster, std::string_view name,
-                 const publisher::Outlook& publisher)
+History::History(Env& env, const Cluster& cluster, std::string_view name, Publisher& publisher)
     : env_(env),
       publisher_(publisher),
       names_(parse_names(cluster.names_csv)),
@@ -70,20 +66,18 @@ History::History(Env& env, const Cluster& cluster, std::string_view name,
       whole_archive_(env, cluster, name),
       extents_(env, archive_),
       shared_(env),
-      background_(env.make_background("history", kLanes, Background::Need::kTimely)),
-      builder_(*background_, archive_),
+      builder_(env, archive_),
       turnstile_(env, kMaxBulkReads),
       idle_timer_(env.every(kTidyPeriod, [this] { tidy_up(); })),
-      lane_(background_->make_lane()),
-      question_lane_(background_->make_lane()),
-      trim_lane_(env.make_lane("trim")) {}
+      lane_(env.make_lane("history")),
+      question_lane_(env.make_lane("questions")) {}
 
 void History::tidy_up() {
   if (questions_ == 0 && env_.now() - last_asked_ > kIdleTime && !stages_.empty()) {
     forget_windows();
     has_worked_ = true;
   }
-  if (std::exchange(has_worked_, !queries_.empty())) trim_lane_->post(release_free_memory, {});
+  if (std::exchange(has_worked_, !queries_.empty())) lane_->post(release_free_memory, {});
 }
 
 void History::extent(const std::string& view, std::function<void(const Extent&)> found,
@@ -308,11 +302,17 @@ void History::read_results(QueryRef query, const Range& range, std::function<voi
 }
 
 void History::read_outlines(QueryRef query, const Range& range, const std::function<void()>& next) {
-  const publisher::Outlines* kept = publisher_.outlines(range.view);
-  auto found = kept != nullptr ? kept->between(range.from, range.to)
-                               : publisher::Outlines::Known{.unknown_to = range.to};
-  std::vector<OutlinePtr> known = std::move(found.outlines);
-  const Version unknown_to = found.unknown_to;
+  std::vector<OutlinePtr> known;
+  Version unknown_to = range.to;
+  const events::Recent* kept = publisher_.recent(range.view);
+  if (kept != nullptr && !kept->outlines().empty() &&
+      range.to <= kept->outlines().back()->version) {
+    const std::deque<OutlinePtr>& recent = kept->outlines();
+    std::ranges::copy_if(recent, std::back_inserter(known), [&](const OutlinePtr& outline) {
+      return range.from <= outline->version && outline->version <= range.to;
+    });
+    unknown_to = std::min(range.to, recent.front()->follows);
+  }
   if (unknown_to < range.from || unknown_to == Version{}) {
     query->outlines = std::move(known);
     return next();
@@ -320,7 +320,7 @@ void History::read_outlines(QueryRef query, const Range& range, const std::funct
   Range unknown = range;
   unknown.to = unknown_to;
   outline_results(query, unknown, [=, this] {
-    publisher::Outlines* recent = publisher_.outlines(range.view);
+    events::Recent* recent = publisher_.recent(range.view);
     if (recent != nullptr && query->rewinds == publisher_.rewinds()) {
       recent->extend_back(query->outlines);
     }
@@ -329,11 +329,11 @@ void History::read_outlines(QueryRef query, const Range& range, const std::funct
   });
 }
 
-/// An hour of outlines is a second of work, which other requests must not wait for. So they are
-/// made on the lane, and the next stretch is read only once that has caught up.
+/// An hour of outlines is a second of work, which the screens must not wait for. So they are made
+/// on the lane, and the next stretch is read only once that has caught up.
 void History::outline_results(QueryRef query, const Range& range,
                               const std::function<void()>& next) {
-  const wire::Settings* settings = publisher_.settings();
+  const std::optional<wire::Settings>& settings = publisher_.settings();
   if (!settings) return finish(query, lost_tail());
   Range rest = range;
   rest.from = std::min(range.to, range.from + (kStretchSteps - 1) * range.step) + 1s;

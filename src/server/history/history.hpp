@@ -28,8 +28,8 @@ enum class Format { kJson, kCsv };
 enum class Fallback { kNone, kEarlier, kLater };
 
 /// Answers questions about the past from the log. Documents are built on lanes, so that they do
-/// not delay other requests. Sizes and events of the recent past come from the publisher's
-/// outlines. It may be asked only while the publisher knows the settings.
+/// not delay the screens. Sizes and events of the recent past come from the publisher's outlines.
+/// It may be asked only while the publisher knows the settings.
 class History {
  public:
   /// More are answered as unavailable.
@@ -51,8 +51,7 @@ class History {
   static constexpr int kMaxOutlineSteps = Publisher::kOutlineSteps;
 
   /// Throws Error if the cluster's names are malformed.
-  History(Env& env, const Cluster& cluster, std::string_view name,
-          const publisher::Outlook& publisher);
+  History(Env& env, const Cluster& cluster, std::string_view name, Publisher& publisher);
 
   const Names& names() const { return names_; }
 
@@ -153,7 +152,7 @@ class History {
   void tidy_up();
 
   Env& env_;
-  const publisher::Outlook& publisher_;
+  Publisher& publisher_;
   /// The publisher's count when the windows and extents were read.
   std::uint64_t rewinds_ = 0;
   Names names_;
@@ -161,7 +160,6 @@ class History {
   Archive whole_archive_;
   Extents extents_;
   SharedAnswers shared_;
-  std::unique_ptr<Background> background_;
   SceneBuilder builder_;
   Turnstile turnstile_;
   std::list<Query> queries_;
@@ -177,8 +175,6 @@ class History {
   Followers followers_;
   std::unique_ptr<Lane> lane_;
   std::unique_ptr<Lane> question_lane_;
-  /// Not in the background, since trimming holds locks that the screens' thread needs.
-  std::unique_ptr<Lane> trim_lane_;
 };
 
 }  // namespace comove::history

@@ -28,9 +28,9 @@ struct SceneBuilder::Work {
   }
 };
 
-SceneBuilder::SceneBuilder(Background& background, Archive& archive)
-    : archive_(archive), advancing_lane_(background.make_lane()) {
-  for (auto& lane : rebuild_lanes_) lane = background.make_lane();
+SceneBuilder::SceneBuilder(Env& env, Archive& archive)
+    : archive_(archive), advancing_lane_(env.make_lane("advance")) {
+  for (auto& lane : rebuild_lanes_) lane = env.make_lane("rebuild");
 }
 
 void SceneBuilder::build(wire::Result result, std::chrono::seconds step, Done done) {

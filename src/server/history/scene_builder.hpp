@@ -30,7 +30,7 @@ class SceneBuilder {
   /// The scene, or else null and the reason. It is not called from inside build().
   using Done = std::function<void(std::shared_ptr<Scene>, const Answer& failure)>;
 
-  SceneBuilder(Background& background, Archive& archive);
+  SceneBuilder(Env& env, Archive& archive);
 
   /// The caller bounds how many are under way.
   void build(wire::Result result, std::chrono::seconds step, Done done);

@@ -4,9 +4,9 @@
 
 #include <boost/asio/steady_timer.hpp>
 #include <memory>
+#include <unordered_set>
 
 #include "base/time.hpp"
-#include "runtime/env.hpp"
 #include "screen/transport.hpp"
 
 namespace comove::http {
@@ -14,17 +14,23 @@ namespace comove::http {
 /// One accepted connection, which speaks HTTP and may go on to be a WebSocket.
 class Peer : public std::enable_shared_from_this<Peer> {
  public:
-  /// `place` is dropped as it closes.
-  Peer(screen::Transport::Socket socket, boost::asio::ssl::context* tls, Handle place)
-      : timer_(socket.get_executor()), stream_(std::move(socket), tls), place_(std::move(place)) {}
+  /// Every Peer that exists. They can outlive the server, inside the loop's unfinished handlers.
+  using Registry = std::unordered_set<Peer*>;
+
+  Peer(screen::Transport transport, std::shared_ptr<Registry> registry)
+      : timer_(transport.get_executor()),
+        stream_(std::move(transport)),
+        registry_(std::move(registry)) {
+    registry_->insert(this);
+  }
+  Peer(const Peer&) = delete;
+  Peer& operator=(const Peer&) = delete;
+  ~Peer() { registry_->erase(this); }
 
   screen::WebSocket& websocket() { return stream_; }
   screen::Transport& transport() { return stream_.next_layer(); }
   bool is_open() { return transport().socket().is_open(); }
-  void close() {
-    place_.reset();
-    transport().close();
-  }
+  void close() { transport().close(); }
 
   /// Closes the connection then, unless the deadline is set anew or cleared first.
   void set_deadline(Duration from_now) {
@@ -37,12 +43,6 @@ class Peer : public std::enable_shared_from_this<Peer> {
   }
   void clear_deadline() { timer_.cancel(); }
 
-  /// In place of a deadline, keeps `owner` alive until one is set or cleared.
-  void hold(std::shared_ptr<void> owner) {
-    timer_.expires_at(Instant::max());
-    timer_.async_wait([owner = std::move(owner)](boost::system::error_code) {});
-  }
-
   /// A completion handler that keeps `owner`, which keeps this, alive. It runs `step` on success,
   /// closes the connection on failure, and does nothing once that is closed.
   auto then(auto owner, auto step) {
@@ -54,7 +54,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
  private:
   boost::asio::steady_timer timer_;
   screen::WebSocket stream_;
-  Handle place_;
+  std::shared_ptr<Registry> registry_;
 };
 
 }  // namespace comove::http

@@ -1,5 +1,6 @@
 #include "log/applier.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace comove::log {
@@ -36,15 +37,17 @@ void Applier::pump() {
   });
 }
 
-void Applier::preview(const Entries& entries) {
-  for (Index next = applied_ + 1; const Entry& entry : entries) {
-    if (entry->index() != next++ || entry->barrier()) return;
-    if (!listener_.on_preview(entry->index(), entry->payload())) return;
+void Applier::preview() {
+  if (applied_ < store_.cache_base()) return;
+  previewed_ = std::max(std::min(previewed_, store_.last().index), applied_);
+  for (; previewed_ < store_.last().index; ++previewed_) {
+    const Entry& entry = store_.entry(previewed_ + 1);
+    if (entry->barrier() || !entry->stream().empty()) continue;
+    if (!listener_.on_preview(entry->index(), {entry, &entry->payload()})) return;
   }
 }
 
 void Applier::apply(const Entries& entries) {
-  preview(entries);
   for (const Entry& entry : entries) {
     if (entry->index() != applied_ + 1) {
       continue;  // A checkpoint, or retention, came while it was being read.

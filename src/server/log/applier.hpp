@@ -15,6 +15,9 @@ class Applier {
   /// Applies one slice.
   void pump();
 
+  /// Shows the listener the entries in memory that it has neither applied nor seen.
+  void preview();
+
   /// Lets pump() try again after a failed read.
   void retry() { resting_ = false; }
 
@@ -24,7 +27,6 @@ class Applier {
   bool is_blocked() const { return failed_ || applied_ < store_.base().index; }
 
  private:
-  void preview(const Entries& entries);
   void apply(const Entries& entries);
 
   Store& store_;
@@ -32,8 +34,9 @@ class Applier {
   Listener& listener_;
   std::function<void()> wake_;
   Index applied_ = kOrigin.index;
+  Index previewed_ = 0;
   Handle read_;
-  /// Read from a sealed segment, and not yet applied.
+  /// Read from the archive, and not yet applied.
   Entries loaded_;
   bool failed_ = false;
   bool resting_ = false;

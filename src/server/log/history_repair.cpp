@@ -36,7 +36,7 @@ void HistoryRepairer::receive(std::size_t peer, const wire::LogHistoryFetch& fet
     fetched.set_sealed_ns(count(reader_.sealed_at(fetch.first())));
     for (const Entry& entry : read.entries) *fetched.add_entries() = *entry;
     if (read.next == fetch.first()) fetched.set_offer(reader_.next_marked(fetch.first()));
-    fetched.set_is_whole(is_whole && store_.sealed_segments().damaged().empty());
+    fetched.set_is_whole(is_whole && store_.archive().damaged().empty());
     peers_.send(peer, std::move(message));
   };
   if (fetch.only_thinned() && fetch.first() > store_.base().index) {
@@ -67,7 +67,7 @@ void HistoryRepairer::receive(std::size_t peer, wire::LogHistoryFetched& fetched
 
 /// In order. With a limit on the whole log and no thinning, a late start is taken for retention.
 std::vector<Range> HistoryRepairer::missing() const {
-  const HistoryStore& history = store_.history();
+  const History& history = store_.history();
   std::vector<Range> ranges;
   if (config_.retention.thins() || config_.retention.keeps_all()) {
     ranges.push_back({history.dropped() + 1, store_.first_marked() - 1});
@@ -108,7 +108,7 @@ void HistoryRepairer::start_next() {
   }
   const bool repairs = damaged.contains(*next);
   cursor_ = repairs ? next->first : std::max(cursor_, next->first);
-  job_ = Job{*next, repairs, std::make_shared<HistoryStore::Draft>(cursor_)};
+  job_ = Job{*next, repairs, std::make_shared<History::Draft>(cursor_)};
   read_own();
 }
 
@@ -157,9 +157,9 @@ void HistoryRepairer::pass_over_peer() {
 void HistoryRepairer::add(SegmentRead read, UnixNanos sealed) {
   in_vain_.erase(job_->wanted);
   store_.history().add(job_->draft, std::move(read), sealed, [this] {
-    const HistoryStore::Draft& draft = *job_->draft;
+    const History::Draft& draft = *job_->draft;
     const bool is_full = draft.bytes >= config_.history_file_bytes ||
-                         draft.newest - *draft.oldest >= HistoryStore::kFilePeriod;
+                         draft.newest - *draft.oldest >= History::kFilePeriod;
     draft.range.last == job_->wanted.last || (is_full && !job_->repairs) ? store_draft()
                                                                          : read_own();
   });

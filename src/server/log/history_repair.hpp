@@ -37,7 +37,7 @@ class HistoryRepairer {
     Range wanted;
     /// It replaces a damaged file, and is of no use until it is complete.
     bool repairs = false;
-    std::shared_ptr<HistoryStore::Draft> draft;
+    std::shared_ptr<History::Draft> draft;
     /// The peers that have yet to decline the draft's next entry. The first has been asked.
     std::deque<std::size_t> peers;
     /// The earliest later entry that a peer has offered instead.

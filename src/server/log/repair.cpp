@@ -37,21 +37,21 @@ std::size_t Scrubber::bytes_per_read() const {
 }
 
 void Scrubber::read_next() {
-  SealedSegments& sealed = store_.sealed_segments();
-  next_ = std::max(next_, sealed.base().index + 1);
-  if (next_ > sealed.last().index) {
+  Archive& archive = store_.archive();
+  next_ = std::max(next_, archive.base().index + 1);
+  if (next_ > archive.last().index) {
     next_ = 0;
     return rest(kScrubRest);
   }
-  const Index last = sealed.find(next_)->last();
-  sealed.read({next_, last, bytes_per_read()}, [this, last](const SegmentRead& read) {
+  const Index last = archive.find(next_)->last();
+  archive.read({next_, last, bytes_per_read()}, [this, last](const SegmentRead& read) {
     next_ = read.damaged ? last + 1 : read.next;
     rest(Duration(1s) / kScrubReadsPerSecond);
   });
 }
 
 void Scrubber::read_next_history() {
-  HistoryStore& history = store_.history();
+  History& history = store_.history();
   const std::optional<Index> first = history.next_sound(std::exchange(next_in_history_, 0));
   if (!first) return rest_from_history(kScrubRest);
   history.read({*first, history.extent().last, bytes_per_read()}, [this](const SegmentRead& read) {
@@ -116,7 +116,7 @@ Repairer::Repairer(Env& env, const Config& config, Store& store, Reader& reader,
 }
 
 void Repairer::send_start(std::size_t peer, Index index) {
-  if (const SealedSegment* segment = store_.sealed_segments().find(index)) {
+  if (const SealedSegment* segment = store_.archive().find(index)) {
     wire::LogMessage message;
     to_wire(segment->name.after, message.mutable_start());
     peers_.send(peer, std::move(message));
@@ -177,7 +177,7 @@ void Repairer::receive(wire::LogFetched& fetched) {
 
 void Repairer::check() {
   std::erase_if(unrepaired_,
-                [&](Index last) { return !store_.sealed_segments().damaged().contains(last); });
+                [&](Index last) { return !store_.archive().damaged().contains(last); });
   if (needs_peer_ && (peers_.ranks().empty() || ++misses_ > kMaxMisses)) {
     if (!draft_->extends && !peers_.ranks().empty()) unrepaired_.insert(draft_->name.last->index);
     give_up();
@@ -204,7 +204,7 @@ void Repairer::give_up() {
 }
 
 void Repairer::start_next() {
-  const std::set<Index>& ends = store_.sealed_segments().damaged();
+  const std::set<Index>& ends = store_.archive().damaged();
   const auto next = std::find_if(ends.upper_bound(last_tried_), ends.end(),
                                  [this](Index last) { return !postponed_.contains(last); });
   if (next == ends.end()) {
@@ -212,7 +212,7 @@ void Repairer::start_next() {
     return;
   }
   last_tried_ = *next;
-  const SealedSegment* damaged = store_.sealed_segments().find(*next);
+  const SealedSegment* damaged = store_.archive().find(*next);
   draft_ = std::make_shared<Draft>(
       Draft{damaged->name, damaged->first(), false, TableBuilder(store_.folder())});
   read_own();
@@ -231,7 +231,7 @@ void Repairer::read_own() {
 
 void Repairer::write(Entries entries) {
   if (draft_->extends ? draft_->name.last != store_.base()
-                      : store_.sealed_segments().find(draft_->next) == nullptr) {
+                      : store_.archive().find(draft_->next) == nullptr) {
     draft_.reset();  // Retention or a reset has taken its place.
     return;
   }
@@ -239,22 +239,21 @@ void Repairer::write(Entries entries) {
   auto work = [draft = draft_, &folder = store_.folder(), entries = std::move(entries),
                now = env_.wall_clock(),
                reserve = config_.reserve_bytes] { draft->add(folder, entries, now, reserve); };
-  attempt(store_.sealed_segments().upkeep_lane(), std::move(work),
-          [this](const std::string& error) {
-            if (error.empty() && draft_->next <= draft_->name.last->index) {
-              return read_own();
-            }
-            if (!error.empty() || !draft_->sealed) {
-              spdlog::warn("log: cannot repair {} yet: {}", draft_->name.text(), error);
-              return give_up();
-            }
-            const auto draft = std::exchange(draft_, nullptr);
-            spdlog::info("log: repaired {}", draft->name.text());
-            env_.metrics().add("log_repairs", 1);
-            if (!draft->extends) return store_.sealed_segments().repaired(*draft->sealed);
-            store_.sealed_segments().prepend(*draft->sealed);
-            next_start_ask_ = {};
-          });
+  attempt(store_.archive().upkeep_lane(), std::move(work), [this](const std::string& error) {
+    if (error.empty() && draft_->next <= draft_->name.last->index) {
+      return read_own();
+    }
+    if (!error.empty() || !draft_->sealed) {
+      spdlog::warn("log: cannot repair {} yet: {}", draft_->name.text(), error);
+      return give_up();
+    }
+    const auto draft = std::exchange(draft_, nullptr);
+    spdlog::info("log: repaired {}", draft->name.text());
+    env_.metrics().add("log_repairs", 1);
+    if (!draft->extends) return store_.archive().repaired(*draft->sealed);
+    store_.archive().prepend(*draft->sealed);
+    next_start_ask_ = {};
+  });
 }
 
 }  // namespace comove::log

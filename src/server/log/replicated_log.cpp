@@ -18,13 +18,6 @@ namespace {
 /// A replica that was level counts as catching up again once it is this many entries behind.
 constexpr Index kMaxLagEntries = 2000;
 constexpr Duration kCheckpointAskPeriod = 200ms;
-/// A batch costs each replica a message, a sync and several wake-ups, whatever it holds. So usual
-/// entries wait until this long after the last batch, unless they come to kFullBatchBytes.
-constexpr Duration kBatchSpacing = 2ms;
-constexpr std::size_t kFullBatchBytes = 256 << 10;
-/// A spare syncs once it has held this much or for this long. A seal's sync may carry it all.
-constexpr std::size_t kSpareBytes = 192 << 10;
-constexpr Duration kSpareTime = 30ms;
 
 /// Joins the parts, and runs them in turns: whatever one pass of the loop brought in is written,
 /// shipped and applied together.
@@ -43,7 +36,7 @@ class Log final : public ReplicatedLog {
         repairer_(env, config_, store_, reader_, peers_),
         history_repairer_(env, config_, store_, reader_, peers_),
         retainer_(env, config_, store_),
-        ticker_(env.every(tick_period(), tick_period() * 2 / 5, [this] { tick(); })),
+        ticker_(env.every(config_.election_timeout / Member::kTicksPerTimeout, [this] { tick(); })),
         checkpoint_asker_(env.every(kCheckpointAskPeriod, [this] { ask_for_checkpoint(); })) {
     wake();
   }
@@ -52,7 +45,7 @@ class Log final : public ReplicatedLog {
     peers_.accept(std::move(link), hello);
   }
 
-  Index append(std::string payload, std::optional<Mark> mark, Haste haste) override {
+  Index append(std::string payload, std::optional<Mark> mark) override {
     invariant(payload.size() <= kMaxPayloadBytes, "an entry is within its bound");
     if (!told_reign_ || told_reign_ != member_.reign()) {
       return 0;
@@ -64,16 +57,10 @@ class Log final : public ReplicatedLog {
       entry.set_stream(std::move(mark->stream));
       entry.set_key(mark->key);
     }
-    const Index released = store_.released();
-    const Index index = member_.submit(std::move(entry), haste);
+    const Index index = member_.submit(std::move(entry));
     pending_.push_back({index, bytes, env_.now()});
     pending_bytes_ += bytes;
-    if (haste == Haste::kUrgent) {
-      release();
-      send_and_store();
-    } else {
-      gather(released, bytes);
-    }
+    wake();
     return index;
   }
 
@@ -117,33 +104,21 @@ class Log final : public ReplicatedLog {
   }
 
   Handle confirm_current(std::function<void(bool)> callback) override {
-    const auto wait = std::make_shared<Confirmation>(Confirmation{
-        told_reign_, member_.poll_soon(), member_.possibly_committed(), std::move(callback)});
+    const auto wait = std::make_shared<Confirmation>(
+        Confirmation{told_reign_, member_.poll_soon(), store_.committed(), std::move(callback)});
     confirmations_.emplace_back(wait);
     wake();
     return wait;
   }
-
-  void stay_alert() override { member_.stay_alert(); }
 
   void hand_over() override {
     member_.hand_over();
     wake();
   }
 
-  wire::LogIdentity identity() const override {
-    return member_.is_gated() ? 0 : store_.members().lineage().identity();
-  }
-
-  void found() override {
-    member_.found();
-    wake();
-  }
-
   const wire::Roster& roster() const override { return store_.members().roster(); }
   SharedRoster changed_roster() const override {
-    const bool has_grown = roster().lineage().lone_run() != 0;
-    return has_grown || wire::was_changed(roster()) ? store_.members().agreed() : nullptr;
+    return wire::was_changed(roster()) ? store_.members().agreed() : nullptr;
   }
 
   std::string seat(std::size_t rank, const Replica& holder) override {
@@ -154,29 +129,26 @@ class Log final : public ReplicatedLog {
   void stand_in(const wire::Roster& roster) override { learn(roster); }
 
   Status status() const override {
-    return {.awaits_founding = store_.members().seats() == 1 && !store_.members().holds_log(),
-            .alone = store_.members().has_run_alone(),
-            .seated = store_.members().is_seated(),
-            .roster_is_durable = store_.members().agreed() && store_.has_stored_members(),
-            .votes = store_.members().votes(config_.rank),
-            .gated = !member_.has_rejoined(),
-            .catching_up = catching_up_,
-            .leading = told_reign_.has_value(),
-            .leader = member_.leader(),
-            .term = store_.vote().term,
-            .first = store_.base().index + 1,
-            .first_marked = store_.first_marked(),
-            .whole = store_.base() == kOrigin,
-            .all_marks = store_.first_marked() == kOrigin.index + 1,
-            .copying_history = history_repairer_.is_copying(),
-            .applied = applier_.applied(),
-            .committed = std::max(store_.committed(), member_.known_committed().value_or(0)),
-            .disk_bytes = store_.disk_bytes(),
-            .history_bytes = store_.history().bytes(),
-            .damaged_segments =
-                store_.sealed_segments().damaged().size() + history_repairer_.count_damage(),
-            .disk_error = member_.disk_error(),
-            .dispute = peers_.dispute()};
+    return {
+        .seated = store_.members().is_seated(),
+        .roster_is_durable = store_.members().agreed() && store_.has_stored_members(),
+        .votes = store_.members().votes(config_.rank),
+        .gated = !member_.has_rejoined(),
+        .catching_up = catching_up_,
+        .leading = told_reign_.has_value(),
+        .leader = member_.leader(),
+        .term = store_.vote().term,
+        .first = store_.base().index + 1,
+        .first_marked = store_.first_marked(),
+        .whole = store_.base() == kOrigin,
+        .all_marks = store_.first_marked() == kOrigin.index + 1,
+        .copying_history = history_repairer_.is_copying(),
+        .applied = applier_.applied(),
+        .committed = std::max(store_.committed(), member_.known_committed().value_or(0)),
+        .disk_bytes = store_.disk_bytes(),
+        .history_bytes = store_.history().bytes(),
+        .damaged_segments = store_.archive().damaged().size() + history_repairer_.count_damage(),
+        .disk_error = member_.disk_error()};
   }
 
  private:
@@ -193,8 +165,6 @@ class Log final : public ReplicatedLog {
     std::function<void(bool)> callback;
   };
 
-  Duration tick_period() const { return config_.election_timeout / Member::kTicksPerTimeout; }
-
   Peers::Handlers peer_handlers() {
     return {.on_message = [this](std::size_t peer, auto& message) { receive(peer, message); },
             .on_dialled = [this](std::size_t peer) { member_.dialled(peer); },
@@ -202,16 +172,10 @@ class Log final : public ReplicatedLog {
             .on_lost =
                 [this](std::size_t peer) {
                   member_.lost(peer);
-                  sync_soon();
                   wake();
                 },
             .on_probed = [this](std::size_t peer, Instant sent) { member_.probed(peer, sent); },
-            .on_roster = [this](const wire::Roster& roster) { learn(roster); },
-            .on_foreign_roster =
-                [this](const wire::Roster& roster) {
-                  member_.yield_to(roster);
-                  wake();
-                }};
+            .on_roster = [this](const wire::Roster& roster) { learn(roster); }};
   }
 
   void learn(const wire::Roster& roster) {
@@ -240,35 +204,8 @@ class Log final : public ReplicatedLog {
         store_.checkpoints().save(std::move(*message.mutable_checkpoint()));
       }
     } else {
-      take_part(peer, message);
+      member_.receive(peer, message);
     }
-  }
-
-  void take_part(std::size_t peer, wire::LogMessage& message) {
-    const Index released = store_.released();
-    const bool is_spare = message.append().spare();
-    std::size_t bytes = 0;
-    for (const wire::LogEntry& entry : message.append().entries()) bytes += weight(entry);
-    member_.receive(peer, message);
-    if (is_spare && !member_.is_gated() && released < store_.last().index) {
-      put_off(released, bytes);
-    } else if (message.has_append() || message.has_vote_request() || message.has_invitation()) {
-      sync_soon();
-    }
-  }
-
-  /// As a spare (see Spares), leaves the entries after `released` for a later sync. It syncs before
-  /// its patience with a silent leader ends, and so stands for election with all that it was sent.
-  void put_off(Index released, std::size_t bytes) {
-    if (!hold_) released_at_ = env_.now();
-    held_bytes_ += bytes;
-    if (held_bytes_ >= kSpareBytes || env_.now() >= released_at_ + kSpareTime) return release();
-    store_.hold_after(released);
-    hold_ = env_.after(tick_period(), [this] { release(); });
-  }
-
-  void sync_soon() {
-    if (hold_ && !told_reign_) release();
   }
 
   void flushed() {
@@ -291,40 +228,11 @@ class Log final : public ReplicatedLog {
     }
   }
 
-  /// Adds the newest entry to the batch that begins after `released`.
-  void gather(Index released, std::size_t bytes) {
-    if (is_leaving_) return;
-    held_bytes_ += bytes;
-    const Duration wait = released_at_ + kBatchSpacing - env_.now();
-    if (wait <= 0s || held_bytes_ >= kFullBatchBytes) return release();
-    store_.hold_after(released);
-    if (hold_) return;
-    hold_ = env_.after(wait, [this] {
-      release();
-      turn();
-    });
-  }
-
-  void release() {
-    hold_.reset();
-    held_bytes_ = 0;
-    released_at_ = env_.now();
-    is_leaving_ = true;
-    store_.release();
-    wake();
-  }
-
-  /// The followers come first, since their way is longer by two crossings.
-  void send_and_store() {
-    is_leaving_ = false;
-    member_.pump();
-    store_.flush();
-  }
-
   void turn() {
     turn_.reset();
-    send_and_store();
+    store_.flush();
     retainer_.poll();
+    member_.pump();
     if (told_reign_ && told_reign_ != member_.reign()) {
       told_reign_.reset();
       pending_.clear();
@@ -332,6 +240,7 @@ class Log final : public ReplicatedLog {
       listener_.on_leadership(false);
     }
     applier_.pump();
+    applier_.preview();
     for (; !pending_.empty() && pending_.front().index <= applier_.applied();
          pending_.pop_front()) {
       pending_bytes_ -= pending_.front().bytes;
@@ -346,9 +255,10 @@ class Log final : public ReplicatedLog {
     set_alarm();
   }
 
+  /// An alarm that has moved later is left to ring early, so that a message costs no timer.
   void set_alarm() {
     const std::optional<Instant> due = member_.alarm();
-    if (!due || (alarm_ && (alarm_at_ == *due || std::max(alarm_at_, *due) <= env_.now()))) return;
+    if (!due || (alarm_ && alarm_at_ <= *due)) return;
     alarm_at_ = std::max(*due, env_.now());
     alarm_ = env_.after(alarm_at_ - env_.now(), [this] {
       alarm_.reset();
@@ -439,11 +349,6 @@ class Log final : public ReplicatedLog {
   std::size_t pending_bytes_ = 0;
   /// Each is owned by its caller's handle.
   std::vector<std::weak_ptr<Confirmation>> confirmations_;
-  Instant released_at_{};
-  std::size_t held_bytes_ = 0;
-  Handle hold_;
-  /// A batch has been released, and takes along whatever else comes before the next turn.
-  bool is_leaving_ = false;
   bool catching_up_ = true;
   std::size_t checkpoint_asks_ = 0;
   Instant alarm_at_;

@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "runtime/env.hpp"
-#include "wire/log_identity.hpp"
 
 namespace comove::log {
 
@@ -28,11 +27,6 @@ struct Mark {
   std::int64_t key = 0;
   bool operator==(const Mark&) const = default;
 };
-
-/// A usual entry may wait 2 ms for others to share its batch. An urgent one is on its way, with all
-/// before it, when append() returns. Followers count the majority for it themselves, and so apply
-/// it a crossing sooner.
-enum class Haste { kUsual, kUrgent };
 
 struct Record {
   Index index = 0;
@@ -77,9 +71,8 @@ struct Retention {
 };
 
 struct Config {
-  /// 3 or 5, which found a new log once all of them have the same list, or 1, which waits for
-  /// found(). From then on the log knows better, and only this replica's own name and address are
-  /// taken from here.
+  /// 1, 3 or 5, which found a new log once all of them have the same list. From then on the log
+  /// knows better, and only this replica's own name and address are taken from here.
   std::vector<Replica> replicas;
   std::size_t rank = 0;
   /// Written into every file. Files of another cluster are refused.
@@ -108,10 +101,6 @@ struct Config {
 };
 
 struct Status {
-  /// This is a single replica with an empty disk, which does nothing until found() or a peer calls.
-  bool awaits_founding = false;
-  /// It has kept the log as a single replica since it started.
-  bool alone = false;
   /// False if this process has been replaced, or has yet to be given its seat.
   bool seated = true;
   /// The roster is agreed among several replicas, and is on this one's disk.
@@ -140,8 +129,6 @@ struct Status {
   std::size_t damaged_segments = 0;
   /// If not empty, why this replica, or a majority, cannot store entries. Fit for a user.
   std::string disk_error;
-  /// If not empty, why this replica and another refuse each other's logs. Fit for a user.
-  std::string dispute;
 };
 
 /// Called on the node's thread, and never from inside a call into the log. May call the log.
@@ -153,9 +140,14 @@ class Listener {
   /// start-up if there is a checkpoint, and whenever this replica has fallen far behind.
   virtual void on_restore(Index index, std::string_view checkpoint) = 0;
 
-  /// Shows the committed entries of a slice in order, before any of them is applied, until it
-  /// returns false. Those that it was shown are applied in the same turn.
-  virtual bool on_preview(Index /*index*/, std::string_view /*payload*/) { return false; }
+  /// An entry without a mark that may be applied soon, or never, for work that can start early. If
+  /// it is, on_apply usually gets this very string. Return false to be shown it again later.
+  virtual bool on_preview(
+      Index /*index*/,
+      std::shared_ptr<
+          const std::string> /*payload*/) {  // NOLINT(performance-unnecessary-value-param)
+    return true;
+  }
 
   /// Each committed entry, once and in order. A long backlog comes in slices.
   virtual void on_apply(Index index, std::string_view payload) = 0;
@@ -179,11 +171,10 @@ class ReplicatedLog {
   /// Takes a caller whose purpose is REPLICA, as Role::accept does.
   virtual void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) = 0;
 
-  /// Returns the index at which the entry will be applied if leadership lasts. Does nothing and
-  /// returns 0 if leadership is ending, in which case on_leadership(false) follows and no later
-  /// append of this leadership is taken.
-  virtual Index append(std::string payload, std::optional<Mark> mark = {},
-                       Haste haste = Haste::kUsual) = 0;
+  /// Returns the index at which the entry will be applied if leadership lasts. Entries of one loop
+  /// turn travel and are synced together. Does nothing and returns 0 if leadership is ending, in
+  /// which case on_leadership(false) follows and no later append of this leadership is taken.
+  virtual Index append(std::string payload, std::optional<Mark> mark = {}) = 0;
 
   /// Bytes appended but not yet applied. The caller bounds this, by not appending.
   virtual std::size_t pending_bytes() const = 0;
@@ -211,31 +202,18 @@ class ReplicatedLog {
   /// The lowest key of `stream` that is retained, if any is.
   virtual std::optional<std::int64_t> first_key(std::string_view stream) const = 0;
 
-  /// Calls back with true once this replica has applied everything that any replica had committed
-  /// by the time of the call, or with false if it does not lead until then. A leader that was
-  /// paused may have been replaced, so this takes a round trip to a majority, but no write.
-  /// Dropping the handle cancels the callback.
+  /// Calls back with true once this replica has applied everything that any leader had committed by
+  /// the time of the call, or with false if it does not lead until then. A leader that was paused
+  /// may have been replaced, so this takes a round trip to a majority, but no write. Dropping the
+  /// handle cancels the callback.
   [[nodiscard]] virtual Handle confirm_current(std::function<void(bool)> callback) = 0;
-
-  /// Others are waiting on this leader, so for the next seconds it is to be replaced as quickly as
-  /// one that takes entries.
-  virtual void stay_alert() = 0;
 
   /// If leading, passes leadership to the replica that is furthest ahead.
   virtual void hand_over() = 0;
 
-  /// 0 until this replica has passed the rejoin gate. It is on disk by then and never changes, so
-  /// a leader always has it.
-  virtual wire::LogIdentity identity() const = 0;
-
-  /// Starts a new log if Status::awaits_founding. Only a person's word is ground for this, since a
-  /// new disk looks like one that was wiped.
-  virtual void found() = 0;
-
   /// Who keeps the log: the newest agreed roster, or until there is one the would-be founders.
   virtual const wire::Roster& roster() const = 0;
-  /// The same, but null until the first change, or growth from one. The pointer changes exactly
-  /// when the roster does.
+  /// The same, but null until the first change. The pointer changes exactly when the roster does.
   virtual SharedRoster changed_roster() const = 0;
 
   /// Works towards `holder` voting in the seat of `rank`, which may be the next new one. Call it on

@@ -18,14 +18,14 @@ constexpr int kMaxSkips = 16;
 }  // namespace
 
 void Retainer::poll() {
-  const SealedSegments& sealed = store_.sealed_segments();
-  if (draft_ || store_.is_resetting() || store_.is_retention_paused() || sealed.is_removing() ||
+  const Archive& archive = store_.archive();
+  if (draft_ || store_.is_resetting() || store_.is_retention_paused() || archive.is_removing() ||
       store_.history().is_busy()) {
     return;
   }
   // Thinning comes first, as it may make room without deleting any history.
   if (is_past(retention_.unmarked, store_.disk_bytes() - store_.history().bytes(),
-              sealed.oldest_sealed_at()) &&
+              archive.oldest_sealed_at()) &&
       env_.now() >= retry_at_ && can_spare_oldest_segment()) {
     return thin_oldest();
   }
@@ -33,13 +33,13 @@ void Retainer::poll() {
 }
 
 bool Retainer::can_spare_oldest_segment() const {
-  const SealedSegment* oldest = store_.sealed_segments().find(store_.base().index + 1);
+  const SealedSegment* oldest = store_.archive().find(store_.base().index + 1);
   if (oldest == nullptr || oldest->last() > store_.checkpoints().stored()) return false;
   const wire::LogCheckpoint& checkpoint = *store_.checkpoints().latest();
   const Selection kept{.stream = checkpoint.keep_stream(),
                        .first_key = checkpoint.keep_key(),
                        .last_key = std::numeric_limits<std::int64_t>::max()};
-  return kept.stream.empty() || store_.sealed_segments().keys().seek(kept) != oldest->first();
+  return kept.stream.empty() || store_.archive().keys().seek(kept) != oldest->first();
 }
 
 bool Retainer::is_past(const Retention::Bound& bound, std::uint64_t bytes,
@@ -49,27 +49,27 @@ bool Retainer::is_past(const Retention::Bound& bound, std::uint64_t bytes,
 }
 
 void Retainer::delete_oldest() {
-  HistoryStore& history = store_.history();
-  SealedSegments& sealed = store_.sealed_segments();
+  History& history = store_.history();
+  Archive& archive = store_.archive();
   std::optional<UnixNanos> oldest = history.oldest_sealed_at();
-  if (!oldest) oldest = sealed.oldest_sealed_at();
+  if (!oldest) oldest = archive.oldest_sealed_at();
   if (!is_past(retention_.all, store_.disk_bytes(), oldest)) return;
   if (!history.empty()) return history.drop_oldest();
   if (!can_spare_oldest_segment()) return;
-  sealed.drop_oldest();
-  history.note_dropped(sealed.base().index);
+  archive.drop_oldest();
+  history.note_dropped(archive.base().index);
 }
 
 void Retainer::thin_oldest() {
-  const HistoryStore& history = store_.history();
-  segment_ = *store_.sealed_segments().find(store_.base().index + 1);
+  const History& history = store_.history();
+  segment_ = *store_.archive().find(store_.base().index + 1);
   const Index done = std::max({segment_.name.after.index, skipped_, history.dropped(),
                                history.empty() ? 0 : history.extent().last});
   if (done < segment_.last()) {
-    draft_ = std::make_shared<HistoryStore::Draft>(done + 1);
+    draft_ = std::make_shared<History::Draft>(done + 1);
     return read_more();
   }
-  store_.sealed_segments().drop_oldest();
+  store_.archive().drop_oldest();
   env_.metrics().add("log_segments_thinned", 1);
 }
 
@@ -78,8 +78,8 @@ void Retainer::read_more() {
     draft_.reset();  // The log has been reset.
     return;
   }
-  store_.sealed_segments().read(Selection::marked(draft_->range.last + 1, segment_.last()),
-                                [this](SegmentRead read) { take(std::move(read)); });
+  store_.archive().read(Selection::marked(draft_->range.last + 1, segment_.last()),
+                        [this](SegmentRead read) { take(std::move(read)); });
 }
 
 void Retainer::take(SegmentRead read) {
@@ -88,8 +88,7 @@ void Retainer::take(SegmentRead read) {
   }
   skips_ = 0;
   unreadable_since_.reset();
-  const UnixNanos sealed =
-      store_.sealed_segments().sealed_at(segment_.last()).value_or(env_.wall_clock());
+  const UnixNanos sealed = store_.archive().sealed_at(segment_.last()).value_or(env_.wall_clock());
   store_.history().add(draft_, std::move(read), sealed, [this] {
     draft_->range.last < segment_.last() ? read_more() : store_draft();
   });

@@ -11,7 +11,7 @@ namespace comove::log {
 ///
 /// A segment is thinned in three steps: its marked entries are read, they are stored as history,
 /// and only then is it removed. After a crash between the last two, the history simply overlaps the
-/// sealed segments, and the segment is removed without being read again.
+/// archive, and the segment is removed without being read again.
 class Retainer {
  public:
   Retainer(Env& env, const Config& config, Store& store)
@@ -37,7 +37,7 @@ class Retainer {
   Store& store_;
   /// While a segment is being thinned: that segment, and what has been read of it.
   SealedSegment segment_;
-  std::shared_ptr<HistoryStore::Draft> draft_;
+  std::shared_ptr<History::Draft> draft_;
   /// The last entry that was given up as damaged, and how many in a row have been.
   Index skipped_ = 0;
   int skips_ = 0;

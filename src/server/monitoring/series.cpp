@@ -19,7 +19,6 @@ constexpr unsigned kAll = ~0U;
 constexpr auto kCounters = std::to_array<Series>({
     {"cpu_seconds", "Processor time that the process has used", kAll},
     {"refused_callers", "Callers turned away at the node's port", kAll},
-    {"background_reliefs", "Times that work for idle cores found none, and took a share", kAll},
     {"sent_bytes", "Bytes sent to nodes and clients, screens apart", kAll},
     {"sent_messages", "Messages sent to nodes and clients, screens apart", kAll},
     {"received_bytes", "Bytes received from nodes and clients, screens apart", kAll},
@@ -52,9 +51,6 @@ constexpr auto kCounters = std::to_array<Series>({
     {"report_bytes", "Bytes of reports sent up the tree", kSearcher},
     {"search_seconds", "Processor time spent searching", kSearcher},
     {"apply_seconds", "Processor time spent updating the graph", kSearcher},
-    {"steps_ahead", "Steps worked on before they were committed", kJudge},
-    {"steps_taken_back", "Those of them that were never committed", kJudge},
-    {"preparations_given_up", "Preparations that had no core to stop on at a close", kJudge},
     {"versions_jumped", "Versions left without a proposal to catch up", kJudge},
 
     {"late_results", "Results sent to a screen marked late", kPublisher},
@@ -88,7 +84,6 @@ constexpr auto kGauges = std::to_array<Series>({
     {"site_behind_seconds", "For how long the main log has lacked the site's newest prices"},
     {"children", "Relays and searchers linked to this relay"},
     {"searchers_heard", "Searchers whose reports went into the newest version"},
-    {"first_judge", "1 on the judge that the leader sends its steps ahead"},
     {"arena_slots", "Instruments among which the newest groups were searched for"},
     {"screens", "Screens connected to this publisher"},
     {"stale", "1 if the publisher has no current result"},

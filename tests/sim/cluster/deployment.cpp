@@ -3,7 +3,6 @@
 #include <optional>
 
 #include "roles/factory/make_role.hpp"
-#include "roles/gateway/gateway.hpp"
 #include "roles/judge/judge.hpp"
 #include "sim/cluster/screens.hpp"
 #include "wire/settings.hpp"
@@ -11,7 +10,7 @@
 namespace comove::sim {
 namespace {
 
-Cluster make_cluster(int gateways, int judges, const wire::Settings& settings) {
+Cluster make_cluster(int gateways, const wire::Settings& settings) {
   Cluster cluster{.id = "simulated", .settings = settings};
   cluster.tuning.stripes = 2;
   cluster.tuning.fan_out = 4;
@@ -21,7 +20,7 @@ Cluster make_cluster(int gateways, int judges, const wire::Settings& settings) {
                                     {kCorrelator, 4},
                                     {kRelay, 3},
                                     {kSearcher, 4},
-                                    {kJudge, judges},
+                                    {kJudge, 2},
                                     {kPublisher, 3}}) {
     for (int i = 1; i <= count; ++i) {
       const std::string name = fmt::format("{}-{}", to_string(role), i);
@@ -60,18 +59,13 @@ struct Deployment::Node {
   std::optional<ScreenPort> screens;
 };
 
-Deployment::Deployment(World& world, History& history, int gateways, const wire::Settings& settings,
-                       bool grows, int judges)
-    : has_lone_file([grows] { return grows; }),
-      world_(world),
-      cluster_(make_cluster(gateways, judges, settings)),
-      lone_cluster_(make_cluster(1, judges, settings)) {
+Deployment::Deployment(World& world, History& history, int gateways, const wire::Settings& settings)
+    : world_(world), cluster_(make_cluster(gateways, settings)) {
   for (const NodeSpec& spec : cluster_.nodes) {
     Machine& machine = world.machine(spec.name);
     machine.conditions.slice = spec.role == RoleKind::kSearcher ? 5ms : 100us;
     machine.boot([this, &history, &spec](Env& env) {
-      const Cluster& file = spec.name == "gateway-1" && has_lone_file() ? lone_cluster_ : cluster_;
-      auto node = std::make_shared<Node>(env, file, file.node(spec.name), judge_limits);
+      auto node = std::make_shared<Node>(env, cluster_, spec, judge_limits);
       if (auto* publisher = dynamic_cast<Publisher*>(node->role.get())) {
         node->screens.emplace(world_, history, spec, *publisher);
       }
@@ -79,10 +73,7 @@ Deployment::Deployment(World& world, History& history, int gateways, const wire:
       return node;
     });
   }
-  if (gateways == 1 || grows) found();
 }
-
-void Deployment::found() { dynamic_cast<Gateway&>(*nodes_.at("gateway-1").lock()->role).found(); }
 
 Deployment::~Deployment() {
   for (const NodeSpec& spec : cluster_.nodes) world_.machine(spec.name).kill();

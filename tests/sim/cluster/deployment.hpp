@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <string>
 
@@ -12,8 +11,14 @@
 
 namespace comove::sim {
 
-/// Makes a judge treat a simulated market as a large one, with rings that leave much of it out.
-inline constexpr ArenaLimits kTinyArenas{.steady_members = 0, .most_products = 0, .large = 6};
+/// Makes a judge treat a simulated market as a large one, with arenas that leave much of it out.
+inline constexpr ArenaLimits kTinyArenas{.cheap_products = 0,
+                                         .steady_places = 0,
+                                         .steady_members = 0,
+                                         .most_around = 1,
+                                         .margin = 0,
+                                         .loud = 2,
+                                         .vast = 6};
 
 /// A plain view and a market-neutral one with a horizon, over a short window.
 wire::Settings usual_settings();
@@ -21,18 +26,10 @@ wire::Settings usual_settings();
 /// Every role, each node on a machine of its own name.
 class Deployment {
  public:
-  /// With `grows`, the first gateway starts with lone_cluster(), and keeps the log alone.
-  Deployment(World& world, History& history, int gateways, const wire::Settings& settings,
-             bool grows = false, int judges = 2);
+  Deployment(World& world, History& history, int gateways, const wire::Settings& settings);
   ~Deployment();
 
   const Cluster& cluster() const { return cluster_; }
-
-  /// The same with only the first gateway.
-  const Cluster& lone_cluster() const { return lone_cluster_; }
-
-  /// As `comove gateways found`.
-  void found();
 
   /// Empty while the node is down.
   wire::NodeStatus status(const std::string& name) const;
@@ -45,15 +42,12 @@ class Deployment {
 
   /// A judge takes one of these at each start.
   std::vector<ArenaLimits> judge_limits{ArenaLimits{}, kTinyArenas};
-  /// Whether the first gateway is started with lone_cluster(), which is asked at each start.
-  std::function<bool()> has_lone_file;
 
  private:
   struct Node;
 
   World& world_;
   Cluster cluster_;
-  Cluster lone_cluster_;
   std::map<std::string, std::weak_ptr<Node>> nodes_;
 };
 

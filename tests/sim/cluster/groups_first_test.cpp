@@ -1,6 +1,5 @@
 // The judge's side of groups first: early groups, their check in the whole graph, and its loss.
 #include "sim/cluster/harness.hpp"
-#include "unit/groups/members.hpp"
 #include "wire/result.hpp"
 
 namespace comove::sim {
@@ -9,8 +8,8 @@ namespace {
 using testing::Contains;
 using testing::HasSubstr;
 
-/// Makes a judge compute all pairs, as in a view whose groups are chance.
-constexpr ArenaLimits kAllPairs{.steady_members = 1000};
+/// Makes a judge wait for every graph, as in a large view that arenas do not suit.
+constexpr ArenaLimits kAwaiting{.cheap_products = 0, .most_products = 0, .steady_places = 1000};
 
 void inject_on_all(Scenario& scenario, RoleKind role, Fault fault, Duration duration) {
   for (const NodeSpec* spec : scenario.deployment.cluster().with_role(role)) {
@@ -54,7 +53,7 @@ TEST_P(GroupsFirst, AreCommittedBeforeTheirGraphsWhichDisputeNone) {
 
 TEST_P(GroupsFirst, GoOnWithoutAnyCorrelatorAndSayThatTheFarmDidNotHelp) {
   Scenario scenario(GetParam());
-  restart_judges_with(scenario, {GetParam() % 2 == 0 ? kTinyArenas : kAllPairs});
+  restart_judges_with(scenario, {GetParam() % 2 == 0 ? kTinyArenas : kAwaiting});
   // Halfway through a second, when the last graph has come.
   scenario.world.run_for(scenario.now() + 1500ms - scenario.world.true_time());
   const Version from = scenario.now() + 1s;
@@ -73,9 +72,9 @@ TEST_P(GroupsFirst, GoOnWithoutAnyCorrelatorAndSayThatTheFarmDidNotHelp) {
   EXPECT_FALSE(scenario.history.logs.back().results.back().unaided());
 }
 
-TEST_P(GroupsFirst, BreakNoPromiseUnderFaultsWhileJudgesChooseInDifferentWays) {
+TEST_P(GroupsFirst, BreakNoPromiseUnderFaultsWhileSomeJudgesWaitForTheirGraphs) {
   Scenario scenario(GetParam());
-  restart_judges_with(scenario, {kAllPairs, kTinyArenas});
+  restart_judges_with(scenario, {kAwaiting, kTinyArenas});
   for (int i = 0; i < 15; ++i) {
     scenario.world.run_for(scenario.world.between(0s, 3s));
     scenario.faults.inject_any();
@@ -112,14 +111,15 @@ void expect_caught(const std::function<void(wire::Result&)>& spoil, const std::s
 TEST(EarlySabotage, AFalsePair) {
   expect_caught(
       [](wire::Result& result) {
-        add_member(*result.mutable_groups(0), names_of(result.groups(1))[0]);
+        result.mutable_groups(0)->add_members(result.groups(1).members(0));
       },
       "is no member of its clique");
 }
 
 TEST(EarlySabotage, AGroupThatCouldTakeOneMore) {
-  expect_caught([](wire::Result& result) { drop_last_member(*result.mutable_groups(0)); },
-                "extends a group");
+  expect_caught(
+      [](wire::Result& result) { result.mutable_groups(0)->mutable_members()->RemoveLast(); },
+      "extends a group");
 }
 
 }  // namespace

@@ -4,8 +4,6 @@
 #include <ranges>
 #include <set>
 
-#include "sim/cluster/twin_audit.hpp"
-#include "unit/groups/members.hpp"
 #include "wire/result.hpp"
 #include "wire/settings.hpp"
 
@@ -23,17 +21,16 @@ void check_cliques(const wire::Result& result, const Oracle::Graph& graph,
   };
   auto largest = static_cast<int>(left.size());
   for (const wire::Group& group : result.groups()) {
-    const int size = wire::size_of(group);
+    const int size = group.members_size();
     breaches.require(size >= 3 && std::exchange(largest, size) >= size,
                      "true: the groups of {} have the wrong sizes", version);
-    const std::vector<std::string> members = names_of(group);
-    breaches.require(std::ssize(members) == size, "true: a group of {} is miscounted", version);
-    for (const std::string& member : members) {
-      breaches.require(left.erase(member) == 1 && joins(member, members),
+    for (const std::string& member : group.members()) {
+      breaches.require(left.erase(member) == 1 && joins(member, group.members()),
                        "true: {} is no member of its clique in {}", member, version);
     }
     for (const std::string& other : left) {
-      breaches.require(!joins(other, members), "true: {} extends a group of {}", other, version);
+      breaches.require(!joins(other, group.members()), "true: {} extends a group of {}", other,
+                       version);
     }
   }
   if (std::cmp_equal(result.groups_size(), settings.groups())) return;
@@ -120,21 +117,16 @@ bool LogAudit::is_dead(std::int64_t version) const {
 
 /// Each run's quotes are in the log once and in order, at least as far as was acknowledged.
 void LogAudit::check_runs(const History& history, Breaches& breaches) const {
-  // Once in some thousands of seeds, a producer draws the very same quote twice.
-  std::multiset<SentQuote> sent;
-  for (const auto& [id, run] : history.runs) sent.insert(run.quotes.begin(), run.quotes.end());
-  std::multimap<SentQuote, std::size_t> places;
+  std::map<SentQuote, std::size_t> places;
   for (const auto& [quote, line] : oracle_.quotes()) {
     if (history.sources.contains(line)) continue;
-    places.emplace(quote, places.size());
-    breaches.require(places.count(quote) <= std::max<std::size_t>(sent.count(quote), 1),
+    breaches.require(places.emplace(quote, places.size()).second,
                      "durable: a quote is stored twice");
   }
   for (const auto& [id, run] : history.runs) {
     std::size_t last_place = 0;
     for (std::uint64_t number = 1; number <= run.quotes.size(); ++number) {
-      const auto [first, end] = places.equal_range(run.quotes[number - 1]);
-      const auto place = first == end ? decltype(places)::node_type{} : places.extract(first);
+      const auto place = places.extract(run.quotes[number - 1]);
       const bool refused = std::ranges::any_of(run.refusals, [&](const auto& range) {
         return range.first() <= number && number <= range.last();
       });
@@ -152,10 +144,6 @@ void LogAudit::check_runs(const History& history, Breaches& breaches) const {
 /// However many runs it took, a line's quotes are the start of its source.
 void LogAudit::check_sources(const History& history, Breaches& breaches) const {
   for (const auto& [line, source] : history.sources) {
-    if (source.is_lossy) {
-      audit_twins(history, line, log_, oracle_, breaches);
-      continue;
-    }
     std::size_t stored = 0;
     for (const Oracle::StoredQuote& each : oracle_.quotes()) {
       if (each.line != line) continue;
@@ -223,9 +211,16 @@ void LogAudit::check_faithful(const wire::Result& result, const wire::View& view
                               Breaches& breaches) const {
   const std::int64_t version = result.version();
   std::set<std::string> unnamed = oracle_.unfaithful_lines(version, view);
+  const auto& remembered = oracle_.sealed().at(version).remembered;
+  const std::ranges::subrange recent{
+      oracle_.sealed().lower_bound(remembered.empty() ? 0 : remembered.back() - 1),
+      oracle_.sealed().upper_bound(version)};
   for (const wire::LineReport& line : result.lines()) {
     if (line.late_quotes() > 0) unnamed.erase(line.name());
-    const std::int64_t late = oracle_.late_quotes(version, view, line.name());
+    std::int64_t late = 0;
+    for (const auto& [at, sealed] : recent) {
+      late += sealed.late.contains(line.name()) ? sealed.late.at(line.name()) : 0;
+    }
     breaches.require(std::cmp_less_equal(line.late_quotes(), late),
                      "faithful: {} in {} counts {} late quotes of {}, which had {}", version,
                      result.view(), line.late_quotes(), line.name(), late);

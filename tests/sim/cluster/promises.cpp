@@ -9,7 +9,6 @@
 #include <set>
 
 #include "sim/cluster/log_audit.hpp"
-#include "unit/groups/members.hpp"
 #include "wire/result.hpp"
 
 namespace comove::sim {
@@ -72,20 +71,17 @@ bool is_copy_of(const Message& shown, const wire::Result* stored) {
   if (stored == nullptr) return false;
   json::array groups;
   for (const wire::Group& group : stored->groups()) {
-    groups.emplace_back(json::value_from(names_of(group)));
+    groups.emplace_back(json::array(group.members().begin(), group.members().end()));
   }
   json::array shown_groups;
   for (const json::value& group : shown.fields.at("groups").as_array()) {
     shown_groups.push_back(group.at("members"));
   }
-  // A log that loses its tail can keep the groups and make them whole again, so both stamps count.
-  const json::object& stages = shown.fields.at("stages_ms").as_object();
-  const auto is_stamped = [&](const char* stage, std::int64_t at_ns) {
-    const double stored_ms = to_millis(to_time(at_ns) - to_version(stored->version()));
-    return std::abs(stages.at(stage).to_number<double>() - stored_ms) < 0.1;
-  };
-  return shown_groups == groups && is_stamped("decided", stored->decided_at_ns()) &&
-         (!stages.contains("whole") || is_stamped("whole", stored->whole_at_ns())) &&
+  const double decided_ms =
+      to_millis(to_time(stored->decided_at_ns()) - to_version(stored->version()));
+  return shown_groups == groups &&
+         std::abs(shown.fields.at("stages_ms").at("decided").to_number<double>() - decided_ms) <
+             0.1 &&
          (shown.groups_first ? shown.fields.contains("graph_pending")
                              : has_graph_of(shown, stored)) &&
          shown.fields.contains("unaided") == stored->unaided() &&
@@ -185,12 +181,9 @@ class Checker : Breaches {
             return log->results_from(message.view, from, message.at);
           };
           if (reason == "not kept") {
-            // A publisher shows none of the results of a view that has been removed.
-            const wire::Result* stored = log->result(message.view, version);
-            return stored != nullptr && !stored->no_quotes() &&
-                   (message.groups_first || !stored->graph_missing()) &&
-                   (results_from(version + 1) >= kKeptResults ||
-                    log->has_removed(message.view, version, message.at));
+            // A publisher keeps none of the results of a view that has been removed.
+            return results_from(version + 1) >= kKeptResults ||
+                   log->has_removed(message.view, version, message.at);
           }
           if (reason == "slow reader") return results_from(message.from()) > kMaxUnread;
           if (reason == "no graph" && message.groups_first) return false;
@@ -223,10 +216,7 @@ class Checker : Breaches {
       const std::int64_t version = message.number("version");
       require(awaited.erase(version) == 1, "ordered: the graph of {} came unawaited", version);
       const auto agrees = [&](const LogAudit* log) {
-        const wire::Result* stored = log->result(message.view, version);
-        if (!message.fields.contains("not_kept")) return has_graph_of(message, stored);
-        return stored != nullptr && wire::is_whole(*stored) &&
-               log->results_from(message.view, version + 1, message.at) >= kKeptResults;
+        return has_graph_of(message, log->result(message.view, version));
       };
       require(std::ranges::any_of(logs_until(message), agrees),
               "one-answer: looking up the graph of {} gives something else", version);
@@ -235,7 +225,7 @@ class Checker : Breaches {
     const std::string& view = messages.front().view;
     for (const std::int64_t version : awaited) {
       const auto is_later = [&](const Message& message) {
-        return message.type == "graph" && message.number("version") > version;
+        return message.type == "graph" && message.number("version") == version + 1;
       };
       require(std::ranges::none_of(messages, is_later),
               "ordered: a screen was never told of the graph of {} in {}", version, view);

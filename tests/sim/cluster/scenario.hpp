@@ -20,9 +20,6 @@ struct Plan {
   wire::Settings settings = usual_settings();
   /// Line I is "line-I", on the host "producer-I". With none, there are up to three prompt lines.
   std::vector<RoughLine> lines;
-  /// As Deployment's. The first prompt line then has the lone cluster's file, and keeps it.
-  bool grows = false;
-  int judges = 2;
 };
 
 /// A whole cluster with its producers and screens, and a record of what they saw.
@@ -45,11 +42,8 @@ class Scenario {
   /// Proposes the cluster file's settings with another threshold for the first view.
   void change_threshold(std::uint32_t threshold_e4);
 
-  /// As `comove retire`. It keeps trying until it has succeeded, or the next call.
-  void retire(const std::string& line);
-
-  /// Runs until every node is ready and every screen has had three versions in a row that fall due
-  /// from now on, each within 200 ms of the `lag` that the lines excuse.
+  /// Runs until every node is ready and every screen has had three versions in a row, each within
+  /// 200 ms of the `lag` that the lines excuse.
   bool settle(Duration limit, Duration lag = {});
 
   /// Keeps a copy of the log, for the checkers, and then kills every gateway and lets `damage` at
@@ -76,8 +70,6 @@ class Scenario {
   void stop_producers();
   /// Adds a copy of the log to `to`.
   bool copy_log(History& to);
-
-  bool has_retired_ = false;
 };
 
 }  // namespace comove::sim

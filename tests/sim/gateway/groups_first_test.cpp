@@ -1,6 +1,4 @@
-#include "roles/gateway/quote_load.hpp"
 #include "sim/gateway/rig.hpp"
-#include "unit/groups/members.hpp"
 #include "wire/result.hpp"
 
 namespace comove {
@@ -60,7 +58,7 @@ class GroupsFirst : public testing::Test {
   }
 
   std::string describe(const wire::Result& result) const {
-    EXPECT_EQ(names_of(result.groups(0))[0], std::to_string(result.version()));
+    EXPECT_EQ(result.groups(0).members(0), std::to_string(result.version()));
     EXPECT_EQ(result.edges() != 0, wire::is_whole(result));
     return fmt::format("{}{}{}", result.version() - origin,
                        result.graph_pending() ? " pending" : "",
@@ -74,7 +72,7 @@ class GroupsFirst : public testing::Test {
     result.set_follows(version == 1 ? 0 : origin + version - 1);
     result.set_graph_pending(pending);
     result.set_edges(pending ? 0 : 1);
-    add_member(*result.add_groups(), std::to_string(result.version()));
+    result.add_groups()->add_members(std::to_string(result.version()));
     judge->propose(result);
     rig.world.run_for(100ms);
   }
@@ -119,33 +117,6 @@ class GroupsFirst : public testing::Test {
   std::vector<std::string> seen;
   std::vector<std::string> whole;
 };
-
-TEST_F(GroupsFirst, AResultOvertakesQuotesThatWaitToBePacked) {
-  Producer& busy = rig.produce("b", {});
-  rig.world.run_for(2s);
-  rig.world.machine(rig.leader()).conditions.lane_delay = 30ms;
-  constexpr int kResults = 10;
-  for (int version = 1; version <= kResults; ++version) {
-    for (std::size_t i = 0; i < 2 * QuoteLoad::kLargeBatch; ++i) busy.send(rig.world.true_time());
-    rig.world.run_for(5ms);
-    choose(version);
-  }
-  rig.world.run_for(2s);
-  const auto summary = rig.query<wire::Summary>(
-      [](Archive& archive, auto each, auto done) { return archive.summary(each, done); });
-  const auto records = rig.query<wire::Record>([&](Archive& archive, auto each, auto done) {
-    return archive.records(summary.value()[0], each, done);
-  });
-  // The first is a lower bound on the cluster's time, and a batch's arrival an upper one.
-  std::int64_t decided_ns = 0;
-  int overtaken = 0;
-  for (const wire::Record& record : records.value()) {
-    if (record.has_early_result()) decided_ns = record.early_result().decided_at_ns();
-    if (record.has_quotes() && record.quotes().arrived_ns() < decided_ns) ++overtaken;
-  }
-  EXPECT_GT(overtaken, 0);
-  EXPECT_EQ(ask(kGroupsFirst).size(), kResults);
-}
 
 TEST_F(GroupsFirst, TheFirstReportMakesAResultWhole) {
   choose(1);

@@ -140,11 +140,7 @@ class LostEntries : public testing::Test {
       sim::Disk& disk = rig.world.machine(gateway).sim_disk();
       return disk.open(log::list_segments(disk).back().text());
     };
-    sim::Disk& first = rig.world.machine("g1").sim_disk();
-    const log::Folder folder(first, rig.cluster.log_id());
-    const std::uint64_t kept =
-        log::scan_segment(folder, *open_segment("g1"), log::list_segments(first).back())
-            .offsets.back();
+    const std::uint64_t kept = open_segment("g1")->size();
     quote_for(seconds);
     rig.world.run_for(3s);
     for (const auto& [name, node] : rig.gateways) rig.world.machine(name).kill();
@@ -191,26 +187,6 @@ TEST(Slots, InstrumentsBeyondWhatTheCorrelatorsHoldAreStoredAndLeftOut) {
   EXPECT_EQ(last.instruments(), limit + 5);
   EXPECT_EQ(static_cast<std::uint32_t>(last.returns_size()), limit);
   EXPECT_EQ(last.left_out(), 5U);
-}
-
-TEST(Slots, InstrumentsBeyondTheDeclaredMemoryAreStoredAndLeftOut) {
-  constexpr std::uint32_t kInstruments = 40'000;
-  Rig rig(1, [](Cluster& cluster) {
-    cluster.settings.set_min_moves(1);
-    cluster.nodes.push_back({"correlator-1", RoleKind::kCorrelator, {"small", 1}});
-    cluster.machines.memory_gb["small"] = 1;
-  });
-  Producer& a = rig.produce("a", {});
-  a.quoting = false;
-  for (int second = 0; second < 2; ++second) {
-    for (std::uint32_t i = 0; i < kInstruments; ++i)
-      a.send(rig.world.true_time(), fmt::format("S{}", i));
-    rig.world.run_for(2s);
-  }
-  const wire::Step last = rig.finish({&a}).steps.back();
-  EXPECT_GT(last.left_out(), 5000U);
-  EXPECT_EQ(last.returns_size() + last.left_out(), kInstruments);
-  EXPECT_NE(wire::crowding_notice(last).find("memory_gb"), std::string::npos);
 }
 
 }  // namespace

@@ -111,7 +111,6 @@ class Rig {
       cluster.nodes.push_back({.name = name, .address = {name, 1}});
     }
     for (const NodeSpec& spec : cluster.nodes) {
-      if (spec.role != RoleKind::kGateway) continue;
       world.machine(spec.name).boot([&](Env& env) {
         auto node = std::make_shared<GatewayNode>(env, cluster, spec);
         gateways[spec.name] = node;

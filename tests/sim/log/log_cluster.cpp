@@ -55,10 +55,8 @@ class LogCluster::Process final : public Role, public Listener {
     const std::string payload = fmt::format("<{}>{}", ++cluster_.serial_,
                                             std::string(cluster_.world_.random().below(200), '.'));
     const std::int64_t number = next_number_++;
-    const auto mark =
-        cluster_.marks && number % 2 == 0 ? std::optional(Mark{kStream, number}) : std::nullopt;
-    const bool is_urgent = cluster_.serial_ % cluster_.urgent_every == 0;
-    return log_->append(payload, mark, is_urgent ? Haste::kUrgent : Haste::kUsual);
+    return log_->append(payload,
+                        number % 2 == 0 ? std::optional(Mark{kStream, number}) : std::nullopt);
   }
 
   Handle read;
@@ -139,7 +137,6 @@ LogCluster::LogCluster(std::uint64_t seed, std::size_t replicas, Config config,
     nodes_.push_back({.seat = rank, .file = config_.replicas});
   }
   for (std::size_t rank = 0; rank < replicas; ++rank) boot(rank);
-  if (replicas == 1) log(0).found();
 }
 
 void LogCluster::boot(std::size_t rank) {
@@ -150,9 +147,7 @@ void LogCluster::boot(std::size_t rank) {
     own.hello = cluster_.hello(replica(rank).name, wire::Hello::REPLICA);
     if (adjust_) adjust_(own);
     if (obeys_files && !wire::was_changed(load_vote(disk(rank)).roster())) {
-      wire::Roster listed = Membership(own).roster();
-      if (roster().has_lineage()) *listed.mutable_lineage() = roster().lineage();
-      store_roster(rank, &listed);
+      store_roster(rank, &Membership(own).roster());
     }
     return std::make_shared<Process>(*this, rank, env, own);
   });
@@ -179,9 +174,6 @@ void LogCluster::scrap(std::size_t rank) {
 
 const wire::Roster& LogCluster::roster() {
   for (const Node& node : nodes_) {
-    if (!roster_.has_lineage() && node.process && node.process->log().identity() != 0) {
-      *roster_.mutable_lineage() = node.process->log().roster().lineage();
-    }
     const SharedRoster known = node.process ? node.process->log().changed_roster() : nullptr;
     if (known) roster_ = wire::merge(roster_, *known);
   }
@@ -323,7 +315,7 @@ void LogCluster::check_read(const ReadResult& result, Index first, Index last, b
   auto record = result.records.begin();
   for (auto it = truth_.lower_bound(first); it != truth_.end() && it->first <= last; ++it) {
     const auto& [index, entry] = *it;
-    const bool has_mark = marks && entry.number % 2 == 0;
+    const bool has_mark = entry.number % 2 == 0;
     if (marked && !has_mark) continue;
     if (record == result.records.end() && result.more && !result.records.empty()) return;
     if (record == result.records.end() || record->index != index ||
@@ -345,7 +337,6 @@ void LogCluster::store_roster(std::size_t rank, const wire::Roster* roster) {
   wire::StoredVote vote = load_vote(disk(rank));
   vote.clear_promised();
   vote.clear_roster();
-  vote.clear_tells_lineage();
   if (roster != nullptr) *vote.mutable_roster() = *roster;
   Folder(disk(rank), "test").save("vote", vote);
 }

@@ -96,10 +96,6 @@ class LogCluster {
 
   /// While set, every replica that believes it leads appends about this often.
   std::optional<Duration> load_period = 5ms;
-  /// One entry in this many is urgent.
-  std::uint64_t urgent_every = 3;
-  /// Whether every other entry is marked. Set it before the first.
-  bool marks = true;
   /// The share of entries whose durability is checked, which is slow.
   double audit_share = 1;
   /// Sabotage: until it knows of a change, a replica that starts takes its file for the roster.

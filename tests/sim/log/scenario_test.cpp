@@ -438,7 +438,7 @@ TEST(Checkers, CatchADiskThatOnlyPretendsToSync) {
   LogCluster cluster(1, 3);
   for (std::size_t rank = 0; rank < 2; ++rank) cluster.disk(rank).faults.syncs_lie = true;
   cluster.commits(10, 5s);
-  EXPECT_THAT(cluster.violation(), testing::ContainsRegex("is on [01] disks"));
+  EXPECT_THAT(cluster.violation(), HasSubstr("is on 1 disks"));
 }
 
 struct LeaderFault {

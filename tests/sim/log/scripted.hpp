@@ -27,7 +27,6 @@ class Scripted : public testing::TestWithParam<int> {
   }
 
   void TearDown() override {
-    if (is_sabotaged) return;
     cluster.tamper = nullptr;
     cluster.network().heal();
     for (std::size_t rank = 0; rank < cluster.size(); ++rank) {
@@ -75,8 +74,6 @@ class Scripted : public testing::TestWithParam<int> {
   LogCluster cluster;
   std::size_t leader = 0;
   Index entry = 0;
-  /// The test has broken the log on purpose, so it need not heal.
-  bool is_sabotaged = false;
   /// These get heartbeats, but no entries.
   std::set<std::size_t> starved;
   std::function<bool(std::size_t from, std::size_t to, const Message&)> drop;

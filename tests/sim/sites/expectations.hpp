@@ -30,18 +30,6 @@ inline std::vector<std::string> missing(const wire::Step& step) {
   return {step.missing_lines().begin(), step.missing_lines().end()};
 }
 
-/// Each of those versions was sealed within `limit`, and names as missing just those lines.
-inline void expect_timely(SiteWorld& sites, Version from, Version to, Duration limit,
-                          const std::vector<std::string>& without = {}) {
-  const auto steps = sites.steps();
-  for (Version version = from; version <= to; version += 1s) {
-    ASSERT_TRUE(steps.contains(version)) << count(version);
-    EXPECT_LT(delay_of(steps.at(version)) / 1ms, limit / 1ms) << count(version);
-    EXPECT_THAT(missing(steps.at(version)), testing::UnorderedElementsAreArray(without))
-        << count(version);
-  }
-}
-
 /// Has a line on each log, and runs until they are known well.
 inline void start_lines(SiteWorld& sites) {
   for (const char* line : {"home", "east", "west"}) {

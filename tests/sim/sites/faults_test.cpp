@@ -43,12 +43,10 @@ void strike(SiteWorld& sites, const std::string& host, Duration length) {
   });
 }
 
-/// No version can be sealed before the slowest line, which is `lag` behind, has passed it.
-void expect_recovery(SiteWorld& sites, Duration lag = 0s) {
+void expect_recovery(SiteWorld& sites) {
   sites.world.run_for(20s);
   const wire::Step last = sites.steps().rbegin()->second;
-  const UnixNanos due = sites.world.true_time() - std::max<Duration>(1s, lag + Sealer::kSiteMargin);
-  EXPECT_GE(to_version(last.version()), std::chrono::floor<std::chrono::seconds>(due));
+  EXPECT_GE(to_version(last.version()), sites.now() - 1s);
   EXPECT_THAT(missing(last), IsEmpty());
 }
 
@@ -68,27 +66,6 @@ TEST_P(SiteFaults, OneMachineLostAtACloseCostsNoQuote) {
     EXPECT_THAT(missing(step), IsEmpty()) << count(version);
   }
   expect_same_as_file(sites);
-}
-
-/// "west" has no line, so the main log waits for its leader's pulse.
-TEST_P(SiteFaults, LeadersThatAreCutOffAtACloseAddLittleToItsSeal) {
-  SiteWorld sites(GetParam());
-  sites.produce("home");
-  sites.produce("east");
-  sites.world.run_for(8s);
-  for (const std::vector<std::string>& logs :
-       {std::vector<std::string>{"east"}, {"west"}, SiteWorld::kLogs}) {
-    sites.run_to_next_close(-10ms);
-    const Version version = sites.now() + 1s;
-    sites.world.run_for(sites.world.between(0ms, 25ms));
-    for (const std::string& log : logs) sites.world.network().isolate(sites.leader(log));
-    sites.world.run_for(1s);
-    sites.world.network().heal();
-    sites.world.run_for(4s);
-    const auto steps = sites.steps();
-    const Duration added = delay_of(steps.at(version)) - delay_of(steps.at(version - 1s));
-    EXPECT_LE(added / 1ms, 60) << logs.size() << " logs, from " << logs.front();
-  }
 }
 
 TEST_P(SiteFaults, AGatewayWithAnOldOrEmptyDiskPassesUpNothingWrong) {
@@ -113,14 +90,12 @@ TEST_P(SiteFaults, AGatewayWithAnOldOrEmptyDiskPassesUpNothingWrong) {
 TEST_P(SiteFaults, ARestoredSiteGoesOnWithoutRepeatingItself) {
   SiteWorld sites(GetParam());
   start_lines(sites);
-  const SiteWorld::Backup backup = sites.back_up("east");
-  sites.world.run_for(sites.world.between(3s, 8s));
+  SiteWorld::Backup backup = sites.back_up("east");
   if (GetParam() % 2 == 1) {
-    sites.wipe("east");
-    sites.retire("site.east");
-  } else {
-    sites.restore("east", backup);
+    for (auto& [host, image] : backup) image.clear();
   }
+  sites.world.run_for(sites.world.between(3s, 8s));
+  sites.restore("east", backup);
   // Its first quotes are for versions that it had passed up before, and must count all the same.
   sites.run({.options = {.line = "east", .history = true}, .history = 6s});
   expect_recovery(sites);
@@ -143,8 +118,7 @@ TEST_P(SiteFaults, ThePromisesHoldThroughAnyMixOfFaults) {
   SiteWorld sites(GetParam());
   Random& random = sites.world.random();
   sites.world.network().conditions.loss = random.chance(0.5) ? 0.002 : 0;
-  const Duration lag = sites.world.between(0s, 1s);
-  sites.run({.options = {.line = "west-2"}, .lag = lag});
+  sites.run({.options = {.line = "west-2"}, .lag = sites.world.between(0s, 1s)});
   start_lines(sites);
   for (int round = 0; round < 25; ++round) {
     const std::string& site = pick(random, SiteWorld::kLogs);
@@ -164,34 +138,7 @@ TEST_P(SiteFaults, ThePromisesHoldThroughAnyMixOfFaults) {
     }
     sites.world.run_for(sites.world.between(0s, 2s));
   }
-  expect_recovery(sites, lag);
-  expect_promises(sites);
-}
-
-TEST_P(SiteFaults, LinesThatComeAndGoAtSitesThatAreCutOffAreNeverHidden) {
-  SiteWorld sites(GetParam(), [](wire::Settings& settings) { settings.add_lines("east"); });
-  Random& random = sites.world.random();
-  sites.produce("home");
-  std::map<std::string, SiteProducer*> running;
-  for (int round = 0; round < 15; ++round) {
-    const std::string site = random.chance(0.5) ? "east" : "west";
-    const std::string line = random.chance(0.7) ? site : fmt::format("{}-{}", site, round);
-    if (const auto old = running.extract(line)) {
-      old.mapped()->end();
-      sites.world.run_for(sites.world.between(0s, 3s));
-      continue;
-    }
-    sites.run_to_next_close(sites.world.between(-300ms, 0ms));
-    sites.cut_off(site);
-    sites.world.run_for(random.chance(0.5) ? 0s : sites.world.between(0s, 3s));
-    const Duration backlog = random.chance(0.3) ? sites.world.between(0s, 10s) : 0s;
-    running[line] =
-        &sites.run({.options = {.line = line, .history = random.chance(0.3)}, .history = backlog});
-    sites.world.run_for(sites.world.between(0s, 4s));
-    sites.world.network().heal();
-  }
-  // Late quotes count for the next version, so there must be one after the last backlog.
-  sites.world.run_for(10s);
+  expect_recovery(sites);
   expect_promises(sites);
 }
 
@@ -310,19 +257,6 @@ TEST_F(SiteSabotage, LatePricesThatNameNoLine) {
   sites.world.network().heal();
   sites.world.run_for(5s);
   expect_breach("hides late quotes");
-}
-
-TEST_F(SiteSabotage, AStepThatNamesNeitherLineNorSite) {
-  start_lines(sites);
-  sites.cut_off("east");
-  sites.world.run_for(5s);
-  sites.world.network().heal();
-  sites.world.run_for(3s);
-  SiteHistory history = sites.finish();
-  for (wire::Record& record : history.logs.at("")) {
-    if (record.has_seal()) record.mutable_seal()->clear_missing_lines();
-  }
-  EXPECT_THAT(audit(history).breaches, Contains(HasSubstr("lacks an acknowledged quote of east")));
 }
 
 TEST_F(SiteSabotage, NumbersThatDoNotGrow) {

@@ -18,7 +18,6 @@ struct Counted {
   std::string line;
   std::optional<Version> version;
   std::uint32_t max_spread_e4 = 0;  ///< As it was when the quote was stored.
-  std::string site;
 };
 
 using Quotes = std::map<NamedQuote, Counted>;
@@ -64,7 +63,6 @@ class Audit {
     may_repeat_ = history.lost_logs.size() > history.lost_logs.count("");
     compare_with_one_log(history.logs.at("").front().settings());
     check_names();
-    for (const SentRun& run : history.runs) check_awaited(run);
   }
 
   SiteVerdict verdict;
@@ -90,7 +88,6 @@ class Audit {
               bool is_final = true) {
     Quotes quotes;
     LogStepper stepper;
-    std::set<std::string> retired;
     std::int64_t passed_up = 0;
     const Version newest = last_sealed(records);
     for (const wire::Record& record : records) {
@@ -103,14 +100,11 @@ class Audit {
       const PriceBook& book = stepper.book();
       if (record.has_prices()) passed_up = record.prices().part().number();
       if (record.has_seal() && site.empty() && is_final) {
-        steps_[book.sealed()] = {record.seal(), returns_of(record.seal(), book), retired};
+        steps_[book.sealed()] = {record.seal(), returns_of(record.seal(), book)};
       }
-      if (record.run().ended_ns() != 0) retired.insert(record.run().line());
       if (!record.has_quotes()) continue;
       const wire::QuotesRecord& batch = record.quotes();
-      if (batch.ends() && !batch.has_site()) retired.insert(batch.line());
       if (batch.has_site()) {
-        retired.erase(batch.line());
         if (is_final) note_part(batch, stepper);
         continue;
       }
@@ -124,7 +118,7 @@ class Audit {
                         : sites_[line_of_site(site)].find(*version, passed_up,
                                                           to_time(batch.arrived_ns()), symbol);
         }
-        const Counted counted{batch.line(), version, book.settings().max_spread_e4(), site};
+        const Counted counted{batch.line(), version, book.settings().max_spread_e4()};
         require(
             quotes.emplace(NamedQuote{quote.time, symbol, quote.bid, quote.ask}, counted).second,
             "durable: a quote of {} is stored twice", batch.line());
@@ -192,27 +186,9 @@ class Audit {
     }
   }
 
-  void check_awaited(const SentRun& run) {
-    for (std::size_t i = 0; i < run.acked; ++i) {
-      const auto found = quotes_.find(run.quotes[i]);
-      if (found == quotes_.end() || !found->second.version) continue;
-      const UnixNanos since = std::max(run.quotes[i].time, run.acked_at[i]);
-      for (auto each = steps_.upper_bound(std::chrono::floor<std::chrono::seconds>(since));
-           each != steps_.end() && each->first < *found->second.version; ++each) {
-        const auto& named = each->second.step.missing_lines();
-        const std::string site = line_of_site(found->second.site);
-        require(std::ranges::count(named, run.line) > 0 || std::ranges::count(named, site) > 0 ||
-                    each->second.retired.contains(site),
-                "faithful: version {} lacks an acknowledged quote of {}, and does not say so",
-                count(each->first), run.line);
-      }
-    }
-  }
-
   struct Sealed {
     wire::Step step;
     Returns returns;
-    std::set<std::string> retired;  ///< Has the sites that an operator has said are gone.
   };
 
   /// A site that has lost its tail may pass up prices again. They move nothing, but they count as

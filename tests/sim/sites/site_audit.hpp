@@ -23,7 +23,6 @@ struct SentRun {
   std::string line;
   std::vector<NamedQuote> quotes;
   std::size_t acked = 0;
-  std::vector<UnixNanos> acked_at;  ///< For each of those.
 };
 
 /// What producers sent, and what the logs held. The promises are judged on this alone.
@@ -44,9 +43,8 @@ struct SiteVerdict {
 };
 
 /// Checks that acknowledged quotes are stored once; that each stored quote counts for some version;
-/// that one log which took all quotes for those versions would have sealed the same steps; that
-/// each step names the lines whose quotes it counted late, and no others; and that a step which
-/// lacks a quote that was acknowledged before its close names the quote's line or site.
+/// that one log which took all quotes for those versions would have sealed the same steps; and that
+/// each step names the lines whose quotes it counted late, and no others.
 SiteVerdict audit(const SiteHistory& history);
 
 }  // namespace comove::sim

@@ -16,27 +16,16 @@ constexpr Duration kQuotePeriod = 10ms;
 /// The last digits of a time tell its run.
 constexpr Duration kTimeGrain = 1000ns;
 
-Cluster file_for(const LinePlan& plan, Cluster cluster) {
-  if (!plan.log) return cluster;
-  for (Site& site : cluster.sites) site.lines = {site.name == *plan.log ? "*" : "none"};
-  return cluster;
-}
-
 }  // namespace
 
 SiteProducer::SiteProducer(World& world, Env& env, const Cluster& cluster, LinePlan plan,
                            SentRun& run, int serial)
     : world_(world),
       plan_(std::move(plan)),
-      cluster_(file_for(plan_, cluster)),
       run_(run),
       serial_(serial),
-      client_(env, cluster_, plan_.options,
-              {.on_acked =
-                   [this](std::uint64_t through) {
-                     run_.acked = through;
-                     run_.acked_at.resize(through, world_.true_time());
-                   },
+      client_(env, cluster, plan_.options,
+              {.on_acked = [this](std::uint64_t through) { run_.acked = through; },
                .on_end = [this](const auto& error) { has_ended_ = !error; }}),
       ticker_(env.every(kQuotePeriod, [this] {
         if (quoting) quote_at(world_.true_time() - plan_.lag);
@@ -68,14 +57,7 @@ void SiteProducer::send(UnixNanos time, const std::string& symbol) {
                     bid,
                     {bid.nanos + spread}};
   run_.quotes.push_back({quote.time, symbol, quote.bid, quote.ask});
-  const std::uint64_t number = run_.quotes.size();
-  client_.send_numbered({&quote, 1}, {&number, plan_.options.twin.empty() ? 0U : 1U},
-                        std::to_string(count(quote.time)));
-}
-
-void SiteProducer::end() {
-  quoting = false;
-  client_.end();
+  client_.send({&quote, 1});
 }
 
 struct SiteWorld::Node {
@@ -120,33 +102,13 @@ SiteWorld::~SiteWorld() {
 SiteProducer& SiteWorld::run(const LinePlan& plan) {
   const std::string& line = plan.options.line;
   SentRun& sent = history.runs.emplace_back(SentRun{.line = line});
-  const std::string& host = plan.machine.empty() ? line : plan.machine;
-  world.machine(host).boot([&](Env& env) {
+  world.machine(line).boot([&](Env& env) {
     auto producer =
         std::make_shared<SiteProducer>(world, env, cluster, plan, sent, history.runs.size());
-    producers_[host] = producer;
+    producers_[line] = producer;
     return producer;
   });
-  return *producers_.at(host).lock();
-}
-
-void SiteWorld::list_sites() {
-  for (const std::string& host : hosts("")) world.machine(host).kill();
-  views_[""].sites = cluster.sites;
-  for (const std::string& host : hosts("")) world.machine(host).reboot();
-}
-
-void SiteWorld::retire(const std::string& line, const std::optional<std::string>& log) {
-  SiteProducer& command =
-      run({.options = {.line = line, .history = true, .existing = true, .retires = true},
-           .stays_past = true,
-           .log = log,
-           .machine = "operator"});
-  command.end();
-  EXPECT_TRUE(world.run_until([&] { return command.has_ended(); }, 10s))
-      << command.client().trouble();
-  kill_producer("operator");
-  producers_.erase("operator");
+  return *producers_.at(line).lock();
 }
 
 void SiteWorld::kill_producer(const std::string& line) { world.machine(line).kill(); }
@@ -216,12 +178,6 @@ void SiteWorld::restore(const std::string& site, const Backup& backup) {
   }
 }
 
-void SiteWorld::wipe(const std::string& site) {
-  Backup empty;
-  for (const std::string& host : hosts(site)) empty[host];
-  restore(site, empty);
-}
-
 std::vector<wire::Record> SiteWorld::read_log(const std::string& site) {
   Machine& machine = world.machine("operator");
   machine.boot([](Env&) { return Handle(); });
@@ -254,7 +210,9 @@ const SiteHistory& SiteWorld::finish() {
   for (const auto& [line, latest] : producers_) {
     // A line whose producer is gone is retired.
     if (latest.expired()) run({.options = {.line = line, .history = true}});
-    latest.lock()->end();
+    const auto producer = latest.lock();
+    producer->quoting = false;
+    producer->client().end();
   }
   for (const auto& [line, producer] : producers_) {
     EXPECT_TRUE(world.run_until([&] { return producer.lock()->has_ended(); }, 60s))

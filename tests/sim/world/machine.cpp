@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/crew.hpp"
 #include "base/error.hpp"
 #include "sim/world/world.hpp"
 
@@ -13,8 +12,7 @@ namespace {
 /// Runs each job in one piece, a random time after the one before it.
 class SimLane final : public Lane {
  public:
-  SimLane(World& world, Machine& machine, bool is_background)
-      : world_(world), machine_(machine), is_background_(is_background) {}
+  SimLane(World& world, Machine& machine) : world_(world), machine_(machine) {}
 
   void post(std::function<void()> work, std::function<void()> done) override {
     jobs_.emplace_back(std::move(work), std::move(done));
@@ -30,10 +28,6 @@ class SimLane final : public Lane {
 
   void run() {
     if (machine_.conditions.lanes_stalled) return wait();
-    if (is_background_ && machine_.conditions.background_starves) {
-      std::exchange(jobs_.front().first, [] {})();
-      return wait();
-    }
     auto [work, done] = std::move(jobs_.front());
     jobs_.pop_front();
     if (!jobs_.empty()) wait();
@@ -46,24 +40,9 @@ class SimLane final : public Lane {
 
   World& world_;
   Machine& machine_;
-  bool is_background_;
   std::deque<std::pair<std::function<void()>, std::function<void()>>> jobs_;
   Handle timer_;
   Handle alive_ = std::make_shared<char>();
-};
-
-class SimBackground final : public Background {
- public:
-  SimBackground(World& world, Machine& machine) : world_(world), machine_(machine) {}
-
-  std::unique_ptr<Lane> make_lane() override {
-    return std::make_unique<SimLane>(world_, machine_, true);
-  }
-  Crew& crew() override { return Crew::alone(); }
-
- private:
-  World& world_;
-  Machine& machine_;
 };
 
 }  // namespace
@@ -166,12 +145,7 @@ Handle Machine::listen(const Address& address,
 }
 
 std::unique_ptr<Lane> Machine::make_lane(std::string_view /*name*/) {
-  return std::make_unique<SimLane>(world_, *this, false);
-}
-
-std::unique_ptr<Background> Machine::make_background(std::string_view /*name*/, unsigned /*hands*/,
-                                                     Background::Need /*need*/) {
-  return std::make_unique<SimBackground>(world_, *this);
+  return std::make_unique<SimLane>(world_, *this);
 }
 
 }  // namespace comove::sim

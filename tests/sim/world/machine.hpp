@@ -29,8 +29,6 @@ class Machine final : public Env {
     Duration lane_delay = 1ms;
     /// No lane job runs while this is set.
     bool lanes_stalled = false;
-    /// Jobs in the Background begin, but none ends while this is set.
-    bool background_starves = false;
   };
 
   Machine(World& world, std::string host);
@@ -69,8 +67,6 @@ class Machine final : public Env {
   Handle listen(const Address& address,
                 std::function<void(std::unique_ptr<Link>)> on_accept) override;
   std::unique_ptr<Lane> make_lane(std::string_view name) override;
-  std::unique_ptr<Background> make_background(std::string_view name, unsigned hands,
-                                              Background::Need need) override;
   comove::Disk& disk() override { return disk_; }
   Metrics& metrics() override { return metrics_; }
 

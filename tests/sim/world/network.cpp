@@ -7,7 +7,6 @@
 #include "base/error.hpp"
 #include "sim/world/world.hpp"
 #include "wire/client_frame.hpp"
-#include "wire/long_columns.hpp"
 
 namespace comove::sim {
 namespace {
@@ -88,8 +87,7 @@ class Network::End : public std::enable_shared_from_this<End> {
 
     wire::Message message;
     const std::size_t size = frame->size() - wire::kFrameHeaderBytes;
-    invariant(wire::parse(std::string_view{*frame}.substr(wire::kFrameHeaderBytes), message),
-              "frames parse");
+    invariant(message.ParseFromString(frame->substr(wire::kFrameHeaderBytes)), "frames parse");
     if (network_.inspector && !network_.inspector(peer_host, machine.host(), message)) {
       return pump(1ms);
     }

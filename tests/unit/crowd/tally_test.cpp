@@ -4,8 +4,6 @@
 
 #include <boost/json.hpp>
 
-#include "screen/lean.hpp"
-
 namespace comove::crowd {
 namespace {
 
@@ -45,13 +43,12 @@ TEST(Tally, CountsVersionsWhoseGroupsDifferBetweenThreads) {
   const auto hash_of = [](const std::string& rest) {
     const std::string text =
         R"({"type":"result","version":1,"late":false,"age_ms":0,"view":"a",)" + rest;
-    screen::Expander expander;
-    return screen::LeanReader{expander}.read(text).groups_hash;
+    return hash_groups(screen::decode(text).groups);
   };
-  first.add_groups(to_version(100), hash_of(R"("edges":1,"groups":[{"members":["A"]}]})"));
-  second.add_groups(to_version(100), hash_of(R"("edges":2,"groups":[{"members":["A"]}]})"));
-  first.add_groups(to_version(101), hash_of(R"("edges":1,"groups":[{"members":["A"]}]})"));
-  second.add_groups(to_version(101), hash_of(R"("edges":1,"groups":[{"members":["B"]}]})"));
+  first.add_groups(to_version(100), hash_of(R"("edges":1,"groups":["A"]})"));
+  second.add_groups(to_version(100), hash_of(R"("edges":2,"groups":["A"]})"));
+  first.add_groups(to_version(101), hash_of(R"("edges":1,"groups":["A"]})"));
+  second.add_groups(to_version(101), hash_of(R"("edges":1,"groups":["B"]})"));
   first.merge(second);
   EXPECT_EQ(boost::json::parse(first.to_json(2, 0s)).at("disagreements"), 1);
 }

@@ -33,7 +33,7 @@ std::string events_of(const std::function<std::vector<Listed>(int version)>& scr
       wire::Group& group = *result.add_groups();
       group.set_id(listed.id);
       for (int member = 0; member < listed.size; ++member) {
-        group.add_listed_members(fmt::format("{}{}", listed.family, listed.first + member));
+        group.add_members(fmt::format("{}{}", listed.family, listed.first + member));
       }
     }
     outlines.push_back(outline_of(result, settings));

@@ -32,7 +32,7 @@ std::vector<wire::Result> market(std::uint64_t seed, int results) {
       wire::Group& group = *result.add_groups();
       group.set_id(family + sizes.size() * (i / 30));
       for (std::uint64_t member = 0; member < sizes[family]; ++member) {
-        group.add_listed_members(fmt::format("{}-{}", family, member));
+        group.add_members(fmt::format("{}-{}", family, member));
       }
     }
   }

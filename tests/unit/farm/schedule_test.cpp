@@ -32,12 +32,12 @@ TEST(ParentClock, GivesNoFutureTimeAndRefusesAbsurdOnes) {
   EXPECT_THROW(clock.translate(INT64_MAX, kOurs), Error);
 }
 
-TEST(GraphForecast, FollowsTheFeedsPaceAndExpectsTheGraphAfterALateOneSooner) {
-  GraphForecast forecast;
+TEST(Cadence, FollowsTheFeedsPaceAndExpectsTheGraphAfterALateOneSooner) {
+  Cadence cadence;
   Instant now = kOurs;
   const auto after = [&](Duration interval) {
-    forecast.observe(now += interval);
-    return forecast.period();
+    cadence.observe(now += interval);
+    return cadence.period();
   };
   EXPECT_EQ(after(0s), 1s);
   EXPECT_EQ(after(1s), 1s);

@@ -54,24 +54,6 @@ TEST_F(LineTable, TheCursorsOfEvictedLinesAreBounded) {
   EXPECT_EQ(churn(100), full);
 }
 
-TEST_F(LineTable, TheTimeThatADroppedCursorCoveredOutlivesACheckpoint) {
-  open("a");
-  quote("a", -1s);
-  store_cursor("a", "offset 17");
-  const UnixNanos reached = to_time(ledger.find_line("a")->reached_ns());
-  end("a");
-  for (int i = 0; ledger.lines().remembered("a") != nullptr && i < 1000; ++i) {
-    EXPECT_EQ(ledger.lines().forgotten_until(), UnixNanos{});
-    const std::string name = "b" + std::to_string(i);
-    open(name);
-    quote(name, -500ms);
-    store_cursor(name, "here");
-    end(name);
-  }
-  change_leader(now);
-  EXPECT_EQ(ledger.lines().forgotten_until(), reached);
-}
-
 TEST_F(LineTable, LateQuotesOfALineThatThenEndsAreStillReported) {
   start_two_lines();
   quote("b", -2s);

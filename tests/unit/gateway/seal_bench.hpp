@@ -67,7 +67,7 @@ class SealBench : public testing::Test {
   }
 
   void store(const wire::QuotesRecord& record, std::span<const Quote> quotes = {}) {
-    ledger.apply(record, BatchQuotes(quotes));
+    ledger.apply(record, quotes);
     poll();
   }
 
@@ -122,12 +122,10 @@ class SealBench : public testing::Test {
   void poll() {
     Sealer::Decision decision;
     while ((decision = sealer.decide(ledger, instant(), kT + now)).seal) {
-      const auto& [version, missing, in_turn, unheard] = *decision.seal;
+      const auto& [version, missing, in_turn] = *decision.seal;
       seals.push_back(fmt::format("{} at {}{}{}", (version - kT).count(), to_millis(now),
                                   missing.empty() ? "" : " ", fmt::join(missing, " ")));
-      ledger.begin_seal(version, missing, kT + now, 0, steps.emplace_back());
-      wire::Trail trail;
-      ledger.finish_seal(steps.back(), trail);
+      steps.push_back(ledger.seal(version, missing, kT + now));
       steps.back().set_in_turn(in_turn);
     }
     wake = now + std::min<Duration>(decision.wait.value_or(20ms), 20ms);

@@ -247,9 +247,9 @@ TEST_F(EveryVersion, HistoryIsSealedAtThePaceOfItsResultsWhoeverLeads) {
 }
 
 TEST_F(EveryVersion, HistoryGoesOnIfNoResultComes) {
-  run_until(HistoryThrottle::kPatience - 1s);
+  run_until(Pacer::kPatience - 1s);
   EXPECT_EQ(steps.size(), wire::kMaxInTurnAhead);
-  run_until(HistoryThrottle::kPatience);
+  run_until(Pacer::kPatience);
   EXPECT_EQ(steps.size(), 100U);
   EXPECT_FALSE(steps.back().in_turn());
 }

@@ -5,8 +5,6 @@
 #include <string_view>
 #include <vector>
 
-#include "unit/groups/members.hpp"
-
 namespace comove {
 namespace {
 
@@ -20,7 +18,7 @@ wire::Result next(const wire::Result& previous, std::int64_t version,
   result.set_step_s(1);
   for (const std::string_view letters : groups) {
     wire::Group& group = *result.add_groups();
-    for (const char letter : letters) add_member(group, std::string(1, letter));
+    for (const char letter : letters) group.add_members(std::string(1, letter));
   }
   name_groups(result, previous);
   return result;
@@ -68,7 +66,7 @@ TEST(Naming, BoundsWhatItRemembers) {
     result = next(result, 100 + i, {kLetters.substr(i, 1)});
   }
   EXPECT_EQ(result.lapsed_size(), kMaxLapsed);
-  EXPECT_EQ(names_of(result.lapsed(0))[0], "y");
+  EXPECT_EQ(result.lapsed(0).members(0), "y");
 }
 
 TEST(Naming, NamesAgainAfterAnotherResultLands) {

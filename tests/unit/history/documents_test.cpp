@@ -6,7 +6,6 @@
 #include "base/error.hpp"
 #include "history/csv.hpp"
 #include "history/detail.hpp"
-#include "unit/groups/members.hpp"
 #include "view/tape.hpp"
 #include "wire/settings.hpp"
 
@@ -22,7 +21,7 @@ TEST(Csv, TextThatASpreadsheetWouldRunIsDefused) {
   wire::Group& group = *result.add_groups();
   group.set_id(7);
   group.set_return_bp(-1.5);
-  for (const char* member : {"=1+1", "A,\"B\"", "XOM"}) add_member(group, member);
+  for (const char* member : {"=1+1", "A,\"B\"", "XOM"}) group.add_members(member);
   group.add_quiet("XOM");
   const std::string csv =
       results_csv({&result, 1}, parse_names("Ticker;Name;GICS Sector\nXOM;-Exxon, Inc.;Energy\n"));
@@ -52,7 +51,7 @@ Tape zigzag(int instruments, int steps, wire::Group& everyone) {
       step.add_returns((version + index) % 2 == 0 ? 2000 : 0);
       if (version == 1) {
         step.add_new_symbols(fmt::format("S{:03}", index));
-        add_member(everyone, step.new_symbols(index));
+        everyone.add_members(step.new_symbols(index));
       }
     }
     tape.push(step);
@@ -76,16 +75,16 @@ TEST(Detail, GivesPathsAndCorrelations) {
   EXPECT_EQ(detail.at("times").at(20), 10'020);
   EXPECT_EQ(detail.at("paths_bp").at(1).at(0), 0);
   EXPECT_EQ(detail.at("paths_bp").at(1).at(1), 2);
-  EXPECT_EQ(detail.at("paths_bp").at(1).at(20), 20.02);
+  EXPECT_EQ(detail.at("paths_bp").at(1).at(20), 20);
 }
 
-TEST(Detail, TheGroupsPathIsOfAllMembersAndNotOfTheSample) {
+TEST(Detail, TheMeanPathIsOfAllMembersAndNotOfTheSample) {
   wire::Group group;
   Tape tape = zigzag(4, 20, group);
   const auto detail = describe(tape, group, 1);
   EXPECT_NE(detail.at("paths_bp").at(0).at(1), 1);
   EXPECT_EQ(detail.at("mean_path_bp").at(1), 1);
-  EXPECT_EQ(detail.at("mean_path_bp").at(20), 20.02);
+  EXPECT_EQ(detail.at("mean_path_bp").at(20), 20);
 }
 
 TEST(Detail, TheSampleHasTheMemberThatIsAskedFor) {
@@ -95,7 +94,7 @@ TEST(Detail, TheSampleHasTheMemberThatIsAskedFor) {
   result.set_view("default");
   *result.add_groups() = group;
   const Scene scene{tape, result};
-  for (const std::string& member : names_of(group)) {
+  for (const std::string& member : group.members()) {
     const auto detail = boost::json::parse(detail_json(scene, group.id(), 1, member));
     EXPECT_EQ(detail.at("shown"), boost::json::array{member});
   }
@@ -109,7 +108,7 @@ TEST(Detail, IsBoundedForALargeGroupAndALongWindow) {
   EXPECT_EQ(detail.at("members").as_array().size(), 550);
   EXPECT_EQ(detail.at("correlations").as_array().size(), 10);
   EXPECT_LE(detail.at("times").as_array().size(), kMaxPathSteps + 1);
-  EXPECT_EQ(detail.at("paths_bp").at(0).as_array().back(), 1051.71);
+  EXPECT_EQ(detail.at("paths_bp").at(0).as_array().back(), 1000);
 }
 
 TEST(Detail, TheSampleStaysWhenOtherMembersLeave) {
@@ -118,10 +117,10 @@ TEST(Detail, TheSampleStaysWhenOtherMembersLeave) {
   const auto shown = [&] { return describe(tape, group, 10).at("shown"); };
   const boost::json::array before = shown().as_array();
   wire::Group everyone = std::exchange(group, {});
-  for (int index = 0; index < wire::size_of(everyone); ++index) {
-    const boost::json::value member(names_of(everyone)[index]);
+  for (int index = 0; index < everyone.members_size(); ++index) {
+    const boost::json::value member = everyone.members(index).c_str();
     if (index % 2 == 0 || std::ranges::count(before, member) > 0) {
-      add_member(group, names_of(everyone)[index]);
+      group.add_members(everyone.members(index));
     }
   }
   EXPECT_EQ(shown(), before);

@@ -2,7 +2,6 @@
 
 #include <boost/json.hpp>
 
-#include "http/exchange.hpp"
 #include "unit/http/site.hpp"
 
 namespace comove::http {
@@ -81,7 +80,7 @@ TEST_F(ApiTest, AnswersHaveTheHeadersThatHttpRequires) {
 TEST_F(ApiTest, MalformedAndOversizedRequestsHarmNothing) {
   EXPECT_EQ(site.send("\x16\x03\x01 nonsense\r\n\r\n").result(), Status::bad_request);
   EXPECT_EQ(site.get("/", "Content-Length: 5\r\n\r\nabc").result(), Status::bad_request);
-  EXPECT_EQ(site.get("/", "X: " + std::string(kMaxHeaderBytes, 'x') + "\r\n").result(),
+  EXPECT_EQ(site.get("/", "X: " + std::string(Server::kMaxHeaderBytes, 'x') + "\r\n").result(),
             Status::request_header_fields_too_large);
   EXPECT_EQ(site.get("/").result(), Status::ok);
 }
@@ -129,7 +128,7 @@ TEST_F(ApiTest, DescribesAGroupFromTheLoggedSteps) {
   }
   site.publish(to_version(1009));
   const auto detail = json("/v1/results/1009/groups/1");
-  EXPECT_EQ(detail.at("paths_bp").at(2).at(300), 30.05);
+  EXPECT_EQ(detail.at("paths_bp").at(2).at(300), 30);
   EXPECT_EQ(detail.at("correlations").at(0).at(2), 1);
 
   site.publish(to_version(1010));

@@ -4,7 +4,6 @@
 
 #include <gtest/gtest.h>
 
-#include <boost/asio/ssl.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/read.hpp>
@@ -13,6 +12,7 @@
 #include "cluster/credentials.hpp"
 #include "http/message.hpp"
 #include "http/server.hpp"
+#include "screen/transport.hpp"
 #include "unit/publisher/fake_log.hpp"
 #include "unit/system/held_port.hpp"
 
@@ -23,26 +23,6 @@ struct Figures : Metrics {
   void add(std::string_view name, double amount) override { values[std::string{name}] += amount; }
   void set(std::string_view name, double value) override { values[std::string{name}] = value; }
   std::map<std::string, double> values;
-};
-
-/// A client's end of a connection, which blocks.
-class Transport {
- public:
-  using Socket = boost::asio::ip::tcp::socket;
-  using Tls = boost::asio::ssl::stream<Socket&>;
-
-  Transport(Socket socket, boost::asio::ssl::context* context)
-      : socket_(std::make_unique<Socket>(std::move(socket))),
-        tls_(context != nullptr ? std::make_unique<Tls>(*socket_, *context) : nullptr) {}
-
-  Socket& socket() { return *socket_; }
-  /// Null on a plain stream.
-  Tls* tls() { return tls_.get(); }
-  void close() { socket_->close(); }
-
- private:
-  std::unique_ptr<Socket> socket_;
-  std::unique_ptr<Tls> tls_;
 };
 
 /// A stand-in log and two real publishers on loopback. They run while the test waits.
@@ -65,8 +45,7 @@ class Site {
   Publisher& publisher() { return nodes_[0]->publisher; }
 
   bool has_heard(std::size_t number) const {
-    return nodes_[number]->publisher.outlook().settings() &&
-           nodes_[number]->publisher.outlook().has_quorum();
+    return nodes_[number]->publisher.settings() && nodes_[number]->publisher.has_quorum();
   }
 
   Version now() const { return std::chrono::floor<std::chrono::seconds>(env.wall_clock()); }
@@ -85,8 +64,8 @@ class Site {
     log.decide(version, "default", members, extras);
     run_until([&] {
       return std::ranges::all_of(nodes_, [&](auto& node) {
-        return !node || (node->publisher.outlook().newest("default") == version &&
-                         node->publisher.outlook().is_current("default"));
+        return !node || (node->publisher.newest("default") == version &&
+                         node->publisher.is_current("default"));
       });
     });
   }
@@ -98,21 +77,21 @@ class Site {
     return outcome.get();
   }
 
-  Transport::Socket dial(std::size_t number = 0) {
-    Transport::Socket socket{client_io_};
+  screen::Transport::Socket dial(std::size_t number = 0) {
+    screen::Transport::Socket socket{client_io_};
     socket.connect({boost::asio::ip::address_v4::loopback(), port(number)});
     return socket;
   }
 
-  Transport connect(std::size_t number = 0) {
-    Transport transport{dial(number), env.client_tls()};
-    if (transport.tls() != nullptr) transport.tls()->handshake(Transport::Tls::client);
+  screen::Transport connect(std::size_t number = 0) {
+    screen::Transport transport{dial(number), env.client_tls()};
+    if (transport.tls() != nullptr) transport.tls()->handshake(screen::Transport::Tls::client);
     return transport;
   }
 
   Response send(const std::string& bytes, std::size_t number = 0) {
     return meanwhile([&] {
-      Transport transport = connect(number);
+      screen::Transport transport = connect(number);
       Response response;
       const auto exchange = [&](auto& stream) {
         boost::asio::write(stream, boost::asio::buffer(bytes));

@@ -146,54 +146,6 @@ TEST_F(Storage, ATailTornAtAnyByteKeepsItsWholeEntries) {
   EXPECT_EQ(last_count, entries.size());
 }
 
-TEST_F(Storage, SmallBatchesOverwriteZeroesWhichAreNotTakenForDamage) {
-  TailFiles tail(folder, 1 << 20);
-  tail.cut(kOrigin);
-  tail.append(kOrigin, make_entries(2, 2, 1));
-  const auto file = disk.open(SegmentName{kOrigin}.text());
-  const std::uint64_t size = file->size();
-  for (Index index = 3; index <= 30; ++index) {
-    tail.append({.term = 1, .index = index - 1}, make_entries(index, index, 1));
-  }
-  EXPECT_EQ(file->size(), size);
-  EXPECT_EQ(scan_segment(folder, *file, SegmentName{kOrigin}).torn_bytes, 0U);
-  file->write(tail.bytes() + 9, "x");
-  EXPECT_EQ(scan_segment(folder, *file, SegmentName{kOrigin}).torn_bytes, 10U);
-  EXPECT_EQ(payloads(recover()), payloads(make_entries(2, 30, 1)));
-}
-
-TEST_F(Storage, ZeroesAreAddedEarlySoThatMarkedEntriesAndTheNextNeverGrowTheFile) {
-  TailFiles tail(folder, 64 << 20);
-  tail.cut(kOrigin);
-  const auto file = disk.open(SegmentName{kOrigin}.text());
-  for (Index index = 2; index < 2000; ++index) {
-    wire::LogEntry entry = *make_entries(index, index, 1).front();
-    entry.set_stream(index % 101 == 0 ? "steps" : "");
-    entry.set_payload(std::string(index % 101 == 0 ? 8000 : 500, 'x'));
-    const std::uint64_t size = file->size();
-    tail.append({.term = 1, .index = index - 1}, {share(std::move(entry))});
-    ASSERT_TRUE(index < 101 || index % 101 >= 8 || file->size() == size) << index;
-  }
-  EXPECT_EQ(recover().size(), 1998U);
-}
-
-TEST_F(Storage, AnEntryThatReachedTheDiskBehindAHoleNeverComesBack) {
-  write_open(make_entries(2, 4, 2));
-  std::string lost;
-  std::string stray;
-  put_block(lost, *make_entries(5, 5, 2).front());
-  put_block(stray, *make_entries(6, 6, 2).front());
-  const auto file = disk.open(SegmentName{kOrigin}.text());
-  file->write(scan_segment(folder, *file, SegmentName{kOrigin}).offsets.back() + lost.size(),
-              stray);
-  file->sync();
-  TailFiles tail(folder, 1 << 20);
-  ASSERT_EQ(tail.recover(kOrigin, list_segments(disk)).size(), 3U);
-  tail.append({.term = 2, .index = 4}, make_entries(5, 5, 3));
-  disk.lose_power();
-  EXPECT_EQ(recover().size(), 4U);
-}
-
 TEST_F(Storage, APowerCutWhileOverwritingLeavesTheOldLogOrTheNewButNoMixture) {
   const Entries old_log = make_entries(2, 30, 2);
   Entries new_log = make_entries(2, 8, 2);
@@ -249,7 +201,7 @@ TEST_F(Storage, EntriesThatADeadProcessFailedToSyncAreWrittenAgain) {
   std::string blocks;
   for (const Entry& entry : make_entries(5, 8, 1)) put_block(blocks, *entry);
   const auto file = disk.open(SegmentName{kOrigin}.text());
-  file->write(scan_segment(folder, *file, SegmentName{kOrigin}).offsets.back(), blocks);
+  file->write(file->size(), blocks);
   disk.faults.syncs_fail = true;
   EXPECT_THROW(file->sync(), Error);
   disk.faults = {};

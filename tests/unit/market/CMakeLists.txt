@@ -1,1 +1,1 @@
-comove_test(market comove::log comove::market hwy::hwy)
+comove_test(market comove::log comove::market)

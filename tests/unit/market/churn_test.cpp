@@ -11,7 +11,6 @@
 #include "log/replicated_log.hpp"
 #include "market/price_book.hpp"
 #include "market/reslotter.hpp"
-#include "market/seal_budget.hpp"
 #include "market/trail.hpp"
 #include "wire/frame.hpp"
 #include "wire/settings.hpp"
@@ -269,84 +268,6 @@ TEST(Slots, OfTheLargestMarketFitARecordAlsoWithLongNamesAndTheWidestReturns) {
   }
 }
 
-/// Symbols of the greatest length, in a cluster's book and in one that replays its records.
-struct FullSeals : testing::Test {
-  static constexpr int kHolders = 98'000;
-
-  void quote(char kind, int symbols) {
-    const Version from = std::max(book.sealed(), kT);
-    for (int i = 0; i < symbols; ++i) {
-      const std::string name = fmt::format("{}{:0{}}", kind, i, kMaxSymbolBytes - 1);
-      for (PriceBook* each : {&book, &replayed})
-        add(*each, name, from, 1 + (count(from) - count(kT)) % 3 * Price::kOne);
-    }
-  }
-
-  wire::Record seal(std::uint32_t slot_limit = 0) {
-    const Version version = std::max(book.sealed(), kT) + 1s;
-    wire::Record record;
-    *record.mutable_seal() = book.seal(version, slot_limit, record.mutable_trail());
-    replayed.seal(version, slot_limit);
-    EXPECT_TRUE(std::ranges::equal(book.symbols().names(), replayed.symbols().names()));
-    EXPECT_LT(record.ByteSizeLong(), seal_budget::kBookBytes + 2 * kMaxSymbolBytes);
-    return record;
-  }
-
-  /// Leaves the holders with their slots, and as many others forgotten. Then all are quoted.
-  void prepare() {
-    quote('R', kHolders);
-    seal();
-    for (int turn = 0; turn < 4; ++turn) {
-      quote('H', kHolders);
-      seal();
-    }
-    quote('H', kHolders);
-    quote('R', kHolders);
-  }
-
-  void raise_min_moves() {
-    for (PriceBook* each : {&book, &replayed}) each->set_settings(settings_of(100, 50));
-  }
-
-  PriceBook book{settings_of(100, 2)};
-  PriceBook replayed{settings_of(100, 2)};
-};
-static_assert(seal_budget::kRecordBytes <= log::kMaxPayloadBytes);
-
-TEST_F(FullSeals, FitARecordWhenAllLoseTheirSlotsAsOthersResume) {
-  prepare();
-  const std::vector<std::string> holders = book.slot_names();
-  raise_min_moves();
-  const wire::Record record = seal();
-  EXPECT_EQ(record.seal().unslotted_symbols_size(), kHolders);
-  EXPECT_GT(record.seal().gap_symbols_size(), 59'000);
-  EXPECT_EQ(record.seal().gap_symbols_size() + record.seal().gaps_left_out(), kHolders);
-  TrailReader reader;
-  reader.take(record.trail().slots(), record.seal());
-  EXPECT_TRUE(reader.names() == holders);
-  for (int turn = 0; turn < 4; ++turn) seal();
-  EXPECT_EQ(book.symbols().in_use(), book.listings().all().size());
-}
-
-TEST_F(FullSeals, FitARecordWhenTheMachinesShrinkAsOthersResume) {
-  prepare();
-  EXPECT_EQ(seal(1).seal().left_out(), kHolders - 1U);
-}
-
-TEST_F(FullSeals, ReleaseOnlyWhatTheyHaveRoomToNameUnlessTheirFormatIsOlder) {
-  prepare();
-  // Settings are small in truth. These stand in for the last bytes of the fullest seal.
-  wire::Settings settings = settings_of(100, 50);
-  settings.add_lines(std::string(2 << 20, 'x'));
-  for (PriceBook* each : {&book, &replayed}) each->set_settings(settings);
-  PriceBook old(saved(book));
-  const wire::Step step = seal().seal();
-  EXPECT_TRUE(old.seal(book.sealed(), 0, nullptr, 3).SerializeAsString() ==
-              step.SerializeAsString());
-  EXPECT_LT(old.symbols().in_use(), book.symbols().in_use());
-  EXPECT_EQ(2 * kHolders - old.symbols().in_use(), 30'394U);
-}
-
 TEST(Slots, BeyondTheLimitAreLeftOutAndSaidToBe) {
   PriceBook book(settings_of(10, 4));
   wire::Step step;
@@ -403,14 +324,10 @@ TEST(Format1, GivesEveryInstrumentASlotAndThenLetsTheJunkGo) {
 TEST(Trail, TellsTheNamesAtAnyVersionWithoutThePresentOnes) {
   PriceBook book(settings_of(10, 4));
   std::vector<wire::Trail> trails(200);
-  std::vector<wire::Step> steps;
   std::vector<std::vector<std::string>> slots;
   std::vector<std::vector<std::string>> tables;
   for (int day = 0; day < 200; ++day) {
-    // A limit takes slots from instruments that still move, and gives others a lower one.
-    const std::uint32_t limit = day % 40 == 39 ? 50 : 0;
-    steps.push_back(
-        move_all(book, day < 60 ? day : 200 + day / 4, 270 + day / 3, limit, &trails[day]));
+    move_all(book, day < 60 ? day : 200 + day / 4, 270 + day / 3, 0, &trails[day]);
     slots.push_back(book.slot_names());
     tables.emplace_back(book.symbols().names().begin(), book.symbols().names().end());
   }
@@ -418,8 +335,8 @@ TEST(Trail, TellsTheNamesAtAnyVersionWithoutThePresentOnes) {
     TrailReader of_slots;
     TrailReader of_table;
     for (std::size_t later = day + 1; !of_slots.is_complete(); ++later) {
-      of_slots.take(trails[later].slots(), steps[later]);
-      of_table.take(trails[later].table(), steps[later]);
+      of_slots.take(trails[later].slots());
+      of_table.take(trails[later].table());
     }
     of_slots.names().resize(slots[day].size());
     ASSERT_EQ(of_slots.names(), slots[day]) << day;

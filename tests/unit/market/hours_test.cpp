@@ -20,7 +20,7 @@ struct Market {
   }
 
   wire::Step seal() {
-    wire::Step step = book.seal(version += 1s, 0, nullptr, is_format_2 ? 2 : kRecordFormat);
+    wire::Step step = is_format_2 ? book.seal_format_2(version += 1s, 0) : book.seal(version += 1s);
     wire::BookState state;
     book.save(state);
     book = PriceBook(state);

@@ -32,11 +32,10 @@ class FakeLog final : public Role {
     result.set_chosen_at_ns(result.decided_at_ns());
     result.add_groups()->set_id(1);
     for (int member = 0; member < members; ++member) {
-      result.mutable_groups(0)->add_listed_members(fmt::format("S{}", member));
+      result.mutable_groups(0)->add_members(fmt::format("S{}", member));
     }
-    const wire::Frame frame = wire::encode(message);
-    for (Link* follower : followers_) follower->send(frame);
-    results_.push_back(std::move(message));
+    results_.push_back(message);
+    for (Link* follower : followers_) follower->send(message);
   }
 
   /// Gives a pending result its final form, with 7 edges unless its graph is `missing`.

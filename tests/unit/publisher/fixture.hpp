@@ -6,7 +6,6 @@
 
 #include "roles/publisher/publisher.hpp"
 #include "screen/message.hpp"
-#include "sim/cluster/gallery.hpp"
 #include "sim/world/world.hpp"
 #include "unit/publisher/fake_log.hpp"
 
@@ -16,13 +15,12 @@ namespace comove {
 struct Screen {
   using Type = screen::Message::Type;
 
-  void pull(bool is_urgent = false) {
+  void pull() {
     while (!blocked) {
-      const auto next = gallery->next(*subscription);
+      const auto next = subscription->next();
       if (!next) return;
       screen::Message message = screen::decode(texts.emplace_back(next->text()));
       (message.type == Type::kHeartbeat ? heartbeats : messages).push_back(message);
-      if (is_urgent && next->newest) return;
     }
   }
 
@@ -42,9 +40,7 @@ struct Screen {
     return out;
   }
 
-  std::shared_ptr<sim::Gallery> gallery;
-  std::shared_ptr<publisher::Subscription> subscription;
-  Handle seat;
+  std::shared_ptr<Publisher::Subscription> subscription;
   std::deque<std::string> texts;
   std::vector<screen::Message> messages;
   std::vector<screen::Message> heartbeats;
@@ -71,7 +67,6 @@ class PublisherTest : public testing::Test {
     host.boot([this](Env& env) {
       const auto made = std::make_shared<Publisher>(env, cluster, cluster.nodes[1]);
       publisher = made.get();
-      gallery = std::make_shared<sim::Gallery>(env, *made);
       return made;
     });
   }
@@ -83,17 +78,9 @@ class PublisherTest : public testing::Test {
 
   void run_to(Duration time) { world.run_for(time - world.elapsed()); }
 
-  void attach(Screen& one, const publisher::Wish& wish) const {
-    one.seat.reset();
-    one.gallery = gallery;
-    one.subscription = publisher->outlook().subscribe(wish);
-    one.seat = gallery->audience().seat(*one.subscription,
-                                        [&one](bool is_urgent) { one.pull(is_urgent); });
-    one.pull();
-  }
-
   void attach(std::optional<Version> after = {}, const char* view = "default") {
-    attach(screen, {.view = view, .after = after});
+    screen.subscription = publisher->subscribe(view, after, [this] { screen.pull(); });
+    screen.pull();
   }
 
   Cluster cluster{.id = "test"};
@@ -101,7 +88,6 @@ class PublisherTest : public testing::Test {
   sim::Machine& host = world.machine("p");
   std::shared_ptr<FakeLog> log;
   Publisher* publisher = nullptr;
-  std::shared_ptr<sim::Gallery> gallery;
   bool feeding = true;
   Screen screen;
 };

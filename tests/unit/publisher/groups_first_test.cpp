@@ -25,11 +25,10 @@ class GroupsFirstTest : public PublisherTest {
   }
 
   void attach_early(std::optional<Version> after = {}, std::optional<Version> graphs_after = {}) {
-    attach(early, {.view = "default",
-                   .after = after,
-                   .lean = true,
-                   .form = publisher::Form::kGroupsFirst,
-                   .graphs_after = graphs_after});
+    early.subscription = publisher->subscribe("default", after, [this] { early.pull(); });
+    early.subscription->take_groups_first(graphs_after);
+    early.subscription->make_lean();
+    early.pull();
   }
 
   void choose(int version, bool unaided = false) {
@@ -71,10 +70,8 @@ TEST_F(GroupsFirstTest, GroupsGoAtOnceAndWholeResultsWithTheGraph) {
                                                  Not(HasSubstr("digest")), HasSubstr("edits")));
   EXPECT_EQ(early.take(), "2; ");
   EXPECT_EQ(screen.take(), "");
-  EXPECT_THAT(publisher->outlook().latest("default").json,
-              HasSubstr(std::to_string(count(second(1)))));
-  EXPECT_THAT(publisher->outlook().latest("default", Form::kGroupsFirst).json,
-              HasSubstr("graph_pending"));
+  EXPECT_THAT(publisher->latest("default").json, HasSubstr(std::to_string(count(second(1)))));
+  EXPECT_THAT(publisher->latest("default", Form::kGroupsFirst).json, HasSubstr("graph_pending"));
   settle(2);
   EXPECT_EQ(early.take(), "graph of 2; ");
   EXPECT_EQ(screen.take(), "2; ");
@@ -104,7 +101,7 @@ TEST_F(GroupsFirstTest, WithoutGraphsGroupsGoOnAndWholeStreamsSayWhyTheyDoNot) {
                              HasSubstr("no graph of 68; "), Not(HasSubstr("late"))));
   EXPECT_THAT(early.texts.back(), HasSubstr(R"("unaided":true)"));
   EXPECT_EQ(state(), "groups only");
-  EXPECT_TRUE(publisher->outlook().latest("default").stale);
+  EXPECT_TRUE(publisher->latest("default").stale);
 
   for (int version = 69; version < 100; ++version) log->settle(second(version), true);
   settle(100);
@@ -126,7 +123,7 @@ TEST_F(GroupsFirstTest, AWholeResultThatIsNoLongerKeptIsNotCurrent) {
   extras.set_graph_missing(true);
   for (int version = 2; version < 70; ++version) log->decide(second(version), "default", 3, extras);
   world.run_for(20ms);
-  EXPECT_TRUE(publisher->outlook().latest("default").stale);
+  EXPECT_TRUE(publisher->latest("default").stale);
 }
 
 TEST_F(GroupsFirstTest, AfterAnOutageTheWaitForTheFirstGraphIsNoNewReason) {
@@ -147,15 +144,6 @@ TEST_F(GroupsFirstTest, AScreenThatResumesGetsTheGraphsThatItIsOwed) {
   EXPECT_EQ(early.take(), "graph of 2; 4; graph of 3; ");
 }
 
-TEST_F(GroupsFirstTest, AScreenThatResumesIsToldOfAGraphThatIsNotKept) {
-  for (int version = 2; version <= 66; ++version) log->decide(second(version));
-  world.run_for(20ms);
-  early.take();
-  attach_early(second(3), second(1));
-  EXPECT_THAT(early.take(), testing::StartsWith("no graph of 2; graph of 3; "));
-  EXPECT_THAT(early.texts, testing::Contains(HasSubstr(R"("not_kept":true)")).Times(1));
-}
-
 TEST_F(GroupsFirstTest, ARemovedViewsStreamCoversTheVersionsThatItWasInForceFor) {
   choose(2);
   settle(2);
@@ -169,29 +157,22 @@ TEST_F(GroupsFirstTest, ARemovedViewsStreamCoversTheVersionsThatItWasInForceFor)
   early.pull();
   EXPECT_EQ(early.take(), "2; graph of 2; 3; no graph of 3; pipeline behind; view not in force; ");
   attach(second(1));
-  EXPECT_EQ(screen.take(), "not kept; no graph; pipeline behind; view not in force; ");
+  EXPECT_EQ(screen.take(), "not kept; pipeline behind; view not in force; ");
   attach();
   EXPECT_EQ(screen.take(), "view not in force; ");
 }
 
-TEST_F(GroupsFirstTest, ARemovedViewsVersionsKeepTheirReasonsAfterALongWaitForGraphs) {
-  for (const int version : {2, 3, 4, 7, 8}) choose(version, true);
-  for (const int version : {2, 3, 4, 7, 8}) settle(version, true);
-  screen.take();
-  remove_view(8, 9);
-  const std::string skips = "no graph; pipeline behind; no graph; pipeline behind; ";
-  EXPECT_EQ(screen.take(), skips + "view not in force; ");
-  attach(second(1));
-  EXPECT_EQ(screen.messages.front().to, second(4));
-  EXPECT_EQ(screen.take(), skips + "view not in force; ");
-
-  screen.seat.reset();
-  early.seat.reset();
-  host.kill();
-  boot();
-  attach(second(1));
-  world.run_for(1s);
-  EXPECT_THAT(screen.take(), testing::AllOf(HasSubstr(skips), Not(HasSubstr("not kept"))));
+TEST_F(GroupsFirstTest, ACrowdsGraphsWaitUntilTheNetworkHasCarriedItsGroups) {
+  std::deque<Screen> crowd(2000);
+  for (Screen& one : crowd) {
+    one.subscription = publisher->subscribe("default", second(1), [&one] { one.pull(); });
+    one.subscription->take_groups_first();
+  }
+  choose(2);
+  settle(2);
+  for (Screen& one : crowd) ASSERT_EQ(one.take(), "2; ");
+  world.run_for(300ms);
+  for (Screen& one : crowd) ASSERT_EQ(one.take(), "graph of 2; ");
 }
 
 }  // namespace

@@ -8,7 +8,6 @@
 #include "replay/export.hpp"
 #include "replay/pipeline.hpp"
 #include "replay/windows.hpp"
-#include "unit/groups/members.hpp"
 #include "unit/view/steps.hpp"
 
 namespace comove::test {
@@ -150,7 +149,7 @@ class UsMinutes : public testing::Test {
 
 TEST_F(UsMinutes, GivesTheKnownEdgesAndLargestCliques) {
   const auto figures = [](const wire::Result& result) {
-    return std::pair<int, int>(result.edges(), wire::size_of(result.groups(0)));
+    return std::pair<int, int>(result.edges(), result.groups(0).members_size());
   };
   EXPECT_EQ(figures(at(1644438600, {}, 5000)), std::pair(2258, 20));
   EXPECT_EQ(figures(at(1644505200, {}, 7000)), std::pair(1826, 12));
@@ -160,10 +159,10 @@ TEST_F(UsMinutes, GivesTheKnownEdgesAndLargestCliques) {
 TEST_F(UsMinutes, SellOffReadsAsSectorsOnceTheMarketIsRemoved) {
   const wire::Result result = at(1644611400, {.market_neutral = true}, 5000);
   // Several cliques of 18 tie, and only some of them have CVX.
-  EXPECT_THAT(names_of(result.groups(0)), testing::IsSupersetOf({"COP", "EOG", "HAL"}));
-  EXPECT_THAT(names_of(result.groups(1)), testing::IsSupersetOf({"AEP", "DUK", "ED"}));
-  EXPECT_THAT(names_of(result.groups(2)), testing::IsSupersetOf({"BAC", "C", "JPM"}));
-  EXPECT_EQ(wire::size_of(result.groups(0)), 18);
+  EXPECT_THAT(result.groups(0).members(), testing::IsSupersetOf({"COP", "EOG", "HAL"}));
+  EXPECT_THAT(result.groups(1).members(), testing::IsSupersetOf({"AEP", "DUK", "ED"}));
+  EXPECT_THAT(result.groups(2).members(), testing::IsSupersetOf({"BAC", "C", "JPM"}));
+  EXPECT_EQ(result.groups(0).members_size(), 18);
 }
 
 }  // namespace

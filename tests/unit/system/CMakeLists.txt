@@ -1,1 +1,1 @@
-comove_test(system comove::system comove::market hwy::hwy)
+comove_test(system comove::system comove::market)

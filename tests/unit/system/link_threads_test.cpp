@@ -7,7 +7,6 @@
 #include "base/random.hpp"
 #include "cluster/credentials.hpp"
 #include "system/system_env.hpp"
-#include "system/threaded_link.hpp"
 #include "unit/system/held_port.hpp"
 
 namespace comove {
@@ -120,63 +119,6 @@ TEST_P(LinkThreadsTest, BusyLinksMoveInTheMiddleOfTheirFramesAndLoseNothing) {
   });
   EXPECT_EQ(figures.values["received_messages"], client.sent + server.sent);
   EXPECT_EQ(figures.values["received_bytes"], figures.values["sent_bytes"]);
-}
-
-TEST_P(LinkThreadsTest, LinksComeBackWhenAllIsCalmEvenIfPausedAndFullAndLoseNothing) {
-  connect(2e6);
-  for (const bool are_paused : {true, false}) {
-    std::size_t padding = 100'000;
-    const Handle sending = env.every(1ms, [&] {
-      for (End* end : {&client, &server}) end->send(padding);
-    });
-    run_until([&] { return have_moved(); });
-    for (End* end : {&client, &server}) {
-      end->link->set_paused(are_paused);
-      for (int i = 0; i < 100 && are_paused; ++i) end->send(padding);
-    }
-    padding = 0;
-    run_until([&] { return figures.values["threaded_links"] == 0; });
-    for (End* end : {&client, &server}) end->link->set_paused(false);
-  }
-  run_until([&] { return server.heard == client.sent && client.heard == server.sent; });
-  EXPECT_EQ(figures.values["received_messages"], client.sent + server.sent);
-  EXPECT_EQ(figures.values["received_bytes"], figures.values["sent_bytes"]);
-}
-
-TEST(ThreadedLink, DroppedAtAnyPointOfItsWayHomeStillSendsItsLastWords) {
-  for (int turns = 0; turns < 12; ++turns) {
-    boost::asio::io_context home;
-    boost::asio::io_context away;
-    const auto turn = [&](int count) {
-      for (int i = 0; i < count; ++i) {
-        for (auto* loop : {&away, &home}) {
-          loop->restart();
-          loop->poll_one();
-        }
-      }
-    };
-    using boost::asio::ip::tcp;
-    tcp::acceptor acceptor(home, {boost::asio::ip::address_v4::loopback(), 0});
-    tcp::socket caller(home);
-    caller.connect(acceptor.local_endpoint());
-    Metrics metrics;
-    End server;
-    server.take(adopt_tcp(acceptor.accept(), nullptr, metrics));
-    std::unique_ptr<MovableLink> plain = adopt_tcp(std::move(caller), nullptr, metrics);
-    std::unique_ptr<ThreadedLink> threaded;
-    plain->move_to(away, metrics, [&](const Link::Handlers&, bool) {
-      threaded = make_threaded_link(std::move(plain), home, away, metrics);
-    });
-    turn(20);
-    threaded->send(numbered(0));
-    threaded->bring_home([&](std::unique_ptr<MovableLink> link) { plain = std::move(link); });
-    turn(turns);
-    (plain ? static_cast<Link&>(*plain) : *threaded).send(numbered(1));
-    threaded.reset();
-    plain.reset();
-    while (server.reason.empty()) turn(1);
-    EXPECT_EQ(server.heard, 2) << "after " << turns << " turns";
-  }
 }
 
 TEST_P(LinkThreadsTest, APausedLinkReadsLittleAheadAndItsPeerBacksUp) {

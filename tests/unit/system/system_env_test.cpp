@@ -130,20 +130,6 @@ TEST_P(EitherLink, FramesOfAnySizeArriveInOrderAfterTheSenderHasGone) {
   EXPECT_EQ(server_end, "closed by the peer");
 }
 
-TEST_P(EitherLink, AFewFramesReachTheSocketWithNoTurnOfTheLoop) {
-  dial();
-  client->send(text("open"));
-  run_until([&] { return heard.size() == 1; });
-  for (int i = 0; i < 3; ++i) {
-    client->send(text("at once"));
-    EXPECT_EQ(client->backlog_bytes(), 0U);
-  }
-  for (int i = 0; i < 1000; ++i) client->send(text("together"));
-  EXPECT_GT(client->backlog_bytes(), 0U);
-  run_until([&] { return heard.size() == 1004; });
-  EXPECT_EQ(client->backlog_bytes(), 0U);
-}
-
 TEST_P(EitherLink, AnErrorFromAHandlerReachesThePeerAsARefusal) {
   on_message = [](wire::Message&) { throw Error("not today"); };
   dial();

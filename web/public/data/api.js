@@ -42,14 +42,11 @@ export function reasonOf(error) {
 }
 
 /**
- * The address that served the page comes first: it is known to work, even through a tunnel. The
- * others follow from there round the list, so that each publisher gets its share of second links.
+ * The address that served the page comes first: it is known to work, even through a tunnel.
  * @param {Cluster} cluster
  */
 export function originsOf(cluster) {
-  const { publishers, publisher } = cluster;
-  const own = publishers.indexOf(publisher);
-  return [location.origin, ...publishers.slice(own + 1), ...publishers.slice(0, Math.max(own, 0))];
+  return [location.origin, ...cluster.publishers.filter((other) => other !== cluster.publisher)];
 }
 
 /**
@@ -60,7 +57,7 @@ export function originsOf(cluster) {
  */
 export async function signIn(token) {
   // A header holds bytes, one for each character.
-  const headers = authorization(String.fromCharCode(...new TextEncoder().encode(token.trim())));
+  const headers = bearing(String.fromCharCode(...new TextEncoder().encode(token.trim())));
   if (!(await fetch("/v1/session", { method: "POST", headers })).ok) return null;
   const response = await fetch("/v1/cluster", { headers });
   if (!response.ok) throw new Refusal(response.status, {});
@@ -73,7 +70,7 @@ export async function signIn(token) {
  * @returns {Promise<number>} The status with which the page's own publisher answers, or 0.
  */
 export function statusAtHome(cluster, ticket) {
-  const options = { headers: authorization(ticket), signal: AbortSignal.timeout(PATIENCE_MS) };
+  const options = { headers: bearing(ticket), signal: AbortSignal.timeout(PATIENCE_MS) };
   return fetch(`/v1/cluster?cluster=${cluster}`, { method: "HEAD", ...options }).then(
     ({ status }) => status,
     () => 0,
@@ -84,7 +81,7 @@ export function statusAtHome(cluster, ticket) {
  * @param {string | null | undefined} secret
  * @returns {Record<string, string>}
  */
-function authorization(secret) {
+function bearing(secret) {
   return secret ? { Authorization: `Bearer ${secret}` } : {};
 }
 
@@ -285,7 +282,7 @@ export class Api {
     if (id) url.searchParams.set("cluster", id);
     try {
       const response = await fetch(url, {
-        headers: authorization(this.ticket),
+        headers: bearing(this.ticket),
         signal: AbortSignal.any([done, AbortSignal.timeout(PATIENCE_MS)]),
       });
       if (response.ok) return await response.blob();

@@ -49,17 +49,11 @@ export function expandFollowers(groups, bases) {
  * @returns {string[] | null} Null if they pass the end of the old members.
  */
 function edited(old, edits) {
-  const members = [];
   let passed = 0;
-  for (const edit of edits) {
-    if (typeof edit === "string") {
-      members.push(edit);
-      continue;
-    }
-    const end = passed + Math.abs(edit);
-    if (end > old.length) return null;
-    if (edit > 0) for (let kept = passed; kept < end; kept++) members.push(old[kept]);
-    passed = end;
-  }
-  return members;
+  const members = edits.flatMap((edit) => {
+    if (typeof edit === "string") return edit;
+    passed += Math.abs(edit);
+    return edit > 0 ? old.slice(passed - edit, passed) : [];
+  });
+  return passed <= old.length ? members : null;
 }

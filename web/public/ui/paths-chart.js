@@ -1,4 +1,4 @@
-import { axisTimes, signed } from "../model/format.js";
+import { clock, signed } from "../model/format.js";
 import { line, ticks } from "../model/plot.js";
 import { byId, part, reconcile, setAttributes, setText } from "./dom.js";
 
@@ -7,7 +7,7 @@ import { byId, part, reconcile, setAttributes, setText } from "./dom.js";
 
 const TIME_LABELS = 5;
 
-/** The members' price paths, overlaid, with their median. */
+/** The members' price paths, overlaid, with their mean. */
 export class PathsChart {
   #root = byId("paths");
   /** @type {GroupDetail | undefined} */
@@ -45,11 +45,10 @@ export class PathsChart {
     reconcile(part(this.#root, "levels"), axis.reverse(), String, (level, value) => {
       setAttributes(level, { "data-label": signed(value, String) });
     });
-    const marks = Array.from(
-      { length: TIME_LABELS },
-      (_, index) => times[Math.round((index * (times.length - 1)) / (TIME_LABELS - 1))],
+    const labels = Array.from({ length: TIME_LABELS }, (_, index) =>
+      clock(times[Math.round((index * (times.length - 1)) / (TIME_LABELS - 1))]),
     );
-    reconcile(part(this.#root, "times"), axisTimes(marks), (_, index) => index, setText);
+    reconcile(part(this.#root, "times"), labels, (_, index) => index, setText);
   }
 
   /** @param {string} symbol */

@@ -32,8 +32,6 @@ class Cadence {
 
   /// Whether beats are due. An idle log has only the ordinary heartbeats.
   bool is_quick() const;
-  /// When a majority last answered.
-  Instant answered_at() const { return majority_at_; }
   /// Counts a beat that is due. Beats and not time measure a silence, so that the leader does not
   /// take a pause of its own for deafness.
   void count_beat() { ++unanswered_beats_; }
@@ -50,7 +48,6 @@ class Cadence {
     Duration gap;
   };
 
-  bool is_surge() const;
   void learn(Duration gap);
 
   Env& env_;
@@ -65,8 +62,6 @@ class Cadence {
   Instant second_since_;
   std::size_t second_bytes_ = 0;
   std::size_t tried_bytes_ = 0;
-  /// Those of the second before. A surge may have begun at its end, so they count a second later.
-  std::size_t untried_bytes_ = 0;
   std::map<std::size_t, Instant> answered_at_;
   Instant majority_at_;
   int unanswered_beats_ = 0;

@@ -333,8 +333,6 @@ void Core::submit_change(wire::Roster roster) {
 }
 
 Index Core::submit(wire::LogEntry entry, raft_entry& submitted) {
-  // libraft requires an entry to name the memory that it lives in, which stays the caller's.
-  submitted.batch = &submitted;
   raft_event event{.type = RAFT_SUBMIT};
   event.submit = {&submitted, 1};
   entry.set_index(step(event).entries.index);

@@ -64,8 +64,7 @@ class Core {
   Index submit(wire::LogEntry entry);
   Index submit_barrier() { return submit(make_barrier()); }
 
-  /// Appends a change of membership, which takes effect at once. The RosterChanger sees that it is
-  /// safe.
+  /// Appends a change of membership, which takes effect at once. The Usher sees that it is safe.
   void submit_change(wire::Roster roster);
 
   /// Takes note of who votes, after the Store has learnt that from a peer or from new entries. A

@@ -5,7 +5,10 @@
 
 namespace comove::log {
 
-Gate::Gate(const wire::Roster& roster) { follow(roster); }
+Gate::Gate(const wire::Roster& roster) {
+  follow(roster);
+  if (peers_.size() == 1) floor_ = kOrigin;
+}
 
 void Gate::follow(const wire::Roster& roster) {
   peers_.assign(roster.seats_size(), {});

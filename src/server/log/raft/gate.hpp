@@ -34,9 +34,6 @@ class Gate {
   /// `next_round` is that of the next poll. Returns true if that poll should go out at once.
   bool hear(std::size_t peer, const wire::LogAnswer& answer, std::uint64_t next_round);
 
-  /// A single replica that holds a log has nobody to ask.
-  void waive() { floor_ = kOrigin; }
-
   /// The peer may have restarted, and lost its disk.
   void forget(std::size_t peer);
 

@@ -32,13 +32,12 @@ Member::Member(Env& env, const Config& config, Store& store, Reader& reader, Pee
       boot_(env.entropy()),
       health_(env, config, members_),
       brake_(env, health_),
-      founding_(store, boot_),
+      founding_(config, store),
       gate_(members_.roster()),
       timer_(env, config, members_),
       cadence_(env, config),
       ballot_(followed_voters_.count()),
-      last_tick_(env.now()),
-      syncs_(store, peers, config.rank) {}
+      last_tick_(env.now()) {}
 
 void Member::receive(std::size_t peer, wire::LogMessage& message) {
   if (message.has_poll()) {
@@ -61,10 +60,8 @@ void Member::dialled(std::size_t peer) {
 }
 
 void Member::accepted(std::size_t peer) {
-  founding_.forget(peer);
   gate_.forget(peer);
   ballot_.forget(peer);
-  syncs_.forget(peer);
 }
 
 void Member::flushed() {
@@ -104,7 +101,7 @@ void Member::tick(bool can_apply) {
     stand();
   }
   if (is_leader()) review_leadership();
-  if (is_leader() && changer_) changer_->promote(shippers_);
+  if (is_leader() && usher_) usher_->promote(shippers_);
   settle();
 }
 
@@ -113,22 +110,9 @@ void Member::learn(const wire::Roster& roster) {
   settle();
 }
 
-void Member::yield_to(const wire::Roster& foreign) {
-  members_.yield_to(foreign);
-  settle();
-}
-
-void Member::found() {
-  if (members_.seats() > 1 || members_.holds_log()) return;
-  members_.found_alone(boot_);
-  spdlog::info("log: {} founded by this gateway alone",
-               wire::format_identity(members_.lineage().identity()));
-  settle();
-}
-
 std::optional<Instant> Member::alarm() const {
   if (!is_leader()) return may_stand() && is_fit() ? timer_.alarm() : std::nullopt;
-  return cadence_.is_quick() && !shippers_.empty() ? std::optional(next_beat()) : std::nullopt;
+  return cadence_.is_quick() && !shippers_.empty() ? std::optional(next_beat_) : std::nullopt;
 }
 
 void Member::ring(Duration lateness) {
@@ -181,7 +165,7 @@ void Member::answer(std::size_t peer, const wire::LogPoll& poll) {
   answer.set_leader(is_leader() && !members_.is_changing());
   answer.set_roster_serial(store_.stored_vote().roster_serial());
   answer.set_voteless(!members_.votes(config_.rank));
-  founding_.describe(answer);
+  answer.set_promised(founding_.has_promised());
   answer.set_fit(is_fit());
   answer.set_sent_ns(poll.sent_ns());
   answer.set_round_trip_ns(health_.round_trip().count());
@@ -207,7 +191,6 @@ void Member::hear(std::size_t peer, const wire::LogAnswer& answer) {
 }
 
 void Member::pass_gate() {
-  if (members_.has_run_alone()) gate_.waive();
   const std::optional<Position> floor = gate_.floor();
   if (!floor) {
     return;
@@ -236,8 +219,6 @@ void Member::take_part(std::size_t peer, wire::LogMessage& message) {
       shippers_.at(peer).receive(message.appended());
       if (members_.votes(peer)) cadence_.note_answer(peer, members_.voters().count() / 2);
     }
-  } else if (message.has_synced()) {
-    syncs_.hear(peer, message.synced());
   } else if (message.has_vote_request()) {
     consider(peer, message.vote_request());
   } else if (message.has_vote()) {
@@ -310,7 +291,6 @@ void Member::settle() {
   } else if (office() != Office::kNone) {
     leave_office();
   }
-  if (!is_leader() && has_vote()) syncs_.count();
   check_invariants();
 }
 
@@ -321,7 +301,7 @@ void Member::check_invariants() const {
             "a cluster file never says who votes");
   invariant(!has_rejoined_ || !is_gated(), "the gate never closes again");
   invariant(is_leader() == (office() != Office::kNone), "a replica holds office while it leads");
-  invariant(reign_.has_value() == changer_.has_value(), "each reign has a roster changer");
+  invariant(reign_.has_value() == usher_.has_value(), "each reign has an usher");
   switch (office()) {
     case Office::kNone:
       return invariant(shippers_.empty() && !reign_ && !handover_,
@@ -348,7 +328,6 @@ void Member::follow_members() {
     gate_.follow(members_.roster());
   }
   ballot_ = Ballot(followed_voters_.count());
-  syncs_.forget_all();
   if (core_) core_->follow_voters();
   if (is_leader()) assign_shippers();
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -17,10 +16,8 @@
 #include "log/raft/gate.hpp"
 #include "log/raft/handover_brake.hpp"
 #include "log/raft/peer_health.hpp"
-#include "log/raft/roster_changer.hpp"
 #include "log/raft/shipper.hpp"
-#include "log/raft/spares.hpp"
-#include "log/raft/sync_count.hpp"
+#include "log/raft/usher.hpp"
 
 namespace comove::log {
 
@@ -71,14 +68,7 @@ class Member {
   const std::optional<Index>& reign() const { return reign_; }
 
   /// Only during a reign.
-  Index submit(wire::LogEntry entry, Haste haste);
-
-  /// No replica has taken a later entry for committed on this leader's word.
-  /// A word of an earlier term may be for entries that have since been overwritten.
-  Index possibly_committed() const {
-    const Position told = syncs_.told();
-    return std::max(store_.committed(), told.term == led_term_ ? told.index : 0);
-  }
+  Index submit(wire::LogEntry entry);
 
   /// Returns the round of the next poll, which the next pump() sends.
   std::uint64_t poll_soon() { return wanted_round_ = next_round_; }
@@ -86,23 +76,13 @@ class Member {
   /// Whether a majority knew of no later leader than this replica when it answered that poll.
   bool still_led_at(std::uint64_t round) const;
 
-  void stay_alert() {
-    if (is_leader()) cadence_.note_entry(0);
-  }
-
   void hand_over() { start_handover(false); }
 
   /// Works towards `holder` voting in that seat, and returns what that is waiting for.
   std::string seat(std::size_t rank, const Replica& holder);
 
-  /// Takes in an agreed roster from outside the log. These are as Membership's.
+  /// Takes in an agreed roster from outside the log. Throws Error if it is malformed.
   void learn(const wire::Roster& roster);
-  void yield_to(const wire::Roster& foreign);
-
-  /// As ReplicatedLog::found().
-  void found();
-
-  bool is_gated() const { return standing_ != Standing::kAdmitted; }
 
   /// Whether the gate is open and the disk also has the checkpoint that its log needs. A replica
   /// that lacks only that can stand: its log may be the one from which a peer makes the checkpoint.
@@ -143,6 +123,7 @@ class Member {
     bool invited = false;
   };
 
+  bool is_gated() const { return standing_ != Standing::kAdmitted; }
   bool is_leader() const { return core_ && core_->is_leader(); }
   /// Whether it could lead well: it is past the gate, and its disk and its listener keep up.
   bool is_fit() const;
@@ -173,7 +154,6 @@ class Member {
   void leave_office();
   void send_resignation();
   void assign_shippers();
-  Instant next_beat() const;
   void beat();
   void review_leadership();
   void announce(wire::LogSlowLead lead);
@@ -215,8 +195,6 @@ class Member {
   Instant last_tick_;
   bool can_apply_ = false;
   std::optional<Index> known_committed_;
-  SyncCount syncs_;
-  Spares spares_{env_, store_, cadence_};
 
   /// The term that this replica leads, or 0.
   Term led_term_ = 0;
@@ -224,10 +202,10 @@ class Member {
   std::map<std::size_t, Shipper> shippers_;
   std::optional<Index> reign_;
   /// Exists during a reign.
-  std::optional<RosterChanger> changer_;
+  std::optional<Usher> usher_;
   std::optional<Handover> handover_;
   Instant next_unfit_handover_{};
-  Instant beat_at_{};
+  Instant next_beat_{};
   /// While deaf: when it may next remind the followers of itself.
   Instant next_call_{};
 };

@@ -39,7 +39,7 @@ void Member::lead() {
   const std::uint64_t max_cached = config_.cache_bytes + config_.segment_bytes + kMaxUnsealedBytes;
   if (handover_ || store_.cached_bytes() > max_cached) {
     reign_.reset();
-    changer_.reset();
+    usher_.reset();
   } else if (!reign_) {
     begin_reign();
   }
@@ -52,7 +52,7 @@ void Member::begin_reign() {
   const Position last = store_.last();
   if (last.index >= checkpoint) {
     reign_ = core_->submit_barrier();
-    changer_.emplace(env_, config_, store_, health_, *core_, *reign_);
+    usher_.emplace(env_, config_, store_, health_, *core_, *reign_);
   } else if (last.term != led_term_ || last.index == store_.committed()) {
     const Index end = std::min(checkpoint, last.index + kMaxFillers);
     spdlog::error("log: entries {} to {} are lost; going on from the checkpoint", last.index + 1,
@@ -66,7 +66,7 @@ void Member::leave_office() {
   spdlog::info("log: no longer leading, in term {}", core_->term());
   shippers_.clear();
   reign_.reset();
-  changer_.reset();
+  usher_.reset();
   handover_.reset();
   cadence_.reset();
   timer_.lost(config_.rank);
@@ -85,30 +85,23 @@ void Member::assign_shippers() {
   Voters served;
   for (const std::size_t peer : peers_.ranks()) {
     served[peer] = members_.votes(peer) || !members_.seat(peer).votes();
-    if (served[peer]) shippers_.try_emplace(peer, env_, store_, reader_, peers_, cadence_, peer);
+    if (served[peer]) shippers_.try_emplace(peer, store_, reader_, peers_, cadence_, peer);
   }
   std::erase_if(shippers_, [&](const auto& shipper) { return !served[shipper.first]; });
   if (handover_ && !served[handover_->successor]) handover_.reset();
 }
 
-Index Member::submit(wire::LogEntry entry, Haste haste) {
+Index Member::submit(wire::LogEntry entry) {
   cadence_.note_entry(entry.payload().size());
-  const Index index = core_->submit(std::move(entry));
-  if (haste == Haste::kUrgent) {
-    syncs_.await(store_.last());
-    spares_.hurry();
-  }
-  return index;
+  return core_->submit(std::move(entry));
 }
 
 void Member::pump() {
   if (wanted_round_ == next_round_) poll(false);
   if (cadence_.is_deaf()) return;
-  const Voters spares = is_leader() && !handover_ ? spares_.choose(shippers_) : Voters{};
   for (auto& [peer, shipper] : shippers_) {
-    shipper.pump(spares[peer]);
+    shipper.pump();
   }
-  if (is_leader()) syncs_.announce();
   if (handover_ && shippers_.at(handover_->successor).has_sent_all() &&
       !std::exchange(handover_->invited, true)) {
     wire::LogMessage message;
@@ -118,18 +111,11 @@ void Member::pump() {
   }
 }
 
-/// Entries do for beats, as long as every follower is sent them and a majority answers promptly.
-Instant Member::next_beat() const {
-  Instant in_touch = cadence_.answered_at();
-  for (const auto& [peer, shipper] : shippers_) in_touch = std::min(in_touch, shipper.sent_at());
-  return std::max(beat_at_, in_touch) + cadence_.beat_period();
-}
-
 /// Followers go on trusting a leader that they hear, though it cannot hear them. So a deaf leader
 /// tells them to elect another, and keeps quiet while they do. It leads on if an answer comes
 /// first.
 void Member::beat() {
-  beat_at_ = env_.now();
+  next_beat_ = env_.now() + cadence_.beat_period();
   const bool was_deaf = cadence_.is_deaf();
   cadence_.count_beat();
   const bool is_deaf = cadence_.is_deaf();
@@ -151,14 +137,14 @@ bool Member::still_led_at(std::uint64_t round) const {
 }
 
 std::string Member::seat(std::size_t rank, const Replica& holder) {
-  if (!changer_) return "no gateway leads";
-  if (members_.holds(rank, holder)) return changer_->obstacle(members_.voters());
+  if (!usher_) return "no gateway leads";
+  if (members_.holds(rank, holder)) return usher_->obstacle(members_.voters());
   if (rank == config_.rank && members_.seats() > 1) {
-    std::string waiting = changer_->obstacle(members_.voters().reset(rank));
+    std::string waiting = usher_->obstacle(members_.voters().reset(rank));
     if (waiting.empty()) hand_over();
     return waiting;
   }
-  std::string waiting = changer_->seat(rank, holder);
+  std::string waiting = usher_->seat(rank, holder);
   settle();
   return waiting;
 }

@@ -11,10 +11,9 @@ constexpr std::size_t kMaxLinkBacklogBytes = 4 * Shipper::kMessageBytes;
 
 }  // namespace
 
-Shipper::Shipper(Env& env, Store& store, Reader& reader, Peers& peers, const Cadence& cadence,
+Shipper::Shipper(Store& store, Reader& reader, Peers& peers, const Cadence& cadence,
                  std::size_t peer)
-    : env_(env),
-      store_(store),
+    : store_(store),
       reader_(reader),
       peers_(peers),
       cadence_(cadence),
@@ -24,23 +23,22 @@ Shipper::Shipper(Env& env, Store& store, Reader& reader, Peers& peers, const Cad
 
 void Shipper::heartbeat() {
   resting_ = false;
-  if (probing_ || env_.now() >= sent_at_ + cadence_.beat_period()) beat();
+  send({});
 }
 
-void Shipper::pump(bool is_spare) {
+void Shipper::pump() {
   if (sent_.index < store_.base().index) {
     probe(store_.base().index);
   }
   if (probing_ || !peers_.is_open(peer_)) {
     return;
   }
-  while (!read_ && !resting_ && sent_.index < store_.released() &&
-         in_flight_bytes_ < kWindowBytes && peers_.backlog_bytes(peer_) < kMaxLinkBacklogBytes) {
+  while (!read_ && !resting_ && sent_ != store_.last() && in_flight_bytes_ < kWindowBytes &&
+         peers_.backlog_bytes(peer_) < kMaxLinkBacklogBytes) {
     if (sent_.index >= store_.cache_base()) {
-      send(reader_.select_cached({sent_.index + 1, store_.released(), kMessageBytes}).entries,
-           is_spare);
+      send(reader_.select_cached({sent_.index + 1, store_.last().index, kMessageBytes}).entries);
     } else {
-      read_sealed({sent_.index + 1, store_.cache_base(), kMessageBytes});
+      read_archive({sent_.index + 1, store_.cache_base(), kMessageBytes});
     }
   }
   if (!awaited_.empty() && awaited_.front() <= store_.committed()) {
@@ -64,7 +62,6 @@ void Shipper::receive(const wire::LogAppended& reply) {
     // From what is on its disk, so that the window also bounds what it holds only in memory.
     sent_ = last.index < store_.base().index ? sent_ : last;
   }
-  if (last.index > acknowledged_) acknowledged_at_ = env_.now();
   acknowledged_ = std::max(acknowledged_, last.index);
   while (!in_flight_.empty() && in_flight_.front().last <= acknowledged_) {
     in_flight_bytes_ -= in_flight_.front().bytes;
@@ -84,7 +81,7 @@ void Shipper::probe(Index index) {
   heartbeat();
 }
 
-void Shipper::read_sealed(const Selection& selection) {
+void Shipper::read_archive(const Selection& selection) {
   read_ = reader_.select(selection, [this](const Found& found) {
     read_.reset();
     resting_ = found.entries.empty() || found.entries.front()->index() != sent_.index + 1;
@@ -95,8 +92,7 @@ void Shipper::read_sealed(const Selection& selection) {
   });
 }
 
-void Shipper::send(const Entries& entries, bool is_spare) {
-  sent_at_ = env_.now();
+void Shipper::send(const Entries& entries) {
   wire::LogMessage message;
   wire::LogAppend& append = *message.mutable_append();
   append.set_term(term_);
@@ -111,7 +107,6 @@ void Shipper::send(const Entries& entries, bool is_spare) {
     bytes += weight(*entry);
     if (entry->barrier() || !entry->stream().empty()) awaited_.push_back(entry->index());
   }
-  append.set_spare(is_spare);
   if (!entries.empty()) {
     sent_ = position_of(*entries.back());
     in_flight_.push_back({sent_.index, bytes});

@@ -20,28 +20,25 @@ class Shipper {
   static constexpr std::size_t kWindowBytes = 16 << 20;
   static constexpr std::size_t kMessageBytes = 512 << 10;
 
-  Shipper(Env& env, Store& store, Reader& reader, Peers& peers, const Cadence& cadence,
-          std::size_t peer);
+  Shipper(Store& store, Reader& reader, Peers& peers, const Cadence& cadence, std::size_t peer);
 
   /// Starts over from the end of the log.
   void restart() { probe(store_.last().index); }
 
-  /// Tries again whatever has failed, and shows life unless it has just done so.
+  /// Shows life, and tries again whatever has failed.
   void heartbeat();
   /// Only shows life.
   void beat() { send({}); }
-  Instant sent_at() const { return sent_at_; }
 
   /// Sends new entries, and news that a mark or barrier is committed. News of other commits goes
-  /// with the next entries or heartbeat. See Spares for `is_spare`.
-  void pump(bool is_spare = false);
+  /// with the next entries or heartbeat.
+  void pump();
 
   /// Takes a reply of this term.
   void receive(const wire::LogAppended& reply);
 
   /// How far the follower's disk is known to match, or 0 while probing.
   Index acknowledged() const { return acknowledged_; }
-  Instant acknowledged_at() const { return acknowledged_at_; }
 
   bool has_sent_all() const { return !probing_ && sent_ == store_.last(); }
 
@@ -55,10 +52,9 @@ class Shipper {
   };
 
   void probe(Index index);
-  void read_sealed(const Selection& selection);
-  void send(const Entries& entries, bool is_spare = false);
+  void read_archive(const Selection& selection);
+  void send(const Entries& entries);
 
-  Env& env_;
   Store& store_;
   Reader& reader_;
   Peers& peers_;
@@ -68,9 +64,7 @@ class Shipper {
   std::uint64_t attempt_ = 1;
   bool probing_ = false;
   Position sent_;
-  Instant sent_at_{};
   Index acknowledged_ = 0;
-  Instant acknowledged_at_{};
   /// The marks and barriers that were sent, and that the follower does not know to be committed.
   std::deque<Index> awaited_;
   std::deque<InFlight> in_flight_;

@@ -17,7 +17,7 @@ struct Found {
   std::string error;
 };
 
-/// Answers selections of committed entries, from the sealed segments and from memory alike. Only a
+/// Answers selections of committed entries, from the archive and from memory alike. Only a
 /// selection of one stream also draws on the history, so nothing that is shipped or applied comes
 /// from there.
 class Reader {

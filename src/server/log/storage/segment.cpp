@@ -167,15 +167,13 @@ Scan scan_segment(const Folder& folder, File& file, const SegmentName& name) {
   std::string_view rest = content;
   Scan scan;
   if (!folder.take_header(rest, name.text())) {
-    return {.torn_bytes = content.size()};
+    return scan;
   }
   for (Index index = name.after.index + 1;; ++index) {
     scan.offsets.push_back(content.size() - rest.size());
     wire::LogEntry entry;
     // A table would decode as an entry, but as one without a term.
     if (!take_block(rest, entry) || entry.index() != index || entry.term() == 0) {
-      rest = std::string_view(content).substr(scan.offsets.back());
-      scan.torn_bytes = rest.find_last_not_of('\0') + 1;
       return scan;
     }
     scan.entries.push_back(share(std::move(entry)));

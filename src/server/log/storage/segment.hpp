@@ -66,8 +66,6 @@ class TableBuilder {
 struct Scan {
   Entries entries;
   std::vector<std::uint64_t> offsets;
-  /// How many bytes follow them, less the zeroes that were written ahead.
-  std::uint64_t torn_bytes = 0;
 };
 Scan scan_segment(const Folder& folder, File& file, const SegmentName& name);
 

@@ -11,8 +11,6 @@ namespace comove::log {
 namespace {
 
 constexpr const char* kVoteFile = "vote";
-/// Without a second copy, one damaged block would leave entries whose log is not known.
-constexpr const char* kRosterFile = "roster";
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kRetentionPause = 2s;
 /// Freeing a whole segment's entries at once would hold up the node's thread.
@@ -20,10 +18,8 @@ constexpr int kMaxEvictions = 512;
 
 Vote load_vote(const Folder& folder) {
   wire::StoredVote stored;
-  if (!folder.load(kVoteFile, stored) && !folder.load(kRosterFile, stored)) return {};
-  Vote vote{std::max(stored.term(), kOrigin.term),
-            stored.voted_for(),
-            {.is_promise = stored.has_promised(), .predates_lineage = !stored.tells_lineage()}};
+  if (!folder.load(kVoteFile, stored)) return {};
+  Vote vote{stored.term(), stored.voted_for(), {.is_promise = stored.has_promised()}};
   if (stored.has_promised() || stored.has_roster()) {
     vote.members.roster = std::make_shared<const wire::Roster>(
         stored.has_promised() ? stored.promised() : stored.roster());
@@ -31,34 +27,20 @@ Vote load_vote(const Folder& folder) {
   return vote;
 }
 
-void save_vote(const Folder& folder, const Vote& vote, bool with_copy) {
+void save_vote(const Folder& folder, const Vote& vote) {
   wire::StoredVote stored;
-  const MembersRecord& members = vote.members;
-  if (members.roster) {
-    *(members.is_promise ? stored.mutable_promised() : stored.mutable_roster()) = *members.roster;
-  }
-  stored.set_tells_lineage(!members.predates_lineage);
-  if (with_copy) folder.save(kRosterFile, stored);
   stored.set_term(vote.term);
   stored.set_voted_for(vote.voted_for);
+  if (const auto& [roster, is_promise] = vote.members; roster) {
+    *(is_promise ? stored.mutable_promised() : stored.mutable_roster()) = *roster;
+  }
   folder.save(kVoteFile, stored);
-}
-
-/// Whether both files are sound, and say the same of the membership.
-bool is_vote_whole(const Folder& folder) {
-  wire::StoredVote vote;
-  wire::StoredVote copy;
-  if (!folder.load(kVoteFile, vote) || !folder.load(kRosterFile, copy)) return false;
-  vote.clear_term();
-  vote.clear_voted_for();
-  return vote.SerializeAsString() == copy.SerializeAsString();
 }
 
 }  // namespace
 
 struct Store::Batch {
   std::optional<Vote> vote;
-  bool copies_members = false;
   bool vote_stored = false;
   bool reset = false;
   bool roll = false;
@@ -75,11 +57,11 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
       config_(config),
       on_flushed_(std::move(on_flushed)),
       folder_(env.disk(), config.cluster_id),
-      sealed_segments_(env, folder_, names),
+      archive_(env, folder_, names),
       history_(env, folder_, config.history_file_bytes),
       checkpoints_(env, folder_),
       tail_(folder_, config.segment_bytes),
-      cache_base_(sealed_segments_.last()),
+      cache_base_(archive_.last()),
       committed_(cache_base_.index),
       stored_vote_(load_vote(folder_)),
       members_(config, stored_vote_.members),
@@ -95,10 +77,6 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
   }
   tail_bytes_ = tail_.bytes();
   stored_ = last().index;
-  const bool has_entries = last() != kOrigin || checkpoints_.latest()->index() != 0;
-  members_.resume(has_entries, env.entropy());
-  if (!has_entries && term_ == kOrigin.term && voted_for_ == 0) members_.unlearn_founding();
-  vote_damaged_ = stored_vote_.members.roster && !is_vote_whole(folder_);
   if (term_ < last().term) {
     set_vote(last().term, 0);
   }
@@ -117,7 +95,7 @@ Position Store::position(Index index) const {
   if (index >= cache_base_.index) {
     return index == cache_base_.index ? cache_base_ : position_of(*entry(index));
   }
-  const SealedSegment* segment = sealed_segments_.find(index + 1);
+  const SealedSegment* segment = archive_.find(index + 1);
   return segment != nullptr ? segment->name.after : base();
 }
 
@@ -130,7 +108,6 @@ void Store::put(Entry entry) {
   }
   stored_ = std::min(stored_, keep);
   writing_to_ = std::min(writing_to_, keep);
-  release();
   members_.put(entry);
   cached_bytes_ += weight(*entry);
   cache_.push_back(std::move(entry));
@@ -144,13 +121,12 @@ void Store::commit(Index index) {
 
 void Store::reset(Position base) {
   members_.reset();
-  release();
   cache_.clear();
   cached_bytes_ = 0;
   cache_base_ = base;
   stored_ = writing_to_ = committed_ = base.index;
   resetting_ = awaiting_archive_ = true;
-  sealed_segments_.forget(base, [this] {
+  archive_.forget(base, [this] {
     awaiting_archive_ = false;
     flush();
   });
@@ -165,18 +141,17 @@ void Store::flush() {
   }
   const bool has_vote = vote() != stored_vote_ || vote_damaged_;
   const bool roll = env_.now() >= roll_at_;
-  const bool has_work = has_vote || roll || resetting_ || stored_ < released() || !error_.empty();
+  const bool has_work = has_vote || roll || resetting_ || stored_ < last().index || !error_.empty();
   if (!has_work || env_.now() < retry_at_) {
     return;
   }
   auto batch =
       std::make_shared<Batch>(Batch{.vote = has_vote ? std::optional(vote()) : std::nullopt,
-                                    .copies_members = vote_damaged_ || !has_stored_members(),
                                     .reset = resetting_,
                                     .roll = roll,
                                     .after = position(stored_)});
   std::size_t bytes = 0;
-  for (writing_to_ = stored_; writing_to_ < released() && bytes < TailFiles::kMaxBatchBytes;) {
+  for (writing_to_ = stored_; writing_to_ < last().index && bytes < TailFiles::kMaxBatchBytes;) {
     bytes += weight(*batch->entries.emplace_back(entry(++writing_to_)));
   }
   writing_since_ = env_.now();
@@ -193,16 +168,16 @@ void Store::pause_retention() {
 
 void Store::tidy() {
   // A restart does not look for changes of membership in sealed segments.
-  if (!sealed_segments_.is_sealing() && has_stored_members()) {
+  if (!archive_.is_sealing() && has_stored_members()) {
     if (const auto name = tail_.release(std::min(stored_, committed_))) {
       const auto at = [&](Position p) { return cache_.begin() + (p.index - cache_base_.index); };
-      sealed_segments_.seal(*name, Entries(at(name->after), at(*name->last)));
+      archive_.seal(*name, Entries(at(name->after), at(*name->last)));
       roll_at_ = env_.now() + config_.segment_age;
     }
   }
   tail_bytes_ = tail_.bytes();
   for (int i = 0; i < kMaxEvictions && cached_bytes_ > config_.cache_bytes &&
-                  cache_base_.index < sealed_segments_.last().index;
+                  cache_base_.index < archive_.last().index;
        ++i) {
     cache_base_ = position_of(*cache_.front());
     cached_bytes_ -= weight(*cache_.front());
@@ -212,7 +187,7 @@ void Store::tidy() {
 
 void Store::write(Batch& batch) {
   if (batch.vote) {
-    save_vote(folder_, *batch.vote, batch.copies_members);
+    save_vote(folder_, *batch.vote);
     batch.vote_stored = true;
   }
   if (batch.reset) {
@@ -232,7 +207,7 @@ void Store::finish(const Batch& batch, const std::string& error) {
   writing_since_.reset();
   if (batch.vote_stored) {
     stored_vote_ = *batch.vote;
-    vote_damaged_ = vote_damaged_ && !batch.copies_members;
+    vote_damaged_ = false;
   }
   if (error.empty()) {
     stored_ = writing_to_;
@@ -258,7 +233,9 @@ void Store::scrub_small_files() {
     return;
   }
   const auto check = [this] {
-    if (!is_vote_whole(folder_)) throw Error("the vote file or its copy is damaged or missing");
+    if (wire::StoredVote vote; !folder_.load(kVoteFile, vote)) {
+      throw Error("the vote file is damaged or missing");
+    }
   };
   attempt(*lane_, check, [this](const std::string& error) {
     checking_vote_ = false;

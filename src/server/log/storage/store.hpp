@@ -8,9 +8,9 @@
 #include <string>
 
 #include "log/membership.hpp"
+#include "log/storage/archive.hpp"
 #include "log/storage/checkpoints.hpp"
-#include "log/storage/history_store.hpp"
-#include "log/storage/sealed_segments.hpp"
+#include "log/storage/history.hpp"
 #include "log/storage/tail_files.hpp"
 
 namespace comove::log {
@@ -27,15 +27,14 @@ struct Vote {
 };
 
 /// One replica's copy of the log, and its vote. Changes take effect in memory at once, and flush()
-/// makes the disk follow, one synced batch at a time. Every entry that is not yet in the sealed
-/// segments stays in memory, so a failed write is simply made again and readers never open a
-/// changing file.
+/// makes the disk follow, one synced batch at a time. Every entry that is not yet in the archive
+/// stays in memory, so a failed write is simply made again and readers never open a changing file.
 class Store {
  public:
   /// Reads the disk. `on_flushed` is called after each batch, whether or not it was stored.
   Store(Env& env, const Config& config, std::function<void()> on_flushed);
 
-  Position base() const { return sealed_segments_.base(); }
+  Position base() const { return archive_.base(); }
   /// The oldest entry that is retained if it is marked. The history may reach back before base().
   Index first_marked() const {
     return std::min(base().index + 1, history_.empty() ? ~Index{0} : history_.extent().first);
@@ -54,14 +53,8 @@ class Store {
   /// needs no read, or base() if there is none.
   Position position(Index index) const;
 
-  /// Adds `entry`, in place of any at its index or later, and releases all.
+  /// Adds `entry`, in place of any at its index or later.
   void put(Entry entry);
-
-  /// The entries after this wait for others to share their batch, and are neither written nor sent.
-  Index released() const { return held_after_.value_or(last().index); }
-  void hold_after(Index index) { held_after_ = index; }
-  void release() { held_after_.reset(); }
-
   void commit(Index index);
 
   /// Whether the disk can do without the entries up to `base`: a stored checkpoint covers them.
@@ -94,7 +87,7 @@ class Store {
   void pause_retention();
   bool is_retention_paused() const { return env_.now() < retention_resumes_; }
 
-  /// Re-reads the vote, roster and checkpoint files, and rewrites them if they are damaged.
+  /// Re-reads the vote and checkpoint files, and rewrites them if they are damaged.
   void scrub_small_files();
 
   /// Why the last batch failed, or empty.
@@ -103,15 +96,13 @@ class Store {
   Duration write_lag() const { return writing_since_ ? env_.now() - *writing_since_ : Duration{}; }
   /// The weight of the entries in memory.
   std::uint64_t cached_bytes() const { return cached_bytes_; }
-  std::uint64_t disk_bytes() const {
-    return history_.bytes() + sealed_segments_.bytes() + tail_bytes_;
-  }
+  std::uint64_t disk_bytes() const { return history_.bytes() + archive_.bytes() + tail_bytes_; }
 
   const Folder& folder() const { return folder_; }
-  SealedSegments& sealed_segments() { return sealed_segments_; }
-  const SealedSegments& sealed_segments() const { return sealed_segments_; }
-  HistoryStore& history() { return history_; }
-  const HistoryStore& history() const { return history_; }
+  Archive& archive() { return archive_; }
+  const Archive& archive() const { return archive_; }
+  History& history() { return history_; }
+  const History& history() const { return history_; }
   Checkpoints& checkpoints() { return checkpoints_; }
   const Checkpoints& checkpoints() const { return checkpoints_; }
 
@@ -129,8 +120,8 @@ class Store {
   const Config& config_;
   std::function<void()> on_flushed_;
   Folder folder_;
-  SealedSegments sealed_segments_;
-  HistoryStore history_;
+  Archive archive_;
+  History history_;
   Checkpoints checkpoints_;
   /// Belongs to the lane while a batch is in progress.
   TailFiles tail_;
@@ -139,7 +130,6 @@ class Store {
   Position cache_base_;
   std::deque<Entry> cache_;
   std::uint64_t cached_bytes_ = 0;
-  std::optional<Index> held_after_;
   Index stored_ = 0;
   Index committed_ = 0;
   Term term_ = kOrigin.term;

@@ -10,16 +10,6 @@
 namespace comove::log {
 namespace {
 
-/// Syncing a file that has grown costs about twice as much as syncing one that was overwritten. So
-/// while batches are small, the file is kept ahead of them with zeroes, enough for many more.
-constexpr std::size_t kSmallBatchBytes = 96 << 10;
-constexpr std::size_t kBatchesAhead = 64;
-/// The sync that writes them should not take much longer than any other.
-constexpr std::size_t kMaxZeroBytes = 512 << 10;
-/// Screens wait for a marked entry and for what soon follows it. So that many batches add zeroes
-/// only if they have run out.
-constexpr std::size_t kBatchesAfterMark = 8;
-
 /// If an earlier process died after a failed sync, its last batch reads back but is not on disk,
 /// and no later sync would put it there.
 void rewrite_last_batch(File& file, const std::vector<std::uint64_t>& offsets) {
@@ -43,8 +33,10 @@ Entries TailFiles::recover(Position after, const std::vector<SegmentName>& names
       remove_file(folder_.disk(), name.text());
       continue;
     }
-    if (scan.torn_bytes > 0) {
-      spdlog::warn("log: discarding {} torn or damaged bytes at the end of {}", scan.torn_bytes,
+    if (const std::uint64_t excess =
+            file->size() - (scan.offsets.empty() ? 0 : scan.offsets.back());
+        excess > 0) {
+      spdlog::warn("log: discarding {} torn or damaged bytes at the end of {}", excess,
                    name.text());
     }
     if (scan.entries.empty()) {
@@ -80,22 +72,17 @@ void TailFiles::cut(Position keep) {
 
 void TailFiles::append(Position after, const Entries& entries) {
   std::string blocks;
-  std::size_t bytes = 0;
-  for (const Entry& entry : entries) bytes += weight(*entry);
-  blocks.reserve(bytes);
   std::vector<std::uint64_t> ends;
   for (const Entry& entry : entries) {
     if (open_.back().offsets.back() + blocks.size() >= segment_bytes_) {
       write(std::exchange(blocks, {}), std::exchange(ends, {}));
       roll(after);
     }
-    if (!entry->stream().empty()) batches_since_mark_ = 0;
     put_block(blocks, *entry);
     ends.push_back(open_.back().offsets.back() + blocks.size());
     after = position_of(*entry);
   }
   write(blocks, ends);
-  ++batches_since_mark_;
 }
 
 void TailFiles::roll(Position last) {
@@ -151,7 +138,6 @@ void TailFiles::write(const std::string& blocks, const std::vector<std::uint64_t
   Open& last = open_.back();
   try {
     last.file->write(last.offsets.back(), blocks);
-    if (blocks.size() <= kSmallBatchBytes) zero_ahead(last, ends.back(), blocks.size());
     last.file->sync();
   } catch (const Error&) {
     // The kernel may go on showing bytes that it has given up writing. Take them away at once, so
@@ -163,18 +149,8 @@ void TailFiles::write(const std::string& blocks, const std::vector<std::uint64_t
   last.offsets.insert(last.offsets.end(), ends.begin(), ends.end());
 }
 
-void TailFiles::zero_ahead(Open& open, std::uint64_t end, std::size_t batch_bytes) const {
-  const std::uint64_t ahead = std::min(kBatchesAhead * batch_bytes, kMaxZeroBytes);
-  if (open.zeroed_to >= end + (batches_since_mark_ < kBatchesAfterMark ? 0 : ahead)) return;
-  const std::uint64_t from = std::max(open.zeroed_to, end);
-  if (from >= segment_bytes_) return;
-  open.zeroed_to = std::min(from + ahead, segment_bytes_);
-  open.file->write(from, std::string(open.zeroed_to - from, '\0'));
-}
-
 void TailFiles::trim(Open& open) {
   if (open.ragged) {
-    open.zeroed_to = 0;
     open.file->truncate(open.offsets.back());
     open.file->sync();
     open.ragged = false;

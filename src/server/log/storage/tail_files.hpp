@@ -46,21 +46,17 @@ class TailFiles {
     std::unique_ptr<File> file;
     /// Where each synced entry begins and the last ends.
     std::vector<std::uint64_t> offsets;
-    /// The file may hold more than `offsets` tells, besides zeroes.
+    /// The file may hold more than `offsets` tells.
     bool ragged = false;
-    /// If this is past the last entry, the file ends here, in zeroes.
-    std::uint64_t zeroed_to = 0;
   };
 
   void start(Position after);
   void write(const std::string& blocks, const std::vector<std::uint64_t>& ends);
-  void zero_ahead(Open& open, std::uint64_t end, std::size_t batch_bytes) const;
   static void trim(Open& open);
 
   const Folder& folder_;
   std::uint64_t segment_bytes_;
   std::deque<Open> open_;
-  std::size_t batches_since_mark_ = 0;
 };
 
 }  // namespace comove::log

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <functional>
 #include <tuple>
 
 #include "base/error.hpp"
@@ -25,6 +24,15 @@ unsigned count_threads(const Env& env, const Cluster& cluster, const NodeSpec& n
   const auto neighbours = std::ranges::count(cluster.addresses(RoleKind::kCorrelator),
                                              node.address.host, &Address::host);
   return std::min<unsigned>((env.cores() + neighbours - 1) / neighbours, kMaxThreads);
+}
+
+/// Whether a version's groups pass through the node's machine on their way to the screens.
+bool shares_machine_with_results(const Cluster& cluster, const NodeSpec& node) {
+  return std::ranges::any_of(cluster.nodes, [&](const NodeSpec& other) {
+    return other.address.host == node.address.host &&
+           (other.role == RoleKind::kGateway || other.role == RoleKind::kJudge ||
+            other.role == RoleKind::kPublisher);
+  });
 }
 
 std::set<std::string> name_judges(const Cluster& cluster) {
@@ -50,13 +58,21 @@ Correlator::Correlator(Env& env, const Cluster& cluster, const NodeSpec& node)
     : env_(env),
       id_(stripe_of(cluster, node)),
       judges_(name_judges(cluster)),
-      background_(env.make_background("stripe", count_threads(env, cluster, node),
-                                      Background::Need::kTimely)),
-      follower_(env, cluster, node.name,
-                {.on_restart = [this] { steps_ = {}; },
-                 .on_step = std::bind_front(&Correlator::take_step, this),
-                 .on_rewind = [this] { drop_everything(); }}),
-      lane_(background_->make_lane()) {}
+      crew_(count_threads(env, cluster, node)),
+      courtesy_(env, [this] { work(); }),
+      follower_(env, cluster, node.name, log_handlers(shares_machine_with_results(cluster, node))),
+      lane_(env.make_lane("stripe")) {}
+
+LogFollower::Handlers Correlator::log_handlers(bool shares_machine) {
+  LogFollower::Handlers handlers{
+      .on_restart = [this] { steps_ = {}; },
+      .on_step = [this](const wire::Step& step, bool more) { take_step(step, more); },
+      .on_rewind = [this] { drop_everything(); }};
+  if (shares_machine) {
+    handlers.on_result = [this](const wire::Result& result) { courtesy_.note_result(result); };
+  }
+  return handlers;
+}
 
 void Correlator::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
   if (hello.purpose() != wire::Hello::STRIPES) throw Error("a correlator serves only its stripe");
@@ -80,7 +96,6 @@ void Correlator::describe(wire::NodeStatus& status) const {
   status.set_version(count(computed_));
   status.set_detail(
       fmt::format("stripe {} of {}, {} callers", id_.index + 1, id_.count, callers_.size()));
-  follower_.describe_objection(status);
 }
 
 void Correlator::take_step(const wire::Step& step, bool more) {
@@ -96,18 +111,19 @@ void Correlator::take_step(const wire::Step& step, bool more) {
     if (!continues) spdlog::info("computing view {} from version {}", name, step.version());
     View& view = *views.emplace_back(
         continues ? *known
-                  : std::make_shared<View>(View{.name = name,
-                                                .first = window->version(),
-                                                .stripe = Stripe(id_, background_->crew())}));
+                  : std::make_shared<View>(View{
+                        .name = name, .first = window->version(), .stripe = Stripe(id_, crew_)}));
     view.newest = window->version();
     view.backlog.push(window);
   }
   if (views.size() < views_.size() || step.returns_size() < slots_) {
-    release_ = env_.after(kReleaseDelay, release_free_memory);
+    release_ = env_.after(kReleaseDelay, [this] { lane_->post(release_free_memory, [] {}); });
   }
   slots_ = step.returns_size();
   views_ = std::move(views);
+  idle_ = nullptr;
   unprepared_.clear();
+  if (!more && !step.in_turn()) courtesy_.note_step(step);
   work();
 }
 
@@ -136,7 +152,7 @@ void Correlator::work() {
     // A judge that has just started needs every graph of history that still awaits its result, and
     // a snapshot gives only the newest. The other callers ignore what they have already.
     if (std::exchange(view->has_new_caller, false) && view->backlog.rewind()) {
-      view->stripe = Stripe(id_, background_->crew());
+      view->stripe = Stripe(id_, crew_);
     }
     send_snapshots(*view);
   }
@@ -146,14 +162,17 @@ void Correlator::work() {
 
 /// The view whose callers have had nothing new for longest, so that none starves when the node is
 /// behind. Among equals a running view comes before one that must be built, and then the settings'
-/// order decides. Null if no window waits.
+/// order decides. Null if no window waits, other than for the courtesy.
 std::shared_ptr<Correlator::View> Correlator::most_urgent() const {
+  const auto is_due = [&](const View& view) {
+    return view.backlog.size() > (courtesy_.holds(view.name) ? 1 : 0);
+  };
   const auto rank = [&](const std::shared_ptr<View>& view) {
     const WindowPtr& last = view->stripe.window();
-    return std::tuple(view->backlog.size() == 0, last ? last->version() : view->first, !last);
+    return std::tuple(!is_due(*view), last ? last->version() : view->first, !last);
   };
   const auto view = std::ranges::min_element(views_, {}, rank);
-  return view != views_.end() && (*view)->backlog.size() > 0 ? *view : nullptr;
+  return view != views_.end() && is_due(**view) ? *view : nullptr;
 }
 
 /// Does one short piece of the next step's work, so that a step which comes early hardly waits.
@@ -189,7 +208,10 @@ void Correlator::compute(const std::shared_ptr<View>& view) {
         }
         env_.metrics().time("correlate", env_.now() - started);
         env_.metrics().add("correlator_flip_bytes", (*frame)->size());
-        unprepared_ = views_;
+        idle_ = env_.after(kPrepareDelay, [this] {
+          unprepared_ = views_;
+          work();
+        });
         work();
       });
 }

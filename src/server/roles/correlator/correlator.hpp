@@ -14,6 +14,7 @@
 #include "farm/followed_tape.hpp"
 #include "measure/stripe.hpp"
 #include "roles/correlator/backlog.hpp"
+#include "roles/correlator/courtesy.hpp"
 #include "runtime/env.hpp"
 #include "runtime/role.hpp"
 
@@ -22,15 +23,18 @@ namespace comove {
 /// Follows the log's steps, and sends one stripe of every view's graph to each caller: a snapshot
 /// first, and then each version's flips.
 ///
-/// The arithmetic runs in the Background, where it holds up no group and no answer. A step is
-/// shared among the machine's cores, and between steps one thread prepares the next. Nobody waits
-/// for a slow caller: it is sent nothing until it has drained, and then a snapshot.
+/// The arithmetic runs on a lane, so the node goes on answering during a rebuild. A step is shared
+/// among the machine's cores, and between steps one thread prepares the next. Nobody waits for a
+/// slow caller: it is sent nothing until it has drained, and then a snapshot.
 class Correlator : public Role {
  public:
   /// Further callers are refused.
   static constexpr std::size_t kMaxCallers = 256;
   /// A caller with more than this still to receive counts as slow.
   static constexpr std::size_t kMaxCallerBacklogBytes = 4 << 20;
+  /// How long after its flips have left a node begins on the next step's work. Until then the other
+  /// roles on its machine are busy with those flips.
+  static constexpr Duration kPrepareDelay = 100ms;
   /// The longest that a large frame is held back from the other callers while judges receive it.
   static constexpr Duration kMaxHold = 500ms;
 
@@ -65,6 +69,7 @@ class Correlator : public Role {
     bool has_new_caller = false;
   };
 
+  LogFollower::Handlers log_handlers(bool shares_machine);
   void take_step(const wire::Step& step, bool more);
   void drop_everything();
   void receive(CallerId caller, const wire::Message& message);
@@ -80,11 +85,12 @@ class Correlator : public Role {
   Env& env_;
   StripeId id_;
   std::set<std::string> judges_;
-  std::unique_ptr<Background> background_;
+  Crew crew_;
   FollowedTape steps_;
   std::vector<std::shared_ptr<View>> views_;
-  /// The views that may have work to prepare.
+  /// The views that may have work to prepare. Empty from a step until `idle_` fires.
   std::vector<std::shared_ptr<View>> unprepared_;
+  Handle idle_;
   bool computing_ = false;
   Version computed_;
   std::map<CallerId, Caller> callers_;
@@ -96,6 +102,7 @@ class Correlator : public Role {
   /// Of the last step.
   int slots_ = 0;
   Handle release_;
+  Courtesy courtesy_;
   LogFollower follower_;
   std::unique_ptr<Lane> lane_;
 };

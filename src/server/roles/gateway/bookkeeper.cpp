@@ -3,11 +3,9 @@
 #include <deque>
 #include <exception>
 #include <mutex>
-#include <optional>
 #include <utility>
 
 #include "base/error.hpp"
-#include "roles/gateway/quote_load.hpp"
 
 namespace comove {
 
@@ -16,15 +14,7 @@ class Bookkeeper::Desk {
  public:
   explicit Desk(LogStepper stepper) : stepper_(std::move(stepper)) {}
 
-  void use_lane(Env& env) {
-    lane_ = env.make_lane("book");
-    load_.emplace(env);
-  }
-
-  bool is_best_done_now(std::size_t quotes) {
-    if (!lane_) return true;
-    return !load_->wants_a_lane(quotes) && !is_lane_busy_;
-  }
+  void use_lane(Env& env) { lane_ = env.make_lane("book"); }
 
   void queue(std::size_t quotes, std::function<void(LogStepper&)> work) {
     if (!lane_) return work(stepper_);
@@ -98,7 +88,6 @@ class Bookkeeper::Desk {
   // The loop's.
   bool is_settled_ = true;
   bool is_lane_busy_ = false;
-  std::optional<QuoteLoad> load_;
   std::unique_ptr<Lane> lane_;
 };
 
@@ -117,8 +106,6 @@ void Bookkeeper::use_lane(Env& env) { desk_->use_lane(env); }
 void Bookkeeper::queue(std::size_t quotes, std::function<void(LogStepper&)> work) {
   desk_->queue(quotes, std::move(work));
 }
-
-bool Bookkeeper::is_best_done_now(std::size_t quotes) { return desk_->is_best_done_now(quotes); }
 
 LogStepper& Bookkeeper::stepper() const { return desk_->settle(); }
 

@@ -20,7 +20,7 @@ class Bookkeeper {
   /// Beyond this much queued work, the loop does it itself, which holds the log back.
   static constexpr std::size_t kMaxQueuedQuotes = 1 << 20;
   /// The lane is woken for this much.
-  static constexpr std::size_t kQuotesWorthWaking = 32'768;
+  static constexpr std::size_t kQuotesWorthWaking = 8192;
 
   explicit Bookkeeper(LogStepper stepper = {});
   /// A copy has no lane.
@@ -35,10 +35,6 @@ class Bookkeeper {
   /// Queues work that costs about as much as that many quotes. If it throws Error, no later work is
   /// done, and the error is thrown on the loop: by the lane's callback, and by every later call.
   void queue(std::size_t quotes, std::function<void(LogStepper&)> work);
-
-  /// Whether the caller had better book this many quotes itself, with stepper(). That is cheapest
-  /// unless work is queued or the loop is busy. Ask once for every batch.
-  bool is_best_done_now(std::size_t quotes);
 
   /// With all queued work done. It may be used until the next call of queue().
   LogStepper& stepper() const;

@@ -12,10 +12,7 @@ namespace comove {
 /// Gives the log its checkpoints. The loop only copies the ledger, and a lane encodes the copy.
 class Checkpointer {
  public:
-  Checkpointer(Env& env, log::ReplicatedLog& log)
-      : log_(log),
-        background_(env.make_background("checkpoint", 1, Background::Need::kTimely)),
-        lane_(background_->make_lane()) {}
+  Checkpointer(Env& env, log::ReplicatedLog& log) : log_(log), lane_(env.make_lane("checkpoint")) {}
 
   /// `ledger` has applied the log up to `index`. Returns false, and does nothing, while the last
   /// checkpoint is still being encoded.
@@ -25,7 +22,6 @@ class Checkpointer {
   log::ReplicatedLog& log_;
   std::optional<Ledger> copy_;
   std::string encoded_;
-  std::unique_ptr<Background> background_;
   std::unique_ptr<Lane> lane_;
 };
 

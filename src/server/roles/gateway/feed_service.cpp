@@ -55,9 +55,7 @@ void FeedService::set_leader(Leader* leader, std::uint64_t term) {
   leader_ = leader;
   term_ = term;
   for (Producer& producer : producers_) {
-    producer.waiting.reset();
     producer.session.reset();
-    producer.refusal.reset();
     producer.upstream.reset();
     regulate(producer);
     announce(producer);
@@ -93,54 +91,17 @@ void FeedService::receive(Producer& producer, const wire::Message& outer) {
     if (message.has_batch()) {
       if (producer.session) take(producer, message.batch());
     } else if (leader_ != nullptr && message.open().term() == term_) {
-      producer.session.reset();
-      producer.waiting = message.open();
-      open(producer);
+      producer.session = leader_->open(message.open());
+      producer.receipt.reset();
+      producer.timed.reset();
+      producer.offered = 0;
+      acknowledge(producer);
     }
   } catch (const Error& error) {
-    refuse(producer, error);
+    spdlog::warn("producer at {}: {}", producer.link->peer(), error.what());
+    producer.session.reset();
+    producer.link->send(notice(error.what(), true));
   }
-}
-
-void FeedService::open_waiting() {
-  for (Producer& producer : producers_) {
-    try {
-      if (producer.waiting) open(producer);
-    } catch (const Error& error) {
-      refuse(producer, error);
-    }
-  }
-}
-
-/// A run that resumes sends batches at once, so it cannot be made to wait.
-void FeedService::open(Producer& producer) {
-  const Admission admission = producer.waiting->resumes() ? Admission{} : admit_(*producer.waiting);
-  if (!admission.notice.empty() &&
-      std::exchange(producer.admission_notice, admission.notice) != admission.notice) {
-    producer.link->send(notice(admission.notice, false));
-  }
-  if (admission.waits) return;
-  producer.forgotten_until = std::max(producer.forgotten_until, admission.forgotten_until);
-  producer.session = leader_->open(*std::exchange(producer.waiting, {}), admission);
-  producer.receipt.reset();
-  producer.timed.reset();
-  producer.offered = 0;
-  acknowledge(producer);
-  regulate(producer);
-}
-
-void FeedService::refuse(Producer& producer, const Error& error) const {
-  producer.waiting.reset();
-  producer.session.reset();
-  if (!producer.refusal) producer.refusal = {error.what(), leader_->run_serial()};
-  send_refusal_if_due(producer);
-}
-
-void FeedService::send_refusal_if_due(Producer& producer) const {
-  if (!producer.refusal || committed_.run_serial() < producer.refusal->run_serial) return;
-  spdlog::warn("producer at {}: {}", producer.link->peer(), producer.refusal->reason);
-  producer.link->send(notice(producer.refusal->reason, true));
-  producer.refusal.reset();
 }
 
 void FeedService::forward(Producer& producer) {
@@ -148,11 +109,9 @@ void FeedService::forward(Producer& producer) {
     producer.upstream.reset();
     announce(producer);
   };
-  const auto pass_on = [this, &producer, stop](wire::Message& message) {
+  const auto pass_on = [&producer, stop](wire::Message& message) {
     if (message.feed().has_leadership()) {
-      const wire::Leadership& leadership = message.feed().leadership();
-      // One that has just been elected says so only once it has committed an entry.
-      if (!leadership.leads()) return leadership.term() < followed_term_ ? void() : stop({});
+      if (!message.feed().leadership().leads()) return stop({});
       message.mutable_feed()->mutable_leadership()->set_forwarded(true);
     }
     producer.link->send(message);
@@ -192,65 +151,38 @@ void FeedService::regulate(Producer& producer) {
 }
 
 void FeedService::acknowledge() {
-  for (Producer& producer : producers_) {
-    send_refusal_if_due(producer);
-    acknowledge(producer);
-  }
+  for (Producer& producer : producers_) acknowledge(producer);
 }
 
 void FeedService::acknowledge(Producer& producer) {
   if (!producer.session) return;
   const wire::LineState* line = committed_.find_line(producer.session->line);
   if (line == nullptr || line->run() != producer.session->run) return;
-  if (producer.session->twin) return acknowledge_twin(producer, *line);
-  const std::optional<wire::Receipt>& last = producer.receipt;
-  if (last && last->through() < line->through() && producer.offered <= last->through() &&
-      !line->ended()) {
+  const std::optional<TwinWay>& twin = producer.session->twin;
+  if (!twin && producer.receipt && producer.receipt->through() < line->through() &&
+      producer.offered <= producer.receipt->through() && !line->ended()) {
     return;
   }
-  wire::Receipt receipt;
+
+  wire::Message message;
+  wire::Receipt& receipt = *message.mutable_feed()->mutable_receipt();
+  receipt.set_term(term_);
   receipt.set_through(line->through());
   receipt.set_refused(line->refused());
   receipt.set_ended(line->ended());
-  if (!last || last->refused() != line->refused()) *receipt.mutable_refusals() = line->refusals();
-  send_receipt(producer, *line, std::move(receipt));
-}
-
-void FeedService::acknowledge_twin(Producer& producer, const wire::LineState& line) {
-  TwinWay& twin = *producer.session->twin;
-  const TwinRun* run = committed_.twins().find(line.name(), line.run());
-  for (bool has_more = run != nullptr && !twin.is_recalled(); has_more;) {
-    wire::Receipt receipt;
-    has_more = twin.settle(*run, receipt);
-    if (!producer.receipt) receipt.set_stored_number(run->through());
-    send_receipt(producer, line, std::move(receipt));
-  }
-}
-
-/// Sends nothing that the last receipt has said.
-void FeedService::send_receipt(Producer& producer, const wire::LineState& line,
-                               wire::Receipt receipt) {
-  const std::optional<wire::Receipt>& last = producer.receipt;
-  if (last && last->through() == receipt.through() && last->refused() == receipt.refused() &&
-      last->ended() == receipt.ended()) {
-    return;
-  }
-  receipt.set_term(term_);
   receipt.set_step_s(committed_.settings().step_s());
-  if (!last) receipt.set_cursor(line.cursor());
-  if (!last && line.cursor().empty()) {
-    receipt.set_forgotten_until_ns(
-        count(std::max(producer.forgotten_until, committed_.lines().forgotten_until())));
-  }
-  wire::Message message;
-  *message.mutable_feed()->mutable_receipt() = receipt;
+  if (twin) twin->limit(*line, receipt);
+  const std::optional<wire::Receipt> last = std::exchange(producer.receipt, receipt);
+  if (last && last->SerializeAsString() == receipt.SerializeAsString()) return;
+  if (!last || last->refused() != line->refused()) *receipt.mutable_refusals() = line->refusals();
+  if (!last) receipt.set_cursor(line->cursor());
+  if (!last && twin) receipt.set_stored_number(line->through());
   producer.link->send(message);
 
-  if (producer.timed && producer.timed->through <= receipt.through()) {
+  if (producer.timed && producer.timed->through <= line->through()) {
     env_.metrics().time("acknowledge", env_.now() - producer.timed->at);
     producer.timed.reset();
   }
-  producer.receipt = std::move(receipt);
 }
 
 void FeedService::notify_all(const std::string& text) {

@@ -8,10 +8,8 @@
 #include <optional>
 #include <string>
 
-#include "base/error.hpp"
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/ledger.hpp"
-#include "roles/gateway/sites/line_marks.hpp"
 #include "runtime/dialer.hpp"
 #include "runtime/env.hpp"
 
@@ -28,14 +26,8 @@ class FeedService {
   /// Dials the leader as a producer would. Returns null unless another gateway is known to lead.
   using DialLeader = std::function<std::unique_ptr<Dialer>(Dialer::Handlers)>;
 
-  /// Says whether a line may open now. Throws Error if it never may.
-  using Admit = std::function<Admission(const wire::OpenLine&)>;
-
-  FeedService(Env& env, const Ledger& committed, DialLeader dial_leader, Admit admit)
-      : env_(env),
-        committed_(committed),
-        dial_leader_(std::move(dial_leader)),
-        admit_(std::move(admit)) {}
+  FeedService(Env& env, const Ledger& committed, DialLeader dial_leader)
+      : env_(env), committed_(committed), dial_leader_(std::move(dial_leader)) {}
 
   void accept(std::unique_ptr<Link>&& link);
 
@@ -46,15 +38,11 @@ class FeedService {
   /// their producers may have no other way of hearing of it.
   void follow(std::uint64_t term);
 
-  /// Opens the lines that were made to wait, if they now may.
-  void open_waiting();
-
   /// Pauses or resumes each producer, as the leader has room.
   void regulate();
 
   /// Sends a receipt by each connection whose line has moved in the committed ledger, unless all
   /// that it has carried is acknowledged already. A spare way thus costs nothing until it is used.
-  /// Also sends the refusals that have become due.
   void acknowledge();
 
   void notify_all(const std::string& text);
@@ -64,19 +52,9 @@ class FeedService {
     std::uint64_t through = 0;
     Instant at;
   };
-  /// It may rest on a run that is never committed, and a producer that is told stops for good. So
-  /// it waits for the runs before it, and lapses with the leadership.
-  struct Refusal {
-    std::string reason;
-    std::uint64_t run_serial = 0;
-  };
   struct Producer {
     std::unique_ptr<Link> link;
-    std::optional<wire::OpenLine> waiting;  ///< Until it is admitted.
-    std::string admission_notice;           ///< The last one sent.
-    UnixNanos forgotten_until;              ///< From its Admission.
     std::optional<Leader::Session> session;
-    std::optional<Refusal> refusal;        ///< Until it is sent.
     std::optional<wire::Receipt> receipt;  ///< The last one sent in this session.
     std::optional<Arrival> timed;          ///< One batch at a time is timed to its receipt.
     std::unique_ptr<Dialer> upstream;      ///< To the leader, while forwarding.
@@ -87,21 +65,15 @@ class FeedService {
   /// Whether any connection has this run open.
   bool is_connected(const Leader::Session& run) const;
   void receive(Producer& producer, const wire::Message& outer);
-  void open(Producer& producer);
-  void refuse(Producer& producer, const Error& error) const;
-  void send_refusal_if_due(Producer& producer) const;
   void forward(Producer& producer);
   void take(Producer& producer, const wire::Batch& batch);
   void regulate(Producer& producer);
   void acknowledge(Producer& producer);
-  void acknowledge_twin(Producer& producer, const wire::LineState& line);
-  void send_receipt(Producer& producer, const wire::LineState& line, wire::Receipt receipt);
   void announce(Producer& producer) const;
 
   Env& env_;
   const Ledger& committed_;
   DialLeader dial_leader_;
-  Admit admit_;
   Leader* leader_ = nullptr;
   std::uint64_t term_ = 0;
   std::uint64_t followed_term_ = 0;

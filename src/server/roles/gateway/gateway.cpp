@@ -10,7 +10,6 @@
 #include "base/error.hpp"
 #include "cluster/cluster_file.hpp"
 #include "wire/settings.hpp"
-#include "wire/varints.hpp"
 #include "wire/versions.hpp"
 
 namespace comove {
@@ -44,23 +43,16 @@ log::Config log_config(const Cluster& cluster, const NodeSpec& spec) {
   return config;
 }
 
-std::size_t count_slots(std::string_view seal_record) {
-  const std::string_view step = *wire::find_field(seal_record, wire::Record::kSealFieldNumber);
-  return wire::count_varints(wire::find_field(step, wire::Step::kReturnsFieldNumber).value_or(""));
-}
-
-std::string founding_advice(const Cluster& cluster) {
-  return fmt::format(
-      "its folder is empty. If the log has other gateways, or a backup, start it with those. To "
-      "start a new log, run `{}`",
-      founding_command("FILE", cluster.site));
+/// A version's groups wait for a judge to have its step, and for no other reader.
+bool is_judge(const Cluster& cluster, std::string_view name) {
+  return std::ranges::any_of(cluster.with_role(RoleKind::kJudge),
+                             [&](const NodeSpec* judge) { return judge->name == name; });
 }
 
 std::string describe_lines(const Ledger& ledger) {
   std::vector<std::string> lines;
   for (const auto& [name, line] : ledger.lines()) {
-    if (line.ended() && !(line.has_site() && line.misses() > 0)) continue;
-    lines.push_back(line.misses() > 0 ? name + " (missing)" : name);
+    if (!line.ended()) lines.push_back(line.misses() > 0 ? name + " (missing)" : name);
   }
   return lines.empty() ? "no feed line" : fmt::format("lines: {}", fmt::join(lines, ", "));
 }
@@ -87,18 +79,15 @@ void require_room(const Cluster& cluster, const PriceBook& book, const wire::Set
 Gateway::Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec)
     : env_(env),
       cluster_(cluster),
-      spec_(spec),
       clock_(env, cluster.addresses(RoleKind::kGateway),
              cluster.hello(spec.name, wire::Hello::READ)),
       log_(log::ReplicatedLog::open(env, log_config(cluster, spec), *this)),
+      unpacker_(env),
       checkpointer_(env, *log_),
-      feeds_(
-          env, committed_,
-          std::bind_front(&Gateway::dial_leader, this, cluster.hello(spec.name, wire::Hello::FEED)),
-          [this](const wire::OpenLine& request) {
-            return uplink_ ? uplink_->admit(request) : sites_.admit(request);
-          }),
-      readers_(env, *log_, committed_, format_tuning(cluster.tuning),
+      feeds_(env, committed_,
+             std::bind_front(&Gateway::dial_leader, this,
+                             cluster.hello(spec.name, wire::Hello::FEED))),
+      readers_(*log_, committed_, format_tuning(cluster.tuning),
                [this](wire::ArchiveMessage& proposal) { propose(proposal); }),
       proposals_(env, committed_,
                  std::bind_front(&Gateway::dial_leader, this,
@@ -106,10 +95,9 @@ Gateway::Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec)
       seats_(*log_, *this),
       sites_(env, committed_),
       uplink_(SiteUplink::of(env, cluster, spec, *log_, committed_)),
-      ticker_(env.every(kTickPeriod, kTickPeriod / 4, [this] { tick(); })),
+      ticker_(env.every(kTickPeriod, [this] { tick(); })),
       report_phase_(report_phase(cluster.rank(spec))) {
   committed_.use_lane(env);
-  if (log_->status().awaits_founding) spdlog::warn("no log: {}", founding_advice(cluster));
   report_later();
 }
 
@@ -122,7 +110,7 @@ void Gateway::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
     case wire::Hello::READ:
     case wire::Hello::PROPOSE:
       return readers_.accept(std::move(link), hello.purpose() == wire::Hello::PROPOSE,
-                             place_reader(cluster_, spec_, hello.name()));
+                             is_judge(cluster_, hello.name()));
     case wire::Hello::SEATS:
       return seats_.accept(std::move(link));
     case wire::Hello::SITE:
@@ -144,13 +132,7 @@ void Gateway::describe(wire::NodeStatus& status) const {
       status.mutable_lines()->Add(lines.begin(), lines.end());
     }
   }
-  if (log.awaits_founding) {
-    status.set_state("no log");
-    status.set_detail(founding_advice(cluster_));
-  } else if (!log.dispute.empty() && (!log.leader || !log.seated)) {
-    status.set_state("other log");
-    status.set_detail(log.dispute);
-  } else if (!log.seated) {
+  if (!log.seated) {
     status.set_state("no seat");
     status.set_detail("it has been replaced, or has yet to be added: see `comove gateways`");
   } else if (!log.disk_error.empty()) {
@@ -161,23 +143,12 @@ void Gateway::describe(wire::NodeStatus& status) const {
   } else if (log.gated || log.catching_up || !log.votes || !committed_.is_started() ||
              !clock_.latest()) {
     status.set_state("catching up");
-  } else if (uplink_ && !uplink_->obstacle().empty()) {
-    status.set_state("not linked");
-    status.set_detail(uplink_->obstacle());
   } else if (log.copying_history) {
     status.set_state("copying history");
   } else {
     status.set_state("ready");
     status.set_ready(true);
   }
-}
-
-std::optional<wire::LogTag> Gateway::log_tag() const {
-  if (log_->identity() == 0) return std::nullopt;
-  wire::LogTag tag;
-  tag.set_identity(log_->identity());
-  tag.set_alone(log_->status().alone);
-  return tag;
 }
 
 void Gateway::leave(const std::function<void()>& done) {
@@ -199,27 +170,31 @@ void Gateway::on_restore(log::Index index, std::string_view checkpoint) {
   readers_.restart();
 }
 
-/// Seals and early results overtake the quotes that were committed with them, and nothing else.
-bool Gateway::on_preview(log::Index index, std::string_view payload) {
-  previewed_ = index;
-  return wire::find_field(payload, wire::Record::kQuotesFieldNumber) || readers_.pass_on(payload);
+bool Gateway::on_preview(log::Index index, std::shared_ptr<const std::string> payload) {
+  return leader_ || unpacker_.preview(index, std::move(payload));
 }
 
 void Gateway::on_apply(log::Index index, std::string_view payload) {
-  if (index > previewed_) readers_.pass_on(payload);
-  wire::Record record =
-      committed_.apply_encoded(payload, leader_ ? leader_->release_quotes(index) : std::nullopt);
+  wire::Record record;
+  invariant(record.ParseFromArray(payload.data(), payload.size()), "a committed record parses");
+  // These are on the way to the screens, so they go out before anything else is done with them.
+  if (record.has_seal() || record.has_early_result()) readers_.publish(record);
+  std::optional<std::vector<Quote>> quotes = unpacker_.take(index, payload);
+  if (leader_) quotes = leader_->release_quotes(index);
+  if (quotes) record.mutable_quotes()->clear_packed();
+  committed_.apply(record, std::move(quotes));
   applied_ = index;
   if (record.has_prices() && uplink_) uplink_->offer(std::move(*record.mutable_prices()));
   if (record.has_seal()) {
     const wire::Step& step = record.seal();
     env_.metrics().set("no_quotes", step.no_quotes() ? 1 : 0);
-    env_.metrics().set("slots", count_slots(payload));
+    env_.metrics().set("slots", step.returns_size());
     env_.metrics().set("instruments_left_out", step.left_out());
     const Version start = wire::oldest_needed(step) - kSpareSteps * wire::step_of(step.settings());
     keep_from_ = {kStepStream, count(start)};
+  } else if (!record.has_early_result()) {
+    readers_.publish(record);
   }
-  readers_.publish(record);
   if (leader_ && !after_commits_) after_commits_ = env_.after(0s, [this] { after_commits(); });
 }
 
@@ -240,18 +215,14 @@ void Gateway::on_leadership(bool leading) {
     leader_.reset();
     return;
   }
-  const auto on_room = [this] {
+  leader_.emplace(env_, *log_, clock_, committed_, cluster_, [this] {
     feeds_.regulate();
     sites_.attend();
-  };
-  leader_.emplace(env_, *log_, clock_, committed_, cluster_,
-                  Leader::Handlers{.on_room = on_room,
-                                   .on_seal = [this](auto step) { readers_.send_ahead(step); }});
+  });
   feeds_.set_leader(&*leader_, term);
   sites_.set_leader(&*leader_, term);
   if (uplink_) uplink_->set_leader(&*leader_);
-  proposals_.for_each([this](const wire::GraphReport& report) { leader_->propose(report); },
-                      [this](wire::Result result) { leader_->propose(result); });
+  proposals_.for_each([this](const auto& proposal) { leader_->propose(proposal); });
   leader_->poll();
   env_.metrics().add("leaderships", 1);
 }
@@ -295,7 +266,6 @@ std::unique_ptr<Dialer> Gateway::dial_leader(const wire::Hello& hello, Dialer::H
 void Gateway::tick() {
   readers_.greet_followers();
   if (const log::Status log = log_->status(); log.leader && !leader_) feeds_.follow(log.term);
-  feeds_.open_waiting();
   feeds_.regulate();
   if (leader_) leader_->poll();
 }

@@ -17,6 +17,7 @@
 #include "roles/gateway/seat_service.hpp"
 #include "roles/gateway/sites/site_service.hpp"
 #include "roles/gateway/sites/uplink.hpp"
+#include "roles/gateway/unpacker.hpp"
 #include "runtime/cluster_clock.hpp"
 #include "runtime/env.hpp"
 #include "runtime/role.hpp"
@@ -33,17 +34,13 @@ class Gateway : public Role, private log::Listener {
   void describe(wire::NodeStatus& status) const override;
 
   log::SharedRoster roster() const override { return log_->changed_roster(); }
-  std::optional<wire::LogTag> log_tag() const override;
-
-  /// As log::ReplicatedLog::found().
-  void found() { log_->found(); }
 
   /// Hands over the leadership first, so that a planned stop costs no election timeout.
   void leave(const std::function<void()>& done) override;
 
  private:
   void on_restore(log::Index index, std::string_view checkpoint) override;
-  bool on_preview(log::Index index, std::string_view payload) override;
+  bool on_preview(log::Index index, std::shared_ptr<const std::string> payload) override;
   void on_apply(log::Index index, std::string_view payload) override;
   void on_leadership(bool leading) override;
 
@@ -56,15 +53,14 @@ class Gateway : public Role, private log::Listener {
 
   Env& env_;
   const Cluster& cluster_;
-  const NodeSpec& spec_;
   ClusterClock clock_;
   Ledger committed_;
   log::Index applied_ = 0;
-  log::Index previewed_ = 0;
   log::Index checkpointed_ = 0;
   /// The oldest step that retention must keep. Empty until a seal has been applied.
   std::optional<log::Mark> keep_from_;
   std::unique_ptr<log::ReplicatedLog> log_;
+  Unpacker unpacker_;
   Checkpointer checkpointer_;
   FeedService feeds_;
   ReadService readers_;

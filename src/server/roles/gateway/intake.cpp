@@ -8,6 +8,9 @@
 namespace comove {
 namespace {
 
+/// A large table of symbols is not in the cache, so each is fetched this many quotes early.
+constexpr std::size_t kLookAhead = 32;
+
 /// The rest of the log's table is kept for symbols that come with a usable quote.
 constexpr std::size_t kRoomForUnusable = std::size_t{kMaxSymbols} / 4 * 3;
 
@@ -18,8 +21,7 @@ std::string no_room() {
 }
 
 /// Extends the last range if `number` adjoins it. `reason` is called only for a new range.
-[[gnu::cold, gnu::noinline]] void refuse(wire::QuotesRecord& record, std::uint64_t number,
-                                         const auto& reason) {
+void refuse(wire::QuotesRecord& record, std::uint64_t number, const auto& reason) {
   auto& ranges = *record.mutable_refusals();
   if (ranges.empty() || ranges.rbegin()->last() + 1 != number) {
     wire::RefusedQuotes& range = *ranges.Add();
@@ -43,53 +45,52 @@ void Intake::learn_symbols(Symbols& symbols, const wire::Batch& batch) {
   }
 }
 
-BatchQuotes Intake::sift(Symbols& symbols, std::uint64_t first, UnixNanos clock,
-                         std::vector<Quote>& quotes, wire::QuotesRecord& record) {
-  SymbolMap& numbers = symbols.logged_as;
-  numbers.refresh(symbols.names, ledger_.book().symbols());
-  const std::span<Quote> all = quotes;
-  BatchQuotes batch(all);
-  const bool are_plausible =
-      is_plausible(batch.oldest(), clock) && is_plausible(batch.newest(), clock);
+void Intake::sift(Symbols& symbols, std::uint64_t first, UnixNanos clock,
+                  std::vector<Quote>& quotes, wire::QuotesRecord& record) {
+  symbols.logged_as.refresh(symbols.names, ledger_.book().symbols());
+  const std::uint32_t max_spread_e4 = ledger_.settings().max_spread_e4();
+  UnixNanos reached;
   std::size_t kept = 0;
-  for (std::size_t i = 0; i < all.size(); ++i) {
-    // Nearly all quotes go this way.
-    if (are_plausible && kept == i) i = kept += numbers.renumber_known(all.subspan(i));
-    if (i == all.size()) break;
-    const Quote quote = all[i];
-    if (!is_plausible(quote.time, clock)) {
-      refuse(record, first + i, [&] { return why_implausible(quote.time, clock); });
-    } else if (!numbers[quote.symbol] && !define(symbols, quote, record)) {
-      refuse(record, first + i, no_room);
-    } else {
-      all[kept] = quote;
-      all[kept++].symbol = *numbers[quote.symbol];
+  std::size_t unusable = 0;
+  for (std::size_t i = 0; i < quotes.size(); ++i) {
+    if (i + kLookAhead < quotes.size()) {
+      __builtin_prefetch(&symbols.logged_as[quotes[i + kLookAhead].symbol]);
     }
-  }
-  if (kept < all.size()) {
-    metrics_.add("refused_quotes", all.size() - kept);
-    quotes.resize(kept);
-    batch = BatchQuotes(quotes);
+    const Quote& quote = quotes[i];
+    if (!is_plausible(quote.time, clock)) [[unlikely]] {
+      refuse(record, first + i, [&] { return why_implausible(quote.time, clock); });
+      continue;
+    }
+    const bool usable = is_usable(quote, max_spread_e4);
+    const std::optional<SymbolId>& logged_as = symbols.logged_as[quote.symbol];
+    if (!logged_as && !define(symbols, quote.symbol, usable, record)) [[unlikely]] {
+      refuse(record, first + i, no_room);
+      continue;
+    }
+    reached = std::max(reached, quote.time);
+    unusable += usable ? 0 : 1;
+    if (kept != i) quotes[kept] = quote;
+    quotes[kept++].symbol = *logged_as;
   }
   metrics_.add("quotes", kept);
-  metrics_.add("unusable_quotes", kept - count_usable(quotes, ledger_.settings().max_spread_e4()));
-  if (kept > 0) record.set_reached_ns(count(batch.newest()));
-  return batch;
+  metrics_.add("unusable_quotes", unusable);
+  metrics_.add("refused_quotes", quotes.size() - kept);
+  quotes.resize(kept);
+  record.set_reached_ns(count(reached));
 }
 
 /// Finds the symbol in the log's table, or adds it. Returns false if there is no room.
-bool Intake::define(Symbols& symbols, const Quote& quote, wire::QuotesRecord& record) {
+bool Intake::define(Symbols& symbols, SymbolId own, bool usable, wire::QuotesRecord& record) {
   const SymbolTable& table = ledger_.book().symbols();
-  const std::string& name = symbols.names[index(quote.symbol)];
+  const std::string& name = symbols.names[index(own)];
   std::optional<SymbolId> number = table.find(name);
   if (!number) {
-    const bool usable = is_usable(quote, ledger_.settings().max_spread_e4());
     if (table.in_use() >= (usable ? kMaxSymbols : kRoomForUnusable)) return false;
     number = ledger_.intern(name);
     record.add_new_symbols(name);
     record.add_new_ids(index(*number));
   }
-  symbols.logged_as.set(quote.symbol, *number);
+  symbols.logged_as.set(own, *number);
   return true;
 }
 

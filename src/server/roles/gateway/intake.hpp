@@ -1,9 +1,7 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "cluster/cluster.hpp"
@@ -30,26 +28,18 @@ class Intake {
 
   /// Drops the quotes that are refused, and gives the rest the log's symbol numbers. `first` is the
   /// number of the first quote. Fills in the record's new symbols, refusals and `reached_ns`.
-  /// The result refers to `quotes`.
-  BatchQuotes sift(Symbols& symbols, std::uint64_t first, UnixNanos clock,
-                   std::vector<Quote>& quotes, wire::QuotesRecord& record);
+  void sift(Symbols& symbols, std::uint64_t first, UnixNanos clock, std::vector<Quote>& quotes,
+            wire::QuotesRecord& record);
 
   /// How many slots the machines hold under the settings in force.
-  std::uint32_t slot_limit() {
-    if (std::exchange(limit_serial_, ledger_.settings_serial()) != ledger_.settings_serial()) {
-      slot_limit_ = cluster_.max_instruments(ledger_.settings());
-    }
-    return slot_limit_;
-  }
+  std::uint32_t slot_limit() const { return cluster_.max_instruments(ledger_.settings()); }
 
  private:
-  bool define(Symbols& symbols, const Quote& quote, wire::QuotesRecord& record);
+  bool define(Symbols& symbols, SymbolId own, bool usable, wire::QuotesRecord& record);
 
   Metrics& metrics_;
   const Cluster& cluster_;
   Ledger& ledger_;
-  std::uint32_t slot_limit_ = 0;
-  std::optional<std::uint64_t> limit_serial_;  ///< Of the settings that it was worked out for.
 };
 
 }  // namespace comove

@@ -8,13 +8,10 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "cluster/site.hpp"
 #include "market/quote_codec.hpp"
-#include "market/seal_arena.hpp"
 #include "roles/gateway/line_timing.hpp"
 #include "roles/gateway/sites/site_line.hpp"
 #include "roles/gateway/stamps.hpp"
-#include "wire/long_columns.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -33,14 +30,6 @@ constexpr Duration kClockRetry = 10ms;
       line);
 }
 
-[[noreturn]] void throw_forgotten(const std::string& line) {
-  throw Error(
-      "the log has no record of this run of line \"{}\": its gateways were restored or started "
-      "empty, or the line was away for so long that others took its place. Start the producer "
-      "again, from the line's stored cursor",
-      line);
-}
-
 [[noreturn]] void throw_unknown(const std::string& line, const Lines& lines) {
   if (lines.empty()) throw Error("there is no line \"{}\", nor any other yet", line);
   throw Error("there is no line \"{}\"; the lines are: {}", line,
@@ -50,20 +39,18 @@ constexpr Duration kClockRetry = 10ms;
 }  // namespace
 
 Leader::Leader(Env& env, log::ReplicatedLog& log, const ClusterClock& clock, Ledger committed,
-               const Cluster& cluster, Handlers handlers)
+               const Cluster& cluster, std::function<void()> on_room)
     : env_(env),
       appender_(env, log),
       clock_(clock),
       ledger_(std::move(committed)),
       intake_(env.metrics(), cluster, ledger_),
-      handlers_(std::move(handlers)),
-      sealer_(env.now(), std::bind_front(&Leader::wait_for_twins, this)) {
+      on_room_(std::move(on_room)),
+      sealer_(env.now()) {
   if (!ledger_.is_started()) propose(cluster.own_settings(cluster.settings));
-  if (!cluster.site.empty()) return;
-  for (const Site& site : cluster.sites) expected_sites_.push_back(line_of_site(site.name));
 }
 
-Leader::Session Leader::open(const wire::OpenLine& request, const Admission& admission) {
+Leader::Session Leader::open(const wire::OpenLine& request) {
   if (!wire::is_name(request.line())) {
     throw Error("a line's name must be 1 to 64 letters, digits, dots, dashes or underscores");
   }
@@ -74,99 +61,43 @@ Leader::Session Leader::open(const wire::OpenLine& request, const Admission& adm
     throw Error("the line \"{}\" stands for a site; choose another name", request.line());
   }
   const bool is_twin = !request.twin().empty();
-  if (is_twin && request.retires()) throw Error("a twin cannot retire its line");
   if (is_twin && !wire::is_name(request.twin())) {
     throw Error("the twins' name must be 1 to 64 letters, digits, dots, dashes or underscores");
   }
   const std::uint64_t run = is_twin ? twin_run(request.twin()) : request.run();
-  if (!is_twin && ledger_.twins().find(request.line(), run) != nullptr) {
-    throw_fenced(request.line());
+  if (line == nullptr || line->run() != run) {
+    const bool was_fenced = line != nullptr && std::ranges::count(line->fenced_runs(), run) > 0;
+    if (request.resumes() || (was_fenced && !is_twin)) throw_fenced(request.line());
+    if (was_fenced && !line->ended()) {
+      throw Error(
+          "another producer has replaced these twins on line \"{}\": give them a new name, "
+          "or retire the line first",
+          request.line());
+    }
+    if (!ledger_.lines().has_room_for(request.line(), ledger_.settings())) {
+      throw Error("there are {} lines already: reuse a name, or end one", wire::kMaxLines);
+    }
+    spdlog::info("line {} starts a new run", request.line());
+    wire::Record record;
+    record.mutable_run()->set_line(request.line());
+    record.mutable_run()->set_run(run);
+    record.mutable_run()->set_history(request.history());
+    record.mutable_run()->set_every_version(request.every_version());
+    apply_and_append(record);
+    std::erase_if(twins_, [&](const auto& entry) {
+      return entry.first == request.line() || ledger_.find_line(entry.first) == nullptr;
+    });
+    poll();
   }
-  if (line == nullptr || line->run() != run) start_run(request, run, admission);
   Session session{request.line(), run};
-  if (is_twin) session.twin = join_twins(request, run);
+  if (is_twin) session.twin = join_twins(request);
   return session;
 }
 
-/// Twins that come back to a line go on with the numbers that their run had.
-void Leader::start_run(const wire::OpenLine& request, std::uint64_t run,
-                       const Admission& admission) {
-  const wire::LineState* line = ledger_.find_line(request.line());
-  const TwinRun* earlier = ledger_.twins().find(request.line(), run);
-  const bool is_held = line != nullptr && line->run() != 0;
-  const bool was_fenced = is_held && std::ranges::count(line->fenced_runs(), run) > 0;
-  if (request.resumes() && !was_fenced && earlier == nullptr) throw_forgotten(request.line());
-  if ((request.resumes() && is_held) || (was_fenced && request.twin().empty())) {
-    throw_fenced(request.line());
-  }
-  if (earlier != nullptr && is_held && !line->ended()) {
-    throw Error(
-        "another producer has replaced these twins on line \"{}\": give them a new name, "
-        "or retire the line first",
-        request.line());
-  }
-  if (earlier == nullptr && was_fenced) {
-    throw Error(
-        "line \"{}\" no longer knows which numbers these twins stored: give them a new name",
-        request.line());
-  }
-  if (!ledger_.lines().has_room_for(request.line(), ledger_.settings())) {
-    throw Error("there are {} lines already: reuse a name, or end one", wire::kMaxLines);
-  }
-  spdlog::info("line {} {}", request.line(), request.retires() ? "is retired" : "starts a new run");
-  log_run(request, run, earlier != nullptr ? earlier->through() : 0, admission);
-  poll();
-}
-
-void Leader::log_run(const wire::OpenLine& request, std::uint64_t run, std::uint64_t through,
-                     const Admission& admission, bool releases) {
-  wire::Record record;
-  wire::RunRecord& logged = *record.mutable_run();
-  logged.set_line(request.line());
-  logged.set_run(run);
-  logged.set_cursor(admission.cursor);
-  logged.set_forgets_cursor(admission.forgets_cursor);
-  logged.set_ticket(admission.ticket);
-  logged.set_releases(releases);
-  if (request.retires()) logged.set_ended_ns(count(env_.wall_clock()));
-  logged.set_history(request.history());
-  logged.set_every_version(request.every_version());
-  logged.set_twin(!request.twin().empty());
-  logged.set_through(through);
-  apply_and_append(record);
-  std::erase_if(twins_, [&](const auto& entry) {
-    return entry.first == request.line() || ledger_.find_line(entry.first) == nullptr;
-  });
-}
-
-TwinWay Leader::join_twins(const wire::OpenLine& request, std::uint64_t run) {
-  // Format 3 did not record that a run was one of twins.
-  if (ledger_.twins().find(request.line(), run) == nullptr) {
-    log_run(request, run, ledger_.find_line(request.line())->through());
-  }
-  std::shared_ptr<TwinGroup>& group = twins_[request.line()];
-  if (!group) group = std::make_shared<TwinGroup>();
-  return {group, request.run(), request.acknowledged(), env_.now()};
-}
-
-Instant Leader::wait_for_twins(const wire::LineState& line, Version version, Instant passed_at) {
-  const auto group = twins_.find(line.name());
-  if (group == twins_.end()) return Instant::min();
-  const TwinRun* run = ledger_.twins().find(line.name(), line.run());
-  if (run == nullptr) return Instant::min();
-  const Instant until = group->second->wait_for_check(line, *run, version, passed_at);
-  awaits_twin_ |= until > env_.now();
-  return until;
-}
-
-void Leader::name_doubted_twins(wire::Step& step) const {
-  for (const auto& [name, group] : twins_) {
-    const wire::LineState* line = ledger_.find_line(name);
-    const TwinRun* run = line != nullptr ? ledger_.twins().find(name, line->run()) : nullptr;
-    if (run != nullptr && group->doubts_end(*line, *run, to_version(step.version()))) {
-      name_for_hole(name, step);
-    }
-  }
+TwinWay Leader::join_twins(const wire::OpenLine& request) {
+  std::shared_ptr<Twins>& twins = twins_[request.line()];
+  if (!twins) twins = std::make_shared<Twins>();
+  return {twins, request.run(), request.acknowledged()};
 }
 
 bool Leader::recall(Session& session) const {
@@ -193,35 +124,20 @@ std::optional<std::string> Leader::take(Session& session, const wire::Batch& bat
     throw Error("a cursor has {} bytes, and the limit is {}", batch.cursor().size(),
                 kMaxCursorBytes);
   }
-  return session.twin ? take_from_twin(session, *line, batch)
-                      : take_unpacked(session, *line, batch, first);
-}
-
-std::optional<std::string> Leader::take_from_twin(Session& session, const wire::LineState& line,
-                                                  const wire::Batch& batch) {
-  const TwinRun& run = *ledger_.twins().find(session.line, session.run);
-  const std::size_t size = quotes_.size();
-  const std::optional<wire::Batch> marks = session.twin->admit(
-      line, run, batch, session.symbols.names, quotes_, env_.now(), *clock_.latest());
+  if (!session.twin) return take_unpacked(session, *line, batch, first);
+  const auto marks = session.twin->admit(*line, batch, session.symbols.names, quotes_, env_.now());
   if (!marks) return std::nullopt;
-  if (quotes_.size() < size) {
-    env_.metrics().add("copied_quotes", session.twin->copies());
-    env_.metrics().add("refused_quotes", size - quotes_.size() - session.twin->copies());
-  }
-  std::optional<std::string> notice = take_unpacked(session, line, *marks, marks->first());
-  session.twin->owe_receipt(run);
-  // Even a batch of copies may be what a window waits for.
-  if (std::exchange(awaits_twin_, false)) timer_ = env_.after(0s, [this] { poll(); });
-  return notice;
+  if (quotes_.size() < size) env_.metrics().add("copied_quotes", size - quotes_.size());
+  return take_unpacked(session, *line, *marks, marks->first());
 }
 
 /// The batch's quotes are in `quotes_`, and `first` is the number of the first.
 std::optional<std::string> Leader::take_unpacked(Session& session, const wire::LineState& line,
                                                  const wire::Batch& batch, std::uint64_t first) {
   std::optional<std::string> notice;
-  // Any word of a twin may bring the line back to life.
-  const bool moves_twins = session.twin && (line.ended() || session.twin->moves_run());
-  if (!quotes_.empty() || batch.heartbeat_ns() != 0 || batch.ends() || moves_twins ||
+  // A batch of symbols alone has no number, and may trail the end if it comes by a second way.
+  const bool revives = session.twin && line.ended() && first != 0;
+  if (!quotes_.empty() || batch.heartbeat_ns() != 0 || batch.ends() || revives ||
       !batch.cursor().empty()) {
     notice = store(session, line, batch, first);
   }
@@ -261,7 +177,7 @@ std::optional<std::string> Leader::store(Session& session, const wire::LineState
   const UnixNanos clock = *clock_.latest();
   logged.set_arrived_ns(count(clock));
   logged.set_held_up(sealer_.has_held_up(env_.now()));
-  const BatchQuotes quotes = intake_.sift(session.symbols, next, clock, quotes_, logged);
+  intake_.sift(session.symbols, next, clock, quotes_, logged);
   if (session.twin) session.twin->renumber(line, logged);
 
   std::optional<std::string> notice;
@@ -272,13 +188,12 @@ std::optional<std::string> Leader::store(Session& session, const wire::LineState
     logged.set_heartbeat_ns(batch.heartbeat_ns());
     logged.set_reached_ns(std::max(logged.reached_ns(), batch.heartbeat_ns()));
   }
-  if (logged.through() < next && logged.twin().last() == 0 && logged.heartbeat_ns() == 0 &&
-      logged.ends() == line.ended() && logged.cursor().empty()) {
+  if (logged.through() < next && logged.heartbeat_ns() == 0 && logged.ends() == line.ended() &&
+      logged.cursor().empty()) {
     return notice;
   }
-  ledger_.apply(logged, quotes);
-  // If the batch closes a window, the step does not wait for its packing.
-  appender_.enqueue(std::move(record), quotes);
+  ledger_.apply(logged, quotes_);
+  appender_.append(std::move(record), {}, quotes_);
   poll();
   return notice;
 }
@@ -300,27 +215,17 @@ bool Leader::may_send(const Session& session) const {
   return passed_version(*line, ledger_.settings()) < *book.first_open();
 }
 
-void Leader::propose(wire::Result& result) {
+void Leader::propose(wire::Result result) {
   if (wire::find_view(ledger_.settings(), result.view()) == nullptr ||
       to_version(result.follows()) != ledger_.results().last(result.view()) ||
       result.version() <= std::max(result.follows(), ledger_.gaps().closed_until(result.view())) ||
       to_version(result.version()) > ledger_.book().sealed()) {
     return;
   }
-  if (result.seal_id() != 0 && !ledger_.has_seal(result.seal_id())) return;
-  const std::uint64_t seal_id = result.seal_id();
-  result.clear_seal_id();
   // Never our own clock: a stamp from the future would keep publishers from going stale.
   result.set_decided_at_ns(count(clock_.earliest().value_or(to_version(result.version()))));
   ledger_.gaps().explain(result);
-  // Thousands of names are slow to copy, so the caller gets its result back once that is on its
-  // way.
-  std::vector<wire::Record> records = ledger_.results().records_for(std::move(result));
-  for (wire::Record& record : records) append_result(record);
-  const wire::Record& own = records.back();
-  result = own.has_result() ? own.result() : own.early_result();
-  result.set_seal_id(seal_id);
-  for (wire::Record& record : records) ledger_.apply(record);
+  append_results(ledger_.results().records_for(std::move(result)));
 }
 
 void Leader::propose(wire::GraphReport report) {
@@ -328,20 +233,15 @@ void Leader::propose(wire::GraphReport report) {
   append_results(ledger_.results().records_for(report));
 }
 
+/// Only final results are marked, so queries and history find each version once.
 void Leader::append_results(std::vector<wire::Record> records) {
   for (wire::Record& record : records) {
-    append_result(record);
-    ledger_.apply(record);
+    std::optional<log::Mark> mark;
+    if (record.has_result()) {
+      mark = {result_stream(record.result().view()), record.result().version()};
+    }
+    apply_and_append(record, std::move(mark));
   }
-}
-
-/// Only final results are marked, so queries and history find each version once.
-void Leader::append_result(wire::Record& record) {
-  std::optional<log::Mark> mark;
-  if (record.has_result())
-    mark = {result_stream(record.result().view()), record.result().version()};
-  record.set_format(kRecordFormat);
-  appender_.append(record, std::move(mark));
 }
 
 void Leader::propose(const wire::Settings& settings) {
@@ -360,15 +260,13 @@ void Leader::poll() {
   if (const std::optional<Duration> wait = seal_due_versions()) {
     timer_ = env_.after(*wait, [this] { poll(); });
   }
-  appender_.flush();
-  handlers_.on_room();
+  on_room_();
 }
 
 /// Returns how long to wait before looking again, if nothing else happens.
 std::optional<Duration> Leader::seal_due_versions() {
   const std::optional<UnixNanos> clock = clock_.earliest();
   if (!clock) return kClockRetry;
-  expect_sites();
   for (int seals = 0; seals < kMaxSealsPerTurn; ++seals) {
     if (std::exchange(was_congested_, is_congested())) sealer_.start_afresh(env_.now());
     if (was_congested_) return std::nullopt;
@@ -392,30 +290,19 @@ void Leader::seal(const Sealer::Seal& seal, UnixNanos clock) {
     }
   }
   std::vector<PricePart> parts = cut_into_parts(ledger_.book(), seal.version);
-  SealArena arena;
-  auto& step = arena.make<wire::Step>();
-  ledger_.begin_seal(seal.version, seal.missing_lines, clock, intake_.slot_limit(), step);
-  step.set_in_turn(seal.in_turn);
-  name_doubted_twins(step);
-  for (const std::string& site : seal.unheard_sites) {
-    name_unheard_site(*ledger_.find_line(site), ledger_.lines(), step);
-  }
-  const bool goes_ahead = ledger_.lines().is_live() && !seal.in_turn;
-  step.set_seal_id(goes_ahead ? env_.entropy() | 1 : 0);
-  ledger_.note_seal_id(step.seal_id());
-  const std::string encoded = wire::serialize(step);
-  if (goes_ahead) handlers_.on_seal(encoded);
-  auto& trail = arena.make<wire::Trail>();
-  ledger_.finish_seal(step, trail);
-  pass_up(std::move(parts), step);
-  appender_.append_seal(encoded, trail, log::Mark{kStepStream, count(seal.version)});
+  wire::Record record;
+  *record.mutable_seal() = ledger_.seal(seal.version, seal.missing_lines, clock,
+                                        intake_.slot_limit(), record.mutable_trail());
+  record.mutable_seal()->set_in_turn(seal.in_turn);
+  pass_up(std::move(parts), record.seal());
+  appender_.append(std::move(record), log::Mark{kStepStream, count(seal.version)});
   if (ledger_.lines().is_live()) env_.metrics().time("seal", clock - seal.version);
 }
 
-void Leader::apply_and_append(wire::Record& record) {
+void Leader::apply_and_append(wire::Record& record, std::optional<log::Mark> mark) {
   record.set_format(kRecordFormat);
   ledger_.apply(record);
-  appender_.append(record, {});
+  appender_.append(std::move(record), std::move(mark));
 }
 
 }  // namespace comove

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <deque>
-#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -11,14 +10,11 @@
 
 #include "comove/archive.pb.h"
 #include "comove/record.pb.h"
-#include "events/omissions.hpp"
-#include "roles/gateway/batch_quotes.hpp"
 #include "roles/gateway/bookkeeper.hpp"
 #include "roles/gateway/gap_book.hpp"
 #include "roles/gateway/lines.hpp"
 #include "roles/gateway/result_book.hpp"
 #include "roles/gateway/sites/site_book.hpp"
-#include "roles/gateway/twins/twin_book.hpp"
 
 namespace comove {
 
@@ -41,21 +37,14 @@ class Ledger {
   void use_lane(Env& env) { keeper_.use_lane(env); }
 
   /// Throws Error for a record in a newer format. `unpacked` are its quotes, if they are at hand.
-  /// Returns the record as wire::parse_outline() does.
-  wire::Record apply_encoded(std::string_view payload, const std::optional<BatchQuotes>& unpacked);
-
-  /// The same for any record but a seal. Both leave the record of an early result empty.
-  void apply(wire::Record& record, const std::optional<BatchQuotes>& unpacked = {});
+  void apply(const wire::Record& record, std::optional<std::vector<Quote>> unpacked = {});
 
   /// For the leader, which has the quotes unpacked already.
-  void apply(const wire::QuotesRecord& record, const BatchQuotes& quotes);
+  void apply(const wire::QuotesRecord& record, std::span<const Quote> quotes);
 
-  /// For the leader: the two halves of a seal, as in PriceBook.
-  void begin_seal(Version version, std::span<const std::string> missing_lines, UnixNanos sealed_at,
-                  std::uint32_t slot_limit, wire::Step& step);
-  void finish_seal(const wire::Step& step, wire::Trail& trail) {
-    keeper_.stepper().book().finish_seal(step, trail);
-  }
+  /// For the leader: seals a version, and returns the step for its record.
+  wire::Step seal(Version version, std::span<const std::string> missing_lines, UnixNanos sealed_at,
+                  std::uint32_t slot_limit = 0, wire::Trail* trail = nullptr);
 
   /// For the leader, whose next record must list the symbol as new.
   SymbolId intern(std::string_view symbol) {
@@ -68,22 +57,11 @@ class Ledger {
   const PriceBook& book() const { return keeper_.stepper().book(); }
   const wire::Settings& settings() const { return *settings_; }
   Version sealed() const { return sealed_; }
-  /// Whether one of the newest steps since the checkpoint has that `seal_id`.
-  bool has_seal(std::uint64_t id) const;
-  void note_seal_id(std::uint64_t id);
   std::uint64_t settings_serial() const { return settings_serial_; }
   wire::Head head() const;
-  /// Adds those of each view.
-  void list_omissions(google::protobuf::RepeatedPtrField<wire::Omissions>& listed) const;
 
   const Lines& lines() const { return lines_; }
   const wire::LineState* find_line(std::string_view name) const { return lines_.find(name); }
-  /// How many records of runs it has applied since its checkpoint.
-  std::uint64_t run_serial() const { return run_serial_; }
-
-  const TwinBook& twins() const { return twins_; }
-  /// The earliest time of a quote that could change the newest version's windows.
-  UnixNanos affected_since() const;
 
   const ResultBook& results() const { return results_; }
   const GapBook& gaps() const { return gaps_; }
@@ -91,27 +69,21 @@ class Ledger {
   const SiteBook& site() const { return site_; }
 
  private:
-  void start_run(const wire::RunRecord& record);
-  void name_holes(wire::Step& step) const;
-  void take_quotes(const wire::QuotesRecord& record, const BatchQuotes& quotes);
-  void note_quotes(const wire::QuotesRecord& record, const BatchQuotes& quotes);
+  void take_quotes(const wire::QuotesRecord& record, std::vector<Quote> quotes);
+  void note_quotes(const wire::QuotesRecord& record, std::span<const Quote> quotes);
   void note_seal(wire::Step step);
 
   Bookkeeper keeper_;
   /// These two are as in the book.
   std::optional<wire::Settings> settings_;
   Version sealed_;
-  std::deque<std::uint64_t> seal_ids_;
   Lines lines_;
-  TwinBook twins_;
   ResultBook results_;
   GapBook gaps_;
-  std::map<std::string, events::Omissions> omissions_;  ///< By view.
   SiteBook site_;
   /// How far back each of the newest committed steps reaches, for as long as they are `in_turn`.
   std::deque<std::int64_t> in_turn_reaches_;
   std::uint64_t settings_serial_ = 0;
-  std::uint64_t run_serial_ = 0;
 };
 
 }  // namespace comove

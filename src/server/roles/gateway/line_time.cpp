@@ -21,19 +21,12 @@ class Walk {
     if (timing.lag_ns() != 0 || timing.batches() != 0) expect_lag(Duration{timing.lag_ns()});
   }
 
-  Span through(const BatchQuotes& batch) {
-    const std::span<const Quote> quotes = batch.quotes();
+  Span through(std::span<const Quote> quotes) {
     auto next = quotes.begin();
     while (next != quotes.end()) {
       judge((next++)->time);
       if (is_tentative() || is_leaping()) continue;
-      // Nearly all batches go this way.
-      if (next == quotes.begin() + 1 && is_smooth(batch)) {
-        believe(batch.oldest(), span_, horizon_);
-        believe(batch.newest(), span_, horizon_);
-        break;
-      }
-      // The copies stay in registers.
+      // Nearly all quotes go this way. The copies stay in registers.
       Span span = span_;
       UnixNanos horizon = horizon_;
       for (; next != quotes.end() && next->time <= horizon; ++next) {
@@ -49,11 +42,6 @@ class Walk {
  private:
   bool is_tentative() const { return timing_.witnesses() < kWitnessesToSettle; }
   bool is_leaping() const { return timing_.leap_ns() != 0; }
-
-  /// Whether all of the batch is believed once its first quote is, and none is a straggler.
-  bool is_smooth(const BatchQuotes& batch) const {
-    return batch.longest_jump() <= stride_ && batch.oldest() >= span_.before - kMaxLag;
-  }
 
   void expect_lag(Duration lag) {
     by_clock_ = scrutiny_.arrived - lag + scrutiny_.tolerance;
@@ -121,8 +109,8 @@ class Walk {
 
 }  // namespace
 
-Span advance(wire::LineTiming& timing, const BatchQuotes& batch, const Scrutiny& scrutiny) {
-  return Walk{timing, scrutiny}.through(batch);
+Span advance(wire::LineTiming& timing, std::span<const Quote> quotes, const Scrutiny& scrutiny) {
+  return Walk{timing, scrutiny}.through(quotes);
 }
 
 void settle(wire::LineTiming& timing) { timing.set_witnesses(kWitnessesToSettle); }

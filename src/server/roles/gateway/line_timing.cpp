@@ -111,7 +111,7 @@ void learn_clearance(wire::LineState& line, Duration delay_before, UnixNanos arr
 }
 
 void learn_from_move(wire::LineState& line, const wire::QuotesRecord& record,
-                     const BatchQuotes& quotes) {
+                     std::span<const Quote> quotes) {
   wire::LineTiming& timing = *line.mutable_timing();
   const UnixNanos arrived = to_time(record.arrived_ns());
   const Duration delay_before = line.moves() == 0 ? 0s : longest_delay(line);
@@ -130,7 +130,7 @@ void learn_from_move(wire::LineState& line, const wire::QuotesRecord& record,
   }
   // A short history may reach the present within its first batch.
   const bool has_history = line.history() && !quotes.empty();
-  const UnixNanos from = has_history ? quotes.quotes().front().time : to_time(record.reached_ns());
+  const UnixNanos from = has_history ? quotes.front().time : to_time(record.reached_ns());
   if (line.moves() == 0 && arrived - from > kMaxLag) timing.set_backlog_ns(record.arrived_ns());
   if (!span.is_empty()) learn_clearance(line, delay_before, arrived);
   line.set_moves(line.moves() + 1);
@@ -164,7 +164,7 @@ UnixNanos complete_time(const wire::LineTiming& timing, Duration extra) {
 
 }  // namespace
 
-void learn(wire::LineState& line, const wire::QuotesRecord& record, const BatchQuotes& quotes) {
+void learn(wire::LineState& line, const wire::QuotesRecord& record, std::span<const Quote> quotes) {
   wire::LineTiming& timing = *line.mutable_timing();
   if (record.arrived_ns() == 0) {
     // Records of format 1 do not say when they arrived.
@@ -204,10 +204,6 @@ std::optional<UnixNanos> refused_since(const wire::LineState& line, UnixNanos cl
 
 Version version_at(UnixNanos time, const wire::Settings& settings) {
   return first_version(time, {}, wire::step_of(settings)) - wire::step_of(settings);
-}
-
-Duration disorder_of(const wire::LineState& line) {
-  return allowance(line.timing().disorder()) + caution(line.timing());
 }
 
 Version reached_version(const wire::LineState& line, const wire::Settings& settings) {

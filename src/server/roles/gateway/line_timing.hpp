@@ -4,16 +4,16 @@
 
 #include <algorithm>
 #include <optional>
+#include <span>
 
 #include "base/quote.hpp"
 #include "comove/record.pb.h"
-#include "roles/gateway/batch_quotes.hpp"
 #include "roles/gateway/line_limits.hpp"
 
 namespace comove {
 
 /// Learns from one stored batch.
-void learn(wire::LineState& line, const wire::QuotesRecord& record, const BatchQuotes& quotes);
+void learn(wire::LineState& line, const wire::QuotesRecord& record, std::span<const Quote> quotes);
 
 /// What a new run of a line inherits: its time, and the habits of a run that was live.
 wire::LineTiming legacy_of(const wire::LineState& line);
@@ -26,10 +26,7 @@ inline UnixNanos reached_time(const wire::LineState& line) {
 /// The newest version that the quotes and heartbeats of a line show it to have passed, or 0.
 Version passed_version(const wire::LineState& line, const wire::Settings& settings);
 
-/// How far a quote of the line may be stamped behind an earlier one, as far as it has shown.
-Duration disorder_of(const wire::LineState& line);
-
-/// As passed_version(), without allowing for quotes that are yet to come out of order.
+/// The same, without allowing for quotes that are yet to come out of order.
 Version reached_version(const wire::LineState& line, const wire::Settings& settings);
 
 /// The line's own time if its producer holds no quote at `clock`.

@@ -5,8 +5,6 @@
 #include "market/price_book.hpp"
 #include "roles/gateway/line_time.hpp"
 #include "roles/gateway/line_timing.hpp"
-#include "roles/gateway/sites/line_holds.hpp"
-#include "roles/gateway/sites/line_marks.hpp"
 #include "roles/gateway/sites/site_line.hpp"
 #include "wire/settings.hpp"
 
@@ -34,14 +32,6 @@ void join_closest(google::protobuf::RepeatedPtrField<wire::RefusedQuotes>& range
   ranges.DeleteSubrange(best + 1, 1);
 }
 
-/// Fills are not the line's disorder. Windows wait for them only while a gap is unchecked.
-std::span<const Quote> without_stragglers(const wire::LineState& line,
-                                          std::span<const Quote> fills) {
-  const UnixNanos oldest = to_time(line.timing().newest_ns());
-  return {std::ranges::find_if(fills, [&](const Quote& quote) { return quote.time >= oldest; }),
-          fills.end()};
-}
-
 wire::LineReport report_of(const wire::LineState& line, UnixNanos clock, Version sealed,
                            const wire::Settings& settings) {
   wire::LineReport report;
@@ -65,7 +55,6 @@ wire::LineReport report_of(const wire::LineState& line, UnixNanos clock, Version
 
 Lines::Lines(const wire::LedgerState& state)
     : evicted_(state.evicted_lines().begin(), state.evicted_lines().end()),
-      forgotten_until_(to_time(state.forgotten_until_ns())),
       left_passed_(to_version(state.left_passed())),
       left_paced_(to_version(state.left_paced())),
       live_(state.live()) {
@@ -84,7 +73,6 @@ Lines::Lines(const wire::LedgerState& state)
 void Lines::save(wire::LedgerState& state) const {
   for (const auto& [name, line] : lines_) *state.add_lines() = line;
   state.mutable_evicted_lines()->Add(evicted_.begin(), evicted_.end());
-  state.set_forgotten_until_ns(count(forgotten_until_));
   state.set_left_passed(count(left_passed_));
   state.set_left_paced(count(left_paced_));
   state.set_live(live_);
@@ -92,46 +80,37 @@ void Lines::save(wire::LedgerState& state) const {
 
 void Lines::declare(const wire::Settings& settings) {
   std::erase_if(lines_, [](const auto& entry) { return entry.second.run() == 0; });
-  await_declared(settings);
+  for (const std::string& name : settings.lines()) lines_[name].set_name(name);
+  leave_to_sites();
 }
 
-/// A declared line is awaited here unless a site has it, and so again if that site forgets it.
-void Lines::await_declared(const wire::Settings& settings) {
-  for (const std::string& name : settings.lines()) {
-    const auto has_it = [&](const auto& entry) { return line_at_site(entry.second, name); };
-    if (std::ranges::none_of(lines_, has_it)) {
-      lines_[name].set_name(name);
-    } else if (const wire::LineState* line = find(name); line != nullptr && line->run() == 0) {
-      lines_.erase(name);
+/// A declared line that has connected to a site is awaited there, and no longer here.
+void Lines::leave_to_sites() {
+  for (const auto& [name, site] : lines_) {
+    for (const wire::SiteLine& line : site.site().lines().lines()) {
+      const auto awaited = lines_.find(line.name());
+      if (awaited != lines_.end() && awaited->second.run() == 0) lines_.erase(awaited);
     }
   }
 }
 
-void Lines::take(const wire::QuotesRecord& record, const BatchQuotes& batch, Version sealed,
+void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes, Version sealed,
                  const wire::Settings& settings) {
-  const std::span<const Quote> quotes = batch.quotes();
   wire::LineState& line = lines_.at(record.line());
-  const bool fills = record.has_twin() && record.twin().first() <= line.through();
   line.set_through(record.through());
   line.set_reached_ns(std::max(line.reached_ns(), record.reached_ns()));
   line.set_ended(record.ends());
   if (record.has_site()) {
-    for (const wire::LineMark& dropped : keep_marks(*line.mutable_site(), record.site())) {
-      forget(dropped);
-    }
-    if (record.site().has_holds()) return change_holds(*line.mutable_site(), record.site().holds());
     take_from_site(line, record, sealed);
     if (record.reached_ns() != 0) live_ = lag_of(line) <= kMaxLag;
-    return await_declared(settings);
+    return leave_to_sites();
   }
-  if (line.has_site() && record.ends()) retire_site(line);
-  note_mark(line, record, quotes.size());
   if (!record.cursor().empty()) line.set_cursor(record.cursor());
-  learn(line, record, fills ? BatchQuotes(without_stragglers(line, quotes)) : batch);
+  learn(line, record, quotes);
   if (record.reached_ns() != 0) live_ = lag_of(line) <= kMaxLag;
 
-  const auto is_late = [&](const Quote& quote) { return quote.time < sealed; };
-  const auto late = batch.oldest() < sealed ? std::ranges::count_if(quotes, is_late) : 0;
+  const auto late =
+      std::ranges::count_if(quotes, [&](const Quote& quote) { return quote.time < sealed; });
   line.set_late_quotes(line.late_quotes() + late);
   line.set_unreported_late_quotes(line.unreported_late_quotes() + late);
   // The last usable quote stands for the newest, so that one test usually serves a whole batch.
@@ -143,8 +122,6 @@ void Lines::take(const wire::QuotesRecord& record, const BatchQuotes& batch, Ver
     line.set_quoted_ns(std::max(line.quoted_ns(), count(quoted)));
   }
 
-  // A number that one twin had refused may yet be stored from another.
-  if (record.has_twin()) return;
   for (const wire::RefusedQuotes& refusal : record.refusals()) {
     line.set_refused(line.refused() + refusal.last() - refusal.first() + 1 - refusal.stored());
     *line.add_refusals() = refusal;
@@ -207,15 +184,9 @@ void Lines::start_run(const wire::RunRecord& record, const wire::Settings& setti
   }
   line.set_name(record.line());
   line.set_run(record.run());
-  line.set_through(record.through());
   line.set_history(record.history());
   line.set_every_version(record.every_version());
   if (record.site()) line.mutable_site();
-  if (!record.cursor().empty() || record.forgets_cursor()) line.set_cursor(record.cursor());
-  if (record.ticket() != 0) {
-    line.set_ticket(record.ticket());
-    line.set_released(record.releases());
-  }
   lines_[record.line()] = std::move(line);
 }
 
@@ -233,9 +204,6 @@ wire::LineState Lines::retire_run(const wire::LineState& line, const wire::Setti
     *rest.mutable_timing() = legacy_of(line);
   }
   rest.set_cursor(line.cursor());
-  *rest.mutable_mark() = line.mark();
-  rest.set_ticket(line.ticket());
-  rest.set_released(line.released());
   rest.set_late_quotes(line.late_quotes());
   rest.set_unreported_late_quotes(line.unreported_late_quotes());
   *rest.mutable_fenced_runs() = line.fenced_runs();
@@ -249,49 +217,13 @@ void Lines::evict(const wire::LineState& line, const wire::Settings& settings) {
   lines_.erase(rest.name());
   if (rest.cursor().empty() && rest.unreported_late_quotes() == 0) return;
   rest.clear_fenced_runs();
-  if (evicted_.size() == kMaxEvictedCursors) {
-    forget(mark_of(evicted_.front()));
-    evicted_.pop_front();
-  }
+  if (evicted_.size() == kMaxEvictedCursors) evicted_.pop_front();
   evicted_.push_back(std::move(rest));
-}
-
-void Lines::forget(const wire::LineMark& dropped) {
-  const auto note = [&](const wire::LineMark& mark) {
-    forgotten_until_ = std::max(forgotten_until_, to_time(mark.reached_ns()));
-  };
-  const auto is_outdated = [&](const wire::LineMark& mark) {
-    return mark.line() == dropped.line() && mark.at_ns() <= dropped.at_ns();
-  };
-  const auto clear = [&](wire::LineState& line) {
-    if (line.name() != dropped.line() || !is_outdated(mark_of(line))) return;
-    note(mark_of(line));
-    line.clear_cursor();
-    line.clear_mark();
-  };
-  note(dropped);
-  std::ranges::for_each(evicted_, clear);
-  for (auto& [name, line] : lines_) {
-    if (line.has_site()) {
-      auto& marks = *line.mutable_site()->mutable_marks();
-      if (const auto old = std::ranges::find_if(marks, is_outdated); old != marks.end()) {
-        note(*old);
-        marks.erase(old);
-      }
-    } else if (line.ended()) {
-      clear(line);
-    }
-  }
 }
 
 const wire::LineState* Lines::find(std::string_view name) const {
   const auto found = lines_.find(name);
   return found == lines_.end() ? nullptr : &found->second;
-}
-
-const wire::LineState* Lines::remembered(std::string_view name) const {
-  const auto old = std::ranges::find(evicted_, name, &wire::LineState::name);
-  return old == evicted_.end() ? find(name) : &*old;
 }
 
 bool Lines::has_room_for(std::string_view line, const wire::Settings& settings) const {

@@ -3,13 +3,13 @@
 #include <cstddef>
 #include <deque>
 #include <map>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/quote.hpp"
 #include "comove/record.pb.h"
-#include "roles/gateway/batch_quotes.hpp"
 
 namespace comove {
 
@@ -29,7 +29,7 @@ class Lines {
   void declare(const wire::Settings& settings);
   void start_run(const wire::RunRecord& record, const wire::Settings& settings);
   /// Notes a batch that was stored when `sealed` was the newest sealed version.
-  void take(const wire::QuotesRecord& record, const BatchQuotes& batch, Version sealed,
+  void take(const wire::QuotesRecord& record, std::span<const Quote> quotes, Version sealed,
             const wire::Settings& settings);
   /// Notes which lines a step went without, and writes the report of each line into it.
   void seal(wire::Step& step);
@@ -48,12 +48,7 @@ class Lines {
   /// The same, among the runs that asked for a result at every version.
   Version left_paced() const { return left_paced_; }
 
-  /// The greatest time that a cursor covered which was dropped, here or from a site's marks.
-  UnixNanos forgotten_until() const { return forgotten_until_; }
-
   const wire::LineState* find(std::string_view name) const;
-  /// The same, but also a line that has lost its place.
-  const wire::LineState* remembered(std::string_view name) const;
   /// Whether the line is known, or there is room for it, if need be in place of a dead one.
   bool has_room_for(std::string_view line, const wire::Settings& settings) const;
 
@@ -63,18 +58,14 @@ class Lines {
   bool empty() const { return lines_.empty(); }
 
  private:
-  void await_declared(const wire::Settings& settings);
+  void leave_to_sites();
   /// Ends the line's present run, and returns what outlives it.
   wire::LineState retire_run(const wire::LineState& line, const wire::Settings& settings);
   void evict(const wire::LineState& line, const wire::Settings& settings);
-  /// The mark is dropped, and with it the older ones of its line, which would be taken for its
-  /// last.
-  void forget(const wire::LineMark& dropped);
   const wire::LineState* deadest_line(const wire::Settings& settings) const;
 
   std::map<std::string, wire::LineState, std::less<>> lines_;
   std::deque<wire::LineState> evicted_;  ///< The oldest first.
-  UnixNanos forgotten_until_;
   Version left_passed_;
   Version left_paced_;
   bool live_ = false;

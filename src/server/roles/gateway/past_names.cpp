@@ -46,7 +46,7 @@ class Search : public std::enable_shared_from_this<Search> {
         return finish({.resumes_at = version});
       }
       reached_ = version;
-      reader_.take(of_slots() ? record.trail().slots() : record.trail().table(), record.seal());
+      reader_.take(of_slots() ? record.trail().slots() : record.trail().table());
     }
     go_on();
   }

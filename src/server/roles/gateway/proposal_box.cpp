@@ -24,11 +24,7 @@ void put(wire::ArchiveMessage& message, const wire::GraphReport& report) {
 
 void ProposalBox::add(wire::Result result) {
   wire::Result& kept = views_[result.view()].result;
-  // One that names its seal is refused if that was lost, so it replaces no equal that names none.
-  const auto worth = [](const wire::Result& each) {
-    return std::pair(each.follows(), each.version() != 0 && each.seal_id() == 0);
-  };
-  if (worth(result) < worth(kept)) return;
+  if (result.follows() < kept.follows()) return;
   kept = std::move(result);
   check_soon();
 }
@@ -51,7 +47,7 @@ void ProposalBox::check_soon() {
 
 void ProposalBox::pass_on() {
   const bool was_dialled = leader_ != nullptr;
-  const auto pass = [&](const auto& proposal) {
+  for_each([&](const auto& proposal) {
     if (was_dialled) {
       wire::Message message;
       put(*message.mutable_archive(), proposal);
@@ -60,8 +56,7 @@ void ProposalBox::pass_on() {
       leader_ = dial_leader_({.on_open = [this] { pass_on(); }});
       hang_up_ = env_.after(kLinkLife, [this] { leader_.reset(); });
     }
-  };
-  for_each(pass, pass);
+  });
 }
 
 }  // namespace comove

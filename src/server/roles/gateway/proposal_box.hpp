@@ -27,15 +27,15 @@ class ProposalBox {
 
   /// Visits what the log lacks. Reports come first and in order, since whatever makes a version
   /// whole ends the wait for the graphs before it.
-  void for_each(const auto& visit_report, const auto& visit_result) const {
+  void for_each(const auto& visit) const {
     for (const auto& [view, proposals] : views_) {
       for (const auto& [version, report] : proposals.reports) {
-        if (version > committed_.results().last_final(view)) visit_report(report);
+        if (version > committed_.results().last_final(view)) visit(report);
       }
       const wire::Result& result = proposals.result;
       if (result.version() != 0 &&
           to_version(result.follows()) >= committed_.results().last(view)) {
-        visit_result(result);
+        visit(result);
       }
     }
   }

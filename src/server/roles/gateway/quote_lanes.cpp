@@ -6,14 +6,28 @@
 namespace comove {
 namespace {
 
+/// The loop is busy at this many quotes in a spell, which is 1.5 million a second.
+constexpr Duration kSpell = 20ms;
+constexpr std::size_t kBusyQuotes = 30'000;
 /// A lane takes no further job once it has this many quotes, since a seal may wait for them.
-constexpr std::size_t kQuotesAtOnce = 32'768;
+constexpr std::size_t kQuotesAtOnce = 4096;
 
 }  // namespace
 
 // Never fewer than two, so that the simulator too sees jobs overtake each other.
 QuoteLanes::QuoteLanes(Env& env, std::string name)
     : env_(env), name_(std::move(name)), workers_(std::clamp(env.cores() / 2, 2U, 4U)) {}
+
+bool QuoteLanes::wants(std::size_t quotes) {
+  if (const Instant now = env_.now(); now >= spell_from_ + kSpell) {
+    last_spell_quotes_ = now < spell_from_ + 2 * kSpell ? spell_quotes_ : 0;
+    spell_quotes_ = 0;
+    spell_from_ = now;
+  }
+  spell_quotes_ += quotes;
+  const bool is_busy = std::max(spell_quotes_, last_spell_quotes_) >= kBusyQuotes;
+  return quotes >= kLargeBatch || (quotes > 0 && is_busy);
+}
 
 void QuoteLanes::post(std::size_t quotes, std::function<void()> work, std::function<void()> done) {
   waiting_.push_back({quotes, std::move(work), std::move(done)});

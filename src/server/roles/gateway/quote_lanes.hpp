@@ -17,7 +17,13 @@ namespace comove {
 /// that are waiting, and a quiet gateway starts no lane at all.
 class QuoteLanes {
  public:
+  /// A smaller batch is not worth passing on, unless the loop is busy with many such.
+  static constexpr std::size_t kLargeBatch = 1024;
+
   QuoteLanes(Env& env, std::string name);
+
+  /// Whether to post the work on a batch of this size. Ask once for every batch.
+  bool wants(std::size_t quotes);
 
   /// As Lane::post. `done` may be empty, and must not destroy this.
   void post(std::size_t quotes, std::function<void()> work, std::function<void()> done);
@@ -39,6 +45,10 @@ class QuoteLanes {
 
   Env& env_;
   std::string name_;
+  /// Quotes that were asked about in the spell that began at `spell_from_`, and in the one before.
+  Instant spell_from_;
+  std::size_t spell_quotes_ = 0;
+  std::size_t last_spell_quotes_ = 0;
   std::deque<Job> waiting_;
   std::vector<Worker> workers_;
 };

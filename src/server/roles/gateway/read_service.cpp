@@ -10,11 +10,6 @@
 namespace comove {
 namespace {
 
-/// A burst that is longer than this is a backlog, which nothing should hold up.
-constexpr std::size_t kMaxHeldFrames = 32;
-/// The longest that a reader waits for a step's groups. Those of a crash take about half of it.
-constexpr Duration kLongestChoice = 200ms;
-
 wire::Frame encode_result(wire::Result result) {
   wire::Message message;
   *message.mutable_archive()->mutable_result() = std::move(result);
@@ -27,14 +22,11 @@ bool takes(const wire::Follow& follow, bool is_whole) {
 
 }  // namespace
 
-void ReadService::accept(std::unique_ptr<Link>&& link, bool may_propose, ReaderPlace place) {
+void ReadService::accept(std::unique_ptr<Link>&& link, bool may_propose, bool is_urgent) {
   if (readers_.size() == kMaxReaders)
     throw Error("this gateway has {} readers already", kMaxReaders);
-  const auto is_later = [&](const Reader& each) {
-    return each.place.precedence > place.precedence;
-  };
-  const auto reader = readers_.insert(std::ranges::find_if(readers_, is_later),
-                                      {std::move(link), may_propose, place});
+  const auto reader = readers_.insert(is_urgent ? readers_.begin() : readers_.end(),
+                                      {std::move(link), may_propose});
   reader->link->set_max_frame_bytes(may_propose ? log::kMaxPayloadBytes / 2 : wire::kMaxHelloBytes);
   reader->link->set_handlers({
       .on_message =
@@ -94,72 +86,38 @@ bool ReadService::is_hoarding(const Reader& reader) const {
   return own > kMaxQueries * kMaxBacklogBytes || total > kMaxTotalBacklogBytes;
 }
 
-void ReadService::send_ahead(std::string_view step) {
-  const auto judge = std::ranges::find_if(readers_, [](const Reader& reader) {
-    return reader.may_propose && reader.greeted && reader.follow->steps_ahead() &&
-           reader.link->backlog_bytes() == 0;
-  });
-  if (judge == readers_.end()) return;
-  judge->link->send(wire::encode_archive(wire::ArchiveMessage::kStepAheadFieldNumber, step));
-}
-
-bool ReadService::pass_on(std::string_view record) {
-  if (const auto result = wire::find_field(record, wire::Record::kEarlyResultFieldNumber)) {
-    send_to(wire::encode_archive(wire::ArchiveMessage::kResultFieldNumber, *result),
-            [](const wire::Follow& follow) { return takes(follow, false); });
-  } else if (const auto step = wire::find_field(record, wire::Record::kSealFieldNumber)) {
-    send_to(wire::encode_archive(wire::ArchiveMessage::kStepFieldNumber, *step),
-            &wire::Follow::steps, std::exchange(had_groups_, false) ? kLongestChoice : 0ms);
-  } else {
-    return false;
-  }
-  return true;
-}
-
 void ReadService::publish(wire::Record& record) {
-  if (record.has_result()) {
-    const bool is_whole = wire::is_whole(record.result());
-    send_to(remember(std::move(*record.mutable_result())),
-            [=](const wire::Follow& follow) { return takes(follow, is_whole); });
+  const bool is_step = record.has_seal();
+  const bool is_result = record.has_result() || record.has_early_result();
+  const bool is_whole = record.has_result() && wire::is_whole(record.result());
+  wire::Frame frame;
+  if (is_step) {
+    wire::Message message;
+    wire::Step& step = *message.mutable_archive()->mutable_step();
+    step.Swap(record.mutable_seal());
+    frame = wire::encode(message);
+    step.Swap(record.mutable_seal());
+  } else if (record.has_early_result()) {
+    wire::Message message;
+    wire::Result& result = *message.mutable_archive()->mutable_result();
+    result.Swap(record.mutable_early_result());
+    frame = wire::encode(message);
+    result.Swap(record.mutable_early_result());
+  } else if (record.has_result()) {
+    frame = remember(std::move(*record.mutable_result()));
   } else if (record.has_settings()) {
-    send_to(head(false), std::not_fn(&wire::Follow::omissions));
-    send_to(head(true), &wire::Follow::omissions);
-  } else if (record.has_early_result() && has_all_groups()) {
-    had_groups_ = true;
-    for (Reader& reader : readers_) {
-      if (!reader.place.awaits_groups || !reader.release) continue;
-      reader.release = env_.after(reader.place.delay, [&reader] { release(reader); });
-    }
+    frame = head();
+  } else {
+    return;
   }
-}
-
-bool ReadService::has_all_groups() const {
-  return std::ranges::all_of(committed_.settings().views(), [this](const wire::View& view) {
-    return committed_.results().last(view.name()) >= committed_.sealed();
-  });
-}
-
-void ReadService::release(Reader& reader) {
-  reader.release.reset();
-  for (wire::Frame& each : std::exchange(reader.held, {})) reader.link->send(std::move(each));
-}
-
-void ReadService::send_to(const wire::Frame& frame,
-                          const std::function<bool(const wire::Follow&)>& wants,
-                          Duration for_groups) {
   for (Reader& reader : readers_) {
     if (reader.link->backlog_bytes() > kMaxBacklogBytes) reader.greeted = false;
-    if (!reader.greeted || !wants(*reader.follow)) continue;
-    const bool waits = reader.place.delay > 0s && committed_.lines().is_live();
-    waits || !reader.held.empty() ? hold(reader, frame, for_groups) : reader.link->send(frame);
+    if (!reader.greeted || (is_step && !reader.follow->steps()) ||
+        (is_result && !takes(*reader.follow, is_whole))) {
+      continue;
+    }
+    reader.link->send(frame);
   }
-}
-
-void ReadService::hold(Reader& reader, const wire::Frame& frame, Duration for_groups) {
-  reader.held.push_back(frame);
-  if (reader.held.size() == kMaxHeldFrames) return release(reader);
-  const Duration delay = reader.place.delay + (reader.place.awaits_groups ? for_groups : 0ms);
-  if (!reader.release) reader.release = env_.after(delay, [&reader] { release(reader); });
 }
 
 void ReadService::restart() {
@@ -181,8 +139,7 @@ void ReadService::greet(Reader& reader) {
   const log::Status status = log_.status();
   if (status.gated || status.catching_up || !status.leader || !committed_.is_started()) return;
   reader.greeted = true;
-  reader.held.clear();
-  reader.link->send(head(reader.follow->omissions()));
+  reader.link->send(head());
   for (const auto& [view, results] : recent_results_) {
     const std::size_t wanted = std::min<std::size_t>(reader.follow->results(), results.size());
     for (auto result = results.end() - wanted; result != results.end(); ++result) {
@@ -203,10 +160,9 @@ wire::Frame ReadService::remember(wire::Result result) {
   return results.back().frame;
 }
 
-wire::Frame ReadService::head(bool with_omissions) const {
+wire::Frame ReadService::head() const {
   wire::Message message;
-  wire::Head& told = *message.mutable_archive()->mutable_head() = committed_.head();
-  if (with_omissions) committed_.list_omissions(*told.mutable_omissions());
+  *message.mutable_archive()->mutable_head() = committed_.head();
   return wire::encode(message);
 }
 

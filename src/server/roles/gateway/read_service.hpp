@@ -9,12 +9,9 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <string_view>
-#include <vector>
 
 #include "log/replicated_log.hpp"
 #include "roles/gateway/ledger.hpp"
-#include "roles/gateway/reader_place.hpp"
 #include "runtime/env.hpp"
 
 namespace comove {
@@ -39,25 +36,17 @@ class ReadService {
   using Propose = std::function<void(wire::ArchiveMessage&)>;
 
   /// `tuning` is the text that summaries carry.
-  ReadService(Env& env, log::ReplicatedLog& log, const Ledger& committed, std::string tuning,
-              Propose propose)
-      : env_(env),
-        log_(log),
+  ReadService(log::ReplicatedLog& log, const Ledger& committed, std::string tuning, Propose propose)
+      : log_(log),
         committed_(committed),
         tuning_(std::move(tuning)),
         propose_(std::move(propose)) {}
 
-  void accept(std::unique_ptr<Link>&& link, bool may_propose, ReaderPlace place);
+  /// A reader that `is_urgent` is sent each record before the others are.
+  void accept(std::unique_ptr<Link>&& link, bool may_propose, bool is_urgent);
 
-  /// Sends an encoded step that is not yet committed to one judge, the nearest. The others wait for
-  /// the commit, so that they can go on at once if that one has to take the step back.
-  void send_ahead(std::string_view step);
-
-  /// Passes on a committed seal or early result as it is encoded, since screens wait for these.
-  /// Returns false for any other record.
-  bool pass_on(std::string_view record);
-
-  /// Passes on any other committed record, once it has been applied to the ledger.
+  /// Passes on a committed record. A seal or an early result is left as it was, and may be
+  /// applied to the ledger afterwards. Any other record must have been applied already.
   void publish(wire::Record& record);
 
   /// The ledger has been replaced by a checkpoint.
@@ -70,13 +59,9 @@ class ReadService {
   struct Reader {
     std::unique_ptr<Link> link;
     bool may_propose = false;
-    ReaderPlace place;
     std::optional<wire::Follow> follow;
     bool greeted = false;
     std::map<std::uint64_t, Handle> queries;
-    /// What waits for the place's delay, and the timer of the first of it.
-    std::vector<wire::Frame> held;
-    Handle release;
   };
 
   struct FinalResult {
@@ -87,24 +72,16 @@ class ReadService {
   void receive(Reader& reader, wire::ArchiveMessage& message);
   void query(Reader& reader, const wire::Query& query);
   bool is_hoarding(const Reader& reader) const;
-  void send_to(const wire::Frame& frame, const std::function<bool(const wire::Follow&)>& wants,
-               Duration for_groups = {});
-  void hold(Reader& reader, const wire::Frame& frame, Duration for_groups);
-  bool has_all_groups() const;
-  static void release(Reader& reader);
   void greet(Reader& reader);
   wire::Frame remember(wire::Result result);
-  wire::Frame head(bool with_omissions) const;
+  wire::Frame head() const;
 
-  Env& env_;
   log::ReplicatedLog& log_;
   const Ledger& committed_;
   std::string tuning_;
   Propose propose_;
   std::map<std::string, std::deque<FinalResult>> recent_results_;
   std::list<Reader> readers_;
-  /// Whether the last step's groups came before its graph, as the next one's then will.
-  bool had_groups_ = false;
 };
 
 }  // namespace comove

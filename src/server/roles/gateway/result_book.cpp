@@ -10,8 +10,8 @@
 namespace comove {
 namespace {
 
-ResultBook::Shared share(wire::Result result) {
-  return std::make_shared<const wire::Result>(std::move(result));
+ResultBook::Shared share(const wire::Result& result) {
+  return std::make_shared<const wire::Result>(result);
 }
 
 }  // namespace
@@ -32,10 +32,9 @@ void ResultBook::save(wire::LedgerState& state) const {
   }
 }
 
-void ResultBook::apply(wire::Record& record) {
+void ResultBook::apply(const wire::Record& record) {
   if (record.has_early_result()) {
-    const Shared early = share(std::move(*record.mutable_early_result()));
-    views_[early->view()].early.push_back(early);
+    views_[record.early_result().view()].early.push_back(share(record.early_result()));
     return;
   }
   View& view = views_[record.result().view()];

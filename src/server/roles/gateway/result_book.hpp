@@ -37,8 +37,7 @@ class ResultBook {
   void save(wire::LedgerState& state) const;
 
   /// Takes a record that holds a result or an early one.
-  /// An early result is moved out of its record.
-  void apply(wire::Record& record);
+  void apply(const wire::Record& record);
 
   const std::map<std::string, View, std::less<>>& views() const { return views_; }
   const View& view(std::string_view name) const;

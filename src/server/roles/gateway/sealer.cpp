@@ -38,7 +38,7 @@ std::optional<Version> next_version(const Ledger& ledger, Version frontier, Unix
 bool is_missing(const wire::LineState& line, const LineWatch& watch, const wire::Settings& settings,
                 Version version, Instant now) {
   if (line.ended() || reached_version(line, settings) >= version) return false;
-  return !watch.is_idle_at(version, now) || reached_time(line) != UnixNanos{};
+  return !watch.is_idle(now) || reached_time(line) != UnixNanos{};
 }
 
 /// Lines that have passed a full book's first window are not read from. So the book only grows this
@@ -75,26 +75,17 @@ Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clo
   Instant due = wait_for_newcomers(ledger, window);
   for (const auto& [name, line] : ledger.lines()) {
     const LineWatch& watch = watches_.at(name);
-    const bool is_unheard = lacks_word(line, window);
-    if (is_unheard) {
-      seal.missing_lines.push_back(name);
-      seal.unheard_sites.push_back(name);
-      due = std::max(due, wait_for_word(line, window));
-    }
-    if (wait_for_twins_) due = std::max(due, wait_for_twins_(line, *version, window.passed_at));
     if (watch.passed() >= *version) continue;
-    if (!is_unheard && is_missing(line, watch, settings, *version, now)) {
-      seal.missing_lines.push_back(name);
-    }
+    if (is_missing(line, watch, settings, *version, now)) seal.missing_lines.push_back(name);
     due = std::max(due, wait_for_line(line, ledger, window) + (line.has_site() ? kSiteMargin : 0s));
   }
   if (due > now && !is_overfull(ledger)) return {.wait = due - now};
 
   // A site has no results to wait for. The main log paces its history.
   if (!timely_since_ && settings.site().empty()) {
-    const HistoryThrottle::Turn turn = throttle_.take_turn(ledger, *version, now);
-    if (turn == HistoryThrottle::Turn::kWait) return {};
-    seal.in_turn = turn == HistoryThrottle::Turn::kInTurn;
+    const Pacer::Turn turn = pacer_.take_turn(ledger, *version, now);
+    if (turn == Pacer::Turn::kWait) return {};
+    seal.in_turn = turn == Pacer::Turn::kInTurn;
   }
   while (!passages_.empty() && passages_.front().version <= *version) passages_.pop_front();
   return {.seal = std::move(seal)};
@@ -108,13 +99,6 @@ void Sealer::note_idle(const wire::LineState& line, const wire::Settings& settin
 void Sealer::note_closed(const std::string& line, Instant now) {
   if (const auto found = watches_.find(line); found != watches_.end())
     found->second.note_closed(now);
-}
-
-void Sealer::note_out_of_reach(const std::string& site_line, Instant now) {
-  note_closed(site_line, now);
-  if (const auto word = words_.find(site_line); word != words_.end()) {
-    word->second.lost_at = word->second.lost_at.value_or(now);
-  }
 }
 
 /// The up-to-date watch of the line's present run.
@@ -197,23 +181,6 @@ Instant Sealer::wait_for_declared(const wire::LineState& line, const Window& win
   const UnixNanos own = to_time(line.timing().backlog_ns());
   if (!window.is_old || own + kHistoryPatience >= backlog_since_) return kNoWait;
   return window.instant_of(backlog_since_ + kHistoryPatience);
-}
-
-/// A site acknowledges quotes by itself, so what it said before a window closed does not show that
-/// it has none for it, even if all its lines had ended. An old window closes when a line passes it.
-bool Sealer::lacks_word(const wire::LineState& line, const Window& window) {
-  if (!line.has_site() || line.site().retired()) return false;
-  if (to_version(line.site().version()) >= window.version) return false;
-  return window.instant_of(words_[line.name()].time) <
-         (window.is_old ? window.passed_at : window.closed_at);
-}
-
-/// The wait is long enough for the site to elect a leader, unless all its gateways are silent.
-Instant Sealer::wait_for_word(const wire::LineState& site, const Window& window) const {
-  const Word& word = words_.at(site.name());
-  const Instant spoke_at =
-      std::max(window.instant_of(word.time), site.misses() > 0 ? kNoWait : afresh_);
-  return word.lost_at ? std::min(spoke_at + kMaxLag, *word.lost_at + kHiccup) : spoke_at + kMaxLag;
 }
 
 /// Until when a window waits for a line that has not passed it.

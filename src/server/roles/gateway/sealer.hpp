@@ -3,18 +3,16 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
-#include <functional>
 #include <map>
 #include <optional>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "base/time.hpp"
-#include "roles/gateway/history_throttle.hpp"
 #include "roles/gateway/ledger.hpp"
 #include "roles/gateway/line_limits.hpp"
 #include "roles/gateway/line_watch.hpp"
+#include "roles/gateway/pacer.hpp"
 
 namespace comove {
 
@@ -44,8 +42,6 @@ class Sealer {
     Version version;
     std::vector<std::string> missing_lines;
     bool in_turn = false;
-    /// Those of the missing lines that stand for sites which have not said how they stand.
-    std::vector<std::string> unheard_sites;
   };
   struct Decision {
     /// To be applied to the ledger before the next call.
@@ -62,11 +58,7 @@ class Sealer {
     bool operator==(const Elsewhere&) const = default;
   };
 
-  /// Until when a version, which was passed at that instant, waits for a line's slower twins.
-  using TwinWait = std::function<Instant(const wire::LineState&, Version, Instant)>;
-
-  explicit Sealer(Instant leading_since, TwinWait wait_for_twins = {})
-      : wait_for_twins_(std::move(wait_for_twins)), afresh_(leading_since) {}
+  explicit Sealer(Instant leading_since) : afresh_(leading_since) {}
 
   /// Call it after each change to the ledger. `clock` is a lower bound on cluster time.
   Decision decide(const Ledger& ledger, Instant now, UnixNanos clock);
@@ -80,12 +72,6 @@ class Sealer {
                   UnixNanos clock, Version empty_until) {
     watch(line, settings, now).note_heard(line, now, clock, empty_until);
   }
-
-  /// The log holds all that the site had stored when its clock showed `time`.
-  void note_word(const std::string& site_line, UnixNanos time) { words_[site_line] = {time}; }
-
-  /// None of the site's gateways is heard.
-  void note_out_of_reach(const std::string& site_line, Instant now);
 
   /// From now on, the site's lines are waited for as if those others were in the same log.
   void note_elsewhere(const Elsewhere& elsewhere) { elsewhere_ = elsewhere; }
@@ -123,11 +109,6 @@ class Sealer {
     std::string line;
     Instant since;
   };
-  /// When a site last said how it stands, and since when it has been out of reach.
-  struct Word {
-    UnixNanos time;
-    std::optional<Instant> lost_at;
-  };
   /// How far the lines have come.
   struct Front {
     Version passed;                      ///< By the line that leads.
@@ -144,10 +125,7 @@ class Sealer {
                         const Window& window) const;
   Instant wait_for_progress(const wire::LineState& line, const wire::Settings& settings,
                             const Window& window) const;
-  bool lacks_word(const wire::LineState& line, const Window& window);
-  Instant wait_for_word(const wire::LineState& site, const Window& window) const;
 
-  TwinWait wait_for_twins_;
   Instant afresh_;
   /// Since when some line has kept up with the clock, if one does now.
   std::optional<Instant> timely_since_;
@@ -157,8 +135,7 @@ class Sealer {
   Elsewhere elsewhere_;
   std::deque<Passage> passages_;
   std::map<std::string, LineWatch> watches_;
-  std::map<std::string, Word> words_;
-  HistoryThrottle throttle_;
+  Pacer pacer_;
 };
 
 }  // namespace comove

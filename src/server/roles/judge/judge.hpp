@@ -2,8 +2,8 @@
 
 #include <map>
 #include <memory>
-#include <optional>
 #include <string>
+#include <vector>
 
 #include "client/log_follower.hpp"
 #include "cluster/cluster.hpp"
@@ -11,7 +11,6 @@
 #include "farm/followed_tape.hpp"
 #include "farm/stripe_feed.hpp"
 #include "roles/judge/judged_view.hpp"
-#include "roles/judge/panel.hpp"
 #include "runtime/role.hpp"
 #include "view/view_table.hpp"
 
@@ -19,11 +18,12 @@ namespace comove {
 
 /// Chooses each version's groups and proposes them to the log, and then checks them in the whole
 /// graph. A JudgedView does that for each view; this class brings it steps, graphs and reports.
-/// The Panel says how much of it falls to this judge.
 ///
-/// It waits for no searcher and, but for history, for no correlator. It keeps its own windows and
-/// checks every clique against them, so the others can make a result better but never wrong or
-/// late.
+/// It waits for no searcher and, as a rule, for no correlator. It keeps its own windows and checks
+/// every clique against them, so the others can make a result better but never wrong or late.
+///
+/// It chooses for one view at a time, and each judge of a cluster starts with a different one.
+/// So the judges share the views while all are well, and each does them all if it must.
 class Judge : public Role {
  public:
   /// A view whose windows have waited this long for a graph makes the judge not ready.
@@ -35,35 +35,30 @@ class Judge : public Role {
   void describe(wire::NodeStatus& status) const override;
 
  private:
-  JudgedView::Services services();
   void take_step(const wire::Step& step, bool more);
-  void go_first();
   void take_result(const wire::Result& result);
   void take_graph_report(const wire::GraphReport& report);
   void take_farm_report(const std::string& relay, const wire::FarmMessage& message);
-  void take_leads(std::size_t senior, const wire::Cliques& leads);
-  void review();
-  void fit_rears();
   void drop_everything();
   void advance(const std::string& name);
+  void advance_all();
+  bool has_room() const;
 
   Env& env_;
   const Cluster& cluster_;
-  const NodeSpec& self_;
   ArenaLimits limits_;
-  Crew crew_;
-  /// Each has threads of its own, so that no check waits in line behind a long preparation.
-  std::unique_ptr<Background> front_background_;
-  std::unique_ptr<Background> rear_background_;
+  /// This judge's place among them all, from 0 up to but not including 1.
+  double place_;
+  Crew front_crew_;
+  Crew rear_crew_;
   FollowedTape steps_;
-  Handle tape_timer_;
   /// The last result under each name. A view that comes back goes on from its own.
-  std::map<std::string, ResultPtr> committed_;
+  std::map<std::string, wire::Result> committed_;
   ViewTable<JudgedView> views_;
+  /// Their names, in the order in which this judge takes them.
+  std::vector<std::string> order_;
   Callers relays_;
-  Panel panel_;
-  /// Only while the views have rears.
-  std::optional<StripeFeed> feed_;
+  StripeFeed feed_;
   LogFollower log_;
 };
 

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "farm/messages.hpp"
 #include "farm/schedule.hpp"
 #include "wire/result.hpp"
 
@@ -15,63 +14,44 @@ namespace {
 
 /// Of the windows that wait for their graphs. Beyond this the oldest is dropped.
 constexpr std::size_t kMaxOpen = wire::kMaxInTurnAhead + 8;
-/// A long run of steps that were sealed late, and come this close together, is a backlog.
+/// A step is part of a backlog if it comes this soon after the last, and was sealed late.
 constexpr Duration kBacklogPace = 300ms;
-/// A step that is this much later than the last one was has probably waited for an election.
-constexpr Duration kOverdue = 15ms;
+/// Until then the machine is busy with the other views, and with the screens.
+constexpr Duration kPrepareDelay = 100ms;
 
 }  // namespace
 
-JudgedView::Rear::Rear(const Services& services, StripeFeed& feed)
-    : graphs(feed),
-      round(services.front.tuning.stripes, services.front.env.entropy(),
-            services.rear_background.crew()),
-      reports(services.front.env.metrics()),
-      lane(services.rear_background.make_lane()) {}
-
-JudgedView::JudgedView(const Services& services, std::string name, const ResultPtr& committed)
-    : services_(services),
-      env_(services.front.env),
+JudgedView::JudgedView(const Court& court, std::string name, const wire::Result& committed)
+    : court_(court),
+      env_(court.env),
       name_(std::move(name)),
-      proposals_(env_, [this](const wire::Result& result) { services_.log.propose(result); }),
-      front_(services.front, [this] { advance(); }) {
-  if (committed) take_result(committed);
+      proposals_(env_, [this](const wire::Result& result) { court_.log.propose(result); }),
+      reports_(env_.metrics()),
+      early_round_(env_.entropy(), statistics_, court.front_crew, court.limits),
+      round_(court.tuning.stripes, env_.entropy(), court.rear_crew),
+      front_lane_(env_.make_lane("front")),
+      rear_lane_(env_.make_lane("rear")) {
+  take_result(committed);
 }
 
 Duration JudgedView::wait_for_graph() const {
   return waiting_since_ ? env_.now() - *waiting_since_ : 0s;
 }
 
-void JudgedView::use_graphs(StripeFeed* graphs) {
-  if (graphs == nullptr) return rear_.reset();
-  if (!rear_) rear_.emplace(services_, *graphs);
-}
-
 void JudgedView::take_window(WindowPtr window) {
   const Instant now = env_.now();
-  // What the steps before the first were like is not known.
-  if (!newest_.window) hurried_steps_ = kMaxBehind;
-  const bool is_hurried = is_sealed_late(window->step()) &&
+  const bool is_backlog = is_sealed_late(window->step()) &&
                           (!newest_.window || now - newest_.arrived_at < kBacklogPace);
-  hurried_steps_ = is_hurried ? hurried_steps_ + 1 : 0;
   const Version version = window->version();
-  const bool is_overdue =
-      newest_.window && now - newest_.arrived_at > version - newest_.window->version() + kOverdue;
-  open_[version] = newest_ = {std::move(window), now, is_overdue};
+  open_[version] = newest_ = {std::move(window), now, is_backlog};
   if (open_.size() > kMaxOpen) open_.erase(open_.begin());
   if (!waiting_since_) waiting_since_ = now;
-  is_front_informed_ = false;
 }
 
-void JudgedView::take_result(const ResultPtr& result) {
+void JudgedView::take_result(const wire::Result& result) {
   proposals_.note_committed(result);
-  untold_ = result;
-  others_took_ = result->chosen_at_ns() == chosen_at_ns_
-                     ? 0s
-                     : to_time(result->chosen_at_ns()) - to_time(result->sealed_at_ns());
-  is_front_informed_ = false;
-  const Version version = to_version(result->version());
-  if (!result->graph_pending()) return take_final(version);
+  const Version version = to_version(result.version());
+  if (!result.graph_pending()) return take_final(version);
   unchecked_[version] = result;
   if (unchecked_.size() > wire::kMaxPendingGraphs) unchecked_.erase(unchecked_.begin());
 }
@@ -81,77 +61,25 @@ void JudgedView::take_final(Version version) {
 }
 
 void JudgedView::take_report(const std::string& relay, const wire::Cliques& report) {
-  if (rear_) rear_->reports.add(relay, report);
-}
-
-/// Each graph's leads are taken from one senior, since every change has the front prepare again.
-void JudgedView::take_leads(std::size_t senior, const wire::Cliques& leads) {
-  const Version version = to_version(leads.version());
-  // Those of a version that has not come may be of a log that has since gone back.
-  if (version > newest_.window->version() || version < leads_.version) return;
-  if (version == leads_.version && senior != leads_.senior) return;
-  Tally tally = Tally::claimed_by(leads);
-  // A graph whose version has no result may yet be needed, if this judge gets a rear.
-  const Version done = std::min(version, proposals_.committed());
-  if (!open_.empty() && open_.begin()->first <= done) note_graph(done);
-  set_leads({std::move(tally.cliques), version, tally.searchers, senior});
+  reports_.add(relay, report);
 }
 
 void JudgedView::advance() {
   advance_front();
-  if (rear_) advance_rear();
-}
-
-/// Most versions of a backlog get no graph. Those that do get results, as long as any graphs come.
-bool JudgedView::is_history(const Window& window) const {
-  return window.step().in_turn() ||
-         (hurried_steps_ > kMaxBehind && env_.now() < newest_.arrived_at + kBacklogPace &&
-          wait_for_graph() < kUnaidedAfter);
-}
-
-void JudgedView::note_graph(Version version) {
-  open_.erase(open_.begin(), open_.upper_bound(version));
-  waiting_since_ = open_.empty() ? std::nullopt : std::optional(env_.now());
-}
-
-void JudgedView::set_leads(Leads leads) {
-  if (leads.cliques != leads_.cliques) is_front_informed_ = false;
-  leads_ = std::move(leads);
-}
-
-void JudgedView::add_draft(wire::Result draft, const ResultPtr& followed, const Window& window,
-                           std::uint32_t searchers) {
-  draft.set_searchers(searchers);
-  chosen_at_ns_ = count(env_.wall_clock());
-  draft.set_chosen_at_ns(chosen_at_ns_);
-  proposals_.drop_until(services_.log.closed_until(name_));
-  proposals_.add(std::move(draft), to_version(window.step().previous()), followed);
-  if (window.step().in_turn()) return;
-  searchers_heard_ = searchers;
-  env_.metrics().set("searchers_heard", searchers);
+  advance_rear();
 }
 
 void JudgedView::advance_front() {
-  if (rear_ && rear_->state == Rear::State::kDeciding) return;
+  if (front_ != Front::kIdle || rear_ == Rear::kDeciding) return;
   const auto undecided = open_.upper_bound(version());
   const std::size_t behind = std::distance(undecided, open_.end());
   if (behind == 0) return prepare();
-  if (!front_.make_way()) return;
   const Open& next = behind > kMaxBehind ? newest_ : undecided->second;
   if (next.window->step().in_turn()) return;
-  if (is_history(*next.window) && !has_waited(newest_.arrived_at + kBacklogPace)) return;
-  Duty duty = services_.panel.duty();
-  // The first judge may be lost with its leader, and the new leader's may have prepared nothing.
-  if (duty == Duty::kSpare && undecided->second.is_overdue) duty = Duty::kFirst;
-  if (!has_waited(undecided->second.arrived_at + patience(duty))) return;
+  if (awaits_graph(next) && !has_waited(next.arrived_at + kGraphPatience)) return;
+  if (!court_.has_room()) return;
   if (behind > kMaxBehind) env_.metrics().add("versions_jumped", behind - 1);
-  choose(next.window, duty);
-}
-
-Duration JudgedView::patience(Duty duty) const {
-  if (duty == Duty::kFirst) return 0s;
-  const Duration least = duty == Duty::kSpare ? kSparePatience : kStandbyPatience;
-  return std::clamp(2 * others_took_, least, 3 * least);
+  choose(next.window);
 }
 
 bool JudgedView::has_waited(Instant until) {
@@ -160,55 +88,71 @@ bool JudgedView::has_waited(Instant until) {
   return false;
 }
 
-void JudgedView::choose(const WindowPtr& window, Duty duty) {
-  const bool follows_leads = leads_.version == to_version(window->step().previous());
-  const std::uint32_t searchers = follows_leads ? leads_.searchers : 0;
+bool JudgedView::awaits_graph(const Open& open) const {
+  if (open.window->step().in_turn()) return true;
+  return wait_for_graph() < kUnaidedAfter &&
+         (open.is_backlog ||
+          way_after(*proposals_.newest(), *open.window, court_.limits) == Way::kAwaitGraph);
+}
+
+void JudgedView::choose(const WindowPtr& window) {
+  const Instant start = env_.now();
+  const std::uint32_t searchers = reports_.heard_on(to_version(window->step().previous()));
   const bool unaided = wait_for_graph() >= kUnaidedAfter;
-  const Front::Urgency urgency = duty != Duty::kFirst ? Front::Urgency::kSpare
-                                 : window->settings().views_size() > 1
-                                     ? Front::Urgency::kFirst
-                                     : Front::Urgency::kFirstAndOnly;
-  const ResultPtr previous = proposals_.newest();
-  front_.choose({window, previous, leads_.cliques}, urgency, [=, this](wire::Result draft) {
-    draft.set_unaided(unaided);
-    add_draft(std::move(draft), previous, *window, searchers);
-    services_.panel.note_draft();
-  });
+  const Work work = early_work(court_.tuning, window->instruments());
+  // Shared, because a lane's jobs may be copied.
+  const auto draft = std::make_shared<wire::Result>();
+  front_ = Front::kChoosing;
+  front_lane_->post(
+      [=, this, previous = proposals_.newest(), leads = leads_]() mutable {
+        *draft = early_round_.decide(window, previous, std::move(leads), work);
+      },
+      [=, this] {
+        draft->set_unaided(unaided);
+        add_draft(std::move(*draft), *window, searchers);
+        env_.metrics().time("choose", env_.now() - start);
+        env_.metrics().set("arena_slots", early_round_.searched());
+        front_ = Front::kIdle;
+        court_.on_room();
+      });
 }
 
 /// Once the last result is known, the front gets ready to start from it.
 void JudgedView::prepare() {
-  const WindowPtr& last = newest_.window;
-  if (is_front_informed_ || !front_.is_idle() || proposals_.committed() != last->version()) return;
-  is_front_informed_ = true;
-  const Front::Basis basis{last, proposals_.newest(), leads_.cliques};
-  if (services_.panel.duty() == Duty::kStandby || is_history(*last)) return front_.stand_by(basis);
-  front_.prepare(basis, newest_.arrived_at + wire::step_of(last->settings()));
+  if (proposals_.size() > 0 || prepared_for_ == proposals_.newest()) return;
+  if (!newest_.window) return;
+  const bool awaits = awaits_graph(newest_);
+  if (!awaits && !has_waited(newest_.arrived_at + kPrepareDelay)) return;
+  prepared_for_ = proposals_.newest();
+  front_ = Front::kPreparing;
+  front_lane_->post(
+      [this, last = newest_.window, previous = prepared_for_, leads = leads_, awaits] {
+        // The statistics keep up even if another judge is always first.
+        statistics_.move_to(last, court_.front_crew);
+        if (!awaits) early_round_.prepare(last, previous, leads);
+      },
+      [this] {
+        front_ = Front::kIdle;
+        advance();
+      });
 }
 
-/// What a result or a screen waits for comes first, and the farm's reports last.
+/// What a result or a screen waits for comes first, and the farm last.
 void JudgedView::advance_rear() {
-  if (rear_->state != Rear::State::kIdle) return;
-  const Round& round = rear_->round;
-  const bool is_moved = round.stage() == Round::Stage::kMoved;
-  if (is_moved && round.version() > version()) {
-    if (front_.make_way()) decide();
-    return;
-  }
-  const bool has_graph = round.stage() != Round::Stage::kNoGraph;
+  if (rear_ != Rear::kIdle) return;
+  const bool has_graph = round_.stage() != Round::Stage::kNoGraph;
   if (has_graph) {
-    if (auto due = unchecked_.extract(round.version())) return check(due.mapped());
+    if (auto due = unchecked_.extract(round_.version())) return check(std::move(due.mapped()));
   }
   if (const std::optional<GraphName> graph = next_graph()) return move(*graph);
-  if (untold_) return tell_farm();
   if (!has_graph) return;
-  if (is_moved) return survey();
-  if (std::optional<Tally> report = rear_->reports.next()) hear(std::move(*report));
+  if (round_.stage() == Round::Stage::kMoved) return survey();
+  if (std::optional<Tally> report = reports_.next()) hear(std::move(*report));
 }
 
 /// The version to go to, among those that have both their window and their graph.
 std::optional<GraphName> JudgedView::next_graph() {
-  std::vector<GraphName> ready = rear_->graphs.complete(name_);
+  std::vector<GraphName> ready = court_.graphs.complete(name_);
   std::erase_if(ready, [&](GraphName graph) {
     const auto open = open_.find(graph.version);
     return open == open_.end() || open->second.window->id() != graph.window_id;
@@ -226,123 +170,109 @@ std::optional<GraphName> JudgedView::next_graph() {
   const GraphName graph = behind == 0 || jumps ? ready.back() : *due;
   if (graph.version > committed) {
     // A draft of the front's is checked once it is known whose result the log took.
-    if (graph.version <= version() || !is_history(*open_.at(graph.version).window)) {
-      return std::nullopt;
-    }
+    if (graph.version <= version() || front_ != Front::kIdle) return std::nullopt;
     if (in_turn && proposals_.size() == Proposals::kMaxDrafts) return std::nullopt;
   }
   if (jumps) env_.metrics().add("versions_jumped", behind - 1);
   return graph;
 }
 
-void JudgedView::tell_farm() {
-  const auto groups = std::make_shared<wire::Cliques>();
-  post_to_rear(
-      [groups, result = std::exchange(untold_, nullptr), window = newest_.window] {
-        *groups = pack_cliques(result->view(), to_version(result->version()),
-                               groups_of(*result, window->symbols()));
-      },
-      [this, groups] {
-        services_.relays.broadcast(published_frame(std::move(*groups), env_.now()));
-      });
-}
-
 void JudgedView::move(GraphName graph) {
   const Instant start = env_.now();
   const WindowPtr window = open_.at(graph.version).window;
-  note_graph(graph.version);
-  rear_->searchers_before = rear_->reports.move_to(graph.version);
-  const auto update = std::make_shared<wire::GraphUpdate>(rear_->graphs.take(name_, graph));
+  open_.erase(open_.begin(), open_.upper_bound(graph.version));
+  waiting_since_ = open_.empty() ? std::nullopt : std::optional(start);
+  const std::uint32_t searchers = reports_.move_to(graph.version);
+  const auto update = std::make_shared<wire::GraphUpdate>(court_.graphs.take(name_, graph));
   const auto failure = std::make_shared<std::optional<Error>>();
-  post_to_rear(
-      [=, &round = rear_->round, previous = proposals_.newest()] {
+  rear_ = graph.version > version() ? Rear::kDeciding : Rear::kWorking;
+  rear_lane_->post(
+      [=, this, previous = proposals_.newest()] {
         try {
-          round.move_to(window, *update, *previous);
+          round_.move_to(window, *update, *previous);
         } catch (const Error& error) {
           failure->emplace(error);
         }
       },
       [=, this] {
         env_.metrics().time("judge_apply", env_.now() - start);
-        rear_->graph_at = env_.wall_clock();
-        if (!*failure) return;
-        spdlog::warn("view {}: {}; starting again from snapshots", name_, (*failure)->what());
-        rear_->graphs.restart(name_);
+        graph_at_ = env_.wall_clock();
+        if (*failure) {
+          spdlog::warn("view {}: {}; starting again from snapshots", name_, (*failure)->what());
+          court_.graphs.restart(name_);
+        } else if (graph.version > version()) {
+          return decide(searchers);
+        }
+        rear_ = Rear::kIdle;
+        advance();
       });
 }
 
 /// If another judge is first meanwhile, the draft goes no further.
-void JudgedView::decide() {
-  Round& round = rear_->round;
+void JudgedView::decide(std::uint32_t searchers) {
+  invariant(rear_ == Rear::kDeciding, "a version is decided right after its graph");
+  const Window& window = round_.window();
   // The farm cannot keep up with history, which is searched as a replay would.
-  const bool in_turn = round.window().step().in_turn();
-  const Work work = in_turn ? Round::work_alone(round.window())
-                            : judge_work(services_.front.tuning, round.window().instruments());
+  const bool in_turn = window.step().in_turn();
+  const Work work =
+      in_turn ? Round::work_alone(window) : judge_work(court_.tuning, window.instruments());
   const Instant start = env_.now();
   const auto draft = std::make_shared<wire::Result>();
-  const ResultPtr previous = proposals_.newest();
-  post_to_rear(
-      [=, &round, &drafter = front_.drafter()] { *draft = round.decide(work, previous, drafter); },
-      [=, this, &round] {
-        draft->set_graph_at_ns(count(rear_->graph_at));
-        add_draft(std::move(*draft), previous, round.window(),
-                  in_turn ? 1 : rear_->searchers_before);
-        env_.metrics().time("choose", env_.now() - start);
-        take_own_leads();
-      });
-  rear_->state = Rear::State::kDeciding;
+  post_to_rear([=, this] { *draft = round_.decide(work, statistics_); },
+               [=, this] {
+                 draft->set_graph_at_ns(count(graph_at_));
+                 add_draft(std::move(*draft), round_.window(), in_turn ? 1 : searchers);
+                 env_.metrics().time("choose", env_.now() - start);
+               });
 }
 
-void JudgedView::check(const ResultPtr& result) {
+void JudgedView::check(wire::Result result) {
   const auto report = std::make_shared<wire::GraphReport>();
-  post_to_rear([=, &round = rear_->round] { *report = round.check(*result); },
+  post_to_rear([=, this, early = std::move(result)] { *report = round_.check(early); },
                [=, this] {
                  if (!report->disputed().empty()) {
                    spdlog::error("view {}: the graph of version {} disagrees with {} of its groups",
                                  name_, report->version(), report->disputed_size());
                  }
-                 report->set_graph_at_ns(count(rear_->graph_at));
-                 services_.log.propose(*report);
+                 report->set_graph_at_ns(count(graph_at_));
+                 court_.log.propose(*report);
                });
 }
 
 void JudgedView::survey() {
-  Round& round = rear_->round;
-  const Work work = judge_work(services_.front.tuning, round.window().instruments());
-  post_to_rear([work, &round] { round.survey(work); }, [this] { take_own_leads(); });
+  const Work work = judge_work(court_.tuning, round_.window().instruments());
+  post_to_rear([=, this] { round_.survey(work); }, [] {});
 }
 
 void JudgedView::hear(Tally report) {
   const auto dropped = std::make_shared<std::size_t>();
   post_to_rear(
-      [dropped, &round = rear_->round, cliques = std::move(report.cliques)]() mutable {
-        *dropped = round.offer(std::move(cliques));
+      [=, this, cliques = std::move(report.cliques)]() mutable {
+        *dropped = round_.offer(std::move(cliques));
       },
-      [=, this] {
-        env_.metrics().add("false_cliques", *dropped);
-        take_own_leads();
-      });
+      [=, this] { env_.metrics().add("false_cliques", *dropped); });
 }
 
+/// For a job on the graph held, after which the rear is idle.
 void JudgedView::post_to_rear(std::function<void()> work, std::function<void()> done) {
-  rear_->state = Rear::State::kWorking;
-  rear_->lane->post(std::move(work), [this, done = std::move(done)] {
+  if (rear_ == Rear::kIdle) rear_ = Rear::kWorking;
+  rear_lane_->post(std::move(work), [this, done = std::move(done)] {
     done();
-    rear_->state = Rear::State::kIdle;
+    if (leads_ != round_.leads()) prepared_for_ = nullptr;
+    leads_ = round_.leads();
+    rear_ = Rear::kIdle;
     advance();
   });
 }
 
-void JudgedView::take_own_leads() {
-  const Version version = rear_->round.version();
-  set_leads({rear_->round.leads(), version, rear_->reports.heard_on(version)});
-  share_leads();
-}
-
-void JudgedView::share_leads() {
-  if (!rear_ || !services_.panel.has_juniors()) return;
-  services_.panel.share_leads(pack_cliques(name_, leads_.version, leads_.cliques),
-                              leads_.searchers);
+void JudgedView::add_draft(wire::Result draft, const Window& window, std::uint32_t searchers) {
+  draft.set_searchers(searchers);
+  draft.set_chosen_at_ns(count(env_.wall_clock()));
+  proposals_.drop_until(court_.log.closed_until(name_));
+  proposals_.add(std::move(draft), to_version(window.step().previous()));
+  if (window.step().in_turn()) return;
+  searchers_heard_ = searchers;
+  env_.metrics().set("searchers_heard", searchers);
 }
 
 }  // namespace comove

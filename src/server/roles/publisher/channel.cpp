@@ -1,11 +1,7 @@
 #include "roles/publisher/channel.hpp"
 
-#include <fmt/compile.h>
-
 #include <algorithm>
-#include <array>
 #include <iterator>
-#include <ranges>
 #include <utility>
 
 #include "base/error.hpp"
@@ -16,35 +12,12 @@
 namespace comove::publisher {
 namespace {
 
-using Cause = events::Gap::Cause;
-
 constexpr std::string_view kSlowReader = "slow reader";
 /// A graph usually follows its groups within a tenth of this.
 constexpr Duration kUsualGraphWait = 500ms;
 
 std::shared_ptr<const std::string> share(std::string text) {
   return std::make_shared<const std::string>(std::move(text));
-}
-
-/// Replaces what copies may share with a copy that can be changed.
-template <typename Shared>
-Shared& renew(std::shared_ptr<const Shared>& shared) {
-  const auto copy = std::make_shared<Shared>(*shared);
-  shared = copy;
-  return *copy;
-}
-
-/// Moves the cursor on to `to`, and tells the screen why.
-Outgoing skip_to(Channel::Cursor& cursor, Version to, std::chrono::seconds step,
-                 std::string_view reason) {
-  const Version from = *cursor.covered + step;
-  if (cursor.graphs_covered == cursor.covered) cursor.graphs_covered = to;
-  cursor.covered = to;
-  return {.head = screen::skipped_json(from, to, reason), .skip = true};
-}
-
-Outgoing no_graph(Version version, Cause cause) {
-  return {screen::no_graph_json(version, cause == Cause::kNotKept)};
 }
 
 }  // namespace
@@ -56,7 +29,6 @@ void Channel::add(const wire::Result& result, const Moment& moment,
     return;
   }
   newest_ = lineage.version;
-  add(events::Omissions::told_by(result, step_));
   if (!result.graph_pending()) give_up_before(newest_);
   if (const auto silent = std::exchange(silent_, {});
       silent && silent->version == lineage.follows) {
@@ -68,31 +40,30 @@ void Channel::add(const wire::Result& result, const Moment& moment,
     silent_ = std::move(lineage);
     return;
   }
-  const auto entry = std::make_shared<Entry>(Entry{std::move(lineage), moment.now});
-  auto listing = std::make_shared<const screen::Listing>(documents::listing_of(result));
-  entry->groups = listing->share();
+  Entry& entry = entries_.emplace_back(Entry{std::move(lineage), moment.now});
+  entry.groups = share(documents::groups_text(result));
   if (shown_) {
-    entry->lean_groups = share(listing->as_edits_of(*shown_));
-    entry->base = early_.shown;
+    entry.lean_groups = share(documents::groups_text(result, *shown_));
+    entry.base = early_.shown;
   }
-  shown_ = std::move(listing);
-  entry->pending = std::make_shared<const documents::Fields>(result, events);
-  entry->early = {entry->pending->early(),
-                  count_in(Form::kGroupsFirst, newest_, entry->pending->decided_at(), moment)};
-  if (!result.graph_pending()) settle(*entry, wire::report_of(result), moment);
-  entries_.push_back(entry);
-  if (entries_.size() > kKeptResults) entries_.erase(entries_.begin());
+  entry.early = {documents::early_fields(result, events),
+                 count_in(Form::kGroupsFirst, newest_, to_time(result.decided_at_ns()), moment)};
+  entry.pending = shown_ = std::make_shared<const wire::Result>(result);
+  entry.events = events;
+  if (!result.graph_pending()) settle(entry, result, moment);
+  if (entries_.size() > kKeptResults) {
+    entries_.pop_front();
+  }
 }
 
 void Channel::add(const wire::GraphReport& report, const Moment& moment) {
   const Version version = to_version(report.version());
   give_up_before(version);
   const auto entry = std::ranges::find(entries_, version, &Entry::version);
-  if (entry != entries_.end() && (*entry)->pending) settle(renew(*entry), report, moment);
-}
-
-void Channel::add(std::span<const events::Gap> omitted) {
-  if (!omitted.empty()) renew(omissions_).add(omitted, step_);
+  if (entry == entries_.end() || !entry->pending) return;
+  wire::Result result = *entry->pending;
+  wire::settle(result, report);
+  settle(*entry, result, moment);
 }
 
 std::uint64_t Channel::count_in(Form form, Version version, UnixNanos decided_at,
@@ -102,24 +73,25 @@ std::uint64_t Channel::count_in(Form form, Version version, UnixNanos decided_at
   return own.timely += is_current(moment, form) ? 1 : 0;
 }
 
-void Channel::settle(Entry& entry, const wire::GraphReport& report, const Moment& moment) {
-  entry.graph = entry.pending->graph(report);
-  if (!report.missing()) {
-    const UnixNanos whole_at = std::max(entry.pending->decided_at(), to_time(report.whole_at_ns()));
-    entry.whole = {entry.pending->whole(report),
+void Channel::settle(Entry& entry, const wire::Result& result, const Moment& moment) {
+  entry.graph = documents::graph_json(result);
+  if (wire::is_whole(result)) {
+    const UnixNanos whole_at = to_time(std::max(result.decided_at_ns(), result.whole_at_ns()));
+    entry.whole = {documents::whole_fields(result, entry.events),
                    count_in(Form::kWhole, entry.version, whole_at, moment)};
+  } else if (!graphless_.empty() && graphless_.back().until + step_ == entry.version) {
+    graphless_.back().until = entry.version;
   } else {
-    add(std::array{events::Gap{entry.version, entry.version, Cause::kNoGraph}});
+    if (graphless_.size() == kKeptResults) graphless_.erase(graphless_.begin());
+    graphless_.push_back({entry.version - step_, entry.version});
   }
   entry.pending.reset();
+  entry.events.reset();
 }
 
 void Channel::give_up_before(Version version) {
-  // One that is pending is among the newest, and the others need not be fetched from memory.
-  for (auto& entry : std::views::reverse(entries_)) {
-    if (entry->version >= version) continue;
-    if (!entry->pending) break;
-    renew(entry).pending.reset();
+  for (Entry& entry : entries_) {
+    if (entry.version < version) entry.pending.reset();
   }
 }
 
@@ -127,15 +99,14 @@ bool Channel::is_flowing(const Moment& moment, Form form) const {
   const Duration limit = step_ + screen::kStaleMargin;
   const Flow& own = flow(form);
   // A fast feed can push the newest whole result out before it is old.
-  if (!entries_.empty() && own.shown < entries_.front()->version) return false;
+  if (!entries_.empty() && own.shown < entries_.front().version) return false;
   return own.arrived && moment.latest && moment.now - *own.arrived <= limit &&
          *moment.latest - own.decided_at <= limit;
 }
 
 bool Channel::lacks_graph(const Moment& moment) const {
-  const auto next = after(whole_.shown);
-  return next != entries_.end() &&
-         (!(*next)->pending || moment.now - (*next)->arrived > kUsualGraphWait);
+  const auto next = std::ranges::upper_bound(entries_, whole_.shown, {}, &Entry::version);
+  return next != entries_.end() && (!next->pending || moment.now - next->arrived > kUsualGraphWait);
 }
 
 void Channel::join(Cursor& cursor) const {
@@ -151,97 +122,36 @@ std::optional<Outgoing> Channel::next(Cursor& cursor, UnixNanos latest, bool lea
     cursor.covered = newest_shown(cursor.form) - step_;
   }
   const bool wants_whole = cursor.form == Form::kWhole;
-  const auto place = after(*cursor.covered);
-  if (place == entries_.end() || (wants_whole && (*place)->pending)) {
+  const auto entry = std::ranges::upper_bound(entries_, *cursor.covered, {}, &Entry::version);
+  if (entry == entries_.end() || (wants_whole && entry->pending)) {
     return {};
   }
-  if (auto skipped = approach(cursor, place)) return skipped;
-  const Entry& entry = **place;
-  const bool as_edits = lean && entry.lean_groups && cursor.holds == entry.base;
+  if (auto skipped = approach(cursor, entry)) return skipped;
+  const bool as_edits = lean && entry->lean_groups && cursor.holds == entry->base;
   if (!cursor.graphs_covered) cursor.graphs_covered = cursor.covered;
-  cursor.covered = cursor.holds = entry.version;
-  const Duration age = std::max(Duration::zero(), latest - entry.version);
-  return Outgoing{
-      .head = fmt::format(FMT_COMPILE("{}{}{}"), screen::result_head(entry.version, age),
-                          (wants_whole ? *entry.whole : entry.early).fields,
-                          documents::groups_key(as_edits ? entry.base : Version{})),
-      .body = as_edits ? entry.lean_groups : entry.groups,
-      .late = age > screen::kLateAfter,
-      .newest = entry.version == newest_shown(cursor.form)};
+  cursor.covered = cursor.holds = entry->version;
+  const Duration age = std::max(Duration::zero(), latest - entry->version);
+  return Outgoing{screen::result_head(entry->version, age) +
+                      (wants_whole ? *entry->whole : entry->early).fields,
+                  as_edits ? entry->lean_groups : entry->groups, age > screen::kLateAfter};
 }
 
 std::optional<Outgoing> Channel::next_graph(Cursor& cursor) const {
   if (cursor.form == Form::kWhole || !cursor.graphs_covered || !cursor.covered) return {};
-  while (*cursor.graphs_covered < *cursor.covered) {
-    const auto place = after(*cursor.graphs_covered);
-    if (place == entries_.end()) break;
-    const Entry& entry = **place;
-    if (*cursor.graphs_covered < entry.follows) {
-      if (auto message = unkept_graph(cursor, std::min(entry.follows, *cursor.covered)))
-        return message;
-      continue;
-    }
-    if (entry.version > cursor.covered || entry.pending) break;
-    cursor.graphs_covered = entry.version;
-    cursor.graphs_unkept = 0;
-    return entry.graph.empty() ? no_graph(entry.version, Cause::kNotKept) : Outgoing{entry.graph};
+  auto entry = std::ranges::upper_bound(entries_, *cursor.graphs_covered, {}, &Entry::version);
+  for (; entry != entries_.end() && entry->version <= cursor.covered && !entry->pending; ++entry) {
+    cursor.graphs_covered = entry->version;
+    if (!entry->graph.empty()) return Outgoing{entry->graph};
   }
   return {};
 }
 
-/// A screen awaits fewer graphs than a channel keeps results, so a long stretch is cut short.
-std::optional<Outgoing> Channel::unkept_graph(Cursor& cursor, Version until) const {
-  const Version version = wire::floor_version(*cursor.graphs_covered, step_) + step_;
-  if (version > until || cursor.graphs_unkept == kKeptResults) {
-    cursor.graphs_covered = until;
-    return {};
-  }
-  const events::Gap* omission = next_omission(version - step_, Form::kWhole);
-  const Cause cause =
-      omission != nullptr && omission->from <= version ? omission->cause : Cause::kNotKept;
-  if (cause != Cause::kNotKept && cause != Cause::kNoGraph) {
-    cursor.graphs_covered = std::min(omission->to, until);
-    return {};
-  }
-  cursor.graphs_covered = version;
-  ++cursor.graphs_unkept;
-  return no_graph(version, cause);
-}
-
-Channel::Entries::const_iterator Channel::after(Version version) const {
-  // Nearly every screen is up to date, or one result behind.
-  const auto is_covered = [version](const auto& entry) { return entry->version <= version; };
-  return std::find_if(entries_.rbegin(), entries_.rend(), is_covered).base();
-}
-
-std::optional<Outgoing> Channel::skip_to_end(Cursor& cursor, events::Lineage ending) const {
-  if (!cursor.covered) return {};
-  join(cursor);
-  const Version next = *cursor.covered + step_;
-  if (next >= ending.version || (next <= ending.follows && newest_ < ending.follows)) return {};
-  const auto entry = after(*cursor.covered);
-  if (entry == entries_.end()) {
-    if (silent_ && silent_->version == ending.follows) ending.absorb(*silent_, step_);
-    const events::Gap gap = ending.gap_from(next, step_);
-    return skip(cursor, gap.to, documents::skip_reason(gap.cause));
-  }
-  const auto waits = [&](const auto& each) { return cursor.form == Form::kWhole && each->pending; };
-  if (waits(*entry)) return {};
-  if (auto skipped = approach(cursor, entry)) return skipped;
-  const auto last = std::adjacent_find(entry, entries_.end(), [&](const auto& a, const auto& b) {
-    return waits(b) || b->version != a->version + step_;
-  });
-  return skip(cursor, last == entries_.end() ? entries_.back()->version : (*last)->version,
-              documents::skip_reason(events::Gap::Cause::kNotKept));
-}
-
 std::optional<Outgoing> Channel::approach(Cursor& cursor,
-                                          const Entries::const_iterator& place) const {
-  const Entry* const entry = place->get();
+                                          const Entries::const_iterator& entry) const {
+  using Cause = events::Gap::Cause;
   const Version covered = *cursor.covered;
-  if (const auto* gap = next_omission(covered, cursor.form);
-      gap != nullptr && gap->from <= covered + step_) {
-    return skip_to(cursor, gap->to, step_, documents::skip_reason(gap->cause));
+  if (const auto* run = next_graphless(cursor); run != nullptr && run->after <= covered) {
+    return skip_to(cursor, run->until, step_, documents::skip_reason(Cause::kNoGraph));
   }
   const Flow& own = flow(cursor.form);
   const bool is_there = cursor.form == Form::kGroupsFirst || entry->whole;
@@ -262,34 +172,37 @@ std::optional<Outgoing> Channel::approach(Cursor& cursor,
       return skip(cursor, gap.to, kSlowReader);
     }
   }
-  if (jumps) return jump(cursor, place);
+  if (jumps) return jump(cursor, entry);
   if (!is_there) return skip(cursor, entry->version, documents::skip_reason(Cause::kNotKept));
   return {};
 }
 
 Outgoing Channel::jump(Cursor& cursor, const Entries::const_iterator& entry) const {
-  const auto last = std::adjacent_find(entry, entries_.end(), [&](const auto& a, const auto& b) {
-    return b->version >= cursor.jumps_to || b->version != a->version + step_;
+  const auto last = std::adjacent_find(entry, entries_.end(), [&](const Entry& a, const Entry& b) {
+    return b.version >= cursor.jumps_to || b.version != a.version + step_;
   });
   invariant(last != entries_.end(), "a screen jumps to a result that is kept");
-  return skip(cursor, (*last)->version, kSlowReader);
+  return skip(cursor, last->version, kSlowReader);
 }
 
 Outgoing Channel::skip(Cursor& cursor, Version to, std::string_view reason) const {
-  const events::Gap* omission = next_omission(*cursor.covered, cursor.form);
-  if (omission == nullptr) return skip_to(cursor, to, step_, reason);
-  if (omission->from > *cursor.covered + step_) {
-    return skip_to(cursor, std::min(to, omission->from - step_), step_, reason);
-  }
-  return skip_to(cursor, std::min(to, omission->to), step_,
-                 documents::skip_reason(omission->cause));
+  const events::Lineage::Run* run = next_graphless(cursor);
+  return skip_to(cursor, run != nullptr ? std::min(to, run->after) : to, step_, reason);
 }
 
-const events::Gap* Channel::next_omission(Version version, Form form) const {
-  for (const events::Gap& gap : omissions_->after(version)) {
-    if (form == Form::kWhole || gap.cause != Cause::kNoGraph) return &gap;
-  }
-  return nullptr;
+const events::Lineage::Run* Channel::next_graphless(const Cursor& cursor) const {
+  if (cursor.form != Form::kWhole) return nullptr;
+  const auto run =
+      std::ranges::upper_bound(graphless_, *cursor.covered, {}, &events::Lineage::Run::until);
+  return run == graphless_.end() ? nullptr : &*run;
+}
+
+Outgoing skip_to(Channel::Cursor& cursor, Version to, std::chrono::seconds step,
+                 std::string_view reason) {
+  const Version from = *cursor.covered + step;
+  if (cursor.graphs_covered == cursor.covered) cursor.graphs_covered = to;
+  cursor.covered = to;
+  return {.head = screen::skipped_json(from, to, reason), .skip = true};
 }
 
 }  // namespace comove::publisher

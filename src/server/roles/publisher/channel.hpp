@@ -3,9 +3,9 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,7 +14,6 @@
 #include "comove/result.pb.h"
 #include "documents/documents.hpp"
 #include "events/lineage.hpp"
-#include "events/omissions.hpp"
 
 namespace comove::publisher {
 
@@ -24,8 +23,6 @@ struct Outgoing {
   std::shared_ptr<const std::string> body;
   bool late = false;
   bool skip = false;
-  /// It is the newest result, so nothing urgent follows.
-  bool newest = false;
 
   std::string text() const { return body ? head + *body : head; }
 };
@@ -46,8 +43,7 @@ enum class Form {
 };
 
 /// The newest results of one view, whose groups are each encoded once in full and once lean.
-/// Screens share it, and each keeps only a Cursor, so a slow screen costs no memory. A copy shares
-/// the results too, so it is cheap, and one thread may read it while another changes the original.
+/// Screens share it, and each keeps only a Cursor, so a slow screen costs no memory.
 ///
 /// A result that says `no_quotes` is never shown. It makes the channel stale, and becomes part of
 /// the gap before the next result that is shown.
@@ -72,8 +68,6 @@ class Channel {
     /// With groups first: it has had the `graph` messages up to this version. Empty means
     /// `covered`.
     std::optional<Version> graphs_covered;
-    /// How many of those in a row were of results that are not kept.
-    std::size_t graphs_unkept = 0;
   };
 
   explicit Channel(std::chrono::seconds step) : step_(step) {}
@@ -84,9 +78,6 @@ class Channel {
 
   /// Gives a result that was added as `graph_pending` its final form. Reports come in order.
   void add(const wire::GraphReport& report, const Moment& moment);
-
-  /// Learns why versions have no whole result, which may be older than all that it has been given.
-  void add(std::span<const events::Gap> omitted);
 
   /// The newest result, and the newest that may be shown in that form. 0 if there is none.
   Version newest() const { return newest_; }
@@ -117,10 +108,6 @@ class Channel {
   /// The next `graph` message that a screen is owed, if that is known.
   std::optional<Outgoing> next_graph(Cursor& cursor) const;
 
-  /// For a view that was removed at `ending`, whose results are shown no more: the next skip that a
-  /// screen is owed, once the results that explain it are here.
-  std::optional<Outgoing> skip_to_end(Cursor& cursor, events::Lineage ending) const;
-
  private:
   /// How the results of one form have been coming.
   struct Flow {
@@ -147,43 +134,45 @@ class Channel {
     /// The groups for a screen that holds `base`, which is the entry before. Null for the first.
     std::shared_ptr<const std::string> lean_groups;
     Version base;
-    /// Kept for as long as the graph is pending. Then there is a `graph` message.
-    std::shared_ptr<const documents::Fields> pending;
+    /// These two are kept for as long as the graph is pending. Then there is a `graph` message.
+    std::shared_ptr<const wire::Result> pending;
+    documents::KnownEvents events;
     std::string graph;
   };
-  using Entries = std::vector<std::shared_ptr<const Entry>>;
+  using Entries = std::deque<Entry>;
 
   const Flow& flow(Form form) const { return form == Form::kWhole ? whole_ : early_; }
   /// Notes a result of that form, and returns its number.
   std::uint64_t count_in(Form form, Version version, UnixNanos decided_at, const Moment& moment);
-  void settle(Entry& entry, const wire::GraphReport& report, const Moment& moment);
+  void settle(Entry& entry, const wire::Result& result, const Moment& moment);
   /// Stops waiting for earlier graphs. The follower leaves one out only if it could not read it.
   void give_up_before(Version version);
 
-  /// The first entry of a later version.
-  Entries::const_iterator after(Version version) const;
-  /// The skip that a screen needs before it can be given the entry at `place`, if any.
-  std::optional<Outgoing> approach(Cursor& cursor, const Entries::const_iterator& place) const;
+  /// The skip that a screen needs before it can be given `entry`, if any.
+  std::optional<Outgoing> approach(Cursor& cursor, const Entries::const_iterator& entry) const;
   /// Skips `entry` and the results that follow it with no gap, as far as the cursor jumps.
   Outgoing jump(Cursor& cursor, const Entries::const_iterator& entry) const;
-  /// Skips up to `to`, but neither into nor out of an omission, which has a reason of its own.
+  /// Skips up to `to`, or for a stream of whole results, up to the next that lacks its graph.
   Outgoing skip(Cursor& cursor, Version to, std::string_view reason) const;
-  /// The first omission after that version in a stream of that form. Null for none.
-  const events::Gap* next_omission(Version version, Form form) const;
-  /// Moves the cursor's graphs on towards `until`, among results that are not kept. Returns a
-  /// message if it has passed a result.
-  std::optional<Outgoing> unkept_graph(Cursor& cursor, Version until) const;
+  /// The first run of versions without graphs that the cursor has yet to pass. Null for none.
+  const events::Lineage::Run* next_graphless(const Cursor& cursor) const;
 
   std::chrono::seconds step_;
   Entries entries_;
-  /// The groups of the newest entry.
-  std::shared_ptr<const screen::Listing> shown_;
+  /// The result of the newest entry.
+  std::shared_ptr<const wire::Result> shown_;
   Version newest_;
   Flow early_;
   Flow whole_;
-  std::shared_ptr<const events::Omissions> omissions_ = std::make_shared<events::Omissions>();
+  /// The newest runs of results whose graphs are missing. A run outlasts its entries, so that even
+  /// a long one is skipped for its true reason.
+  std::vector<events::Lineage::Run> graphless_;
   /// The newest result's, if it had no quotes.
   std::optional<events::Lineage> silent_;
 };
+
+/// Moves the cursor on to `to`, and tells the screen why.
+Outgoing skip_to(Channel::Cursor& cursor, Version to, std::chrono::seconds step,
+                 std::string_view reason);
 
 }  // namespace comove::publisher

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <optional>
 #include <utility>
 
 #include "base/error.hpp"
@@ -18,8 +17,8 @@ namespace {
 
 /// Snapshots leave one at a time, so that many children joining at once delay no update.
 constexpr Duration kSnapshotSpacing = 10ms;
-/// With more updates than this still to apply, a view starts again from a snapshot.
-constexpr std::size_t kMaxUnapplied = 64;
+/// How often a relay looks whether an update has left.
+constexpr Duration kSentCheck = 2ms;
 constexpr unsigned kMaxHands = 4;
 /// A relay found cut off twice in a row, this far apart, sends its children elsewhere.
 constexpr Duration kWatchPeriod = 500ms;
@@ -27,16 +26,14 @@ constexpr Duration kWatchPeriod = 500ms;
 }  // namespace
 
 Relay::View::View(Relay& relay, const std::string& name)
-    : copy(relay.cluster_.tuning.stripes, relay.background_->crew()),
-      collector(relay.env_, [this, &relay, name] { relay.pass_up(name, *this); }),
-      lane(relay.background_->make_lane()) {}
+    : copy(relay.cluster_.tuning.stripes, relay.crew_),
+      collector(relay.env_, [this, &relay, name] { relay.pass_up(name, *this); }) {}
 
 Relay::Relay(Env& env, const Cluster& cluster, const NodeSpec& self)
     : env_(env),
       cluster_(cluster),
       patience_(Tree(cluster).patience(self)),
-      background_(env.make_background("apply", std::min(env.cores(), kMaxHands),
-                                      Background::Need::kTimely)),
+      crew_(std::min(env.cores(), kMaxHands)),
       children_(env, {
                          .on_message = std::bind_front(&Relay::hear, this),
                          .on_leave =
@@ -63,7 +60,7 @@ std::unique_ptr<Upstream> Relay::dial_upstream(const NodeSpec& self) {
       .graph_held =
           [this](const std::string& name) {
             const View* view = views_.find(name);
-            return view != nullptr ? view->graph : GraphName{};
+            return view != nullptr ? view->name() : GraphName{};
           },
       .on_update = [this](wire::GraphUpdate& update,
                           Instant started_at) { pass_down(std::move(update), started_at); },
@@ -90,6 +87,7 @@ void Relay::describe(wire::NodeStatus& status) const {
 void Relay::pass_down(wire::GraphUpdate update, Instant started_at) {
   drop_outdated(views_, update);
   View& view = views_.find_or_add(update.view(), *this, update.view());
+  if (view.unapplied) apply(view);
   if (view.collector.is_open()) pass_up(update.view(), view);
   view.started_at = started_at;
   view.period_ms = update.period_ms();
@@ -106,40 +104,32 @@ void Relay::pass_down(wire::GraphUpdate update, Instant started_at) {
   env_.metrics().add("graph_bytes_sent", frame->size() * served.size());
   view.current = std::move(served);
   view.snapshot.reset();
-  env_.metrics().time("relay_forward", env_.now() - started_at);
-  apply(view, std::move(update));
+  const Instant limit = started_at + report_time(update);
+  view.unapplied = std::move(update);
+  apply_once_sent(view, limit);
 }
 
-void Relay::apply(View& view, wire::GraphUpdate update) {
-  const std::string name = update.view();
-  if (view.unapplied == kMaxUnapplied) {
-    view.lane = nullptr;
-    view.lane = background_->make_lane();
-    view.unapplied = 0;
+/// A link writes a long frame piece by piece on this thread, so applying first would hold it up.
+void Relay::apply_once_sent(View& view, Instant limit) {
+  const auto flushed = [this](const std::string& child) { return children_.flushed(child); };
+  if (env_.now() >= limit || std::ranges::all_of(view.current, flushed)) return apply(view);
+  view.apply_timer = env_.after(kSentCheck, [=, this, &view] { apply_once_sent(view, limit); });
+}
+
+void Relay::apply(View& view) {
+  const wire::GraphUpdate update = std::move(*view.unapplied);
+  view.unapplied.reset();
+  view.apply_timer.reset();
+  env_.metrics().time("relay_forward", env_.now() - view.started_at);
+  try {
+    view.copy.apply(update);
+  } catch (const Error& error) {
+    spdlog::error("view {}: {}; starting again from a snapshot", update.view(), error.what());
+    return upstream_->restart(update.view());
   }
-  view.graph = GraphName::of(update);
-  ++view.unapplied;
   const Instant deadline = view.started_at + report_time(update) + patience_;
-  const auto failure = std::make_shared<std::optional<Error>>();
-  view.lane->post(
-      [&view, failure, shared = std::make_shared<wire::GraphUpdate>(std::move(update))] {
-        try {
-          view.copy.apply(*shared);
-        } catch (const Error& error) {
-          failure->emplace(error);
-        }
-      },
-      [=, this, &view] {
-        // After a failure, every update fails until a snapshot comes.
-        if (--view.unapplied > 0) return;
-        if (*failure) {
-          spdlog::error("view {}: {}; starting again from a snapshot", name, (*failure)->what());
-          view.graph = {};
-          return upstream_->restart(name);
-        }
-        view.collector.open(view.copy, {view.current.begin(), view.current.end()}, deadline);
-        plan_snapshot();
-      });
+  view.collector.open(view.copy, {view.current.begin(), view.current.end()}, deadline);
+  plan_snapshot();
 }
 
 void Relay::pass_down(wire::Cliques& published) {
@@ -182,7 +172,7 @@ void Relay::send_snapshot() {
     for (const std::string& child : children_.names()) {
       if (view.current.contains(child)) continue;
       plan_snapshot();
-      if (view.unapplied > 0 || !children_.keeps_up(child)) continue;
+      if (view.unapplied || !children_.keeps_up(child)) continue;
       if (!view.snapshot) {
         wire::GraphUpdate whole = view.copy.snapshot();
         whole.set_period_ms(view.period_ms);

@@ -21,7 +21,7 @@ namespace comove {
 /// Its Upstream is a Root at the top of the tree, and an Uplink to its parent anywhere else.
 /// No child is waited for: one that cannot take an update is passed over, and gets
 /// a snapshot once it has caught up. The relay's own copy of the graph, from which it checks
-/// cliques and makes snapshots, is brought up to date in the Background.
+/// cliques and makes snapshots, is brought up to date only after the update has left.
 class Relay : public Role {
  public:
   Relay(Env& env, const Cluster& cluster, const NodeSpec& self);
@@ -32,13 +32,13 @@ class Relay : public Role {
  private:
   struct View {
     View(Relay& relay, const std::string& name);
-    Version version() const { return graph.version; }
+    GraphName name() const { return unapplied ? GraphName::of(*unapplied) : copy.name(); }
+    Version version() const { return name().version; }
 
-    /// Of the newest update.
-    GraphName graph;
-    /// The lane's while it has updates to apply.
     GraphCopy copy;
-    std::size_t unapplied = 0;
+    /// The newest update, while it is still being sent on.
+    std::optional<wire::GraphUpdate> unapplied;
+    Handle apply_timer;
     Collector collector;
     /// The children that have been sent this version, and so can take the next as a change.
     std::set<std::string> current;
@@ -47,12 +47,12 @@ class Relay : public Role {
     Version published;
     Instant started_at;
     std::uint32_t period_ms = 0;
-    std::unique_ptr<Lane> lane;
   };
 
   std::unique_ptr<Upstream> dial_upstream(const NodeSpec& self);
   void pass_down(wire::GraphUpdate update, Instant started_at);
-  void apply(View& view, wire::GraphUpdate update);
+  void apply_once_sent(View& view, Instant limit);
+  void apply(View& view);
   void pass_down(wire::Cliques& published);
   void pass_up(const std::string& name, View& view);
   void hear(const std::string& child, wire::FarmMessage& message);
@@ -64,7 +64,7 @@ class Relay : public Role {
   Duration patience_;
   /// The most searchers that each node in the cluster file may speak for. Any other is one.
   std::map<std::string, std::uint32_t> voices_;
-  std::unique_ptr<Background> background_;
+  Crew crew_;
   ViewTable<View> views_;
   Callers children_;
   std::unique_ptr<Upstream> upstream_;

@@ -40,8 +40,8 @@ void Root::start_round(const std::string& name) {
   wire::GraphUpdate update = feed_.take(name, complete.back());
   View& view = views_.find_or_add(name);
   view.version = complete.back().version;
-  view.forecast.observe(env_.now());
-  update.set_period_ms(view.forecast.period() / 1ms);
+  view.cadence.observe(env_.now());
+  update.set_period_ms(view.cadence.period() / 1ms);
   std::optional<wire::Cliques> published = std::exchange(view.published, std::nullopt);
   views_.keep_only(update.views());
   handlers_.on_update(update, env_.now());

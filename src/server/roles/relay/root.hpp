@@ -25,7 +25,7 @@ class Root final : public Upstream {
 
  private:
   struct View {
-    GraphForecast forecast;
+    Cadence cadence;
     /// Of the last graph that went down.
     Version version;
     /// Groups that were published before their graph came, and that follow it down.

@@ -25,7 +25,7 @@ constexpr std::size_t kMaxArrivals = 32;
 
 }  // namespace
 
-Searcher::View::View(Searcher& node) : copy(node.tuning_.stripes, node.background_->crew()) {
+Searcher::View::View(Searcher& node) : copy(node.tuning_.stripes, node.crew_) {
   const Manner manner = node.is_tireless() ? Manner::kTireless : Manner::kUsual;
   while (searches.size() < node.searchers_) searches.emplace_back(node.seeds_(), manner);
 }
@@ -35,16 +35,14 @@ Searcher::Searcher(Env& env, const Cluster& cluster, const NodeSpec& self)
       tuning_(cluster.tuning),
       searchers_(self.searchers),
       seeds_(env.entropy()),
-      background_(env.make_background(
-          "search", std::min(searchers_, env.cores()),
-          is_tireless() ? Background::Need::kSpareTimeOnly : Background::Need::kTimely)),
+      crew_(std::min(searchers_, env.cores())),
       uplink_(env, cluster, self,
               {
                   .graph_held = std::bind_front(&Searcher::graph_held, this),
                   .on_update = std::bind_front(&Searcher::take_update, this),
                   .on_published = std::bind_front(&Searcher::take_published, this),
               }),
-      lane_(background_->make_lane()) {}
+      lane_(env.make_lane("search")) {}
 
 void Searcher::accept(std::unique_ptr<Link>&& /*link*/, const wire::Hello& /*hello*/) {
   throw Error("a searcher serves no callers");
@@ -65,13 +63,13 @@ GraphName Searcher::graph_held(const std::string& view) {
   return known != nullptr ? known->name : GraphName{};
 }
 
-void Searcher::take_update(wire::GraphUpdate& update, Instant started_at) {
+void Searcher::take_update(const wire::GraphUpdate& update, Instant started_at) {
   const bool overflows = arrivals_.size() >= kMaxArrivals;
   if (overflows || update.base() == 0) {
     std::erase_if(arrivals_,
                   [&](const Arrival& old) { return old.update.view() == update.view(); });
   }
-  if (!overflows || update.base() == 0) arrivals_.push_back({std::move(update), started_at});
+  if (!overflows || update.base() == 0) arrivals_.push_back({update, started_at});
   work();
 }
 
@@ -159,7 +157,7 @@ void Searcher::search(View& view) {
   const bool has_news = std::exchange(view.has_news, false);
   const auto job = [=, this, &view,
                     published = begins || has_news ? view.published : std::nullopt] {
-    background_->crew().for_each(searchers_, [&](std::size_t i) {
+    crew_.for_each(searchers_, [&](std::size_t i) {
       RankedSearch& search = view.searches[i];
       if (begins) {
         search.begin(view.copy.graph(), view.copy.rules(),

@@ -22,8 +22,7 @@ namespace comove {
 ///
 /// It searches within tuning.search_duty until more is unlikely to pay or the report is due, and
 /// then rests until the next graph. With a duty of 1 it never rests. The work is done in slices
-/// in the Background. One that never rests gets only spare time, which may be none for long. The
-/// node answers all the same.
+/// on a lane, which may get no core for a long time. The node answers all the same.
 class Searcher : public Role {
  public:
   /// The bound on the cliques that it reports for one view and version, before stretch().
@@ -65,7 +64,7 @@ class Searcher : public Role {
 
   bool is_tireless() const { return tuning_.search_duty >= 1; }
   GraphName graph_held(const std::string& view);
-  void take_update(wire::GraphUpdate& update, Instant started_at);
+  void take_update(const wire::GraphUpdate& update, Instant started_at);
   void take_published(const wire::Cliques& message);
   void wake(Duration delay);
   void work();
@@ -78,7 +77,7 @@ class Searcher : public Role {
   const Tuning& tuning_;
   std::uint32_t searchers_;
   Random seeds_;
-  std::unique_ptr<Background> background_;
+  Crew crew_;
   ViewTable<View> views_;
   /// Updates that wait for the lane, in order.
   std::deque<Arrival> arrivals_;

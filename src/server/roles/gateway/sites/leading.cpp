@@ -6,12 +6,9 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "market/quote_codec.hpp"
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/line_timing.hpp"
-#include "roles/gateway/sites/line_marks.hpp"
 #include "roles/gateway/stamps.hpp"
-#include "wire/log_identity.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -32,7 +29,6 @@ wire::SiteLines describe_lines(const Ledger& ledger, const Watches& watches, Ver
     wire::SiteLine& each = *lines.add_lines();
     each.set_name(name);
     each.set_ended(line.ended());
-    each.set_released(line.ended() && line.released());
     if (!line.ended()) lines.set_active(true);
     // History that has ended is still history until its last version has been passed up.
     const auto watch = watches.find(name);
@@ -41,10 +37,6 @@ wire::SiteLines describe_lines(const Ledger& ledger, const Watches& watches, Ver
             ? is_backfilling(line) && reached_version(line, ledger.settings()) > sealed
             : watch->second.state() == LineWatch::State::kBackfilling;
     if (backfills) lines.set_backfilling(true);
-  }
-  for (wire::LineHole& hole :
-       ledger.twins().holes(ledger.affected_since(), UnixNanos::max(), sealed)) {
-    *lines.add_holes() = std::move(hole);
   }
   return lines;
 }
@@ -58,7 +50,6 @@ void add_reports(wire::SiteLines& lines, const wire::Step& step, const SiteBook:
     wire::SiteLine& gone = *lines.add_lines();
     gone.set_name(name);
     gone.set_ended(true);
-    gone.set_released(true);
     return gone;
   };
   for (const auto& [name, quotes] : counts) line_named(name).set_quotes(quotes);
@@ -74,49 +65,24 @@ void add_reports(wire::SiteLines& lines, const wire::Step& step, const SiteBook:
   }
 }
 
-void validate_lines(const wire::SiteLines& lines) {
+void validate(const wire::SiteLines& lines) {
   // Beside those that it holds, a version may have quotes of lines that have lost their places.
   if (lines.lines_size() > 16 * wire::kMaxLines) throw Error("a site lists too many lines");
   for (const wire::SiteLine& line : lines.lines()) {
     if (!wire::is_name(line.name())) throw Error("a site lists a line with an invalid name");
   }
-  if (std::cmp_greater(lines.holes_size(), TwinBook::kMaxRuns) ||
-      !std::ranges::all_of(lines.holes(), wire::is_name, &wire::LineHole::line)) {
-    throw Error("a site lists too many holes, or one of a line with an invalid name");
-  }
 }
 
 bool stand_alike(const wire::SiteLines& a, const wire::SiteLines& b) {
   const auto alike = [](const wire::SiteLine& x, const wire::SiteLine& y) {
-    return x.name() == y.name() && x.ended() == y.ended() && x.released() == y.released();
+    return x.name() == y.name() && x.ended() == y.ended();
   };
   return a.active() == b.active() && a.backfilling() == b.backfilling() &&
-         std::ranges::equal(a.lines(), b.lines(), alike) &&
-         std::ranges::equal(a.holes(), b.holes(), {}, &wire::LineHole::until_ns,
-                            &wire::LineHole::until_ns);
+         std::ranges::equal(a.lines(), b.lines(), alike);
 }
 
 const wire::SiteState& state_of(const wire::LineState* line) {
   return line == nullptr ? wire::SiteState::default_instance() : line->site();
-}
-
-/// Such a site is told so by its receipts.
-bool is_other_log(const wire::SiteState& site, wire::LogIdentity log) {
-  return site.log() != 0 && log != 0 && log != site.log();
-}
-
-/// What the pulse says, as a part without prices.
-wire::SitePart news_of(const wire::SitePulse& pulse, const wire::SiteState& site) {
-  wire::SitePart news;
-  news.set_previous(pulse.after());
-  news.set_closes(true);
-  news.set_log(pulse.log());
-  *news.mutable_lines() = pulse.lines();
-  for (const wire::LineMark& mark : pulse.marks()) {
-    validate(mark);
-    if (mark.at_ns() > marked_ns(site)) *news.add_marks() = mark;
-  }
-  return news;
 }
 
 }  // namespace
@@ -184,35 +150,6 @@ void Leader::note_elsewhere(const Sealer::Elsewhere& elsewhere) {
   poll();
 }
 
-/// Gives each site its line before anything is sealed, so that steps name it until it is heard.
-void Leader::expect_sites() {
-  std::erase_if(expected_sites_, [&](const std::string& site_line) {
-    if (ledger_.find_line(site_line) != nullptr) return true;
-    if (!clock_.latest() || !ledger_.lines().has_room_for(site_line, ledger_.settings())) {
-      return false;
-    }
-    wire::SitePart news;
-    news.set_closes(true);
-    store_from_site(site_line, std::move(news), {}, {});
-    return true;
-  });
-}
-
-wire::OpenLine Leader::own_run(const std::string& line) {
-  wire::OpenLine request;
-  request.set_line(line);
-  request.set_run(env_.entropy() | 1);
-  return request;
-}
-
-void Leader::restore_line(const std::string& line) {
-  const wire::LineState* known = ledger_.find_line(line);
-  const bool is_running = known != nullptr && known->run() != 0 && !known->ended();
-  if (is_running || !ledger_.lines().has_room_for(line, ledger_.settings())) return;
-  spdlog::warn("line {} was running before this site was restored", line);
-  close(open(own_run(line)));
-}
-
 Sealer::Elsewhere Leader::beside(const std::string& site_line) const {
   Sealer::Elsewhere others{.passed = ledger_.book().sealed()};
   for (const auto& [name, watch] : sealer_.watches()) {
@@ -226,9 +163,7 @@ Sealer::Elsewhere Leader::beside(const std::string& site_line) const {
 
 void Leader::take(const std::string& site_line, const wire::SitePrices& prices) {
   const wire::SitePart& part = prices.part();
-  const wire::SiteState& site = state_of(ledger_.find_line(site_line));
-  if (is_other_log(site, part.log())) return;
-  const std::int64_t stored = site.number();
+  const std::int64_t stored = state_of(ledger_.find_line(site_line)).number();
   // A part after a gap was meant for an earlier leadership. The site has been told, and resends.
   if (part.number() <= stored || part.previous() > stored) return;
   const std::uint32_t step_s = ledger_.settings().step_s();
@@ -253,37 +188,33 @@ void Leader::take(const std::string& site_line, const wire::SitePulse& pulse) {
   if (!clock) return;
   const wire::LineState* line = ledger_.find_line(site_line);
   const wire::SiteState& site = state_of(line);
-  if (is_other_log(site, pulse.log())) return;
   // What a pulse says of the site's lines holds only once all that came before it is here.
   const bool is_current = pulse.after() == site.number() ||
                           (pulse.after() < site.number() &&
                            to_time(pulse.at_ns()) - kRestoredAfter > to_time(site.number()));
-  if (is_current) {
-    wire::SitePart news = news_of(pulse, site);
-    if (line == nullptr || site.retired() || site.log() != pulse.log() ||
-        site.behind() != site.number() - pulse.after() || news.marks_size() > 0 ||
-        line->ended() == pulse.lines().active() || !stand_alike(pulse.lines(), site.lines())) {
-      store_from_site(site_line, std::move(news), {}, {});
-      line = ledger_.find_line(site_line);
-    }
-    sealer_.note_word(site_line, to_time(pulse.at_ns()));
+  const bool is_over = line == nullptr || line->ended();
+  if (is_current &&
+      (!stand_alike(pulse.lines(), site.lines()) || is_over == pulse.lines().active())) {
+    wire::SitePart news;
+    news.set_closes(true);
+    *news.mutable_lines() = pulse.lines();
+    store_from_site(site_line, news, {}, {});
+    line = ledger_.find_line(site_line);
   }
-  settle_holds(site_line, pulse, is_current);
-  if (line != nullptr && !line->ended()) {
-    if (pulse.heard()) {
-      sealer_.note_heard(*line, ledger_.settings(), env_.now(), *clock,
-                         is_current ? to_version(pulse.empty_until()) : Version{});
-    } else if (pulse.lost() && is_current) {
-      sealer_.note_closed(site_line, env_.now());
-    }
+  if (line == nullptr || line->ended()) return;
+  if (pulse.heard()) {
+    sealer_.note_heard(*line, ledger_.settings(), env_.now(), *clock,
+                       is_current ? to_version(pulse.empty_until()) : Version{});
+  } else if (pulse.lost() && is_current) {
+    lose_site(site_line);
   }
   poll();
 }
 
 /// The line has a run for each stretch of time in which the site is active.
-void Leader::store_from_site(const std::string& site_line, wire::SitePart part,
+void Leader::store_from_site(const std::string& site_line, const wire::SitePart& part,
                              std::vector<std::string> names, std::vector<Quote> quotes) {
-  validate_lines(part.lines());
+  validate(part.lines());
   const wire::LineState* line = ledger_.find_line(site_line);
   if (line != nullptr && !line->has_site() && !line->ended()) {
     throw Error("a producer has the line \"{}\", which the site needs; retire it", site_line);
@@ -292,7 +223,7 @@ void Leader::store_from_site(const std::string& site_line, wire::SitePart part,
     if (!ledger_.lines().has_room_for(site_line, ledger_.settings())) {
       throw Error("the main log has {} lines already, and a site needs one", wire::kMaxLines);
     }
-    if (part.lines().active()) spdlog::info("line {} starts a new run", site_line);
+    spdlog::info("line {} starts a new run", site_line);
     wire::Record record;
     record.mutable_run()->set_line(site_line);
     record.mutable_run()->set_run(env_.entropy() | 1);
@@ -306,19 +237,16 @@ void Leader::store_from_site(const std::string& site_line, wire::SitePart part,
   logged.set_through(line->through() + quotes.size());
   logged.set_ends(part.closes() && !part.lines().active());
   logged.set_arrived_ns(count(*clock_.latest()));
-  part.clear_holds();
-  part.set_behind(line->site().number() - part.previous());
   *logged.mutable_site() = part;
   Intake::Symbols symbols{.names = std::move(names)};
   symbols.logged_as.find_all(symbols.names, ledger_.book().symbols());
-  const BatchQuotes batch =
-      intake_.sift(symbols, line->through() + 1, *clock_.latest(), quotes, logged);
+  intake_.sift(symbols, line->through() + 1, *clock_.latest(), quotes, logged);
   for (const wire::RefusedQuotes& refusal : logged.refusals()) {
     spdlog::warn("line {}: prices were refused: {}", site_line, refusal.reason());
   }
   logged.set_reached_ns(part.closes() ? count(UnixNanos{to_version(part.version())}) : 0);
-  ledger_.apply(logged, batch);
-  appender_.enqueue(std::move(record), batch);
+  ledger_.apply(logged, quotes);
+  appender_.append(std::move(record), {}, std::move(quotes));
 }
 
 }  // namespace comove

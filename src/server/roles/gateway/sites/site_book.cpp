@@ -25,17 +25,10 @@ void SiteBook::save(wire::SiteBookState& state) const {
   }
 }
 
-void SiteBook::take(const std::string& line, const BatchQuotes& batch, Version sealed,
+void SiteBook::take(const std::string& line, std::span<const Quote> quotes, Version sealed,
                     const wire::Settings& settings) {
   if (settings.site().empty()) return;
   const std::chrono::seconds step = wire::step_of(settings);
-  if (batch.empty()) return;
-  if (const Version last = first_version(batch.newest(), sealed, step);
-      last == first_version(batch.oldest(), sealed, step)) {
-    counts_[last][line] += batch.size();
-    return;
-  }
-  const std::span<const Quote> quotes = batch.quotes();
   // Neighbouring quotes nearly always count for the same version.
   for (auto first = quotes.begin(); first != quotes.end();) {
     const Version version = first_version(first->time, sealed, step);

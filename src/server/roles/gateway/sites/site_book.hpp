@@ -2,11 +2,11 @@
 
 #include <cstdint>
 #include <map>
+#include <span>
 #include <string>
 
 #include "base/quote.hpp"
 #include "comove/site.pb.h"
-#include "roles/gateway/batch_quotes.hpp"
 
 namespace comove {
 
@@ -23,7 +23,7 @@ class SiteBook {
 
   /// Notes a batch that was stored when `sealed` was the newest sealed version. Does nothing unless
   /// the settings are a site's.
-  void take(const std::string& line, const BatchQuotes& batch, Version sealed,
+  void take(const std::string& line, std::span<const Quote> quotes, Version sealed,
             const wire::Settings& settings);
   void take(const wire::SitePart& part);
 

@@ -1,11 +1,9 @@
 #include "roles/gateway/sites/site_line.hpp"
 
 #include <algorithm>
-#include <set>
 #include <string>
 
 #include "roles/gateway/line_timing.hpp"
-#include "wire/settings.hpp"
 
 namespace comove {
 namespace {
@@ -64,48 +62,12 @@ void note_version(wire::SiteState& site, const wire::SitePart& part) {
   }
 }
 
-/// A site that has been restored may say that a running line has ended, or not list it at all.
-void note_lost_lines(wire::SiteState& site, const wire::SitePart& part) {
-  auto& lost = *site.mutable_lost_lines();
-  for (const wire::SiteLine& line : site.lines().lines()) {
-    if (part.behind() > site.behind() && !line.ended() && lost.size() < wire::kMaxLines &&
-        std::ranges::count(lost, line.name()) == 0) {
-      site.add_lost_lines(line.name());
-    }
-  }
-  site.set_behind(part.number() == 0 ? part.behind() : 0);
-  const auto is_found = [&](const std::string& name) {
-    const wire::SiteLine* line = find_named(part.lines().lines(), name);
-    return line != nullptr && (!line->ended() || line->quotes() > 0);
-  };
-  lost.erase(std::remove_if(lost.begin(), lost.end(), is_found), lost.end());
-}
-
-/// Any line may have come and gone in the lost parts, so the site stands for the unlisted ones.
-void note_loss(wire::LineState& line, const wire::SitePart& part) {
-  wire::SiteState& site = *line.mutable_site();
-  wire::LineHole loss;
-  loss.set_from_ns(site.losses().empty() ? count(UnixNanos{to_version(site.version())})
-                                         : site.losses(0).from_ns());
-  loss.set_until_ns(count(UnixNanos{to_version(part.version())}));
-  std::set<std::string> names{line.name()};
-  for (const wire::SiteLines* lines : {&site.lines(), &part.lines()}) {
-    for (const wire::SiteLine& each : lines->lines()) {
-      if (!each.ended()) names.insert(each.name());
-    }
-  }
-  site.clear_losses();
-  for (const std::string& name : names) (*site.add_losses() = loss).set_line(name);
-}
-
 void replace_lines(wire::SiteState& site, const wire::SitePart& part) {
   wire::SiteLines lines = part.lines();
   for (wire::SiteLine& line : *lines.mutable_lines()) {
     const wire::SiteLine* known = find_named(site.lines().lines(), line.name());
     line.set_late_quotes(known == nullptr ? 0 : known->late_quotes());
-    if (known == nullptr || part.number() != 0) continue;
-    line.set_lag_ms(known->lag_ms());
-    line.set_silent(known->silent());
+    if (known != nullptr && part.number() == 0) line.set_lag_ms(known->lag_ms());
   }
   *site.mutable_lines() = std::move(lines);
 }
@@ -133,10 +95,6 @@ void name_missing(wire::Step& step, const std::string& name) {
 void take_from_site(wire::LineState& line, const wire::QuotesRecord& record, Version sealed) {
   const wire::SitePart& part = record.site();
   wire::SiteState& site = *line.mutable_site();
-  site.set_retired(false);
-  if (part.log() != 0) site.set_log(part.log());
-  if (part.follows_loss()) note_loss(line, part);
-  note_lost_lines(site, part);
   replace_lines(site, part);
   if (part.number() == 0) return;
 
@@ -161,34 +119,6 @@ void take_from_site(wire::LineState& line, const wire::QuotesRecord& record, Ver
   }
 }
 
-void retire_site(wire::LineState& line) {
-  wire::SiteState& site = *line.mutable_site();
-  site.set_retired(true);
-  site.clear_log();
-  site.clear_lost_lines();
-  site.clear_holds();
-  site.set_holds_serial(site.holds_serial() + 1);
-  for (wire::SiteLine& each : *site.mutable_lines()->mutable_lines()) {
-    each.set_ended(true);
-    each.set_released(true);
-  }
-}
-
-const wire::SiteLine* line_at_site(const wire::LineState& line, const std::string& name) {
-  return find_named(line.site().lines().lines(), name);
-}
-
-void name_unheard_site(const wire::LineState& line, const Lines& lines, wire::Step& step) {
-  for (const wire::SiteLine& each : line.site().lines().lines()) {
-    const wire::LineState* here = lines.find(each.name());
-    const bool has_moved_here = here != nullptr && !here->ended();
-    if (is_declared(each.name(), step.settings()) && !has_moved_here) {
-      name_missing(step, each.name());
-    }
-  }
-  name_missing(step, line.name());
-}
-
 void seal_site(wire::LineState& line, const wire::LineReport& own, wire::Step& step) {
   wire::SiteState& site = *line.mutable_site();
   const Version version = to_version(step.version());
@@ -199,9 +129,8 @@ void seal_site(wire::LineState& line, const wire::LineReport& own, wire::Step& s
     if (line.misses() > 0) name_missing(step, each.name());
     names_any = true;
   }
-  // Its lines have ended, but their last quotes have yet to come, or it cannot say so.
+  // Its lines have ended, but their last quotes have yet to come.
   if (line.misses() > 0 && !names_any) name_missing(step, line.name());
-  for (const std::string& name : site.lost_lines()) name_missing(step, name);
 
   for (const wire::SiteNote& note : site.notes()) {
     if (note.after() < step.version() && step.version() <= note.until()) {

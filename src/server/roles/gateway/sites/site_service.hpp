@@ -3,17 +3,13 @@
 #include <cstddef>
 #include <cstdint>
 #include <list>
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
-#include <utility>
-#include <vector>
 
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/ledger.hpp"
 #include "runtime/env.hpp"
-#include "wire/log_identity.hpp"
 
 namespace comove {
 
@@ -38,42 +34,24 @@ class SiteService {
   /// second.
   void attend();
 
-  /// For a line that is to open in the main log, which this gateway leads. It asks a site that
-  /// holds the line to release it, and is to be called again until it does not wait.
-  Admission admit(const wire::OpenLine& request);
-
  private:
   struct News {
     std::int64_t number = 0;
     std::uint64_t settings_serial = 0;
     Sealer::Elsewhere others;
-    wire::LogIdentity log = 0;
-    std::int64_t marked_ns = 0;
-    std::vector<std::string> lost_lines;
     bool operator==(const News&) const = default;
   };
   struct Caller {
     std::unique_ptr<Link> link;
     Leader::Session session;   ///< Only its line is set.
     std::optional<News> told;  ///< In its last receipt of this leadership.
-    /// The serials of the holds and of `wanted_` when it was last sent them in this leadership.
-    std::optional<std::pair<std::uint64_t, std::uint64_t>> told_holds;
     bool paused = false;
     Instant heard_at;
     /// Set from a part to the next turn of the loop, so that a backlog does not hold up the log.
     Handle resting;
   };
 
-  struct Want {
-    Instant since;
-    Instant asked_at;
-  };
-
-  /// Asks for the line of a mark that is held. Returns whether it is time to tell its producer.
-  bool want(const wire::LineMark& mark);
-  void tell_holds(Caller& caller, const wire::SiteState& site);
   void receive(Caller& caller, const wire::SiteMessage& message);
-  void hand_over(Caller& caller, const wire::LineMark& arriving);
   void drop(std::list<Caller>::iterator caller);
   bool is_silent(const Caller& caller) const;
   void check_reach(const std::string& line);
@@ -84,8 +62,6 @@ class SiteService {
   Leader* leader_ = nullptr;
   std::uint64_t term_ = 0;
   std::list<Caller> callers_;
-  std::map<std::uint64_t, Want> wanted_;  ///< By the ticket of the hold.
-  std::uint64_t wanted_serial_ = 0;
 };
 
 }  // namespace comove

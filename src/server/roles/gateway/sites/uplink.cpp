@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "cluster/site.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -21,11 +20,6 @@ constexpr Duration kRereadPause = 250ms;
 /// Parts that no replica has sent for this long are taken to be lost to all of them.
 constexpr Duration kGapPatience = 10s;
 constexpr Duration kNoticeableDelay = 2s;
-/// The marks of lines that are running are passed up this often.
-constexpr Duration kMarkPeriod = 200ms;
-/// A line that this site holds opens without its mark if the main log has not answered for this
-/// long.
-constexpr Duration kMarkPatience = 1s;
 
 wire::Hello site_hello(const Cluster& cluster, const NodeSpec& spec) {
   wire::Hello hello = cluster.at_site({}).hello(spec.name, wire::Hello::SITE);
@@ -50,13 +44,11 @@ SiteUplink::SiteUplink(Env& env, const Cluster& cluster, const NodeSpec& spec,
       level_at_(env.now()),
       gateways_(env, cluster.at_site({}).addresses(RoleKind::kGateway), site_hello(cluster, spec),
                 [this](std::size_t rank) { return add_gateway(rank); }),
-      ticker_(env.after(kPulsePeriod, [this] { tick(); })) {}
+      ticker_(env.every(kPulsePeriod, [this] { tick(); })) {}
 
 void SiteUplink::set_leader(Leader* leader) {
   leader_ = leader;
   inform_leader();
-  // A version may have been waiting for a pulse all through the election.
-  if (leader_ != nullptr) ticker_ = env_.after(0s, [this] { tick(); });
 }
 
 Dialer::Handlers SiteUplink::add_gateway(std::size_t rank) {
@@ -67,8 +59,6 @@ Dialer::Handlers SiteUplink::add_gateway(std::size_t rank) {
   };
   const auto on_message = [this, rank](wire::Message& message) {
     if (message.site().has_receipt()) take_receipt(rank, message.site().receipt());
-    if (message.site().has_mark()) take_mark(message.site().mark());
-    if (message.site().has_holds()) holds_.at(rank) = message.site().holds();
   };
   return {.on_message = on_message, .on_close = on_close};
 }
@@ -88,17 +78,13 @@ void SiteUplink::retarget() {
   const auto newest =
       std::ranges::max_element(claims_, {}, [](const auto& claim) { return claim.second.term(); });
   const std::optional<Target> before = std::exchange(target_, std::nullopt);
-  if (newest != claims_.end()) {
-    known_as_ = newest->second.log();
-    if (!is_refused()) target_ = {newest->first, newest->second.term()};
-  }
+  if (newest != claims_.end()) target_ = {newest->first, newest->second.term()};
   if (target_ != before) {
     reading_.reset();
     sent_ = 0;
   }
   inform_leader();
   if (!target_) return;
-  last_target_ = target_->gateway;
   if (std::exchange(acknowledged_, newest->second.number()) != acknowledged_ || target_ != before) {
     gap_since_.reset();
     read_again_at_ = {};
@@ -114,12 +100,6 @@ void SiteUplink::offer(wire::SitePrices prices) {
 }
 
 void SiteUplink::tick() {
-  ticker_ = env_.after(kPulsePeriod, [this] { tick(); });
-  std::erase_if(arrivals_, [&](const auto& entry) {
-    const wire::LineState* line = committed_.find_line(entry.first);
-    return (line != nullptr && line->run() == entry.second.run) ||
-           env_.now() > entry.second.asked_at + 2 * kMarkPatience;
-  });
   catch_up();
   env_.metrics().set("site_linked", target_ ? 1 : 0);
   if (acknowledged_ >= committed_.site().number()) level_at_ = env_.now();
@@ -127,106 +107,8 @@ void SiteUplink::tick() {
   if (!has_room()) return;
   wire::Message message;
   wire::SitePulse& pulse = *message.mutable_site()->mutable_pulse();
-  if (auto said = leader_ == nullptr ? std::nullopt : leader_->pulse()) {
-    // Every version waits for this site's word, even while it has no quotes.
-    log_.stay_alert();
-    pulse = std::move(*said);
-    pulse.set_log(log_.identity());
-    release_wanted(pulse);
-    add_marks(pulse);
-    // The main log may be waiting for the first pulse after a close.
-    const Duration until_close = 1s - Duration{pulse.at_ns()} % 1s;
-    if (until_close < kPulsePeriod) ticker_ = env_.after(until_close, [this] { tick(); });
-  }
+  if (leader_ != nullptr) pulse = leader_->pulse().value_or(pulse);
   gateways_[target_->gateway].send(message);
-}
-
-/// An answer that came before a release must not open the line after it.
-void SiteUplink::release_wanted(wire::SitePulse& pulse) {
-  for (const wire::LineHold& hold : holds_[last_target_].holds()) {
-    if (!hold.wanted()) continue;
-    if (leader_->release(hold)) arrivals_.erase(hold.line());
-    const wire::LineState* line = committed_.find_line(hold.line());
-    if (line == nullptr || !line->released() || line->ticket() != hold.ticket()) continue;
-    wire::LineMark& released = *pulse.add_released() = mark_of(*line);
-    released.set_ticket(hold.ticket());
-    released.set_forgotten_until_ns(count(committed_.lines().forgotten_until()));
-  }
-}
-
-void SiteUplink::add_marks(wire::SitePulse& pulse) {
-  for (const auto& [line, arrival] : arrivals_) {
-    if (arrival.mark && arrival.mark->held_by().empty()) continue;
-    wire::LineMark& arriving = *pulse.add_arriving();
-    arriving.set_line(line);
-    arriving.set_run(arrival.run);
-    arriving.set_ticket(arrival.ticket);
-  }
-  bool is_due = env_.now() >= marks_due_at_ || pulse.released_size() > 0;
-  for (const auto& [name, line] : committed_.lines()) {
-    if (line.released() || mark_of(line).at_ns() <= claims_.at(target_->gateway).marked_ns())
-      continue;
-    *pulse.add_marks() = mark_of(line);
-    is_due |= line.ended();
-  }
-  if (!is_due) pulse.clear_marks();
-  if (pulse.marks_size() > 0) marks_due_at_ = env_.now() + kMarkPeriod;
-}
-
-void SiteUplink::take_mark(const wire::LineMark& mark) {
-  const auto found = arrivals_.find(mark.line());
-  if (found != arrivals_.end() && found->second.ticket == mark.ticket()) found->second.mark = mark;
-}
-
-/// Or 0, if this site does not hold the line. Its own log alone cannot tell: it may be a backup
-/// from before a release.
-std::uint64_t SiteUplink::own_ticket(const std::string& name) const {
-  const wire::LineState* line = leader_->lines().find(name);
-  const auto& holds = holds_[last_target_].holds();
-  const auto hold = std::ranges::find(holds, name, &wire::LineHold::line);
-  if (line == nullptr || line->released() || hold == holds.end()) return 0;
-  return hold->ticket() == line->ticket() ? line->ticket() : 0;
-}
-
-Admission SiteUplink::admit(const wire::OpenLine& request) {
-  if (std::string why = obstacle(); !why.empty()) return {.waits = true, .notice = std::move(why)};
-  const Lines& lines = leader_->lines();
-  if (!is_arrival(lines, request)) return {};
-  const std::uint64_t own = own_ticket(request.line());
-  const auto known = arrivals_.find(request.line());
-  // The main log keeps only so many holds of lines that it has yet to hear of.
-  if (known == arrivals_.end() && own == 0 && std::ssize(arrivals_) >= wire::kMaxLines) {
-    return {.waits = true};
-  }
-  // An answer that was meant for an earlier run may be out of date.
-  if (known == arrivals_.end() || (known->second.mark && known->second.mark->held_by().empty() &&
-                                   known->second.run != run_of(request))) {
-    arrivals_[request.line()] = {.run = run_of(request),
-                                 .ticket = own != 0 ? own : env_.entropy() | 1,
-                                 .asked_at = env_.now()};
-  }
-  const Arrival& arrival = arrivals_.at(request.line());
-  if (arrival.mark) return admit_after(*arrival.mark, lines, request);
-  if (target_ && env_.now() < arrival.asked_at + kMarkPatience) return {.waits = true};
-  if (own != 0) return {};
-  return {.waits = true,
-          .notice =
-              "the main log does not answer, and only it knows what this line has stored in "
-              "other logs. The line opens at this site once it does"};
-}
-
-std::string SiteUplink::obstacle() const {
-  if (is_refused()) {
-    return fmt::format(
-        "site {0} has the log {1}, but the main log knows it as {2}: its gateways started empty, "
-        "or on other disks. Give them back their data, or go on without it by `comove retire {3}`",
-        cluster_.site, wire::format_identity(log_.identity()), wire::format_identity(known_as_),
-        line_of_site(cluster_.site));
-  }
-  const auto has_opened = [](const auto& entry) { return entry.second.run() != 0; };
-  if (known_as_ != 0 || std::ranges::any_of(committed_.lines(), has_opened)) return {};
-  return fmt::format("site {} is new, and takes quotes once the main log knows of it ({})",
-                     cluster_.site, target_ ? "it has been told" : trouble_);
 }
 
 void SiteUplink::catch_up() {
@@ -248,8 +130,7 @@ void SiteUplink::take_page(const log::ReadResult& page) {
       if (!may_give_up_on_gap()) break;
       spdlog::warn("the main log lacks prices from before version {} that this site no longer has",
                    part.version());
-      part.set_previous(sent_);
-      part.set_follows_loss(true);
+      part.clear_previous();
     }
     send(std::move(*record.mutable_prices()));
   }
@@ -269,7 +150,6 @@ bool SiteUplink::may_give_up_on_gap() {
 void SiteUplink::send(wire::SitePrices prices) {
   sent_ = prices.part().number();
   gap_since_.reset();
-  prices.mutable_part()->set_log(log_.identity());
   wire::Message message;
   *message.mutable_site()->mutable_prices() = std::move(prices);
   wire::Frame frame = wire::encode(message);
@@ -285,17 +165,11 @@ void SiteUplink::inform_leader() {
   const wire::Settings& own = committed_.is_started() ? committed_.settings() : cluster_.settings;
   if (receipt.settings().step_s() != own.step_s()) return;
   leader_->propose(cluster_.own_settings(receipt.settings()));
-  for (const std::string& line : receipt.lost_lines()) leader_->restore_line(line);
   leader_->note_elsewhere({to_version(receipt.others_passed()), receipt.others_timely()});
 }
 
-bool SiteUplink::is_refused() const {
-  return known_as_ != 0 && log_.identity() != 0 && known_as_ != log_.identity();
-}
-
 bool SiteUplink::has_room() const {
-  return target_ && log_.identity() != 0 && !is_refused() &&
-         gateways_[target_->gateway].backlog_bytes() < kMaxBacklogBytes;
+  return target_ && gateways_[target_->gateway].backlog_bytes() < kMaxBacklogBytes;
 }
 
 std::string SiteUplink::describe() const {

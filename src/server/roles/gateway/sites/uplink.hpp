@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -12,9 +11,7 @@
 #include "log/replicated_log.hpp"
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/ledger.hpp"
-#include "roles/gateway/sites/line_marks.hpp"
 #include "runtime/gateway_dialers.hpp"
-#include "wire/roster.hpp"
 
 namespace comove {
 
@@ -26,7 +23,6 @@ namespace comove {
 /// cut off or held back needs only its disk. It is in one of these states:
 ///
 ///     unlinked     no gateway of the main log has said that it leads
-///     refused      the main log knows another log of this site, and is sent nothing
 ///     catching up  the log has parts after `sent_`, and is read a page at a time
 ///     in step      each part is sent as it is committed
 ///
@@ -50,12 +46,6 @@ class SiteUplink {
   /// What retention must keep, since the main log may lack it.
   log::Mark keep_from() const { return {kPriceStream, acknowledged_}; }
 
-  /// Why no line may open, or empty text. The main log could not name a site that it does not know.
-  std::string obstacle() const;
-
-  /// Asks the main log where the line stands, and is to be called again until it does not wait.
-  Admission admit(const wire::OpenLine& request);
-
   /// For the gateway's status.
   std::string describe() const;
 
@@ -67,28 +57,15 @@ class SiteUplink {
     bool operator==(const Target&) const = default;
   };
 
-  /// A producer that waits for its line's hold and mark.
-  struct Arrival {
-    std::uint64_t run = 0;
-    std::uint64_t ticket = 0;
-    Instant asked_at;
-    std::optional<wire::LineMark> mark;
-  };
-
   Dialer::Handlers add_gateway(std::size_t rank);
   void take_receipt(std::size_t gateway, const wire::SiteReceipt& receipt);
   void retarget();
   void tick();
-  void add_marks(wire::SitePulse& pulse);
-  void release_wanted(wire::SitePulse& pulse);
-  std::uint64_t own_ticket(const std::string& name) const;
-  void take_mark(const wire::LineMark& mark);
   void catch_up();
   void take_page(const log::ReadResult& page);
   void send(wire::SitePrices prices);
   void inform_leader();
   bool may_give_up_on_gap();
-  bool is_refused() const;
   bool has_room() const;
 
   Env& env_;
@@ -106,14 +83,6 @@ class SiteUplink {
   std::optional<Instant> gap_since_;
   Instant read_again_at_;
   Instant level_at_;  ///< When the main log last had all that the site had committed.
-  /// The log of this site that the main log last said it knows.
-  wire::LogIdentity known_as_ = 0;
-  std::map<std::string, Arrival> arrivals_;  ///< By line.
-  /// As each gateway has last said. Those of the latest target count, since a deposed leader's may
-  /// arrive after them.
-  std::array<wire::LineHolds, wire::kMaxSeats> holds_;
-  std::size_t last_target_ = 0;
-  Instant marks_due_at_;
   std::string trouble_ = "no gateway has answered";
 
   GatewayDialers gateways_;

@@ -1,0 +1,91 @@
+#include "view/single_step.hpp"
+
+#include <algorithm>
+
+#include "view/fit.hpp"
+
+namespace comove {
+namespace {
+
+/// The members of one task. It is fixed, so that sums do not depend on the crew.
+constexpr std::size_t kTaskMembers = 512;
+
+/// A stretch of places that a group may rest on.
+struct Stretch {
+  std::size_t width = 0;
+  /// With less than this share of the group's common variance it cannot be what holds it up.
+  double least_share = 0;
+  /// The group rests on it if it keeps less than this of its correlation without it.
+  double kept_share = 0;
+};
+
+/// Tries the stretch in which the members moved most together. `common` is the sum of their series.
+std::optional<Version> rests_on(const Stretch& stretch, const Window& window,
+                                std::span<const std::span<const std::int32_t>> members,
+                                std::span<const double> common, double mean_correlation,
+                                Crew& crew) {
+  const std::size_t width = stretch.width;
+  std::size_t loudest = 0;
+  double most = 0;
+  double running = 0;
+  for (std::size_t t = 0; t < common.size(); ++t) {
+    running += common[t] * common[t] - (t >= width ? common[t - width] * common[t - width] : 0);
+    if (running > most) {
+      most = running;
+      loudest = t;
+    }
+  }
+  if (most < stretch.least_share * dot(common, common)) return std::nullopt;
+
+  const std::size_t first = loudest - std::min(loudest, width - 1);
+  const auto without_stretch = [&](auto& kept, const auto& whole) {
+    kept.assign(whole.begin(), whole.begin() + static_cast<std::ptrdiff_t>(first));
+    kept.insert(kept.end(), whole.begin() + static_cast<std::ptrdiff_t>(loudest + 1),
+                whole.begin() + window.length());
+  };
+  std::vector<double> whole_market;
+  for (const Place& place : window.places())
+    whole_market.push_back(static_cast<double>(place.market));
+  std::vector<double> market;
+  without_stretch(market, whole_market);
+  Fit all(market);
+  std::vector<Fit> parts((members.size() + kTaskMembers - 1) / kTaskMembers, all);
+  crew.for_each(parts.size(), [&](std::size_t task) {
+    const auto rest = members.subspan(task * kTaskMembers);
+    std::vector<std::int32_t> returns;
+    for (const auto member : rest.first(std::min(kTaskMembers, rest.size()))) {
+      without_stretch(returns, member);
+      parts[task].add(returns);
+    }
+  });
+  for (const Fit& part : parts) all.join(part);
+  const double left = all.mean_correlation();
+  const bool rests =
+      left < window.threshold_e4() / 1e4 && left < stretch.kept_share * mean_correlation;
+  if (!rests) return std::nullopt;
+  // A jump fills only part of the width, and is named by its first place that is not quiet.
+  std::size_t start = first;
+  while (start < loudest && 4.0 * width * common[start] * common[start] < most) ++start;
+  return window.places()[start].version;
+}
+
+}  // namespace
+
+std::optional<Version> find_single_step(const Window& window,
+                                        std::span<const std::span<const std::int32_t>> members,
+                                        std::span<const double> together, double mean_correlation,
+                                        Crew& crew) {
+  // A misprint is in two one-step returns, there and back, and each is in `horizon` of the view's.
+  const Stretch step{window.view().horizon() + 1, 0.1, 2.0 / 3};
+  // An opening bell rings on for a few steps. Any group loses much without its five loudest in a
+  // short window, so it must lose nearly all.
+  const Stretch echo{step.width + 3, 0.5, 1.0 / 3};
+  if (2 * step.width >= window.length() || members.size() < 2) return std::nullopt;
+  const auto common = together.first(window.length());
+  const std::optional<Version> found =
+      rests_on(step, window, members, common, mean_correlation, crew);
+  if (found || 4 * echo.width > window.length()) return found;
+  return rests_on(echo, window, members, common, mean_correlation, crew);
+}
+
+}  // namespace comove

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "log/storage/key_index.hpp"
+#include "log/storage/segment.hpp"
+
+namespace comove::log {
+
+/// The sealed segments: a run of committed entries without holes. Whatever creates or removes one
+/// runs on a single lane, so such changes reach the disk in the order in which they were decided.
+class Archive {
+ public:
+  /// Takes stock of the sealed segments among `names`. A missing one counts as damaged.
+  Archive(Env& env, const Folder& folder, const std::vector<SegmentName>& names);
+
+  /// The position before the first entry, and that of the last. Equal if there is no segment.
+  Position base() const { return base_; }
+  Position last() const { return segments_.empty() ? base_ : *segments_.back().name.last; }
+
+  const KeyIndex& keys() const { return keys_; }
+  /// The last index of each segment that needs repair.
+  const std::set<Index>& damaged() const { return damaged_; }
+  std::uint64_t bytes() const { return bytes_; }
+
+  /// The segment that holds `index`, or null.
+  const SealedSegment* find(Index index) const;
+
+  /// Reads the part of `selection` that is in the segment where it starts. Notes any damage.
+  void read(Selection selection, std::function<void(SegmentRead)> done);
+
+  /// Seals the open segment that holds `entries` and follows last(), retrying until that works.
+  void seal(const SegmentName& name, Entries entries);
+  bool is_sealing() const { return sealing_ != nullptr; }
+
+  /// When the segment that holds `index` was sealed, if there is one and that is known.
+  std::optional<UnixNanos> sealed_at(Index index) const;
+  /// The same for the oldest segment of known age. One of unknown age before it is no younger.
+  std::optional<UnixNanos> oldest_sealed_at() const;
+
+  /// Starts to remove the oldest segment. There must be one, and is_removing() must be false.
+  void drop_oldest();
+  bool is_removing() const { return removing_; }
+
+  /// Forgets every segment, and calls `done` once no earlier work can touch their files.
+  void forget(Position base, std::function<void()> done);
+
+  /// For rewriting a damaged segment: work that is posted while find() returns it cannot race with
+  /// its removal.
+  Lane& upkeep_lane() { return *upkeep_lane_; }
+  void repaired(SealedSegment segment);
+
+  /// Takes in a stored segment, if it ends at base().
+  void prepend(SealedSegment segment);
+
+ private:
+  struct Sealing {
+    SegmentName name;
+    Entries entries;
+    /// Set once the file has its new name.
+    std::optional<SealedSegment> sealed;
+  };
+
+  void add(SealedSegment segment);
+  /// Keep the totals and indexes in step with `segments_`.
+  void count(const SealedSegment& segment);
+  void discount(const SealedSegment& segment);
+  void try_seal();
+  void try_remove(const SegmentName& name);
+  SealedSegment* find(const SegmentName& name);
+
+  Env& env_;
+  const Folder& folder_;
+  Position base_;
+  std::deque<SealedSegment> segments_;
+  KeyIndex keys_;
+  std::set<Index> damaged_;
+  std::uint64_t bytes_ = 0;
+  std::shared_ptr<Sealing> sealing_;
+  bool removing_ = false;
+  Handle seal_retry_;
+  Handle remove_retry_;
+  std::unique_ptr<Lane> read_lane_;
+  std::unique_ptr<Lane> upkeep_lane_;
+};
+
+}  // namespace comove::log

@@ -1,1 +1,0 @@
-comove_test(figures comove::round)
