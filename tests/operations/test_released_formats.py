@@ -4,12 +4,15 @@ To add a release, which takes ten minutes, run this from `tests`:
 COMOVE_BINARY=ITS_BINARY python3 -m operations.test_released_formats operations/released/VERSION
 
 A folder named VERSION-aged takes twenty. Its oldest quotes have been thinned away, which leaves
-history files, and one of its gateways has been replaced.
+history files, and one of its gateways has been replaced. From 0.4.0 on, a folder has a site with a
+declared line, and each of its logs has twins.
 """
 
+import itertools
 import json
 import re
 import shutil
+import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -17,6 +20,7 @@ from pathlib import Path
 import pytest
 
 from support import LocalCluster, json_lines, wait_for
+from support.cluster import BINARY
 from support.small_market import BANKS, ENERGY, LONERS, START, write_prices
 
 RELEASES = sorted((Path(__file__).parent / "released").iterdir())
@@ -25,6 +29,9 @@ SYMBOLS = len(ENERGY + BANKS + LONERS)
 SEALED = "*/segment-*-*.*"
 # A changed roster names its gateways' ports, so an aged cluster always runs on this block.
 AGED_PORT = 19_300
+# The seconds that each line carries in a folder with a site. Those from 40 on are not recorded.
+SITE_LINE = {"east": [24, 25, 35, 36]}
+TWINS = {"nyse": [22, 23, 30, 31, 32, 40], "east-twins": [26, 27, 33, 34, 41]}
 
 
 def is_aged(release):
@@ -35,12 +42,37 @@ def recorded_s(release):
     return 70 if is_aged(release) else 40
 
 
-def feed(cluster, first_s, end_s):
+def has_site(release):
+    return release.name >= "0.4.0"
+
+
+def send_as_twin(cluster, line, header, rows):
+    """Sends the line's rows from its very first, as a twin that has come back does."""
+    quotes = [
+        (row.split(",")[0], *quote)
+        for second, row in enumerate(rows) if second in TWINS[line]
+        for quote in zip(header.strip().split(",")[1:], row.strip().split(",")[1:])
+    ]
+    text = "".join(f"{n},{','.join(quote)}\n" for n, quote in enumerate(quotes, 1))
+    flags = f"feed - --follow --numbered --twin day --line {line} --cluster {cluster.file}"
+    sent = subprocess.run([BINARY, *flags.split()], input="seq,time,symbol,price\n" + text,
+                          text=True, stderr=subprocess.PIPE, timeout=120)
+    # Format 3 does not say which numbers a run has, so no copy of one can be acknowledged.
+    if sent.returncode != 0:
+        recorded = SYMBOLS * sum(second < 40 for second in TWINS[line])
+        assert f"no longer knows which numbers below {recorded + 1} " in sent.stderr
+        assert f"the cluster refused {recorded} quotes" in sent.stderr
+
+
+def feed(cluster, first_s, end_s, line="default"):
     """Sends those seconds of a market of long ago, and returns the last one's results."""
     prices = write_prices(cluster.folder / "prices.csv", (ENERGY, BANKS), LONERS, end_s)
     header, *rows = prices.read_text().splitlines(keepends=True)
-    prices.write_text("".join([header, *rows[first_s:]]))
-    cluster.run("feed", prices)
+    if line in TWINS:
+        send_as_twin(cluster, line, header, rows)
+    else:
+        prices.write_text("".join([header, *rows[first_s:]]))
+        cluster.run("feed", prices, "--line", line)
     paths = [f"/v1/results/{START + end_s}?view={view}" for view in VIEWS]
     wait_for(lambda: all(cluster.get(path)[0] == 200 for path in paths))
     return [json.loads(cluster.get(path)[1]) for path in paths]
@@ -54,8 +86,9 @@ def replayed(cluster, view, last):
 def observe(cluster, release):
     """What users can see of the recorded seconds. Either kind of folder has 40 s of quotes."""
     last = START + recorded_s(release)
-    quotes = cluster.run("export", "quotes").stdout.splitlines()
-    seen = {"quotes": quotes[: 1 + 40 * SYMBOLS], "digests": {}, "history": {}}
+    header, *quotes = cluster.run("export", "quotes").stdout.splitlines()
+    quotes = [quote for quote in quotes if int(quote.split(",")[0]) < last * 10**9]
+    seen = {"quotes": [header, *quotes], "digests": {}, "history": {}}
     for view in VIEWS:
         seen["digests"][view] = replayed(cluster, view, last)
         status, body = cluster.get(f"/v1/results?from={START}&to={last}&view={view}")
@@ -114,9 +147,21 @@ def test_a_released_cluster_opens_whole_and_goes_on(release, lost, tmp_path):
 def test_a_released_checkpoint_stands_in_for_dropped_segments(release, tmp_path):
     with restore(release, tmp_path, SEALED) as cluster:
         wait_for(lambda: all(node["ready"] for node in cluster.nodes("gateway")))
-        versions = {node["version"] for node in cluster.nodes("gateway")}
-        assert versions == {START + recorded_s(release)}
+        expected = {(None, START + recorded_s(release))}
+        if has_site(release):
+            expected.add(("east", START + SITE_LINE["east"][-1] + 1))
+        assert {(node["site"], node["version"]) for node in cluster.nodes("gateway")} == expected
         assert "threshold = 0.6" in cluster.run("settings").stdout
+
+
+@pytest.mark.parametrize("release", filter(has_site, RELEASES), ids=lambda path: path.name)
+@pytest.mark.parametrize("lost", ["nothing", "*/checkpoint"])
+def test_released_twins_come_back_and_store_nothing_twice(release, lost, tmp_path):
+    expected = json.loads((release / "expected.json").read_text())
+    with restore(release, tmp_path, lost) as cluster:
+        feed_in_turns(cluster, release, 40, 42)
+        quotes = cluster.run("export", "quotes").stdout.splitlines()
+        assert len(quotes) == len(expected["quotes"]) + 2 * SYMBOLS
 
 
 def replace_gateway(cluster, number, port, folder):
@@ -142,22 +187,36 @@ def edit(cluster, old, new):
     cluster.file.write_text(text.replace(old, new, 1))
 
 
+def feed_in_turns(cluster, release, first_s, end_s):
+    """As feed(), with each second on the line that carries it."""
+    def line_of(second):
+        lines = (SITE_LINE | TWINS).items() if has_site(release) else ()
+        return next((line for line, seconds in lines if second in seconds), "default")
+
+    for line, turn in itertools.groupby(range(first_s, end_s), line_of):
+        seconds = list(turn)
+        results = feed(cluster, seconds[0], seconds[-1] + 1, line)
+    return results
+
+
 def record(folder, release):
     flags = "--searchers 1 --window 20 --min-moves 5 --view slow,horizon=2,market_neutral"
+    if has_site(release):
+        flags += " --site east --line east"
     start_s = recorded_s(release) - 40
     with LocalCluster(folder, *flags.split(), port=AGED_PORT if start_s else None) as cluster:
         if is_aged(release):
             feed(cluster, 0, start_s)
             wait_for(lambda: len(list(folder.glob(SEALED))) == 3, seconds=700)
         for first_s, end_s in ((0, 22), (22, 24), (24, 26)):
-            feed(cluster, start_s + first_s, start_s + end_s)
+            feed_in_turns(cluster, release, start_s + first_s, start_s + end_s)
         edit(cluster, "threshold = 0.5", "threshold = 0.6")
         cluster.run("settings", "--apply")
-        feed(cluster, start_s + 26, start_s + 30)
-        sealed = len(list(folder.glob(SEALED)))
-        wait_for(lambda: len(list(folder.glob(SEALED))) == sealed + 3, seconds=700)
-        feed(cluster, start_s + 30, start_s + 35)
-        feed(cluster, start_s + 35, start_s + 40)
+        feed_in_turns(cluster, release, start_s + 26, start_s + 30)
+        sealed = len(list(folder.glob(SEALED))) + len(cluster.nodes("gateway"))
+        wait_for(lambda: len(list(folder.glob(SEALED))) == sealed, seconds=700)
+        feed_in_turns(cluster, release, start_s + 30, start_s + 35)
+        feed_in_turns(cluster, release, start_s + 35, start_s + 40)
         if not is_aged(release):
             seen = observe(cluster, release)
     if is_aged(release):
