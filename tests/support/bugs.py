@@ -1,0 +1,24 @@
+"""How a test shows a bug that is still open."""
+
+import contextlib
+
+import pytest
+
+
+class Breach(AssertionError):
+    """A promise was broken, as opposed to a test that could not set itself up."""
+
+
+def known_bug(name, always=True):
+    """Marks a test that fails by `promised`. If it `always` does, a fix must remove the mark."""
+    return pytest.mark.xfail(reason=f"known bug {name}", strict=always,
+                             raises=Breach if always else None)
+
+
+@contextlib.contextmanager
+def promised():
+    """Holds the assertions that state the promise."""
+    try:
+        yield
+    except AssertionError as failure:
+        raise Breach(*failure.args) from failure
