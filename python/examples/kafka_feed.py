@@ -42,8 +42,10 @@ def relay(partition: int, feed: comove.Feed, offset: int) -> None:
         cursor = message.offset() + 1
         try:
             quote = json.loads(message.value())
-            feed.send(quote["symbol"], quote["bid"], quote["ask"],
-                      time_ns=quote["ts"], cursor=cursor)
+            symbol, bid, ask, ts = (quote[key] for key in ("symbol", "bid", "ask", "ts"))
+            if ask is None or ts is None:  # send() would take the bid, or the present time.
+                raise ValueError("its ask or its ts is null")
+            feed.send(symbol, bid, ask, time_ns=ts, cursor=cursor)
         except (KeyError, TypeError, ValueError) as fault:
             if message.value() is not None:  # A tombstone is no fault.
                 logging.warning("partition %d, offset %d: %r", partition, cursor - 1, fault)

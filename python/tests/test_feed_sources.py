@@ -181,6 +181,21 @@ def test_the_kafka_example_keeps_partitions_abreast_and_passes_over_tombstones(c
     assert {int(row["version"]) - int(row["ts"]) // 10**9 for row in stored(cluster)} == {1}
 
 
+def test_the_kafka_example_warns_of_a_null_and_makes_nothing_up_for_it(cluster):
+    kafka, command = kafka_example(cluster)
+    quote = {"ts": START_NS, "symbol": "A", "bid": 1, "ask": 1}
+    for change in [*({key: None} for key in quote), {"bid": 2, "ask": 2}]:
+        kafka.produce("quotes", json.dumps(quote | change), partition=0)
+    kafka.flush(60)
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as relay:
+        try:
+            wait_for(lambda: 2 in stored_bids(cluster))
+        finally:
+            relay.kill()
+        assert relay.stderr.read().count("WARNING:root:partition 0") == len(quote)
+    assert stored_bids(cluster) == [2]
+
+
 def test_the_kafka_example_resumes_from_the_stored_offset(cluster):
     kafka, command = kafka_example(cluster)
     bid = 0

@@ -75,6 +75,53 @@ def test_every_shape_of_frame_replays_alike():
     assert none.empty and none.columns.tolist() == groups.columns.tolist()[:len(none.columns)]
 
 
+def test_a_date_and_a_time_of_day_are_one_time_as_kdb_gives_them():
+    long = long_form(closes())
+    utc = long.ts.dt.tz_convert(None) + pd.Timedelta(7, "ns")
+    expected = replay(long.assign(ts=utc.dt.tz_localize("UTC"))).digest.tolist()
+    kdb = pd.DataFrame({"date": utc.dt.normalize(), "time": utc - utc.dt.normalize(),
+                        "sym": long.symbol.str.encode("utf-8"), "price": long.price})
+    for frame, flags in (
+        (kdb, {}),
+        (kdb.set_index("date"), {}),
+        (kdb.set_index(["date", "sym", "time"]), {}),
+        (kdb.set_index("time").rename_axis(index=None), {}),
+        (kdb.assign(time=utc.dt.time), {}),
+        (kdb.drop(columns="date"), {"date": "2022-02-11"}),
+    ):
+        groups = comove.replay(frame, zone="UTC", binary=BINARY, **SETTINGS, **flags)
+        assert expected and groups.digest.tolist() == expected
+    with pytest.warns(UserWarning, match="1 row with no time"):
+        replay(kdb.assign(time=kdb.time.mask(kdb.index == 5)))
+    with pytest.raises(comove.FrameError, match="is not a time"):
+        replay(kdb.assign(time=-kdb.time))
+
+
+@pytest.mark.parametrize("name", ["date", "Trade Date", "Datum", None])
+def test_an_index_of_dates_goes_with_a_column_of_times(name):
+    long = long_form(closes())
+    utc = long.ts.dt.tz_convert(None)
+    expected = replay(long).digest.tolist()
+    dated = long.drop(columns="ts").set_index(utc.dt.normalize().rename(name))
+    for heading, times in (
+        ("time", utc.dt.strftime("%H:%M:%S")),
+        ("TIME_M", utc.dt.strftime("%H:%M:%S.%f")),
+        ("Time", (utc - utc.dt.normalize()).dt.total_seconds()),
+        ("timestamp", utc),
+    ):
+        frame = dated.assign(**{heading: times.to_numpy()})
+        unit = "s" if heading == "Time" else None
+        groups = comove.replay(frame, zone="UTC", time_unit=unit, binary=BINARY, **SETTINGS)
+        assert expected and groups.digest.tolist() == expected
+
+
+@pytest.mark.parametrize("kind", ["float64", "float32", "object", "category"])
+def test_a_number_is_the_same_symbol_in_a_piece_that_holds_it_as_a_float(kind):
+    long = long_form(closes().set_axis(range(7200, 7212), axis="columns"))
+    floats = long.assign(symbol=long.symbol.astype("float64").astype(kind))
+    assert replay(floats).members.tolist() == replay(long).members.tolist() != []
+
+
 def test_tickers_may_be_spelled_like_fields():
     wide = closes().rename(columns={"V": "LOW", "W": "OPEN"})
     assert {"LOW", "OPEN"} <= set(replay(wide).members.iloc[0])
@@ -216,7 +263,7 @@ def test_fetched_groups_name_the_lines_whose_quotes_came_late(tmp_path):
             comove.send_frame(feed, wide.iloc[180:181, :1])
             comove.send_frame(feed, wide.iloc[190:])
         groups = comove.fetch_groups(cluster.file, "2022-02-11", zone=ZONE)
-    assert (groups.late_quotes.iloc[0], groups.late_quotes.iloc[-1]) == ({}, {"bars": 1})
+    assert (groups.late_quotes.iloc[0], groups.late_quotes.iloc[-1]) == (None, {"bars": 1})
     assert groups.missing_lines.iloc[-1] == []
 
 
@@ -238,6 +285,18 @@ def arrow_python():
         create = ["micromamba", "create", "--yes", "--channel", "conda-forge"]
         subprocess.run([*create, "--prefix", python.parents[1], *packages], check=True)
     return python
+
+
+def test_a_frame_of_groups_is_saved_as_parquet(tmp_path, arrow_python):
+    long_form(closes()).to_csv(tmp_path / "quotes.csv", index=False)
+    save = (
+        "import comove, pandas; quotes = pandas.read_csv('quotes.csv', keep_default_na=False);"
+        f"groups = comove.replay(quotes, binary={str(BINARY)!r}, **{SETTINGS});"
+        "groups.to_parquet('groups.parquet');"
+        "print(*pandas.read_parquet('groups.parquet').digest)"
+    )
+    saved = subprocess.check_output([arrow_python, "-c", save], cwd=tmp_path, text=True)
+    assert saved.split() == replay(closes()).digest.tolist() != []
 
 
 def send_parquet(python, cluster, folder, quotes):

@@ -2,6 +2,7 @@
 
 import os
 import ssl
+import stat
 import tomllib
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
@@ -67,7 +68,7 @@ class Cluster:
                 gateways=tuple(_addresses(document, "gateway", "port")),
                 publishers=tuple(_addresses(document, "publisher", "http_port")),
                 step_s=document.get("settings", {}).get("step", 1),
-                authority=files["authority"].read_text() if files else "",
+                authority=_read_authority(files["authority"]) if "credentials" in document else "",
                 feed_token=_read_token(files.get("feed_token")),
                 view_token=_read_token(files.get("view_token")),
                 sites=tuple(_read_site(document, table) for table in document.get("sites", ())),
@@ -120,5 +121,19 @@ def _addresses(
                     yield Address(host, table[port_key] + offset)
 
 
+def _read_authority(file: Path) -> str:
+    """Empty text would mean a plain cluster, and the tokens would go out unencrypted."""
+    text = file.read_text()
+    try:
+        ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(cadata=text)
+    except (ssl.SSLError, ValueError, TypeError):
+        raise ValueError(f"{file} is not PEM") from None
+    return text
+
+
 def _read_token(file: Path | None) -> str:
-    return file.read_text().strip() if file and os.access(file, os.R_OK) else ""
+    if not file or not os.access(file, os.R_OK):
+        return ""
+    if os.name == "posix" and file.stat().st_mode & stat.S_IRWXO:
+        raise ValueError(f"{file} is open to every user; run: chmod o= {file}")
+    return file.read_text().strip()

@@ -2,13 +2,13 @@
 
 import asyncio
 import contextlib
+import functools
 import operator
 import os
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator, Sized
+from collections.abc import Callable, Iterable, Sized
 from types import TracebackType
-from typing import TypeVar
 
 from comove.cluster import Cluster, as_cluster
 from comove.error import Error
@@ -16,16 +16,7 @@ from comove.line import Line, Phase
 from comove.outbox import BATCH_QUOTES, MAX_BATCH_QUOTES, Totals
 from comove.publishers import AwaitedResults
 from comove.pulse import Basis
-from comove.values import Cursor, Price, to_cursor, to_nanos, to_time
-
-_Value = TypeVar("_Value")
-
-
-def _listed(column: Iterable[_Value]) -> list[_Value]:
-    """An array's tolist() gives plain numbers, which are much faster than its own."""
-    if isinstance(column, str):
-        raise TypeError(f"a column has a value for each quote, and {column!r} is one value")
-    return list(column.tolist() if hasattr(column, "tolist") else column)
+from comove.values import Cursor, Price, listed, to_cursor, to_nanos, to_prices, to_time
 
 
 def _check_columns(columns: list[Sized | None], times_ns: list[int] | None, cursor: bytes) -> None:
@@ -73,9 +64,10 @@ class Feed:
         if not cluster.gateways:
             raise Error("the cluster has no gateway")
         self._line = Line(cluster, line, history or every_version, every_version, twin)
-        self._outbox = self._line.outbox
+        self._inbox, self._outbox = self._line.inbox, self._line.outbox
+        self._process = os.getpid()
         self._max_unacked = max_unacked
-        self._patience_s = patience_s
+        self._patience_s = min(patience_s, threading.TIMEOUT_MAX)
         self._failure = ""
         self._awaited = AwaitedResults(cluster) if every_version else None
         self._loop = asyncio.new_event_loop()
@@ -86,9 +78,8 @@ class Feed:
     def stored_cursor(self) -> bytes:
         """Waits until the line is open, and returns the last cursor that an earlier run stored, or
         b"". A producer that continues its source from there leaves no gap and repeats nothing."""
-        with self._line.changed:
-            self._wait(lambda: self._line.stored_cursor is not None)
-            return self._line.stored_cursor or b""
+        self._wait(lambda: self._line.stored_cursor is not None)
+        return self._line.stored_cursor or b""
 
     def stored_number(self) -> int:
         """Waits until the line is open, and returns the last number that twins had stored by then,
@@ -99,8 +90,8 @@ class Feed:
     def note_gap(self) -> None:
         """For a twin that has missed a part of its source: there may be quotes before the next that
         it sends. The line waits a little for another twin to bring them."""
-        with self._line.changed:
-            self._outbox.note_gap()
+        with self._lock():
+            self._put(self._outbox.note_gap)
 
     def step_s(self) -> int:
         """Waits until the line is open, and returns the cluster's step."""
@@ -128,17 +119,19 @@ class Feed:
         ask_nanos = bid_nanos if ask is None else to_nanos(ask)
         given = None if time_ns is None else to_time(time_ns)
         place = b"" if cursor is None else to_cursor(cursor)
-        with self._line.changed:
-            self._await_room()
-            numbers = None if number is None else [operator.index(number)]
+        numbers = None if number is None else [operator.index(number)]
+        self._wait(self._has_room)
+        with self._inbox.lock:
+            self._require_open()
+            self._outbox.check_symbols((symbol,))
             self._check_numbers(numbers, given is not None)
-            if self._outbox.add(symbol, given or time.time_ns(), bid_nanos, ask_nanos, place):
-                self._wake()
-            if self._outbox.twin and numbers:
-                self._outbox.twin.add(numbers)
-            self._line.pulse.note_quotes(time.monotonic(), Basis.SOURCE if given else Basis.CLOCK)
-            if self._awaited and given:
-                self._awaited.note([given])
+            stamp = given or time.time_ns()
+
+            def take() -> None:
+                self._outbox.add(symbol, stamp, bid_nanos, ask_nanos, place)
+                self._note_quotes([given] if given else None, numbers)
+
+            self._put(take, 1, numbers)
 
     def send_many(
         self,
@@ -158,11 +151,11 @@ class Feed:
         # Quotes that are yet to be stamped cannot be older than a heartbeat that goes meanwhile.
         is_by_clock = times_ns is None and self._line.pulse.basis is Basis.CLOCK
         with contextlib.nullcontext() if is_by_clock else self.holding_quotes():
-            names = _listed(symbols)
-            bid_nanos = list(map(to_nanos, _listed(bids)))
-            ask_nanos = bid_nanos if asks is None else list(map(to_nanos, _listed(asks)))
-            stamps = None if times_ns is None else list(map(operator.index, _listed(times_ns)))
-            own = None if numbers is None else list(map(operator.index, _listed(numbers)))
+            names = listed(symbols)
+            bid_nanos = to_prices(bids)
+            ask_nanos = bid_nanos if asks is None else to_prices(asks)
+            stamps = None if times_ns is None else list(map(operator.index, listed(times_ns)))
+            own = None if numbers is None else list(map(operator.index, listed(numbers)))
             self.send_billionths(names, bid_nanos, ask_nanos, stamps, cursor, own)
 
     def send_billionths(
@@ -178,7 +171,7 @@ class Feed:
         place = b"" if cursor is None else to_cursor(cursor)
         _check_columns([names, bids, asks, numbers], stamps, place)
         distinct = dict.fromkeys(names)
-        with self._line.changed:
+        with self._lock():
             self._require_open()
             self._outbox.check_symbols(distinct)
             if names:
@@ -188,43 +181,38 @@ class Feed:
         for first in range(0, max(len(names), bool(place)), size):
             rows = slice(first, first + size)
             times = None if stamps is None else stamps[rows]
-            own = [] if numbers is None else numbers[rows]
+            own = None if numbers is None else numbers[rows]
             self._add_batch(names[rows], times, bids[rows], asks[rows], place, own)
 
     def heartbeat(self, time_ns: int) -> None:
         """Vouches that no quote stamped earlier is to come, so windows up to it close at once."""
         time_ns = to_time(time_ns)
-        with self._line.changed:
+        with self._lock():
             self._require_open()
-            self._outbox.marks = self._outbox.marks._replace(heartbeat_ns=time_ns)
+            self._put(functools.partial(self._take_heartbeat, time_ns))
             self._loop.call_soon_threadsafe(self._line.urgent.set)
-            self._wake()
 
     def go_live(self) -> None:
         """Ends the history. Call it once the quotes sent have caught up with their source."""
-        with self._line.changed:
+        with self._lock():
             if self._line.phase is Phase.HISTORY:
-                self._line.phase = Phase.LIVE
-                self._outbox.marks = self._outbox.marks._replace(live=True)
-                self._line.pulse.basis = Basis.UNKNOWN
+                self._put(self._take_live)
 
     def flush(self) -> Totals:
         """Waits until the line is open, and all that was sent is either durable or refused."""
-        with self._line.changed:
-            sent = self._outbox.sent
-            self.stored_cursor()
-            self._wait(lambda: self._outbox.receipt.through >= sent)
-            return self._outbox.totals()
+        sent = self.totals().sent
+        self.stored_cursor()
+        self._wait(lambda: self._outbox.receipt.through >= sent)
+        return self.totals()
 
     def finish(self) -> Totals:
         """Ends the line cleanly, waits until that is durable, and closes the feed. With
         `every_version` it then waits for the results, so that they can be fetched at once."""
         try:
-            with self._line.changed:
+            with self._lock():
                 self._line.phase = Phase.ENDING
-                self._outbox.marks = self._outbox.marks._replace(ends=True)
-                self._wake()
-                self._wait(lambda: self._outbox.receipt.ended)
+                self._put(self._take_end)
+            self._wait(lambda: self._outbox.receipt.ended)
         finally:
             self.close()
         if self._awaited:
@@ -233,14 +221,17 @@ class Feed:
 
     def close(self) -> None:
         """Drops what is unacknowledged. Without finish(), the line then counts as missing."""
-        with self._line.changed:
+        if os.getpid() != self._process:
+            return
+        with self._inbox.lock:
             if not self._failure:
                 self._loop.call_soon_threadsafe(self._task.cancel)
         self._thread.join()
 
     def totals(self) -> Totals:
-        with self._line.changed:
-            return self._outbox.totals()
+        with self._lock():
+            totals = self._outbox.totals()
+            return Totals(totals.sent + self._inbox.quotes(), totals.acked, totals.refused)
 
     def __enter__(self) -> "Feed":
         return self
@@ -262,15 +253,15 @@ class Feed:
             try:
                 runner.get_loop().run_until_complete(self._task)
             except (Exception, asyncio.CancelledError) as error:
-                with self._line.changed:
+                with self._inbox.lock:
                     self._failure = str(error) or "the feed is closed"
-                    self._line.changed.notify_all()
+                    self._inbox.ring()
 
     def _check_numbers(self, numbers: list[int] | None, has_times: bool) -> None:
         if self._outbox.twin:
             if numbers is None or not has_times:
                 raise ValueError("a twin gives each quote its source's number and time")
-            self._outbox.twin.check(numbers)
+            self._outbox.twin.check(numbers, self._inbox.last_number())
         elif numbers is not None:
             raise ValueError("only a twin numbers its quotes: give the feed a `twin` name")
 
@@ -281,57 +272,81 @@ class Feed:
         bids: list[int],
         asks: list[int],
         cursor: bytes,
-        numbers: list[int],
+        numbers: list[int] | None,
     ) -> None:
-        with self._line.changed:
-            self._await_room()
-            if twin := self._outbox.twin:
-                twin.check(numbers)  # Another thread may have sent meanwhile.
+        self._wait(self._has_room)
+        with self._inbox.lock:
+            self._require_open()
+            if numbers:
+                self._check_numbers(numbers, True)  # Another thread may have sent meanwhile.
             stamps = times_ns or [time.time_ns()] * len(symbols)
-            self._outbox.add_columns(symbols, stamps, bids, asks, cursor)
-            if twin:
-                twin.add(numbers)
-            if self._awaited and times_ns:
-                self._awaited.note(times_ns)
-            if symbols:
-                basis = Basis.SOURCE if times_ns else Basis.CLOCK
-                self._line.pulse.note_quotes(time.monotonic(), basis)
-            self._wake()
 
-    @contextlib.contextmanager
-    def holding_quotes(self) -> Iterator[None]:
+            def take() -> None:
+                self._outbox.add_columns(symbols, stamps, bids, asks, cursor)
+                if symbols:
+                    self._note_quotes(times_ns, numbers)
+
+            self._put(take, len(symbols), numbers)
+
+    def holding_quotes(self) -> contextlib.AbstractContextManager[bool]:
         """Meanwhile the line neither says that it is idle nor vouches for its clock."""
-        with self._line.changed:
-            self._line.held_callers += 1
-        try:
-            yield
-        finally:
-            with self._line.changed:
-                self._line.held_callers -= 1
+        with self._lock():
+            return self._inbox.hold()
+
+    def _lock(self) -> contextlib.AbstractContextManager[bool]:
+        """A fork copies the lock as it stands, and not the thread that would release it."""
+        if os.getpid() != self._process:
+            raise Error("this Feed belongs to the process that made it: after a fork, make another")
+        return self._inbox.lock
 
     def _has_room(self) -> bool:
-        return self._outbox.sent - self._outbox.receipt.through < self._max_unacked
-
-    def _await_room(self) -> None:
-        if not self._has_room():
-            self._wait(self._has_room)
-        self._require_open()
+        sent = self._outbox.sent + self._inbox.quotes()
+        return sent - self._outbox.receipt.through < self._max_unacked
 
     def _require_open(self) -> None:
         if self._failure or self._line.phase is Phase.ENDING:
             raise Error(self._failure or "the line has ended")
 
-    def _wake(self) -> None:
-        if not self._failure:
+    def _put(
+        self, call: Callable[[], None], quotes: int = 0, numbers: list[int] | None = None
+    ) -> None:
+        if self._inbox.put(call, quotes, numbers[-1] if numbers else 0) and not self._failure:
             self._loop.call_soon_threadsafe(self._line.work.set)
 
     def _wait(self, done: Callable[[], bool]) -> None:
         """A caller that waits here is not reading its source, where quotes may be piling up."""
-        while not done():
+        while bell := self._bell_unless(done):
+            with self.holding_quotes():
+                has_rung = bell.acquire(timeout=max(self._patience_s, 0))
+                self._line.pulse.note_held(time.monotonic())
+            if not has_rung:
+                raise Error(f"no acknowledgement in {self._patience_s} s: {self._line.trouble}")
+
+    def _bell_unless(self, done: Callable[[], bool]) -> "threading.Lock | None":
+        with self._lock():
+            if done():
+                return None
             if self._failure:
                 raise Error(self._failure)
-            with self.holding_quotes():
-                has_changed = self._line.changed.wait(self._patience_s)
-                self._line.pulse.note_held(time.monotonic())
-            if not has_changed:
-                raise Error(f"no acknowledgement in {self._patience_s} s: {self._line.trouble}")
+            return self._inbox.bell()
+
+    # The rest run on the feed's thread.
+
+    def _note_quotes(self, given_ns: list[int] | None, numbers: list[int] | None) -> None:
+        if self._outbox.twin and numbers:
+            self._outbox.twin.add(numbers)
+        self._line.pulse.note_quotes(time.monotonic(), Basis.SOURCE if given_ns else Basis.CLOCK)
+        if self._awaited and given_ns:
+            self._awaited.note(given_ns)
+
+    def _take_heartbeat(self, time_ns: int) -> None:
+        self._outbox.marks = self._outbox.marks._replace(heartbeat_ns=time_ns)
+
+    def _take_live(self) -> None:
+        if not self._outbox.marks.live:
+            self._line.phase = max(self._line.phase, Phase.LIVE)
+            self._outbox.marks = self._outbox.marks._replace(live=True)
+            self._line.pulse.basis = Basis.UNKNOWN
+
+    def _take_end(self) -> None:
+        self._outbox.marks = self._outbox.marks._replace(ends=True)

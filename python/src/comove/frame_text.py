@@ -5,40 +5,75 @@ value is spelled once, and NumPy lays out the rows: a column's text is a matrix 
 for each cell, padded with zeros that are dropped at the end.
 """
 
+import re
 from collections.abc import Iterable
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
+
+from comove.values import narrow_floats_as_text
 
 if TYPE_CHECKING:
     from pandas import DataFrame
 
 CELLS_AT_ONCE = 1_000_000
+_DATE = frozenset({"date", "tradedate", "dtyyyymmdd", "day"})
+"""The headings under which the program looks for the day of a time."""
 
 
-def write_frames(pieces: Iterable["DataFrame"], file: Path) -> "DataFrame | None":
-    """Writes the pieces under one header, and returns the first."""
-    first = None
+def write_frames(pieces: Iterable["DataFrame"], file: Path) -> str | None:
+    """Writes the pieces under one header. Returns the heading of the time, if the index is that."""
+    header, time_heading, has_days = b"", None, False
     with file.open("wb") as text:
         for piece in pieces:
-            if first is None:
-                first = piece
-                text.write(_header(piece))
-            elif _header(piece) != _header(first):
+            if not header:
+                has_days = _index_has_days(piece)
+                time_heading = None if has_days else _index_heading(piece)
+            if has_days and _DATE.isdisjoint(map(_key, [piece.index.name, *piece.columns])):
+                piece = piece.rename_axis(index="date")
+            if not header:
+                text.write(header := _header(piece))
+            elif _header(piece) != header:
                 raise ValueError("the pieces of a table must all have the same columns")
+            has_clock = _has_clock(piece)
             rows = max(CELLS_AT_ONCE // (1 + piece.shape[1]), 1000)
             for start in range(0, len(piece), rows):
                 part = piece.iloc[start:start + rows]
                 columns = [*map(part.index.get_level_values, _levels(part))]
                 columns += [column for _, column in part.items()]
-                text.write(_rows(columns))
-    return None if first is None else first.iloc[:0]
+                text.write(_rows(columns, has_clock))
+    return time_heading
 
 
-def time_heading(frame: "DataFrame | None") -> str | None:
+def _index_heading(frame: "DataFrame") -> str | None:
     """An index of datetimes is the time, whatever its name, unless a column is headed ts."""
-    if frame is None or frame.index.dtype.kind != "M" or frame.columns.nlevels > 1:
+    if frame.index.dtype.kind != "M" or frame.columns.nlevels > 1:
         return None
     return None if "ts" in frame.columns else str(frame.index.name or "ts")
+
+
+def _index_has_days(frame: "DataFrame") -> bool:
+    """Whether the index holds only the dates of times that are in a column."""
+    index = frame.index
+    if index.dtype.kind != "M" or frame.columns.nlevels > 1:
+        return False
+    return index.dropna().is_normalized and _has_clock(frame.iloc[:0].reset_index(drop=True))
+
+
+def _has_clock(frame: "DataFrame") -> bool:
+    """Whether a column may hold times of day. Floats under a name in capitals are a ticker's."""
+    levels = [(frame.index.names[i], frame.index.get_level_values(i).dtype) for i in _levels(frame)]
+    return any(
+        dtype.kind == "m" or (_is_time(name) and not (dtype.kind == "f" and str(name).isupper()))
+        for name, dtype in [*levels, *frame.dtypes.items()]
+    )
+
+
+def _is_time(heading: object) -> bool:
+    return bool(re.search("time|^(ts|tsrecv|tsevent|windowstart|epoch)$", _key(heading)))
+
+
+def _key(heading: object) -> str:
+    return re.sub("[^a-z0-9]", "", str(heading).lower())
 
 
 def _levels(frame: "DataFrame") -> list[int]:
@@ -57,37 +92,51 @@ def _header(frame: "DataFrame") -> bytes:
         rows = [[""] * len(_levels(frame)) + [*columns.get_level_values(level)]
                 for level in range(columns.nlevels)]
     else:
-        unnamed = {"M": "" if "ts" in columns else "ts"}
+        unnamed = {"M": "" if "ts" in columns else "ts", "m": "" if "time" in columns else "time"}
         rows = [[index.names[level] or unnamed.get(index.get_level_values(level).dtype.kind, "")
                  for level in _levels(frame)] + [*columns]]
     return b"".join(b",".join(map(_cell, row)) + b"\n" for row in rows)
 
 
-def _rows(columns: list[Any]) -> Any:
+def _rows(columns: list[Any], has_clock: bool) -> Any:
     import numpy
 
     comma = numpy.full((len(columns[0]), 1), ord(","), numpy.uint8)
-    rows = numpy.hstack([part for column in columns for part in (*_text(column), comma)])
+    rows = numpy.hstack([part for column in columns for part in (*_text(column, has_clock), comma)])
     rows[:, -1] = ord("\n")
     return rows[rows != 0]
 
 
-def _text(column: Any) -> list[Any]:
+def _text(column: Any, has_clock: bool) -> list[Any]:
     import numpy
     import pandas
 
     if column.dtype.kind == "M":
-        return _times(pandas.DatetimeIndex(column))
+        times = pandas.DatetimeIndex(column)
+        is_date = has_clock and _key(column.name) in _DATE
+        if is_date and times.tz is None and times.dropna().is_normalized:
+            places, days = pandas.factorize(times)
+            return [_spread(days.strftime("%Y-%m-%d"), places)]
+        return _times(times)
+    if column.dtype.kind == "m":
+        return _clocks(pandas.TimedeltaIndex(column))
+    # One missing value makes floats of a piece's whole numbers, and 7203.0 is not the symbol 7203.
+    # A price keeps its point, by which the program tells Databento's two forms apart.
+    is_price = re.search("px|price|bid|ask|open|high|low|close", _key(column.name))
     try:
         places, values = pandas.factorize(column)
     except TypeError:  # Its cells are lists or the like.
         places, values = pandas.factorize(column.astype(str))
     if column.dtype.kind == "f" and column.dtype.itemsize < 8:
-        # A float32 stands for its own shortest form: widened, 412.1 would be 412.100006.
-        return [_spread(numpy.asarray(values, "float32").astype(str), places)]
-    if column.dtype.kind in "iuf":
-        return [_spread(map(repr, values.tolist()), places)]
-    return [_spread(map(_cell, values.tolist()), places)]
+        # factorize() may have widened them.
+        texts = narrow_floats_as_text(numpy.asarray(values, f"f{column.dtype.itemsize}")).tolist()
+    elif column.dtype.kind in "iuf":
+        texts = list(map(repr, values.tolist()))
+    else:
+        cells = (int(cell) if isinstance(cell, float) and cell.is_integer() and not is_price
+                 else cell for cell in values.tolist())
+        return [_spread(map(_cell, cells), places)]
+    return [_spread(texts if is_price else (text.removesuffix(".0") for text in texts), places)]
 
 
 def _times(times: Any) -> list[Any]:
@@ -99,8 +148,7 @@ def _times(times: Any) -> list[Any]:
     seconds, nanos = numpy.divmod(local.view("int64"), 10**9)
     places, values = pandas.factorize(seconds)
     parts = [_spread((f"{text}." for text in values.astype("datetime64[s]").astype(str)), places)]
-    for unit in (10**6, 10**3, 1):
-        parts.append(_spread(map("{:03}".format, range(1000)), nanos // unit % 1000))
+    parts += _nine_digits(nanos)
     if times.tz is not None:
         offsets = (local - times.tz_convert(None).to_numpy("datetime64[ns]")).view("int64")
         places, values = pandas.factorize(offsets // (60 * 10**9))
@@ -110,6 +158,25 @@ def _times(times: Any) -> list[Any]:
     for part in parts:
         part[times.isna()] = 0
     return parts
+
+
+def _clocks(spans: Any) -> list[Any]:
+    """As times of day. The program refuses one that is negative or too long, if it reads it."""
+    import numpy
+    import pandas
+
+    seconds, nanos = numpy.divmod(spans.to_numpy("timedelta64[ns]").view("int64"), 10**9)
+    places, values = pandas.factorize(seconds)
+    clocks = (f"{s // 3600:02}:{s // 60 % 60:02}:{s % 60:02}." for s in values.tolist())
+    parts = [_spread(clocks, places), *_nine_digits(nanos)]
+    for part in parts:
+        part[spans.isna()] = 0
+    return parts
+
+
+def _nine_digits(nanos: Any) -> list[Any]:
+    thousand = [*map("{:03}".format, range(1000))]
+    return [_spread(thousand, nanos // unit % 1000) for unit in (10**6, 10**3, 1)]
 
 
 def _spread(texts: Iterable[str | bytes], places: Any) -> Any:

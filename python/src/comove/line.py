@@ -5,7 +5,6 @@ import contextlib
 import enum
 import logging
 import secrets
-import threading
 import time
 from dataclasses import dataclass, field
 from weakref import WeakKeyDictionary
@@ -14,6 +13,7 @@ from comove.cluster import Cluster
 from comove.error import Error
 from comove.feed_pb2 import Batch, FeedMessage, Leadership, OpenLine, Receipt
 from comove.hedge import Hedge
+from comove.inbox import Inbox
 from comove.leader_link import LeaderLink
 from comove.link import Link
 from comove.message_pb2 import Message
@@ -61,25 +61,23 @@ class Line:
     says, the LeaderLink finds the ways to send it by, and the Hedge decides when one way is not
     enough. This is the conversation that joins them.
 
-    run() has an event loop to itself. Other threads may use the public attributes while they hold
-    `changed`, which is notified at each receipt.
+    run() has an event loop to itself. Other threads may read the public attributes while they hold
+    the inbox's lock, and change them through the inbox, which rings at each receipt.
     """
 
     def __init__(
         self, cluster: Cluster, name: str, history: bool, every_version: bool, twin: str = ""
     ) -> None:
-        self.changed = threading.Condition()
+        self.inbox = Inbox()
         self.outbox = Outbox(is_twin=bool(twin))
         self.pulse = Pulse()
         self.phase = Phase.HISTORY if history else Phase.LIVE
-        self.held_callers = 0
-        """How many calls are under way that keep their thread from reading its source."""
         self.stored_cursor: bytes | None = None
         """What earlier runs left. It is known once any leader has confirmed this one."""
         self.stored_number = 0
         self.trouble = "no gateway has answered"
         self.work = asyncio.Event()
-        """To be set, on the loop, when the outbox has something new."""
+        """To be set, on the loop, when the inbox or the outbox has something new."""
         self.urgent = asyncio.Event()
         """To be set as well if that is a heartbeat, which does not wait to share a batch."""
         self._request = OpenLine(line=name, run=secrets.randbits(64) | 1, history=history,
@@ -142,7 +140,7 @@ class Line:
         self._status, self.trouble = status, trouble
 
     def _take_receipt(self, link: Link, receipt: Receipt) -> None:
-        with self.changed:
+        with self.inbox.lock:
             acked, sent = self.outbox.unacknowledged_numbers()
             if not self._floors[link] <= receipt.through <= sent:
                 raise Error(f"the gateway has {receipt.through} quotes of this run, but {acked} "
@@ -168,17 +166,18 @@ class Line:
                 log.warning("%s of quotes %d to %d were refused: %s",
                             "some" if refused.stored else "all",
                             refused.first, refused.last, refused.reason)
-        with self.changed:
+        with self.inbox.lock:
             self.outbox.take_receipt(receipt)
             if self.stored_cursor is None:
                 self.stored_cursor, self.stored_number = receipt.cursor, receipt.stored_number
-            self.changed.notify_all()
+            self.inbox.ring()
 
     async def _pump(self) -> None:
         while True:
             self.work.clear()
             self.urgent.clear()
-            with self.changed:
+            with self.inbox.lock:
+                self.inbox.drain()
                 routes = self._routes_in_use()
                 ready = [route for route in routes if not route.link.is_backed_up()]
                 batches = [self.outbox.next_batch(route.position) for route in ready]
@@ -222,7 +221,7 @@ class Line:
     def _take_idle(self) -> Batch | None:
         """Idleness is true only of one moment, so it is judged as the batch is sent."""
         was_due, self._idle_is_due = self._idle_is_due, False
-        if was_due and not self.held_callers and self.pulse.is_idle(time.monotonic()):
+        if was_due and not self.inbox.is_held() and self.pulse.is_idle(time.monotonic()):
             return Batch(first=self.outbox.next_number(), idle=True)
         return None
 
@@ -230,10 +229,12 @@ class Line:
         while True:
             await self._await_beat()
             # Quotes are stamped under this lock too, so none is older than an earlier heartbeat.
-            with self.changed:
+            with self.inbox.lock:
+                if self.inbox.drain():  # A caller may have been stopped before it woke the loop.
+                    self.work.set()
                 now, clock_ns = time.monotonic(), time.time_ns()
                 self.pulse.beat(now)
-                if self.phase is not Phase.LIVE or self.held_callers:
+                if self.phase is not Phase.LIVE or self.inbox.is_held():
                     continue
                 if self.pulse.take_heartbeat(now, clock_ns):
                     self.outbox.marks = self.outbox.marks._replace(heartbeat_ns=clock_ns)

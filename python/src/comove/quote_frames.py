@@ -18,7 +18,7 @@ from typing import TYPE_CHECKING
 
 from comove.error import Error
 from comove.feed import Feed
-from comove.frame_text import time_heading, write_frames
+from comove.frame_text import write_frames
 from comove.outbox import Totals
 from comove.result_frames import groups_frame
 from comove.values import Cursor
@@ -89,8 +89,7 @@ def _run(
     """Returns what the program prints, and makes a warning of whatever else it has to say."""
     with tempfile.TemporaryDirectory(prefix="comove-") as folder:
         file = Path(folder) / ".csv"  # With no name, which would be taken for a symbol.
-        first = write_frames(pieces, file)
-        flags = {"separator": ",", "time_column": time_heading(first)} | flags
+        flags = {"separator": ",", "time_column": write_frames(pieces, file)} | flags
         try:
             done = subprocess.run([binary, command, file, *_arguments(flags)], capture_output=True)
         except FileNotFoundError:

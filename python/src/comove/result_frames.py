@@ -62,6 +62,8 @@ def groups_frame(results: Iterable[Document], zone: str = "UTC") -> "DataFrame":
     def rows() -> Iterator[Document]:
         for result in results:
             shared = {key: result[key] for key in GROUP_COLUMNS if key in result}
+            # Parquet has no type for a column of empty dicts.
+            shared["late_quotes"] = result.get("late_quotes") or None
             for rank, group in enumerate(result["groups"], 1):
                 yield shared | group | {"rank": rank, "size": len(group["members"])}
 

@@ -23,8 +23,9 @@ class TwinNumbers:
         self._refusing = Receipt()  # The newest that had the run's refusals.
         self._own_through = self._own_refused = 0
 
-    def check(self, numbers: Sequence[int]) -> None:
-        for before, number in itertools.pairwise([self.last, *numbers]):
+    def check(self, numbers: Sequence[int], queued: int = 0) -> None:
+        """`queued` is the last number that is on its way to add(), if any."""
+        for before, number in itertools.pairwise([queued or self.last, *numbers]):
             if not before < number <= MAX_NUMBER:
                 raise ValueError("a twin's numbers must rise from 1 and stay below 2**63, but "
                                  f"{number} follows {before}")

@@ -1,11 +1,15 @@
 """Checks what a caller sends, and turns it into the protocol's integers and bytes."""
 
+import array
+import decimal
 import operator
 import re
+from collections.abc import Iterable
 from decimal import Decimal
+from typing import Any, TypeVar
 
 Price = float | int | Decimal | str
-"""Text and decimals are cut after nine places. A float stands for its shortest decimal form."""
+"""A float stands for its shortest decimal form. Every price is cut after nine places."""
 Cursor = bytes | str | int
 """A place in a source. Text is stored as UTF-8, and a number as its decimal digits."""
 
@@ -16,12 +20,46 @@ LIMIT = 1 << 62
 EARLIEST_NS = 10**16
 """26 April 1970. Any time up to the year 2286 is less than this in microseconds."""
 
+_CUTTING = decimal.Context(prec=30, rounding=decimal.ROUND_DOWN, Emin=-30, Emax=30, clamp=0,
+                           traps=[decimal.InvalidOperation, decimal.Overflow])
+"""The thread's own context is the caller's, and may round to any precision."""
+
+_Value = TypeVar("_Value")
+
+
+def listed(column: Iterable[_Value]) -> list[_Value]:
+    """An array's tolist() gives plain numbers, which are much faster than its own."""
+    if isinstance(column, str):
+        raise TypeError(f"a column has a value for each quote, and {column!r} is one value")
+    return list(column.tolist() if hasattr(column, "tolist") else column)
+
+
+def narrow_floats_as_text(column: Any) -> Any:
+    """The texts of an array of floats with under 64 bits, or None for any other column. Each stands
+    for its own shortest form: widened, a float32 412.1 would be 412.100006."""
+    if not hasattr(column, "__array__") and not isinstance(column, array.array):
+        return None
+    try:
+        import numpy
+    except ImportError:
+        return None
+    # To NumPy, an array of pandas' Float32 is one of objects.
+    values = numpy.asarray(column, getattr(getattr(column, "dtype", None), "numpy_dtype", None))
+    return values.astype(str) if values.dtype.kind == "f" and values.itemsize < 8 else None
+
+
+def to_prices(column: Iterable[Price]) -> list[int]:
+    texts = narrow_floats_as_text(column)
+    return list(map(to_nanos, listed(column if texts is None else texts)))
+
 
 def to_nanos(price: Price) -> int:
     try:
-        if isinstance(price, float) and abs(price) < 1e6:  # Here a float resolves a billionth.
-            return round(price * 1e9)
-        nanos = int(Decimal(str(price)).scaleb(9))
+        # Here a float resolves a billionth, so whole billionths that give it are its shortest form.
+        if isinstance(price, float) and abs(price) < 1e6:
+            if (nanos := round(price * 1e9)) / 1e9 == price:
+                return nanos
+        nanos = int(Decimal(str(price), _CUTTING).scaleb(9, _CUTTING))
     except (ArithmeticError, ValueError):
         nanos = LIMIT
     if abs(nanos) >= LIMIT:
