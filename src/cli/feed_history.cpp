@@ -9,7 +9,7 @@
 #include <mutex>
 #include <ranges>
 
-#include "feeding/result_watch.hpp"
+#include "client/result_watch.hpp"
 #include "market/price_book.hpp"
 #include "wire/settings.hpp"
 
@@ -34,8 +34,14 @@ class Milestones {
       return quote.time < open_from && is_usable(quote, max_spread_e4_);
     });
     const std::lock_guard lock(mutex_);
+    if (quotes_ == 0 && !quotes.empty()) first_ = first_version(quotes.front().time, {}, step_);
     quotes_ += quotes.size();
     if (last != backwards.end()) quotes_through_[first_version(last->time, {}, step_)] = quotes_;
+  }
+
+  Version first() const {
+    const std::lock_guard lock(mutex_);
+    return first_;
   }
 
   /// The last version that is to have a result, or 0.
@@ -56,6 +62,7 @@ class Milestones {
   std::uint32_t max_spread_e4_;
   mutable std::mutex mutex_;
   std::uint64_t quotes_ = 0;
+  Version first_;
   std::map<Version, std::uint64_t> quotes_through_;
 };
 
@@ -93,7 +100,7 @@ class ProgressLine {
 void feed_history(const SendFlags& flags, const Cluster& cluster, const wire::Head& head,
                   QuoteSource& source, feeding::Schedule schedule, std::uint64_t quotes) {
   schedule.pace = feeding::Pace::kResults;
-  if (!feeding::ResultWatch::is_allowed(cluster)) {
+  if (!ResultWatch::is_allowed(cluster)) {
     spdlog::info("without the view token this cannot see results, and ends once all is stored");
     return send_to_cluster(flags, cluster, source, schedule);
   }
@@ -105,9 +112,9 @@ void feed_history(const SendFlags& flags, const Cluster& cluster, const wire::He
     ProgressLine progress{milestones, quotes};
     Version last_result;
     {
-      feeding::ResultWatch results{cluster, [&](Version reached) { progress.show(reached); }};
+      ResultWatch results{cluster, [&](Version reached) { progress.show(reached); }};
       pacer.run(stop);
-      last_result = results.wait_for(milestones.last(), stop);
+      last_result = results.wait_for(milestones.first(), milestones.last(), stop);
     }
     progress.clear();
     if (last_result == Version{}) return;

@@ -4,7 +4,6 @@ import contextlib
 import http.client
 import itertools
 import json
-import logging
 import ssl
 import time
 from typing import Any
@@ -15,8 +14,6 @@ from comove.error import Error
 
 Document = dict[str, Any]
 PATIENCE_S = 30
-
-log = logging.getLogger("comove")
 
 
 class Publishers:
@@ -66,34 +63,38 @@ class AwaitedResults:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self._step_ns = cluster.step_s * 10**9
-        self._newest_ns = 0
+        self._span_ns: list[int] = []
 
     def note(self, times_ns: list[int]) -> None:
         """A window that has yet to close is left out, since that may take a whole step."""
         open_from = time.time_ns() // self._step_ns * self._step_ns
-        self._newest_ns = max([self._newest_ns, *filter(open_from.__gt__, times_ns)])
+        if times := [*self._span_ns, *filter(open_from.__gt__, times_ns)]:
+            self._span_ns = [min(times), max(times)]
 
     def wait(self) -> None:
-        """Until every view has a result after the newest quote. The quotes are safe whatever comes
-        of it, so results that stand still or cannot be seen are only a warning."""
+        """Until every view has a result after the newest quote. Raises Error if they stand still,
+        or no publisher answers."""
         cluster = self._cluster
         may_see = cluster.publishers and (cluster.view_token or not cluster.authority)
-        if not self._newest_ns or not may_see:
+        if not self._span_ns or not may_see:
             return
         try:
             with contextlib.closing(Publishers(cluster)) as publishers:
                 for view in publishers.get("cluster", {})["views"]:
                     self._wait_for(publishers, view["name"])
         except Error as error:
-            log.warning("the quotes are stored, but their results may not be: %s", error)
+            raise Error(f"the quotes are stored, but not all results are in: {error}") from None
 
     def _wait_for(self, publishers: Publishers, view: str) -> None:
+        step = self._cluster.step_s
+        first, last = ((time_ns // self._step_ns + 1) * step for time_ns in self._span_ns)
         reached, moved_at = 0, time.monotonic()
-        while (last := publishers.get("range", {"view": view})["last"] or 0) * 10**9 <= (
-            self._newest_ns
-        ):
-            if last != reached:
-                reached, moved_at = last, time.monotonic()
+        while (extent := publishers.get("range", {"view": view}))["in_force"]:
+            if (newest := extent["last"] or 0) >= last:
+                return
+            if newest != reached:
+                reached, moved_at = newest, time.monotonic()
             elif time.monotonic() - moved_at > PATIENCE_S:
-                raise Error(f"view {view} has stood at version {last} for {PATIENCE_S} s")
+                raise Error(f"view {view} has stood still for {PATIENCE_S} s, and versions "
+                            f"{max(first, newest + step)} to {last} have none yet")
             time.sleep(0.05)

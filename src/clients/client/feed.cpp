@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <condition_variable>
 #include <mutex>
 #include <optional>
@@ -10,7 +11,11 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "client/result_watch.hpp"
+#include "market/prices.hpp"
+#include "market/quote_codec.hpp"
 #include "system/system_env.hpp"
+#include "wire/settings.hpp"
 
 namespace comove {
 
@@ -67,6 +72,7 @@ class Feed::Worker {
             std::string_view cursor) {
     check_send(options_, symbols_.size(), quotes, cursor);
     check_numbers(options_, last_number_, quotes.size(), numbers);
+    if (options_.every_version) await_results_of(quotes);
     std::unique_lock lock(mutex_);
     wait(lock, [&] { return sent_ == state_.through || !is_full(); });
     if (state_.ended) throw Error("the line has ended, and takes no more quotes");
@@ -93,6 +99,13 @@ class Feed::Worker {
          [&] { return state_.ended || (!and_ended && state_.open && state_.through == sent_); });
     lock.unlock();
     return totals();
+  }
+
+  void wait_for_results() {
+    if (oldest_ > newest_ || !ResultWatch::is_allowed(cluster_)) return;
+    const std::chrono::seconds step = wire::step_of(cluster_.settings);
+    ResultWatch(cluster_).wait_for(first_version(oldest_, {}, step),
+                                   first_version(newest_, {}, step));
   }
 
   bool has_ended() {
@@ -134,6 +147,17 @@ class Feed::Worker {
     std::optional<std::string> stored_cursor;
     std::uint64_t stored_number = 0;
   };
+
+  /// A window that has yet to close is left out, since that may take a whole step.
+  void await_results_of(std::span<const Quote> quotes) {
+    const std::chrono::seconds step = wire::step_of(cluster_.settings);
+    const UnixNanos open_from = first_version(std::chrono::system_clock::now(), {}, step) - step;
+    for (const Quote& quote : quotes) {
+      if (quote.time < kEarliestStamp || quote.time >= open_from) continue;
+      oldest_ = std::min(oldest_, quote.time);
+      newest_ = std::max(newest_, quote.time);
+    }
+  }
 
   bool is_full() const { return sent_ - state_.through >= options_.max_unacked; }
 
@@ -253,6 +277,9 @@ class Feed::Worker {
   // The caller's thread's.
   SymbolNumbers symbols_;
   std::uint64_t last_number_ = 0;
+  /// Of the quotes whose results finish() waits for.
+  UnixNanos oldest_ = UnixNanos::max();
+  UnixNanos newest_;
 
   std::mutex mutex_;
   std::condition_variable changed_;
@@ -312,9 +339,15 @@ void Feed::go_live() { worker_->then(&FeedClient::go_live); }
 
 Feed::Totals Feed::flush() { return worker_->wait_until_acked(false); }
 
-Feed::Totals Feed::finish() {
+Feed::Totals Feed::end() {
   worker_->then(&FeedClient::end);
   return worker_->wait_until_acked(true);
+}
+
+Feed::Totals Feed::finish() {
+  const Totals totals = end();
+  worker_->wait_for_results();
+  return totals;
 }
 
 Feed::Totals Feed::totals() const { return worker_->totals(); }

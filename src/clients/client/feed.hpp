@@ -67,6 +67,10 @@ class Feed {
   Totals flush();
 
   /// Ends the line cleanly, and waits until that is durable.
+  Totals end();
+
+  /// The same. With `every_version` it then waits for the results, if it holds a token that may
+  /// read them, and throws Error if they stand still for 30 s.
   Totals finish();
 
   Totals totals() const;

@@ -75,7 +75,7 @@ void Pacer::run(const std::stop_token& stop) {
       send_on_arrival();
       break;
   }
-  feed_.finish();
+  feed_.end();
 }
 
 bool Pacer::keep_waiting() {
@@ -164,7 +164,7 @@ void Pacer::skip_to(const Bookmark& stored) {
   is_skipping_ = false;
   if (stop_.stop_requested()) return;
   if (keeper_.bookmark() != stored) {
-    feed_.finish();
+    feed_.end();
     throw Error(
         "the line has stored {} quotes of a file that began as this one does, but this one does "
         "not go on with the same quotes: it was edited, cut short, read with other flags or given "

@@ -86,9 +86,10 @@ wire::Frame published_frame(wire::Cliques cliques, Instant now) {
   return wire::encode(message);
 }
 
-wire::Frame snapshot_request_frame(const std::string& view) {
+wire::Frame snapshot_request_frame(const std::string& view, Version again_from) {
   wire::Message message;
   message.mutable_farm()->mutable_snapshot_request()->set_view(view);
+  message.mutable_farm()->mutable_snapshot_request()->set_again_from(count(again_from));
   return wire::encode(message);
 }
 

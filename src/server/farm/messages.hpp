@@ -27,7 +27,7 @@ std::vector<Clique> unpack_cliques(const wire::Cliques& message);
 
 wire::Frame report_frame(wire::Cliques cliques, std::uint32_t searchers);
 wire::Frame published_frame(wire::Cliques cliques, Instant now);
-wire::Frame snapshot_request_frame(const std::string& view);
+wire::Frame snapshot_request_frame(const std::string& view, Version again_from = {});
 /// `update` is as it was afterwards, but for its start.
 wire::Frame update_frame(wire::GraphUpdate& update, Instant started_at, Instant now);
 

@@ -53,6 +53,10 @@ void StripeFeed::restart(const std::string& view) {
   ask_for_snapshots(view, *found);
 }
 
+void StripeFeed::ask_again(const std::string& view, Version version) {
+  for (const Copy& copy : copies_) copy.dialer->send(snapshot_request_frame(view, version));
+}
+
 bool StripeFeed::is_connected() const {
   std::set<std::uint32_t> linked;
   for (const Copy& copy : copies_) {

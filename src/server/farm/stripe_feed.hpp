@@ -35,6 +35,10 @@ class StripeFeed {
   /// checked on arrival from then on, so that a copy which sends malformed ones loses its link.
   void restart(const std::string& view);
 
+  /// Asks for the graphs from `version` on once more. Only history that is `in_turn` can come
+  /// again.
+  void ask_again(const std::string& view, Version version);
+
   /// Whether some copy of every stripe is linked.
   bool is_connected() const;
 

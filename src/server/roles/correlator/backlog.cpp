@@ -34,9 +34,10 @@ WindowPtr Backlog::take() {
   return window;
 }
 
-bool Backlog::rewind() {
-  if (history_.size() <= windows_.size()) return false;
-  windows_ = history_;
+bool Backlog::rewind(Version from) {
+  const auto first = std::ranges::lower_bound(history_, from, {}, &Window::version);
+  if (history_.end() - first <= std::ssize(windows_)) return false;
+  windows_.assign(first, history_.end());
   return true;
 }
 

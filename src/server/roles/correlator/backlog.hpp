@@ -28,8 +28,9 @@ class Backlog {
   WindowPtr take();
 
   /// Takes back the newest windows of history that is to be browsed, whose results may not all be
-  /// in yet. Returns false, and does nothing, if there are none that have been taken.
-  bool rewind();
+  /// in yet, but none before `from`. Returns false, and does nothing, if none of those has been
+  /// taken.
+  bool rewind(Version from = {});
 
   std::size_t size() const { return windows_.size(); }
 

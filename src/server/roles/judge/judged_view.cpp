@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/error.hpp"
@@ -18,6 +19,8 @@ constexpr std::size_t kMaxOpen = wire::kMaxInTurnAhead + 8;
 constexpr Duration kBacklogPace = 300ms;
 /// Until then the machine is busy with the other views, and with the screens.
 constexpr Duration kPrepareDelay = 100ms;
+/// Within this time another judge has usually decided a version whose graph this one has missed.
+constexpr Duration kAskAgainPeriod = 1s;
 
 }  // namespace
 
@@ -157,6 +160,11 @@ std::optional<GraphName> JudgedView::next_graph() {
     const auto open = open_.find(graph.version);
     return open == open_.end() || open->second.window->id() != graph.window_id;
   });
+  const Version turn = next_in_turn();
+  const bool has_later =
+      std::erase_if(ready, [&](GraphName each) { return each.version > turn; }) > 0;
+  const bool has_turn = !ready.empty() && ready.back().version == turn;
+  note_lacking(has_later && !has_turn ? turn : Version{});
   if (ready.empty()) return std::nullopt;
 
   const Version committed = proposals_.committed();
@@ -177,9 +185,29 @@ std::optional<GraphName> JudgedView::next_graph() {
   return graph;
 }
 
+/// The version that the log will take no result beyond, or the greatest if there is none.
+Version JudgedView::next_in_turn() const {
+  const Version decided = std::max(version(), court_.log.closed_until(name_));
+  Version next = Version::max();
+  for (const auto& [each, open] :
+       std::views::reverse(open_) | std::views::take(wire::kMaxInTurnAhead)) {
+    if (each <= decided || !open.window->step().in_turn()) break;
+    next = each;
+  }
+  return next;
+}
+
+void JudgedView::note_lacking(Version version) {
+  if (std::exchange(lacking_, version) == version) return;
+  ask_again_.reset();
+  if (version == Version{}) return;
+  ask_again_ = env_.every(kAskAgainPeriod, [=, this] { court_.graphs.ask_again(name_, version); });
+}
+
 void JudgedView::move(GraphName graph) {
   const Instant start = env_.now();
-  const WindowPtr window = open_.at(graph.version).window;
+  const Open open = open_.at(graph.version);
+  const WindowPtr& window = open.window;
   open_.erase(open_.begin(), open_.upper_bound(graph.version));
   waiting_since_ = open_.empty() ? std::nullopt : std::optional(start);
   const std::uint32_t searchers = reports_.move_to(graph.version);
@@ -200,6 +228,7 @@ void JudgedView::move(GraphName graph) {
         if (*failure) {
           spdlog::warn("view {}: {}; starting again from snapshots", name_, (*failure)->what());
           court_.graphs.restart(name_);
+          if (open.window->step().in_turn()) open_.emplace(graph.version, open);
         } else if (graph.version > version()) {
           return decide(searchers);
         }

@@ -91,6 +91,8 @@ class JudgedView {
 
   void advance_rear();
   std::optional<GraphName> next_graph();
+  Version next_in_turn() const;
+  void note_lacking(Version version);
   void move(GraphName graph);
   void decide(std::uint32_t searchers);
   void check(wire::Result result);
@@ -130,6 +132,9 @@ class JudgedView {
   Rear rear_ = Rear::kIdle;
   Round round_;
   UnixNanos graph_at_;
+  /// The version in turn whose graph has not come though a later one has, or 0.
+  Version lacking_;
+  Handle ask_again_;
 
   std::unique_ptr<Lane> front_lane_;
   std::unique_ptr<Lane> rear_lane_;

@@ -12,21 +12,23 @@
 #include "runtime/dialer.hpp"
 #include "system/system_env.hpp"
 
-namespace comove::feeding {
+namespace comove {
 
 /// Follows, on a thread of its own, the newest version for which every view has a result.
 class ResultWatch {
  public:
   /// `on_progress` is called on that thread, whenever the version has risen.
-  ResultWatch(const Cluster& cluster, std::function<void(Version)> on_progress);
+  explicit ResultWatch(const Cluster& cluster, std::function<void(Version)> on_progress = {});
   ~ResultWatch();
 
   /// Whether a client of this cluster holds a token that may read results.
   static bool is_allowed(const Cluster& cluster);
 
-  /// Waits until the results have reached `version` or a stop is requested, and returns how far
-  /// they are. Throws Error if they stand still for `patience`.
-  Version wait_for(Version version, const std::stop_token& stop, Duration patience = 30s);
+  /// Waits until the results have reached `last` or a stop is requested, and returns how far they
+  /// are. If they stand still for `patience`, it throws an Error that names the versions from
+  /// `first` on that lack theirs.
+  Version wait_for(Version first, Version last, const std::stop_token& stop = {},
+                   Duration patience = 30s);
 
  private:
   void ask_to_follow();
@@ -34,6 +36,8 @@ class ResultWatch {
   void receive(const wire::ArchiveMessage& message);
 
   std::function<void(Version)> on_progress_;
+
+  std::chrono::seconds step_;
 
   std::mutex mutex_;
   std::condition_variable_any changed_;
@@ -46,4 +50,4 @@ class ResultWatch {
   std::thread thread_;
 };
 
-}  // namespace comove::feeding
+}  // namespace comove

@@ -1,4 +1,4 @@
-#include "feeding/result_watch.hpp"
+#include "client/result_watch.hpp"
 
 #include <algorithm>
 #include <ranges>
@@ -6,11 +6,13 @@
 
 #include "base/error.hpp"
 #include "wire/roster.hpp"
+#include "wire/settings.hpp"
 
-namespace comove::feeding {
+namespace comove {
 
 ResultWatch::ResultWatch(const Cluster& cluster, std::function<void(Version)> on_progress)
     : on_progress_(std::move(on_progress)),
+      step_(wire::step_of(cluster.settings)),
       env_(cluster.credentials),
       gateway_(env_, cluster.addresses(RoleKind::kGateway),
                cluster.hello("feed", wire::Hello::READ),
@@ -59,22 +61,23 @@ void ResultWatch::receive(const wire::ArchiveMessage& message) {
   const std::lock_guard lock(mutex_);
   if (reached <= reached_) return;
   reached_ = reached;
-  on_progress_(reached);
+  if (on_progress_) on_progress_(reached);
   changed_.notify_all();
 }
 
-Version ResultWatch::wait_for(Version version, const std::stop_token& stop, Duration patience) {
+Version ResultWatch::wait_for(Version first, Version last, const std::stop_token& stop,
+                              Duration patience) {
   std::unique_lock lock(mutex_);
-  while (reached_ < version) {
+  while (reached_ < last) {
     const Version before = reached_;
     if (changed_.wait_for(lock, stop, patience, [&] { return reached_ > before; })) continue;
     if (stop.stop_requested()) break;
     throw Error(
-        "the quotes are stored, but results have stood still for {:.0f} s, short of version {}; "
-        "`comove status` says why",
-        to_millis(patience) / 1000, count(version));
+        "the quotes are stored, but results have stood still for {:.0f} s, and versions {} to {} "
+        "have none yet; `comove status` says why",
+        to_millis(patience) / 1000, count(std::max(first, reached_ + step_)), count(last));
   }
   return reached_;
 }
 
-}  // namespace comove::feeding
+}  // namespace comove
