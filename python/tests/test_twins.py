@@ -66,13 +66,45 @@ def test_what_one_twin_has_missed_comes_from_the_other(cluster):
     assert stored(cluster) == list(range(1, 30))
 
 
-def test_quotes_that_the_line_went_on_without_count_as_refused(cluster):
+def test_quotes_that_the_line_went_on_without_are_stored_when_they_come(cluster):
     with Feed(cluster.file, twin="day") as one:
         send(one, range(50, 60))
     with Feed(cluster.file, twin="day") as other:
         send(other, range(40, 70))
-    assert (other.totals().acked, other.totals().refused) == (20, 10)
-    assert stored(cluster) == list(range(50, 70))
+    assert (other.totals().acked, other.totals().refused) == (30, 0)
+    assert sorted(stored(cluster)) == list(range(40, 70))
+
+
+def test_a_twin_far_behind_fills_what_the_other_lost_unawares(cluster):
+    numbers = range(1, 600_000, 2)
+    for own in ([n for n in numbers if n != 51], numbers):
+        with Feed(cluster.file, twin="day") as twin:
+            send(twin, own)
+        assert twin.totals().acked == len(own)
+    assert sorted(stored(cluster)) == list(numbers)
+
+
+def test_each_twin_is_told_of_its_own_refusals_and_the_other_may_fill_them(cluster):
+    for spoilt in ({3, 4, 8}, {4}):
+        with Feed(cluster.file, twin="day") as twin:
+            for n in range(1, 10):
+                twin.send(f"S{n % 7}", n, time_ns=4 * 10**18 if n in spoilt else time_ns(n),
+                          number=n)
+        assert (twin.totals().acked, twin.totals().refused) == (9 - len(spoilt), len(spoilt))
+    assert stored(cluster) == [1, 2, 5, 6, 7, 9, 3, 8]
+
+
+def test_a_pipe_fills_the_row_that_another_lost(cluster):
+    assert follow(cluster, [n for n in range(1, 21) if n != 8], "--numbered").returncode == 0
+    assert follow(cluster, range(1, 21), "--numbered").returncode == 0
+    assert sorted(stored(cluster)) == list(range(1, 21))
+
+
+def test_twins_that_return_to_a_retired_line_store_nothing_twice(cluster):
+    assert follow(cluster, range(1, 1001), "--numbered").returncode == 0
+    cluster.run("retire", "default")
+    assert follow(cluster, range(1, 1011), "--numbered").returncode == 0
+    assert stored(cluster) == list(range(1, 1011))
 
 
 def test_a_twin_that_differs_gets_an_error_even_after_the_other_has_gone(cluster):

@@ -14,6 +14,7 @@
 #include "market/prices.hpp"
 #include "replay/site_versions.hpp"
 #include "replay/stored_quotes.hpp"
+#include "replay/tie_order.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::cli {
@@ -33,7 +34,10 @@ class QuotePrinter {
         sites_(sites),
         own_(site.empty() ? nullptr : &sites[line_of_site(site)]),
         where_(site.empty() ? "" : fmt::format("site {}: ", site)),
-        prints_(prints) {}
+        prints_(prints),
+        order_(main.settings(), [](std::string_view text) {
+          if (!(std::cout << text)) throw Error("cannot write to standard output");
+        }) {}
 
   void start(const Archive::RecordsStart& start) {
     const bool is_known = stored_.is_in_loss();
@@ -51,9 +55,27 @@ class QuotePrinter {
     if (record.has_prices()) passed_up_ = record.prices().part().number();
     const wire::QuotesRecord& batch = record.quotes();
     const std::span<const Quote> quotes = stored_.take(record);
-    if (batch.has_site()) return note_prices(batch, quotes);
-    if (!prints_) return;
     text_.clear();
+    row_ends_.clear();
+    if (batch.has_site()) {
+      note_prices(batch, quotes);
+    } else if (prints_) {
+      format_rows(batch, quotes);
+    }
+    order_.take(record, quotes, text_, row_ends_);
+  }
+
+  void finish() {
+    order_.finish();
+    if (!order_.is_in_doubt()) return;
+    spdlog::warn(
+        "{}a twin filled a loss too long afterwards for its rows to be put in order: a file "
+        "may break their ties otherwise than their source did",
+        where_);
+  }
+
+ private:
+  void format_rows(const wire::QuotesRecord& batch, std::span<const Quote> quotes) {
     for (const Quote& quote : quotes) {
       text_ += fmt::format_int(count(quote.time)).c_str();
       text_.append(1, ',').append(stored_.cell(quote)).append(1, ',');
@@ -68,11 +90,10 @@ class QuotePrinter {
       }
       if (version <= newest_) text_ += fmt::format_int(count(version)).c_str();
       text_ += '\n';
+      row_ends_.push_back(text_.size());
     }
-    if (!(std::cout << text_)) throw Error("cannot write to standard output");
   }
 
- private:
   void note_prices(const wire::QuotesRecord& batch, std::span<const Quote> quotes) {
     const wire::SitePart& part = batch.site();
     if (part.number() == 0) return;
@@ -90,7 +111,9 @@ class QuotePrinter {
   bool prints_;
   std::int64_t passed_up_ = 0;  ///< In the log of a site, the number of the last part.
   StoredQuotes stored_;
+  TieOrder order_;
   std::string text_;
+  std::vector<std::size_t> row_ends_;
 };
 
 struct Options {
@@ -133,6 +156,7 @@ void export_quotes(const Options& options) {
           log.summary, [&](const wire::Record& record) { printer.print(record); }, std::move(done),
           [&](const Archive::RecordsStart& start) { printer.start(start); }, true);
     });
+    printer.finish();
   }
   if (!std::cout.flush()) throw Error("cannot write to standard output");
   for (const Site& site : cluster.sites) sites.erase(line_of_site(site.name));

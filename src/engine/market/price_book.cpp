@@ -34,6 +34,7 @@ PriceBook::PriceBook(const wire::BookState& state)
     : settings_(state.settings()),
       symbols_(std::vector(state.symbols().begin(), state.symbols().end())),
       open_(state),
+      twin_ranks_(state.twin_ranks()),
       listings_(state),
       universe_(state.universe()),
       hours_(state.hours()),
@@ -50,6 +51,7 @@ void PriceBook::save(wire::BookState& state) const {
   state.mutable_sealed()->set_version(count(sealed_));
   listings_.save(state);
   open_.save(state);
+  twin_ranks_.save(*state.mutable_twin_ranks());
   universe_.save(*state.mutable_universe());
   hours_.save(*state.mutable_hours());
   past_prices_.save(state);
@@ -61,6 +63,15 @@ void PriceBook::save(wire::BookState& state) const {
 void PriceBook::set_settings(const wire::Settings& settings) {
   invariant(settings.step_s() == settings_.step_s(), "the step never changes");
   settings_ = settings;
+}
+
+void PriceBook::add(std::span<const Quote> quotes, const wire::TwinNumbers& numbers) {
+  const std::vector<std::size_t> outranked = twin_ranks_.take(quotes, numbers, settings_, sealed_);
+  if (outranked.empty()) return add(quotes);
+  // Like any unusable quote, these still count for a version, and displace no price.
+  std::vector<Quote> ranked(quotes.begin(), quotes.end());
+  for (const std::size_t place : outranked) ranked[place].bid = {};
+  add(ranked);
 }
 
 std::vector<SymbolId> PriceBook::holders() const {
@@ -138,6 +149,7 @@ wire::Step PriceBook::seal(Version version, std::uint32_t slot_limit, wire::Trai
   if (trail != nullptr) *trail = make_trail(trail_turn_, before, after, unneeded, symbols_.names());
   trail_turn_ = (trail_turn_ + 1) % kTrailSeals;
   symbols_.release(unneeded);
+  for (const SymbolId symbol : unneeded) twin_ranks_.forget(symbol);
   return step;
 }
 

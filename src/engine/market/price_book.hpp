@@ -16,6 +16,7 @@
 #include "market/past_prices.hpp"
 #include "market/prices.hpp"
 #include "market/symbol_table.hpp"
+#include "market/twin_ranks.hpp"
 #include "universe/universe.hpp"
 
 namespace comove {
@@ -55,6 +56,9 @@ class PriceBook {
   void add(std::span<const Quote> quotes, Version earliest = {}) {
     open_.add(quotes, symbols_.size(), settings_, std::max(sealed_, earliest - 1s));
   }
+
+  /// The same for a record of twins. Among one run's quotes, the higher number wins a tie.
+  void add(std::span<const Quote> quotes, const wire::TwinNumbers& numbers);
 
   /// The prices that count for a version that is not sealed.
   std::vector<Tick> open_ticks(Version version) const { return open_.peek(version); }
@@ -109,6 +113,7 @@ class PriceBook {
   wire::Settings settings_;
   SymbolTable symbols_;
   OpenWindows open_;
+  TwinRanks twin_ranks_;
   Listings listings_;
   Universe universe_;
   MarketHours hours_;

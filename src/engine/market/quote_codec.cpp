@@ -98,6 +98,10 @@ std::span<std::int64_t> fresh_bids(std::span<const Quote> quotes) {
   return bids;
 }
 
+[[noreturn]] void throw_damaged() { throw Error("a stored batch of quotes is damaged"); }
+
+}  // namespace
+
 std::string compress(std::string_view plain) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context{ZSTD_createCCtx(),
                                                                                   ZSTD_freeCCtx};
@@ -108,8 +112,6 @@ std::string compress(std::string_view plain) {
   packed.resize(size);
   return packed;
 }
-
-[[noreturn]] void throw_damaged() { throw Error("a stored batch of quotes is damaged"); }
 
 std::string decompress(std::string_view packed) {
   thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context{ZSTD_createDCtx(),
@@ -123,8 +125,6 @@ std::string decompress(std::string_view packed) {
   }
   return plain;
 }
-
-}  // namespace
 
 wire::QuoteColumns to_columns(std::span<const Quote> quotes) {
   std::uint32_t decimals = kMinDecimals;

@@ -19,6 +19,10 @@ inline constexpr std::size_t kMaxCursorBytes = 4096;
 /// for nanoseconds falls before it.
 inline constexpr UnixNanos kEarliestStamp = to_time(10'000'000'000'000'000);
 
+/// One zstd frame. decompress() throws Error if it is damaged, or larger than a batch can be.
+std::string compress(std::string_view plain);
+std::string decompress(std::string_view packed);
+
 /// The form in which producers send quotes. Both forms hold any 64-bit time and price exactly.
 wire::QuoteColumns to_columns(std::span<const Quote> quotes);
 

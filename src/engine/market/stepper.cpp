@@ -68,7 +68,7 @@ std::optional<wire::Step> LogStepper::apply(const wire::Record& record) {
   if (record.has_quotes()) {
     define_symbols(record.quotes());
     unpack_quotes(record.quotes().packed(), book_->symbols().size(), quotes_);
-    book_->add(quotes_, to_version(record.quotes().site().version()));
+    add(record.quotes(), quotes_);
   }
   if (!record.has_seal()) return std::nullopt;
   check_seal(record);
@@ -77,6 +77,11 @@ std::optional<wire::Step> LogStepper::apply(const wire::Record& record) {
 
 void LogStepper::apply(const wire::QuotesRecord& record, std::span<const Quote> quotes) {
   define_symbols(record);
+  add(record, quotes);
+}
+
+void LogStepper::add(const wire::QuotesRecord& record, std::span<const Quote> quotes) {
+  if (record.has_twin()) return book_->add(quotes, record.twin());
   book_->add(quotes, to_version(record.site().version()));
 }
 

@@ -62,6 +62,7 @@ class LogStepper {
 
  private:
   void define_symbols(const wire::QuotesRecord& record);
+  void add(const wire::QuotesRecord& record, std::span<const Quote> quotes);
   void check_seal(const wire::Record& record);
 
   std::optional<PriceBook> book_;

@@ -200,6 +200,59 @@ TEST(Feed, ANewRunFencesTheOldAndIsNotTakenForAResend) {
   }
 }
 
+/// The leader goes on for a moment, and what it appends then is lost.
+void cut_leader_from_followers(Rig& rig) {
+  const std::string leader = rig.leader();
+  for (const NodeSpec& spec : rig.cluster.nodes) {
+    if (spec.name != leader) rig.world.network().cut(leader, spec.name);
+  }
+}
+
+TEST(Feed, ARunThatIsNeverCommittedFencesNobody) {
+  Rig rig(1);
+  Producer& old = rig.produce("old", {});
+  rig.world.run_for(2s);
+  cut_leader_from_followers(rig);
+  rig.produce("new", {});
+  rig.world.run_for(30ms);
+  rig.world.machine("new").kill();
+  rig.world.run_for(2s);
+  rig.world.network().heal();
+  ASSERT_EQ(old.outcome, "");
+  rig.finish({&old});
+}
+
+TEST(Feed, ARetirementOutlastsTheLossOfItsEndAndOfTheTwinsReturn) {
+  Rig rig(1);
+  const auto start_twin = [&](const std::string& host) -> Producer& {
+    Producer& twin = rig.produce(host, {.twin = "today"});
+    twin.quoting = false;
+    return twin;
+  };
+  start_twin("first");
+  rig.world.run_for(2s);
+  Producer& retirer = rig.produce("operator", {.history = true, .existing = true});
+  retirer.quoting = false;
+  rig.world.run_for(1s);
+
+  // The retirer must have dialled again before the followers elect another leader.
+  rig.world.network().conditions.max_delay = 100us;
+  cut_leader_from_followers(rig);
+  retirer.end();
+  rig.world.run_for(500us);
+  rig.world.network().reset_connections("operator");
+  start_twin("second");
+  rig.world.run_for(5ms);
+  rig.world.machine("second").kill();
+  rig.world.run_for(3s);
+  EXPECT_EQ(retirer.outcome, "ended");
+
+  const Producer& twin = start_twin("third");
+  rig.world.run_for(2s);
+  EXPECT_EQ(twin.outcome, "");
+  EXPECT_TRUE(twin.client.stored_cursor().has_value());
+}
+
 TEST(Feed, AnOldRunThatReturnsAfterAPartitionCannotFenceTheNew) {
   Rig rig(1);
   const Producer& old = rig.produce("old", {});

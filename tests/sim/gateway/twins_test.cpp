@@ -1,114 +1,12 @@
 // Two or three producers on one line, which join, fall behind, die and come back.
 
 #include "base/random.hpp"
-#include "sim/gateway/rig.hpp"
+#include "sim/gateway/twin_rig.hpp"
 
 namespace comove {
 namespace {
 
 using testing::HasSubstr;
-
-/// An exchange that makes a quote every 2 ms. Its numbers start high and leave gaps.
-struct Exchange {
-  UnixNanos opens;
-
-  static std::uint64_t number(std::int64_t place) { return 5000 + 3 * place + place % 2; }
-  static std::int64_t bid(std::int64_t place) { return Price::kOne + place; }
-  UnixNanos time(std::int64_t place) const { return opens + place * 2ms; }
-  std::int64_t place_at(UnixNanos moment) const { return (moment - opens) / 2ms; }
-};
-
-/// Relays the exchange from a place on, `lag` after each quote's time.
-struct Twin {
-  Twin(sim::World& world_in, Env& env, const Cluster& cluster, const Exchange& exchange_in,
-       const std::string& name)
-      : world(world_in),
-        exchange(exchange_in),
-        client(env, cluster, {.line = "nyse", .twin = name},
-               {.on_end = [this](const auto& error) { outcome = error.value_or("ended"); }}),
-        ticker(env.every(1ms, [this] { tick(); })) {}
-
-  void tick() {
-    for (; outcome.empty() && next < until && exchange.time(next) + lag <= world.true_time();
-         ++next) {
-      Quote quote{exchange.time(next), client.symbol(std::to_string(next % 20))};
-      quote.bid = quote.ask = Price{Exchange::bid(next)};
-      std::uint64_t number = Exchange::number(next);
-      if (tamper && !tamper(quote, number)) continue;
-      client.send_numbered({&quote, 1}, {&number, 1});
-    }
-  }
-
-  void leave() {
-    until = 0;
-    client.end();
-  }
-
-  sim::World& world;
-  const Exchange& exchange;
-  std::int64_t next = 0;
-  std::int64_t until = std::numeric_limits<std::int64_t>::max();
-  Duration lag{};
-  /// May change the quote at `next`. Returns whether to send it.
-  std::function<bool(Quote&, std::uint64_t&)> tamper;
-  std::string outcome;
-  FeedClient client;
-  Handle ticker;
-};
-
-class Twinned : public testing::TestWithParam<int> {
- protected:
-  explicit Twinned(int seed = 1) : rig(seed) {}
-  ~Twinned() override {
-    for (const std::string& host : hosts) rig.world.machine(host).kill();
-  }
-
-  Twin& start(const std::string& host, std::int64_t from, Duration lag = 0ms,
-              const std::string& name = "today") {
-    Twin* started = nullptr;
-    rig.world.machine(host).boot([&](Env& env) {
-      auto twin = std::make_shared<Twin>(rig.world, env, rig.cluster, exchange, name);
-      started = twin.get();
-      return twin;
-    });
-    started->next = from;
-    started->lag = lag;
-    hosts.push_back(host);
-    return *started;
-  }
-
-  std::int64_t present() const { return exchange.place_at(rig.world.true_time()); }
-  void run_for(Duration time) { rig.world.run_for(time); }
-
-  /// Ends the last twin, and checks that the log has each quote up to its last once, but for those
-  /// from `gap.first` until `gap.second`.
-  Rig::Stored finish(Twin& twin, std::pair<std::int64_t, std::int64_t> gap = {}) {
-    twin.leave();
-    rig.world.run_until([&] { return !twin.outcome.empty(); }, 30s);
-    EXPECT_EQ(twin.outcome, "ended");
-    std::map<std::int64_t, int> expected;
-    for (std::int64_t place = 0; place < twin.next; ++place) {
-      if (place < gap.first || place >= gap.second) expected[Exchange::bid(place)] = 1;
-    }
-    Rig::Stored stored = rig.read_log();
-    EXPECT_TRUE(stored.bids == expected) << stored.bids.size() << " of " << expected.size();
-    return stored;
-  }
-
-  static void expect_on_time(const Rig::Stored& stored, Duration limit) {
-    EXPECT_EQ(stored.late, 0);
-    ASSERT_GT(stored.steps.size(), 6U);
-    // The first few wait for a line that is not yet known.
-    for (const wire::Step& step : std::span{stored.steps}.subspan(5)) {
-      EXPECT_THAT(step.missing_lines(), testing::IsEmpty());
-      EXPECT_LE(to_time(step.sealed_at_ns()) - to_version(step.version()), limit);
-    }
-  }
-
-  Rig rig;
-  Exchange exchange{rig.world.true_time()};
-  std::vector<std::string> hosts;
-};
 
 TEST_F(Twinned, WindowsFollowTheFasterTwinAndThenTheOneThatIsLeft) {
   start("fast", 0);
@@ -164,20 +62,6 @@ TEST_F(Twinned, QuotesThatOneHasMissedComeFromTheOther) {
   };
   run_for(5s);
   finish(fast);
-}
-
-TEST_F(Twinned, QuotesThatComeAfterTheLineHasGoneOnAreRefusedAndNotAcknowledged) {
-  Twin& stalled = start("stalled", 0);
-  stalled.until = 1000;
-  run_for(3s);
-  Twin& other = start("other", 1500);
-  run_for(6s);
-  stalled.until = 2000;
-  run_for(1s);
-  EXPECT_EQ(stalled.client.acked(), 2000U);
-  EXPECT_EQ(stalled.client.refused(), 500U);
-  EXPECT_EQ(other.client.refused(), 0U);
-  finish(other, {1000, 1500});
 }
 
 TEST_F(Twinned, BothAreToldOfQuotesThatWereRefused) {
@@ -257,22 +141,20 @@ using Differing = Twinned;
 TEST_P(Differing, TheLaterGetsAnErrorAndTheLineGoesOn) {
   Twin& right = start("right", 0);
   Twin& wrong = start("wrong", 0, 50ms);
-  wrong.tamper = [&](Quote& quote, std::uint64_t& number) {
+  wrong.tamper = [&](Quote& quote, auto&) {
     if (wrong.next != 700) return true;
     if (GetParam() == 0) quote.ask.nanos += 1;
     if (GetParam() == 1) quote.time += 1ns;
     if (GetParam() == 2) quote.symbol = wrong.client.symbol("other");
-    if (GetParam() == 3) --number;
-    return GetParam() != 4;
+    return true;
   };
   run_for(3s);
-  const std::uint64_t number = Exchange::number(700) - (GetParam() == 3 ? 1 : 0);
-  EXPECT_THAT(wrong.outcome, HasSubstr(fmt::format("differ at number {}", number)));
+  EXPECT_THAT(wrong.outcome, HasSubstr(fmt::format("differ at number {}", Exchange::number(700))));
   EXPECT_LE(wrong.client.acked(), 700U);
   finish(right);
 }
 
-INSTANTIATE_TEST_SUITE_P(Ways, Differing, testing::Range(0, 5));
+INSTANTIATE_TEST_SUITE_P(Ways, Differing, testing::Range(0, 3));
 
 class TwinsUnderFaults : public Twinned {
  protected:

@@ -56,6 +56,7 @@ void FeedService::set_leader(Leader* leader, std::uint64_t term) {
   term_ = term;
   for (Producer& producer : producers_) {
     producer.session.reset();
+    producer.refusal.reset();
     producer.upstream.reset();
     regulate(producer);
     announce(producer);
@@ -98,10 +99,21 @@ void FeedService::receive(Producer& producer, const wire::Message& outer) {
       acknowledge(producer);
     }
   } catch (const Error& error) {
-    spdlog::warn("producer at {}: {}", producer.link->peer(), error.what());
-    producer.session.reset();
-    producer.link->send(notice(error.what(), true));
+    refuse(producer, error);
   }
+}
+
+void FeedService::refuse(Producer& producer, const Error& error) const {
+  producer.session.reset();
+  if (!producer.refusal) producer.refusal = {error.what(), leader_->run_serial()};
+  send_refusal_if_due(producer);
+}
+
+void FeedService::send_refusal_if_due(Producer& producer) const {
+  if (!producer.refusal || committed_.run_serial() < producer.refusal->run_serial) return;
+  spdlog::warn("producer at {}: {}", producer.link->peer(), producer.refusal->reason);
+  producer.link->send(notice(producer.refusal->reason, true));
+  producer.refusal.reset();
 }
 
 void FeedService::forward(Producer& producer) {
@@ -109,9 +121,11 @@ void FeedService::forward(Producer& producer) {
     producer.upstream.reset();
     announce(producer);
   };
-  const auto pass_on = [&producer, stop](wire::Message& message) {
+  const auto pass_on = [this, &producer, stop](wire::Message& message) {
     if (message.feed().has_leadership()) {
-      if (!message.feed().leadership().leads()) return stop({});
+      const wire::Leadership& leadership = message.feed().leadership();
+      // One that has just been elected says so only once it has committed an entry.
+      if (!leadership.leads()) return leadership.term() < followed_term_ ? void() : stop({});
       message.mutable_feed()->mutable_leadership()->set_forwarded(true);
     }
     producer.link->send(message);
@@ -151,38 +165,61 @@ void FeedService::regulate(Producer& producer) {
 }
 
 void FeedService::acknowledge() {
-  for (Producer& producer : producers_) acknowledge(producer);
+  for (Producer& producer : producers_) {
+    send_refusal_if_due(producer);
+    acknowledge(producer);
+  }
 }
 
 void FeedService::acknowledge(Producer& producer) {
   if (!producer.session) return;
   const wire::LineState* line = committed_.find_line(producer.session->line);
   if (line == nullptr || line->run() != producer.session->run) return;
-  const std::optional<TwinWay>& twin = producer.session->twin;
-  if (!twin && producer.receipt && producer.receipt->through() < line->through() &&
-      producer.offered <= producer.receipt->through() && !line->ended()) {
+  if (producer.session->twin) return acknowledge_twin(producer, *line);
+  const std::optional<wire::Receipt>& last = producer.receipt;
+  if (last && last->through() < line->through() && producer.offered <= last->through() &&
+      !line->ended()) {
     return;
   }
-
-  wire::Message message;
-  wire::Receipt& receipt = *message.mutable_feed()->mutable_receipt();
-  receipt.set_term(term_);
+  wire::Receipt receipt;
   receipt.set_through(line->through());
   receipt.set_refused(line->refused());
   receipt.set_ended(line->ended());
-  receipt.set_step_s(committed_.settings().step_s());
-  if (twin) twin->limit(*line, receipt);
-  const std::optional<wire::Receipt> last = std::exchange(producer.receipt, receipt);
-  if (last && last->SerializeAsString() == receipt.SerializeAsString()) return;
   if (!last || last->refused() != line->refused()) *receipt.mutable_refusals() = line->refusals();
-  if (!last) receipt.set_cursor(line->cursor());
-  if (!last && twin) receipt.set_stored_number(line->through());
+  send_receipt(producer, *line, std::move(receipt));
+}
+
+void FeedService::acknowledge_twin(Producer& producer, const wire::LineState& line) {
+  TwinWay& twin = *producer.session->twin;
+  const TwinRun* run = committed_.twins().find(line.name(), line.run());
+  for (bool has_more = run != nullptr && !twin.is_recalled(); has_more;) {
+    wire::Receipt receipt;
+    has_more = twin.settle(*run, receipt);
+    if (!producer.receipt) receipt.set_stored_number(run->through());
+    send_receipt(producer, line, std::move(receipt));
+  }
+}
+
+/// Sends nothing that the last receipt has said.
+void FeedService::send_receipt(Producer& producer, const wire::LineState& line,
+                               wire::Receipt receipt) {
+  const std::optional<wire::Receipt>& last = producer.receipt;
+  if (last && last->through() == receipt.through() && last->refused() == receipt.refused() &&
+      last->ended() == receipt.ended()) {
+    return;
+  }
+  receipt.set_term(term_);
+  receipt.set_step_s(committed_.settings().step_s());
+  if (!last) receipt.set_cursor(line.cursor());
+  wire::Message message;
+  *message.mutable_feed()->mutable_receipt() = receipt;
   producer.link->send(message);
 
-  if (producer.timed && producer.timed->through <= line->through()) {
+  if (producer.timed && producer.timed->through <= receipt.through()) {
     env_.metrics().time("acknowledge", env_.now() - producer.timed->at);
     producer.timed.reset();
   }
+  producer.receipt = std::move(receipt);
 }
 
 void FeedService::notify_all(const std::string& text) {

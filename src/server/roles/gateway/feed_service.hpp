@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "base/error.hpp"
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/ledger.hpp"
 #include "runtime/dialer.hpp"
@@ -43,6 +44,7 @@ class FeedService {
 
   /// Sends a receipt by each connection whose line has moved in the committed ledger, unless all
   /// that it has carried is acknowledged already. A spare way thus costs nothing until it is used.
+  /// Also sends the refusals that have become due.
   void acknowledge();
 
   void notify_all(const std::string& text);
@@ -52,9 +54,16 @@ class FeedService {
     std::uint64_t through = 0;
     Instant at;
   };
+  /// It may rest on a run that is never committed, and a producer that is told stops for good. So
+  /// it waits for the runs before it, and lapses with the leadership.
+  struct Refusal {
+    std::string reason;
+    std::uint64_t run_serial = 0;
+  };
   struct Producer {
     std::unique_ptr<Link> link;
     std::optional<Leader::Session> session;
+    std::optional<Refusal> refusal;        ///< Until it is sent.
     std::optional<wire::Receipt> receipt;  ///< The last one sent in this session.
     std::optional<Arrival> timed;          ///< One batch at a time is timed to its receipt.
     std::unique_ptr<Dialer> upstream;      ///< To the leader, while forwarding.
@@ -65,10 +74,14 @@ class FeedService {
   /// Whether any connection has this run open.
   bool is_connected(const Leader::Session& run) const;
   void receive(Producer& producer, const wire::Message& outer);
+  void refuse(Producer& producer, const Error& error) const;
+  void send_refusal_if_due(Producer& producer) const;
   void forward(Producer& producer);
   void take(Producer& producer, const wire::Batch& batch);
   void regulate(Producer& producer);
   void acknowledge(Producer& producer);
+  void acknowledge_twin(Producer& producer, const wire::LineState& line);
+  void send_receipt(Producer& producer, const wire::LineState& line, wire::Receipt receipt);
   void announce(Producer& producer) const;
 
   Env& env_;

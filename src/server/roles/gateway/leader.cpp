@@ -30,6 +30,14 @@ constexpr Duration kClockRetry = 10ms;
       line);
 }
 
+[[noreturn]] void throw_forgotten(const std::string& line) {
+  throw Error(
+      "the log has no record of this run of line \"{}\": its gateways were restored or started "
+      "empty, or the line was away for so long that others took its place. Start the producer "
+      "again, from the line's stored cursor",
+      line);
+}
+
 [[noreturn]] void throw_unknown(const std::string& line, const Lines& lines) {
   if (lines.empty()) throw Error("there is no line \"{}\", nor any other yet", line);
   throw Error("there is no line \"{}\"; the lines are: {}", line,
@@ -46,7 +54,7 @@ Leader::Leader(Env& env, log::ReplicatedLog& log, const ClusterClock& clock, Led
       ledger_(std::move(committed)),
       intake_(env.metrics(), cluster, ledger_),
       on_room_(std::move(on_room)),
-      sealer_(env.now()) {
+      sealer_(env.now(), std::bind_front(&Leader::wait_for_twins, this)) {
   if (!ledger_.is_started()) propose(cluster.own_settings(cluster.settings));
 }
 
@@ -65,39 +73,88 @@ Leader::Session Leader::open(const wire::OpenLine& request) {
     throw Error("the twins' name must be 1 to 64 letters, digits, dots, dashes or underscores");
   }
   const std::uint64_t run = is_twin ? twin_run(request.twin()) : request.run();
-  if (line == nullptr || line->run() != run) {
-    const bool was_fenced = line != nullptr && std::ranges::count(line->fenced_runs(), run) > 0;
-    if (request.resumes() || (was_fenced && !is_twin)) throw_fenced(request.line());
-    if (was_fenced && !line->ended()) {
-      throw Error(
-          "another producer has replaced these twins on line \"{}\": give them a new name, "
-          "or retire the line first",
-          request.line());
-    }
-    if (!ledger_.lines().has_room_for(request.line(), ledger_.settings())) {
-      throw Error("there are {} lines already: reuse a name, or end one", wire::kMaxLines);
-    }
-    spdlog::info("line {} starts a new run", request.line());
-    wire::Record record;
-    record.mutable_run()->set_line(request.line());
-    record.mutable_run()->set_run(run);
-    record.mutable_run()->set_history(request.history());
-    record.mutable_run()->set_every_version(request.every_version());
-    apply_and_append(record);
-    std::erase_if(twins_, [&](const auto& entry) {
-      return entry.first == request.line() || ledger_.find_line(entry.first) == nullptr;
-    });
-    poll();
+  if (!is_twin && ledger_.twins().find(request.line(), run) != nullptr) {
+    throw_fenced(request.line());
   }
+  if (line == nullptr || line->run() != run) start_run(request, run);
   Session session{request.line(), run};
-  if (is_twin) session.twin = join_twins(request);
+  if (is_twin) session.twin = join_twins(request, run);
   return session;
 }
 
-TwinWay Leader::join_twins(const wire::OpenLine& request) {
-  std::shared_ptr<Twins>& twins = twins_[request.line()];
-  if (!twins) twins = std::make_shared<Twins>();
-  return {twins, request.run(), request.acknowledged()};
+/// Twins that come back to a line go on with the numbers that their run had.
+void Leader::start_run(const wire::OpenLine& request, std::uint64_t run) {
+  const wire::LineState* line = ledger_.find_line(request.line());
+  const TwinRun* earlier = ledger_.twins().find(request.line(), run);
+  const bool is_held = line != nullptr && line->run() != 0;
+  const bool was_fenced = is_held && std::ranges::count(line->fenced_runs(), run) > 0;
+  if (request.resumes() && !was_fenced && earlier == nullptr) throw_forgotten(request.line());
+  if ((request.resumes() && is_held) || (was_fenced && request.twin().empty())) {
+    throw_fenced(request.line());
+  }
+  if (earlier != nullptr && is_held && !line->ended()) {
+    throw Error(
+        "another producer has replaced these twins on line \"{}\": give them a new name, "
+        "or retire the line first",
+        request.line());
+  }
+  if (earlier == nullptr && was_fenced) {
+    throw Error(
+        "line \"{}\" no longer knows which numbers these twins stored: give them a new name",
+        request.line());
+  }
+  if (!ledger_.lines().has_room_for(request.line(), ledger_.settings())) {
+    throw Error("there are {} lines already: reuse a name, or end one", wire::kMaxLines);
+  }
+  spdlog::info("line {} starts a new run", request.line());
+  log_run(request, run, earlier != nullptr ? earlier->through() : 0);
+  sealer_.note_new_run(request.line());
+  poll();
+}
+
+void Leader::log_run(const wire::OpenLine& request, std::uint64_t run, std::uint64_t through) {
+  wire::Record record;
+  wire::RunRecord& logged = *record.mutable_run();
+  logged.set_line(request.line());
+  logged.set_run(run);
+  logged.set_history(request.history());
+  logged.set_every_version(request.every_version());
+  logged.set_twin(!request.twin().empty());
+  logged.set_through(through);
+  apply_and_append(record);
+  std::erase_if(twins_, [&](const auto& entry) {
+    return entry.first == request.line() || ledger_.find_line(entry.first) == nullptr;
+  });
+}
+
+TwinWay Leader::join_twins(const wire::OpenLine& request, std::uint64_t run) {
+  // Format 3 did not record that a run was one of twins.
+  if (ledger_.twins().find(request.line(), run) == nullptr) {
+    log_run(request, run, ledger_.find_line(request.line())->through());
+  }
+  std::shared_ptr<TwinGroup>& group = twins_[request.line()];
+  if (!group) group = std::make_shared<TwinGroup>();
+  return {group, request.run(), request.acknowledged(), env_.now()};
+}
+
+Instant Leader::wait_for_twins(const wire::LineState& line, Version version, Instant passed_at) {
+  const auto group = twins_.find(line.name());
+  if (group == twins_.end()) return Instant::min();
+  const TwinRun* run = ledger_.twins().find(line.name(), line.run());
+  if (run == nullptr) return Instant::min();
+  const Instant until = group->second->wait_for_check(line, *run, version, passed_at);
+  awaits_twin_ |= until > env_.now();
+  return until;
+}
+
+void Leader::name_doubted_twins(wire::Step& step) const {
+  for (const auto& [name, group] : twins_) {
+    const wire::LineState* line = ledger_.find_line(name);
+    const TwinRun* run = line != nullptr ? ledger_.twins().find(name, line->run()) : nullptr;
+    if (run != nullptr && group->doubts_end(*line, *run, to_version(step.version()))) {
+      name_for_hole(name, step);
+    }
+  }
 }
 
 bool Leader::recall(Session& session) const {
@@ -124,20 +181,35 @@ std::optional<std::string> Leader::take(Session& session, const wire::Batch& bat
     throw Error("a cursor has {} bytes, and the limit is {}", batch.cursor().size(),
                 kMaxCursorBytes);
   }
-  if (!session.twin) return take_unpacked(session, *line, batch, first);
-  const auto marks = session.twin->admit(*line, batch, session.symbols.names, quotes_, env_.now());
+  return session.twin ? take_from_twin(session, *line, batch)
+                      : take_unpacked(session, *line, batch, first);
+}
+
+std::optional<std::string> Leader::take_from_twin(Session& session, const wire::LineState& line,
+                                                  const wire::Batch& batch) {
+  const TwinRun& run = *ledger_.twins().find(session.line, session.run);
+  const std::size_t size = quotes_.size();
+  const std::optional<wire::Batch> marks = session.twin->admit(
+      line, run, batch, session.symbols.names, quotes_, env_.now(), *clock_.latest());
   if (!marks) return std::nullopt;
-  if (quotes_.size() < size) env_.metrics().add("copied_quotes", size - quotes_.size());
-  return take_unpacked(session, *line, *marks, marks->first());
+  if (quotes_.size() < size) {
+    env_.metrics().add("copied_quotes", session.twin->copies());
+    env_.metrics().add("refused_quotes", size - quotes_.size() - session.twin->copies());
+  }
+  std::optional<std::string> notice = take_unpacked(session, line, *marks, marks->first());
+  session.twin->owe_receipt(run);
+  // Even a batch of copies may be what a window waits for.
+  if (std::exchange(awaits_twin_, false)) timer_ = env_.after(0s, [this] { poll(); });
+  return notice;
 }
 
 /// The batch's quotes are in `quotes_`, and `first` is the number of the first.
 std::optional<std::string> Leader::take_unpacked(Session& session, const wire::LineState& line,
                                                  const wire::Batch& batch, std::uint64_t first) {
   std::optional<std::string> notice;
-  // A batch of symbols alone has no number, and may trail the end if it comes by a second way.
-  const bool revives = session.twin && line.ended() && first != 0;
-  if (!quotes_.empty() || batch.heartbeat_ns() != 0 || batch.ends() || revives ||
+  // Any word of a twin may bring the line back to life.
+  const bool moves_twins = session.twin && (line.ended() || session.twin->moves_run());
+  if (!quotes_.empty() || batch.heartbeat_ns() != 0 || batch.ends() || moves_twins ||
       !batch.cursor().empty()) {
     notice = store(session, line, batch, first);
   }
@@ -178,7 +250,7 @@ std::optional<std::string> Leader::store(Session& session, const wire::LineState
   logged.set_arrived_ns(count(clock));
   logged.set_held_up(sealer_.has_held_up(env_.now()));
   intake_.sift(session.symbols, next, clock, quotes_, logged);
-  if (session.twin) session.twin->renumber(line, logged);
+  if (session.twin) session.twin->renumber(line, quotes_, logged);
 
   std::optional<std::string> notice;
   const UnixNanos heartbeat = to_time(batch.heartbeat_ns());
@@ -188,8 +260,8 @@ std::optional<std::string> Leader::store(Session& session, const wire::LineState
     logged.set_heartbeat_ns(batch.heartbeat_ns());
     logged.set_reached_ns(std::max(logged.reached_ns(), batch.heartbeat_ns()));
   }
-  if (logged.through() < next && logged.heartbeat_ns() == 0 && logged.ends() == line.ended() &&
-      logged.cursor().empty()) {
+  if (logged.through() < next && logged.twin().last() == 0 && logged.heartbeat_ns() == 0 &&
+      logged.ends() == line.ended() && logged.cursor().empty()) {
     return notice;
   }
   ledger_.apply(logged, quotes_);
@@ -294,6 +366,7 @@ void Leader::seal(const Sealer::Seal& seal, UnixNanos clock) {
   *record.mutable_seal() = ledger_.seal(seal.version, seal.missing_lines, clock,
                                         intake_.slot_limit(), record.mutable_trail());
   record.mutable_seal()->set_in_turn(seal.in_turn);
+  name_doubted_twins(*record.mutable_seal());
   pass_up(std::move(parts), record.seal());
   appender_.append(std::move(record), log::Mark{kStepStream, count(seal.version)});
   if (ledger_.lines().is_live()) env_.metrics().time("seal", clock - seal.version);

@@ -16,7 +16,7 @@
 #include "roles/gateway/ledger.hpp"
 #include "roles/gateway/sealer.hpp"
 #include "roles/gateway/sites/price_parts.hpp"
-#include "roles/gateway/twins.hpp"
+#include "roles/gateway/twins/twin_way.hpp"
 #include "runtime/cluster_clock.hpp"
 #include "runtime/env.hpp"
 
@@ -53,6 +53,9 @@ class Leader {
 
   /// Whether a twin that was ahead of its line is now to open it again, as TwinWay::recall().
   bool recall(Session& session) const;
+
+  /// The committed ledger has as much once every run that has started here is committed.
+  std::uint64_t run_serial() const { return ledger_.run_serial(); }
 
   /// The connection that held the session is gone.
   void close(const Session& session);
@@ -93,7 +96,13 @@ class Leader {
   void poll();
 
  private:
-  TwinWay join_twins(const wire::OpenLine& request);
+  void start_run(const wire::OpenLine& request, std::uint64_t run);
+  void log_run(const wire::OpenLine& request, std::uint64_t run, std::uint64_t through);
+  TwinWay join_twins(const wire::OpenLine& request, std::uint64_t run);
+  Instant wait_for_twins(const wire::LineState& line, Version version, Instant passed_at);
+  void name_doubted_twins(wire::Step& step) const;
+  std::optional<std::string> take_from_twin(Session& session, const wire::LineState& line,
+                                            const wire::Batch& batch);
   std::optional<std::string> take_unpacked(Session& session, const wire::LineState& line,
                                            const wire::Batch& batch, std::uint64_t first);
   std::optional<std::string> store(Session& session, const wire::LineState& line,
@@ -115,7 +124,8 @@ class Leader {
   Intake intake_;
   std::function<void()> on_room_;
   Sealer sealer_;
-  std::map<std::string, std::shared_ptr<Twins>> twins_;  ///< By line, for its present run.
+  std::map<std::string, std::shared_ptr<TwinGroup>> twins_;  ///< By line, for its present run.
+  bool awaits_twin_ = false;
   bool was_congested_ = false;
   /// The batch in hand. It is copied for the log, so that this memory stays in the cache.
   std::vector<Quote> quotes_;

@@ -2,6 +2,9 @@
 
 #include <google/protobuf/arena.h>
 
+#include <algorithm>
+#include <iterator>
+
 #include "base/error.hpp"
 #include "market/quote_codec.hpp"
 #include "wire/settings.hpp"
@@ -16,6 +19,7 @@ Ledger::Ledger(std::string_view checkpoint) {
   settings_ = book().settings();
   sealed_ = book().sealed();
   lines_ = Lines(state);
+  twins_ = TwinBook(state.twins());
   results_ = ResultBook(state);
   settings_serial_ = state.settings_serial();
   gaps_ = GapBook{state.gaps()};
@@ -29,6 +33,7 @@ std::string Ledger::checkpoint() const {
   state.set_format(kRecordFormat);
   book().save(*state.mutable_book());
   lines_.save(state);
+  twins_.save(*state.mutable_twins());
   results_.save(state);
   state.set_settings_serial(settings_serial_);
   *state.mutable_gaps() = gaps_.state();
@@ -48,14 +53,14 @@ void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>>
       gaps_.add(record.settings(), count(sealed_));
       return lines_.declare(record.settings());
     case wire::Record::kRun:
-      return lines_.start_run(record.run(), settings());
+      return start_run(record.run());
     case wire::Record::kQuotes:
       if (!unpacked) unpack_quotes(record.quotes().packed(), kMaxSymbols, unpacked.emplace());
       return take_quotes(record.quotes(), std::move(*unpacked));
     case wire::Record::kSeal:
       keeper_.queue(Bookkeeper::kQuotesWorthWaking + record.seal().returns_size(),
                     [record = record](LogStepper& stepper) { stepper.apply(record); });
-      return note_seal(record.seal());
+      return note_seal(record.seal(), record.format());
     case wire::Record::kResult:
     case wire::Record::kEarlyResult:
       return results_.apply(record);
@@ -71,6 +76,15 @@ void Ledger::apply(const wire::QuotesRecord& record, std::span<const Quote> quot
   note_quotes(record, quotes);
 }
 
+void Ledger::start_run(const wire::RunRecord& record) {
+  const wire::LineState* line = find_line(record.line());
+  if (!record.twin() || line == nullptr || line->run() != record.run()) {
+    lines_.start_run(record, settings());
+  }
+  twins_.start_run(record, lines_);
+  ++run_serial_;
+}
+
 void Ledger::take_quotes(const wire::QuotesRecord& record, std::vector<Quote> quotes) {
   note_quotes(record, quotes);
   const std::size_t size = quotes.size();
@@ -82,6 +96,7 @@ void Ledger::take_quotes(const wire::QuotesRecord& record, std::vector<Quote> qu
 void Ledger::note_quotes(const wire::QuotesRecord& record, std::span<const Quote> quotes) {
   site_.take(record.line(), quotes, sealed_, settings());
   lines_.take(record, quotes, sealed_, settings());
+  if (record.has_twin()) twins_.take(record, lines_);
 }
 
 wire::Step Ledger::seal(Version version, std::span<const std::string> missing_lines,
@@ -89,17 +104,42 @@ wire::Step Ledger::seal(Version version, std::span<const std::string> missing_li
   wire::Step step = keeper_.stepper().book().seal(version, slot_limit, trail);
   sealed_ = version;
   gaps_.add(step);
-  for (const std::string& name : missing_lines) {
+  step.mutable_missed()->Add(missing_lines.begin(), missing_lines.end());
+  step.set_sealed_at_ns(count(sealed_at));
+  note_misses(step);
+  name_holes(step);
+  return step;
+}
+
+/// The leader and the replicas both start from `missed`, so whatever else the step comes to name
+/// has no bearing on their state.
+void Ledger::note_misses(wire::Step& step) {
+  step.clear_missing_lines();
+  step.clear_missing_sites();
+  for (const std::string& name : step.missed()) {
     const wire::LineState* line = find_line(name);
     *(line != nullptr && line->has_site() ? step.add_missing_sites() : step.add_missing_lines()) =
         name;
   }
-  step.set_sealed_at_ns(count(sealed_at));
   lines_.seal(step);
-  return step;
 }
 
-void Ledger::note_seal(wire::Step step) {
+/// A price starts a return for up to `max_gap` steps.
+UnixNanos Ledger::affected_since() const {
+  return book().reaches_from() - (settings().max_gap() + 1) * wire::step_of(settings());
+}
+
+void Ledger::name_holes(wire::Step& step) const {
+  const UnixNanos since = affected_since();
+  std::vector<wire::LineHole> holes = twins_.holes(since, sealed_, sealed_);
+  for (const auto& [name, line] : lines_) {
+    const auto matters = [&](const auto& hole) { return may_hold(hole, since, sealed_); };
+    std::ranges::copy_if(line.site().lines().holes(), std::back_inserter(holes), matters);
+  }
+  for (const wire::LineHole& hole : holes) name_for_hole(hole.line(), step);
+}
+
+void Ledger::note_seal(wire::Step step, std::uint32_t format) {
   sealed_ = to_version(step.version());
   if (step.in_turn()) {
     in_turn_reaches_.push_back(count(book().reaches_from()));
@@ -108,6 +148,7 @@ void Ledger::note_seal(wire::Step step) {
     in_turn_reaches_.clear();
   }
   gaps_.add(step);
+  if (format >= 4) return note_misses(step);
   lines_.seal(step);
 }
 

@@ -15,6 +15,7 @@
 #include "roles/gateway/lines.hpp"
 #include "roles/gateway/result_book.hpp"
 #include "roles/gateway/sites/site_book.hpp"
+#include "roles/gateway/twins/twin_book.hpp"
 
 namespace comove {
 
@@ -62,6 +63,12 @@ class Ledger {
 
   const Lines& lines() const { return lines_; }
   const wire::LineState* find_line(std::string_view name) const { return lines_.find(name); }
+  /// How many records of runs it has applied since its checkpoint.
+  std::uint64_t run_serial() const { return run_serial_; }
+
+  const TwinBook& twins() const { return twins_; }
+  /// The earliest time of a quote that could change the newest version's windows.
+  UnixNanos affected_since() const;
 
   const ResultBook& results() const { return results_; }
   const GapBook& gaps() const { return gaps_; }
@@ -69,21 +76,26 @@ class Ledger {
   const SiteBook& site() const { return site_; }
 
  private:
+  void start_run(const wire::RunRecord& record);
+  void name_holes(wire::Step& step) const;
   void take_quotes(const wire::QuotesRecord& record, std::vector<Quote> quotes);
   void note_quotes(const wire::QuotesRecord& record, std::span<const Quote> quotes);
-  void note_seal(wire::Step step);
+  void note_seal(wire::Step step, std::uint32_t format);
+  void note_misses(wire::Step& step);
 
   Bookkeeper keeper_;
   /// These two are as in the book.
   std::optional<wire::Settings> settings_;
   Version sealed_;
   Lines lines_;
+  TwinBook twins_;
   ResultBook results_;
   GapBook gaps_;
   SiteBook site_;
   /// How far back each of the newest committed steps reaches, for as long as they are `in_turn`.
   std::deque<std::int64_t> in_turn_reaches_;
   std::uint64_t settings_serial_ = 0;
+  std::uint64_t run_serial_ = 0;
 };
 
 }  // namespace comove

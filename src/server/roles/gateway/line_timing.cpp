@@ -206,6 +206,10 @@ Version version_at(UnixNanos time, const wire::Settings& settings) {
   return first_version(time, {}, wire::step_of(settings)) - wire::step_of(settings);
 }
 
+Duration disorder_of(const wire::LineState& line) {
+  return allowance(line.timing().disorder()) + caution(line.timing());
+}
+
 Version reached_version(const wire::LineState& line, const wire::Settings& settings) {
   if (reached_time(line) == UnixNanos{}) return {};
   if (line.has_site()) return to_version(line.site().version());

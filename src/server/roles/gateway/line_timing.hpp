@@ -26,7 +26,10 @@ inline UnixNanos reached_time(const wire::LineState& line) {
 /// The newest version that the quotes and heartbeats of a line show it to have passed, or 0.
 Version passed_version(const wire::LineState& line, const wire::Settings& settings);
 
-/// The same, without allowing for quotes that are yet to come out of order.
+/// How far a quote of the line may be stamped behind an earlier one, as far as it has shown.
+Duration disorder_of(const wire::LineState& line);
+
+/// As passed_version(), without allowing for quotes that are yet to come out of order.
 Version reached_version(const wire::LineState& line, const wire::Settings& settings);
 
 /// The line's own time if its producer holds no quote at `clock`.

@@ -32,6 +32,14 @@ void join_closest(google::protobuf::RepeatedPtrField<wire::RefusedQuotes>& range
   ranges.DeleteSubrange(best + 1, 1);
 }
 
+/// Fills are not the line's disorder. Windows wait for them only while a gap is unchecked.
+std::span<const Quote> without_stragglers(const wire::LineState& line,
+                                          std::span<const Quote> fills) {
+  const UnixNanos oldest = to_time(line.timing().newest_ns());
+  return {std::ranges::find_if(fills, [&](const Quote& quote) { return quote.time >= oldest; }),
+          fills.end()};
+}
+
 wire::LineReport report_of(const wire::LineState& line, UnixNanos clock, Version sealed,
                            const wire::Settings& settings) {
   wire::LineReport report;
@@ -97,6 +105,7 @@ void Lines::leave_to_sites() {
 void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes, Version sealed,
                  const wire::Settings& settings) {
   wire::LineState& line = lines_.at(record.line());
+  const bool fills = record.has_twin() && record.twin().first() <= line.through();
   line.set_through(record.through());
   line.set_reached_ns(std::max(line.reached_ns(), record.reached_ns()));
   line.set_ended(record.ends());
@@ -106,7 +115,7 @@ void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes
     return leave_to_sites();
   }
   if (!record.cursor().empty()) line.set_cursor(record.cursor());
-  learn(line, record, quotes);
+  learn(line, record, fills ? without_stragglers(line, quotes) : quotes);
   if (record.reached_ns() != 0) live_ = lag_of(line) <= kMaxLag;
 
   const auto late =
@@ -122,6 +131,8 @@ void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes
     line.set_quoted_ns(std::max(line.quoted_ns(), count(quoted)));
   }
 
+  // A number that one twin had refused may yet be stored from another.
+  if (record.has_twin()) return;
   for (const wire::RefusedQuotes& refusal : record.refusals()) {
     line.set_refused(line.refused() + refusal.last() - refusal.first() + 1 - refusal.stored());
     *line.add_refusals() = refusal;
@@ -184,6 +195,7 @@ void Lines::start_run(const wire::RunRecord& record, const wire::Settings& setti
   }
   line.set_name(record.line());
   line.set_run(record.run());
+  line.set_through(record.through());
   line.set_history(record.history());
   line.set_every_version(record.every_version());
   if (record.site()) line.mutable_site();

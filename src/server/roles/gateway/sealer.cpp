@@ -75,6 +75,7 @@ Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clo
   Instant due = wait_for_newcomers(ledger, window);
   for (const auto& [name, line] : ledger.lines()) {
     const LineWatch& watch = watches_.at(name);
+    if (wait_for_twins_) due = std::max(due, wait_for_twins_(line, *version, window.passed_at));
     if (watch.passed() >= *version) continue;
     if (is_missing(line, watch, settings, *version, now)) seal.missing_lines.push_back(name);
     due = std::max(due, wait_for_line(line, ledger, window) + (line.has_site() ? kSiteMargin : 0s));

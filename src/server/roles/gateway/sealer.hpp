@@ -3,9 +3,11 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/time.hpp"
@@ -58,7 +60,11 @@ class Sealer {
     bool operator==(const Elsewhere&) const = default;
   };
 
-  explicit Sealer(Instant leading_since) : afresh_(leading_since) {}
+  /// Until when a version, which was passed at that instant, waits for a line's slower twins.
+  using TwinWait = std::function<Instant(const wire::LineState&, Version, Instant)>;
+
+  explicit Sealer(Instant leading_since, TwinWait wait_for_twins = {})
+      : wait_for_twins_(std::move(wait_for_twins)), afresh_(leading_since) {}
 
   /// Call it after each change to the ledger. `clock` is a lower bound on cluster time.
   Decision decide(const Ledger& ledger, Instant now, UnixNanos clock);
@@ -81,6 +87,9 @@ class Sealer {
 
   /// The connection of the line's present run has closed.
   void note_closed(const std::string& line, Instant now);
+
+  /// A run of the line has started. If it is one of twins, it may have had the line before.
+  void note_new_run(const std::string& line) { watches_.erase(line); }
 
   /// The gateway itself held the lines up until `now`, so every wait starts again.
   void start_afresh(Instant now) { afresh_ = now; }
@@ -126,6 +135,7 @@ class Sealer {
   Instant wait_for_progress(const wire::LineState& line, const wire::Settings& settings,
                             const Window& window) const;
 
+  TwinWait wait_for_twins_;
   Instant afresh_;
   /// Since when some line has kept up with the clock, if one does now.
   std::optional<Instant> timely_since_;

@@ -38,6 +38,10 @@ wire::SiteLines describe_lines(const Ledger& ledger, const Watches& watches, Ver
             : watch->second.state() == LineWatch::State::kBackfilling;
     if (backfills) lines.set_backfilling(true);
   }
+  for (wire::LineHole& hole :
+       ledger.twins().holes(ledger.affected_since(), UnixNanos::max(), sealed)) {
+    *lines.add_holes() = std::move(hole);
+  }
   return lines;
 }
 
@@ -71,6 +75,10 @@ void validate(const wire::SiteLines& lines) {
   for (const wire::SiteLine& line : lines.lines()) {
     if (!wire::is_name(line.name())) throw Error("a site lists a line with an invalid name");
   }
+  if (std::cmp_greater(lines.holes_size(), TwinBook::kMaxRuns) ||
+      !std::ranges::all_of(lines.holes(), wire::is_name, &wire::LineHole::line)) {
+    throw Error("a site lists too many holes, or one of a line with an invalid name");
+  }
 }
 
 bool stand_alike(const wire::SiteLines& a, const wire::SiteLines& b) {
@@ -78,7 +86,9 @@ bool stand_alike(const wire::SiteLines& a, const wire::SiteLines& b) {
     return x.name() == y.name() && x.ended() == y.ended();
   };
   return a.active() == b.active() && a.backfilling() == b.backfilling() &&
-         std::ranges::equal(a.lines(), b.lines(), alike);
+         std::ranges::equal(a.lines(), b.lines(), alike) &&
+         std::ranges::equal(a.holes(), b.holes(), {}, &wire::LineHole::until_ns,
+                            &wire::LineHole::until_ns);
 }
 
 const wire::SiteState& state_of(const wire::LineState* line) {

@@ -1,0 +1,36 @@
+#include "market/number_ranges.hpp"
+
+#include "base/error.hpp"
+
+namespace comove {
+
+void append(std::vector<NumberRange>& ranges, NumberRange range) {
+  invariant(ranges.empty() || ranges.back().last < range.first, "no number is stored twice");
+  if (!ranges.empty() && ranges.back().last + 1 == range.first) {
+    ranges.back().last = range.last;
+  } else {
+    ranges.push_back(range);
+  }
+}
+
+wire::NumberRanges to_wire(std::span<const NumberRange> ranges, std::uint64_t from) {
+  wire::NumberRanges columns;
+  for (const auto& [first, last] : ranges) {
+    columns.add_skipped(first - from);
+    columns.add_length(last - first + 1);
+    from = last + 1;
+  }
+  return columns;
+}
+
+std::vector<NumberRange> from_wire(const wire::NumberRanges& ranges, std::uint64_t from) {
+  std::vector<NumberRange> plain(ranges.skipped_size());
+  for (int i = 0; i < ranges.skipped_size(); ++i) {
+    plain[i].first = from + ranges.skipped(i);
+    from = plain[i].first + ranges.length(i);
+    plain[i].last = from - 1;
+  }
+  return plain;
+}
+
+}  // namespace comove

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/quote.hpp"
+#include "comove/record.pb.h"
+
+namespace comove {
+
+/// The numbers of the quotes of twins that can still set a price.
+///
+/// Of two quotes with one symbol and time, the later in the source wins. A twin may store the
+/// earlier one afterwards, to fill a loss, so only their numbers tell which that is.
+class TwinRanks {
+ public:
+  TwinRanks() = default;
+  explicit TwinRanks(const wire::RankColumns& columns);
+  void save(wire::RankColumns& columns) const;
+
+  /// Takes the quotes of one record. Returns, in order, the places of those that would set a price
+  /// but for a usable quote with the same symbol and time and a higher number. As in a PriceBook,
+  /// a quote from before `sealed` counts for the next window.
+  std::vector<std::size_t> take(std::span<const Quote> quotes, const wire::TwinNumbers& numbers,
+                                const wire::Settings& settings, Version sealed);
+
+  /// For a place in the table of symbols that goes to another.
+  void forget(SymbolId symbol);
+
+ private:
+  struct Rank {
+    UnixNanos time;
+    std::uint64_t source = 0;
+    std::uint64_t number = 0;
+  };
+  /// In order of time. Only the last time of each window is kept, once for each source.
+  using Ranks = std::vector<Rank>;
+
+  Ranks& ranks_of(SymbolId symbol);
+  /// Returns false if it is outranked. Its window takes the times from `from` until `until`.
+  static bool enter(Ranks& ranks, const Rank& rank, UnixNanos from, UnixNanos until);
+
+  std::vector<Ranks> by_symbol_;
+};
+
+}  // namespace comove

@@ -1,0 +1,248 @@
+#include "roles/gateway/twins/twin_book.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/random.hpp"
+#include "roles/gateway/line_limits.hpp"
+
+namespace comove {
+namespace {
+
+constexpr std::size_t kHoleBytes = 32;
+constexpr std::size_t kDoubtBytes = 48;
+constexpr std::size_t kStretchBytes = 48;
+/// The book's size is checked whenever a run has grown by this much.
+constexpr std::size_t kBytesPerCheck = 4096;
+
+bool is_present(const auto& key, const Lines& lines) {
+  const wire::LineState* line = lines.find(key.first);
+  return line != nullptr && line->run() == key.second;
+}
+
+/// A run may join its source anywhere, so it does not lack what precedes its lowest number.
+bool is_lack(const wire::Hole& hole) { return hole.first() > 1; }
+
+}  // namespace
+
+std::uint64_t twin_run(std::string_view name) {
+  std::uint64_t hash = name.size();
+  for (const unsigned char byte : name) hash = mix(hash + byte);
+  return hash | 1;
+}
+
+TwinRun::TwinRun(const wire::TwinRunState& state)
+    : through_(state.through()),
+      records_(state.records()),
+      reached_(to_time(state.reached_ns())),
+      doubtful_until_(to_time(state.doubtful_until_ns())),
+      stored_(state.stored()),
+      holes_(state.holes().begin(), state.holes().end()),
+      given_up_(state.given_up()),
+      doubts_(state.doubts()),
+      stretches_(state) {}
+
+wire::TwinRunState TwinRun::state() const {
+  wire::TwinRunState state;
+  state.set_through(through_);
+  state.set_records(records_);
+  state.set_reached_ns(count(reached_));
+  state.set_doubtful_until_ns(count(doubtful_until_));
+  *state.mutable_stored() = stored_.state();
+  state.mutable_holes()->Add(holes_.begin(), holes_.end());
+  *state.mutable_given_up() = given_up_;
+  *state.mutable_doubts() = doubts_.state();
+  stretches_.save(state);
+  return state;
+}
+
+void TwinRun::take(const wire::QuotesRecord& record) {
+  const wire::TwinNumbers& numbers = record.twin();
+  const UnixNanos before =
+      std::exchange(reached_, std::max(reached_, to_time(record.reached_ns())));
+  ++records_;
+  const std::vector<NumberRange> stored = from_wire(numbers.stored(), numbers.first());
+  note_fills(stored);
+  doubts_.take(numbers, to_time(record.arrived_ns()));
+  if (numbers.last() == 0) return;
+  if (numbers.first() > through_ + 1) {
+    wire::Hole& hole = holes_.emplace_back();
+    hole.set_first(through_ + 1);
+    hole.set_last(numbers.first() - 1);
+    // Its quotes may be out of order.
+    hole.set_from_ns(count(before - kMaxLag));
+    hole.set_until_ns(count(reached_));
+  }
+  close_holes({numbers.first(), numbers.last()});
+  if (holes_.size() > kMaxHoles) give_up_oldest_hole();
+  stored_.add(stored);
+  if (!stored.empty()) {
+    stretches_.take(numbers.stretch(), {stored.front().first, stored.back().last}, through_);
+  }
+  through_ = record.through();
+}
+
+void TwinRun::note_fills(std::span<const NumberRange> stored) {
+  for (const NumberRange& range : stored) {
+    if (range.first > through_) return;
+    if (!overlaps_hole(range)) doubts_.note_fill({range.first, std::min(range.last, through_)});
+  }
+}
+
+void TwinRun::close_holes(NumberRange range) {
+  const auto first = std::ranges::lower_bound(holes_, range.first, {}, &wire::Hole::last);
+  const auto end = std::ranges::upper_bound(holes_, range.last, {}, &wire::Hole::first);
+  if (first == end) return;
+  std::vector<wire::Hole> rest;
+  if (first->first() < range.first) rest.emplace_back(*first).set_last(range.first - 1);
+  if (end[-1].last() > range.last) rest.emplace_back(end[-1]).set_first(range.last + 1);
+  holes_.insert(holes_.erase(first, end), rest.begin(), rest.end());
+}
+
+void TwinRun::give_up_oldest_hole() {
+  if (const wire::Hole& oldest = holes_.front(); is_lack(oldest)) {
+    if (!is_lack(given_up_)) given_up_ = oldest;
+    given_up_.set_from_ns(std::min(given_up_.from_ns(), oldest.from_ns()));
+    given_up_.set_until_ns(std::max(given_up_.until_ns(), oldest.until_ns()));
+  }
+  holes_.erase(holes_.begin());
+}
+
+bool TwinRun::overlaps_hole(NumberRange range) const {
+  const auto hole = std::ranges::lower_bound(holes_, range.first, {}, &wire::Hole::last);
+  return hole != holes_.end() && hole->first() <= range.last;
+}
+
+bool TwinRun::lacks(NumberRange range) const {
+  if (!holes_.empty() && !is_lack(holes_.front())) {
+    range.first = std::max(range.first, holes_.front().last() + 1);
+  }
+  return range.first <= range.last && overlaps_hole(range);
+}
+
+NumberRange TwinRun::unspoken(NumberRange range) const {
+  const auto first = std::ranges::lower_bound(holes_, range.first, {}, &wire::Hole::last);
+  const auto end = std::ranges::upper_bound(holes_, range.last, {}, &wire::Hole::first);
+  return {std::max(range.first, first == end ? through_ + 1 : first->first()),
+          range.last > through_ ? range.last : std::min(range.last, end[-1].last())};
+}
+
+const wire::Hole* TwinRun::newest_hole(UnixNanos since, UnixNanos until) const {
+  const auto counts = [&](const wire::Hole& hole) {
+    return is_lack(hole) && may_hold(hole, since, until);
+  };
+  const auto found = std::find_if(holes_.rbegin(), holes_.rend(), counts);
+  if (found != holes_.rend()) return &*found;
+  return counts(given_up_) ? &given_up_ : nullptr;
+}
+
+std::size_t TwinRun::bytes() const {
+  return stored_.bytes() + holes_.size() * kHoleBytes + doubts_.size() * kDoubtBytes +
+         stretch_bytes();
+}
+
+/// A run always keeps one.
+std::size_t TwinRun::stretch_bytes() const {
+  return (std::max<std::size_t>(stretches_.all().size(), 1) - 1) * kStretchBytes;
+}
+
+void TwinRun::forget_oldest() {
+  if (4 * stretch_bytes() > bytes()) return stretches_.join_shortest();
+  if (2 * doubts_.size() * kDoubtBytes > bytes()) return doubts_.forget_oldest();
+  if (stored_.bytes() > holes_.size() * kHoleBytes) return stored_.forget_oldest();
+  give_up_oldest_hole();
+}
+
+TwinBook::TwinBook(const wire::TwinBookState& state)
+    : forgotten_until_(to_time(state.forgotten_until_ns())) {
+  for (const wire::TwinRunState& run : state.runs()) {
+    runs_.emplace(Key{run.line(), run.run()}, run);
+  }
+}
+
+void TwinBook::save(wire::TwinBookState& state) const {
+  for (const auto& [key, run] : runs_) {
+    wire::TwinRunState& saved = *state.add_runs() = run.state();
+    saved.set_line(key.first);
+    saved.set_run(key.second);
+  }
+  state.set_forgotten_until_ns(count(forgotten_until_));
+}
+
+void TwinBook::start_run(const wire::RunRecord& record, const Lines& lines) {
+  if (record.twin() && find(record.line(), record.run()) == nullptr) {
+    // A run that began in format 3 has a last number, and nothing says which others it has.
+    wire::TwinRunState state;
+    state.set_through(record.through());
+    state.mutable_stored()->set_tail_from(record.through() + 1);
+    state.set_reached_ns(lines.find(record.line())->reached_ns());
+    state.set_doubtful_until_ns(count(forgotten_until_));
+    runs_.emplace(Key{record.line(), record.run()}, state);
+    if (runs_.size() > kMaxRuns) forget_oldest_run(lines);
+  }
+  keep_within_bytes(lines);
+}
+
+void TwinBook::take(const wire::QuotesRecord& record, const Lines& lines) {
+  TwinRun& run = runs_.at({record.line(), lines.find(record.line())->run()});
+  const std::size_t checks = run.bytes() / kBytesPerCheck;
+  run.take(record);
+  if (run.bytes() / kBytesPerCheck > checks) keep_within_bytes(lines);
+}
+
+const TwinRun* TwinBook::find(const std::string& line, std::uint64_t run) const {
+  const auto found = runs_.find({line, run});
+  return found == runs_.end() ? nullptr : &found->second;
+}
+
+std::vector<wire::LineHole> TwinBook::holes(UnixNanos since, UnixNanos until,
+                                            Version sealed) const {
+  std::vector<wire::LineHole> holes;
+  for (const auto& [key, run] : runs_) {
+    if (run.reached() < since) continue;
+    wire::LineHole told;
+    const auto span = [&](const auto* lack) {
+      if (lack == nullptr) return;
+      const bool is_first = told.line().empty();
+      told.set_line(key.first);
+      told.set_from_ns(is_first ? lack->from_ns() : std::min(told.from_ns(), lack->from_ns()));
+      told.set_until_ns(std::max(told.until_ns(), lack->until_ns()));
+    };
+    span(run.newest_hole(since, until));
+    span(run.doubts().newest(since, sealed));
+    if (!told.line().empty()) holes.push_back(std::move(told));
+  }
+  return holes;
+}
+
+void TwinBook::forget_oldest_run(const Lines& lines) {
+  const auto oldest = std::ranges::min_element(runs_, {}, [&](const auto& entry) {
+    return std::pair{is_present(entry.first, lines), entry.second.reached()};
+  });
+  forgotten_until_ = std::max(forgotten_until_, oldest->second.reached());
+  runs_.erase(oldest);
+}
+
+void TwinBook::keep_within_bytes(const Lines& lines) {
+  for (const bool present : {true, false}) {
+    std::vector<TwinRun*> runs;
+    std::size_t bytes = 0;
+    for (auto& [key, run] : runs_) {
+      if (is_present(key, lines) != present) continue;
+      runs.push_back(&run);
+      bytes += run.bytes();
+    }
+    while (bytes > (present ? kMaxPresentBytes : kMaxPastBytes)) {
+      TwinRun& largest = *std::ranges::max(runs, {}, &TwinRun::bytes);
+      bytes -= largest.bytes();
+      largest.forget_oldest();
+      bytes += largest.bytes();
+    }
+  }
+}
+
+void name_for_hole(const std::string& line, wire::Step& step) {
+  if (std::ranges::count(step.missing_lines(), line) == 0) step.add_missing_lines(line);
+}
+
+}  // namespace comove

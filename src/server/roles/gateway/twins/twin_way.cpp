@@ -1,0 +1,359 @@
+#include "roles/gateway/twins/twin_way.hpp"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "base/error.hpp"
+#include "base/random.hpp"
+#include "roles/gateway/line_limits.hpp"
+#include "roles/gateway/line_timing.hpp"
+#include "roles/gateway/stamps.hpp"
+
+namespace comove {
+namespace {
+
+using Member = TwinGroup::Member;
+
+constexpr std::uint64_t kMaxNumber = std::numeric_limits<std::int64_t>::max();
+/// A batch's gaps are joined into this many doubts at most.
+constexpr std::size_t kDoubtsPerBatch = 4;
+
+std::string too_far_behind(const TwinRun& run) {
+  return fmt::format(
+      "the line no longer knows which numbers below {} it has, so these may or may not be stored",
+      run.stored().known_from());
+}
+
+std::string forgotten() {
+  return fmt::format(
+      "they are no newer than a run of twins that the cluster has forgotten, since it keeps {}, so "
+      "they may be stored already",
+      TwinBook::kMaxRuns);
+}
+
+[[noreturn]] void throw_counts_again(std::uint64_t number, const TwinRun& run) {
+  throw Error(
+      "quote number {} is newer than all that the line has, which is up to number {}. If the "
+      "source has started its numbers again, give the twins a new name, such as the date",
+      number, run.through());
+}
+
+void check_copy(const TwinRun& run, const TwinGroup::Print& copy, UnixNanos time) {
+  const wire::Stretch& stretch = run.stretches().all()[run.stretches().find(copy.number)];
+  if (count(time) < stretch.oldest_ns() || count(time) > stretch.newest_ns() ||
+      (copy.number == stretch.sample() && copy.hash != stretch.hash())) {
+    throw_differ(copy.number);
+  }
+}
+
+}  // namespace
+
+TwinWay::TwinWay(std::shared_ptr<TwinGroup> group, std::uint64_t producer,
+                 std::uint64_t acknowledged, Instant now)
+    : group_(std::move(group)),
+      member_(group_->join(producer, now)),
+      offered_(acknowledged),
+      settled_(acknowledged) {
+  member_->offered = std::max(member_->offered, acknowledged);
+}
+
+std::optional<wire::Batch> TwinWay::admit(const wire::LineState& line, const TwinRun& run,
+                                          const wire::Batch& batch,
+                                          std::span<const std::string> names,
+                                          std::vector<Quote>& quotes, Instant now,
+                                          UnixNanos clock) {
+  if (batch.forgets_symbols()) symbol_hashes_.clear();
+  if (state_ >= State::kEnding && !quotes.empty()) {
+    throw Error("a batch has quotes after the line's end");
+  }
+  if (state_ != State::kSending) return std::nullopt;
+  first_ = batch.first();
+  read_numbers(batch);
+  group_->note_heard(*member_, !quotes.empty() || (first_ != 0 && batch.heartbeat_ns() != 0), now);
+  if (first_ > run.through() + 1 && !group_->skips_to(line, *member_, first_, now)) {
+    state_ = State::kAhead;
+    ahead_since_ = now;
+    member_->waits_at = first_;
+    return std::nullopt;
+  }
+  lacking_.clear();
+  moves_run_ = false;
+  copies_ = 0;
+  findings_.Clear();
+  if (const Instant until = group_->company_until(*member_); until > now) {
+    findings_.set_company_until_ns(count(clock + (until - now)));
+  }
+  std::vector<NumberRange> stored;
+  if (!quotes.empty()) {
+    const NumberRange numbers{first_, prints_.back().number};
+    stored = run.stored().overlapping(numbers);
+    moves_run_ = numbers.last > run.through() || run.overlaps_hole(numbers);
+    check_gaps(line, run, stored, quotes);
+  }
+  findings_.set_empty_widths(group_->found_empty());
+  note_progress(batch, quotes, clock);
+  if (!quotes.empty()) {
+    take_prints(names, quotes);
+    keep_lacking(run, stored, quotes, clock);
+  }
+  return marks_of(line, batch);
+}
+
+void TwinWay::note_progress(const wire::Batch& batch, std::span<const Quote> quotes,
+                            UnixNanos clock) {
+  if (first_ == 0) return;
+  member_->waits_at = 0;
+  member_->reached = std::max(member_->reached, to_time(batch.heartbeat_ns()));
+  if (!quotes.empty()) offered_ = std::max(offered_, prints_.back().number);
+  if (!quotes.empty() && prints_.back().number > member_->offered) {
+    member_->offered = offered_;
+    member_->quoted = std::min(quotes.back().time, clock);
+    member_->lag = clock - member_->quoted;
+    member_->reached = std::max(member_->reached, member_->quoted);
+  }
+  if (batch.idle() && first_ > member_->offered) member_->idle_until = clock - member_->lag;
+}
+
+/// A gap of the batch is a new doubt if this twin is the first to speak for it. If another twin has
+/// left it too, its width is found empty.
+void TwinWay::check_gaps(const wire::LineState& line, const TwinRun& run,
+                         std::span<const NumberRange> stored, std::span<const Quote> quotes) {
+  const TwinDoubts& doubts = run.doubts();
+  const std::uint64_t id = member_->id;
+  if (member_->offered != 0 && first_ > member_->offered + 1) {
+    findings_.set_missed_from(member_->offered + 1);
+  }
+  const std::uint64_t from = findings_.missed_from() != 0 ? findings_.missed_from() : first_;
+  moves_run_ |= doubts.find_for(id, {from, prints_.back().number}) != nullptr;
+  if (!moves_run_ || prints_.back().number - first_ < prints_.size()) return;
+
+  std::vector<Gap> doubted;
+  for (std::size_t place = 0; place < prints_.size(); ++place) {
+    const NumberRange gap{place == 0 ? first_ : prints_[place - 1].number + 1,
+                          prints_[place].number - 1};
+    if (gap.first > gap.last) continue;
+    const bool is_new = gap.last > run.through();
+    if (is_new) group_->note_passed_over(gap.last);
+    if ((width_of(gap) & doubts.trusted()) != 0) continue;
+    if (is_new || run.overlaps_hole(gap)) {
+      doubted.push_back({gap, place});
+      continue;
+    }
+    const wire::Doubt* doubt = doubts.find_for(id, gap);
+    if (doubt == nullptr) continue;
+    const auto next = std::ranges::lower_bound(stored, gap.first, {}, &NumberRange::last);
+    if (next != stored.end() && next->first <= gap.last) continue;
+    group_->note_agreement(*member_, doubt->twin(), width_of(gap));
+  }
+  const std::size_t each = (doubted.size() + kDoubtsPerBatch - 1) / kDoubtsPerBatch;
+  for (std::size_t i = 0; i < doubted.size(); i += each) {
+    add_doubt(line, run, std::span{doubted}.subspan(i, std::min(each, doubted.size() - i)), quotes);
+  }
+}
+
+void TwinWay::add_doubt(const wire::LineState& line, const TwinRun& run, std::span<const Gap> gaps,
+                        std::span<const Quote> quotes) {
+  const std::size_t first = gaps.front().place;
+  const UnixNanos own = member_->quoted;
+  const UnixNanos before = first > 0            ? quotes[first - 1].time
+                           : own != UnixNanos{} ? own
+                                                : to_time(line.timing().newest_ns());
+  const UnixNanos after = quotes[gaps.back().place].time;
+  wire::Doubt& doubt = *findings_.add_doubts();
+  const NumberRange unspoken = run.unspoken({gaps.front().numbers.first, gaps.back().numbers.last});
+  doubt.set_first(unspoken.first);
+  doubt.set_last(unspoken.last);
+  doubt.set_from_ns(count(std::min(before, quotes[first].time) - disorder_of(line)));
+  doubt.set_until_ns(count(std::max(before, after) + disorder_of(line)));
+  doubt.set_twin(member_->id);
+  for (const Gap& gap : gaps) doubt.set_widths(doubt.widths() | width_of(gap.numbers));
+  doubt.set_disputed(run.lacks(unspoken));
+}
+
+void TwinWay::read_numbers(const wire::Batch& batch) {
+  const auto& steps = batch.quotes().number_step();
+  const int size = batch.quotes().symbol_size();
+  if (size > 0 && (first_ == 0 || (!steps.empty() && steps.size() != size))) {
+    throw Error("a twin's batch needs a first number of 1 or more, and a step for each quote");
+  }
+  prints_.resize(size);
+  std::uint64_t number = first_ - 1;
+  for (int i = 0; i < size; ++i) {
+    const std::uint64_t step = steps.empty() ? 1 : steps[i];
+    if (step == 0 || number > kMaxNumber || step > kMaxNumber - number) {
+      throw Error("a twin's numbers must rise, and stay below 2^63");
+    }
+    prints_[i].number = number += step;
+  }
+}
+
+void TwinWay::take_prints(std::span<const std::string> names, std::span<const Quote> quotes) {
+  for (const std::string& name : names.subspan(symbol_hashes_.size())) {
+    symbol_hashes_.push_back(twin_run(name));
+  }
+  for (std::size_t i = 0; i < quotes.size(); ++i) {
+    const Quote& quote = quotes[i];
+    const std::uint64_t stamp = mix(symbol_hashes_[index(quote.symbol)] + count(quote.time));
+    prints_[i].hash =
+        static_cast<std::uint32_t>(mix(mix(stamp + quote.bid.nanos) + quote.ask.nanos));
+  }
+}
+
+/// Extends the last range if `place` adjoins it. `reason` is called only for a new range.
+void TwinWay::refuse(std::size_t place, const auto& reason) {
+  if (refusals_.empty() || refusals_.back().last() + 1 != place) {
+    refusals_.emplace_back().set_first(place);
+    refusals_.back().set_reason(reason());
+  }
+  refusals_.back().set_last(place);
+}
+
+/// A quote is dropped in silence only if the run has stored its number. Nothing else may be, since
+/// the twin takes a receipt to mean just that.
+void TwinWay::keep_lacking(const TwinRun& run, std::span<const NumberRange> stored,
+                           std::vector<Quote>& quotes, UnixNanos clock) {
+  group_->compare(prints_);
+  auto range = stored.begin();
+  for (std::size_t place = 0; place < quotes.size(); ++place) {
+    const std::uint64_t number = prints_[place].number;
+    const UnixNanos time = quotes[place].time;
+    if (!is_plausible(time, clock) && number <= run.through()) {
+      refuse(place, [&] { return why_implausible(time, clock); });
+      continue;
+    }
+    if (number <= run.through()) {
+      while (range != stored.end() && range->last < number) ++range;
+      const bool is_copy = range != stored.end() && range->first <= number;
+      // A quote that the run lacks may be its newest, since numbers need not follow time exactly.
+      if (run.reached() != UnixNanos{} && time > run.reached() + (is_copy ? 0s : kLongMemory)) {
+        throw_counts_again(number, run);
+      }
+      if (is_copy) {
+        check_copy(run, prints_[place], time);
+        ++copies_;
+        continue;
+      }
+      if (number < run.stored().known_from() && !run.overlaps_hole({number, number})) {
+        refuse(place, [&] { return too_far_behind(run); });
+        continue;
+      }
+    }
+    if (time <= run.doubtful_until() && is_plausible(time, clock)) {
+      refuse(place, forgotten);
+      continue;
+    }
+    quotes[lacking_.size()] = quotes[place];
+    lacking_.push_back(place);
+  }
+  quotes.resize(lacking_.size());
+}
+
+/// A twin that is behind still vouches truly, since the run has all that it has sent. One that does
+/// not know where it stands has started again or missed a part of its source, so it may be ahead.
+/// It speaks for the line only until some twin has offered a quote.
+wire::Batch TwinWay::marks_of(const wire::LineState& line, const wire::Batch& batch) {
+  const auto waits = [](const Member& other) { return other.waits_at != 0; };
+  const bool speaks = first_ != 0 || (line.through() == 0 && !group_->has_other(*member_, waits));
+  wire::Batch marks;
+  marks.set_first(line.through() + 1);
+  marks.set_live(batch.live());
+  marks.set_heartbeat_ns(speaks ? batch.heartbeat_ns() : 0);
+  marks.set_idle(batch.idle() && speaks && (first_ == 0 || first_ > line.through()));
+  if (!prints_.empty() && prints_.back().number > line.through()) marks.set_cursor(batch.cursor());
+  if (batch.ends()) {
+    state_ = State::kEnding;
+    member_->has_left = true;
+  }
+  // What the twin's other way still carries must not bring the line back to life.
+  const bool is_last =
+      member_->has_left && !group_->has_other(*member_, [](const Member&) { return true; });
+  marks.set_ends(is_last && (batch.ends() || line.ended()));
+  return marks;
+}
+
+void TwinWay::renumber(const wire::LineState& line, std::span<const Quote> quotes,
+                       wire::QuotesRecord& record) {
+  const std::uint64_t next = line.through() + 1;
+  std::vector<NumberRange> stored;
+  auto refusal = record.refusals().begin();
+  for (std::size_t i = 0; i < lacking_.size(); ++i) {
+    if (refusal != record.refusals().end() && refusal->last() < next + i) ++refusal;
+    if (refusal != record.refusals().end() && refusal->first() <= next + i) {
+      refuse(lacking_[i], [&] { return refusal->reason(); });
+      continue;
+    }
+    const TwinGroup::Print& print = prints_[lacking_[i]];
+    if (stored.empty()) {
+      findings_.mutable_stretch()->set_sample(print.number);
+      findings_.mutable_stretch()->set_hash(print.hash);
+    }
+    append(stored, {print.number, print.number});
+    group_->remember(print);
+  }
+  for (wire::RefusedQuotes& range : *record.mutable_refusals()) {
+    range.set_first(prints_[lacking_[range.first() - next]].number);
+    range.set_last(prints_[lacking_[range.last() - next]].number);
+  }
+
+  wire::TwinNumbers& numbers = *record.mutable_twin() = findings_;
+  record.set_through(line.through());
+  if (stored.empty() && !moves_run_) return;
+  if (!quotes.empty()) {
+    const auto [oldest, newest] = std::ranges::minmax(quotes, {}, &Quote::time);
+    numbers.mutable_stretch()->set_oldest_ns(count(oldest.time));
+    numbers.mutable_stretch()->set_newest_ns(count(newest.time));
+  }
+  numbers.set_twin(member_->id);
+  numbers.set_first(first_);
+  numbers.set_last(prints_.back().number);
+  numbers.set_source(mix(mix(twin_run(line.name())) + line.run()) | 1);
+  *numbers.mutable_stored() = to_wire(stored, first_);
+  record.set_through(std::max(line.through(), numbers.last()));
+}
+
+void TwinWay::owe_receipt(const TwinRun& run) {
+  if (prints_.empty() && state_ != State::kEnding) return;
+  if (debts_.empty() || debts_.back().records != run.records() || !debts_.back().refusals.empty()) {
+    debts_.push_back({.records = run.records()});
+  }
+  debts_.back().through = offered_;
+  std::ranges::sort(refusals_, {}, &wire::RefusedQuotes::first);
+  for (wire::RefusedQuotes& range : refusals_) {
+    const std::uint64_t places = range.last() - range.first();
+    range.set_first(prints_[range.first()].number);
+    range.set_last(prints_[range.last()].number);
+    range.set_stored(range.last() - range.first() - places);
+  }
+  debts_.back().refusals = std::exchange(refusals_, {});
+}
+
+/// A receipt has the refusals of one batch at most, which bounds its size.
+bool TwinWay::settle(const TwinRun& committed, wire::Receipt& receipt) {
+  while (!debts_.empty() && debts_.front().records <= committed.records() &&
+         receipt.refusals().empty()) {
+    settled_ = debts_.front().through;
+    for (wire::RefusedQuotes& range : debts_.front().refusals) {
+      last_refused_ = std::max(last_refused_, range.last());
+      *receipt.add_refusals() = std::move(range);
+    }
+    debts_.pop_front();
+  }
+  if (state_ == State::kEnding && debts_.empty()) state_ = State::kEnded;
+  // It is less only if the log has lost what it had acknowledged, which the twin must learn.
+  receipt.set_through(std::min(settled_, committed.through()));
+  // Clients of 0.4.0 heed refusals only when this grows, whichever connection it comes by.
+  receipt.set_refused(last_refused_);
+  receipt.set_ended(state_ == State::kEnded);
+  return !receipt.refusals().empty();
+}
+
+bool TwinWay::recall(const wire::LineState& line, Instant now) {
+  if (state_ != State::kAhead || !group_->ends_wait(line, *member_, first_, ahead_since_, now)) {
+    return false;
+  }
+  state_ = State::kRecalled;
+  return true;
+}
+
+}  // namespace comove
