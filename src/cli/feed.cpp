@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/error.hpp"
 #include "cli/commands.hpp"
 #include "cli/feed_history.hpp"
 #include "cli/read_flags.hpp"
@@ -38,7 +39,8 @@ std::chrono::seconds shift_to_now(Version moment, std::chrono::seconds step) {
 feeding::Bookmarks bookmarks_for(const FeedFlags& flags) {
   // A live pipe that is started again does not repeat itself, so there is nothing to leave out.
   // Numbered rows need no bookmark, since the line knows them again by their numbers.
-  if (flags.numbered || (flags.follow && !std::filesystem::is_regular_file(flags.file))) {
+  const std::string path = flags.file == "-" ? "/dev/stdin" : flags.file;
+  if (flags.numbered || (flags.follow && !std::filesystem::is_regular_file(path))) {
     return feeding::Bookmarks::kNone;
   }
   return flags.from_start ? feeding::Bookmarks::kStore : feeding::Bookmarks::kResume;
@@ -49,8 +51,10 @@ void follow(const FeedFlags& flags, const Cluster& cluster) {
   std::optional<feeding::Pacer> pacer;
   feeding::FollowedFile file{flags.file, flags.read, [&] { return pacer->keep_waiting(); },
                              flags.numbered};
-  feeding::Schedule schedule{
-      .pace = feeding::Pace::kArrival, .bookmarks = bookmarks_for(flags), .twin = flags.send.twin};
+  feeding::Schedule schedule{.pace = feeding::Pace::kArrival,
+                             .bookmarks = bookmarks_for(flags),
+                             .step = flags.read.step,
+                             .twin = flags.send.twin};
   if (flags.numbered) schedule.numbers = [&] { return file.numbers(); };
   pacer.emplace(cluster, flags.send.line_name(), file, schedule, ledger);
   const Sender sender{ledger, [&](const std::stop_token& stop) { pacer->run(stop); }};
@@ -63,11 +67,13 @@ void feed(FeedFlags& flags) {
   const wire::Head head = feeding::read_log_head(cluster, flags.send.line_name());
   fit_to(flags.read, head.settings());
   if (flags.follow) return follow(flags, cluster);
+  flags.read.may_be_unfinished = true;
   const auto file = open_quote_file(flags.file, flags.read);
   const bool has_report = !flags.read.in_order;
   if (has_report) fmt::print(stderr, "{}", to_string(file->report()));
 
-  feeding::Schedule schedule{.bookmarks = bookmarks_for(flags)};
+  feeding::Schedule schedule{.bookmarks = bookmarks_for(flags),
+                             .has_open_row = [&] { return file->report().has_open_row; }};
   if (flags.live_from) {
     schedule.shift = shift_to_now(to_version(*flags.live_from), wire::step_of(head.settings()));
     schedule.playing = *flags.live_from + 1;
@@ -84,6 +90,10 @@ void feed(FeedFlags& flags) {
                  has_report ? file->report().quotes : 0);
   }
   if (!has_report) fmt::print(stderr, "{}", to_string(file->report()));
+  if (file->report().skipped.contains(Skip::kUnfinished)) {
+    throw Error(
+        "a last row may be cut short, and was not sent; run this again once it has its line end");
+  }
 }
 
 }  // namespace

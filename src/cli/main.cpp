@@ -6,6 +6,7 @@
 #include <exception>
 
 #include "cli/commands.hpp"
+#include "cli/output.hpp"
 
 int main(int argc, char** argv) try {
   // Standard output is for answers alone.
@@ -39,8 +40,14 @@ int main(int argc, char** argv) try {
   comove::cli::add_up(app);
   comove::cli::add_watch(app);
 
-  CLI11_PARSE(app, argc, argv);
-  return 0;
+  int status = 0;
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    status = app.exit(error);
+  }
+  comove::cli::flush_output();
+  return status;
 } catch (const std::exception& error) {
   std::fprintf(stderr, "comove: %s\n", error.what());
   return 1;

@@ -1,8 +1,10 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <cmath>
 #include <iostream>
 #include <memory>
+#include <optional>
 
 #include "base/error.hpp"
 #include "cli/commands.hpp"
@@ -17,6 +19,8 @@ namespace {
 struct Options {
   std::string file;
   std::uint32_t step_s = 1;
+  std::optional<std::uint32_t> max_gap;
+  std::optional<double> max_spread;
   bool packed = false;
   ReadOptions read;
 };
@@ -45,6 +49,8 @@ void write_packed(QuoteSource& source) {
 void read(Options& options) {
   wire::Settings settings = wire::default_settings();
   settings.set_step_s(options.step_s);
+  if (options.max_gap) settings.set_max_gap(*options.max_gap);
+  if (options.max_spread) settings.set_max_spread_e4(std::lround(*options.max_spread * 1e4));
   wire::validate(settings);
   fit_to(options.read, settings);
   const auto quotes = open_quote_file(options.file, options.read);
@@ -66,6 +72,9 @@ void add_read(CLI::App& app) {
       .add_option("file", options->file, "A file, an archive, a folder, or - for standard input")
       ->required();
   command.add_option("--step", options->step_s, "The step that bars are placed for [1]");
+  command.add_option("--max-gap", options->max_gap, "The setting that jumps are judged by");
+  command.add_option("--max-spread", options->max_spread, "The setting that spreads are judged by")
+      ->check(CLI::Range(0.0, 100.0));
   command.add_flag("--packed", options->packed,
                    "Print the binary form that the Python client takes");
   add_read_flags(command, options->read);

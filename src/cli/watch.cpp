@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "cli/commands.hpp"
+#include "cli/output.hpp"
 #include "cli/version_flag.hpp"
 #include "cluster/cluster_file.hpp"
 #include "screen/client.hpp"
@@ -37,7 +38,7 @@ void watch(const WatchFlags& flags) {
   std::uint64_t results = 0;
   const auto show = [&](const screen::Message& message) {
     fmt::print("{}", flags.json ? screen::encode(message) + "\n" : screen::to_text(message));
-    std::fflush(stdout);
+    flush_output();
     if (message.type == screen::Message::Type::kResult && ++results == flags.count) {
       env.stop();
     }

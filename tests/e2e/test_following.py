@@ -45,7 +45,7 @@ def test_each_row_of_a_pipe_is_sent_as_it_comes_and_windows_close_in_between(clu
         await_bids(cluster, [10, 11, 12])
         quiet_from = time.time()
         wait_for(lambda: (result := cluster.latest()) and result["version"] > quiet_from + 1)
-        output, _ = feed.communicate(row(13).rstrip().encode(), timeout=60)
+        output, _ = feed.communicate(row(13).encode(), timeout=60)
     assert feed.returncode == 0 and json_lines(output)[0]["acked"] == 4
     await_bids(cluster, [10, 11, 12, 13])
 

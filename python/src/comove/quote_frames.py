@@ -36,7 +36,7 @@ _ROUTINE = re.compile(
 
 
 class FrameError(Error, ValueError):
-    """The program refused a frame or a flag. The text is its own."""
+    """The program refused a frame or a flag, and nothing was sent. The text is its own."""
 
 
 def send_frame(
@@ -97,7 +97,11 @@ def _run(
                         "not found: install it, or give its path as `binary`") from None
     report = done.stderr.decode(errors="replace").replace(str(file), "frame").splitlines()
     if done.returncode != 0:
-        raise FrameError(_as_keywords(report))
+        text = _as_keywords(report)
+        # `feed` prints its totals once it has read the frame and reached the cluster.
+        has_begun = command == "feed" and (done.stdout or "no gateway takes quotes (" in text)
+        is_refused = done.returncode > 0 and (not has_begun or "Nothing was sent" in text)
+        raise FrameError(text) if is_refused else Error(text)
     if remarks := [line.strip() for line in report if not _ROUTINE.match(line)]:
         warnings.warn(_as_keywords(remarks), stacklevel=3)
     return done.stdout

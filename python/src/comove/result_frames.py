@@ -14,7 +14,7 @@ from comove.publishers import Document, Publishers
 if TYPE_CHECKING:
     from pandas import DataFrame
 
-Moment = str | int | datetime.date
+Moment = str | float | datetime.date
 """A day such as "2022-02-11", a time, or a Unix second."""
 
 GROUP_COLUMNS = [
@@ -24,7 +24,7 @@ GROUP_COLUMNS = [
 EVENT_COLUMNS = ["version", "kind", "id", "listed_at", "size_before", "size", "sample"]
 PAGE_STEPS = {"results": 120, "events": 3600}
 """The longest range that a publisher gives in one answer."""
-LOSSES = ("never computed", "deleted", "view not in force")
+LOSSES = ("never computed", "deleted", "view not in force", "no graph")
 """The causes of gaps in which something may have happened."""
 
 
@@ -65,7 +65,8 @@ def groups_frame(results: Iterable[Document], zone: str = "UTC") -> "DataFrame":
             # Parquet has no type for a column of empty dicts.
             shared["late_quotes"] = result.get("late_quotes") or None
             for rank, group in enumerate(result["groups"], 1):
-                yield shared | group | {"rank": rank, "size": len(group["members"])}
+                mark = {"disputed": True} if group["id"] in result.get("disputed", ()) else {}
+                yield shared | group | mark | {"rank": rank, "size": len(group["members"])}
 
     return _frame(rows(), GROUP_COLUMNS, zone).astype({"rests_on": "Int64"})
 
@@ -85,7 +86,7 @@ def _versions(start: Moment, end: Moment | None, zone: str) -> range:
     import pandas
 
     def stamp(moment: Moment) -> Any:
-        if pandas.api.types.is_integer(moment):
+        if pandas.api.types.is_integer(moment) or pandas.api.types.is_float(moment):
             return pandas.Timestamp(moment, unit="s", tz=zone)
         given = pandas.Timestamp(moment)
         return given.tz_localize(zone) if given.tz is None else given
@@ -146,6 +147,7 @@ class _Fetch:
         for gap in self.gaps:
             is_coming = gap["cause"] == "not yet" and (
                 gap["from"] == versions[0]
+                or reached.get("computing", False)
                 or (not reached["live"] and (reached["last"] or 0) >= gap["from"])
             )
             if gap["cause"] in LOSSES or is_coming:

@@ -119,9 +119,25 @@ async def subscribe_async(
                 yield message
         ended[0].result()
     finally:
-        for link in links:
-            link.cancel()
+        # A socket that is being closed may swallow a cancellation.
+        while running := [link for link in links if link.cancel()]:
+            await asyncio.wait(running, timeout=CHECK_PERIOD_S)
         await asyncio.gather(*links, return_exceptions=True)
+
+
+async def _hear(socket: Socket) -> str | bytes:
+    """The event loop stands still during the caller's turn, and that is no silence of the
+    publisher's. So silence is counted in short waits, of which a turn can use up only one."""
+    receiving = asyncio.ensure_future(socket.recv())
+    try:
+        for _ in range(round(MAX_SILENCE_S / CHECK_PERIOD_S)):
+            await asyncio.wait([receiving], timeout=CHECK_PERIOD_S)
+            if receiving.done():
+                return receiving.result()
+        raise TimeoutError
+    finally:
+        if not receiving.cancel() and not receiving.cancelled():
+            receiving.exception()  # Or asyncio would log it, if we were cancelled meanwhile.
 
 
 class _Reader:
@@ -168,7 +184,9 @@ class _Reader:
         query = {"cluster": self._cluster.id, "lean": "true"}
         if link > 0:
             query["spare"] = "true"
-        query |= {"view": self._tracker.view} if self._tracker.view else {"settings": "true"}
+        query["settings"] = "true"
+        if self._tracker.view:
+            query["view"] = self._tracker.view
         if self._tracker.covered is not None:
             query["after"] = str(self._tracker.covered)
         if self._groups_first:
@@ -225,8 +243,7 @@ class _Reader:
                 asked, probing = time.monotonic(), True
                 await socket.send("time")
                 await self._news.put(partial(self._tracker.probing, link, asked))
-            async with asyncio.timeout(MAX_SILENCE_S):
-                message = parse_message(lean.read(json.loads(await socket.recv())))
+            message = parse_message(lean.read(json.loads(await _hear(socket))))
             if not self._tracker.admits(message):
                 return "another view is its first"
             match message:

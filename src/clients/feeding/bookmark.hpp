@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -11,6 +12,18 @@
 #include "base/quote.hpp"
 
 namespace comove::feeding {
+
+/// The quotes of a source that were sent and refused.
+struct Unstored {
+  /// Their places, from 0: the first of each stretch, and the one after its last.
+  std::map<std::uint64_t, std::uint64_t> places;
+  /// How many more there are, whose places are not known.
+  std::uint64_t untraced = 0;
+
+  void add(std::uint64_t first, std::uint64_t end);
+  void remove(std::uint64_t first, std::uint64_t end);
+  std::uint64_t size() const;
+};
 
 /// How far a source has been sent, in a form that a later run can check its own source against. It
 /// describes quotes and not bytes, so a file may be renamed, compressed or added to in between.
@@ -22,14 +35,23 @@ struct Bookmark {
   std::uint64_t digest = 0;
   /// What was added to their times.
   std::chrono::seconds shift{};
+  /// As `opening` and `digest`, but whatever the order of quotes that have one time. The first is
+  /// 0 if they are not known.
+  std::uint32_t loose_opening = 0;
+  std::uint32_t loose_digest = 0;
+  /// If not 0, the last quote may be from a row that was not whole, and this is `digest` without
+  /// it.
+  std::uint64_t digest_before_last = 0;
+  Unstored unstored;
 
-  bool operator==(const Bookmark&) const = default;
+  bool covers_the_same(const Bookmark& other) const;
 };
 
-std::string to_cursor(const Bookmark& bookmark);
+/// A line's cursor holds the bookmark of its source, and then as many of `earlier` as fit.
+std::string to_cursor(const Bookmark& bookmark, std::span<const Bookmark> earlier = {});
 
-/// Nothing if the cursor is another program's.
-std::optional<Bookmark> parse_bookmark(std::string_view cursor);
+/// The newest first. None if the cursor is another program's.
+std::vector<Bookmark> parse_bookmarks(std::string_view cursor);
 
 /// Moves a bookmark through a source. `symbols` is always the source's whole table.
 class BookmarkKeeper {
@@ -37,8 +59,10 @@ class BookmarkKeeper {
   /// `playing` is anything besides the quotes that must be the same for a run to continue another.
   explicit BookmarkKeeper(std::uint64_t playing) : playing_(playing) {}
 
-  /// Call it once, with the source's first quote.
-  void open(const Quote& first, std::span<const std::string> symbols);
+  /// Call it once, with the source's first quotes. `is_sorted` says that they are in time order.
+  void open(std::span<const Quote> first, std::span<const std::string> symbols, bool is_sorted);
+  /// Takes this source's bookmark out of a line's, if it is there.
+  std::optional<Bookmark> pick_from(std::vector<Bookmark>& bookmarks) const;
   void advance(std::span<const Quote> quotes, std::span<const std::string> symbols);
   void set_shift(std::chrono::seconds shift) { bookmark_.shift = shift; }
 

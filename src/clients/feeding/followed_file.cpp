@@ -1,60 +1,65 @@
 #include "feeding/followed_file.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <charconv>
 #include <utility>
 
 #include "base/error.hpp"
+#include "files/csv.hpp"
 
 namespace comove::feeding {
 
+FollowedFile::FollowedFile(const std::filesystem::path& path, const ReadOptions& options,
+                           std::function<bool()> keep_waiting, bool is_numbered)
+    : input_(path, std::move(keep_waiting)),
+      stream_(input_.name(), options,
+              is_numbered ? std::bind_front(&FollowedFile::take_number, this)
+                          : QuoteStream::RowCheck{}) {}
+
 std::span<const Quote> FollowedFile::next() {
+  numbers_.clear();
+  stream_.check();
   while (!has_ended_) {
     const std::optional<std::string_view> bytes = input_.read();
     has_ended_ = !bytes || bytes->empty();
-    // The last row of a pipe needs no line end, but a row that is still being written is left.
-    if (!bytes) break;
-    const auto read_plain = [&] { return has_ended_ ? stream_.finish() : stream_.add(*bytes); };
-    const std::span<const Quote> quotes = is_numbered_ ? read_numbered(*bytes) : read_plain();
+    if (!bytes) {
+      if (stream_.unfinished().empty()) break;
+      spdlog::warn("{}: the row {} is not yet whole, and was left out", input_.name(),
+                   shown(stream_.unfinished()));
+      break;
+    }
+    const std::span<const Quote> quotes = has_ended_ ? stream_.finish() : stream_.add(*bytes);
     if (!quotes.empty()) return quotes;
   }
   return {};
 }
 
-/// A row may give no quote, so only reading one at a time shows which number each quote has.
-std::span<const Quote> FollowedFile::read_numbered(std::string_view bytes) {
-  quotes_.clear();
-  numbers_.clear();
-  while (!bytes.empty()) {
-    const std::string_view part = bytes.substr(0, std::min(bytes.find('\n'), bytes.size()) + 1);
-    bytes.remove_prefix(part.size());
-    row_ += part;
-    const std::span<const Quote> quotes = stream_.add(part);
-    if (part.ends_with('\n')) take_row(quotes);
-  }
-  if (has_ended_) take_row(stream_.finish());
-  return quotes_;
-}
-
-void FollowedFile::take_row(std::span<const Quote> quotes) {
-  const std::string row = std::exchange(row_, {});
-  ++lines_;
-  if (quotes.empty()) return;
-  if (quotes.size() > 1) {
+void FollowedFile::take_number(std::string_view row, std::uint64_t line, std::size_t quotes) {
+  if (quotes > 1) {
     throw Error("{}:{}: the row has {} quotes, and --numbered needs a row for each", input_.name(),
-                lines_, quotes.size());
+                line, quotes);
   }
   std::uint64_t number = 0;
-  const char* digits = row.c_str() + std::min(row.find_first_not_of(" \""), row.size());
-  const char* end = std::from_chars(digits, row.c_str() + row.size(), number).ptr;
+  const char* digits = row.data() + std::min(row.find_first_not_of(" \""), row.size());
+  const char* end = std::from_chars(digits, row.data() + row.size(), number).ptr;
+  if (first_number_ == 0) first_number_ = number;
+  if (quotes == 0) return;
+  if (first_number_ > 1 && stream_.joins_rows()) {
+    throw Error(
+        "{}:{}: each quote depends on earlier rows, for other venues or the other side, so this "
+        "twin "
+        "must read from row 1, and its first is {}; give it all the rows, or whole quotes",
+        input_.name(), line, first_number_);
+  }
   if (end == digits || std::string_view{",;|\t\" "}.find(*end) == std::string_view::npos) {
     throw Error("{}:{}: with --numbered, the first column must be a whole number", input_.name(),
-                lines_);
+                line);
   }
   if (number <= last_number_) {
-    throw Error("{}:{}: the rows' numbers must rise from 1, but {} follows {}", input_.name(),
-                lines_, number, last_number_);
+    throw Error("{}:{}: the rows' numbers must rise from 1, but {} follows {}", input_.name(), line,
+                number, last_number_);
   }
-  quotes_.push_back(quotes.front());
   numbers_.push_back(last_number_ = number);
 }
 

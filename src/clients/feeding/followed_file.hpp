@@ -16,10 +16,7 @@ class FollowedFile : public QuoteSource {
   /// `keep_waiting` is asked while there is nothing to read. When it says no, the source ends. With
   /// `is_numbered`, the first column holds a rising number for each row's quote.
   FollowedFile(const std::filesystem::path& path, const ReadOptions& options,
-               std::function<bool()> keep_waiting, bool is_numbered = false)
-      : input_(path, std::move(keep_waiting)),
-        stream_(input_.name(), options),
-        is_numbered_(is_numbered) {}
+               std::function<bool()> keep_waiting, bool is_numbered = false);
 
   std::span<const Quote> next() override;
   std::span<const std::string> symbols() const override { return stream_.symbols(); }
@@ -29,18 +26,14 @@ class FollowedFile : public QuoteSource {
   const ReadReport& report() const { return stream_.report(); }
 
  private:
-  std::span<const Quote> read_numbered(std::string_view bytes);
-  void take_row(std::span<const Quote> quotes);
+  void take_number(std::string_view row, std::uint64_t line, std::size_t quotes);
 
   FollowedInput input_;
   QuoteStream stream_;
   bool has_ended_ = false;
 
-  bool is_numbered_;
-  std::string row_;
-  std::uint64_t lines_ = 0;
+  std::uint64_t first_number_ = 0;
   std::uint64_t last_number_ = 0;
-  std::vector<Quote> quotes_;
   std::vector<std::uint64_t> numbers_;
 };
 

@@ -14,6 +14,12 @@ namespace {
 
 /// The most quotes in one send, and so under one bookmark.
 constexpr std::size_t kSendQuotes = 8192;
+/// A live line stores its cursor every millisecond, so that remembers only a few other sources.
+constexpr std::size_t kEarlierWhileLive = 3;
+/// The gateways refuse a quote that is further ahead of their clock.
+constexpr Duration kMostAhead = 1s;
+/// A followed source that has been quiet for this long has no more for a window that has closed.
+constexpr Duration kAtRest = 1s;
 
 UnixNanos now() { return std::chrono::system_clock::now(); }
 
@@ -36,6 +42,7 @@ Pacer::Pacer(const Cluster& cluster, const std::string& line, QuoteSource& sourc
       schedule_(std::move(schedule)),
       ledger_(ledger),
       keeper_(schedule_.playing),
+      refusals_(!schedule_.twin.empty()),
       feed_(cluster,
             {.line = line,
              .history = true,
@@ -50,23 +57,21 @@ Pacer::Pacer(const Cluster& cluster, const std::string& line, QuoteSource& sourc
 FeedClient::Handlers Pacer::handlers() {
   FeedClient::Handlers handlers = handlers_for(ledger_);
   handlers.holds_quotes = [this] { return !is_source_dry_; };
+  handlers.on_refused = [this, count = handlers.on_refused](const wire::RefusedQuotes& quotes) {
+    refusals_.note_refused(quotes);
+    count(quotes);
+  };
   return handlers;
 }
 
 void Pacer::run(const std::stop_token& stop) {
   stop_ = stop;
-  if (const auto quotes = peek(); schedule_.bookmarks != Bookmarks::kNone && !quotes.empty()) {
-    keeper_.open(quotes.front(), source_.symbols());
-    if (schedule_.bookmarks == Bookmarks::kResume) resume();
-  }
+  const bool has_bookmarks = !peek().empty() && schedule_.bookmarks != Bookmarks::kNone;
+  const std::uint64_t lost = has_bookmarks ? resume() : 0;
   switch (schedule_.pace) {
     case Pace::kClock:
       catch_up();
       send_by_clock();
-      // To play a source again once it is over is to play it anew, with another shift.
-      if (schedule_.bookmarks != Bookmarks::kNone && has_source_ended_) {
-        feed_.send(std::span<const Quote>{}, to_cursor({}));
-      }
       break;
     case Pace::kResults:
       send_history(UnixNanos::max());
@@ -75,7 +80,34 @@ void Pacer::run(const std::stop_token& stop) {
       send_on_arrival();
       break;
   }
+  feed_.flush();
+  store_refusals();
+  if (is_cut_off()) {
+    feed_.flush();
+    spdlog::info(
+        "the line is left open for the rest: run this again, or end it with `comove retire`");
+    return;
+  }
+  // To play a source again once it is over is to play it anew, with another shift.
+  if (has_bookmarks && schedule_.pace == Pace::kClock) {
+    feed_.send(std::span<const Quote>{}, to_cursor({}, earlier_));
+  }
   feed_.end();
+  if (lost != 0) {
+    throw Error(
+        "{} quotes that an earlier run sent were refused, and cannot be sent again by themselves",
+        fmt::group_digits(lost));
+  }
+}
+
+/// The end of a line would close a window whose other quotes the next run brings.
+bool Pacer::is_cut_off() const {
+  const bool has_bookmarks = schedule_.bookmarks != Bookmarks::kNone;
+  if (!stop_.stop_requested()) return false;
+  if (schedule_.pace != Pace::kArrival) return has_bookmarks && !has_source_ended_;
+  const bool is_at_rest =
+      is_source_dry_ && std::max(read_at_, newest_ + schedule_.step) + kAtRest < now();
+  return (has_bookmarks || !schedule_.twin.empty()) && !is_at_rest;
 }
 
 bool Pacer::keep_waiting() {
@@ -83,22 +115,30 @@ bool Pacer::keep_waiting() {
   // from a copy that has grown sooner.
   if (is_skipping_) return !schedule_.twin.empty() && !stop_.stop_requested() && !feed_.has_ended();
   if (!is_live_) go_live();
+  store_refusals();
   is_source_dry_ = true;
   return !stop_.stop_requested() && !feed_.has_ended();
 }
 
 std::span<const Quote> Pacer::read() try {
   const std::span<const Quote> quotes = source_.next();
-  is_source_dry_ = false;
+  if (!quotes.empty()) {
+    is_source_dry_ = false;
+    read_at_ = now();
+  }
   return quotes;
 } catch (const Error&) {
   // A pipe cannot be read again, so what came before its bad row must not be dropped.
+  feed_.flush();
+  store_refusals();
   feed_.flush();
   throw;
 }
 
 std::span<const Quote> Pacer::peek() {
-  if (stop_.stop_requested()) return {};
+  // What has been read from a pipe cannot be read again.
+  const bool has_rest = schedule_.pace == Pace::kArrival && taken_ < block_.size();
+  if (stop_.stop_requested() && !has_rest) return {};
   while (taken_ == block_.size() && !has_source_ended_) {
     const std::span<const Quote> quotes = read();
     has_source_ended_ = quotes.empty();
@@ -134,36 +174,69 @@ std::optional<UnixNanos> Pacer::next_time() {
 void Pacer::take(std::span<const Quote> quotes) {
   invariant(quotes.data() == block_.data() + taken_, "quotes are taken in the source's order");
   taken_ += quotes.size();
+  if (!quotes.empty()) newest_ = std::max(newest_, quotes.back().time);
   if (schedule_.bookmarks != Bookmarks::kNone) keeper_.advance(quotes, source_.symbols());
 }
 
-void Pacer::resume() {
-  const std::optional<Bookmark> stored = parse_bookmark(feed_.stored_cursor());
-  if (!stored || stored->quotes == 0) return;
-  if (stored->opening != keeper_.bookmark().opening) {
+std::uint64_t Pacer::resume() {
+  keeper_.open(block_, source_.symbols(), schedule_.pace != Pace::kArrival);
+  earlier_ = parse_bookmarks(feed_.stored_cursor());
+  const std::optional<Bookmark> stored = keeper_.pick_from(earlier_);
+  std::erase_if(earlier_, [](const Bookmark& other) { return other.shift != 0s; });
+  if (schedule_.pace != Pace::kResults && earlier_.size() > kEarlierWhileLive) {
+    earlier_.resize(kEarlierWhileLive);
+  }
+  if (schedule_.bookmarks != Bookmarks::kResume) return 0;
+  if (!stored) {
+    if (earlier_.empty()) return 0;
     spdlog::info("the line last carried other quotes, so these are sent from the start");
-    return;
+    return 0;
   }
   set_shift(stored->shift);
-  skip_to(*stored);
-  if (stop_.stop_requested()) return;
+  const std::vector<Quote> unstored = skip_to(*stored);
+  if (stop_.stop_requested()) return 0;
+  Unstored owed = stored->unstored;
+  owed.remove(keeper_.bookmark().quotes, stored->quotes);
+  refusals_.inherit(owed);
+  const std::uint64_t done =
+      keeper_.bookmark().quotes - std::min(keeper_.bookmark().quotes, owed.size());
   spdlog::info("resuming after the {} quotes that an earlier run stored; --from-start sends all",
-               fmt::group_digits(stored->quotes));
-  ledger_.set_resumed_after(stored->quotes);
+               fmt::group_digits(done));
+  ledger_.set_resumed_after(done);
+  send_again(unstored);
+  return owed.untraced;
 }
 
-void Pacer::skip_to(const Bookmark& stored) {
+std::vector<Quote> Pacer::skip_to(const Bookmark& stored) {
+  std::vector<Quote> unstored;
+  const auto pass = [&](std::uint64_t end) {
+    while (keeper_.bookmark().quotes < end) {
+      const std::uint64_t place = keeper_.bookmark().quotes;
+      std::span<const Quote> quotes = peek();
+      if (quotes.empty()) break;
+      quotes = quotes.first(std::min<std::uint64_t>(end - place, quotes.size()));
+      for (const auto& [first, until] : stored.unstored.places) {
+        for (auto i = std::max(first, place); i < std::min(until, place + quotes.size()); ++i) {
+          unstored.push_back(quotes[i - place]);
+        }
+      }
+      take(quotes);
+    }
+  };
   is_skipping_ = true;
-  for (std::uint64_t left = stored.quotes; left > 0;) {
-    std::span<const Quote> quotes = peek();
-    if (quotes.empty()) break;
-    quotes = quotes.first(std::min<std::uint64_t>(left, quotes.size()));
-    left -= quotes.size();
-    take(quotes);
+  pass(stored.quotes - 1);
+  bool was_torn = false;
+  if (keeper_.bookmark().digest == stored.digest_before_last && stored.digest_before_last != 0 &&
+      !peek().empty()) {
+    BookmarkKeeper ahead = keeper_;
+    ahead.advance(peek().first(1), source_.symbols());
+    was_torn = ahead.bookmark().digest != stored.digest;
   }
+  if (!was_torn) pass(stored.quotes);
   is_skipping_ = false;
-  if (stop_.stop_requested()) return;
-  if (keeper_.bookmark() != stored) {
+  if (was_torn) {
+    spdlog::warn("the last row that an earlier run stored was not whole, so it is sent again");
+  } else if (!stop_.stop_requested() && !keeper_.bookmark().covers_the_same(stored)) {
     feed_.end();
     throw Error(
         "the line has stored {} quotes of a file that began as this one does, but this one does "
@@ -171,6 +244,34 @@ void Pacer::skip_to(const Bookmark& stored) {
         "rows out of time order. Nothing was sent; --from-start sends it all, as another file",
         fmt::group_digits(stored.quotes));
   }
+  return unstored;
+}
+
+/// They are those of the bookmark's unstored places, in order.
+void Pacer::send_again(std::span<const Quote> quotes) {
+  const Unstored owed = refusals_.unstored();
+  for (const auto& [first, end] : owed.places) {
+    for (std::uint64_t place = first; place < end && !stop_.stop_requested();) {
+      const std::size_t size = std::min<std::uint64_t>(end - place, kSendQuotes);
+      hand_over(quotes.first(size), {}, place, std::nullopt);
+      quotes = quotes.subspan(size);
+      place += size;
+    }
+  }
+}
+
+std::string Pacer::cursor(Unstored unstored) const {
+  if (schedule_.bookmarks == Bookmarks::kNone) return "";
+  Bookmark bookmark = keeper_.bookmark();
+  bookmark.unstored = std::move(unstored);
+  if (!schedule_.has_open_row || !schedule_.has_open_row()) bookmark.digest_before_last = 0;
+  return to_cursor(bookmark, earlier_);
+}
+
+void Pacer::store_refusals() {
+  const std::uint64_t refused = ledger_.refused();
+  if (std::exchange(refusals_stored_, refused) == refused) return;
+  feed_.send(std::span<const Quote>{}, cursor(refusals_.unstored()));
 }
 
 void Pacer::set_shift(std::chrono::seconds shift) {
@@ -182,18 +283,47 @@ void Pacer::set_shift(std::chrono::seconds shift) {
 void Pacer::send(std::span<const Quote> quotes, std::optional<UnixNanos> due) {
   std::span<const std::uint64_t> numbers = numbers_;
   if (!numbers.empty()) numbers = numbers.subspan(taken_, quotes.size());
+  const std::uint64_t place = keeper_.bookmark().quotes;
   take(quotes);
+  hand_over(quotes, numbers, place, due);
+}
+
+void Pacer::hand_over(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
+                      std::uint64_t place, std::optional<UnixNanos> due) {
   shifted_.assign(quotes.begin(), quotes.end());
   for (Quote& quote : shifted_) quote.time += schedule_.shift;
   ledger_.add_sent(quotes.size(), due);
-  const bool has_bookmark = schedule_.bookmarks != Bookmarks::kNone;
-  feed_.send_numbered(shifted_, numbers, has_bookmark ? to_cursor(keeper_.bookmark()) : "");
+  if (schedule_.bookmarks == Bookmarks::kNone) return feed_.send_numbered(shifted_, numbers);
+
+  UnixNanos limit = now() + kMostAhead;
+  const auto is_ahead = [&](const Quote& quote) { return quote.time > limit; };
+  const bool expects_refusals = schedule_.twin.empty() && std::ranges::any_of(shifted_, is_ahead);
+  if (expects_refusals) feed_.flush();
+  refusals_.note_sent(place, quotes.size());
+  Unstored unstored = refusals_.unstored();
+  if (!expects_refusals) return feed_.send_numbered(shifted_, numbers, cursor(unstored));
+
+  // A run may be killed before it hears of them, so their own cursor foretells the refusals.
+  limit = now() + kMostAhead;
+  for (std::size_t i = 0; i < shifted_.size(); ++i) {
+    if (is_ahead(shifted_[i])) unstored.add(place + i, place + i + 1);
+  }
+  feed_.send(shifted_, cursor(unstored));
+  feed_.flush();
+  feed_.send(std::span<const Quote>{}, cursor(refusals_.unstored()));
 }
 
 void Pacer::send_before(UnixNanos limit, std::optional<UnixNanos> due) {
   const std::span<const Quote> next = peek();
   const auto is_before = [&](const Quote& quote) { return quote.time + schedule_.shift < limit; };
-  if (!next.empty()) send({next.begin(), std::ranges::partition_point(next, is_before)}, due);
+  if (next.empty()) return;
+  auto end = std::ranges::partition_point(next, is_before);
+  // A bookmark between two times holds for a source that has each time's quotes in another order.
+  if (schedule_.pace == Pace::kResults && next.size() == kSendQuotes &&
+      next.front().time < next.back().time) {
+    end = std::ranges::lower_bound(next, next.back().time, {}, &Quote::time);
+  }
+  send({next.begin(), end}, due);
 }
 
 void Pacer::send_history(UnixNanos limit) {

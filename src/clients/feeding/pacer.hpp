@@ -11,6 +11,7 @@
 #include "client/feed.hpp"
 #include "feeding/bookmark.hpp"
 #include "feeding/ledger.hpp"
+#include "feeding/refusals.hpp"
 
 namespace comove::feeding {
 
@@ -29,7 +30,7 @@ enum class Pace {
 enum class Bookmarks {
   kNone,
   kStore,   ///< Each batch is stored with a Bookmark as its cursor.
-  kResume,  ///< That, and what the line's last bookmark covers is not sent again.
+  kResume,  ///< That, and what the line has stored of this source is not sent again.
 };
 
 /// Which of a source's quotes are sent, and when.
@@ -42,6 +43,10 @@ struct Schedule {
   Bookmarks bookmarks = Bookmarks::kNone;
   /// Anything besides the quotes that must be the same for a run to continue another.
   std::uint64_t playing = 0;
+  /// Whether the source's last quote may be from a row that is not whole. May be empty.
+  std::function<bool()> has_open_row;
+  /// The cluster's.
+  std::chrono::seconds step{1};
   /// Sees each block that is read, before any shift. May be empty.
   std::function<void(std::span<const Quote>)> on_read;
   /// As FeedOptions::twin.
@@ -60,7 +65,8 @@ class Pacer {
   Pacer(const Cluster& cluster, const std::string& line, QuoteSource& source, Schedule schedule,
         Ledger& ledger);
 
-  /// Returns when the source has ended or a stop is requested, and the line has ended cleanly.
+  /// Returns when the source has ended or a stop is requested, and all that was sent is settled.
+  /// The line has then ended cleanly, unless a later run is to bring the rest of a window.
   /// Throws Error as Feed does, and if the source starts as the bookmarked one did but then
   /// differs.
   void run(const std::stop_token& stop);
@@ -79,12 +85,20 @@ class Pacer {
   void number(std::size_t quotes);
   void take(std::span<const Quote> quotes);
 
-  void resume();
-  void skip_to(const Bookmark& stored);
+  /// Returns how many quotes of earlier runs are not stored and cannot be sent again.
+  std::uint64_t resume();
+  /// Returns those that it passes and that are not stored.
+  std::vector<Quote> skip_to(const Bookmark& stored);
+  void send_again(std::span<const Quote> quotes);
+  bool is_cut_off() const;
+  std::string cursor(Unstored unstored) const;
+  void store_refusals();
   void set_shift(std::chrono::seconds shift);
 
   /// Sends the start of peek(). `due` is when live quotes should have gone.
   void send(std::span<const Quote> quotes, std::optional<UnixNanos> due);
+  void hand_over(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
+                 std::uint64_t place, std::optional<UnixNanos> due);
   /// Sends some of those that are before `limit`, which the next must be.
   void send_before(UnixNanos limit, std::optional<UnixNanos> due);
   void send_history(UnixNanos limit);
@@ -98,6 +112,11 @@ class Pacer {
   Ledger& ledger_;
   std::stop_token stop_;
   BookmarkKeeper keeper_;
+  std::vector<Bookmark> earlier_;  ///< Of the line's other sources.
+  Refusals refusals_;
+  std::uint64_t refusals_stored_ = 0;
+  UnixNanos newest_;  ///< Of the quotes taken, before any shift.
+  UnixNanos read_at_;
   std::vector<Quote> block_;
   std::vector<std::uint64_t> numbers_;  ///< A twin has one for each quote of the block.
   std::uint64_t read_ = 0;

@@ -4,6 +4,7 @@
 #include "files/csv.hpp"
 #include "files/file_name.hpp"
 #include "files/header.hpp"
+#include "files/last_row.hpp"
 
 namespace comove {
 
@@ -14,6 +15,7 @@ BlockReader::BlockReader(const std::filesystem::path& path, const ReadOptions& o
 std::optional<Block> BlockReader::next(std::string buffer) {
   if (!file_ended_) {
     read_rows(buffer, false);
+    judge_last_row(buffer);
     return Block{layout_, std::move(buffer), std::nullopt, file_ended_};
   }
   while (input_.next_file()) {
@@ -53,6 +55,7 @@ std::optional<Block> BlockReader::open_file(std::string& buffer) {
   }
   layout_ = std::make_shared<Layout>(std::move(layout));
   buffer.erase(0, buffer.size() - start.size() + header->bytes);
+  judge_last_row(buffer);
   return Block{layout_, std::move(buffer), header->lines, file_ended_};
 }
 
@@ -91,6 +94,9 @@ void BlockReader::skip_file(std::string_view why) {
 }
 
 void BlockReader::read_rows(std::string& text, bool is_start) {
+  // A file's separator is known only from its first block.
+  const std::string_view separators =
+      is_start || book_ ? ",;\t| " : std::string_view{&layout_->separator, 1};
   text = carried_;
   std::size_t whole = 0;
   for (std::size_t wanted = kBlockBytes; whole == 0 && !file_ended_; wanted += kBlockBytes) {
@@ -104,12 +110,30 @@ void BlockReader::read_rows(std::string& text, bool is_start) {
       text += bytes;
     }
     end_lines_with_lf(text);
-    whole = file_ended_ || (is_start && !is_text(text)) ? text.size() : whole_rows_size(text);
+    whole = file_ended_ || (is_start && !is_text(text)) ? text.size()
+                                                        : whole_rows_size(text, separators);
   }
   carried_.assign(text, whole);
   text.resize(whole);
   if (book_) {
     join_lobster_rows(text);
+  }
+}
+
+void BlockReader::judge_last_row(std::string& text) {
+  if (!options_.may_be_unfinished || text.empty() || text.ends_with('\n') || text.ends_with('\r')) {
+    return;
+  }
+  const std::size_t whole = text.rfind('\n') + 1;
+  const std::string_view before = std::string_view{text}.substr(0, whole);
+  const std::string_view row = std::string_view{text}.substr(whole);
+  const bool has_grown = std::filesystem::is_regular_file(path_) &&
+                         std::filesystem::file_size(path_) != input_.bytes_total();
+  if (has_grown || is_being_written(input_.name()) || looks_cut(*layout_, before, row, options_)) {
+    report_.skip(Skip::kUnfinished, 1, fmt::format("{}: {}", input_.name(), shown(row)));
+    text.resize(whole);
+  } else {
+    report_.has_open_row = true;
   }
 }
 

@@ -41,6 +41,7 @@ class BlockReader {
   void skip_file(std::string_view why);
   std::shared_ptr<const Symbology> symbology_beside(const std::string& file);
   void read_rows(std::string& text, bool is_start);
+  void judge_last_row(std::string& text);
   void join_lobster_rows(std::string& text);
 
   std::filesystem::path path_;

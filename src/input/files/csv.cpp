@@ -49,6 +49,34 @@ std::size_t closing_quote(std::string_view text, std::size_t open) {
   return at;
 }
 
+/// Where the cell that has its closing quote at `close` ends. If other text comes first, there is
+/// no such place, and the opening quote was an ordinary character.
+std::size_t quoted_cell_end(std::string_view text, std::size_t close, std::string_view separators) {
+  for (std::size_t end = close + 1; end < text.size(); ++end) {
+    if (text[end] == '\n' || separators.find(text[end]) != kNone) return end;
+    if (!is_blank(text[end])) return kNone;
+  }
+  return text.size();
+}
+
+/// Whether only spaces are between the start of a cell and `at`. `text` starts with a row.
+bool starts_cell(std::string_view text, std::size_t at, std::string_view separators) {
+  for (; at > 0 && separators.find(text[at - 1]) == kNone; --at) {
+    if (text[at - 1] != ' ') return false;
+  }
+  return true;
+}
+
+/// Whether any whole line that starts after `newline` and before `end` passes the test.
+bool any_line(std::string_view text, std::size_t newline, std::size_t end, const auto& test) {
+  while (newline < end) {
+    const std::size_t start = newline + 1;
+    newline = text.find('\n', start);
+    if (newline != kNone && test(text.substr(start, newline + 1 - start))) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 bool CsvRows::next() {
@@ -100,11 +128,8 @@ std::optional<std::string_view> CsvRows::read_quoted() {
   if (close == kNone) {
     return std::nullopt;
   }
-  std::size_t end = close + 1;
-  while (end < text_.size() && text_[end] != separator_ && is_blank(text_[end])) {
-    ++end;
-  }
-  if (end < text_.size() && text_[end] != separator_ && text_[end] != '\n') {
+  const std::size_t end = quoted_cell_end(text_, close, {&separator_, 1});
+  if (end == kNone) {
     return std::nullopt;
   }
   const std::string_view cell = text_.substr(at_ + 1, close - at_ - 1);
@@ -116,21 +141,32 @@ std::optional<std::string_view> CsvRows::read_quoted() {
   return unescaped_.emplace_back(absl::StrReplaceAll(std::string{cell}, {{"\"\"", "\""}}));
 }
 
-std::size_t whole_rows_size(std::string_view text) {
-  constexpr std::string_view kBeforeCell = ",;\t| \n";
-  std::size_t size = 0;
-  for (std::size_t from = 0; from < text.size();) {
-    const std::size_t quote = text.find('"', from);
-    const std::size_t newline = text.substr(from, quote - from).rfind('\n');
-    size = newline == kNone ? size : from + newline + 1;
-    if (quote == kNone) {
-      break;
-    }
-    const bool opens = quote == 0 || kBeforeCell.find(text[quote - 1]) != kNone;
-    const std::size_t end = opens ? closing_quote(text, quote) : quote;
-    from = end == kNone ? text.size() : end + 1;
+std::size_t first_row_size(std::string_view text, std::string_view separators,
+                           const std::function<bool(std::string_view)>& is_row) {
+  std::size_t from = 0;
+  for (std::size_t newline = text.find('\n'); newline != kNone;) {
+    const std::size_t quote = text.substr(0, newline).find('"', from);
+    if (quote == kNone) return newline + 1;
+    from = quote + 1;
+    if (!starts_cell(text, quote, separators)) continue;
+    const std::size_t close = closing_quote(text, quote);
+    const std::size_t end = close == kNone ? text.size() : quoted_cell_end(text, close, separators);
+    if (end == kNone || (is_row && any_line(text, newline, end, is_row))) continue;
+    from = end;
+    if (end > newline) newline = text.find('\n', end);
   }
-  return size;
+  return 0;
+}
+
+std::size_t whole_rows_size(std::string_view text, std::string_view separators) {
+  for (std::size_t size = 0;;) {
+    // Up to the next quote, every line is a row.
+    const std::string_view plain = text.substr(size, text.find('"', size) - size);
+    size += plain.rfind('\n') + 1;
+    const std::size_t row = first_row_size(text.substr(size), separators);
+    if (row == 0) return size;
+    size += row;
+  }
 }
 
 void end_lines_with_lf(std::string& text) {

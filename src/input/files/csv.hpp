@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -49,8 +50,17 @@ class CsvRows {
   std::deque<std::string> unescaped_;
 };
 
-/// The length of the rows of `text` that are complete: up to the last newline outside quotes.
-std::size_t whole_rows_size(std::string_view text);
+/// The length of the first row of `text` with its line end, as CsvRows reads it, or 0 if more text
+/// is needed to tell. Any of `separators` may be between cells.
+///
+/// Text that never ends cannot show that a quote is never closed. So with `is_row`, a quote is also
+/// an ordinary character if its cell would take in a line that passes that test. Such a row must be
+/// parsed apart from what follows.
+std::size_t first_row_size(std::string_view text, std::string_view separators,
+                           const std::function<bool(std::string_view line)>& is_row = {});
+
+/// The length of all the rows of `text` that are complete.
+std::size_t whole_rows_size(std::string_view text, std::string_view separators);
 
 /// Replaces the CRs of a text that has no LF. Excel for the Mac ends lines so.
 void end_lines_with_lf(std::string& text);

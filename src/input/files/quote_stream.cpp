@@ -1,5 +1,6 @@
 #include "files/quote_stream.hpp"
 
+#include <exception>
 #include <optional>
 
 #include "files/csv.hpp"
@@ -10,28 +11,35 @@ namespace comove {
 
 class QuoteStream::Reader {
  public:
-  Reader(std::string name, ReadOptions options)
-      : name_(std::move(name)), options_(std::move(options)), census_(name_, options_) {
+  Reader(std::string name, ReadOptions options, RowCheck check_row)
+      : name_(std::move(name)),
+        options_(std::move(options)),
+        check_row_(std::move(check_row)),
+        census_(name_, options_) {
     options_.in_order = false;
     options_.row_order = RowOrder::kOldestFirst;
     options_.bar_seconds = options_.bar_seconds.value_or(0);
   }
 
   std::span<const Quote> add(std::string_view bytes, bool is_end) {
+    check();
     quotes_.clear();
     text_ += bytes;
-    if (is_end && !text_.empty() && !text_.ends_with('\n')) text_ += '\n';
-    if (layout_ || find_layout(is_end)) {
-      const std::size_t whole = is_end ? text_.size() : whole_rows_size(text_);
-      if (whole != 0) parse(std::string_view{text_}.substr(0, whole));
-      text_.erase(0, whole);
-    }
-    if (text_.size() > LineReader::kMaxLineBytes) {
-      throw Error("{}: the row that starts {} has no end within {} bytes; is a quote left open?",
-                  name_, shown(text_), LineReader::kMaxLineBytes);
+    try {
+      read(is_end);
+    } catch (const Error&) {
+      fault_ = std::current_exception();
+      if (quotes_.empty()) throw;
     }
     return quotes_;
   }
+
+  void check() const {
+    if (fault_) std::rethrow_exception(fault_);
+  }
+
+  std::string_view unfinished() const { return text_; }
+  bool joins_rows() const { return census_.has_parts(); }
 
   std::span<const std::string> symbols() const {
     return stages_ ? stages_->symbols() : std::span<const std::string>{};
@@ -39,6 +47,41 @@ class QuoteStream::Reader {
   const ReadReport& report() const { return census_.report(); }
 
  private:
+  void read(bool is_end) {
+    if (layout_ || find_layout(is_end)) text_.erase(0, parse_whole_rows(is_end));
+    if (text_.size() > LineReader::kMaxLineBytes) {
+      throw Error("{}: the row that starts {} has no end within {} bytes; is a quote left open?",
+                  name_, shown(text_), LineReader::kMaxLineBytes);
+    }
+    if (is_end && layout_ && text_.find_first_not_of(" \t\r") != std::string::npos) {
+      throw Error("{}:{}: the input ends in the middle of the row {}, which was left out", name_,
+                  lines_ + 1, shown(text_));
+    }
+  }
+
+  /// Returns their length.
+  std::size_t parse_whole_rows(bool is_end) {
+    bool has_stray_quote = false;
+    const std::function is_row = [&](std::string_view line) {
+      const bool has_quotes = !parse_batch(*layout_, line, options_).quotes.empty();
+      has_stray_quote |= has_quotes;
+      return has_quotes;
+    };
+    const std::string_view text = text_;
+    std::size_t parsed = 0;
+    std::size_t whole = 0;
+    while (true) {
+      std::size_t row = first_row_size(text.substr(whole), {&layout_->separator, 1}, is_row);
+      if (row == 0 && is_end) row = text.substr(whole).find('\n') + 1;
+      whole += row;
+      if (row == 0 || check_row_ || std::exchange(has_stray_quote, false)) {
+        parse(text.substr(parsed, whole - parsed));
+        parsed = whole;
+      }
+      if (row == 0) return whole;
+    }
+  }
+
   /// Tries ever more of the first lines, until they hold the headings and one row.
   bool find_layout(bool is_end) {
     const std::string_view text = without_byte_order_mark(text_);
@@ -48,40 +91,83 @@ class QuoteStream::Reader {
       if (header && !header->sample.empty()) {
         layout_ = choose_layout(name_, false, *header, options_);
         census_.start_file(*layout_, header->lines);
+        lines_ = header->lines;
         text_.erase(0, text_.size() - text.size() + header->bytes);
         return true;
       }
       if (++lines > kMaxTitleRows) break;
     }
-    const bool has_headings = is_end && find_header(name_, text, options_);
+    const auto headings = is_end ? find_header(name_, text, options_) : std::nullopt;
+    if (headings && !headings->sample.empty()) {
+      throw Error("{}: the input ends in the middle of its first row, which was left out", name_);
+    }
+    const bool has_headings = headings.has_value();
     if (lines > kMaxTitleRows || !is_text(text) || (is_end && !text.empty() && !has_headings)) {
       throw Error("{}: {}", name_, why_no_header(text, options_));
     }
     return false;
   }
 
+  /// The first line that the census will refuse, or 0.
+  std::uint64_t first_fault(const Batch& batch) const {
+    const Batch::Tally& bad = batch.skipped[static_cast<std::size_t>(Skip::kBadRow)];
+    std::uint64_t first = 0;
+    for (const std::uint64_t line :
+         {options_.skip_bad_rows ? 0 : bad.first_line, batch.unclear_date_line,
+          batch.unadjusted ? batch.unadjusted->first : 0}) {
+      if (line != 0 && (first == 0 || line < first)) first = line;
+    }
+    return first;
+  }
+
   void parse(std::string_view rows) {
+    if (rows.empty()) return;
     Batch batch = parse_batch(*layout_, rows, options_, BatchOrder::kAsWritten);
+    if (const std::uint64_t fault = first_fault(batch); fault > 1) {
+      // A pipe cannot be read again, so the rows before the fault are taken first.
+      std::size_t good = 0;
+      for (std::uint64_t line = 1; line < fault; ++line) good = rows.find('\n', good) + 1;
+      Batch before = parse_batch(*layout_, rows.substr(0, good), options_, BatchOrder::kAsWritten);
+      take(rows.substr(0, good), before);
+      rows.remove_prefix(good);
+      Batch rest = parse_batch(*layout_, rows, options_, BatchOrder::kAsWritten);
+      // A split shows only beside the row before it.
+      if (batch.unadjusted && batch.unadjusted->first == fault && !rest.quotes.empty()) {
+        rest.unadjusted = {1, rest.quotes.front().symbol};
+      }
+      batch = std::move(rest);
+    }
+    take(rows, batch);
+  }
+
+  void take(std::string_view rows, Batch& batch) {
     census_.take(*layout_, batch);
     census_.check_sides();
-    quotes_ = std::move(batch.quotes);
-    if (quotes_.empty()) return;
-    if (!stages_) stages_.emplace(census_);
-    stages_->apply(quotes_, census_);
+    const std::uint64_t line = std::exchange(lines_, lines_ + batch.lines) + 1;
+    if (!batch.quotes.empty()) {
+      if (!stages_) stages_.emplace(census_);
+      stages_->apply(batch.quotes, census_);
+    }
+    if (check_row_) check_row_(rows, line, batch.quotes.size());
+    quotes_.insert(quotes_.end(), batch.quotes.begin(), batch.quotes.end());
   }
 
   std::string name_;
   ReadOptions options_;
+  RowCheck check_row_;
   Census census_;
   std::optional<Layout> layout_;
   std::optional<MarketStages> stages_;
   /// What has arrived and is not yet parsed.
   std::string text_;
+  std::uint64_t lines_ = 0;  ///< How many came before that.
   std::vector<Quote> quotes_;
+  std::exception_ptr fault_;
 };
 
-QuoteStream::QuoteStream(std::string name, ReadOptions options)
-    : reader_(std::make_unique<Reader>(std::move(name), std::move(options))) {}
+QuoteStream::QuoteStream(std::string name, ReadOptions options, RowCheck check_row)
+    : reader_(std::make_unique<Reader>(std::move(name), std::move(options), std::move(check_row))) {
+}
 
 QuoteStream::~QuoteStream() = default;
 
@@ -89,6 +175,9 @@ std::span<const Quote> QuoteStream::add(std::string_view bytes) {
   return reader_->add(bytes, false);
 }
 std::span<const Quote> QuoteStream::finish() { return reader_->add({}, true); }
+void QuoteStream::check() const { reader_->check(); }
+std::string_view QuoteStream::unfinished() const { return reader_->unfinished(); }
+bool QuoteStream::joins_rows() const { return reader_->joins_rows(); }
 std::span<const std::string> QuoteStream::symbols() const { return reader_->symbols(); }
 const ReadReport& QuoteStream::report() const { return reader_->report(); }
 

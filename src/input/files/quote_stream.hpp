@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -18,18 +20,33 @@ namespace comove {
 /// the first row alone: what that leaves open, such as the length of bars, needs its option.
 class QuoteStream {
  public:
+  /// Sees each row, and the line on which it starts. It may refuse it with an Error.
+  using RowCheck =
+      std::function<void(std::string_view row, std::uint64_t line, std::size_t quotes)>;
+
   /// `name` is for messages, and for a symbol or a date that the rows lack.
-  QuoteStream(std::string name, ReadOptions options);
+  QuoteStream(std::string name, ReadOptions options, RowCheck check_row = {});
   QuoteStream(const QuoteStream&) = delete;
   QuoteStream& operator=(const QuoteStream&) = delete;
   ~QuoteStream();
 
   /// Takes the next bytes, cut anywhere, and returns the quotes of the rows that they complete.
-  /// Those are valid until the next call. Throws Error with the line, the cause and the remedy.
+  /// Those are valid until the next call. Throws Error with the line, the cause and the remedy. If
+  /// good rows come before the fault, it returns their quotes, and every later call throws.
   std::span<const Quote> add(std::string_view bytes);
 
-  /// At the end of the input: the quotes of a last row that has no line end.
+  /// At the end of the input: the quotes of the rows that an open double quote has held back. A
+  /// last row with no line end is a fault, since its writer may have died in the middle of a price.
   std::span<const Quote> finish();
+
+  /// Throws the fault that followed the quotes last returned, if any.
+  void check() const;
+
+  /// What has come and is not yet a whole row.
+  std::string_view unfinished() const;
+
+  /// Whether a quote is made of several rows, as the best of venues or with a side carried forward.
+  bool joins_rows() const;
 
   /// The symbols that the quotes so far refer to, by number.
   std::span<const std::string> symbols() const;

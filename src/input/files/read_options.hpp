@@ -82,6 +82,9 @@ struct ReadOptions {
 
   /// Count rows that cannot be understood instead of stopping at the first.
   bool skip_bad_rows = false;
+  /// Leave out a last row with no line end if the file is still being written, or the row looks
+  /// cut.
+  bool may_be_unfinished = false;
   /// Hand out quotes at once, without a pass to check the file. A step back in time is an Error.
   bool in_order = false;
   /// The most quotes to hold, in MiB. Beyond it, sorting uses the temporary folder.

@@ -18,6 +18,7 @@ constexpr std::array<std::string_view, kSkipKinds> kReasons = {
     "of comments, trailers or repeated headings",
     "that --where leaves out",
     "that could not be read",
+    "with no line end, which may be cut short",
     "that held no table of quotes",
 };
 

@@ -11,7 +11,17 @@
 namespace comove {
 
 /// Why a row, a cell or a file gave no quote.
-enum class Skip { kNoPrice, kNoTime, kNoSymbol, kDated1970, kNotData, kUnwanted, kBadRow, kFile };
+enum class Skip {
+  kNoPrice,
+  kNoTime,
+  kNoSymbol,
+  kDated1970,
+  kNotData,
+  kUnwanted,
+  kBadRow,
+  kUnfinished,
+  kFile
+};
 inline constexpr std::size_t kSkipKinds = static_cast<std::size_t>(Skip::kFile) + 1;
 
 /// Why a quote moves no price.
@@ -51,6 +61,8 @@ struct ReadReport {
   Symbols unpriced;
   /// Quotes stamped earlier than the one before them in the input.
   std::uint64_t steps_back = 0;
+  /// With ReadOptions::may_be_unfinished: a last row was read although it has no line end.
+  bool has_open_row = false;
   UnixNanos first = UnixNanos::max();
   UnixNanos last = UnixNanos::min();
   std::map<Skip, Skipped> skipped;

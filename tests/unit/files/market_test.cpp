@@ -242,7 +242,8 @@ TEST_F(Market, AStreamGivesEachRowAtOnceHoweverItIsCut) {
       ASSERT_EQ(std::ssize(bids), std::max<std::int64_t>(lines - 2, 0));
     }
     EXPECT_THAT(bids, ElementsAre(10, 11));
-    EXPECT_EQ(stream.finish().size(), 1);
+    EXPECT_EQ(stream.add("\n").size(), 1);
+    EXPECT_TRUE(stream.finish().empty());
     EXPECT_THAT(stream.symbols(), ElementsAre("A", "B"));
   }
 }

@@ -1,0 +1,81 @@
+#include "files/last_row.hpp"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <csignal>
+#include <ranges>
+
+#include "files/batch.hpp"
+#include "files/csv.hpp"
+
+namespace comove {
+namespace {
+
+std::size_t decimals(std::string_view cell) {
+  const std::size_t mark = cell.find_last_of(".,");
+  return mark == std::string_view::npos ? 0 : cell.size() - mark - 1;
+}
+
+bool lacks_decimals(const Layout& layout, std::string_view before, std::string_view row) {
+  // Fewer may have equally many by chance, from a writer that leaves out trailing zeros.
+  constexpr std::size_t kEnoughRows = 100;
+  CsvRows last{row, layout.separator};
+  if (!last.next()) return false;
+  std::size_t rows = 0;
+  std::size_t usual = 0;
+  for (CsvRows earlier{before, layout.separator}; earlier.next();) {
+    if (is_missing(earlier.cells().back())) continue;
+    if (rows++ == 0) usual = decimals(earlier.cells().back());
+    if (decimals(earlier.cells().back()) != usual) return false;
+  }
+  return rows >= kEnoughRows && decimals(last.cells().back()) < usual;
+}
+
+/// With a whole digit less, a price is a tenth of what it was at most.
+bool lacks_digits(Price now, Price before) {
+  return 0 <= now.nanos && now.nanos < before.nanos / 5;
+}
+
+}  // namespace
+
+bool is_being_written(const std::filesystem::path& path) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+  if (descriptor < 0) return false;
+  // A lease for reading is refused while there is a writer. One that comes while it is held raises
+  // a signal, and this one is ignored by default.
+  const bool is_refused = fcntl(descriptor, F_SETSIG, SIGURG) == 0 &&
+                          fcntl(descriptor, F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
+  close(descriptor);
+  return is_refused;
+}
+
+bool looks_cut(const Layout& layout, std::string_view before, std::string_view row,
+               const ReadOptions& options) {
+  const Batch last = parse_batch(layout, row, options, BatchOrder::kAsWritten);
+  if (last.quotes.empty()) return false;
+  const Quote& quote = last.quotes.back();
+  const Batch::Listing& own = last.listings[index(quote.symbol)];
+  const Batch earlier = parse_batch(layout, before, options, BatchOrder::kAsWritten);
+  const auto backwards = std::views::reverse(earlier.quotes);
+  const auto previous = std::ranges::find_if(backwards, [&](const Quote& other) {
+    return earlier.listings[index(other.symbol)].key == own.key;
+  });
+
+  const std::size_t column = layout.headings.size() - 1;
+  if (layout.symbol == column) {
+    return previous == backwards.end() &&
+           std::ranges::any_of(earlier.listings, [&](const Batch::Listing& other) {
+             return other.key.starts_with(own.key);
+           });
+  }
+  const Layout::Series& series = layout.series.back();
+  if (series.bid != column && series.ask != column) return false;
+  const auto side = series.ask == column ? &Quote::ask : &Quote::bid;
+  return (previous != backwards.end() && lacks_digits(quote.*side, (*previous).*side)) ||
+         lacks_decimals(layout, before, row);
+}
+
+}  // namespace comove

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+#include "files/layout.hpp"
+#include "files/read_options.hpp"
+
+/// A file's last row may lack its line end because the file is finished, or because it is not.
+namespace comove {
+
+/// Whether a process of this machine has the file open for writing. False if that cannot be told,
+/// as of another user's file.
+bool is_being_written(const std::filesystem::path& path);
+
+/// Whether the last cell of `row` has lost its end, to judge by the rows `before` it: a price lacks
+/// whole digits or decimals that all others have, or a new symbol is the start of a known one.
+bool looks_cut(const Layout& layout, std::string_view before, std::string_view row,
+               const ReadOptions& options);
+
+}  // namespace comove
