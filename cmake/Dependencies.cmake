@@ -17,7 +17,28 @@ pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 
 # scripts/fetch-libraft unpacks the one version that src/server/log is written against.
 set(raft_root ${PROJECT_SOURCE_DIR}/.deps/libraft/usr)
-add_library(raft STATIC IMPORTED)
-set_target_properties(raft PROPERTIES
-  IMPORTED_LOCATION ${raft_root}/lib/${CMAKE_LIBRARY_ARCHITECTURE}/libraft.a
-  INTERFACE_INCLUDE_DIRECTORIES ${raft_root}/include)
+set(asserts OFF)
+if(CMAKE_BUILD_TYPE STREQUAL Sanitize AND EXISTS ${PROJECT_SOURCE_DIR}/.deps/libraft/source)
+  set(asserts ON)
+endif()
+# It catches a misuse of libraft. A release leaves it off and links Debian's build, so turn it on to
+# run simulator seeds at full speed after a change to src/server/log/raft (journal/founding.md).
+option(COMOVE_RAFT_ASSERTIONS "Build libraft from its source, with its assertions" ${asserts})
+if(COMOVE_RAFT_ASSERTIONS)
+  # Debian's build has none, so it takes a misuse in silence.
+  set(raft_source ${PROJECT_SOURCE_DIR}/.deps/libraft/source)
+  set(raft_files byte client compress configuration convert election entry err heap legacy log
+    membership message progress raft random recv recv_append_entries recv_append_entries_result
+    recv_install_snapshot recv_request_vote recv_request_vote_result recv_timeout_now replication
+    restore snapshot state timeout tracing trail)
+  list(TRANSFORM raft_files REPLACE ".+" "${raft_source}/src/\\0.c")
+  add_library(raft STATIC ${raft_files})
+  target_compile_definitions(raft PRIVATE V0_ENABLED _GNU_SOURCE)
+  target_compile_options(raft PRIVATE -UNDEBUG -w)
+  set_target_properties(raft PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+else()
+  add_library(raft STATIC IMPORTED)
+  set_target_properties(raft PROPERTIES
+    IMPORTED_LOCATION ${raft_root}/lib/${CMAKE_LIBRARY_ARCHITECTURE}/libraft.a)
+endif()
+target_include_directories(raft SYSTEM INTERFACE ${raft_root}/include)

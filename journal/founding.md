@@ -1,6 +1,7 @@
 # Founding the log
 
-This corrects [membership](membership.md), whose rules for changes all stand.
+This corrects [membership](membership.md), whose rules for changes all stand. Its second half, from
+[One empty disk](#one-empty-disk), is of the release after 0.4.0.
 
 ## The problem
 
@@ -110,4 +111,101 @@ Then `scripts/simulate --changes 200000 219999` passed, with each seed run from 
   They need the old file again, or `replace --gone`.
 - Of three gateways, if the one being replaced dies *during* the wait and another restarts, `--gone` is needed, as
   after any restart while a gateway is down.
-- A single gateway with an empty disk and its old file still starts a new log, having nobody to ask.
+
+# One empty disk
+
+## The problem
+
+0.4.0 left this knowingly: a single gateway with an empty disk started a new log, having nobody to ask. Grow one
+gateway to three, wipe the first, and start it with its old file. It leads, and acknowledges. When the others reach
+it, it learns their roster and rejoins. Raft knows entries only by term and index, so it either overwrites the
+acknowledged quotes or keeps them beside the others' different ones. With 0.4.0's program, `test_founding.py` reads back
+`ALONE, GROWN, AFTER`, where `WIPED` was acknowledged too.
+
+There are two causes. Founding needed no decision, and nothing told two logs of one cluster file apart.
+
+## Who may found
+
+All but the last were dropped on paper.
+
+| Option | Why not |
+|---|---|
+| A mark in the cluster file, or a token beside it that founding uses up | The old file is the fault, and copies of a folder keep the token. |
+| `node --found`, `up --found` | It ends up in a service's command line, and is then there after the wipe. |
+| Wait a while for peers to call | A partition outlasts any wait. |
+| `plan` writes the gateway's first folder | It runs on another machine, and does not know the folder. |
+| **`comove gateways found`, sent to the running gateway** | Chosen. It leaves nothing behind, and works for `up`, `node` and sites alike. |
+
+It founds one log a call. Founding every waiting log would let the addition of a site re-found a wiped main log.
+`up --data` lays out three gateways, so it needs nothing.
+
+## The identity
+
+It is in the roster, which already reaches the disk before any entry and a link before any other message. As an
+entry of the log it would have left a time without one, in which the first leader is elected.
+
+- **Founders name the same log before anybody is founded.** That is the one which a disk holds, or else the first
+  founder's boot number. Taking that number without the last round splits them if the first founder restarts in between.
+  It costs one more poll at a first start.
+- **An upgraded log's identity is a hash of the cluster's id.** Each gateway works it out alone, and takes a roster without
+  one to mean it, so a rolling upgrade needs no agreement. An upgraded *single* gateway draws one, since it may be the
+  second log that 0.4.0 founded.
+- **A single gateway also draws a number at each start,** and growth keeps the last. Otherwise a backup from before the
+  growth could run on alone and be joined under the same identity. Comparing positions cannot tell: both branches use the
+  same terms. A new identity at growth would have made a site look wiped.
+- **Callers are told by a keepalive that goes ahead of everything else,** and `GatewayDialers` checks it, which covers
+  followers, queries, producers and a site's link at once. A gateway tells it only once past the gate. Otherwise a stray
+  folder, which serves nothing, could be the first that a new producer hears, and turn it against the real log.
+  Clocks are exempt, as a gateway's own clock would otherwise refuse the log that it later founds.
+- **The roster has a second copy.** With `vote` alone, one flipped bit made entries of an unknown log.
+
+## What went wrong
+
+- We first took entries without a readable record for an earlier release's, which would have shut a damaged disk out of its
+  own log. The random faults damage both copies at once, so `vote` now says which kind of release wrote it.
+- A producer refused the new log but never ended: the test for the reason looked at its start, and `LeaderLink` puts an address there.
+- Founding moved every seed again, and two faults of the product fell out. A surge that began late in a second counted as
+  the usual load, so patience stayed short and a 60 ms pause cost an election. And a follower that forwarded to a leader
+  which had yet to commit its first entry gave up, for a wait of 424 ms against a bound of 100. Our first guess for that
+  one, a stale leader in the status, changed nothing. A trace of the messages showed it at once.
+- Three tests leaned on their seeds. One assumed that a graph never comes before its step, and failed 11 of 60 seeds without
+  our change. In one, a checkpoint outlived the entries of lying disks, and its gateway aborted before the checker ran. In
+  one, a twin ran a quote past the expected end.
+- One founder can conclude alone. In seed 118116 it was wiped before it told anybody, the first founder restarted and drew another
+  number, and the log was founded again. A backup of the wiped disk then held "another log" with nothing in it, and after one more
+  restart every gate waited for it. Now a disk with no entry and no vote keeps only the list at a start, as a promise. That is
+  the disk of a moment earlier, and no caller has heard its identity. Storing the drawn number with the promise only moves the
+  fault to a backup of the first founder.
+- libraft requires a submitted entry's `batch` to be set, though it never reads it. Debian's build has no assertions, so
+  sanitized builds now compile its source. The simulators tripped no other.
+
+## Evidence
+
+`GrownFromOne` in `tests/sim/cluster` grows a whole cluster from one gateway, and wipes the first three times among random faults,
+with its old file, out of the others' reach, and fed by a producer with the old file. Every acknowledgement is compared
+with the log. Its sabotage founds the wiped gateway, and the checker reports lost quotes. `identity_test.cpp` in `tests/sim/log` has
+disks of another log, and 300 foundings among crashes and wipes.
+
+## A backup from before the growth
+
+Started with the file of that time, it leads until a peer reaches it. Take two histories. In one, a single gateway is stopped and started again. In the other it is stopped, copied and grown, and the copy
+is started with the old file, out of the others' reach, for a producer with the old file. The gateway and the producer have the same disks, files and messages in both, so they act alike. Either
+both acknowledge, or no single gateway ever restarts by itself.
+
+| Option | Against |
+|---|---|
+| `gateways found` at every start | A power cut then needs an operator, who would put the command in the service file. |
+| Store the folder's inode, and ask when it differs | It misses snapshots of a disk, stops every move of a folder, and the operator who restores would give the command anyway. |
+| No growth from one | Users would export and feed again, and lose their results. |
+| **Whoever knows better refuses it, and its quotes stay within reach** | The manual must assume that a restore uses the present file. |
+
+Callers that know of three gateways refuse it, whether from their file or from a roster. Once a peer reaches it, it stops for good. Its status then said to empty the folder, which held the only
+copy of acknowledged quotes, and a gateway without a quorum exports nothing. It now says how to save them: started on another port, where no peer or producer dials, it leads alone and can be exported.
+That is the rule for a log that has moved, which applies only to a roster that was never changed, so the stopped gateway stores the one that it heard as unchanged.
+
+## Not done
+
+- Entries that have lost both `vote` and `roster` are taken for the peers' log, and a single gateway goes on with them.
+- Two logs that 0.4.0 had already split are told apart only if the lone one is upgraded with its lone file.
+- A follower's or producer's knowledge lasts as long as its process.
+- A backup of a founder that had passed its gate, while no other had synced the roster, is still refused if the log was founded again.

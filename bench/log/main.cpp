@@ -58,8 +58,10 @@ class Loaded final : public Role, public Listener {
         log_(ReplicatedLog::open(env, configure(shared, rank), *this)),
         reception_(env, shared.cluster, shared.cluster.nodes[rank], *this),
         feeder_(env.every(1ms, [this] { feed(); })),
-        saver_(env.every(1s,
-                         [this] { log_->save_checkpoint(applied_, std::string(1 << 20, 'c')); })) {}
+        saver_(
+            env.every(1s, [this] { log_->save_checkpoint(applied_, std::string(1 << 20, 'c')); })) {
+    log_->found();
+  }
 
   Status status() const { return log_->status(); }
 

@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "cluster/cluster_file.hpp"
 #include "cluster/gateway_tables.hpp"
+#include "wire/log_identity.hpp"
 #include "wire/roster.hpp"
 
 namespace comove::cli {
@@ -28,6 +29,14 @@ wire::SeatRequest make_request(std::size_t rank, const NodeSpec& gateway) {
   request.set_rank(rank);
   *request.mutable_seat() = make_seat(gateway.name, gateway.address);
   return request;
+}
+
+/// Empty if it has answered.
+std::string describe_silence(const SeatSurvey& found, const NodeSpec& gateway) {
+  const auto failure = found.failures.find(gateway.address);
+  if (failure == found.failures.end()) return {};
+  return fmt::format("{} does not answer at {} ({})", gateway.name, to_string(gateway.address),
+                     failure->second);
 }
 
 /// The seat of `rank`, if `gateway` holds it.
@@ -111,13 +120,37 @@ void GatewayChange::announce(const std::vector<NodeSpec>& newcomers) {
         newcomer.address.host, file_.string()));
   }
   for (const NodeSpec& newcomer : newcomers) {
-    await({}, [&](const SeatSurvey& found) {
-      const auto failure = found.failures.find(newcomer.address);
-      if (failure == found.failures.end()) return std::string();
-      return fmt::format("{} does not answer at {} ({})", newcomer.name,
-                         to_string(newcomer.address), failure->second);
-    });
+    await({}, [&](const SeatSurvey& found) { return describe_silence(found, newcomer); });
   }
+}
+
+void GatewayChange::found() {
+  const NodeSpec& gateway = *cluster_.with_role(RoleKind::kGateway).front();
+  wire::Roster roster;
+  const auto silence = [&](const SeatSurvey& found) -> std::string {
+    if (found.reports.contains(gateway.address)) {
+      roster = found.reports.at(gateway.address).roster();
+      return {};
+    }
+    if (!found.refusal.empty()) throw Error("{}", found.refusal);
+    return describe_silence(found, gateway);
+  };
+  const auto log = [&] { return wire::format_identity(roster.lineage().identity()); };
+  await({}, silence);
+  if (roster.has_lineage())
+    return say(fmt::format("{} already keeps log {}.", gateway.name, log()));
+  if (roster.seats_size() > 1) {
+    throw Error("{} runs with a cluster file of {} gateways, which found their log together",
+                gateway.name, roster.seats_size());
+  }
+  wire::SeatRequest request;
+  request.set_found(true);
+  await(request, [&](const SeatSurvey& found) {
+    std::string waiting = silence(found);
+    if (!waiting.empty() || found.is_ready(gateway.address)) return waiting;
+    return gateway.name + " is not ready; `comove status` says why";
+  });
+  say(fmt::format("{} has founded log {}.", gateway.name, log()));
 }
 
 void GatewayChange::reserve_seat(std::size_t rank, const NodeSpec& gateway) {

@@ -39,6 +39,9 @@ class GatewayChange {
   /// Says that the cluster file has been rewritten, and waits until `newcomers` run.
   void announce(const std::vector<NodeSpec>& newcomers);
 
+  /// Has the single gateway found a log, unless it keeps one, and waits until it is ready.
+  void found();
+
   /// Has the leader pass the seat to `gateway`, which need not run yet.
   void reserve_seat(std::size_t rank, const NodeSpec& gateway);
 

@@ -94,6 +94,15 @@ std::vector<NodeSpec> current_gateways(const GatewayChange& change, const wire::
   return gateways;
 }
 
+void found(const Options& options) {
+  GatewayChange change = options.begin();
+  if (const std::size_t count = change.cluster().with_role(RoleKind::kGateway).size(); count > 1) {
+    throw Error("{} gateways found their log together, once all of them run; {}", count,
+                "this command is for a single one");
+  }
+  change.found();
+}
+
 void add(const Options& options) {
   GatewayChange change = options.begin();
   const SeatSurvey survey = change.survey_with_leader();
@@ -123,8 +132,8 @@ void add(const Options& options) {
 }
 
 /// Until the log is founded each gateway goes by its own cluster file, and a stand-in would impose
-/// one of those on all.
-void require_one_founding(const SeatSurvey& survey, const wire::Roster& roster, std::size_t rank) {
+/// one of those on all. It founds the log too: the one that some disk holds, or else a new one.
+void prepare_founding(const SeatSurvey& survey, wire::Roster& roster, std::size_t rank) {
   if (std::ranges::any_of(survey.reports, [](const auto& it) { return it.second.durable(); })) {
     return;
   }
@@ -136,16 +145,18 @@ void require_one_founding(const SeatSurvey& survey, const wire::Roster& roster, 
     return addresses;
   };
   for (const auto& [address, report] : survey.reports) {
+    if (report.roster().has_lineage()) *roster.mutable_lineage() = report.roster().lineage();
     if (others(report.roster()) == others(roster)) continue;
     throw Error("the gateways run with cluster files that list different gateways, as at {}; {}",
                 to_string(address), "restart them with the same file first");
   }
+  if (!roster.has_lineage()) *roster.mutable_lineage() = wire::new_lineage(SystemEnv().entropy());
 }
 
 void replace(const Options& options) {
   GatewayChange change = options.begin();
   const SeatSurvey survey = options.gone ? change.survey() : change.survey_with_leader();
-  const wire::Roster roster = require_several(survey);
+  wire::Roster roster = require_several(survey);
   const auto seat = std::ranges::find(roster.seats(), options.name, &wire::Seat::name);
   if (seat == roster.seats().end()) {
     throw Error("there is no gateway named \"{}\"; `comove gateways list` shows them",
@@ -165,7 +176,7 @@ void replace(const Options& options) {
   if (options.gone && old != newcomer.address && survey.reports.contains(old)) {
     throw Error("{} still runs at {}, so leave out --gone", options.name, to_string(old));
   }
-  if (options.gone) require_one_founding(survey, roster, rank);
+  if (options.gone) prepare_founding(survey, roster, rank);
   if (!options.gone && survey.leader() == nullptr) {
     throw Error("no gateway leads. If {} at {} will never run again, add --gone", options.name,
                 to_string(old));
@@ -185,7 +196,8 @@ void replace(const Options& options) {
 
 void add_gateways(CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  CLI::App& parent = *app.add_subcommand("gateways", "List, replace or add gateways");
+  CLI::App& parent =
+      *app.add_subcommand("gateways", "List, replace or add gateways, or found a log");
   parent.require_subcommand(1);
   const auto add_command = [&](const char* name, const char* help, void (*run)(const Options&)) {
     CLI::App* command = parent.add_subcommand(name, help);
@@ -205,12 +217,17 @@ void add_gateways(CLI::App& app) {
   CLI::App* adding = add_command("add", "Grow from three gateways to five", add);
   adding->add_option("hosts", options->hosts, "The hosts of gateway-4 and gateway-5")->required();
 
+  CLI::App* founding = add_command("found", "Start a new log on a single, empty gateway", found);
+  founding->add_option("--site", options->site, "Found this site's log [the main log]");
+
   listing->add_option("--site", options->site,
                       "Only this site's [the main log's and every site's]");
   adding->add_option("--site", options->site, "Grow this site [the main log]");
   for (CLI::App* command : {replacing, adding}) {
     command->add_option("--port", options->port, "The new gateway's port [as the others']")
         ->check(CLI::Range(1, 65'534));
+  }
+  for (CLI::App* command : {replacing, adding, founding}) {
     command->add_option("--wait", options->wait_s, "Give up after this many seconds [never]")
         ->check(CLI::Range(0.0, 1e7));
   }

@@ -140,6 +140,9 @@ class Rig:
         comove("plan", "--hosts", hosts, "--out", file, "--searchers", 4, *VIEWS, *plan_flags)
         self.target = Target(file)
         self.units = self._machine_units() if supervised else self._node_units()
+        if len(self.nodes("gateway")) == 1:
+            start(self.units.values())
+            comove("gateways", "found", "--cluster", file, "--wait", 60)
         self.restore()
 
     def _machine_units(self):

@@ -25,6 +25,7 @@ def test_results_resume_and_are_true(tmp_path):
            "--gateways", 1, "--searchers", 1, "--window", RULES.window,
            "--min-moves", RULES.min_moves, "--threshold", VIEW.threshold)
     market = "gen", "--profile", "small", "--history", 10, "--start", int(time.time())
+    cluster.founds = True
     with cluster:
         generator = cluster.spawn(*market)
         screen = cluster.spawn("watch", "--json")

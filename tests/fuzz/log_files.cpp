@@ -16,7 +16,9 @@ struct Replica final : log::Listener {
   explicit Replica(Env& env)
       : log(log::ReplicatedLog::open(
             env, {.replicas = {{"only", {"only", 1}}}, .cluster_id = "fuzz", .segment_bytes = 300},
-            *this)) {}
+            *this)) {
+    log->found();
+  }
 
   void on_restore(log::Index index, std::string_view state) override { on_apply(index, state); }
   void on_apply(log::Index index, std::string_view payload) override {

@@ -277,6 +277,7 @@ def test_a_single_gateway_becomes_three_while_it_is_stopped(tmp_path):
         for folder in tmp_path.glob("gateway-*"):
             shutil.rmtree(folder)
         cluster.file.write_text(three.replace("per_host = 3\n", "", 1))
+        cluster.founds = True
         cluster.start()
         send(cluster, "ALONE")
         refused = cluster.run("gateways", "add", *SPARES[:2], check=False)

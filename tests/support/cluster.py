@@ -71,6 +71,8 @@ class LocalCluster:
         self.port, self._reservation = reserve_ports(port)
         self._flags = flags
         self._processes = []
+        self.founds = False
+        """Whether the next start is that of a single gateway's log."""
 
     def __enter__(self):
         try:
@@ -87,6 +89,9 @@ class LocalCluster:
     def start(self):
         flags = ["--data", self.folder, "--port", self.port, *self._flags]
         self.supervisor = self._launch("up", *flags)
+        if self.founds:
+            self.founds = False
+            self.run("gateways", "found", "--wait", 60)
         self.run("status", "--wait", 60)
 
     def stop(self):

@@ -11,12 +11,13 @@ from google.protobuf.message import DecodeError
 from comove.cluster import Address, Cluster
 from comove.feed_pb2 import FeedMessage, Forward, Leadership
 from comove.link import Link
-from comove.message_pb2 import Hello, Message
+from comove.message_pb2 import Hello, LogTag, Message
 from comove.roster_pb2 import Roster
 
 PROTOCOL = 1
 RETRY_PAUSE_S = 0.1
 ROUTE_CHECK_PERIOD_S = 0.3
+ANOTHER_LOG = "two logs are never joined: "
 
 
 class Listener(Protocol):
@@ -38,7 +39,8 @@ class Listener(Protocol):
 class LeaderLink:
     """The ways are its own connection, and one that a follower forwards. It listens to every
     gateway, so it hears of a new leader at once. All its ways lead to one leader, in one term.
-    It follows what the gateways say of their own changes, so it finds one that is new."""
+    It follows what the gateways say of their own changes, so it finds one that is new. It keeps to
+    the first log that a gateway speaks for, and refuses a gateway of another."""
 
     def __init__(self, cluster: Cluster, listener: Listener) -> None:
         self.wants_spare = False
@@ -50,6 +52,7 @@ class LeaderLink:
         self._refusers: set[Address] = set()
         self._ways: dict[Address, Link] = {}
         self._term = 0
+        self._log = 0
         self._gateways = list(cluster.gateways)
         """By rank."""
         self._generations: dict[int, int] = {}
@@ -76,7 +79,22 @@ class LeaderLink:
         attendant.add_done_callback(report)
         return attendant
 
+    def _check(self, log: LogTag) -> None:
+        theirs = f"{ANOTHER_LOG}it keeps log {log.identity:016x}"
+        if self._log not in (0, log.identity):
+            raise PermissionError(
+                f"{theirs}, but this program has been using log {self._log:016x}; "
+                "restart it if the new log is meant"
+            )
+        if log.alone and len(self._gateways) > 1:
+            raise PermissionError(
+                f"{theirs} alone, but the log that is meant has {len(self._gateways)} gateways"
+            )
+        self._log = log.identity
+
     def _follow(self, roster: Roster) -> None:
+        if self._log and roster.lineage.identity not in (0, self._log):
+            return
         for rank, seat in enumerate(roster.seats):
             if seat.generation <= self._generations.get(rank, -1):
                 continue
@@ -129,6 +147,8 @@ class LeaderLink:
         )
         link.send(Message(hello=hello))
         while not (message := await link.receive()).HasField("refusal"):
+            if message.keepalive.HasField("log"):
+                self._check(message.keepalive.log)
             self._refusers.discard(gateway)
             self._links[gateway] = link
             if message.keepalive.HasField("roster"):

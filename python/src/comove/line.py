@@ -14,7 +14,7 @@ from comove.error import Error
 from comove.feed_pb2 import Batch, FeedMessage, Leadership, OpenLine, Receipt
 from comove.hedge import Hedge
 from comove.inbox import Inbox
-from comove.leader_link import LeaderLink
+from comove.leader_link import ANOTHER_LOG, LeaderLink
 from comove.link import Link
 from comove.message_pb2 import Message
 from comove.outbox import Outbox, Position
@@ -119,7 +119,7 @@ class Line:
 
     def on_lost(self, reason: str, denied: bool) -> None:
         self._enter(Status.SEEKING, reason)
-        if denied and self.stored_cursor is None:
+        if denied and (self.stored_cursor is None or ANOTHER_LOG in reason):
             raise Error(reason)
 
     def on_message(self, link: Link, message: FeedMessage) -> None:
@@ -145,7 +145,9 @@ class Line:
             if not self._floors[link] <= receipt.through <= sent:
                 raise Error(f"the gateway has {receipt.through} quotes of this run, but {acked} "
                             f"were acknowledged and {sent} sent")
-            self._floors[link] = receipt.through
+            # A twin's receipts start again from each OpenLine, which may be older than the last.
+            if not self.outbox.twin:
+                self._floors[link] = receipt.through
             if twin := self.outbox.twin:
                 twin.note_refusals(receipt)
             if receipt.through < acked:

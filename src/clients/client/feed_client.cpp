@@ -220,7 +220,7 @@ void FeedClient::open_by(LeaderLink::Way way, const wire::Leadership& leadership
 void FeedClient::lose(const std::string& reason, bool denied) {
   if (status_ == Status::kFinished) return;
   enter(Status::kSeeking, reason);
-  if (denied && !has_opened()) finish(reason);
+  if (denied && (!has_opened() || is_about_another_log(reason))) finish(reason);
 }
 
 void FeedClient::receive(LeaderLink::Way way, const wire::FeedMessage& message) {
@@ -243,8 +243,9 @@ void FeedClient::take_receipt(LeaderLink::Way way, const wire::Receipt& receipt)
         fmt::format("the gateway has {} quotes of this run, but {} were acknowledged and {} sent",
                     receipt.through(), outbox_.acknowledged_number(), outbox_.last_number()));
   }
-  floors_[way] = receipt.through();
   TwinNumbers* twin = outbox_.twin();
+  // A twin's receipts start again from each OpenLine, which may be older than the last receipt.
+  if (twin == nullptr) floors_[way] = receipt.through();
   if (twin != nullptr) twin->note_refusals(receipt);
   if (receipt.through() < outbox_.acknowledged_number()) return;
   acknowledge(twin != nullptr ? twin->translate(receipt) : receipt);

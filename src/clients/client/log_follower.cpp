@@ -51,6 +51,11 @@ bool LogFollower::is_connected() const {
                              [this](const Gateway& each) { return dialers_[each.rank].is_open(); });
 }
 
+void LogFollower::describe_objection(wire::NodeStatus& status) const {
+  const std::string why = dialers_.objection();
+  if (!why.empty()) status.set_detail(fmt::format("{}; {}", status.detail(), why));
+}
+
 Version LogFollower::closed_until(const std::string& view) const {
   const auto found = std::ranges::find(head_.removals(), view, &wire::Removal::view);
   return to_version(found == head_.removals().end() ? 0 : found->version());

@@ -92,6 +92,8 @@ class LogFollower {
 
   /// Whether any gateway is linked.
   bool is_connected() const;
+  /// If a gateway is refused for keeping another log, adds why to the node's detail.
+  void describe_objection(wire::NodeStatus& status) const;
 
  private:
   enum class Trust { kClosed, kGreeting, kVerifying, kTrusted };

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "wire/log_identity.hpp"
 #include "wire/roster.hpp"
 
 namespace comove {
@@ -89,6 +90,12 @@ wire::Roster SeatSurvey::roster() const {
   for (const auto& [address, report] : reports) {
     if (!report.durable() && !wire::was_changed(report.roster())) continue;
     wire::validate(report.roster());
+    const wire::Roster& theirs = report.roster();
+    if (newest && newest->has_lineage() && theirs.has_lineage() &&
+        newest->lineage() != theirs.lineage()) {
+      throw Error("{}the gateways keep different ones, as at {}; `comove status` says more",
+                  wire::kAnotherLog, to_string(address));
+    }
     newest = newest ? wire::merge(*newest, report.roster()) : report.roster();
   }
   return newest.value_or(reports.begin()->second.roster());

@@ -143,6 +143,11 @@ wire::Hello Cluster::hello(std::string_view name, wire::Hello::Purpose purpose) 
   return greeting;
 }
 
+std::string founding_command(std::string_view file, std::string_view site) {
+  return fmt::format("comove gateways found --cluster {}{}{}", file, site.empty() ? "" : " --site ",
+                     site);
+}
+
 std::string screen_url(const Cluster& cluster, const NodeSpec& publisher) {
   const std::string& host = publisher.address.host;
   const bool is_ipv6 = host.find(':') != std::string::npos;

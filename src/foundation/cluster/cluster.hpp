@@ -140,6 +140,9 @@ struct Cluster {
   wire::Hello hello(std::string_view name, wire::Hello::Purpose purpose) const;
 };
 
+/// What founds a log that has a single gateway. `site` is empty for the main log.
+std::string founding_command(std::string_view file, std::string_view site);
+
 /// Where a browser finds a publisher's screen.
 std::string screen_url(const Cluster& cluster, const NodeSpec& publisher);
 

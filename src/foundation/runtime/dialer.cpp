@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "wire/log_identity.hpp"
 
 namespace comove {
 namespace {
@@ -14,6 +15,10 @@ constexpr Duration kRetryStep = 10ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 
 }  // namespace
+
+bool is_about_another_log(std::string_view reason) {
+  return reason.find(wire::kAnotherLog) != std::string_view::npos;
+}
 
 Dialer::Dialer(Env& env, std::vector<Address> addresses, const wire::Hello& hello,
                Handlers handlers, Duration max_silence)
@@ -67,6 +72,10 @@ void Dialer::dial() {
 void Dialer::receive(wire::Message& message) {
   const auto handlers = handlers_;
   const auto has_hung_up = [&] { return handlers.use_count() == 1 || !link_; };
+  if (message.keepalive().has_log() && handlers->on_log) {
+    handlers->on_log(message.keepalive().log());
+    if (has_hung_up()) return;
+  }
   if (message.keepalive().has_roster() && handlers->on_roster) {
     handlers->on_roster(message.keepalive().roster());
     if (has_hung_up()) return;

@@ -14,6 +14,9 @@ namespace comove {
 /// Every node sends each caller something at least this often.
 inline constexpr Duration kKeepalivePeriod = 200ms;
 
+/// Whether a link has closed because its two ends know different logs.
+bool is_about_another_log(std::string_view reason);
+
 /// Keeps a link to one of several nodes: says Hello, and moves to the next address when the link
 /// closes or goes silent. It may be destroyed from inside its own handlers.
 class Dialer {
@@ -27,6 +30,8 @@ class Dialer {
     std::function<void(std::string_view reason)> on_close;
     /// The node is a gateway, and says which gateways there are now. May come before on_open.
     std::function<void(const wire::Roster&)> on_roster;
+    /// The node is a gateway, and says which log it speaks for. May come before on_open.
+    std::function<void(const wire::LogTag&)> on_log;
   };
 
   /// `addresses` are tried in turn from the first. Any handler may be empty.

@@ -1,5 +1,7 @@
 #include "runtime/gateway_dialers.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -31,12 +33,41 @@ void GatewayDialers::send_to_all(const wire::Message& message) const {
 void GatewayDialers::add(const Address& address) {
   Dialer::Handlers handlers = make_handlers_(size());
   handlers.on_roster = [this](const wire::Roster& roster) { follow(roster); };
+  handlers.on_log = [this, rank = size()](const wire::LogTag& log) { check(rank, log); };
   gateways_.push_back(
       {std::make_unique<Dialer>(env_, std::vector{address}, hello_, std::move(handlers))});
 }
 
+std::string GatewayDialers::objection() const {
+  for (const Gateway& gateway : gateways_) {
+    if (!gateway.objection.empty()) return gateway.objection;
+  }
+  return {};
+}
+
+void GatewayDialers::check(std::size_t rank, const wire::LogTag& log) {
+  Gateway& gateway = gateways_[rank];
+  std::string why;
+  if (identity_ != 0 && log.identity() != identity_) {
+    why = fmt::format("keeps log {}, but this program has been using log {}; {}",
+                      wire::format_identity(log.identity()), wire::format_identity(identity_),
+                      "restart it if the new log is meant");
+  } else if (log.alone() && size() > 1) {
+    why = fmt::format("keeps log {} alone, but the log that is meant has {} gateways",
+                      wire::format_identity(log.identity()), size());
+  } else {
+    identity_ = log.identity();
+    return gateway.objection.clear();
+  }
+  why = fmt::format("{}the gateway at {} {}", wire::kAnotherLog,
+                    to_string(gateway.dialer->address()), why);
+  if (std::exchange(gateway.objection, why) != why) spdlog::warn("{}", why);
+  gateway.dialer->redial(fmt::format("{}{}", kRefusedPrefix, why));
+}
+
 void GatewayDialers::follow(const wire::Roster& roster) {
   wire::validate(roster);
+  if (identity_ != 0 && roster.has_lineage() && roster.lineage().identity() != identity_) return;
   if (!scout_review_) scout_review_ = env_.every(kScoutReviewPeriod, [this] { review_scout(); });
   std::size_t rank = 0;
   for (const wire::Seat& seat : roster.seats()) {

@@ -5,9 +5,11 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "runtime/dialer.hpp"
+#include "wire/log_identity.hpp"
 
 namespace comove {
 
@@ -17,6 +19,9 @@ namespace comove {
 ///
 /// It may be sent to gateways that are all gone, as when a backup is restored on other machines. So
 /// while it reaches none of them, it also asks for news at the cluster file's addresses.
+///
+/// It keeps to the first log that a gateway speaks for. The link to a gateway of another closes
+/// before it brings anything, for a reason that is_about_another_log().
 class GatewayDialers {
  public:
   /// Called once for each rank, in rising order: at first from the constructor, and later whenever
@@ -35,14 +40,19 @@ class GatewayDialers {
 
   void send_to_all(const wire::Message& message) const;
 
+  /// Why some gateway was refused when it last spoke for a log. Empty if none was.
+  std::string objection() const;
+
  private:
   struct Gateway {
     std::unique_ptr<Dialer> dialer;
     /// Empty while the address is the cluster file's.
     std::optional<std::uint64_t> generation;
+    std::string objection;
   };
 
   void add(const Address& address);
+  void check(std::size_t rank, const wire::LogTag& log);
   void follow(const wire::Roster& roster);
   void review_scout();
 
@@ -50,6 +60,7 @@ class GatewayDialers {
   std::vector<Address> listed_;
   wire::Hello hello_;
   MakeHandlers make_handlers_;
+  wire::LogIdentity identity_ = 0;
   std::vector<Gateway> gateways_;
   std::unique_ptr<Dialer> scout_;
   Handle scout_review_;

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "runtime/link.hpp"
 
@@ -24,6 +25,9 @@ class Role {
   /// Which gateways keep the log, if this is one of them and they have ever been changed. Every
   /// caller is told, and is told again whenever the pointer changes.
   virtual std::shared_ptr<const wire::Roster> roster() const { return nullptr; }
+
+  /// The log that this gateway speaks for, from before it says anything of it. It never changes.
+  virtual std::optional<wire::LogTag> log_tag() const { return std::nullopt; }
 
   /// The node is about to stop. Hands over what others would otherwise wait for, then calls `done`.
   /// The node stops after a second regardless.

@@ -44,10 +44,17 @@ bool is_same_holder(const Seat& a, const Seat& b) {
   return a.name() == b.name() && a.host() == b.host() && a.port() == b.port();
 }
 
+Lineage new_lineage(std::uint64_t lot) {
+  Lineage lineage;
+  lineage.set_identity(lot | 1);
+  return lineage;
+}
+
 Roster merge(const Roster& ours, const Roster& theirs) {
   const bool theirs_is_newer = theirs.serial() > ours.serial();
   Roster merged = theirs_is_newer ? theirs : ours;
   const Roster& other = theirs_is_newer ? ours : theirs;
+  if (!merged.has_lineage() && other.has_lineage()) *merged.mutable_lineage() = other.lineage();
   for (int rank = 0; rank < std::min(merged.seats_size(), other.seats_size()); ++rank) {
     Seat& seat = *merged.mutable_seats(rank);
     if (other.seats(rank).generation() == 0 || recency(other.seats(rank)) <= recency(seat))

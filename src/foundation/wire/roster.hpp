@@ -19,8 +19,15 @@ bool was_changed(const Roster& roster);
 /// Whether the names and addresses are the same.
 bool is_same_holder(const Seat& a, const Seat& b);
 
-/// What two gateways know together. The higher serial decides which seats there are and which of
-/// them vote, and each seat's higher generation decides its address.
+/// For a new log. `lot` is random.
+Lineage new_lineage(std::uint64_t lot);
+
+inline bool operator==(const Lineage& a, const Lineage& b) {
+  return a.identity() == b.identity() && a.lone_run() == b.lone_run();
+}
+
+/// What two gateways of one log know together. The higher serial decides which seats there are and
+/// which of them vote, and each seat's higher generation decides its address.
 Roster merge(const Roster& ours, const Roster& theirs);
 
 /// `roster` with the name and address of `holder` in the seat of `rank`, which keeps its vote. The

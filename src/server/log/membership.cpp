@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/error.hpp"
+#include "base/random.hpp"
+
 namespace comove::log {
 namespace {
 
@@ -26,6 +29,14 @@ bool has_moved(const wire::Roster& stored, const wire::Roster& listed) {
          (ours == stored.seats().end() || theirs == listed.seats().end());
 }
 
+/// That of a log which was stored without one. Every replica works it out alone, so they can be
+/// upgraded one at a time.
+wire::Lineage inherited_lineage(const Config& config) {
+  wire::LogIdentity identity = 0;
+  for (const unsigned char byte : config.cluster_id) identity = mix(identity ^ byte);
+  return wire::new_lineage(identity);
+}
+
 }  // namespace
 
 Voters voters_of(const wire::Roster& roster) {
@@ -39,13 +50,76 @@ Membership::Membership(const Config& config, MembersRecord record)
     : config_(config),
       roster_(std::make_shared<const wire::Roster>(list_founders(config))),
       record_(std::move(record)) {
-  if (record_.roster) wire::validate(*record_.roster);
-  if (record_.roster && !has_moved(*record_.roster, *roster_)) {
-    roster_ = record_.roster;
+  const SharedRoster stored = record_.roster;
+  if (!stored) return;
+  const bool was_alone = stored->seats_size() == 1;
+  if (!was_alone) wire::validate(*stored);
+  if (!was_alone && !has_moved(*stored, *roster_)) {
+    roster_ = stored;
     stage_ = record_.is_promise ? Stage::kPromised : Stage::kFounded;
-  } else if (seats() == 1) {
-    stage_ = Stage::kFounded;
   }
+  if (stored->has_lineage() || !record_.is_promise) hold(lineage_of(*stored));
+}
+
+void Membership::resume(bool has_entries, std::uint64_t lot) {
+  if (seats() == 1) {
+    if (has_entries || holds_log()) found_alone(lot);
+  } else if (has_entries && record_.predates_lineage && !holds_log()) {
+    hold(inherited_lineage(config_));
+  }
+}
+
+void Membership::unlearn_founding() {
+  // An inherited identity was not drawn, so no other founding has another.
+  if (!agreed() || record_.predates_lineage || wire::was_changed(roster()) || !is_seated()) return;
+  wire::Roster founders = roster();
+  founders.clear_lineage();
+  roster_ = std::make_shared<const wire::Roster>(std::move(founders));
+  stage_ = Stage::kPromised;
+  record_ = {.roster = roster_, .is_promise = true};
+}
+
+wire::Lineage Membership::lineage_of(const wire::Roster& agreed) const {
+  return agreed.has_lineage() ? agreed.lineage() : inherited_lineage(config_);
+}
+
+void Membership::hold(const wire::Lineage& lineage) {
+  if (lineage == this->lineage()) return;
+  wire::Roster roster = *roster_;
+  *roster.mutable_lineage() = lineage;
+  roster_ = std::make_shared<const wire::Roster>(std::move(roster));
+  if (stage_ != Stage::kProposed) record_.roster = roster_;
+}
+
+std::string Membership::objection(const wire::Lineage& theirs, std::string_view peer) const {
+  if (!holds_log() || theirs.identity() == 0 || theirs == lineage()) return {};
+  const std::string& self = config_.replicas[config_.rank].name;
+  const std::string ours = wire::format_identity(lineage().identity());
+  if (theirs.identity() == lineage().identity()) {
+    return fmt::format(
+        "{} and {} have different copies of log {}, one of which ran on alone after the log had "
+        "grown. What that one acknowledged meanwhile is only in its folder: start it alone on "
+        "another port, `comove export quotes`, and feed those before you empty it",
+        self, peer, ours);
+  }
+  return fmt::format(
+      "{} keeps log {}, but {} keeps another log, {}; export the quotes of the one that is not "
+      "wanted, and then empty its folder",
+      self, ours, peer, wire::format_identity(theirs.identity()));
+}
+
+std::string Membership::objection(const wire::Roster& roster, std::string_view peer) const {
+  return objection(lineage_of(roster), peer);
+}
+
+void Membership::found_alone(std::uint64_t lot) {
+  invariant(seats() == 1 && stage_ == Stage::kProposed, "only a single replica founds by itself");
+  wire::Lineage run = holds_log() ? lineage() : wire::new_lineage(lot);
+  run.set_lone_run(lot);
+  hold(run);
+  stage_ = Stage::kFounded;
+  record_ = {.roster = roster_};
+  has_run_alone_ = true;
 }
 
 void Membership::promise() {
@@ -56,7 +130,27 @@ void Membership::promise() {
 
 void Membership::learn(const wire::Roster& roster) {
   wire::validate(roster);
+  if (const std::string why = objection(roster, "the list given"); !why.empty()) {
+    throw Error("{}{}", wire::kAnotherLog, why);
+  }
+  adopt(roster);
+}
+
+void Membership::yield_to(const wire::Roster& foreign) {
+  wire::validate(foreign);
+  if (!has_run_alone_ || lineage_of(foreign).identity() != lineage().identity()) return;
+  // With several seats on its disk, no later start at this address will lead alone either. They
+  // count as never changed, so that a start at another can still give out what it has stored.
+  wire::Roster grown = foreign;
+  *grown.mutable_seats(0) = roster().seats(0);
+  for (wire::Seat& seat : *grown.mutable_seats()) seat.clear_generation();
+  adopt(grown);
+  retire();
+}
+
+void Membership::adopt(const wire::Roster& roster) {
   wire::Roster merged = agreed() ? wire::merge(*roster_, roster) : roster;
+  *merged.mutable_lineage() = holds_log() ? lineage() : lineage_of(roster);
   if (agreed() && merged.SerializeAsString() == roster_->SerializeAsString()) return;
   stage_ = Stage::kFounded;
   roster_ = std::make_shared<const wire::Roster>(std::move(merged));
@@ -73,7 +167,7 @@ void Membership::put(const Entry& entry) {
 }
 
 void Membership::commit(Index index) {
-  if (change_ && change_->index() <= index) learn(std::exchange(change_, nullptr)->roster());
+  if (change_ && change_->index() <= index) adopt(std::exchange(change_, nullptr)->roster());
 }
 
 }  // namespace comove::log

@@ -2,7 +2,10 @@
 
 #include <bitset>
 #include <cstddef>
+#include <cstdint>
 #include <memory>
+#include <string>
+#include <string_view>
 
 #include "log/entry.hpp"
 #include "wire/roster.hpp"
@@ -20,11 +23,13 @@ struct MembersRecord {
   SharedRoster roster;
   /// The roster is only promised, and may never be founded.
   bool is_promise = false;
+  /// It is from before logs had identities.
+  bool predates_lineage = false;
 
   bool operator==(const MembersRecord&) const = default;
 };
 
-/// Who keeps the log, as far as this replica knows.
+/// Which log this replica keeps, and with whom, as far as this replica knows.
 ///
 /// The first roster comes from the Founding, and the Config's list is only a proposal for that.
 /// Each change is an entry that holds the whole new roster. It decides who votes from the moment
@@ -33,21 +38,41 @@ struct MembersRecord {
 /// still finds the rest.
 class Membership {
  public:
-  /// It only moves forward.
+  /// Once the disk has been read, it only moves forward.
   enum class Stage {
     /// The roster is the Config's list, and binds nobody.
     kProposed,
     /// The roster is a list of founders that this replica will keep, whatever a later Config says.
     kPromised,
-    /// The roster is agreed. Only now may the replica take part. A single one starts here.
+    /// The roster is agreed. Only now may the replica take part.
     kFounded,
   };
 
   /// `record` is what the disk says. Throws Error if that is malformed.
   explicit Membership(const Config& config, MembersRecord record = {});
 
+  /// Follows the reading of the disk. A single replica whose disk holds a log goes on with it.
+  /// Entries whose record is lost altogether are taken for those of the log that the peers have.
+  void resume(bool has_entries, std::uint64_t lot);
+
+  /// For a disk with no entry and no vote. If it says that the log is founded, it may be the only
+  /// one that ever knew, and the others may have founded it again since. So it keeps the list as a
+  /// promise, and learns the identity anew.
+  void unlearn_founding();
+
   Stage stage() const { return stage_; }
   const wire::Roster& roster() const { return *roster_; }
+
+  /// The log that the disk holds, in any stage. Its identity is 0 if there is none.
+  const wire::Lineage& lineage() const { return roster_->lineage(); }
+  bool holds_log() const { return lineage().identity() != 0; }
+  /// Whether this process has kept the log as a single replica.
+  bool has_run_alone() const { return has_run_alone_; }
+
+  /// Why the log of `peer` cannot be joined with this one, or nothing. Fit for a user of either.
+  std::string objection(const wire::Lineage& theirs, std::string_view peer) const;
+  /// The same for the log of an agreed roster.
+  std::string objection(const wire::Roster& roster, std::string_view peer) const;
 
   /// The roster if several replicas have agreed on it, and otherwise null. The pointer changes
   /// exactly when the roster does.
@@ -85,8 +110,16 @@ class Membership {
   /// Goes from kProposed to kPromised, and does nothing in a later stage.
   void promise();
 
-  /// Takes in an agreed roster, which may be an old one. Throws Error if it is malformed.
+  /// A single replica goes to kFounded, with a new log unless it holds one. `lot` is random.
+  void found_alone(std::uint64_t lot);
+
+  /// Takes in an agreed roster, which may be an old one. Throws Error if it is malformed, or of
+  /// another log.
   void learn(const wire::Roster& roster);
+
+  /// Takes note of a roster that cannot be learnt. If it shows that this single replica has been
+  /// running on a copy from before its log grew, the replica stops for good.
+  void yield_to(const wire::Roster& foreign);
 
   /// These follow the Store's log.
   void put(const Entry& entry);
@@ -94,6 +127,11 @@ class Membership {
   void reset() { change_.reset(); }
 
  private:
+  wire::Lineage lineage_of(const wire::Roster& agreed) const;
+  void hold(const wire::Lineage& lineage);
+  /// Keeps the lineage, if there is one.
+  void adopt(const wire::Roster& roster);
+
   const Config& config_;
   Stage stage_ = Stage::kProposed;
   /// Never null.
@@ -102,6 +140,7 @@ class Membership {
   /// The last change in the log, until it is committed.
   Entry change_;
   bool retired_ = false;
+  bool has_run_alone_ = false;
 };
 
 }  // namespace comove::log

@@ -13,6 +13,8 @@ namespace {
 /// One more pushes out the oldest.
 constexpr std::size_t kMaxStrangers = 16;
 constexpr Duration kWarningPeriod = 10s;
+/// Those in dispute redial each other several times in this long.
+constexpr Duration kDisputeLife = 1s;
 
 }  // namespace
 
@@ -49,9 +51,15 @@ void Peers::dial(std::size_t peer, const Address& address) {
     peers_[peer].told.reset();
     handlers_.on_dialled(peer);
   };
-  peers_[peer] = {.dialer = std::make_unique<Dialer>(
-                      env_, std::vector{address}, hello_,
-                      Dialer::Handlers{.on_open = on_open, .on_roster = handlers_.on_roster})};
+  const auto on_close = [this](std::string_view reason) {
+    if (is_about_another_log(reason))
+      note_dispute(std::string(reason.substr(reason.find(wire::kAnotherLog))));
+  };
+  const auto on_roster = [this, name = members_.seat(peer).name()](const wire::Roster& roster) {
+    take_roster(name, roster);
+  };
+  const Dialer::Handlers handlers{.on_open = on_open, .on_close = on_close, .on_roster = on_roster};
+  peers_[peer] = {.dialer = std::make_unique<Dialer>(env_, std::vector{address}, hello_, handlers)};
   const auto on_message = [this, peer](const wire::Message& message) {
     handlers_.on_probed(peer, Instant(Duration(message.clock_probe().sent_ns())));
   };
@@ -62,6 +70,7 @@ void Peers::dial(std::size_t peer, const Address& address) {
 }
 
 std::optional<std::size_t> Peers::identify(const wire::Hello& hello) const {
+  if (!members_.objection(hello.founders().lineage(), hello.name()).empty()) return std::nullopt;
   // Until the log is founded, only those with the very same list are peers.
   if (!members_.agreed() && !std::ranges::equal(hello.founders().seats(), members_.roster().seats(),
                                                 wire::is_same_holder)) {
@@ -76,7 +85,7 @@ std::optional<std::size_t> Peers::identify(const wire::Hello& hello) const {
 
 void Peers::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
   const std::optional<std::size_t> known = identify(hello);
-  if (!known) return hear_out(std::move(link), hello.name());
+  if (!known) return hear_out(std::move(link), hello);
   const std::size_t peer = *known;
   link->set_max_frame_bytes(wire::kMaxFrameBytes);
   link->set_handlers({
@@ -91,7 +100,7 @@ void Peers::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
   handlers_.on_accepted(peer);
 }
 
-void Peers::hear_out(std::unique_ptr<Link> link, const std::string& name) {
+void Peers::hear_out(std::unique_ptr<Link> link, const wire::Hello& hello) {
   if (strangers_.size() == kMaxStrangers) strangers_.pop_front();
   if (members_.agreed()) {
     wire::Message greeting;
@@ -100,10 +109,12 @@ void Peers::hear_out(std::unique_ptr<Link> link, const std::string& name) {
   }
   link->set_handlers({
       .on_message =
-          [this, name](wire::Message& message) {
-            if (message.log().has_roster()) handlers_.on_roster(message.log().roster());
+          [this, name = hello.name(), held = hello.founders().lineage()](wire::Message& message) {
+            if (message.log().has_roster()) take_roster(name, message.log().roster());
+            if (const std::string why = members_.objection(held, name); !why.empty()) refuse(why);
             if (members_.agreed()) throw Error("{} is not known here as a replica", name);
-            warn_of_dispute(name);
+            warn(fmt::format("{} has another list of gateways; {}", name,
+                             "start them all with the same cluster file"));
             throw Error("the gateways' cluster files list different gateways");
           },
       .on_close =
@@ -114,11 +125,28 @@ void Peers::hear_out(std::unique_ptr<Link> link, const std::string& name) {
   strangers_.push_back(std::move(link));
 }
 
-void Peers::warn_of_dispute(const std::string& name) {
+void Peers::take_roster(const std::string& sender, const wire::Roster& roster) {
+  const std::string why = members_.objection(roster, sender);
+  if (why.empty()) return handlers_.on_roster(roster);
+  handlers_.on_foreign_roster(roster);
+  refuse(why);
+}
+
+void Peers::refuse(const std::string& objection) {
+  note_dispute(fmt::format("{}{}", wire::kAnotherLog, objection));
+  throw Error("{}", dispute_);
+}
+
+void Peers::note_dispute(std::string dispute) {
+  dispute_ = std::move(dispute);
+  dispute_ends_ = env_.now() + kDisputeLife;
+  warn(dispute_);
+}
+
+void Peers::warn(const std::string& text) {
   if (env_.now() < next_warning_) return;
   next_warning_ = env_.now() + kWarningPeriod;
-  spdlog::warn("log: {} has another list of gateways; start them all with the same cluster file",
-               name);
+  spdlog::warn("log: {}", text);
 }
 
 void Peers::receive(std::size_t peer, wire::Message& message) {
@@ -126,7 +154,7 @@ void Peers::receive(std::size_t peer, wire::Message& message) {
     throw Error("a replica may send only log messages");
   }
   if (message.log().has_roster()) {
-    handlers_.on_roster(message.log().roster());
+    take_roster(std::string(members_.seat(peer).name()), message.log().roster());
     if (!peers_[peer].caller) return;  // One of us has lost its seat.
   }
   if (message.log().has_poll()) notice_boot(peer, message.log().poll().boot());

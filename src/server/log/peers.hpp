@@ -21,7 +21,8 @@ namespace comove::log {
 /// depends on this.
 ///
 /// Links follow the agreed roster, and no message arrives ahead of the roster that its sender
-/// knew. A caller that is not in its seat can only exchange rosters with us.
+/// knew. A caller that is not in its seat can only exchange rosters with us, and one that
+/// holds another log is refused.
 class Peers {
  public:
   struct Handlers {
@@ -37,6 +38,8 @@ class Peers {
     std::function<void(std::size_t peer, Instant sent)> on_probed;
     /// Somebody has told us an agreed roster. May throw Error.
     std::function<void(const wire::Roster&)> on_roster;
+    /// The same, but it is of another log, and its sender is about to be refused.
+    std::function<void(const wire::Roster&)> on_foreign_roster;
   };
 
   Peers(Env& env, const Config& config, const Membership& members, Handlers handlers);
@@ -57,6 +60,9 @@ class Peers {
   /// Times a round trip to each peer, on a second link in which no entries wait.
   void probe();
 
+  /// Why this replica and another are refusing each other's logs. Empty if they are not.
+  std::string dispute() const { return env_.now() < dispute_ends_ ? dispute_ : std::string(); }
+
   bool is_open(std::size_t peer) const;
   std::size_t backlog_bytes(std::size_t peer) const;
 
@@ -72,8 +78,11 @@ class Peers {
 
   void dial(std::size_t peer, const Address& address);
   std::optional<std::size_t> identify(const wire::Hello& hello) const;
-  void hear_out(std::unique_ptr<Link> link, const std::string& name);
-  void warn_of_dispute(const std::string& name);
+  void hear_out(std::unique_ptr<Link> link, const wire::Hello& hello);
+  void take_roster(const std::string& sender, const wire::Roster& roster);
+  [[noreturn]] void refuse(const std::string& objection);
+  void note_dispute(std::string dispute);
+  void warn(const std::string& text);
   void receive(std::size_t peer, wire::Message& message);
   void notice_boot(std::size_t peer, std::uint64_t boot);
 
@@ -86,6 +95,8 @@ class Peers {
   std::array<Peer, wire::kMaxSeats> peers_;
   /// Callers without a seat, which are refused once their first message has shown their roster.
   std::deque<std::unique_ptr<Link>> strangers_;
+  std::string dispute_;
+  Instant dispute_ends_{};
   Instant next_warning_{};
 };
 

@@ -116,9 +116,19 @@ class Log final : public ReplicatedLog {
     wake();
   }
 
+  wire::LogIdentity identity() const override {
+    return member_.is_gated() ? 0 : store_.members().lineage().identity();
+  }
+
+  void found() override {
+    member_.found();
+    wake();
+  }
+
   const wire::Roster& roster() const override { return store_.members().roster(); }
   SharedRoster changed_roster() const override {
-    return wire::was_changed(roster()) ? store_.members().agreed() : nullptr;
+    const bool has_grown = roster().lineage().lone_run() != 0;
+    return has_grown || wire::was_changed(roster()) ? store_.members().agreed() : nullptr;
   }
 
   std::string seat(std::size_t rank, const Replica& holder) override {
@@ -130,6 +140,8 @@ class Log final : public ReplicatedLog {
 
   Status status() const override {
     return {
+        .awaits_founding = store_.members().seats() == 1 && !store_.members().holds_log(),
+        .alone = store_.members().has_run_alone(),
         .seated = store_.members().is_seated(),
         .roster_is_durable = store_.members().agreed() && store_.has_stored_members(),
         .votes = store_.members().votes(config_.rank),
@@ -148,7 +160,8 @@ class Log final : public ReplicatedLog {
         .disk_bytes = store_.disk_bytes(),
         .history_bytes = store_.history().bytes(),
         .damaged_segments = store_.archive().damaged().size() + history_repairer_.count_damage(),
-        .disk_error = member_.disk_error()};
+        .disk_error = member_.disk_error(),
+        .dispute = peers_.dispute()};
   }
 
  private:
@@ -175,7 +188,12 @@ class Log final : public ReplicatedLog {
                   wake();
                 },
             .on_probed = [this](std::size_t peer, Instant sent) { member_.probed(peer, sent); },
-            .on_roster = [this](const wire::Roster& roster) { learn(roster); }};
+            .on_roster = [this](const wire::Roster& roster) { learn(roster); },
+            .on_foreign_roster =
+                [this](const wire::Roster& roster) {
+                  member_.yield_to(roster);
+                  wake();
+                }};
   }
 
   void learn(const wire::Roster& roster) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "runtime/env.hpp"
+#include "wire/log_identity.hpp"
 
 namespace comove::log {
 
@@ -71,8 +72,9 @@ struct Retention {
 };
 
 struct Config {
-  /// 1, 3 or 5, which found a new log once all of them have the same list. From then on the log
-  /// knows better, and only this replica's own name and address are taken from here.
+  /// 3 or 5, which found a new log once all of them have the same list, or 1, which waits for
+  /// found(). From then on the log knows better, and only this replica's own name and address are
+  /// taken from here.
   std::vector<Replica> replicas;
   std::size_t rank = 0;
   /// Written into every file. Files of another cluster are refused.
@@ -101,6 +103,10 @@ struct Config {
 };
 
 struct Status {
+  /// This is a single replica with an empty disk, which does nothing until found() or a peer calls.
+  bool awaits_founding = false;
+  /// It has kept the log as a single replica since it started.
+  bool alone = false;
   /// False if this process has been replaced, or has yet to be given its seat.
   bool seated = true;
   /// The roster is agreed among several replicas, and is on this one's disk.
@@ -129,6 +135,8 @@ struct Status {
   std::size_t damaged_segments = 0;
   /// If not empty, why this replica, or a majority, cannot store entries. Fit for a user.
   std::string disk_error;
+  /// If not empty, why this replica and another refuse each other's logs. Fit for a user.
+  std::string dispute;
 };
 
 /// Called on the node's thread, and never from inside a call into the log. May call the log.
@@ -211,9 +219,18 @@ class ReplicatedLog {
   /// If leading, passes leadership to the replica that is furthest ahead.
   virtual void hand_over() = 0;
 
+  /// 0 until this replica has passed the rejoin gate. It is on disk by then and never changes, so
+  /// a leader always has it.
+  virtual wire::LogIdentity identity() const = 0;
+
+  /// Starts a new log if Status::awaits_founding. Only a person's word is ground for this, since a
+  /// new disk looks like one that was wiped.
+  virtual void found() = 0;
+
   /// Who keeps the log: the newest agreed roster, or until there is one the would-be founders.
   virtual const wire::Roster& roster() const = 0;
-  /// The same, but null until the first change. The pointer changes exactly when the roster does.
+  /// The same, but null until the first change, or growth from one. The pointer changes exactly
+  /// when the roster does.
   virtual SharedRoster changed_roster() const = 0;
 
   /// Works towards `holder` voting in the seat of `rank`, which may be the next new one. Call it on

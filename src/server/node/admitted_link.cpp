@@ -12,8 +12,12 @@ constexpr std::size_t kMaxProbeBacklogBytes = 1 << 20;
 
 class AdmittedLink final : public Link {
  public:
-  AdmittedLink(Env& env, const Role& role, std::unique_ptr<Link> link, Handle seat)
-      : env_(env), role_(role), link_(std::move(link)), seat_(std::move(seat)) {
+  AdmittedLink(Env& env, const Role& role, std::unique_ptr<Link> link, Handle seat, bool tells_log)
+      : env_(env),
+        role_(role),
+        owes_log_(tells_log),
+        link_(std::move(link)),
+        seat_(std::move(seat)) {
     watch(0ms);
   }
 
@@ -27,6 +31,7 @@ class AdmittedLink final : public Link {
 
   using Link::send;
   void send(wire::Frame frame) override {
+    if (owes_log_) tell_log();
     last_sent_ = env_.now();
     link_->send(std::move(frame));
   }
@@ -53,6 +58,15 @@ class AdmittedLink final : public Link {
     });
   }
 
+  void tell_log() {
+    const std::optional<wire::LogTag> tag = role_.log_tag();
+    if (!tag) return;
+    owes_log_ = false;
+    wire::Message message;
+    *message.mutable_keepalive()->mutable_log() = *tag;
+    link_->send(message);
+  }
+
   void tell_roster() {
     const auto roster = role_.roster();
     if (!roster || std::exchange(told_, roster) == roster) return;
@@ -71,6 +85,7 @@ class AdmittedLink final : public Link {
 
   Env& env_;
   const Role& role_;
+  bool owes_log_;
   std::shared_ptr<const wire::Roster> told_;
   std::unique_ptr<Link> link_;
   Handle seat_;
@@ -81,8 +96,8 @@ class AdmittedLink final : public Link {
 }  // namespace
 
 std::unique_ptr<Link> make_admitted_link(Env& env, const Role& role, std::unique_ptr<Link> link,
-                                         Handle seat) {
-  return std::make_unique<AdmittedLink>(env, role, std::move(link), std::move(seat));
+                                         Handle seat, bool tells_log) {
+  return std::make_unique<AdmittedLink>(env, role, std::move(link), std::move(seat), tells_log);
 }
 
 }  // namespace comove

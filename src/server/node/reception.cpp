@@ -87,7 +87,9 @@ void Reception::admit(std::uint64_t ticket, const wire::Message& first) {
     check(first);
     const wire::Hello& hello = first.hello();
     Handle seat = take_seat(hello);
-    link = make_admitted_link(env_, role_, std::move(link), std::move(seat));
+    const bool is_visitor =
+        hello.purpose() == wire::Hello::STATUS || hello.purpose() == wire::Hello::CLOCK;
+    link = make_admitted_link(env_, role_, std::move(link), std::move(seat), !is_visitor);
     if (is_client(hello.purpose())) link->expect_client();
     if (hello.purpose() == wire::Hello::STATUS) {
       wire::Message answer;

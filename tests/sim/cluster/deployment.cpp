@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "roles/factory/make_role.hpp"
+#include "roles/gateway/gateway.hpp"
 #include "roles/judge/judge.hpp"
 #include "sim/cluster/screens.hpp"
 #include "wire/settings.hpp"
@@ -59,13 +60,18 @@ struct Deployment::Node {
   std::optional<ScreenPort> screens;
 };
 
-Deployment::Deployment(World& world, History& history, int gateways, const wire::Settings& settings)
-    : world_(world), cluster_(make_cluster(gateways, settings)) {
+Deployment::Deployment(World& world, History& history, int gateways, const wire::Settings& settings,
+                       bool grows)
+    : has_lone_file([grows] { return grows; }),
+      world_(world),
+      cluster_(make_cluster(gateways, settings)),
+      lone_cluster_(make_cluster(1, settings)) {
   for (const NodeSpec& spec : cluster_.nodes) {
     Machine& machine = world.machine(spec.name);
     machine.conditions.slice = spec.role == RoleKind::kSearcher ? 5ms : 100us;
     machine.boot([this, &history, &spec](Env& env) {
-      auto node = std::make_shared<Node>(env, cluster_, spec, judge_limits);
+      const Cluster& file = spec.name == "gateway-1" && has_lone_file() ? lone_cluster_ : cluster_;
+      auto node = std::make_shared<Node>(env, file, file.node(spec.name), judge_limits);
       if (auto* publisher = dynamic_cast<Publisher*>(node->role.get())) {
         node->screens.emplace(world_, history, spec, *publisher);
       }
@@ -73,7 +79,10 @@ Deployment::Deployment(World& world, History& history, int gateways, const wire:
       return node;
     });
   }
+  if (gateways == 1 || grows) found();
 }
+
+void Deployment::found() { dynamic_cast<Gateway&>(*nodes_.at("gateway-1").lock()->role).found(); }
 
 Deployment::~Deployment() {
   for (const NodeSpec& spec : cluster_.nodes) world_.machine(spec.name).kill();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 
@@ -26,10 +27,18 @@ wire::Settings usual_settings();
 /// Every role, each node on a machine of its own name.
 class Deployment {
  public:
-  Deployment(World& world, History& history, int gateways, const wire::Settings& settings);
+  /// With `grows`, the first gateway starts with lone_cluster(), and keeps the log alone.
+  Deployment(World& world, History& history, int gateways, const wire::Settings& settings,
+             bool grows = false);
   ~Deployment();
 
   const Cluster& cluster() const { return cluster_; }
+
+  /// The same with only the first gateway.
+  const Cluster& lone_cluster() const { return lone_cluster_; }
+
+  /// As `comove gateways found`.
+  void found();
 
   /// Empty while the node is down.
   wire::NodeStatus status(const std::string& name) const;
@@ -42,12 +51,15 @@ class Deployment {
 
   /// A judge takes one of these at each start.
   std::vector<ArenaLimits> judge_limits{ArenaLimits{}, kTinyArenas};
+  /// Whether the first gateway is started with lone_cluster(), which is asked at each start.
+  std::function<bool()> has_lone_file;
 
  private:
   struct Node;
 
   World& world_;
   Cluster cluster_;
+  Cluster lone_cluster_;
   std::map<std::string, std::weak_ptr<Node>> nodes_;
 };
 

@@ -38,6 +38,10 @@ class GroupsFirst : public Seeded {};
 
 TEST_P(GroupsFirst, AreCommittedBeforeTheirGraphsWhichDisputeNone) {
   Scenario scenario(GetParam());
+  // A judge that is sent a graph before its step rightly makes the whole result at once.
+  for (const NodeSpec* spec : scenario.deployment.cluster().with_role(RoleKind::kCorrelator)) {
+    scenario.world.network().conditions.extra_delay[spec->name] = 5ms;
+  }
   restart_judges_with(scenario, {kTinyArenas});
   const Version from = scenario.now();
   scenario.world.run_for(10s);

@@ -36,7 +36,7 @@ Scenario::Scenario(std::uint64_t seed, Plan chosen)
     : plan(std::move(chosen)),
       world(seed),
       deployment(world, history, plan.gateways.value_or(world.random().chance(0.5) ? 3 : 5),
-                 plan.settings),
+                 plan.settings, plan.grows),
       faults(world, deployment, start_clients()) {}
 
 Scenario::~Scenario() {
@@ -65,7 +65,8 @@ std::vector<std::string> Scenario::start_clients() {
     Machine& machine = world.machine(hosts.emplace_back(producer_host(line)));
     if (plan.lines.empty()) {
       machine.boot([&, line, lines](Env& env) {
-        return std::make_shared<Producer>(world, env, cluster, history, line, lines);
+        const Cluster& file = plan.grows && line == 0 ? deployment.lone_cluster() : cluster;
+        return std::make_shared<Producer>(world, env, file, history, line, lines);
       });
       continue;
     }

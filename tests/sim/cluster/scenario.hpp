@@ -20,6 +20,8 @@ struct Plan {
   wire::Settings settings = usual_settings();
   /// Line I is "line-I", on the host "producer-I". With none, there are up to three prompt lines.
   std::vector<RoughLine> lines;
+  /// As Deployment's. The first prompt line then has the lone cluster's file, and keeps it.
+  bool grows = false;
 };
 
 /// A whole cluster with its producers and screens, and a record of what they saw.

@@ -137,6 +137,7 @@ LogCluster::LogCluster(std::uint64_t seed, std::size_t replicas, Config config,
     nodes_.push_back({.seat = rank, .file = config_.replicas});
   }
   for (std::size_t rank = 0; rank < replicas; ++rank) boot(rank);
+  if (replicas == 1) log(0).found();
 }
 
 void LogCluster::boot(std::size_t rank) {
@@ -147,7 +148,9 @@ void LogCluster::boot(std::size_t rank) {
     own.hello = cluster_.hello(replica(rank).name, wire::Hello::REPLICA);
     if (adjust_) adjust_(own);
     if (obeys_files && !wire::was_changed(load_vote(disk(rank)).roster())) {
-      store_roster(rank, &Membership(own).roster());
+      wire::Roster listed = Membership(own).roster();
+      if (roster().has_lineage()) *listed.mutable_lineage() = roster().lineage();
+      store_roster(rank, &listed);
     }
     return std::make_shared<Process>(*this, rank, env, own);
   });
@@ -174,6 +177,9 @@ void LogCluster::scrap(std::size_t rank) {
 
 const wire::Roster& LogCluster::roster() {
   for (const Node& node : nodes_) {
+    if (!roster_.has_lineage() && node.process && node.process->log().identity() != 0) {
+      *roster_.mutable_lineage() = node.process->log().roster().lineage();
+    }
     const SharedRoster known = node.process ? node.process->log().changed_roster() : nullptr;
     if (known) roster_ = wire::merge(roster_, *known);
   }
@@ -337,6 +343,7 @@ void LogCluster::store_roster(std::size_t rank, const wire::Roster* roster) {
   wire::StoredVote vote = load_vote(disk(rank));
   vote.clear_promised();
   vote.clear_roster();
+  vote.clear_tells_lineage();
   if (roster != nullptr) *vote.mutable_roster() = *roster;
   Folder(disk(rank), "test").save("vote", vote);
 }

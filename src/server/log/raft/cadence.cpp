@@ -33,15 +33,22 @@ void Cadence::note_entry(std::size_t bytes) {
   const Instant now = env_.now();
   if (!is_quick()) {
     quick_since_ = trial_since_ = now;
-    tried_bytes_ = 0;
+    tried_bytes_ = untried_bytes_ = 0;
   }
   last_entry_ = now;
   if (now >= second_since_ + 1s) {
     second_since_ = now;
-    tried_bytes_ = std::max(std::exchange(second_bytes_, 0), tried_bytes_ / 10 * 9);
+    const bool was_surge = is_surge();
+    tried_bytes_ = std::max(untried_bytes_, tried_bytes_ / 10 * 9);
+    untried_bytes_ = std::exchange(second_bytes_, 0);
+    if (was_surge) tried_bytes_ = untried_bytes_;
   }
   second_bytes_ += bytes;
-  if (second_bytes_ > std::max(kMinSurgeBytes, kSurgeRatio * tried_bytes_)) trial_since_ = now;
+  if (is_surge()) trial_since_ = now;
+}
+
+bool Cadence::is_surge() const {
+  return second_bytes_ > std::max(kMinSurgeBytes, kSurgeRatio * tried_bytes_);
 }
 
 void Cadence::note_answer(std::size_t peer, std::size_t needed) {

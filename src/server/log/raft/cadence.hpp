@@ -48,6 +48,7 @@ class Cadence {
     Duration gap;
   };
 
+  bool is_surge() const;
   void learn(Duration gap);
 
   Env& env_;
@@ -62,6 +63,8 @@ class Cadence {
   Instant second_since_;
   std::size_t second_bytes_ = 0;
   std::size_t tried_bytes_ = 0;
+  /// Those of the second before. A surge may have begun at its end, so they count a second later.
+  std::size_t untried_bytes_ = 0;
   std::map<std::size_t, Instant> answered_at_;
   Instant majority_at_;
   int unanswered_beats_ = 0;

@@ -76,15 +76,18 @@ void Core::start() {
   // Committed entries are no longer libraft's concern, so a long log costs it nothing.
   voters_ = counted_voters();
   auto snapshot = make_snapshot(store_.position(store_.committed()), voters_);
-  std::vector<raft_entry> entries;
-  for (Index index = store_.committed() + 1; index <= store_.last().index; ++index) {
-    entries.push_back(make_entry(store_.entry(index)->term()));
-  }
+  // libraft prints these entries' terms into a buffer that long ones overflow, so it is given the
+  // true ones afterwards.
+  std::vector entries(store_.last().index - store_.committed(), make_entry(kOrigin.term));
   raft_event event{.type = RAFT_START};
   event.start = {term(),         store_.vote().voted_for,
                  &snapshot,      snapshot.index + 1,
                  entries.data(), static_cast<unsigned>(entries.size())};
   step(event);
+  if (!entries.empty()) TrailTruncate(&raft_->trail, store_.committed() + 1);
+  for (Index index = store_.committed() + 1; index <= store_.last().index; ++index) {
+    invariant(TrailAppend(&raft_->trail, store_.entry(index)->term()) == 0, "libraft has memory");
+  }
   raft_->last_stored = store_.stored().index;  // libraft takes all that it starts with for stored.
 }
 
@@ -333,6 +336,8 @@ void Core::submit_change(wire::Roster roster) {
 }
 
 Index Core::submit(wire::LogEntry entry, raft_entry& submitted) {
+  // libraft requires an entry to name the memory that it lives in, which stays the caller's.
+  submitted.batch = &submitted;
   raft_event event{.type = RAFT_SUBMIT};
   event.submit = {&submitted, 1};
   entry.set_index(step(event).entries.index);

@@ -3,12 +3,23 @@
 #include <algorithm>
 #include <utility>
 
-namespace comove::log {
+#include "wire/era.hpp"
 
-Gate::Gate(const wire::Roster& roster) {
-  follow(roster);
-  if (peers_.size() == 1) floor_ = kOrigin;
+namespace comove::log {
+namespace {
+
+/// Eras follow the clock, about 30 a millisecond, so that of two histories the later one wins an
+/// election. Where the clock is behind, they only differ, and chance needs more room for that.
+wire::Era draw_era(wire::Era after, UnixNanos clock, std::uint64_t lot) {
+  constexpr Duration kTick{1 << 15};
+  const auto timely = static_cast<wire::Era>(std::max(clock.time_since_epoch(), kTick) / kTick);
+  const bool is_behind = after > timely + 1s / kTick;
+  return std::max(timely, after + 1) + lot % (is_behind ? 1 << 24 : 1 << 10);
 }
+
+}  // namespace
+
+Gate::Gate(const wire::Roster& roster) { follow(roster); }
 
 void Gate::follow(const wire::Roster& roster) {
   peers_.assign(roster.seats_size(), {});
@@ -20,6 +31,8 @@ bool Gate::hear(std::size_t peer, const wire::LogAnswer& answer, std::uint64_t n
   const Position stored = from_wire(answer.stored());
   Peer& from = peers_[peer];
   from.heard = true;
+  from.is_gated = answer.gated();
+  from.leads = answer.leader();
   term_ = std::max(term_, answer.term());
   if (voters_[peer] && !answer.gated() && !from.ungated_term) from.ungated_term = answer.term();
   if (answer.leader() && is_current(answer.term())) lower_floor(stored);
@@ -37,6 +50,15 @@ bool Gate::hear(std::size_t peer, const wire::LogAnswer& answer, std::uint64_t n
     lower_floor(*std::ranges::max(peers_, {}, &Peer::second).second);
   }
   return false;
+}
+
+Term Gate::first_term(Term stored, UnixNanos clock, std::uint64_t lot) const {
+  const Term heard = std::max(term_, stored);
+  Voters running;
+  for (std::size_t rank = 0; rank < peers_.size(); ++rank) running[rank] = !peers_[rank].is_gated;
+  const bool goes_on = (running & voters_).count() > voters_.count() / 2 ||
+                       std::ranges::any_of(peers_, &Peer::leads);
+  return goes_on ? heard : wire::first_term_of(draw_era(wire::era_of(heard), clock, lot));
 }
 
 void Gate::forget(std::size_t peer) {

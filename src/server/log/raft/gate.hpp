@@ -34,6 +34,9 @@ class Gate {
   /// `next_round` is that of the next poll. Returns true if that poll should go out at once.
   bool hear(std::size_t peer, const wire::LogAnswer& answer, std::uint64_t next_round);
 
+  /// A single replica that holds a log has nobody to ask.
+  void waive() { floor_ = kOrigin; }
+
   /// The peer may have restarted, and lost its disk.
   void forget(std::size_t peer);
 
@@ -44,9 +47,16 @@ class Gate {
   /// The highest term heard of.
   Term term() const { return term_; }
 
+  /// The term to start in. If nobody leads and most voters are starting too, their disks may be
+  /// older than what the log has been, so it is the first of a new wire::Era. `lot` is random.
+  Term first_term(Term stored, UnixNanos clock, std::uint64_t lot) const;
+
  private:
   struct Peer {
     bool heard = false;
+    /// From its last answer.
+    bool is_gated = true;
+    bool leads = false;
     /// From its first answer as an ungated replica.
     std::optional<Term> ungated_term;
     std::optional<Position> second;

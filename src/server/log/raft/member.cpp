@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "base/random.hpp"
 
 namespace comove::log {
 namespace {
@@ -32,7 +33,7 @@ Member::Member(Env& env, const Config& config, Store& store, Reader& reader, Pee
       boot_(env.entropy()),
       health_(env, config, members_),
       brake_(env, health_),
-      founding_(config, store),
+      founding_(store, boot_),
       gate_(members_.roster()),
       timer_(env, config, members_),
       cadence_(env, config),
@@ -60,6 +61,7 @@ void Member::dialled(std::size_t peer) {
 }
 
 void Member::accepted(std::size_t peer) {
+  founding_.forget(peer);
   gate_.forget(peer);
   ballot_.forget(peer);
 }
@@ -107,6 +109,19 @@ void Member::tick(bool can_apply) {
 
 void Member::learn(const wire::Roster& roster) {
   members_.learn(roster);
+  settle();
+}
+
+void Member::yield_to(const wire::Roster& foreign) {
+  members_.yield_to(foreign);
+  settle();
+}
+
+void Member::found() {
+  if (members_.seats() > 1 || members_.holds_log()) return;
+  members_.found_alone(boot_);
+  spdlog::info("log: {} founded by this gateway alone",
+               wire::format_identity(members_.lineage().identity()));
   settle();
 }
 
@@ -165,7 +180,7 @@ void Member::answer(std::size_t peer, const wire::LogPoll& poll) {
   answer.set_leader(is_leader() && !members_.is_changing());
   answer.set_roster_serial(store_.stored_vote().roster_serial());
   answer.set_voteless(!members_.votes(config_.rank));
-  answer.set_promised(founding_.has_promised());
+  founding_.describe(answer);
   answer.set_fit(is_fit());
   answer.set_sent_ns(poll.sent_ns());
   answer.set_round_trip_ns(health_.round_trip().count());
@@ -191,14 +206,16 @@ void Member::hear(std::size_t peer, const wire::LogAnswer& answer) {
 }
 
 void Member::pass_gate() {
+  if (members_.has_run_alone()) gate_.waive();
   const std::optional<Position> floor = gate_.floor();
   if (!floor) {
     return;
   }
   if (standing_ == Standing::kAsking) {
     // We may have voted in this term and forgotten for whom, so the vote is spent on ourselves.
-    if (gate_.term() > store_.term() || store_.vote().voted_for == 0) {
-      store_.set_vote(std::max(gate_.term(), store_.term()), config_.rank + 1);
+    const Term term = gate_.first_term(store_.term(), env_.wall_clock(), mix(boot_));
+    if (term > store_.term() || store_.vote().voted_for == 0) {
+      store_.set_vote(term, config_.rank + 1);
     }
     core_.emplace(env_, config_, store_,
                   [this](std::size_t peer, wire::LogMessage out) { send(peer, std::move(out)); });

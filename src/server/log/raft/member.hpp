@@ -81,8 +81,14 @@ class Member {
   /// Works towards `holder` voting in that seat, and returns what that is waiting for.
   std::string seat(std::size_t rank, const Replica& holder);
 
-  /// Takes in an agreed roster from outside the log. Throws Error if it is malformed.
+  /// Takes in an agreed roster from outside the log. These are as Membership's.
   void learn(const wire::Roster& roster);
+  void yield_to(const wire::Roster& foreign);
+
+  /// As ReplicatedLog::found().
+  void found();
+
+  bool is_gated() const { return standing_ != Standing::kAdmitted; }
 
   /// Whether the gate is open and the disk also has the checkpoint that its log needs. A replica
   /// that lacks only that can stand: its log may be the one from which a peer makes the checkpoint.
@@ -123,7 +129,6 @@ class Member {
     bool invited = false;
   };
 
-  bool is_gated() const { return standing_ != Standing::kAdmitted; }
   bool is_leader() const { return core_ && core_->is_leader(); }
   /// Whether it could lead well: it is past the gate, and its disk and its listener keep up.
   bool is_fit() const;

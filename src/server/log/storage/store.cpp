@@ -11,6 +11,8 @@ namespace comove::log {
 namespace {
 
 constexpr const char* kVoteFile = "vote";
+/// Without a second copy, one damaged block would leave entries whose log is not known.
+constexpr const char* kRosterFile = "roster";
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kRetentionPause = 2s;
 /// Freeing a whole segment's entries at once would hold up the node's thread.
@@ -18,8 +20,10 @@ constexpr int kMaxEvictions = 512;
 
 Vote load_vote(const Folder& folder) {
   wire::StoredVote stored;
-  if (!folder.load(kVoteFile, stored)) return {};
-  Vote vote{stored.term(), stored.voted_for(), {.is_promise = stored.has_promised()}};
+  if (!folder.load(kVoteFile, stored) && !folder.load(kRosterFile, stored)) return {};
+  Vote vote{std::max(stored.term(), kOrigin.term),
+            stored.voted_for(),
+            {.is_promise = stored.has_promised(), .predates_lineage = !stored.tells_lineage()}};
   if (stored.has_promised() || stored.has_roster()) {
     vote.members.roster = std::make_shared<const wire::Roster>(
         stored.has_promised() ? stored.promised() : stored.roster());
@@ -27,20 +31,34 @@ Vote load_vote(const Folder& folder) {
   return vote;
 }
 
-void save_vote(const Folder& folder, const Vote& vote) {
+void save_vote(const Folder& folder, const Vote& vote, bool with_copy) {
   wire::StoredVote stored;
+  const MembersRecord& members = vote.members;
+  if (members.roster) {
+    *(members.is_promise ? stored.mutable_promised() : stored.mutable_roster()) = *members.roster;
+  }
+  stored.set_tells_lineage(!members.predates_lineage);
+  if (with_copy) folder.save(kRosterFile, stored);
   stored.set_term(vote.term);
   stored.set_voted_for(vote.voted_for);
-  if (const auto& [roster, is_promise] = vote.members; roster) {
-    *(is_promise ? stored.mutable_promised() : stored.mutable_roster()) = *roster;
-  }
   folder.save(kVoteFile, stored);
+}
+
+/// Whether both files are sound, and say the same of the membership.
+bool is_vote_whole(const Folder& folder) {
+  wire::StoredVote vote;
+  wire::StoredVote copy;
+  if (!folder.load(kVoteFile, vote) || !folder.load(kRosterFile, copy)) return false;
+  vote.clear_term();
+  vote.clear_voted_for();
+  return vote.SerializeAsString() == copy.SerializeAsString();
 }
 
 }  // namespace
 
 struct Store::Batch {
   std::optional<Vote> vote;
+  bool copies_members = false;
   bool vote_stored = false;
   bool reset = false;
   bool roll = false;
@@ -77,6 +95,10 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
   }
   tail_bytes_ = tail_.bytes();
   stored_ = last().index;
+  const bool has_entries = last() != kOrigin || checkpoints_.latest()->index() != 0;
+  members_.resume(has_entries, env.entropy());
+  if (!has_entries && term_ == kOrigin.term && voted_for_ == 0) members_.unlearn_founding();
+  vote_damaged_ = stored_vote_.members.roster && !is_vote_whole(folder_);
   if (term_ < last().term) {
     set_vote(last().term, 0);
   }
@@ -147,6 +169,7 @@ void Store::flush() {
   }
   auto batch =
       std::make_shared<Batch>(Batch{.vote = has_vote ? std::optional(vote()) : std::nullopt,
+                                    .copies_members = vote_damaged_ || !has_stored_members(),
                                     .reset = resetting_,
                                     .roll = roll,
                                     .after = position(stored_)});
@@ -187,7 +210,7 @@ void Store::tidy() {
 
 void Store::write(Batch& batch) {
   if (batch.vote) {
-    save_vote(folder_, *batch.vote);
+    save_vote(folder_, *batch.vote, batch.copies_members);
     batch.vote_stored = true;
   }
   if (batch.reset) {
@@ -207,7 +230,7 @@ void Store::finish(const Batch& batch, const std::string& error) {
   writing_since_.reset();
   if (batch.vote_stored) {
     stored_vote_ = *batch.vote;
-    vote_damaged_ = false;
+    vote_damaged_ = vote_damaged_ && !batch.copies_members;
   }
   if (error.empty()) {
     stored_ = writing_to_;
@@ -233,9 +256,7 @@ void Store::scrub_small_files() {
     return;
   }
   const auto check = [this] {
-    if (wire::StoredVote vote; !folder_.load(kVoteFile, vote)) {
-      throw Error("the vote file is damaged or missing");
-    }
+    if (!is_vote_whole(folder_)) throw Error("the vote file or its copy is damaged or missing");
   };
   attempt(*lane_, check, [this](const std::string& error) {
     checking_vote_ = false;

@@ -87,7 +87,7 @@ class Store {
   void pause_retention();
   bool is_retention_paused() const { return env_.now() < retention_resumes_; }
 
-  /// Re-reads the vote and checkpoint files, and rewrites them if they are damaged.
+  /// Re-reads the vote, roster and checkpoint files, and rewrites them if they are damaged.
   void scrub_small_files();
 
   /// Why the last batch failed, or empty.

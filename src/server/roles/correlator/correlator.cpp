@@ -96,6 +96,7 @@ void Correlator::describe(wire::NodeStatus& status) const {
   status.set_version(count(computed_));
   status.set_detail(
       fmt::format("stripe {} of {}, {} callers", id_.index + 1, id_.count, callers_.size()));
+  follower_.describe_objection(status);
 }
 
 void Correlator::take_step(const wire::Step& step, bool more) {

@@ -49,6 +49,13 @@ bool is_judge(const Cluster& cluster, std::string_view name) {
                              [&](const NodeSpec* judge) { return judge->name == name; });
 }
 
+std::string founding_advice(const Cluster& cluster) {
+  return fmt::format(
+      "its folder is empty. If the log has other gateways, or a backup, start it with those. To "
+      "start a new log, run `{}`",
+      founding_command("FILE", cluster.site));
+}
+
 std::string describe_lines(const Ledger& ledger) {
   std::vector<std::string> lines;
   for (const auto& [name, line] : ledger.lines()) {
@@ -98,6 +105,7 @@ Gateway::Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec)
       ticker_(env.every(kTickPeriod, [this] { tick(); })),
       report_phase_(report_phase(cluster.rank(spec))) {
   committed_.use_lane(env);
+  if (log_->status().awaits_founding) spdlog::warn("no log: {}", founding_advice(cluster));
   report_later();
 }
 
@@ -132,7 +140,13 @@ void Gateway::describe(wire::NodeStatus& status) const {
       status.mutable_lines()->Add(lines.begin(), lines.end());
     }
   }
-  if (!log.seated) {
+  if (log.awaits_founding) {
+    status.set_state("no log");
+    status.set_detail(founding_advice(cluster_));
+  } else if (!log.dispute.empty() && (!log.leader || !log.seated)) {
+    status.set_state("other log");
+    status.set_detail(log.dispute);
+  } else if (!log.seated) {
     status.set_state("no seat");
     status.set_detail("it has been replaced, or has yet to be added: see `comove gateways`");
   } else if (!log.disk_error.empty()) {
@@ -149,6 +163,14 @@ void Gateway::describe(wire::NodeStatus& status) const {
     status.set_state("ready");
     status.set_ready(true);
   }
+}
+
+std::optional<wire::LogTag> Gateway::log_tag() const {
+  if (log_->identity() == 0) return std::nullopt;
+  wire::LogTag tag;
+  tag.set_identity(log_->identity());
+  tag.set_alone(log_->status().alone);
+  return tag;
 }
 
 void Gateway::leave(const std::function<void()>& done) {

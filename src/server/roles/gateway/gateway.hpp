@@ -34,6 +34,10 @@ class Gateway : public Role, private log::Listener {
   void describe(wire::NodeStatus& status) const override;
 
   log::SharedRoster roster() const override { return log_->changed_roster(); }
+  std::optional<wire::LogTag> log_tag() const override;
+
+  /// As log::ReplicatedLog::found().
+  void found() { log_->found(); }
 
   /// Hands over the leadership first, so that a planned stop costs no election timeout.
   void leave(const std::function<void()>& done) override;

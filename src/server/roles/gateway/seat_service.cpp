@@ -20,7 +20,9 @@ void SeatService::accept(std::unique_ptr<Link>&& link) {
 
 wire::SeatReport SeatService::serve(const wire::SeatRequest& request) {
   wire::SeatReport report;
-  if (request.has_stand_in()) {
+  if (request.found()) {
+    log_.found();
+  } else if (request.has_stand_in()) {
     log_.stand_in(request.stand_in());
   } else if (request.has_seat()) {
     const log::Replica holder{request.seat().name(), address_of(request.seat())};

@@ -61,6 +61,7 @@ void Judge::describe(wire::NodeStatus& status) const {
   status.set_version(count(views_.newest()));
   status.set_detail(
       fmt::format("{} relays, {} searchers heard{}", relays_.size(), searchers, stalls));
+  log_.describe_objection(status);
 }
 
 void Judge::take_step(const wire::Step& step, bool more) {

@@ -261,6 +261,7 @@ void Publisher::describe(wire::NodeStatus& status) const {
   status.set_state(now.empty() ? "ready" : state);
   status.set_version(settings_ ? count(newest(settings_->views(0).name())) : 0);
   status.set_detail(fmt::format("{} screens{}{}", screens_.size(), now.empty() ? "" : "; ", now));
+  follower_.describe_objection(status);
 }
 
 }  // namespace comove
