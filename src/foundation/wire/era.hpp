@@ -6,7 +6,8 @@ namespace comove::wire {
 
 /// The upper bits of a term of the log. Elections count in the lower ones, and gateways that start
 /// with no leader among them draw a new era. So a log that is restored from a backup does not use
-/// the terms of the history that it abandons, and an era and an index name one entry in all of them.
+/// the terms of the history that it abandons, and an era and an index name one entry in all of
+/// them.
 using Era = std::uint64_t;
 
 inline constexpr int kElectionBits = 16;
