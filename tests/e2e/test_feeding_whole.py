@@ -55,6 +55,19 @@ def test_a_pipe_is_stored_up_to_a_row_that_is_torn_or_bad(cluster, ending, is_nu
     assert stored(cluster) == prices(0, 50)
 
 
+@pytest.mark.parametrize("headings, cells, flag", [
+    ("ts;symbol;price", ["A;1", "A;1,001"], "--decimal"),
+    ("ts,symbol,price,adj close", ["A,1,", "A,1,2"], "--price-column"),
+    ("ts,symbol,bid,ask", ["A,1,1", "A,1,", "A,,1"], "--missing-side"),
+    ("ts,symbol,close", ["A,1"] * 3, "--bar-seconds 300"),
+])
+def test_a_follower_fails_at_a_row_that_shows_another_reading(cluster, headings, cells, flag):
+    text = "".join(f"{START + 300 * n}{headings[2]}{row}\n" for n, row in enumerate(cells))
+    done = pipe(cluster, f"{headings}\n{text}")
+    assert done.returncode == 1 and flag in done.stderr
+    assert f"standard input:{len(cells) + 1}:" in done.stderr
+
+
 def test_a_twin_that_lacks_the_venues_earlier_quotes_stores_nothing(cluster):
     def text(first):
         return "seq,ts,symbol,exchange,bid,ask\n" + "".join(

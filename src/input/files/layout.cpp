@@ -70,21 +70,10 @@ bool carries_sides(const Layout& layout, const Header& header) {
   if (has_key(header, "flags") && header.headings[layout.series[0].bid] == "<BID>") {
     return true;  // MetaTrader's ticks.
   }
-  std::size_t bids = 0;
-  std::size_t asks = 0;
-  std::size_t both = 0;
-  for (const Row& row : header.sample) {
-    const auto has = [&](std::size_t column) {
-      return row[column].find_first_of("123456789") != std::string::npos;
-    };
-    const bool bid = has(layout.series[0].bid);
-    const bool ask = has(layout.series[0].ask);
-    both += bid && ask ? 1 : 0;
-    bids += bid && !ask ? 1 : 0;
-    asks += ask && !bid ? 1 : 0;
-  }
-  // Before the open, many venues do quote one side alone.
-  return bids > 0 && asks > 0 && (layout.venue ? both == 0 : bids + asks > both);
+  SideCounts sides;
+  for (const Row& row : header.sample)
+    sides.add(row[layout.series[0].bid], row[layout.series[0].ask]);
+  return sides.are_carried(layout);
 }
 
 /// Decides whether a row is a whole quote, one venue's, or one side's.
@@ -195,6 +184,34 @@ std::vector<std::string_view> sample_prices(const Layout& layout, const Header& 
   return prices;
 }
 
+PriceStyle choose_price_style(const Layout& layout, const Header& header,
+                              const ReadOptions& options) {
+  const auto prices = sample_prices(layout, header);
+  // Databento has one header for both its fixed-point and its "pretty" prices.
+  const bool fixed_point = has_key(header, "bidpx00") || has_key(header, "publisherid");
+  const bool integers = std::ranges::none_of(prices, [](std::string_view price) {
+    return price.empty() || price.find_first_of(".,") != price.npos;
+  });
+  return {
+      options.decimal_mark ? *options.decimal_mark : choose_decimal_mark(prices, header.separator),
+      options.price_decimals.value_or(fixed_point && integers ? 9 : 0)};
+}
+
+}  // namespace
+
+void SideCounts::add(std::string_view bid, std::string_view ask) {
+  const bool has_bid = bid.find_first_of("123456789") != std::string_view::npos;
+  const bool has_ask = ask.find_first_of("123456789") != std::string_view::npos;
+  both += has_bid && has_ask ? 1 : 0;
+  bids += has_bid && !has_ask ? 1 : 0;
+  asks += has_ask && !has_bid ? 1 : 0;
+}
+
+bool SideCounts::are_carried(const Layout& layout) const {
+  // Before the open, many venues do quote one side alone.
+  return bids > 0 && asks > 0 && (layout.venue ? both == 0 : bids + asks > both);
+}
+
 char choose_decimal_mark(std::span<const std::string_view> prices, char separator) {
   for (const std::string_view price : prices) {
     if (const auto mark = proven_decimal_mark(price)) {
@@ -211,21 +228,6 @@ char choose_decimal_mark(std::span<const std::string_view> prices, char separato
   }
   return '.';
 }
-
-PriceStyle choose_price_style(const Layout& layout, const Header& header,
-                              const ReadOptions& options) {
-  const auto prices = sample_prices(layout, header);
-  // Databento has one header for both its fixed-point and its "pretty" prices.
-  const bool fixed_point = has_key(header, "bidpx00") || has_key(header, "publisherid");
-  const bool integers = std::ranges::none_of(prices, [](std::string_view price) {
-    return price.empty() || price.find_first_of(".,") != price.npos;
-  });
-  return {
-      options.decimal_mark ? *options.decimal_mark : choose_decimal_mark(prices, header.separator),
-      options.price_decimals.value_or(fixed_point && integers ? 9 : 0)};
-}
-
-}  // namespace
 
 Layout choose_layout(std::string_view file, bool is_member, const Header& header,
                      const ReadOptions& options) try {

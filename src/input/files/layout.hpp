@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -68,6 +69,20 @@ struct Layout {
   /// Whether a row may be less than a symbol's whole quote.
   bool has_parts() const { return venue || missing_side == MissingSide::kUnchanged; }
 };
+
+/// How many rows have a bid alone, an ask alone, and both.
+struct SideCounts {
+  std::size_t bids = 0;
+  std::size_t asks = 0;
+  std::size_t both = 0;
+
+  void add(std::string_view bid, std::string_view ask);
+  /// Whether they show that a side which a row lacks is meant as unchanged.
+  bool are_carried(const Layout& layout) const;
+};
+
+/// Throws Error if no price proves the mark, and one has two readings.
+char choose_decimal_mark(std::span<const std::string_view> prices, char separator);
 
 /// Decides what the columns mean. `is_member` says that the file is one of a folder or an archive.
 /// Throws Error, naming the flag that would settle it, where there is more than one reading.

@@ -4,10 +4,20 @@
 #include <optional>
 
 #include "files/csv.hpp"
+#include "files/guesses.hpp"
 #include "files/input.hpp"
 #include "files/market_stages.hpp"
 
 namespace comove {
+namespace {
+
+std::string_view before_line(std::string_view text, std::uint64_t line) {
+  std::size_t size = 0;
+  while (--line > 0) size = text.find('\n', size) + 1;
+  return text.substr(0, size);
+}
+
+}  // namespace
 
 class QuoteStream::Reader {
  public:
@@ -18,6 +28,7 @@ class QuoteStream::Reader {
         census_(name_, options_) {
     options_.in_order = false;
     options_.row_order = RowOrder::kOldestFirst;
+    given_ = options_;
     options_.bar_seconds = options_.bar_seconds.value_or(0);
   }
 
@@ -90,6 +101,7 @@ class QuoteStream::Reader {
       const auto header = find_header(name_, text.substr(0, end + 1), options_);
       if (header && !header->sample.empty()) {
         layout_ = choose_layout(name_, false, *header, options_);
+        guesses_.emplace(*layout_, *header, given_);
         census_.start_file(*layout_, header->lines);
         lines_ = header->lines;
         text_.erase(0, text_.size() - text.size() + header->bytes);
@@ -121,15 +133,20 @@ class QuoteStream::Reader {
   }
 
   void parse(std::string_view rows) {
+    const std::optional<Guesses::Doubt> doubt = guesses_->check(rows);
+    parse_up_to_fault(doubt ? before_line(rows, doubt->line) : rows);
+    if (doubt) throw Error("{}:{}: {}", name_, lines_ + 1, doubt->text);
+  }
+
+  void parse_up_to_fault(std::string_view rows) {
     if (rows.empty()) return;
     Batch batch = parse_batch(*layout_, rows, options_, BatchOrder::kAsWritten);
     if (const std::uint64_t fault = first_fault(batch); fault > 1) {
       // A pipe cannot be read again, so the rows before the fault are taken first.
-      std::size_t good = 0;
-      for (std::uint64_t line = 1; line < fault; ++line) good = rows.find('\n', good) + 1;
-      Batch before = parse_batch(*layout_, rows.substr(0, good), options_, BatchOrder::kAsWritten);
-      take(rows.substr(0, good), before);
-      rows.remove_prefix(good);
+      const std::string_view good = before_line(rows, fault);
+      Batch before = parse_batch(*layout_, good, options_, BatchOrder::kAsWritten);
+      take(good, before);
+      rows.remove_prefix(good.size());
       Batch rest = parse_batch(*layout_, rows, options_, BatchOrder::kAsWritten);
       // A split shows only beside the row before it.
       if (batch.unadjusted && batch.unadjusted->first == fault && !rest.quotes.empty()) {
@@ -154,9 +171,11 @@ class QuoteStream::Reader {
 
   std::string name_;
   ReadOptions options_;
+  ReadOptions given_;
   RowCheck check_row_;
   Census census_;
   std::optional<Layout> layout_;
+  std::optional<Guesses> guesses_;
   std::optional<MarketStages> stages_;
   /// What has arrived and is not yet parsed.
   std::string text_;
