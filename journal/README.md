@@ -127,3 +127,26 @@ options that lost.
 | [fuzzing-and-review](fuzzing-and-review.md) | Fuzzing, and reading the code against its libraries |
 | [outside-the-checkout](outside-the-checkout.md) | The packages of 0.4.0 in a fresh Debian root; two causes that the code had guessed |
 | [changed-tests](changed-tests.md) | A review of the tests that changed with the rules |
+
+## Not in the product
+
+Speed work that followed 0.4.0 and was left out, so that its bugs could be fixed first. Its measurements still hold for its own code.
+
+| Entry | About |
+|---|---|
+| [seal-cost](seal-cost.md) | Shortening the way from the closing batch to a step |
+| [quote-cost](quote-cost.md) | What a quote costs a gateway, and storing quotes as columns of bits |
+| [step-to-proposal](step-to-proposal.md) | Making a window from a step, and a proposal from the groups, in few passes |
+| [rings-before-the-close](rings-before-the-close.md) | Searching before the close, so that one thread mends the groups after it |
+| [all-pairs](all-pairs.md) | A window's whole graph in bytes, and a search of its core |
+| [crash-sweep](crash-sweep.md) | A crash swept by the judge, against a list from the correlators |
+| [judges-duties](judges-duties.md) | First, spare and standby judges, and why only two hold the whole graph |
+| [priorities](priorities.md) | The idle class in place of timers, and relieving it when it starves |
+| [commit-cost](commit-cost.md) | What a commit costs, spaced batches, and where a failover's time goes |
+| [fewer-crossings](fewer-crossings.md) | A judge that works ahead of the commit, followers that count the majority, and holding a step back |
+| [result-bytes](result-bytes.md) | A result's names: packed in the log, and compressed once for all screens |
+| [screen-threads](screen-threads.md) | Threads that own the screens' sockets, and the order in which they write |
+| [baseline-0.5.0](baseline-0.5.0.md) | Release 0.5.0 against 0.4.0 and the baseline, on one idle machine |
+| [real-machines-0.5.0](real-machines-0.5.0.md) | Every run of 0.5.0 on separate machines, beside 0.4.0 and the floor |
+| [audit-0.5.0](audit-0.5.0.md) | The outside check: states that no test reached, and what they showed |
+| [manual](manual.md) | Halving the manual, and leading with a day at the desk |
