@@ -107,6 +107,7 @@ wire::StripeUpdate Stripe::describe(const Window* base, std::string flips) const
   wire::StripeUpdate update;
   update.set_view(window_->view().name());
   update.set_stripe(id_.index);
+  update.set_stripes(id_.count);
   update.set_version(count(window_->version()));
   update.set_window_id(window_->id());
   if (base != nullptr) {

@@ -18,6 +18,7 @@ void copy_heading(const auto& from, wire::GraphUpdate& to) {
   to.set_version(from.version());
   to.set_window_id(from.window_id());
   to.set_instruments(from.instruments());
+  to.set_stripes(from.stripes());
   to.set_groups(from.groups());
   to.set_min_size(from.min_size());
   *to.mutable_views() = from.views();

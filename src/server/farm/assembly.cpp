@@ -10,8 +10,8 @@
 namespace comove {
 
 void Assembly::add(wire::StripeUpdate update) {
-  check_update(update);
   const std::uint32_t count = stripes_.size();
+  check_update(update, count);
   if (update.stripe() >= count) {
     throw Error("an update is for stripe {}, but the cluster file has {}", update.stripe(), count);
   }

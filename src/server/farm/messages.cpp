@@ -16,7 +16,11 @@ namespace {
 constexpr std::size_t kCliqueOverheadBytes = 4;
 
 template <typename Update>
-void check_shared_fields(const Update& update) {
+void check_shared_fields(const Update& update, std::uint32_t stripes) {
+  if (update.stripes() != stripes) {
+    throw Error("its cluster file has {} stripes and this node's has {}; restart all with one file",
+                update.stripes(), stripes);
+  }
   if (!wire::is_name(update.view())) throw Error("an update's view is not a valid name");
   if (update.base() < 0 || update.version() <= update.base()) {
     throw Error("an update to version {} cannot start from {}", update.version(), update.base());
@@ -104,7 +108,12 @@ wire::Frame update_frame(wire::GraphUpdate& update, Instant started_at, Instant 
   return frame;
 }
 
-void check_update(const wire::StripeUpdate& update) { check_shared_fields(update); }
-void check_update(const wire::GraphUpdate& update) { check_shared_fields(update); }
+void check_update(const wire::StripeUpdate& update, std::uint32_t stripes) {
+  check_shared_fields(update, stripes);
+}
+
+void check_update(const wire::GraphUpdate& update, std::uint32_t stripes) {
+  check_shared_fields(update, stripes);
+}
 
 }  // namespace comove

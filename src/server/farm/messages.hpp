@@ -43,8 +43,9 @@ void drop_outdated(ViewTable<View>& views, const wire::GraphUpdate& update) {
   if (version >= views.newest()) views.keep_only(update.views());
 }
 
-/// Throws Error unless the fields that the two kinds of update share are in range.
-void check_update(const wire::StripeUpdate& update);
-void check_update(const wire::GraphUpdate& update);
+/// Throws Error unless the fields that the two kinds of update share are in range, and the sender
+/// cuts the pair matrix into as many `stripes` as this node does.
+void check_update(const wire::StripeUpdate& update, std::uint32_t stripes);
+void check_update(const wire::GraphUpdate& update, std::uint32_t stripes);
 
 }  // namespace comove

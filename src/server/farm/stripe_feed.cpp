@@ -68,7 +68,7 @@ bool StripeFeed::is_connected() const {
 void StripeFeed::receive(std::size_t copy, wire::Message& message) {
   if (!message.farm().has_stripe_update()) throw Error("expected a stripe's update");
   wire::StripeUpdate& update = *message.mutable_farm()->mutable_stripe_update();
-  check_update(update);
+  check_update(update, stripes_);
   if (update.stripe() != copies_[copy].stripe) {
     throw Error("expected stripe {} but got {}; do the nodes have the same cluster file?",
                 copies_[copy].stripe, update.stripe());

@@ -16,6 +16,7 @@ constexpr Duration kLongestLag = 2s;
 Uplink::Uplink(Env& env, const Cluster& cluster, const NodeSpec& self, Handlers handlers)
     : env_(env),
       hello_(cluster.hello(self.name, wire::Hello::GRAPH)),
+      stripes_(cluster.tuning.stripes),
       handlers_(std::move(handlers)) {
   const std::vector<Address> parents = Tree(cluster).parents(self);
   if (parents.empty()) throw Error("{} needs a relay, but the cluster file has none", self.name);
@@ -65,7 +66,7 @@ void Uplink::receive(Dialer& from, ParentClock& clock, wire::FarmMessage& messag
   if (message.has_published()) return handlers_.on_published(*message.mutable_published());
   if (!message.has_graph_update()) throw Error("expected a graph or its published groups");
   wire::GraphUpdate& update = *message.mutable_graph_update();
-  check_update(update);
+  check_update(update, stripes_);
   const GraphName held = handlers_.graph_held(update.view());
   const GraphName offered = GraphName::of(update);
   if (offered == held) return;

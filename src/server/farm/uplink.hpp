@@ -31,6 +31,7 @@ class Uplink final : public Upstream {
 
   Env& env_;
   wire::Hello hello_;
+  std::uint32_t stripes_;
   Handlers handlers_;
   std::vector<Address> foster_addresses_;
   ParentClock home_clock_;

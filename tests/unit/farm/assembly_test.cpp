@@ -55,6 +55,12 @@ TEST(Assembly, DropsTheOldestUpdatesOfAStripeThatIsFarAhead) {
   EXPECT_FALSE(assembly.reaches(0, named(Assembly::kMaxUpdates)));
 }
 
+TEST(Assembly, RefusesAStripeOfAnotherCut) {
+  EXPECT_THROW(Assembly(1).add(History(1, 2, 1).update(0, 0, 1)), Error);
+  EXPECT_THROW(Assembly(2, Assembly::Check::kWhenApplied).add(History(1, 1, 1).update(0, 0, 1)),
+               Error);
+}
+
 TEST(Assembly, RefusesMalformedUpdatesAndKeepsNothingOfThem) {
   const History history(1, 2, 1);
   const std::vector<void (*)(wire::StripeUpdate&)> damages{

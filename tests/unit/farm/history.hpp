@@ -33,6 +33,7 @@ class History {
     update.set_view("default");
     update.add_views("default");
     update.set_stripe(stripe);
+    update.set_stripes(stripes_);
     update.set_base(base);
     update.set_version(version);
     update.set_instruments(change.size());
