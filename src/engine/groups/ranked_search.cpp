@@ -83,6 +83,7 @@ void RankedSearch::offer(std::span<const Clique> cliques) {
 
 void RankedSearch::run(Work work) {
   for (const Work until = spent_ + work; spent_ < until && promising();) {
+    const Work at_start = spent_;
     if (turn_.search == nullptr) start_turn();
     Search& search = *turn_.search;
     const Work before = search.work();
@@ -92,6 +93,8 @@ void RankedSearch::run(Work work) {
     turn_.work_left -= std::min(turn_.work_left, taken);
     if (std::exchange(turn_.unseen, false) || grew) turn_.gained |= consider(search.best());
     if (turn_.work_left == 0 || search.proven()) end_turn();
+    // Even a turn with nothing to search goes over the vertices, to find what is left for it.
+    spent_ = std::max<Work>(spent_, at_start + ranking_->graph().size());
   }
 }
 
@@ -116,8 +119,9 @@ bool RankedSearch::proven() const {
   VertexSet left = ranking_->left_for(0);
   for (std::size_t rank = 0; rank < ranks_in_play(); ++rank) {
     const Worker& worker = workers_[rank];
-    if (worker.allowed != left || !worker.search.proven()) return false;
-    if (worker.search.best().size() > ranking_->size_to_beat(rank)) return false;
+    const bool is_proven = worker.allowed == left && worker.search.proven() &&
+                           worker.search.best().size() <= ranking_->size_to_beat(rank);
+    if (!is_proven && !passes_over(rank)) return false;
     if (rank < groups().size()) left.erase(groups()[rank]);
   }
   return true;

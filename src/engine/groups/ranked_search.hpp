@@ -79,7 +79,7 @@ class RankedSearch {
   /// The best disjoint cliques so far, largest first. Empty before begin().
   const Groups& groups() const;
 
-  /// Whether no rank can be improved.
+  /// Whether no rank can be improved, but for those that its manner passes over.
   bool proven() const;
 
   /// Whether more search on this version is likely to pay: there was a gain recently enough.

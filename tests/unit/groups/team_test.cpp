@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ctime>
+
 #include "unit/groups/graphs.hpp"
 
 namespace comove::testing {
@@ -23,6 +25,22 @@ TEST(Team, FindsTheSameGroupsWithACrewOfAnySize) {
     ASSERT_EQ(alone.groups().size(), kRules.groups);
     ASSERT_EQ(alone.groups(), together.groups());
   }
+}
+
+TEST(Team, EndsInTimeWhenOneUnwieldyGroupIsTheWholeMarket) {
+  Graph graph(6000);
+  const Groups previous{range(0, 6000)};
+  plant(graph, previous.front());
+  Team team(1, Crew::alone());
+  const auto time_of = [&](Work work) {
+    const std::clock_t start = std::clock();
+    team.search(graph, kRules, previous, work);
+    return std::clock() - start;
+  };
+  const std::clock_t setting_up = time_of(0);
+  // Turns that cost no work made this over a hundred times as long.
+  EXPECT_LT(time_of(4'000'000), 20 * setting_up);
+  EXPECT_EQ(team.groups(), previous);
 }
 
 TEST(Team, RepairsWhatWasOfferedForTheGraphBefore) {
