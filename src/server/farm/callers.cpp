@@ -21,17 +21,21 @@ void Callers::admit(std::unique_ptr<Link>&& link, const std::string& name) {
           },
       .on_close = [this, name](std::string_view) { dismiss(name); },
   });
-  links_.emplace(name, Caller{std::move(link), env_.now()});
+  links_.emplace(name, Caller{std::move(link)});
 }
 
 void Callers::dismiss_all() {
   for (const std::string& name : names()) dismiss(name);
 }
 
-bool Callers::keeps_up(const std::string& name) const {
+bool Callers::keeps_up(const std::string& name) {
+  Caller& caller = links_.at(name);
+  return caller.watch.keeps_up(*caller.link, env_.now());
+}
+
+bool Callers::has_drained(const std::string& name) const {
   const Caller& caller = links_.at(name);
-  return caller.link->backlog_bytes() <= kMaxBacklogBytes ||
-         env_.now() < caller.clear_at + kBacklogGrace;
+  return caller.watch.has_drained(*caller.link);
 }
 
 bool Callers::flushed(const std::string& name) const {
@@ -40,9 +44,12 @@ bool Callers::flushed(const std::string& name) const {
 }
 
 void Callers::send(const std::string& name, wire::Frame frame) {
+  links_.at(name).link->send(std::move(frame));
+}
+
+void Callers::send_snapshot(const std::string& name, wire::Frame frame) {
   Caller& caller = links_.at(name);
-  if (caller.link->backlog_bytes() <= kMaxBacklogBytes) caller.clear_at = env_.now();
-  caller.link->send(std::move(frame));
+  caller.watch.catch_up(*caller.link, std::move(frame));
 }
 
 void Callers::broadcast(const wire::Frame& frame) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime/backlog_watch.hpp"
 #include "runtime/env.hpp"
 
 namespace comove {
@@ -16,10 +17,8 @@ class Callers {
  public:
   /// More are refused, and try elsewhere.
   static constexpr std::size_t kMaxCallers = 256;
-  /// A caller with more than this still waiting to be sent to it is passed over, unless it had
-  /// less within the grace: one version of a large graph is more, and each view sends its own.
+  /// The bound of each caller's BacklogWatch.
   static constexpr std::size_t kMaxBacklogBytes = 1 << 20;
-  static constexpr Duration kBacklogGrace = 500ms;
 
   struct Handlers {
     /// May throw Error, which closes the caller's link.
@@ -34,10 +33,13 @@ class Callers {
   void dismiss_all();
 
   /// Whether the caller is taking what it is sent.
-  bool keeps_up(const std::string& name) const;
+  bool keeps_up(const std::string& name);
+  /// Whether it has room for a snapshot.
+  bool has_drained(const std::string& name) const;
   /// Whether the network has taken all that was sent to the caller, if it is still here.
   bool flushed(const std::string& name) const;
   void send(const std::string& name, wire::Frame frame);
+  void send_snapshot(const std::string& name, wire::Frame frame);
   /// To all that keep up.
   void broadcast(const wire::Frame& frame);
 
@@ -47,8 +49,7 @@ class Callers {
  private:
   struct Caller {
     std::unique_ptr<Link> link;
-    /// The last time that it was sent something while its backlog was within the bound.
-    Instant clear_at;
+    BacklogWatch watch{kMaxBacklogBytes};
   };
 
   void dismiss(const std::string& name);

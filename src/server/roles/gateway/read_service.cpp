@@ -73,8 +73,11 @@ void ReadService::query(Reader& reader, const wire::Query& query) {
     busy.set_error("the gateway is busy with this reader's other queries");
     return reply(busy);
   }
-  if (Handle reading = answer_query(query, log_, committed_, reply)) {
-    reader.queries[query.id()] = std::move(reading);
+  // The reply gives the place back, also if it comes at once.
+  reader.queries[query.id()] = nullptr;
+  Handle reading = answer_query(query, log_, committed_, reply);
+  if (const auto open = reader.queries.find(query.id()); open != reader.queries.end()) {
+    open->second = std::move(reading);
   }
 }
 
@@ -139,16 +142,19 @@ void ReadService::greet(Reader& reader) {
   const log::Status status = log_.status();
   if (status.gated || status.catching_up || !status.leader || !committed_.is_started()) return;
   reader.greeted = true;
-  reader.link->send(head());
+  const auto send = [&](wire::Frame frame) {
+    reader.watch.catch_up(*reader.link, std::move(frame));
+  };
+  send(head());
   for (const auto& [view, results] : recent_results_) {
     const std::size_t wanted = std::min<std::size_t>(reader.follow->results(), results.size());
     for (auto result = results.end() - wanted; result != results.end(); ++result) {
-      if (takes(*reader.follow, result->is_whole)) reader.link->send(result->frame);
+      if (takes(*reader.follow, result->is_whole)) send(result->frame);
     }
   }
   if (!takes(*reader.follow, false)) return;
   for (const auto& [name, view] : committed_.results().views()) {
-    for (const ResultBook::Shared& result : view.early) reader.link->send(encode_result(*result));
+    for (const ResultBook::Shared& result : view.early) send(encode_result(*result));
   }
 }
 

@@ -12,6 +12,7 @@
 
 #include "log/replicated_log.hpp"
 #include "roles/gateway/ledger.hpp"
+#include "runtime/backlog_watch.hpp"
 #include "runtime/env.hpp"
 
 namespace comove {
@@ -23,8 +24,8 @@ class ReadService {
   static constexpr std::size_t kMaxReaders = 4096;
   /// A reader's further queries are declined, and it tries another gateway.
   static constexpr std::size_t kMaxQueries = 8;
-  /// A follower with more than this unread is sent nothing until it has drained. It then gets a
-  /// Head, and fetches what it wants of the steps that it missed.
+  /// The bound of each follower's BacklogWatch. One that falls behind is sent nothing until it has
+  /// drained. It then gets a Head, and fetches what it wants of the steps that it missed.
   static constexpr std::size_t kMaxBacklogBytes = 4 << 20;
   /// With more than this unread by all readers together, only those that have read everything get
   /// an answer.
@@ -62,6 +63,7 @@ class ReadService {
     std::optional<wire::Follow> follow;
     bool greeted = false;
     std::map<std::uint64_t, Handle> queries;
+    BacklogWatch watch{kMaxBacklogBytes};
   };
 
   struct FinalResult {

@@ -172,13 +172,13 @@ void Relay::send_snapshot() {
     for (const std::string& child : children_.names()) {
       if (view.current.contains(child)) continue;
       plan_snapshot();
-      if (view.unapplied || !children_.keeps_up(child)) continue;
+      if (view.unapplied || !children_.has_drained(child)) continue;
       if (!view.snapshot) {
         wire::GraphUpdate whole = view.copy.snapshot();
         whole.set_period_ms(view.period_ms);
         view.snapshot = update_frame(whole, view.started_at, env_.now());
       }
-      children_.send(child, view.snapshot);
+      children_.send_snapshot(child, view.snapshot);
       view.current.insert(child);
       env_.metrics().add("snapshots_sent", 1);
       return;
