@@ -65,6 +65,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   void handle() {
     const auto self = shared_from_this();
     const Request& request = parser_->get();
+    peer_->set_deadline(limits_.patience);
     api_.handle(
         request,
         {.respond = [self, keep_alive = request.keep_alive()](

@@ -1,6 +1,8 @@
 #include "http/stream.hpp"
 
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <array>
@@ -23,6 +25,11 @@ constexpr std::chrono::seconds kMaxFarewell = 2s;
 
 void set_tcp_option(screen::Transport::Socket& socket, int option, int value) {
   ::setsockopt(socket.native_handle(), IPPROTO_TCP, option, &value, sizeof value);
+}
+
+bool holds_unsent(screen::Transport::Socket& socket) {
+  int bytes = 0;
+  return ::ioctl(socket.native_handle(), SIOCOUTQNSD, &bytes) != 0 || bytes > 0;
 }
 
 class Stream : public std::enable_shared_from_this<Stream> {
@@ -81,17 +88,20 @@ class Stream : public std::enable_shared_from_this<Stream> {
       open_ = false;
       peer_->set_deadline(kMaxFarewell);
     }
+    held_up_ = held_up_ || (busy_ && holds_unsent(peer_->transport().socket()));
     if (busy_ || !open_) {
       return;
     }
     if (subscription_->is_unfounded()) {
       return peer_->close();
     }
+    if (!held_up_) subscription_->excuse();
     outgoing_ = subscription_->next();
     if (!outgoing_) {
       return;
     }
     busy_ = true;
+    held_up_ = false;
     const std::array<asio::const_buffer, 2> parts{
         asio::buffer(outgoing_->head),
         outgoing_->body ? asio::buffer(*outgoing_->body) : asio::const_buffer{}};
@@ -115,6 +125,8 @@ class Stream : public std::enable_shared_from_this<Stream> {
   boost::beast::flat_static_buffer<kMaxProbeBytes + 1> incoming_;
   bool open_ = false;
   bool busy_ = false;
+  /// News has come while the socket refused the last message.
+  bool held_up_ = false;
 };
 
 }  // namespace

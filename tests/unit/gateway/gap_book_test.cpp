@@ -14,6 +14,7 @@ class GapBookTest : public testing::Test {
     step.set_version(version);
     step.set_previous(std::exchange(previous, version));
     step.mutable_settings()->set_step_s(10);
+    step.set_no_quotes(is_silent);
     for (const std::string& name : views) step.mutable_settings()->add_views()->set_name(name);
     book.add(step);
     book = GapBook{book.state()};
@@ -34,6 +35,7 @@ class GapBookTest : public testing::Test {
 
   GapBook book;
   std::int64_t previous = 0;
+  bool is_silent = false;
 };
 
 TEST_F(GapBookTest, NamesEverySilenceBetweenTwoResults) {
@@ -41,6 +43,17 @@ TEST_F(GapBookTest, NamesEverySilenceBetweenTwoResults) {
   EXPECT_EQ(gaps("a", 0, 110), "(0,90] ");
   EXPECT_EQ(gaps("a", 100, 200), "(110,140] (160,190] ");
   EXPECT_EQ(gaps("a", 150, 160), "");
+}
+
+TEST_F(GapBookTest, CountsStepsWithNoQuotesAsOneSilence) {
+  seal(100);
+  is_silent = true;
+  for (const int version : {110, 120, 150, 160}) seal(version);
+  EXPECT_EQ(gaps("a", 100, 150), "(100,160] ");
+  is_silent = false;
+  for (const int version : {170, 180}) seal(version);
+  EXPECT_EQ(gaps("a", 100, 180), "(100,160] ");
+  EXPECT_EQ(gaps("a", 160, 180), "");
 }
 
 TEST_F(GapBookTest, NamesEachAbsenceToItsOwnView) {

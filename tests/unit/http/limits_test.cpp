@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <boost/asio/read.hpp>
 #include <list>
 
 #include "history/history.hpp"
@@ -86,6 +87,40 @@ TEST(Limits, AScreenThatSendsACloseFrameAndKeepsItsSocketLosesItsPlace) {
     }
   };
   while (!is_served()) ASSERT_LT(site.env.now(), give_up);
+}
+
+TEST(Limits, TimeSpentIdleDoesNotCountAgainstAnAnswer) {
+  Site site{false, {.patience = 6s}};
+  site.publish(to_version(1000));
+  const auto run_for = [&](Duration time) {
+    site.run_until([&, end = site.env.now() + time] { return site.env.now() >= end; });
+  };
+  Transport idle = site.connect();
+  run_for(3500ms);
+  site.log.mute = true;
+  const std::string request = "GET /v1/results/1000 HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n";
+  boost::asio::write(idle.socket(), boost::asio::buffer(request));
+  run_for(3s);
+  site.log.mute = false;
+  site.run_until([&] { return idle.socket().available() > 0; });
+}
+
+TEST(Limits, AScreenThatTakesAllItIsSentIsNoSlowReader) {
+  Site site{false};
+  site.publish(to_version(1000));
+  Transport stream = ask(site, "/v1/stream?after=999", kUpgrade + "\r\n");
+  std::string received;
+  const auto read_until = [&](std::string_view text) {
+    site.run_until([&] {
+      std::string more(stream.socket().available(), ' ');
+      boost::asio::read(stream.socket(), boost::asio::buffer(more));
+      return (received += more).find(text) != std::string::npos;
+    });
+  };
+  read_until(R"("version":1000)");
+  for (int version = 1001; version <= 1040; ++version) site.log.decide(to_version(version));
+  read_until(R"("version":1040)");
+  EXPECT_EQ(received.find("skipped"), std::string::npos) << received;
 }
 
 TEST(Limits, LongAnswersAreRefusedWhileTooMuchIsUnread) {

@@ -162,6 +162,17 @@ TEST_F(GroupsFirstTest, ARemovedViewsStreamCoversTheVersionsThatItWasInForceFor)
   EXPECT_EQ(screen.take(), "view not in force; ");
 }
 
+TEST_F(GroupsFirstTest, ARemovedViewsVersionsThatLackedTheirGraphsAreSkippedForThatReason) {
+  choose(2);
+  settle(2);
+  for (int at = 3; at <= 9; ++at) choose(at);
+  screen.take();
+  for (int at = 3; at <= 9; ++at) log->settle(second(at), true);
+  remove_view(9, 9);
+  EXPECT_EQ(screen.messages.rbegin()[1].to, second(9));
+  EXPECT_EQ(screen.take(), "no graph; view not in force; ");
+}
+
 TEST_F(GroupsFirstTest, ACrowdsGraphsWaitUntilTheNetworkHasCarriedItsGroups) {
   std::deque<Screen> crowd(2000);
   for (Screen& one : crowd) {

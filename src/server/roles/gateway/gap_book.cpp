@@ -15,8 +15,12 @@ std::int64_t version_before(const wire::Step& step) {
 
 void GapBook::add(const wire::Step& step) {
   note_views(step);
-  if (step.previous() < version_before(step)) {
-    open(step.previous(), {}).set_until(version_before(step));
+  const std::int64_t silent_until = step.no_quotes() ? step.version() : version_before(step);
+  if (step.previous() < silent_until) {
+    auto& gaps = *state_.mutable_gaps();
+    const bool goes_on = !gaps.empty() && gaps.rbegin()->absent_view().empty() &&
+                         gaps.rbegin()->until() == step.previous();
+    (goes_on ? *gaps.rbegin() : open(step.previous(), {})).set_until(silent_until);
   }
   if (const int excess = state_.gaps_size() - kMaxGaps; excess > 0) {
     state_.mutable_gaps()->DeleteSubrange(0, excess);
@@ -68,8 +72,10 @@ wire::Gap& GapBook::open(std::int64_t after, const std::string& absent_view) {
 void GapBook::explain(wire::Result& result) const {
   result.clear_gaps();
   for (const wire::Gap& gap : state_.gaps()) {
-    const bool concerns = gap.absent_view().empty() || gap.absent_view() == result.view();
-    if (concerns && result.follows() < gap.until() && gap.until() < result.version()) {
+    // A silence may go on beyond a result that says `no_quotes`.
+    const bool concerns = gap.absent_view().empty() ||
+                          (gap.absent_view() == result.view() && gap.until() < result.version());
+    if (concerns && result.follows() < gap.until() && gap.after() < result.version()) {
       *result.add_gaps() = gap;
     }
   }

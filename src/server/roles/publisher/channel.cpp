@@ -136,6 +136,17 @@ std::optional<Outgoing> Channel::next(Cursor& cursor, UnixNanos latest, bool lea
                   as_edits ? entry->lean_groups : entry->groups, age > screen::kLateAfter};
 }
 
+std::optional<Outgoing> Channel::skip_rest(Cursor& cursor) const {
+  if (!cursor.covered || *cursor.covered >= early_.shown) return {};
+  const auto entry = std::ranges::upper_bound(entries_, *cursor.covered, {}, &Entry::version);
+  if (auto skipped = approach(cursor, entry)) return skipped;
+  const auto last = std::adjacent_find(entry, entries_.end(), [&](const Entry& a, const Entry& b) {
+    return b.version != a.version + step_;
+  });
+  return skip(cursor, last == entries_.end() ? early_.shown : last->version,
+              documents::skip_reason(events::Gap::Cause::kNotKept));
+}
+
 std::optional<Outgoing> Channel::next_graph(Cursor& cursor) const {
   if (cursor.form == Form::kWhole || !cursor.graphs_covered || !cursor.covered) return {};
   auto entry = std::ranges::upper_bound(entries_, *cursor.graphs_covered, {}, &Entry::version);

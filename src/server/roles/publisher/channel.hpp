@@ -59,7 +59,7 @@ class Channel {
     Form form = Form::kWhole;
     /// The last version that it has been told of. Empty if it is to begin at the newest.
     std::optional<Version> covered;
-    /// The count of timely results when it joined. It is not blamed for those.
+    /// The count of timely results when it joined, or was last excused. It is not blamed for those.
     std::uint64_t joined = 0;
     /// It was too slow, and gets no result before this one.
     Version jumps_to;
@@ -101,9 +101,15 @@ class Channel {
   /// else at the newest result.
   void join(Cursor& cursor) const;
 
+  /// The results so far are not ones that the screen has left unread.
+  void excuse(Cursor& cursor) const { cursor.joined = flow(cursor.form).timely; }
+
   /// The next result or skip for a screen, if it is not up to date. Needs is_current().
   /// With `lean`, a result is given as edits whenever the screen holds the one before it.
   std::optional<Outgoing> next(Cursor& cursor, UnixNanos latest, bool lean = false) const;
+
+  /// For a channel that will not be current again: the next skip over what it has been given.
+  std::optional<Outgoing> skip_rest(Cursor& cursor) const;
 
   /// The next `graph` message that a screen is owed, if that is known.
   std::optional<Outgoing> next_graph(Cursor& cursor) const;

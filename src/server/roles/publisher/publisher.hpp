@@ -59,6 +59,9 @@ class Publisher final : public Role {
     /// first next().
     void take_groups_first(std::optional<Version> graphs_after = {});
 
+    /// The screen has taken all that was written to it, so whatever it lacks is our doing.
+    void excuse();
+
     /// The screen has another connection, so this one waits its turn for each result.
     void make_spare() { spare_ = true; }
 

@@ -29,6 +29,10 @@ void Publisher::Subscription::take_groups_first(std::optional<Version> graphs_af
   if (topic_) topic_->channel.join(cursor_);
 }
 
+void Publisher::Subscription::excuse() {
+  if (topic_) topic_->channel.excuse(cursor_);
+}
+
 void Publisher::Subscription::attach() {
   if (view_.empty() && publisher_.settings_) {
     view_ = publisher_.settings_->views(0).name();
@@ -85,7 +89,10 @@ std::optional<Outgoing> Publisher::Subscription::news(const Moment& moment) {
       auto message = channel.next(cursor_, *moment.latest, lean_);
       if (message || topic_->in_force) return message;
     }
-    if (!topic_->in_force) topic_.reset();
+    if (!topic_->in_force) {
+      if (auto skipped = channel.skip_rest(cursor_)) return skipped;
+      topic_.reset();
+    }
   }
   if (auto skipped = skip_to_end()) return skipped;
   return stale(moment);
