@@ -418,6 +418,7 @@ components:
         step: { type: integer, description: Seconds. }
         threshold: { type: number }
         warming_up: { type: boolean }
+        unmoved_steps: { type: integer, description: The newest steps that hold no price move. Absent if none. }
         clamped: { type: integer, description: Returns in the window that were clamped. Absent if none. }
         instruments: { type: integer }
         edges: { type: integer }
@@ -594,7 +595,7 @@ components:
         shown: { $ref: "#/components/schemas/Names" }
         times: { type: array, items: { type: integer } }
         paths_bp: { type: array, items: { type: array, items: { type: number } } }
-        mean_path_bp: { type: array, items: { type: number } }
+        mean_path_bp: { description: The median of all members, type: array, items: { type: number } }
         correlations: { type: array, items: { type: array, items: { type: [number, "null"] } } }
     Correlated:
       type: array

@@ -27,6 +27,7 @@ def true_events(tmp_path, returns, *flags, view=View()):
     reference = read_returns(path)
     for event, group in events:
         answers.check_event(reference, view, event, group)
+        answers.check_newest_steps(reference, view, event, group)
     return [(event["kind"], group["members"][0]) for event, group in events]
 
 
@@ -49,10 +50,110 @@ def test_a_group_that_comes_and_goes_in_the_prices_forms_and_breaks_up(tmp_path)
     assert kinds[0] == "formed" and kinds.index("broke_up") == len(kinds) - 1
 
 
+def test_a_link_that_must_fill_most_of_the_window_still_forms_a_group(tmp_path):
+    returns = noise(680, 60)
+    link(returns, slice(0, 20), 0.7, since=380)
+    path = write_quotes(tmp_path / "q.csv", prices_of(returns))
+    events = json_lines(comove("replay", path, "--json", "--events").stdout)
+    assert [event["kind"] for event in events].count("formed") == 1
+
+
+def test_a_group_that_was_pushed_off_the_list_breaks_up_when_it_dissolves(tmp_path):
+    returns = noise(520, 120)
+    link(returns, slice(0, 12), 0.95, until=340)
+    link(returns, slice(20, 60), 0.95, since=250)
+    link(returns, slice(60, 110), 0.95, since=250)
+    path = write_quotes(tmp_path / "q.csv", prices_of(returns))
+    flags = "--json --events --groups 2 --window 60 --min-moves 10".split()
+    events = json_lines(comove("replay", path, *flags).stdout)
+    [event] = [event for event in events if event["kind"] == "broke_up"]
+    assert event["size_before"] == 12 and START + 340 < event["version"] < START + 400
+
+
+def test_in_trading_time_nights_do_not_use_up_the_memory_of_events(tmp_path):
+    returns = noise(420, 60)
+    link(returns, slice(0, 20), 0.95, since=150, until=280)
+    prices = prices_of(returns)
+    # Seven steps a day, as hourly bars are.
+    prices.index = START + np.arange(len(prices)) // 7 * 40 + np.arange(len(prices)) % 7
+    path = write_quotes(tmp_path / "q.csv", prices)
+    flags = "--trading-time --window 60 --min-moves 10".split()
+    replayed = json_lines(comove("replay", path, "--json", "--events", *flags).stdout)
+    assert [event["kind"] for event in replayed] == ["formed", "broke_up"]
+    with LocalCluster(tmp_path / "data", "--searchers", 1, *flags) as cluster:
+        cluster.run("feed", path)
+        cluster.stop()
+        cluster.start()
+        for event in replayed:
+            url = f"/v1/events?from={event['version'] - 3}&to={event['version'] + 3}"
+            wait_for(lambda: cluster.get(url)[0] == 200)
+            found = json.loads(cluster.get(url)[1])["events"]
+            assert [other["kind"] for other in found] == [event["kind"]]
+
+
 def test_a_shared_jump_neither_forms_a_group_nor_breaks_it_up_when_it_leaves(tmp_path):
     returns = noise(760, 60)
     returns[400, :15] += 300
     assert true_events(tmp_path, returns) == []
+
+
+def test_a_group_forms_and_breaks_up_in_the_last_place_of_the_list_too(tmp_path):
+    returns = noise(1100, 200)
+    link(returns, slice(0, 60), 0.8)
+    link(returns, slice(100, 120), 0.9, since=350, until=700)
+    events = true_events(tmp_path, returns, "--groups", 2)
+    assert [kind for kind, _ in events if kind != "grew"] == ["formed", "broke_up"]
+
+
+@pytest.mark.parametrize("loud", [slice(None), slice(0, 20)], ids=["market", "members"])
+def test_a_group_does_not_form_because_loud_steps_leave_the_window(tmp_path, loud):
+    returns = noise(520, 120)
+    link(returns, slice(0, 20), 0.7)
+    returns[100:115, loud] = 6 * noise(15, 120, seed=2)[:, loud]
+    assert true_events(tmp_path, returns) == []
+
+
+def test_a_group_does_not_grow_because_loud_steps_leave_the_window(tmp_path):
+    returns = noise(520, 120)
+    link(returns, slice(0, 30), 0.7)
+    returns[100:115, 15:30] = 6 * noise(15, 15, seed=2)
+    assert true_events(tmp_path, returns) == []
+
+
+def test_an_opening_bell_breaks_up_no_group(tmp_path):
+    returns = noise(500, 120)
+    link(returns, slice(0, 20), 0.7)
+    returns[400:412] = 4 * noise(12, 120, seed=2)
+    assert true_events(tmp_path, returns, "--threshold", 0.6, view=View(0.6)) == []
+
+
+def test_a_group_of_a_loud_opening_neither_forms_nor_breaks_up_as_that_leaves(tmp_path):
+    returns = noise(800, 120)
+    link(returns, slice(0, 20), 0.25)
+    link(returns, slice(0, 20), 0.85, since=400, until=412)
+    returns[400:412] *= 7
+    assert true_events(tmp_path, returns) == []
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_the_slices_of_one_broad_cluster_raise_nothing_of_their_own(tmp_path, seed):
+    # Its pairs end up near the threshold, so there are many ways to cut it into cliques.
+    returns = noise(560, 300)
+    link(returns, slice(0, 300), 0.55, since=400)
+    returns[400:] *= 5
+    events = true_events(tmp_path, returns, "--seed", seed, "--groups", 30, "--effort", 0.1)
+    assert [kind for kind, _ in events].count("formed") == 1
+
+
+def test_a_bell_that_rings_on_is_no_crowd(tmp_path):
+    returns = noise(410, 2000, seed=2)
+    returns[380:387] *= np.array([12, 8, 8, 6, 6, 4, 3])[:, None]
+    path = write_quotes(tmp_path / "q.csv", prices_of(returns))
+    span = "--from", START + 370, "--effort", 0.1
+    results = json_lines(comove("replay", path, "--json", "--emerging", *span).stdout)
+    groups = [group for result in results for group in result["groups"]]
+    assert any(len(g["members"]) >= answers.CROWD and "rests_on" not in g for g in groups)
+    assert events_of(results) == []
 
 
 @pytest.mark.parametrize("bell", [[12], [12, 8, 8, 6]])

@@ -570,14 +570,14 @@ def test_daily_moves_are_not_clamped(tmp_path):
     path = save(tmp_path, crash(map(day, range(6))))
     assert correlations(path, *DAILY)["AAA", "BBB"] == pytest.approx(0.974786, abs=5e-7)
     last = results(path, *SHORT, *DAILY)[-1]
-    assert (round(last["groups"][0]["return_bp"]), "clamped" in last) == (-870, False)
+    assert (round(last["groups"][0]["return_bp"]), "clamped" in last) == (-750, False)
 
 
 def test_faster_moves_are_clamped_and_counted_but_reported_whole(tmp_path):
     path = save(tmp_path, crash(range(START, START + 6)))
     assert correlations(path)["AAA", "BBB"] == pytest.approx(0.898962, abs=5e-7)
     last = results(path, *SHORT)[-1]
-    assert (round(last["groups"][0]["return_bp"]), last["clamped"]) == (-870, 8)
+    assert (round(last["groups"][0]["return_bp"]), last["clamped"]) == (-750, 8)
     assert "8 CLAMPED" in comove("replay", path, *SHORT).stdout
 
 
@@ -613,4 +613,4 @@ def test_a_cluster_gives_daily_bars_the_results_of_their_file(tmp_path):
         comove("feed", path, "--cluster", cluster.file)
         replayed = json_lines(comove("replay", "--cluster", cluster.file, "--json").stdout)[-1]
     assert (replayed["version"], replayed["digest"]) == (expected["version"], expected["digest"])
-    assert round(replayed["groups"][0]["return_bp"]) == -870
+    assert round(replayed["groups"][0]["return_bp"]) == -750

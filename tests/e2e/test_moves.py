@@ -22,7 +22,7 @@ def replay(path, *flags):
 def move_bp(prices, members, first, last):
     """Between two versions, straight from the table."""
     known = prices[members].ffill()
-    return 1e4 * np.log(known.loc[START + last - 1] / known.loc[START + first - 1]).mean()
+    return 1e4 * (known.loc[START + last - 1] / known.loc[START + first - 1] - 1).median()
 
 
 def halted(steps, since, until):
@@ -53,7 +53,7 @@ def test_a_move_includes_a_halt_and_a_correlation_does_not(tmp_path, since, unti
     result = replay(path)[last]
     [group] = result["groups"]
     assert group["members"] == SECTOR and "rests_on" not in group
-    assert group["return_bp"] == pytest.approx(move_bp(prices, SECTOR, last - 300, last), abs=1)
+    assert group["return_bp"] == pytest.approx(move_bp(prices, SECTOR, last - 300, last), abs=0.05)
     assert group["return_bp"] < -750
     Window(read_returns(path), START + last).check(result)
 
@@ -68,7 +68,7 @@ def test_in_trading_time_a_night_is_in_the_move_and_not_in_the_window(tmp_path, 
         [group] = results[version]["groups"]
         assert group["members"] == SECTOR and not results[version]["warming_up"]
         true = move_bp(prices, SECTOR, 100 + places_today, version)
-        assert group["return_bp"] == pytest.approx(true, abs=0.5)
+        assert group["return_bp"] == pytest.approx(true, abs=0.05)
     assert not any(result.get("events") for result in results.values())
     if future:
         assert "counts as closed" in results[900]["notice"]
@@ -76,6 +76,37 @@ def test_in_trading_time_a_night_is_in_the_move_and_not_in_the_window(tmp_path, 
     returns = read_returns(path, Rules(trading_time=True))
     for version in list(results)[::37]:
         Window(returns, START + version).check(results[version])
+
+
+@pytest.mark.parametrize("factor", [0.5, 2, 0.1])
+def test_jumps_rescale_undoes_a_split_over_a_night(tmp_path, factor):
+    prices = overnight()[SECTOR[:3]]
+    split = prices.copy()
+    split.iloc[1400:, 0] *= factor
+    split.dropna().to_csv(path := tmp_path / "q.csv", index_label="time", float_format="%.6f")
+    named = comove("read", path).stderr
+    assert f'"{SECTOR[0]}" jumps from' in named and "--jumps rescale" in named
+    read = pd.read_csv(io.StringIO(comove("read", path, "--jumps", "rescale").stdout))
+    assert np.allclose(read[read.symbol == SECTOR[0]].bid, prices[SECTOR[0]].dropna())
+
+
+@pytest.mark.parametrize("factor", [0.5, 0.02, 10])
+def test_one_split_or_collapse_in_a_live_feed_does_not_set_the_move(tmp_path, factor):
+    prices = overnight()
+    prices.iloc[1400:, 0] *= factor
+    path, url = write_quotes(tmp_path / "q.csv", prices), f"/v1/results/{START + 1500}"
+    with LocalCluster(tmp_path / "data", "--searchers", 1, "--trading-time") as cluster:
+        cluster.run("feed", path)
+        wait_for(lambda: cluster.get(url)[0] == 200)
+        [group] = json.loads(cluster.get(url)[1])["groups"]
+        detail = json.loads(cluster.get(f"{url}/groups/{group['id']}")[1])
+        table = pd.read_csv(io.StringIO(cluster.get(f"{url}?format=csv")[1]))
+    assert group["members"] == SECTOR and 200 < group["return_bp"] < 400
+    true = move_bp(prices, SECTOR, 199, 1500)
+    shown = [group["return_bp"], detail["mean_path_bp"][-1], *table.return_bp]
+    assert shown == pytest.approx([true] * (2 + len(SECTOR)), abs=0.05)
+    own = [move_bp(prices, [name], 199, 1500) for name in detail["shown"]]
+    assert [path[-1] for path in detail["paths_bp"]] == pytest.approx(own, 1e-5, 0.05)
 
 
 def test_a_cluster_charts_the_prices_through_a_night_with_a_future(tmp_path):

@@ -3,12 +3,15 @@
 Each check takes JSON as docs/api.md describes it, and raises AssertionError if it is not true.
 """
 
+from dataclasses import replace
+
 import numpy as np
 
 from reference.series import Series
 
 # How far back an event may look, in places.
 HINDSIGHT = 120
+NEWEST = 60
 # Larger groups are judged by a sample of this size.
 SAMPLE = 32
 CROWD = 10
@@ -45,6 +48,21 @@ def check_event(returns, view, event, group):
         assert mean < min(listed, max(listed, *earlier) - clear + slack), f"{where}: {figures}"
     else:
         assert mean > max(earlier[-1], min(earlier) + clear) - slack, f"{where}: {figures}"
+
+
+def check_newest_steps(returns, view, event, group):
+    """The newest 60 steps bear out the event of a plain view whose window has 120 or more."""
+    where = f"version {event['version']}, group {event['id']} {event['kind']}"
+    now = Series(returns, event["version"], view)
+    members = now.columns(group["members"])
+    if event["kind"] == "broke_up":
+        newest = Series(returns, event["version"], replace(view, window=NEWEST))
+        kept = newest.mean_correlation(members) / group["mean_correlation"]
+        assert kept < 0.8, f"{where}: the newest steps keep {kept:.2f} of its correlation"
+    else:
+        older = Series(returns, event["version"], replace(view, window=now.size - NEWEST), NEWEST)
+        added = now.mean_correlation(members) - older.mean_correlation(members)
+        assert added > 0.04, f"{where}: the newest steps add {added:.3f} to its correlation"
 
 
 def check_detail(series, detail):

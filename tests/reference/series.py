@@ -7,7 +7,7 @@ import numpy as np
 
 CLAMP = 10**6
 COARSER = 20
-UNITS_PER_BP = 1000
+WHOLE = 2 * 10**7
 
 
 @dataclass(frozen=True)
@@ -88,11 +88,16 @@ class Series:
         return _mean_over_pairs(self.units[:, members])
 
     def move_bp(self, members, until=None):
-        """The members' mean change of price from the step before the window, gaps included."""
+        """The members' median change of price from the step before the window, gaps included."""
         first = next((place for place in self.places if place is not None), self.version + 1)
         last = self.version if until is None else until
         rows = [row[members] for v, row in self.returns.changes.items() if first <= v <= last]
-        return np.sum(rows) / len(members) / UNITS_PER_BP
+        returns = np.clip(np.reshape(rows, (-1, len(members))), 0.5 - WHOLE, WHOLE - 0.5)
+        ratios = (WHOLE + returns) / (WHOLE - returns)
+        logs = np.rint(1e7 * np.log(ratios)).sum(0) / 1e7
+        if len(members) == 2:
+            logs = min(sorted(logs), key=abs)
+        return 1e4 * np.median(np.expm1(logs))
 
     def is_thin(self):
         return 10 * np.count_nonzero(self.steps.any(1)) < 9 * self.size

@@ -60,6 +60,7 @@ class Groups:
     silent_lines: list[str] = field(default_factory=list)
     events: list[Event] = field(default_factory=list)
     unaided: bool = False
+    unmoved_steps: int = 0
 
 
 @dataclass(frozen=True, kw_only=True)

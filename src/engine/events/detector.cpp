@@ -5,12 +5,14 @@
 #include <optional>
 #include <ranges>
 
+#include "events/sample.hpp"
 #include "events/trend.hpp"
 
 namespace comove::events {
 namespace {
 
-enum class Level { kAbsent, kMarginal, kFirm };
+/// What a group can be at one result. One that is rising is firm too.
+enum class State { kAbsent, kFirm, kRising };
 
 /// One group, followed back in time from a result. Age 0 is that result, 1 the one before it.
 class Trail {
@@ -43,10 +45,10 @@ class Trail {
 
   const Outline& at(std::size_t age) const { return *past_[past_.size() - 1 - age]; }
 
-  /// If the group has just completed a spell at level `now`, and its last one was at level
+  /// If the group has just completed a spell in state `now`, and its last of the two was in state
   /// `before`, the age at which that one ended.
-  std::optional<std::size_t> turned(Level before, Level now) const {
-    if (level(0) != now || level(kHoldResults) == now || !holds(0, now)) {
+  std::optional<std::size_t> turned(State before, State now) const {
+    if (!is(0, now) || is(kHoldResults, now) || !holds(0, now)) {
       return {};
     }
     for (std::size_t age = kHoldResults; age + kHoldResults <= past_.size(); ++age) {
@@ -75,18 +77,17 @@ class Trail {
   /// Growth compares the last spell with the older half of this many results.
   static constexpr std::size_t kGrowthSpan = 4 * kHoldResults;
 
-  Level level(std::size_t age) const {
+  bool is(std::size_t age, State state) const {
     const GroupOutline* group = listing(age);
-    if (group == nullptr) {
-      return Level::kAbsent;
-    }
-    return !group->doubtful && is_firm(group->size, at(age).entry_size) ? Level::kFirm
-                                                                        : Level::kMarginal;
+    if (state == State::kAbsent) return group == nullptr;
+    if (group == nullptr || !group->firm) return false;
+    return state == State::kFirm || !at(age).trend_window ||
+           !group->members->trend.earlier().empty();
   }
 
-  bool holds(std::size_t from_age, Level wanted) const {
+  bool holds(std::size_t from_age, State wanted) const {
     for (std::size_t age = from_age; age < from_age + kHoldResults; ++age) {
-      if (level(age) != wanted) {
+      if (!is(age, wanted)) {
         return false;
       }
     }
@@ -139,40 +140,96 @@ std::optional<Event> proven_break_up(std::span<const OutlinePtr> past, const Gro
   return event;
 }
 
-/// A dissolving group leaves the list in pieces. The event is the whole group's, and comes when
-/// the last piece has gone.
-std::optional<Event> break_up(std::span<const OutlinePtr> past, const GroupOutline& piece) {
+/// A dissolving group leaves the list in pieces. If `piece` is the last of them, and has just been
+/// gone for a spell, this is the whole group's event.
+std::optional<Event> departure(std::span<const OutlinePtr> past, const GroupOutline& piece) {
   const Trail trail{past, piece};
-  const std::optional<std::size_t> last_firm = trail.turned(Level::kFirm, Level::kAbsent);
+  const std::optional<std::size_t> last_firm = trail.turned(State::kFirm, State::kAbsent);
   if (!last_firm) {
     return {};
   }
   const std::size_t peak = trail.peak(*last_firm);
   const GroupOutline& whole = *trail.listing(peak);
-  if (!Trail{past, whole}.turned(Level::kFirm, Level::kAbsent)) {
+  if (!Trail{past, whole}.turned(State::kFirm, State::kAbsent)) {
     return {};
   }
-  const Outline& now = *past.back();
-  if (!now.trend_window) {
-    return Event{Event::Kind::kBrokeUp, now.version, trail.at(peak).version, whole, whole.size, 0};
+  return Event{
+      Event::Kind::kBrokeUp, past.back()->version, trail.at(peak).version, whole, whole.size, 0};
+}
+
+bool has_fallen_at(const Outline& outline, const wire::Trend& sample) {
+  return std::ranges::any_of(outline.fallen, [&](const wire::WatchedGroup& fallen) {
+    return is_same_sample(fallen.trend(), sample);
+  });
+}
+
+/// The break-up of a group whose departure was `delay` results ago. One that larger groups have
+/// pushed off the list holds together for now, and breaks up when it is first seen to have fallen.
+std::optional<Event> break_up(std::span<const OutlinePtr> past, const GroupOutline& piece,
+                              std::size_t delay) {
+  std::optional<Event> left = departure(past.first(past.size() - delay), piece);
+  if (!left || !past.back()->trend_window) return left;
+  std::optional<Event> event = proven_break_up(past, left->group);
+  const Trail trail{past, left->group};
+  for (std::size_t age = 0; event && age < delay; ++age) {
+    if (trail.listing(age) != nullptr ||
+        has_fallen_at(trail.at(age + 1), event->group.members->trend))
+      return {};
   }
-  return proven_break_up(past, whole);
+  return event;
+}
+
+void add_break_ups(std::span<const OutlinePtr> past, std::vector<Event>& events) {
+  // Release 0.4.0, whose samples have no keys, raised none later than the departure.
+  const bool has_news =
+      std::ranges::any_of(past.back()->fallen, [&](const wire::WatchedGroup& group) {
+        return !group.trend().keys().empty() &&
+               !has_fallen_at(*past[past.size() - 2], group.trend());
+      });
+  const std::size_t delays = has_news ? past.size() - kHoldResults : 1;
+  for (std::size_t delay = 0; delay < delays; ++delay) {
+    for (const GroupOutline& group : past[past.size() - 1 - kHoldResults - delay]->groups) {
+      const std::optional<Event> event = break_up(past, group, delay);
+      const auto is_repeat = [&](const Event& other) {
+        return other.kind == event->kind && other.version == event->version &&
+               is_same_group(other.group, event->group);
+      };
+      if (event && std::ranges::none_of(events, is_repeat)) events.push_back(*event);
+    }
+  }
+}
+
+bool are_kin(const GroupOutline& a, const GroupOutline& b) {
+  const std::vector<std::uint32_t>& sketch = a.members->sketch;
+  return a.id == b.id || std::ranges::find_first_of(sketch, b.members->sketch) != sketch.end();
+}
+
+/// Whether a group with one of its members has lately formed. The search cuts a cluster that is
+/// drawing together in one way and then in another, and only the first is news.
+bool has_kin_formed(std::span<const OutlinePtr> past, const GroupOutline& group) {
+  constexpr std::size_t kMemory = 4 * kHoldResults;
+  for (std::size_t age = 1; age <= kMemory && age + kHoldResults < past.size(); ++age) {
+    const auto earlier = past.first(past.size() - age);
+    for (const GroupOutline& other : earlier.back()->groups) {
+      if (other.members->trend.rising() && are_kin(group, other) &&
+          Trail{earlier, other}.turned(State::kAbsent, State::kRising)) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 /// The size of the largest crowd in the last kCrowdMemory results that shares a member with
 /// `group`. A crowd first shows as several cliques that trade members, and they are not each news.
 std::uint32_t largest_kin(std::span<const OutlinePtr> earlier, const GroupOutline& group) {
   constexpr std::size_t kCrowdMemory = 30;
-  const std::vector<std::uint32_t>& sketch = group.members->sketch;
   std::uint32_t largest = 0;
   for (const OutlinePtr& outline : earlier.last(std::min(earlier.size(), kCrowdMemory))) {
     for (const GroupOutline& other : outline->groups) {
       if (other.size < std::max(kCrowdSize, largest)) break;
       if (other.doubtful) continue;
-      if (other.id == group.id ||
-          std::ranges::find_first_of(sketch, other.members->sketch) != sketch.end()) {
-        largest = other.size;
-      }
+      if (are_kin(group, other)) largest = other.size;
     }
   }
   return largest;
@@ -193,6 +250,11 @@ void add_crowd_events(std::span<const OutlinePtr> past, std::vector<Event>& even
   }
 }
 
+/// In trading time the window stands still while there are no quotes, and nothing is forgotten.
+bool is_night(const Outline& outline) {
+  return outline.trading_time && outline.no_quotes && !outline.warming_up;
+}
+
 /// Appends the events of the last result in `past`.
 void add_events(std::span<const OutlinePtr> past, std::vector<Event>& events) {
   const Outline& now = *past.back();
@@ -203,46 +265,39 @@ void add_events(std::span<const OutlinePtr> past, std::vector<Event>& events) {
     const auto is_tighter_than_at = [&](std::size_t age) {
       return !now.trend_window || has_risen(group.members->trend, age, *now.trend_window);
     };
-    if (const auto absent = trail.turned(Level::kAbsent, Level::kFirm)) {
-      if (!is_tighter_than_at(*absent)) continue;
+    if (const auto absent = trail.turned(State::kAbsent, State::kRising)) {
+      if (!is_tighter_than_at(*absent) || has_kin_formed(past, group)) continue;
       events.push_back({Event::Kind::kFormed, now.version, now.version, group, 0, group.size});
     } else if (const auto before = trail.grew(); before && is_tighter_than_at(2 * kHoldResults)) {
       events.push_back({Event::Kind::kGrew, now.version, now.version, group, *before, group.size});
     }
   }
-  for (const GroupOutline& group : past[past.size() - 1 - kHoldResults]->groups) {
-    const std::optional<Event> event = break_up(past, group);
-    const auto is_repeat = [&](const Event& other) {
-      return other.kind == event->kind && other.version == event->version &&
-             is_same_group(other.group, event->group);
-    };
-    if (event && std::ranges::none_of(events, is_repeat)) {
-      events.push_back(*event);
-    }
-  }
+  add_break_ups(past, events);
 }
 
 }  // namespace
 
 std::vector<Event> find_events(std::span<const OutlinePtr> outlines, Version from,
                                std::chrono::seconds step) {
-  const auto lookback = kEventLookbackSteps * step;
   std::vector<Event> events;
   std::size_t first = 0;
   for (std::size_t last = 0; last < outlines.size(); ++last) {
     const Outline& now = *outlines[last];
-    while (outlines[first]->version < now.version - lookback) {
-      ++first;
-    }
     if (!now.absences.empty()) {
       first = last;  // A view that is added again may have nothing but its name in common.
     }
+    if (is_night(now)) continue;
     if (now.warming_up || now.no_quotes) {
       first = last + 1;
     } else if (now.version >= from && now.events) {
       events.insert(events.end(), now.events->begin(), now.events->end());
-    } else if (now.version >= from && last - first >= (now.emerging ? 1 : kHoldResults)) {
-      add_events(outlines.subspan(first, last + 1 - first), events);
+    } else if (now.version >= from) {
+      const auto known = outlines.subspan(first, last + 1 - first);
+      std::vector past(
+          std::ranges::lower_bound(known, recalled_from(known, step), {}, &Outline::version),
+          known.end());
+      std::erase_if(past, [](const OutlinePtr& outline) { return is_night(*outline); });
+      if (past.size() > (now.emerging ? 1 : kHoldResults)) add_events(past, events);
     }
   }
   return events;

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
+#include <ranges>
 #include <span>
 #include <vector>
 
@@ -16,16 +18,27 @@ inline constexpr std::uint32_t kCrowdSize = 10;
 
 /// The events of a version depend on the results of this many steps before it and on no others,
 /// so every publisher finds the same ones, whenever it started and whatever range is asked for.
+/// In trading time it is this many results, so that nights do not use the memory up.
 inline constexpr int kEventLookbackSteps = 120;
 
-/// The events from version `from` on. `outlines` are in order, and reach kEventLookbackSteps
-/// further back. Those that hold their events already are not worked out again.
+/// The oldest version that the events of the last of `outlines` depend on. 0 if that may lie
+/// anywhere before the first.
+Version recalled_from(const auto& outlines, std::chrono::seconds step) {
+  Version from = outlines.back()->version - kEventLookbackSteps * step;
+  for (int age = 0; const OutlinePtr& outline : std::views::reverse(outlines)) {
+    if (!outline->trading_time) return from;
+    from = std::min(from, outline->version);
+    if (age++ == kEventLookbackSteps) return from;
+  }
+  return {};
+}
+
+/// The events from version `from` on. `outlines` are in order, and reach back as far as
+/// recalled_from(). Those that hold their events already are not worked out again.
 ///
-/// A group is *firm* when it is a third larger than the smallest that gets listed. It has formed
-/// when it has been firm for kHoldResults and its last such spell was one of absence, and it has
-/// broken up in the opposite case. Groups that trade places at the bottom of the list are never
-/// firm, and so raise nothing. Nor does a doubtful one, or one whose trend (events/trend.hpp) shows
-/// that only the list has changed.
+/// A group has formed when it has been firm and rising for kHoldResults, for the first time since
+/// a spell of absence. It has broken up when a spell of absence follows a firm one. Its result says
+/// whether it is firm, and its trend whether the prices bear the change out (events/trend.hpp).
 std::vector<Event> find_events(std::span<const OutlinePtr> outlines, Version from,
                                std::chrono::seconds step);
 

@@ -14,47 +14,54 @@ namespace comove::events {
 namespace {
 
 GroupOutline group_outline(const wire::Group& group) {
+  const auto& members = group.members();
   std::vector<std::uint32_t> hashes;
-  hashes.reserve(group.members_size());
-  for (const std::string& member : group.members()) {
+  hashes.reserve(members.size());
+  for (const std::string& member : members) {
     hashes.push_back(static_cast<std::uint32_t>(XXH3_64bits(member.data(), member.size())));
   }
   std::vector<std::uint32_t> sketch(std::min(hashes.size(), GroupOutline::kSketchHashes));
   std::ranges::partial_sort_copy(hashes, sketch);
-  const auto members = group.members().begin();
-  std::vector sample(members,
-                     members + std::min(group.members_size(), GroupOutline::kSampleMembers));
+  const int sampled = std::min(members.size(), GroupOutline::kSampleMembers);
+  std::vector<std::string> sample(members.begin(), members.begin() + sampled);
   return {.id = group.id(),
           .size = static_cast<std::uint32_t>(hashes.size()),
           .mean_correlation = group.mean_correlation(),
           .return_bp = group.return_bp(),
           .members = std::make_shared<const GroupOutline::Members>(
               GroupOutline::Members{std::move(sketch), std::move(sample), group.trend()}),
-          .doubtful = is_doubtful(group)};
+          .doubtful = is_doubtful(group) || group.rests_on_bell(),
+          .firm = group.has_trend()};
+}
+
+/// A result that states no trends does not say which groups are firm. Those are that stand well
+/// above the size that a group needed to be listed.
+void mark_firm_by_size(const wire::Result& result, const wire::Settings& settings,
+                       std::span<GroupOutline> groups) {
+  const bool states_settings = result.max_groups() != 0;
+  const std::uint32_t max_groups = states_settings ? result.max_groups() : settings.groups();
+  const std::uint32_t min_size = states_settings ? result.min_size() : settings.min_size();
+  const bool is_full = groups.size() >= std::max(2U, max_groups);
+  const std::uint32_t entry_size = is_full ? groups.back().size : min_size;
+  for (GroupOutline& group : groups) {
+    group.firm = !group.doubtful && is_well_above(group.size, entry_size);
+  }
 }
 
 }  // namespace
 
-std::uint32_t entry_size(const wire::Result& result, std::uint32_t max_groups,
-                         std::uint32_t min_size) {
-  const bool is_full = std::cmp_greater_equal(result.groups_size(), std::max(2U, max_groups));
-  return is_full ? result.groups().rbegin()->members_size() : min_size;
-}
-
 OutlinePtr outline_of(const wire::Result& result, const wire::Settings& settings) {
-  const bool states_settings = result.max_groups() != 0;
-  const std::uint32_t max_groups = states_settings ? result.max_groups() : settings.groups();
-  const std::uint32_t min_size = states_settings ? result.min_size() : settings.min_size();
   const bool has_warm_group =
       result.states_trends() && !std::ranges::all_of(result.groups(), &wire::Group::warming_up);
-  Outline outline{Lineage::of(result), result.warming_up() && !has_warm_group, result.no_quotes(),
-                  entry_size(result, max_groups, min_size)};
+  Outline outline{Lineage::of(result), result.warming_up() && !has_warm_group, result.no_quotes()};
   if (result.states_trends()) outline.trend_window = result.window();
   for (const wire::WatchedGroup& group : result.watched()) {
     if (has_fallen(group, result.window())) outline.fallen.push_back(group);
   }
   outline.emerging = result.emerging();
+  outline.trading_time = result.trading_time();
   std::ranges::transform(result.groups(), std::back_inserter(outline.groups), group_outline);
+  if (!result.states_trends()) mark_firm_by_size(result, settings, outline.groups);
   return std::make_shared<const Outline>(std::move(outline));
 }
 

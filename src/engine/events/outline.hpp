@@ -35,8 +35,10 @@ struct GroupOutline {
   double return_bp = 0;
   /// Null unless its outline has members.
   std::shared_ptr<const Members> members;
-  /// As is_doubtful().
+  /// As is_doubtful(), or it is a crowd only by an opening bell.
   bool doubtful = false;
+  /// Whether it can raise events. See add_trends().
+  bool firm = false;
 };
 
 struct Event {
@@ -58,10 +60,9 @@ struct Outline : Lineage {
   /// for reasons that say nothing about the market.
   bool warming_up = false;
   bool no_quotes = false;
-  /// As entry_size().
-  std::uint32_t entry_size = 0;
   bool has_members = true;
   bool emerging = false;
+  bool trading_time = false;
   /// The view's window, if the result states trends.
   std::optional<std::uint32_t> trend_window;
   std::vector<GroupOutline> groups;
@@ -78,13 +79,9 @@ inline bool is_doubtful(const wire::Group& group) {
   return group.rests_on() != 0 || group.warming_up();
 }
 
-/// The size that a group needed to be listed: the last one's on a full list, or else `min_size`.
-std::uint32_t entry_size(const wire::Result& result, std::uint32_t max_groups,
-                         std::uint32_t min_size);
-
-/// Whether a group is so far above that size that the noise at the end of the list cannot move it.
-inline bool is_firm(std::uint32_t size, std::uint32_t entry_size) {
-  return size >= entry_size + std::max(3U, entry_size / 3);
+/// Whether a size is so far above `least` that noise cannot take it there.
+inline bool is_well_above(std::uint32_t size, std::uint32_t least) {
+  return size >= least + std::max(3U, least / 3);
 }
 
 /// `settings` stand in for those that a result of release 0.2.0 or earlier does not state.

@@ -36,7 +36,7 @@ const Outline& Recent::add(const wire::Result& result, const wire::Settings& set
 
   const Version version = outlines_.back()->version;
   const std::chrono::seconds step = wire::step_of(settings);
-  const Version start = version - kEventLookbackSteps * step;
+  const Version start = recalled_from(outlines_, step);
   const Outline& oldest = *outlines_.front();
   if (oldest.follows >= std::max(start, Version{1s}) && oldest.absences.empty()) {
     return *outlines_.back();

@@ -2,10 +2,13 @@
 
 #include <algorithm>
 #include <array>
-#include <functional>
+#include <cmath>
+#include <numeric>
 
 #include "events/detector.hpp"
 #include "events/outline.hpp"
+#include "events/sample.hpp"
+#include "view/fit.hpp"
 
 namespace comove::events {
 namespace {
@@ -23,39 +26,140 @@ double clear_change(std::uint32_t window) { return std::min(0.05, 15.0 / window)
 /// Less than this may be the sample's doing, or that of the steps between two stated windows.
 double slight_change(std::uint32_t window) { return clear_change(window) / 5; }
 
-constexpr std::ptrdiff_t kSampled = 32;
-
-/// The members with the smallest keys: a fair sample, which changes only as far as they do.
-Clique sample_of(Clique members, const Symbols& symbols) {
-  const auto end = members.begin() + std::min(std::ssize(members), kSampled);
-  std::ranges::nth_element(members, end, {}, [&](Vertex v) { return symbols.keys[v]; });
-  members.erase(end, members.end());
-  std::ranges::sort(members);
-  return members;
+/// Whether the group at `rank` is more than a slice of one above it. The search cuts a broad
+/// cluster into cliques in any of many ways that are as good, and a slice is about as correlated
+/// with the others as with itself.
+bool stands_apart(const wire::Result& result, std::span<const Listing> listings, int rank) {
+  constexpr double kMostShared = 0.75;
+  const Listing& own = listings[rank];
+  const double most = kMostShared * result.groups(rank).mean_correlation();
+  return std::ranges::none_of(listings.first(rank), [&](const Listing& above) {
+    const auto pairs = static_cast<double>(own.members.size() * above.members.size());
+    return dot(own.together, above.together) > most * pairs;
+  });
 }
 
-/// A watched group's slots come from an earlier version, which may have had more.
-bool fits(const wire::Trend& trend, const Window& window) {
-  return trend.slots_size() >= 2 && std::ranges::max(trend.slots()) < window.instruments();
+/// What the newest steps say about a sample, whatever has left the window meanwhile. Most groups
+/// fail the first test of each kind, which reads only those steps.
+class NewestSteps {
+ public:
+  NewestSteps(const Window& window, const Hindsight& hindsight, const Clique& sample)
+      : hindsight_(hindsight),
+        slots_(sample),
+        window_(window.length()),
+        newest_(ages_for(window_)[2]) {}
+
+  /// Whether they lift the correlation above that of the steps before them, do so without the
+  /// weight of a bell, and have not stopped. `now` is that of the whole window.
+  bool show_rise(double now) const {
+    constexpr double kLeastEvened = 0.4;
+    const bool is_long = window_ >= 2 * newest_;
+    if (is_long && mean({0, newest_}) <= now) return false;
+    // Little or nothing of a short window is older, so the steps that have just left stand in.
+    const Stretch older{newest_, is_long ? window_ - newest_ : std::min(window_, newest_)};
+    const double before = mean(older);
+    if (evened({0, kHoldResults}) < std::midpoint(before, now)) return false;
+    const auto is_lifted_by = [&, lift = mean({0, window_}) - before](double plain, double even) {
+      return lift >= plain && evened({0, window_}) - evened(older) >= even;
+    };
+    const double clear = clear_change(window_);
+    const double slight = slight_change(window_);
+    return is_lifted_by(clear, kLeastEvened * clear) ||
+           (is_long && is_new_link() && is_lifted_by(slight, slight));
+  }
+
+  /// Whether they have lost a third of the correlation with which the group was `listed`, and of
+  /// the one that it had in usual steps before them.
+  bool show_fall(double listed) const {
+    constexpr double kMostKept = 2.0 / 3;
+    const double newest = evened({0, std::min(newest_, window_)});
+    return newest <= kMostKept * listed && newest <= kMostKept * evened({newest_, window_});
+  }
+
+ private:
+  using Stretch = Hindsight::Stretch;
+
+  /// Whether the newest steps are far above both of the stretches that left the window last. A link
+  /// just over the threshold makes a group only when it fills most of the window, and so the newest
+  /// steps add little. Loud steps that have just left would spoil only one of the two.
+  bool is_new_link() const {
+    constexpr double kLeastGap = 0.3;
+    const double most = evened({0, newest_}) - kLeastGap;
+    return evened({window_, newest_}) <= most && evened({window_ + newest_, newest_}) <= most;
+  }
+
+  /// NaN if too little of the stretch is known, which speaks neither for a change nor against it.
+  double mean(Stretch stretch, Hindsight::Steps steps = Hindsight::Steps::kAsTheyAre) const {
+    return hindsight_.mean_correlation(slots_, stretch, steps).value_or(std::nan(""));
+  }
+  double evened(Stretch stretch) const { return mean(stretch, Hindsight::Steps::kEvened); }
+
+  const Hindsight& hindsight_;
+  std::span<const Vertex> slots_;
+  std::size_t window_;
+  /// How many places count as the newest.
+  std::size_t newest_;
+};
+
+/// Fills in the correlations of a trend whose sample has been gathered.
+void measure(wire::Trend& trend, const Clique& sample, const Window& window,
+             const Hindsight& hindsight) {
+  for (const std::size_t age : ages_for(window.length())) {
+    const auto mean = hindsight.mean_correlation(sample, {age, window.length()});
+    if (!mean) return;
+    if (age == 0) {
+      trend.set_now(static_cast<float>(*mean));
+    } else {
+      trend.add_earlier(static_cast<float>(*mean));
+    }
+  }
 }
 
-/// Fills in a trend whose slots have been gathered.
-void measure(wire::Trend& trend, bool is_listed, const Window& window, const Hindsight& hindsight) {
-  const Clique slots(trend.slots().begin(), trend.slots().end());
-  const std::vector<double> means =
-      hindsight.mean_correlations(window, slots, ages_for(window.length()));
-  trend.set_now(static_cast<float>(means.front()));
-  for (const double mean : std::span(means).subspan(1)) trend.add_earlier(static_cast<float>(mean));
-  trend.set_is_clique(is_listed || hindsight.is_clique(window, slots));
+void measure_if_risen(wire::Group& group, const Clique& sample, const Window& window,
+                      const Hindsight& hindsight) {
+  if (!NewestSteps(window, hindsight, sample).show_rise(group.mean_correlation())) return;
+  group.mutable_trend()->set_rising(true);
+  measure(*group.mutable_trend(), sample, window, hindsight);
+}
+
+void measure_if_fallen(wire::WatchedGroup& group, const Clique& sample, const Window& window,
+                       const Hindsight& hindsight) {
+  if (sample.size() < 2 || !NewestSteps(window, hindsight, sample).show_fall(group.correlation()))
+    return;
+  measure(*group.mutable_trend(), sample, window, hindsight);
+  group.mutable_trend()->set_is_clique(hindsight.is_clique(window, sample));
+}
+
+void gather(std::span<const Clique> samples, const Window& window, Hindsight& hindsight,
+            Crew& crew) {
+  std::vector<Vertex> slots;
+  for (const Clique& sample : samples) slots.insert(slots.end(), sample.begin(), sample.end());
+  hindsight.gather(window, slots, crew);
+}
+
+/// A few loud steps leave a short window so few that count that chance makes crowds.
+void mark_bells(wire::Result& result, std::span<const Listing> listings, const Window& window,
+                Hindsight& hindsight, Crew& crew) {
+  constexpr double kLeastKept = 0.85;
+  std::vector<Clique> samples;
+  for (const Listing& listing : listings) {
+    if (listing.members.size() < kCrowdSize) break;
+    samples.push_back(sample_of(listing.members, window.symbols()));
+  }
+  gather(samples, window, hindsight, crew);
+  for (int g = 0; const Clique& sample : samples) {
+    wire::Group& group = *result.mutable_groups(g++);
+    const auto evened =
+        hindsight.mean_correlation(sample, {0, window.length()}, Hindsight::Steps::kEvened);
+    group.set_rests_on_bell(evened && *evened < kLeastKept * group.mean_correlation());
+  }
 }
 
 /// A group that dissolves is named as it was at its largest. One that has only shrunk a little, or
 /// long ago, is named as it is.
-bool is_outdated(const wire::WatchedGroup& kept, std::uint32_t size, const wire::Result& result) {
-  const std::int64_t age_s = result.version() - kept.listed_at();
-  const std::int64_t spell_s = static_cast<std::int64_t>(kHoldResults) * result.step_s();
-  return size >= kept.size() || (age_s >= 2 * spell_s && 4 * size >= 3 * kept.size()) ||
-         age_s >= 3 * spell_s;
+bool is_outdated(const wire::WatchedGroup& kept, std::uint32_t size) {
+  const std::size_t spells = kept.listed_age() / kHoldResults;
+  return size >= kept.size() || (spells >= 2 && 4 * size >= 3 * kept.size()) || spells >= 3;
 }
 
 }  // namespace
@@ -68,62 +172,66 @@ Watched still_watched(const wire::Result& previous) {
       return is_same_sample(other.trend(), group.trend());
     });
     if (kept == watched.end()) kept = watched.emplace(watched.end());
-    if (is_outdated(*kept, group.members_size(), previous)) {
+    if (is_outdated(*kept, group.members_size())) {
+      kept->set_listed_age(0);
       kept->set_listed_at(previous.version());
       kept->set_size(group.members_size());
-      kept->set_correlation(group.trend().now());
-      *kept->mutable_trend()->mutable_slots() = group.trend().slots();
+      kept->set_correlation(static_cast<float>(group.mean_correlation()));
+      *kept->mutable_trend()->mutable_keys() = group.trend().keys();
     }
-    kept->set_last_firm(previous.version());
+    kept->set_firm_age(0);
   }
   const std::int64_t oldest =
       previous.version() - std::int64_t{kEventLookbackSteps} * previous.step_s();
-  std::erase_if(watched,
-                [&](const wire::WatchedGroup& group) { return group.listed_at() < oldest; });
+  std::erase_if(watched, [&](const wire::WatchedGroup& group) {
+    const bool is_old = previous.trading_time() ? group.listed_age() > kEventLookbackSteps
+                                                : group.listed_at() < oldest;
+    return is_old || group.trend().keys().empty();
+  });
+  for (wire::WatchedGroup& group : watched) {
+    group.set_listed_age(group.listed_age() + 1);
+    group.set_firm_age(group.firm_age() + 1);
+  }
   // Where groups come and go quickly, those that have been gone longest make room.
-  std::ranges::stable_sort(watched, std::greater{}, &wire::WatchedGroup::last_firm);
+  std::ranges::stable_sort(watched, {}, &wire::WatchedGroup::firm_age);
   watched.resize(std::min<std::size_t>(watched.size(), std::size_t{2} * previous.max_groups() + 4));
   return watched;
 }
 
-void add_trends(wire::Result& result, std::span<const Clique> groups, const Watched& watched,
+void add_trends(wire::Result& result, std::span<const Listing> listings, const Watched& watched,
                 GroupStatistics& statistics, Crew& crew) {
   result.set_states_trends(true);
-  if (result.emerging()) return;
   const Window& window = statistics.window();
-  std::vector<wire::Trend*> trends;
-  const std::uint32_t entry = entry_size(result, result.max_groups(), result.min_size());
-  for (int g = 0; g < result.groups_size(); ++g) {
-    wire::Group& group = *result.mutable_groups(g);
-    if (is_doubtful(group) || !is_firm(group.members_size(), entry)) continue;
-    const Clique sample = sample_of(groups[g], window.symbols());
-    trends.push_back(group.mutable_trend());
-    trends.back()->mutable_slots()->Add(sample.begin(), sample.end());
-  }
-  const std::size_t listed = trends.size();
-  const std::int64_t hold_s = static_cast<std::int64_t>(kHoldResults - 1) * result.step_s();
+  Hindsight& hindsight = statistics.hindsight();
+  if (result.emerging()) return mark_bells(result, listings, window, hindsight, crew);
+
+  std::vector<wire::WatchedGroup*> gone;
+  std::vector<const wire::Trend*> trends;
   for (const wire::WatchedGroup& kept : watched) {
     wire::WatchedGroup& group = *result.add_watched() = kept;
-    group.mutable_trend()->clear_now();
-    group.mutable_trend()->clear_earlier();
-    group.mutable_trend()->clear_is_clique();
-    if (kept.last_firm() <= result.version() - hold_s && fits(kept.trend(), window)) {
-      trends.push_back(group.mutable_trend());
-    }
+    group.clear_trend();
+    *group.mutable_trend()->mutable_keys() = kept.trend().keys();
+    if (kept.firm_age() + 1 < kHoldResults) continue;
+    gone.push_back(&group);
+    trends.push_back(&group.trend());
   }
-  std::vector<Vertex> slots;
-  for (const wire::Trend* trend : trends)
-    slots.insert(slots.end(), trend->slots().begin(), trend->slots().end());
-  Hindsight& hindsight = statistics.hindsight();
-  hindsight.gather(window, slots, crew);
-  crew.for_each(trends.size(),
-                [&](std::size_t i) { measure(*trends[i], i < listed, window, hindsight); });
-}
-
-bool is_same_sample(const wire::Trend& a, const wire::Trend& b) {
-  const auto shared = std::ranges::count_if(
-      a.slots(), [&](Vertex slot) { return std::ranges::binary_search(b.slots(), slot); });
-  return 3 * shared > std::min(a.slots_size(), b.slots_size());
+  std::vector<Clique> samples = find_samples(trends, window.symbols());
+  std::vector<wire::Group*> firm;
+  for (int g = 0; g < result.groups_size(); ++g) {
+    wire::Group& group = *result.mutable_groups(g);
+    if (is_doubtful(group) || !is_well_above(group.members_size(), result.min_size()) ||
+        !stands_apart(result, listings, g)) {
+      continue;
+    }
+    samples.push_back(sample_of(listings[g].members, window.symbols()));
+    write_sample(samples.back(), window.symbols(), *group.mutable_trend());
+    firm.push_back(&group);
+  }
+  gather(samples, window, hindsight, crew);
+  crew.for_each(samples.size(), [&](std::size_t i) {
+    if (i < gone.size()) return measure_if_fallen(*gone[i], samples[i], window, hindsight);
+    measure_if_risen(*firm[i - gone.size()], samples[i], window, hindsight);
+  });
 }
 
 bool has_risen(const wire::Trend& trend, std::size_t age, std::uint32_t window) {
@@ -140,7 +248,6 @@ bool has_risen(const wire::Trend& trend, std::size_t age, std::uint32_t window) 
 
 bool has_fallen(const wire::WatchedGroup& group, std::uint32_t window) {
   const wire::Trend& trend = group.trend();
-  // The slots may have passed to other instruments, so they must show the fall by themselves too.
   if (trend.earlier().empty() || trend.is_clique()) return false;
   const float height = std::ranges::max(trend.earlier());
   return trend.now() <= std::min(height, group.correlation()) - slight_change(window) &&

@@ -20,13 +20,20 @@ using Watched = std::vector<wire::WatchedGroup>;
 /// `previous` need not have been named.
 Watched still_watched(const wire::Result& previous);
 
-/// Gives the firm groups of a drafted result their trends, and adds those of the `watched`.
-/// `groups` are the result's, as slots of the statistics' window.
-void add_trends(wire::Result& result, std::span<const Clique> groups, const Watched& watched,
-                GroupStatistics& statistics, Crew& crew = Crew::alone());
+/// One of a result's groups, in the statistics' window.
+struct Listing {
+  Clique members;
+  /// As in GroupStatistics::Cohesion.
+  std::vector<double> together;
+};
 
-/// Whether the two samples are of much the same instruments.
-bool is_same_sample(const wire::Trend& a, const wire::Trend& b);
+/// Gives the firm groups of a drafted result their trends, and adds those of the `watched`. A group
+/// is *firm* if it is well above `min_size`, not doubtful, and no mere slice of a larger one. A
+/// trend has figures only if the newest steps bear out a rise, or for a watched group a fall.
+///
+/// An emerging view has no trends. Its crowds are marked if they rest on an opening bell.
+void add_trends(wire::Result& result, std::span<const Listing> listings, const Watched& watched,
+                GroupStatistics& statistics, Crew& crew = Crew::alone());
 
 /// Whether the correlation is now above that of every stated window at least `age` places back, and
 /// clearly above one of them. `window` is the view's length.

@@ -12,8 +12,7 @@ Way way_after(const wire::Result& previous, const Window& window, const ArenaLim
 }
 
 void EarlyRound::move_to(const WindowPtr& window, const ResultPtr& previous) {
-  // Slots are numbered anew only when they become fewer.
-  const bool is_renumbered = window_ && window->instruments() < window_->instruments();
+  const bool is_renumbered = window_ && &window->symbols() != &window_->symbols();
   if (std::exchange(previous_, previous) != previous || is_renumbered) {
     hints_.previous = groups_of(*previous, window->symbols());
     watched_ = events::still_watched(*previous);
@@ -24,18 +23,18 @@ void EarlyRound::move_to(const WindowPtr& window, const ResultPtr& previous) {
   });
 }
 
-void EarlyRound::prepare(const WindowPtr& last, const ResultPtr& previous, Groups leads) {
+void EarlyRound::prepare(const WindowPtr& last, const ResultPtr& previous, const Leads& leads) {
   move_to(last, previous);
-  hints_.leads = std::move(leads);
+  hints_.leads = leads.slots_in(*last);
   (*statistics_).gather(hints_.all(), crew_);
   if (way_after(*previous, *last, limits_) == Way::kArena) chooser_.prepare(hints_);
 }
 
-wire::Result EarlyRound::decide(const WindowPtr& window, const ResultPtr& previous, Groups leads,
-                                Work work) {
+wire::Result EarlyRound::decide(const WindowPtr& window, const ResultPtr& previous,
+                                const Leads& leads, Work work) {
   const Crew::Alert alert(crew_);
   move_to(window, previous);
-  hints_.leads = std::move(leads);
+  hints_.leads = leads.slots_in(*window);
   work = Team::allow_for_cold_start(work, hints_.previous);
   // The steady groups of an arena need half the search of those that change fast.
   const bool all_pairs = way_after(*previous, *window, limits_) == Way::kAllPairs;

@@ -5,6 +5,7 @@
 #include "arena/chooser.hpp"
 #include "arena/way.hpp"
 #include "comove/result.pb.h"
+#include "round/leads.hpp"
 #include "round/result.hpp"
 
 namespace comove {
@@ -22,13 +23,14 @@ class EarlyRound {
 
   /// Does what it can of the next decide(), which is to follow `previous` and the window `last`.
   /// It may be left out, or called again with better leads.
-  void prepare(const WindowPtr& last, const ResultPtr& previous, Groups leads);
+  void prepare(const WindowPtr& last, const ResultPtr& previous, const Leads& leads);
 
   /// A result that is `graph_pending`, after each search has done about `work`. Its groups resemble
   /// those of `previous`, and are looked for around those and the `leads`. A view that would do
   /// better to wait for its graph gets an arena too. The caller finishes the result as after
   /// Round::decide().
-  wire::Result decide(const WindowPtr& window, const ResultPtr& previous, Groups leads, Work work);
+  wire::Result decide(const WindowPtr& window, const ResultPtr& previous, const Leads& leads,
+                      Work work);
 
   /// How many slots the last decide() searched among.
   std::size_t searched() const { return searched_; }

@@ -19,8 +19,8 @@ void list_members(const Window& window, Clique members, wire::Group& group) {
   }
 }
 
-void describe_group(GroupStatistics& statistics, const Clique& members, wire::Group& group,
-                    Crew& crew) {
+events::Listing describe_group(GroupStatistics& statistics, const Clique& members,
+                               wire::Group& group, Crew& crew) {
   const Window& window = statistics.window();
   GroupStatistics::Cohesion cohesion;
   crew.for_each(2, [&](std::size_t task) {
@@ -31,11 +31,14 @@ void describe_group(GroupStatistics& statistics, const Clique& members, wire::Gr
   group.set_rests_on(count(cohesion.rests_on.value_or(Version{})));
   group.set_warming_up(window.warming_up() || window.warming_up(members));
   group.set_return_bp(statistics.return_bp(members));
+  return {members, std::move(cohesion.together)};
 }
 
-/// Of the listed instruments. One that has stopped quoting may still have moved enough.
+/// Of the listed instruments. One that has stopped quoting may still have moved enough, and
+/// one that is left out for lack of room has.
 std::uint32_t count_too_few_moves(const Window& window) {
-  std::uint32_t left = window.step().instruments();
+  const wire::Step& step = window.step();
+  std::uint32_t left = step.instruments() - std::min(step.instruments(), step.left_out());
   for (Vertex v = 0; v < window.instruments() && left > 0; ++v) {
     if (window.moves(v) > 0 && window.moves_enough(v)) --left;
   }
@@ -66,9 +69,11 @@ wire::Result draft_result(GroupStatistics& statistics, const Groups& groups, boo
   result.set_min_size(window.settings().min_size());
   result.set_emerging(window.view().emerging());
   result.set_window(window.length());
+  result.set_trading_time(window.settings().trading_time());
   result.set_instruments(step.instruments());
   result.set_too_few_moves(count_too_few_moves(window));
   result.set_clamped(window.clamped());
+  result.set_unmoved_steps(window.unmoved_places());
   *result.mutable_missing_lines() = step.missing_lines();
   result.set_notice(complete ? window.notice() : kUnprovenNotice);
   result.mutable_lines()->Add(window.lines().begin(), window.lines().end());
@@ -76,11 +81,12 @@ wire::Result draft_result(GroupStatistics& statistics, const Groups& groups, boo
   result.set_sealed_at_ns(step.sealed_at_ns());
   statistics.gather(groups, crew);
   for (std::size_t g = 0; g < groups.size(); ++g) result.add_groups();
+  std::vector<events::Listing> listings(groups.size());
   crew.for_each(groups.size(), [&](std::size_t g) {
-    describe_group(statistics, groups[g], *result.mutable_groups(g), crew);
+    listings[g] = describe_group(statistics, groups[g], *result.mutable_groups(g), crew);
   });
   result.set_warming_up(window.warming_up() || is_mostly_warming_up(result));
-  events::add_trends(result, groups, watched, statistics, crew);
+  events::add_trends(result, listings, watched, statistics, crew);
   return result;
 }
 

@@ -37,6 +37,7 @@ void Round::move_to(WindowPtr window, const wire::GraphUpdate& update,
 void Round::search(GroupRules rules, Work work) {
   invariant(stage_ == Stage::kMoved, "a graph is searched once, and before offers for the next");
   stage_ = Stage::kSearched;
+  searched_ = window_;
   team_.search(copy_.graph(), rules, previous_, Team::allow_for_cold_start(work, previous_));
 }
 

@@ -10,6 +10,7 @@
 #include "events/trend.hpp"
 #include "groups/team.hpp"
 #include "round/graph_copy.hpp"
+#include "round/leads.hpp"
 #include "round/result.hpp"
 
 namespace comove {
@@ -56,7 +57,7 @@ class Round {
   std::size_t offer(std::vector<Clique> cliques);
 
   /// The best cliques that searching and offers have given.
-  const Groups& leads() const { return team_.groups(); }
+  Leads leads() const { return {team_.groups(), searched_}; }
 
   /// The work that finds good groups with no help: one `budget` for every 4,000 slots.
   static Work work_alone(const Window& window, Work budget = kBudgetAlone);
@@ -73,6 +74,8 @@ class Round {
   Stage stage_ = Stage::kNoGraph;
   GraphCopy copy_;
   WindowPtr window_;
+  /// The window of the team's groups.
+  WindowPtr searched_;
   Groups previous_;
   events::Watched watched_;
   std::uint64_t seed_;

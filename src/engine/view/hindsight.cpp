@@ -1,11 +1,33 @@
 #include "view/hindsight.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "view/fit.hpp"
+#include "view/renumbering.hpp"
 
 namespace comove {
+namespace {
+
+/// With moves at fewer places, a stretch says nothing. A closed market is not an uncorrelated one.
+constexpr std::size_t kLeastTraded = 5;
+
+/// The size of a typical return at the place, from a sample of the slots. Through the root, a few
+/// wild instruments count for little.
+double loudness_of(const Place& place, const Window& window) {
+  constexpr Vertex kSampled = 256;
+  const Vertex stride = 1 + window.instruments() / kSampled;
+  double roots = 0;
+  double slots = 0;
+  for (Vertex v = 0; v < window.instruments(); v += stride, ++slots) {
+    roots +=
+        std::sqrt(std::abs(static_cast<double>((*place.returns)[window.symbols().columns[v]])));
+  }
+  return slots == 0 ? 0 : roots * roots / (slots * slots);
+}
+
+}  // namespace
 
 void Hindsight::move_on(const Window& last, const Window& next, std::size_t shift) {
   for (const Place& place : last.places().first(shift)) {
@@ -16,16 +38,20 @@ void Hindsight::move_on(const Window& last, const Window& next, std::size_t shif
 
   const auto drop = static_cast<std::uint8_t>(std::min(dropped, kMostPlaces));
   for (std::uint8_t& foreign : foreign_) foreign -= std::min(foreign, drop);
-  foreign_.resize(next.instruments());
+  foreign_.resize(last.instruments());
   if (&last.symbols() == &next.symbols()) return;
-  for (Vertex v = 0; v < next.instruments(); ++v) {
-    if (v >= last.instruments() || last.symbols().keys[v] != next.symbols().keys[v]) {
-      foreign_[v] = places_.size();
+  const auto before = std::exchange(foreign_, {});
+  foreign_.assign(next.instruments(), places_.size());
+  for (Vertex v = 0; const Vertex now : follow_slots(last.symbols(), next.symbols())) {
+    if (now != kHasNoSlot && next.symbols().columns[now] == last.symbols().columns[v]) {
+      foreign_[now] = before[v];
     }
+    ++v;
   }
 }
 
 void Hindsight::gather(const Window& window, std::span<const Vertex> slots, Crew& crew) {
+  follow_market(window);
   std::map<Vertex, Trace> before = std::exchange(traces_, {});
   std::vector<std::pair<Vertex, Trace*>> due;
   for (const Vertex v : slots) {
@@ -54,35 +80,66 @@ void Hindsight::update(Trace& trace, const Window& window, Vertex v) const {
   trace = {window.symbols().keys[v], window.cap(v), window.position(), std::move(trace.returns)};
 }
 
-std::vector<double> Hindsight::market(const Window& window) const {
-  std::vector<double> series(places_.size() + window.length());
-  for (std::size_t t = 0; t < series.size(); ++t) {
-    series[t] = static_cast<double>(place_at(window, t).market);
+void Hindsight::follow_market(const Window& window) {
+  const std::size_t length = places_.size() + window.length();
+  const std::uint64_t shift = window.position() - position_;
+  const std::size_t kept = !market_.empty() && shift < length ? length - shift : 0;
+  for (std::vector<double>* series : {&market_, &loudness_}) {
+    series->erase(series->begin(), series->end() - static_cast<std::ptrdiff_t>(kept));
   }
-  return series;
+  for (std::size_t t = kept; t < length; ++t) {
+    market_.push_back(static_cast<double>(place_at(window, t).market));
+    loudness_.push_back(loudness_of(place_at(window, t), window));
+  }
+  position_ = window.position();
+
+  std::vector<double> heard = loudness_;
+  std::erase(heard, 0.0);
+  const auto middle = heard.begin() + std::ssize(heard) / 2;
+  std::ranges::nth_element(heard, middle);
+  usual_loudness_ = heard.empty() ? 0 : *middle;
 }
 
-std::vector<double> Hindsight::mean_correlations(const Window& window,
-                                                 std::span<const Vertex> members,
-                                                 std::span<const std::size_t> ages) const {
-  const std::vector<double> whole_market = market(window);
-  std::vector<double> means;
-  for (const std::size_t age : ages) {
-    if (age + window.length() / 2 > whole_market.size()) break;
-    const std::size_t end = whole_market.size() - age;
-    const std::size_t length = std::min<std::size_t>(end, window.length());
-    Fit fit(std::span{whole_market}.subspan(end - length, length));
-    for (const Vertex v : members) {
-      fit.add(std::span(traces_.at(v).returns).subspan(end - length, length));
-    }
-    means.push_back(fit.mean_correlation());
+std::optional<double> Hindsight::mean_correlation(std::span<const Vertex> members, Stretch stretch,
+                                                  Steps steps) const {
+  if (stretch.age + stretch.length / 2 > market_.size()) return std::nullopt;
+  const std::size_t end = market_.size() - stretch.age;
+  const std::size_t length = std::min(end, stretch.length);
+  const std::size_t first = end - length;
+  std::vector<std::span<const std::int32_t>> series;
+  series.reserve(members.size());
+  for (const Vertex v : members)
+    series.push_back(std::span(traces_.at(v).returns).subspan(first, length));
+  std::size_t traded = 0;
+  for (std::size_t t = 0; t < length && traded < kLeastTraded; ++t) {
+    if (std::ranges::any_of(series, [t](const auto& returns) { return returns[t] != 0; })) ++traded;
   }
-  return means;
+  if (traded < std::min(kLeastTraded, length)) return std::nullopt;
+
+  std::vector<double> scales(length, 1);
+  std::vector<double> market(length);
+  for (std::size_t t = 0; t < length; ++t) {
+    if (steps == Steps::kEvened && loudness_[first + t] > usual_loudness_) {
+      scales[t] = usual_loudness_ / loudness_[first + t];
+    }
+    market[t] = scales[t] * market_[first + t];
+  }
+  Fit fit(market);
+  std::vector<std::int32_t> scaled(length);
+  for (std::span<const std::int32_t> returns : series) {
+    if (steps == Steps::kEvened) {
+      for (std::size_t t = 0; t < length; ++t) {
+        scaled[t] = static_cast<std::int32_t>(returns[t] * scales[t]);
+      }
+      returns = scaled;
+    }
+    fit.add(returns);
+  }
+  return fit.mean_correlation();
 }
 
 bool Hindsight::is_clique(const Window& window, std::span<const Vertex> members) const {
-  const std::vector<double> whole_market = market(window);
-  Fit fit(std::span{whole_market}.last(window.length()));
+  Fit fit(std::span{market_}.last(window.length()));
   std::vector<std::vector<double>> directions;
   for (const Vertex v : members) {
     const std::vector<double>& own =

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -24,11 +25,22 @@ class Hindsight {
   /// and drops all others. Several threads may then ask about them at once.
   void gather(const Window& window, std::span<const Vertex> slots, Crew& crew = Crew::alone());
 
-  /// Of two or more gathered slots, in the windows that ended `ages` places before `window`,
-  /// as far as enough places are known. The ages rise. An earlier window has the present one's
-  /// caps, and lacks the places that are not remembered.
-  std::vector<double> mean_correlations(const Window& window, std::span<const Vertex> members,
-                                        std::span<const std::size_t> ages) const;
+  /// The `length` places that end `age` places before the window does, or as many as are known.
+  struct Stretch {
+    std::size_t age = 0;
+    std::size_t length = 0;
+  };
+  enum class Steps {
+    kAsTheyAre,
+    /// A step in which the whole market moved more than usual, as at an opening bell, is scaled
+    /// down to a usual one.
+    kEvened,
+  };
+
+  /// Of two or more gathered slots, with the caps that they have in the window. Empty if under half
+  /// of the stretch is known, or they hardly traded in it.
+  std::optional<double> mean_correlation(std::span<const Vertex> members, Stretch stretch,
+                                         Steps steps = Steps::kAsTheyAre) const;
 
   /// Whether all their pairs reach the threshold in `window`, in floating point.
   bool is_clique(const Window& window, std::span<const Vertex> members) const;
@@ -48,7 +60,7 @@ class Hindsight {
     return t < places_.size() ? places_[t] : window.places()[t - places_.size()];
   }
   void update(Trace& trace, const Window& window, Vertex v) const;
-  std::vector<double> market(const Window& window) const;
+  void follow_market(const Window& window);
 
   /// Oldest first. The last is just before the window.
   std::deque<Place> places_;
@@ -56,6 +68,12 @@ class Hindsight {
   /// have been another instrument's in them.
   std::vector<std::uint8_t> foreign_;
   std::map<Vertex, Trace> traces_;
+  /// By place, as a trace is: the market's return, and how much a typical instrument moved.
+  std::vector<double> market_;
+  std::vector<double> loudness_;
+  double usual_loudness_ = 0;
+  /// The Window::position() that their last values belong to.
+  std::uint64_t position_ = 0;
 };
 
 }  // namespace comove

@@ -10,7 +10,7 @@ namespace comove {
 struct Jump {
   /// The instrument's symbol_key().
   std::uint64_t key = 0;
-  /// In the unit of returns.
+  /// A Growth, from view/moves.hpp.
   std::int64_t value = 0;
 };
 

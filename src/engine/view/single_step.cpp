@@ -1,6 +1,7 @@
 #include "view/single_step.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "view/fit.hpp"
 
@@ -18,6 +19,22 @@ struct Stretch {
   /// The group rests on it if it keeps less than this of its correlation without it.
   double kept_share = 0;
 };
+
+/// An echo fills only part of its stretch, and is named by its first place that is not quiet.
+std::size_t first_loud(std::span<const double> common) {
+  const double quiet = dot(common, common) / (4.0 * static_cast<double>(common.size()));
+  return std::ranges::find_if(common, [&](double x) { return x * x >= quiet; }) - common.begin();
+}
+
+/// One step shows again, about as loud, as a misprint goes back and throughout a longer horizon.
+/// Then it is where it first shows.
+std::size_t loudest_step(std::span<const double> common, std::uint32_t horizon) {
+  const double peak = std::ranges::max(common, {}, [](double x) { return std::abs(x); });
+  const auto is_it = [&](double x) {
+    return x == peak || (std::abs(x) >= 0.7 * std::abs(peak) && (horizon > 1 || x * peak < 0));
+  };
+  return std::ranges::find_if(common, is_it) - common.begin();
+}
 
 /// Tries the stretch in which the members moved most together. `common` is the sum of their series.
 std::optional<Version> rests_on(const Stretch& stretch, const Window& window,
@@ -63,10 +80,11 @@ std::optional<Version> rests_on(const Stretch& stretch, const Window& window,
   const bool rests =
       left < window.threshold_e4() / 1e4 && left < stretch.kept_share * mean_correlation;
   if (!rests) return std::nullopt;
-  // A jump fills only part of the width, and is named by its first place that is not quiet.
-  std::size_t start = first;
-  while (start < loudest && 4.0 * width * common[start] * common[start] < most) ++start;
-  return window.places()[start].version;
+  const auto within = common.subspan(first, loudest + 1 - first);
+  const std::uint32_t horizon = window.view().horizon();
+  const bool is_echo = width > horizon + 1;
+  return window.places()[first + (is_echo ? first_loud(within) : loudest_step(within, horizon))]
+      .version;
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "view/moves.hpp"
 #include "view/single_step.hpp"
 
 namespace comove {
@@ -139,14 +140,15 @@ GroupStatistics::Cohesion GroupStatistics::cohesion(const Clique& members, Crew&
   }
   const auto pairs = static_cast<double>(members.size() * (members.size() - 1));
   const double value = std::clamp((squares - varying) / pairs, -1.0, 1.0);
-  return {value, find_single_step(*window_, series, sums, value, crew)};
+  const std::optional<Version> rests_on = find_single_step(*window_, series, sums, value, crew);
+  return {value, rests_on, std::move(sums)};
 }
 
 double GroupStatistics::return_bp(const Clique& members) const {
-  if (members.empty()) return 0;
-  std::int64_t sum = 0;
-  for (const Vertex v : members) sum += window_->price_change(v);
-  return static_cast<double>(sum) / (1000.0 * static_cast<double>(members.size()));
+  std::vector<Growth> changes;
+  changes.reserve(members.size());
+  for (const Vertex v : members) changes.push_back(window_->price_change(v));
+  return group_move_bp(changes);
 }
 
 }  // namespace comove

@@ -43,12 +43,14 @@ class GroupStatistics {
     double mean_correlation = 0;
     /// The single step without which the group would not hold, from find_single_step().
     std::optional<Version> rests_on;
+    /// The sum of the members' series, each scaled to a length of 1. Empty if there is no pair.
+    std::vector<double> together;
   };
 
   /// In time proportional to members times window.
   Cohesion cohesion(const Clique& members, Crew& crew = Crew::alone());
 
-  /// The members' mean Window::price_change(), in basis points.
+  /// group_move_bp() of the members' Window::price_change().
   double return_bp(const Clique& members) const;
 
  private:

@@ -8,6 +8,7 @@
 #include "base/quote.hpp"
 #include "base/random.hpp"
 #include "view/digest.hpp"
+#include "view/moves.hpp"
 #include "wire/settings.hpp"
 #include "wire/view.hpp"
 
@@ -58,7 +59,7 @@ std::vector<Jump> gaps_of(const wire::Step& step) {
   std::vector<Jump> gaps;
   gaps.reserve(step.gap_symbols_size());
   for (int i = 0; i < step.gap_symbols_size(); ++i) {
-    gaps.push_back({symbol_key(step.gap_symbols(i)), step.gap_returns(i)});
+    gaps.push_back({symbol_key(step.gap_symbols(i)), growth_of(step.gap_returns(i))});
   }
   return gaps;
 }
@@ -229,7 +230,7 @@ void Tape::take_places(const wire::Step& step, SlicePtr slice) {
 /// Keeps the changes of price of a step that takes no place, with the last one that did.
 void Tape::pass_over(const Slice& slice, std::vector<Jump> changes) {
   slice.for_each_move([&](Column column, std::int32_t value) {
-    changes.push_back({columns_.keys()[index(column)], value});
+    changes.push_back({columns_.keys()[index(column)], growth_of(value)});
     columns_.release(column);
   });
   TapeEntry& last = entries_.back();

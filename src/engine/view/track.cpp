@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "view/moves.hpp"
+
 namespace comove {
 
 Track::Track(const Shape& shape) : shape_(shape) {
@@ -128,9 +130,9 @@ void Track::accumulate(const Place& place, int sign) {
 
 [[gnu::always_inline]] inline void Track::accumulate(const Place& place, Vertex v, int sign) {
   add_moments(place, v, sign);
-  const std::int64_t step = window_.step_at(place, v);
+  const std::int32_t step = window_.step_at(place, v);
   window_.series_[v].moves += step != 0 ? sign : 0;
-  window_.series_[v].price_change += sign * step;
+  window_.series_[v].price_change += sign * growth_of(step);
   if (!shape_.robust && large_.empty()) return;
   const std::int32_t uncapped = (*place.returns)[window_.symbols_->columns[v]];
   if (shape_.robust) sizes_[v].add(uncapped, sign);

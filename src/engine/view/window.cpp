@@ -7,6 +7,11 @@
 #include "wire/settings.hpp"
 
 namespace comove {
+namespace {
+
+bool has_move(const Place& place) { return !place.step_returns->is_zero(); }
+
+}  // namespace
 
 bool Window::quiet(Vertex v) const {
   const std::string& bits = step_->quiet();
@@ -15,8 +20,7 @@ bool Window::quiet(Vertex v) const {
 
 bool Window::warming_up() const {
   const auto is_thin = [](const Window& window) {
-    const auto moved = [](const Place& place) { return !place.step_returns->is_zero(); };
-    return std::ranges::count_if(window.places_, moved) * 10 < std::ssize(window.places_) * 9;
+    return std::ranges::count_if(window.places_, has_move) * 10 < std::ssize(window.places_) * 9;
   };
   return is_thin(*this) || (earlier_ && is_thin(*earlier_));
 }
@@ -37,6 +41,11 @@ bool Window::warming_up(std::span<const Vertex> members) const {
   return 10 * idle_places > length() || (earlier_ && earlier_->warming_up(members));
 }
 
+std::uint32_t Window::unmoved_places() const {
+  const auto newest_move = std::find_if(places_.rbegin(), places_.rend(), has_move);
+  return static_cast<std::uint32_t>(newest_move - places_.rbegin());
+}
+
 std::uint64_t Window::clamped() const {
   std::uint64_t total = earlier_ ? earlier_->clamped() : 0;
   for (const Place& place : places_) total += place.clamped;
@@ -45,11 +54,18 @@ std::uint64_t Window::clamped() const {
 
 std::string Window::notice() const {
   if (step_->left_out() > 0) return wire::crowding_notice(*step_);
-  const std::chrono::seconds step = wire::step_of(settings());
   if (wire::is_passed_over(*step_)) {
     return "only a few instruments are moving, so the market counts as closed and the window "
            "stands still";
   }
+  if (std::string advice = spacing_advice(); !advice.empty()) return advice;
+  const Version newest = places_.back().version;
+  if (newest == version() || newest == Version{}) return {};
+  return "no price is moving, so the market counts as closed and the window stands still";
+}
+
+std::string Window::spacing_advice() const {
+  const std::chrono::seconds step = wire::step_of(settings());
   if (spacing_ <= step || !warming_up()) return {};
   std::string advice = fmt::format("use a step of {} s", spacing_.count());
   if (spacing_ > 24h) {

@@ -107,7 +107,7 @@ class Window {
   /// How many of the instrument's one-step returns are not 0.
   std::uint32_t moves(Vertex v) const { return series_[v].moves; }
 
-  /// How far its price has moved since the step before the first place, gaps included.
+  /// The Growth of its price since the step before the first place, gaps included.
   std::int64_t price_change(Vertex v) const { return series_[v].price_change; }
 
   /// Whether it has moved often enough in this window to have edges.
@@ -136,10 +136,14 @@ class Window {
   /// others did. They trade in a stretch of some ten places if over a third of them move in it.
   bool warming_up(std::span<const Vertex> members) const;
 
+  /// How many of the newest places hold no price move.
+  std::uint32_t unmoved_places() const;
+
   /// How many returns were clamped, here and in earlier().
   std::uint64_t clamped() const;
 
-  /// Advice for the user if the data is too sparse for the step or too wide for the cluster.
+  /// Tells the user if the market is closed, or the data too sparse for the step or too wide for
+  /// the cluster.
   std::string notice() const;
 
   /// The step's lines, each with the late quotes that affect this window.
@@ -148,6 +152,8 @@ class Window {
  private:
   friend class Tape;
   friend class Track;
+
+  std::string spacing_advice() const;
 
   struct Series {
     Moments moments;

@@ -15,12 +15,14 @@ using std::chrono::floor;
 constexpr auto kRoundFactors = std::to_array<double>(
     {2, 3, 4, 5, 6, 7, 8, 10, 15, 20, 25, 30, 40, 50, 100, 200, 1e3, 1e4, 1e5, 1e6});
 
+bool is_jump(double from, double to, double factor) {
+  return from != 0 && (to >= from * factor || to * factor <= from);
+}
+
 }  // namespace
 
 void BarCheck::apply(std::vector<Quote>& rows, Census& census) {
   last_.resize(census.symbol_of().size());
-  // Returns over longer steps are not clamped, so there a two-for-one split is enough to matter.
-  const double jump = options_.step > 1h ? kLeastJump : 3;
   std::size_t kept = 0;
   for (Quote bar : rows) {
     if (const RowKind kind = census.kind_of(bar.symbol);
@@ -35,9 +37,7 @@ void BarCheck::apply(std::vector<Quote>& rows, Census& census) {
                         "if one of them is to count",
                         shown(census.name_of(bar.symbol)), in_utc(bar.time), last.price, price));
       }
-      if (last.price != 0 && (price >= last.price * jump || price * jump <= last.price)) {
-        take_jump(last, bar, price, census);
-      }
+      if (is_jump(last.price, price, kLeastJump)) take_jump(last, bar, price, census);
       if (kind == RowKind::kDailyBar && !options_.next_day_from) check_hour(bar, census);
       last.time = bar.time;
       last.price = price;
@@ -55,9 +55,10 @@ void BarCheck::apply(std::vector<Quote>& rows, Census& census) {
 void BarCheck::take_jump(Last& last, const Quote& bar, double price, Census& census) {
   std::string what = fmt::format("{} jumps from {} to {} at {}", shown(census.name_of(bar.symbol)),
                                  last.price, price, in_utc(bar.time));
-  // At a short step, no return spans a night or a long silence.
+  // At a short step, returns are clamped and none spans a night, so few jumps can spoil a graph.
+  const bool is_return = bar.time - last.time <= options_.max_gap * options_.step;
   if (options_.jumps == JumpRule::kAsk &&
-      (options_.step > 1h || bar.time - last.time <= options_.max_gap * options_.step)) {
+      (options_.step > 1h || (is_return && is_jump(last.price, price, 3)))) {
     throw UnclearBar(
         bar, census, false,
         what +
@@ -70,6 +71,8 @@ void BarCheck::take_jump(Last& last, const Quote& bar, double price, Census& cen
         kRoundFactors, {}, [&](double round) { return std::abs(std::log(round) - size); });
     last.scale *= price < last.price ? factor : 1 / factor;
     what += fmt::format(", and was rescaled by {}", factor);
+  } else if (options_.jumps == JumpRule::kAsk) {
+    what += ", and counts as a move; give --jumps rescale if such jumps are splits";
   }
   const bool is_named = ++jumps_ <= ReadReport::Symbols::kMaxNamed;
   census.report().note(is_named ? what : "and so do further bars");

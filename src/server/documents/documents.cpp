@@ -94,6 +94,7 @@ json::object with_result(json::object fields, const wire::Result& result, Graph 
   fields["instruments"] = result.instruments();
   add_graph(result, graph, fields);
   if (result.clamped() != 0) fields["clamped"] = result.clamped();
+  if (result.unmoved_steps() != 0) fields["unmoved_steps"] = result.unmoved_steps();
   fields["searchers"] = result.searchers();
   if (result.unaided()) fields["unaided"] = true;
   add_lines(result, fields);

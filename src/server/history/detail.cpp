@@ -6,6 +6,7 @@
 
 #include "screen/json.hpp"
 #include "view/direction.hpp"
+#include "view/moves.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::history {
@@ -14,8 +15,6 @@ namespace {
 namespace json = boost::json;
 using screen::array_of;
 using screen::rounded;
-
-constexpr double kUnitsPerBp = 1000;
 
 /// The members with the smallest keys, in order of name. That is a fair sample, and it changes only
 /// as far as the members do, so a chart of it holds still. `include` goes before them all.
@@ -73,24 +72,27 @@ std::vector<Version> point_times(const Window& window) {
 }
 
 /// How far a price moved from point `step` to the next.
-std::int64_t change_into(const Window& window, std::size_t step, Vertex v) {
+Growth change_into(const Window& window, std::size_t step, Vertex v) {
   const auto places = window.places();
   const std::uint64_t key = window.symbols().keys[v];
-  const std::int64_t before = step > 0 ? jump_of(places[step - 1].passed_over, key) : 0;
+  const Growth before = step > 0 ? jump_of(places[step - 1].passed_over, key) : 0;
   if (step == places.size()) return before;
-  return before + jump_of(places[step].gaps, key) + window.step_at(places[step], v);
+  return before + jump_of(places[step].gaps, key) + growth_of(window.step_at(places[step], v));
 }
 
-json::array mean_path(const Window& window, std::span<const Vertex> members,
-                      std::span<const std::size_t> points) {
-  std::int64_t total = 0;
+json::array group_path(const Window& window, std::span<const Vertex> members,
+                       std::span<const std::size_t> points) {
+  std::vector<Growth> totals(members.size());
+  std::vector<Growth> reordered;
   std::size_t step = 0;
   return array_of(points, [&](std::size_t point) {
     for (; step < point; ++step) {
-      for (const Vertex member : members) total += change_into(window, step, member);
+      for (std::size_t i = 0; i < members.size(); ++i) {
+        totals[i] += change_into(window, step, members[i]);
+      }
     }
-    return rounded(static_cast<double>(total) / static_cast<double>(members.size()) / kUnitsPerBp,
-                   2);
+    reordered = totals;
+    return rounded(group_move_bp(reordered), 2);
   });
 }
 
@@ -107,7 +109,7 @@ std::string detail_json(const Scene& scene, std::uint64_t id, std::size_t limit,
   const auto name = [&](Vertex member) { return window.symbols().names[member]; };
   const std::vector<Version> times = point_times(window);
   const auto time = [&](std::size_t point) { return count(times[point]); };
-  const auto path = [&](Vertex member) { return mean_path(window, {&member, 1}, points); };
+  const auto path = [&](Vertex member) { return group_path(window, {&member, 1}, points); };
   json::object detail{{"view", window.view().name()},
                       {"version", count(window.version())},
                       {"id", group.id()},
@@ -116,7 +118,7 @@ std::string detail_json(const Scene& scene, std::uint64_t id, std::size_t limit,
   detail["shown"] = array_of(shown, name);
   detail["times"] = array_of(points, time);
   detail["paths_bp"] = array_of(shown, path);
-  detail["mean_path_bp"] = mean_path(window, members, points);
+  detail["mean_path_bp"] = group_path(window, members, points);
   detail["correlations"] = correlations(window, shown);
   return screen::compact(detail);
 }

@@ -14,11 +14,18 @@ using events::Event;
 using events::Gap;
 
 /// The last version whose events lack results to be found from, or steps to be shown with.
-Version spoiled_until(const Range& range, std::span<const Event> found, const Extent& extent) {
+Version spoiled_until(const Range& range, std::span<const events::OutlinePtr> outlines,
+                      std::span<const Event> found, const Extent& extent) {
   if (!extent.first || !extent.whole_from) return range.last;
   Version until = *extent.whole_from > *extent.first ? *extent.whole_from - range.step : Version{};
   if (extent.deleted_before) {
     until = std::max(until, *extent.first + (events::kEventLookbackSteps - 1) * range.step);
+    for (std::size_t count = 1;
+         count <= outlines.size() && outlines[0]->version == *extent.first &&
+         events::recalled_from(outlines.first(count), range.step) == Version{};
+         ++count) {
+      until = std::max(until, outlines[count - 1]->version);
+    }
   }
   for (const Event& event : found) {
     if (event.listed_at < *extent.whole_from) until = std::max(until, event.version);
@@ -38,7 +45,8 @@ std::string events_json(const Range& range, std::span<const events::OutlinePtr> 
     }
   }
   const Version first = range.floor(range.from + range.step - 1s);
-  const Version spoiled = std::min(spoiled_until(range, found, extent), range.floor(range.to));
+  const Version spoiled =
+      std::min(spoiled_until(range, outlines, found, extent), range.floor(range.to));
   if (spoiled != Version{} && first <= spoiled) {
     std::erase_if(found, [&](const Event& event) { return event.version <= spoiled; });
     std::erase_if(gaps, [&](const Gap& gap) { return gap.to <= spoiled; });

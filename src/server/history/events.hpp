@@ -10,7 +10,7 @@
 
 namespace comove::history {
 
-/// The events of a range whose groups can still be opened. `outlines` reach kEventLookbackSteps
+/// The events of a range whose groups can still be opened. `outlines` reach events::recalled_from()
 /// further back than the range. To its `gaps` are added the versions that have results but cannot
 /// raise events, and those whose events retention has made useless.
 std::string events_json(const Range& range, std::span<const events::OutlinePtr> outlines,

@@ -243,9 +243,28 @@ void History::events(const Range& range, Reply reply) {
   Range longer = range;
   longer.from = std::max(Version{}, range.from - events::kEventLookbackSteps * range.step);
   const auto make = [=] { return events_json(range, query->outlines, query->gaps, query->extent); };
-  read_outlines(query, longer, [=, this] {
+  const auto answer = [=, this] {
     read_gaps(query, range,
               [=, this] { read_extent(query, range.view, [=, this] { compute(query, make); }); });
+  };
+  read_outlines(query, longer, [=, this] { read_recalled(query, range, answer); });
+}
+
+/// In trading time the results that a range's events depend on may lie any way back.
+void History::read_recalled(QueryRef query, const Range& range, const std::function<void()>& next) {
+  std::vector<OutlinePtr>& outlines = query->outlines;
+  const auto first = std::ranges::lower_bound(outlines, range.from, {}, &events::Outline::version);
+  if (first == outlines.end()) return next();
+  Range earlier = range;
+  earlier.to = outlines.front()->follows;
+  earlier.from = std::max(Version{}, earlier.to - events::kEventLookbackSteps * range.step);
+  const Version needed = events::recalled_from(std::span(outlines.begin(), first + 1), range.step);
+  if (earlier.to < std::max(needed, Version{1s})) return next();
+  const std::vector<OutlinePtr> later = std::exchange(outlines, {});
+  read_outlines(query, earlier, [=, this] {
+    const bool is_kept = !query->outlines.empty();
+    query->outlines.insert(query->outlines.end(), later.begin(), later.end());
+    is_kept ? read_recalled(query, range, next) : next();
   });
 }
 

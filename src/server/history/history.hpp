@@ -138,6 +138,7 @@ class History {
   void read_outlines(QueryRef query, const Range& range, const std::function<void()>& next);
 
   /// Adds the outlines of the log's results in the range to the query's, a stretch at a time.
+  void read_recalled(QueryRef query, const Range& range, const std::function<void()>& next);
   void outline_results(QueryRef query, const Range& range, const std::function<void()>& next);
 
   void ask(const Subject& subject, Version version, Question question);

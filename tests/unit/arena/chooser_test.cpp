@@ -189,6 +189,20 @@ TEST_F(Checking, GivesTheEdgesAndDigestOfAWholeResult) {
   EXPECT_EQ(report.digest(), whole.digest());
 }
 
+TEST(Drafting, DoesNotCountThoseThatAreLeftOutAsHavingTooFewMoves) {
+  Random random(1);
+  Steps steps{settings_for({}, 8, 5000)};
+  Tape tape;
+  for (int i = 0; i < 10; ++i) {
+    wire::Step step = steps.next(random_returns(random, 20, 500));
+    step.set_instruments(27);
+    step.set_left_out(5);
+    tape.push(step);
+  }
+  GroupStatistics statistics(*tape.windows().front());
+  EXPECT_EQ(draft_result(statistics, {}, true).too_few_moves(), 2);
+}
+
 TEST_F(Checking, DisputesAFalsePair) {
   early.mutable_groups(1)->add_members("S299");
   EXPECT_THAT(round.check(early).disputed(), ElementsAre(early.groups(1).id()));

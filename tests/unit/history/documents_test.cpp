@@ -75,16 +75,16 @@ TEST(Detail, GivesPathsAndCorrelations) {
   EXPECT_EQ(detail.at("times").at(20), 10'020);
   EXPECT_EQ(detail.at("paths_bp").at(1).at(0), 0);
   EXPECT_EQ(detail.at("paths_bp").at(1).at(1), 2);
-  EXPECT_EQ(detail.at("paths_bp").at(1).at(20), 20);
+  EXPECT_EQ(detail.at("paths_bp").at(1).at(20), 20.02);
 }
 
-TEST(Detail, TheMeanPathIsOfAllMembersAndNotOfTheSample) {
+TEST(Detail, TheGroupsPathIsOfAllMembersAndNotOfTheSample) {
   wire::Group group;
   Tape tape = zigzag(4, 20, group);
   const auto detail = describe(tape, group, 1);
   EXPECT_NE(detail.at("paths_bp").at(0).at(1), 1);
   EXPECT_EQ(detail.at("mean_path_bp").at(1), 1);
-  EXPECT_EQ(detail.at("mean_path_bp").at(20), 20);
+  EXPECT_EQ(detail.at("mean_path_bp").at(20), 20.02);
 }
 
 TEST(Detail, TheSampleHasTheMemberThatIsAskedFor) {
@@ -108,7 +108,7 @@ TEST(Detail, IsBoundedForALargeGroupAndALongWindow) {
   EXPECT_EQ(detail.at("members").as_array().size(), 550);
   EXPECT_EQ(detail.at("correlations").as_array().size(), 10);
   EXPECT_LE(detail.at("times").as_array().size(), kMaxPathSteps + 1);
-  EXPECT_EQ(detail.at("paths_bp").at(0).as_array().back(), 1000);
+  EXPECT_EQ(detail.at("paths_bp").at(0).as_array().back(), 1051.71);
 }
 
 TEST(Detail, TheSampleStaysWhenOtherMembersLeave) {

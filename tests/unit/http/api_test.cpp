@@ -128,7 +128,7 @@ TEST_F(ApiTest, DescribesAGroupFromTheLoggedSteps) {
   }
   site.publish(to_version(1009));
   const auto detail = json("/v1/results/1009/groups/1");
-  EXPECT_EQ(detail.at("paths_bp").at(2).at(300), 30);
+  EXPECT_EQ(detail.at("paths_bp").at(2).at(300), 30.05);
   EXPECT_EQ(detail.at("correlations").at(0).at(2), 1);
 
   site.publish(to_version(1010));

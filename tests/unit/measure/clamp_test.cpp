@@ -40,12 +40,15 @@ WindowPtr crash(std::uint32_t step_s, std::uint32_t horizon = 1) {
   return tape.windows().front();
 }
 
+/// A return of r stands for a ratio of (2 + r) / (2 - r).
+constexpr double kFirstMoveBp = 1e4 * (2.09 / 1.91 * 1.65 / 2.35 * 2.09 / 1.91 * 2.08 / 1.92 - 1);
+
 TEST(Clamp, IsCountedUpToAnHourAndLeavesTheReportedMoveWhole) {
   for (const std::uint32_t step_s : {1, 3600}) {
     const WindowPtr window = crash(step_s);
     EXPECT_EQ(window->clamped(), 2);
     EXPECT_NEAR(*correlation(*window, 0, 1), pearson({9, -10, 9, 8}, {4, -10, 8, 3}), 1e-9);
-    EXPECT_DOUBLE_EQ(GroupStatistics(*window).return_bp({0, 1}), -2400);
+    EXPECT_NEAR(GroupStatistics(*window).return_bp({0}), kFirstMoveBp, 0.01);
   }
   // The fall, and the sum of the first instrument's last two rises, and of the second's.
   EXPECT_EQ(crash(60, 2)->clamped(), 4);
@@ -55,7 +58,7 @@ TEST(Clamp, IsAbsentFromLongerSteps) {
   const WindowPtr window = crash(86'400);
   EXPECT_EQ(window->clamped(), 0);
   EXPECT_NEAR(*correlation(*window, 0, 1), pearson({9, -35, 9, 8}, {4, -54, 8, 3}), 1e-9);
-  EXPECT_DOUBLE_EQ(GroupStatistics(*window).return_bp({0, 1}), -2400);
+  EXPECT_NEAR(GroupStatistics(*window).return_bp({0}), kFirstMoveBp, 0.01);
 }
 
 TEST(Clamp, SumsStayExactAsSeriesChangeTheirUnit) {

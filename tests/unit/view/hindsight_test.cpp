@@ -69,18 +69,21 @@ TEST(Hindsight, GivesTheCorrelationsThatEarlierWindowsHad) {
     GroupStatistics statistics(*windows.front());
     Hindsight& hindsight = statistics.hindsight();
     hindsight.gather(*windows.front(), members);
-    EXPECT_EQ(hindsight.mean_correlations(*windows.front(), members, kAges).size(), 2);
+    EXPECT_FALSE(hindsight.mean_correlation(members, {0, 40})) << "they have hardly traded";
+    Hindsight fresh;
+    fresh.gather(*windows.back(), members);
+    EXPECT_TRUE(fresh.mean_correlation(members, {kAges[1], 40}));
+    EXPECT_FALSE(fresh.mean_correlation(members, {kAges[2], 40}));
     // A judge may jump over versions, and a member may be new to a group.
     for (std::size_t at = 3; at < windows.size(); at += 3) {
       statistics.move_to(*windows[at]);
       hindsight.gather(*windows[at], std::span(members).first(at < 240 ? 3 : 5));
     }
-    const std::vector<double> means = hindsight.mean_correlations(*windows.back(), members, kAges);
-    ASSERT_EQ(means.size(), kAges.size());
     EXPECT_FALSE(hindsight.is_clique(*windows.back(), members));
-    for (std::size_t i = 0; i < kAges.size(); ++i) {
-      GroupStatistics then(*windows[windows.size() - 1 - kAges[i]]);
-      EXPECT_NEAR(means[i], then.cohesion(members).mean_correlation, 1e-9);
+    for (const std::size_t age : kAges) {
+      GroupStatistics then(*windows[windows.size() - 1 - age]);
+      EXPECT_NEAR(hindsight.mean_correlation(members, {age, 40}).value_or(2),
+                  then.cohesion(members).mean_correlation, 1e-9);
     }
   }
 }

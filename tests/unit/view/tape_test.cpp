@@ -142,7 +142,7 @@ TEST(Statistics, MatchKnownFigures) {
   const Window& window = *tape.windows().front();
   EXPECT_NEAR(correlation(window, 0, 1).value(), 0.5, 1e-12);
   EXPECT_EQ(correlation(window, 0, 2), std::nullopt);
-  EXPECT_EQ(GroupStatistics(window).return_bp(Clique{0, 1}), 7.5);
+  EXPECT_NEAR(GroupStatistics(window).return_bp(Clique{0, 1, 2}), 6.0018, 1e-4);
 }
 
 TEST(Statistics, MeanCorrelationIsTheMeanOverPairs) {

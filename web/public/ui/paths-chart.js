@@ -7,7 +7,7 @@ import { byId, part, reconcile, setAttributes, setText } from "./dom.js";
 
 const TIME_LABELS = 5;
 
-/** The members' price paths, overlaid, with their mean. */
+/** The members' price paths, overlaid, with their median. */
 export class PathsChart {
   #root = byId("paths");
   /** @type {GroupDetail | undefined} */

@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "farm/schedule.hpp"
 #include "wire/result.hpp"
+#include "wire/settings.hpp"
 
 namespace comove {
 namespace {
@@ -93,9 +94,11 @@ bool JudgedView::has_waited(Instant until) {
 
 bool JudgedView::awaits_graph(const Open& open) const {
   if (open.window->step().in_turn()) return true;
-  return wait_for_graph() < kUnaidedAfter &&
-         (open.is_backlog ||
-          way_after(*proposals_.newest(), *open.window, court_.limits) == Way::kAwaitGraph);
+  if (wait_for_graph() >= kUnaidedAfter) {
+    return whole_until_ + 2 * wire::step_of(open.window->settings()) >= open.window->version();
+  }
+  return open.is_backlog ||
+         way_after(*proposals_.newest(), *open.window, court_.limits) == Way::kAwaitGraph;
 }
 
 void JudgedView::choose(const WindowPtr& window) {
@@ -107,8 +110,8 @@ void JudgedView::choose(const WindowPtr& window) {
   const auto draft = std::make_shared<wire::Result>();
   front_ = Front::kChoosing;
   front_lane_->post(
-      [=, this, previous = proposals_.newest(), leads = leads_]() mutable {
-        *draft = early_round_.decide(window, previous, std::move(leads), work);
+      [=, this, previous = proposals_.newest(), leads = leads_] {
+        *draft = early_round_.decide(window, previous, leads, work);
       },
       [=, this] {
         draft->set_unaided(unaided);
@@ -287,8 +290,8 @@ void JudgedView::post_to_rear(std::function<void()> work, std::function<void()> 
   if (rear_ == Rear::kIdle) rear_ = Rear::kWorking;
   rear_lane_->post(std::move(work), [this, done = std::move(done)] {
     done();
-    if (leads_ != round_.leads()) prepared_for_ = nullptr;
-    leads_ = round_.leads();
+    const Leads before = std::exchange(leads_, round_.leads());
+    if (leads_.cliques != before.cliques) prepared_for_ = nullptr;
     rear_ = Rear::kIdle;
     advance();
   });

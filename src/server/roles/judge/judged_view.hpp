@@ -26,7 +26,8 @@ namespace comove {
 /// the rear does holds up a result.
 ///
 /// Some versions wait for their graphs, and the rear chooses their groups: history, and the views
-/// that arenas do not suit. If such a graph fails to come, the front goes on without it.
+/// that arenas do not suit. If such a graph fails to come, the front goes on without it, but not
+/// ahead of a judge that does get graphs.
 ///
 /// The front is idle whenever the rear is kDeciding, so versions are drafted in rising order.
 class JudgedView {
@@ -112,11 +113,13 @@ class JudgedView {
   std::optional<Instant> waiting_since_;
   /// Committed results that are `graph_pending`, and that this judge has not reported on.
   std::map<Version, wire::Result> unchecked_;
+  /// The newest version that has its graph in the log, from whichever judge.
+  Version whole_until_;
   Proposals proposals_;
   Reports reports_;
   std::uint32_t searchers_heard_ = 0;
   /// The rear's, as of its last job.
-  Groups leads_;
+  Leads leads_;
 
   /// The front's unless that is idle, and the rear's while that is kDeciding.
   MovingStatistics statistics_;

@@ -1,0 +1,13 @@
+# A group that is pushed off the list never breaks up
+
+**Found by** a model tester of results.
+
+**How it showed.** A group of 12 was displaced by larger ones, dissolved 40 steps later, and raised nothing.
+
+**Cause.** A break-up was looked for only in the 15th result after the group had left.
+
+**Fix.** It comes at the first result, from that one on, in which the group is seen to have fallen.
+
+**Test.** `test_a_group_that_was_pushed_off_the_list_breaks_up_when_it_dissolves`.
+
+**Left.** The event must name a result that lists the group, within the 120 that events depend on. A group that dissolves later than that raises nothing.
