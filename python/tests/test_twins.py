@@ -94,6 +94,13 @@ def test_each_twin_is_told_of_its_own_refusals_and_the_other_may_fill_them(clust
     assert stored(cluster) == [1, 2, 5, 6, 7, 9, 3, 8]
 
 
+def test_thousands_of_refusals_are_counted_exactly(cluster):
+    with Feed(cluster.file, twin="day") as twin:
+        for n in range(1, 100_001):
+            twin.send("S", n, time_ns=4 * 10**18 if n % 50 == 0 else time_ns(n), number=n)
+    assert (twin.totals().acked, twin.totals().refused) == (98_000, 2000)
+
+
 def test_a_pipe_fills_the_row_that_another_lost(cluster):
     assert follow(cluster, [n for n in range(1, 21) if n != 8], "--numbered").returncode == 0
     assert follow(cluster, range(1, 21), "--numbered").returncode == 0

@@ -69,6 +69,13 @@ TEST(SilentFeed, MakesScreensStaleAndIsAnnouncedAsSkipped) {
   expect_recovery_and_promises(scenario);
 }
 
+TEST(Simulation, DoesNotSettleOnResultsFromBeforeTheLastFault) {
+  Scenario scenario(1, {.lines = {{.opens = World::kStart}}});
+  ASSERT_TRUE(scenario.settle(10s, 1s));
+  scenario.faults.inject(Fault::kPause, "producer-0", 1min);
+  EXPECT_FALSE(scenario.settle(10s, 1s));
+}
+
 TEST(Simulation, RepeatsFromItsSeed) {
   const auto trace = [] {
     Scenario scenario(7);

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <string>
 #include <vector>
@@ -26,15 +28,36 @@ struct Run {
   std::vector<wire::RefusedQuotes> refusals;
 };
 
+/// One run of a twin that loses quotes. Its own quote i + 1 is at places[i] in the Source.
+struct TwinRun {
+  std::string line;
+  bool is_slow = false;
+  std::vector<std::size_t> places;
+  std::uint64_t acked = 0;
+  UnixNanos acked_at;
+  std::vector<wire::RefusedQuotes> refusals;
+  std::string error;
+};
+
+enum class Loss : std::uint8_t { kNone, kNoticed, kUnnoticed };
+
 /// What reaches a line's producer from outside, whether or not the producer is running. Its runs
 /// resume from their cursors, so the log must hold the start of it with no gap and no repeat.
+/// That does not hold if it is lossy.
 struct Source {
   struct Arrival {
     UnixNanos at;
     SentQuote quote;
+    std::array<Loss, 2> losses{};  ///< On the way to the fast twin, and to the slow one.
   };
 
   std::vector<Arrival> arrivals;
+  bool is_lossy = false;
+  /// If not 0, each number is this much beyond the last, and the twins never both lose one
+  /// unawares. Every loss then leaves a gap that is unlike the source's own.
+  std::uint64_t stride = 0;
+  /// When the log first acknowledged one twin's new quotes while the other was running too.
+  UnixNanos paired_at = UnixNanos::max();
   /// How many of them the present log has acknowledged.
   std::size_t acked = 0;
 };
@@ -69,6 +92,7 @@ struct Stream {
 /// What clients did and saw in one simulation. The promises are judged on this alone.
 struct History {
   std::map<std::uint64_t, Run> runs;
+  std::deque<TwinRun> twin_runs;
   /// By line.
   std::map<std::string, Source> sources;
   std::map<std::uint64_t, Stream> written;

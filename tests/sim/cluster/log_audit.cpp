@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "sim/cluster/twin_audit.hpp"
 #include "wire/result.hpp"
 #include "wire/settings.hpp"
 
@@ -144,6 +145,10 @@ void LogAudit::check_runs(const History& history, Breaches& breaches) const {
 /// However many runs it took, a line's quotes are the start of its source.
 void LogAudit::check_sources(const History& history, Breaches& breaches) const {
   for (const auto& [line, source] : history.sources) {
+    if (source.is_lossy) {
+      audit_twins(history, line, log_, oracle_, breaches);
+      continue;
+    }
     std::size_t stored = 0;
     for (const Oracle::StoredQuote& each : oracle_.quotes()) {
       if (each.line != line) continue;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/quote.hpp"
 
@@ -70,6 +71,29 @@ class Exchange {
   std::vector<Listing> listings_;
 };
 
+void lose_packets(Random& random, Source& source) {
+  source.is_lossy = true;
+  // The checker knows a quote by its content, and coarse stamps now and then give two the same.
+  std::set<SentQuote> seen;
+  std::erase_if(source.arrivals, [&](const auto& each) { return !seen.insert(each.quote).second; });
+  const double rate = random.chance(0.5) ? 0.005 : 0.08;
+  const double noticed = 0.5 * static_cast<double>(random.below(3));
+  source.stride = std::array{0, 1, 1000}.at(random.below(3));
+  std::array<Loss, 2> packet{};
+  for (Source::Arrival& arrival : source.arrivals) {
+    if (random.chance(0.3)) {
+      std::ranges::generate(packet, [&] {
+        if (!random.chance(rate)) return Loss::kNone;
+        return random.chance(noticed) ? Loss::kNoticed : Loss::kUnnoticed;
+      });
+      if (source.stride != 0 && packet[0] == Loss::kUnnoticed && packet[1] == Loss::kUnnoticed) {
+        packet[1] = Loss::kNoticed;
+      }
+    }
+    arrival.losses = packet;
+  }
+}
+
 }  // namespace
 
 SentQuote draw_quote(Random& random, int instrument, std::string symbol, UnixNanos time) {
@@ -93,10 +117,12 @@ Source make_source(Random& random, const RoughLine& line, int number, int lines,
     for (SentQuote& quote : exchange.tick(start)) {
       in_order = std::max(in_order, to_time(quote.time_ns) + lag);
       const Duration extra = random.chance(0.1) ? up_to(random, line.disorder) : 0s;
+      quote.time_ns -= quote.time_ns % line.stamp.count();
       source.arrivals.push_back({in_order + extra, std::move(quote)});
     }
   }
   std::ranges::stable_sort(source.arrivals, {}, &Source::Arrival::at);
+  if (line.lossy_twins) lose_packets(random, source);
   return source;
 }
 

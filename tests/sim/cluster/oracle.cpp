@@ -94,7 +94,24 @@ Oracle::Oracle(const std::vector<wire::Record>& log) {
       quotes_.push_back(
           {{count(quote.time), symbol, quote.bid.nanos, quote.ask.nanos}, record.quotes().line()});
     }
+    const wire::TwinNumbers& twin = record.quotes().twin();
+    std::size_t place = quotes_.size() - batch.size();
+    std::uint64_t number = twin.first();
+    for (int i = 0; i < twin.stored().length_size(); ++i) {
+      number += twin.stored().skipped(i);
+      for (auto left = twin.stored().length(i); left > 0; --left) {
+        numbers_[quotes_[place++].quote] = number++;
+      }
+    }
   }
+}
+
+/// A tie goes to the later in the source: for twins the higher number, and else the later stored.
+bool Oracle::replaces(std::size_t place, const SentQuote& price) const {
+  const SentQuote& quote = quotes_[place].quote;
+  if (quote.time_ns != price.time_ns) return quote.time_ns > price.time_ns;
+  return !numbers_.contains(quote) || !numbers_.contains(price) ||
+         numbers_.at(quote) > numbers_.at(price);
 }
 
 void Oracle::seal(const wire::Step& step) {
@@ -121,7 +138,7 @@ void Oracle::seal(const wire::Step& step) {
     sealed.last_usable_version = version;
     SentQuote& price = prices_[quote.symbol];
     before.emplace(quote.symbol, price);
-    if (quote.time_ns >= price.time_ns) price = quote;
+    if (replaces(place, price)) price = quote;
     return true;
   });
   for (const auto& [symbol, old] : before) {
@@ -185,7 +202,7 @@ std::set<std::string> Oracle::unfaithful_lines(std::int64_t version, const wire:
       const SentQuote& quote = quotes_[place].quote;
       if (place >= sealed.stored || !is_usable(quote, sealed.settings)) continue;
       SentQuote& price = prices[std::max(oldest - 1, quote.time_ns / kSecond + 1)];
-      if (quote.time_ns >= price.time_ns) price = quote;
+      if (replaces(place, price)) price = quote;
     }
     for (std::int64_t at = oldest; at <= version; ++at) {
       prices.emplace(at, prices[at - 1]);

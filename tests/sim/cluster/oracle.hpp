@@ -66,12 +66,15 @@ class Oracle {
   Window window(const Sealed& sealed, const std::set<std::string>& symbols, const wire::View& view,
                 std::int64_t lag) const;
   void seal(const wire::Step& step);
+  bool replaces(std::size_t place, const SentQuote& price) const;
   bool is_after_hours(const Returns& returns);
   std::vector<std::int64_t> remember(std::int64_t version, const Sealed& sealed,
                                      bool after_hours) const;
   std::int64_t one_step(const std::string& symbol, std::int64_t version) const;
 
   std::vector<StoredQuote> quotes_;
+  /// Those of twins, by quote.
+  std::map<SentQuote, std::uint64_t> numbers_;
   /// Places in `quotes_`.
   std::vector<std::size_t> uncounted_;
   std::map<std::string, std::vector<std::size_t>> by_symbol_;

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "market/quote_codec.hpp"
 #include "sim/cluster/harness.hpp"
 #include "sim/cluster/promises.hpp"
 #include "sim/cluster/scenario.hpp"
@@ -9,6 +10,7 @@ namespace {
 
 using testing::Contains;
 using testing::EndsWith;
+using testing::HasSubstr;
 using testing::StartsWith;
 
 void replace_in(auto& streams, const std::string& text, const std::string& replacement) {
@@ -251,6 +253,106 @@ TEST_F(RoughSabotage, AForgottenCursor) {
   });
   scenario.faults.inject(Fault::kKill, "producer-0", 10ms);
   expect_breach("durable");
+}
+
+/// Lossy twins, of which the slow one is ten seconds behind. The fast one has been away for a
+/// while.
+class TwinSabotage : public Sabotage {
+ protected:
+  TwinSabotage()
+      : Sabotage({.lines = {{.opens = World::kStart,
+                             .lossy_twins = {{.lag = 10s, .catches_up = World::kStart + 1h}}}}}) {
+    scenario.history.sources.at("line-0").stride = 0;
+  }
+
+  void SetUp() override {
+    Sabotage::SetUp();
+    scenario.faults.inject(Fault::kKill, "producer-0", 2s);
+    scenario.world.run_for(3s);
+  }
+
+  std::vector<std::string> breaches() {
+    scenario.world.run_for(12s);
+    EXPECT_TRUE(scenario.read_back());
+    return find_breaches(scenario.history);
+  }
+};
+
+TEST_F(TwinSabotage, NoneBreaksNothing) { EXPECT_THAT(breaches(), testing::IsEmpty()); }
+
+TEST_F(TwinSabotage, AReceiptThatCoversAQuoteWhichWasPassedOver) {
+  const auto drop_first = [](wire::QuoteColumns& columns) {
+    if (columns.number_step_size() < 2) return;
+    std::vector<Quote> quotes;
+    from_columns(columns, kMaxSymbols, quotes);
+    wire::QuoteColumns rest = to_columns(std::span{quotes}.subspan(1));
+    rest.mutable_number_step()->Add(columns.number_step().begin() + 1, columns.number_step().end());
+    rest.set_number_step(0, columns.number_step(0) + columns.number_step(1));
+    columns = rest;
+  };
+  scenario.world.network().inspector = [=](const std::string& from, auto&, wire::Message& message) {
+    if (from == "producer-0-twin" && message.feed().batch().has_quotes()) {
+      drop_first(*message.mutable_feed()->mutable_batch()->mutable_quotes());
+    }
+    return true;
+  };
+  EXPECT_THAT(breaches(), Contains(HasSubstr("acknowledged but lost")));
+}
+
+TEST_F(TwinSabotage, ARefusalThatIsNotTold) {
+  scenario.world.network().inspector = [](const std::string& from, auto&, wire::Message& message) {
+    if (from == "producer-0" && message.feed().batch().has_quotes()) {
+      wire::QuoteColumns& quotes = *message.mutable_feed()->mutable_batch()->mutable_quotes();
+      quotes.set_time_delta(0, quotes.time_delta(0) + Duration{1h}.count());
+    }
+    if (message.feed().has_receipt()) message.mutable_feed()->mutable_receipt()->clear_refusals();
+    return true;
+  };
+  EXPECT_THAT(breaches(), Contains(HasSubstr("acknowledged but lost")));
+}
+
+TEST_F(TwinSabotage, NumbersThatAreForgottenAtRetirement) {
+  scenario.retire("line-0");
+  intercept([](const std::string& /*to*/, wire::Message& message) {
+    if (!message.feed().open().twin().empty()) {
+      message.mutable_feed()->mutable_open()->set_twin("forgotten");
+    }
+    return true;
+  });
+  EXPECT_THAT(breaches(), Contains(HasSubstr("stored twice")));
+}
+
+class UnawareTwinSabotage : public Sabotage {
+ protected:
+  /// The numbers have no gaps, and the fast twin loses one quote in fifty unawares.
+  UnawareTwinSabotage()
+      : Sabotage(
+            {.lines = {{.opens = World::kStart,
+                        .lossy_twins = {{.lag = 1200ms, .catches_up = World::kStart + 1h}}}}}) {
+    Source& source = scenario.history.sources.at("line-0");
+    source.stride = 1;
+    for (std::size_t place = 0; place < source.arrivals.size(); ++place) {
+      source.arrivals[place].losses = {place % 50 == 49 ? Loss::kUnnoticed : Loss::kNone};
+    }
+  }
+};
+
+TEST_F(UnawareTwinSabotage, NoneBreaksNothing) {
+  scenario.world.run_for(8s);
+  ASSERT_TRUE(scenario.read_back());
+  EXPECT_THAT(find_breaches(scenario.history), testing::IsEmpty());
+}
+
+TEST_F(UnawareTwinSabotage, AJudgeThatHidesADoubt) {
+  edit_results("gateway", [](wire::Result& result) { result.clear_missing_lines(); });
+  scenario.world.run_for(8s);
+  ASSERT_TRUE(scenario.read_back());
+  EXPECT_THAT(find_breaches(scenario.history), Contains(HasSubstr("lacks quote")));
+}
+
+TEST_F(TwinSabotage, AJudgeThatHidesAHole) {
+  edit_results("gateway", [](wire::Result& result) { result.clear_missing_lines(); });
+  EXPECT_THAT(breaches(), Contains(HasSubstr("lacks quote")));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "client/archive.hpp"
+#include "sim/cluster/lossy_twin.hpp"
 #include "sim/cluster/producer.hpp"
 #include "sim/cluster/promises.hpp"
 #include "sim/cluster/resuming_producer.hpp"
@@ -16,6 +17,7 @@ constexpr int kMaxLines = 3;
 
 std::string producer_host(int line) { return fmt::format("producer-{}", line); }
 std::string twin_host(int line) { return producer_host(line) + "-twin"; }
+bool is_twinned(const RoughLine& line) { return line.has_twins || line.lossy_twins; }
 
 /// A lone gateway whose checkpoint is newer than what is left of its log goes on from the
 /// checkpoint, and leaves the positions between blank. Their quotes still count, so the oracle gets
@@ -75,12 +77,16 @@ std::vector<std::string> Scenario::start_clients() {
     history.sources[name] =
         make_source(world.random(), rough, line, lines, World::kStart + kLongestRun - rough.lag);
     const auto produce_on = [&](Machine& host) {
-      host.boot([&, name](Env&) {
+      host.boot([&, name, is_second = &host != &machine](Env&) -> std::shared_ptr<void> {
+        if (rough.lossy_twins) {
+          return std::make_shared<LossyTwin>(world, host, cluster, history, name,
+                                             *rough.lossy_twins, is_second);
+        }
         return std::make_shared<ResumingProducer>(world, host, cluster, history, name, rough);
       });
     };
     produce_on(machine);
-    if (rough.has_twins) produce_on(world.machine(hosts.emplace_back(twin_host(line))));
+    if (is_twinned(rough)) produce_on(world.machine(hosts.emplace_back(twin_host(line))));
   }
   return hosts;
 }
@@ -88,8 +94,9 @@ std::vector<std::string> Scenario::start_clients() {
 void Scenario::stop_producers() {
   for (int line = 0; line < kMaxLines; ++line) world.machine(producer_host(line)).kill();
   for (int line = 0; line < std::ssize(plan.lines); ++line) {
-    if (plan.lines[line].has_twins) world.machine(twin_host(line)).kill();
+    if (is_twinned(plan.lines[line])) world.machine(twin_host(line)).kill();
   }
+  if (has_retired_) world.machine("retirer").kill();
 }
 
 void Scenario::add_screen(const std::string& host, const std::string& view, int links,
@@ -121,10 +128,24 @@ void Scenario::propose(const wire::Settings& settings) {
   });
 }
 
+void Scenario::retire(const std::string& line) {
+  has_retired_ = true;
+  world.machine("retirer").boot([this, line](Env& env) {
+    const FeedOptions options{.line = line, .history = true, .existing = true};
+    auto client =
+        std::make_shared<FeedClient>(env, deployment.cluster(), options, FeedClient::Handlers{});
+    client->end();
+    return client;
+  });
+}
+
 bool Scenario::settle(Duration limit, Duration lag) {
   const auto behind = std::chrono::ceil<std::chrono::seconds>(lag);
+  const Version began = now();
   for (const Duration end = world.elapsed() + limit; world.elapsed() < end;) {
     world.run_for(1s);
+    // Versions that were due before the call say nothing of the last fault.
+    if (now() - 3s <= began) continue;
     const bool ready = std::ranges::all_of(deployment.cluster().nodes, [&](const NodeSpec& spec) {
       return deployment.status(spec.name).ready();
     });
@@ -168,6 +189,10 @@ bool Scenario::read_back() {
   for (const NodeSpec& spec : deployment.cluster().nodes) world.machine(spec.name).kill();
   stop_producers();
   for (auto& [id, run] : history.runs) complete.runs[id].quotes = std::move(run.quotes);
+  for (std::size_t i = 0; TwinRun & run : history.twin_runs) {
+    if (i == complete.twin_runs.size()) complete.twin_runs.push_back({run.line, run.is_slow});
+    complete.twin_runs[i++].places = std::move(run.places);
+  }
   history = std::move(complete);
   return ok;
 }

@@ -44,8 +44,11 @@ class Scenario {
   /// Proposes the cluster file's settings with another threshold for the first view.
   void change_threshold(std::uint32_t threshold_e4);
 
-  /// Runs until every node is ready and every screen has had three versions in a row, each within
-  /// 200 ms of the `lag` that the lines excuse.
+  /// As `comove retire`. It keeps trying until it has succeeded, or the next call.
+  void retire(const std::string& line);
+
+  /// Runs until every node is ready and every screen has had three versions in a row that fall due
+  /// from now on, each within 200 ms of the `lag` that the lines excuse.
   bool settle(Duration limit, Duration lag = {});
 
   /// Keeps a copy of the log, for the checkers, and then kills every gateway and lets `damage` at
@@ -72,6 +75,8 @@ class Scenario {
   void stop_producers();
   /// Adds a copy of the log to `to`.
   bool copy_log(History& to);
+
+  bool has_retired_ = false;
 };
 
 }  // namespace comove::sim

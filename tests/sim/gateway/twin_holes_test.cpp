@@ -126,6 +126,54 @@ TEST_F(Holes, ATwinThatWasCutOffWhileItsLineLostItsPlaceGoesOn) {
   expect_all_acknowledged(cut_off);
 }
 
+TEST_F(Holes, ALineThatLosesItsPlaceAndReturnsUnderPushBackGoesOn) {
+  Twin& first = start("first", 0);
+  run_for(2s);
+  finish(first);
+  Producer& busy = rig.produce("busy", {.line = "busy"});
+  for (int i = 0; i < wire::kMaxLines - 2; ++i) {
+    Producer& other = rig.produce("other", {.line = std::to_string(i)});
+    other.client.heartbeat(rig.world.true_time());
+    other.end();
+    ASSERT_TRUE(rig.world.run_until([&] { return other.outcome == "ended"; }, 10s));
+  }
+  const auto delay_lanes = [&](Duration delay) {
+    for (const auto& [name, node] : rig.gateways) {
+      rig.world.machine(name).conditions.lane_delay = delay;
+    }
+  };
+  delay_lanes(2s);
+  for (int i = 0; i < 150'000; ++i) busy.send(rig.world.true_time(), fmt::format("{:064}", i));
+  run_for(50ms);
+  rig.produce("other", {.line = "new"}).quoting = false;
+  run_for(20ms);
+  Twin& second = start("second", 0);
+  run_for(20ms);
+  delay_lanes(0s);
+  run_for(10s);
+  EXPECT_EQ(second.outcome, "");
+  EXPECT_GT(second.client.acked(), 2000U);
+}
+
+TEST_F(Holes, ATwinOutlivesTheAnswerToAnOpenLineThatReceiptsHaveOvertaken) {
+  Twin& twin = start("twin", 0);
+  run_for(2s);
+  // As when a follower has announced the leader twice, and the second OpenLine was held up.
+  std::optional<std::uint64_t> earlier;
+  int seen = 0;
+  rig.world.network().inspector = [&](const std::string& from, auto&, wire::Message& message) {
+    if (from != rig.leader() || !message.feed().has_receipt()) return true;
+    wire::Receipt& receipt = *message.mutable_feed()->mutable_receipt();
+    if (!earlier) earlier = receipt.through();
+    if (++seen == 20) receipt.set_through(*earlier);
+    return true;
+  };
+  run_for(1s);
+  rig.world.network().inspector = {};
+  EXPECT_GT(seen, 20);
+  finish(twin);
+}
+
 TEST_P(Holes, AnotherSourceUnderTheSameNumbersIsNotTakenForCopiesByALaterLeader) {
   Twin& first = start("first", 0);
   run_for(3s);
