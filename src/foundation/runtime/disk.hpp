@@ -21,6 +21,8 @@ class File {
   virtual void truncate(std::uint64_t bytes) = 0;
   /// After a failed sync the unsynced data may be gone even though a later sync succeeds.
   virtual void sync() = 0;
+  /// False once the name by which it was opened is gone, or is another file's.
+  virtual bool is_in_place() = 0;
 };
 
 /// One flat folder. Calls block and throw as File's do, and different lanes may make them at once.

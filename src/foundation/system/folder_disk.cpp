@@ -81,6 +81,13 @@ class PosixFile final : public File {
     checked("sync", path_, [&] { return ::fdatasync(fd_); });
   }
 
+  bool is_in_place() override {
+    const struct stat own = status();
+    struct stat named {};
+    return ::stat(path_.c_str(), &named) == 0 && named.st_dev == own.st_dev &&
+           named.st_ino == own.st_ino;
+  }
+
  private:
   struct stat status() const {
     struct stat found {};
@@ -178,7 +185,10 @@ std::unique_ptr<Disk> open_folder(const fs::path& folder) {
   create_durably(path);
   auto disk = std::make_unique<FolderDisk>(path);
   // A killed process, or a copy from a backup, leaves data that reads back but is not yet durable.
-  for (const std::string& name : disk->list()) PosixFile(path / name, O_RDONLY).sync();
+  for (const std::string& name : disk->list()) {
+    // Nothing can rest on a file that we may not read.
+    if (::access((path / name).c_str(), R_OK) == 0) PosixFile(path / name, O_RDONLY).sync();
+  }
   disk->sync_names();
   return disk;
 }

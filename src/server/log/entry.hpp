@@ -40,6 +40,16 @@ inline void to_wire(Position from, wire::LogPosition* to) {
   to->set_index(from.index);
 }
 
+/// A barrier in the place of a lost entry, instead of which the checkpoint at that index is needed.
+inline Entry make_loss(Position at, Index checkpoint) {
+  wire::LogEntry barrier;
+  barrier.set_index(at.index);
+  barrier.set_term(at.term);
+  barrier.set_barrier(true);
+  barrier.set_key(static_cast<std::int64_t>(checkpoint));
+  return share(std::move(barrier));
+}
+
 /// What an entry counts for against a byte bound: roughly its size in memory.
 inline std::size_t weight(const wire::LogEntry& entry) { return entry.payload().size() + 160; }
 
@@ -55,8 +65,10 @@ struct Selection {
   /// Which entries are wanted if no stream is given.
   enum class Kind {
     kAll,
-    kPayloads,           ///< No barriers.
-    kPayloadsAndLosses,  ///< Of the barriers, only those that replace lost entries.
+    kPayloads,  ///< No barriers.
+    /// Of the barriers, only those that replace lost entries. This also draws on the Shelf, with
+    /// one such barrier for each gap.
+    kPayloadsAndLosses,
     kMarked,
   } kind = Kind::kAll;
 

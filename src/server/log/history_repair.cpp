@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kCheckPeriod = 100ms;
 constexpr Duration kAnswerWait = 1s;
 constexpr Duration kPassRest = 5s;
+constexpr Duration kRetryDelay = 1s;
 
 }  // namespace
 
@@ -39,7 +40,9 @@ void HistoryRepairer::receive(std::size_t peer, const wire::LogHistoryFetch& fet
     fetched.set_is_whole(is_whole && store_.archive().damaged().empty());
     peers_.send(peer, std::move(message));
   };
-  if (fetch.only_thinned() && fetch.first() > store_.base().index) {
+  // Nobody can copy a segment whole whose damage lasts.
+  if (fetch.only_thinned() && fetch.first() > store_.base().index &&
+      store_.archive().unrepaired().empty()) {
     return reply({.next = fetch.first()});
   }
   reader_.read_marked_part(fetch.first(), fetch.last(), reply);
@@ -71,6 +74,9 @@ std::vector<Range> HistoryRepairer::missing() const {
   std::vector<Range> ranges;
   if (config_.retention.thins() || config_.retention.keeps_all()) {
     ranges.push_back({history.dropped() + 1, store_.first_marked() - 1});
+  } else if (const Shelf::Stock& shelved = store_.shelf().segments(); !shelved.empty()) {
+    ranges.push_back(
+        {std::max(history.dropped() + 1, shelved.front().first()), store_.first_marked() - 1});
   }
   ranges.insert(ranges.end(), history.holes().begin(), history.holes().end());
   if (!history.empty()) ranges.push_back({history.extent().last + 1, store_.base().index});
@@ -79,7 +85,7 @@ std::vector<Range> HistoryRepairer::missing() const {
 }
 
 bool HistoryRepairer::is_copying() const {
-  return !peers_.ranks().empty() &&
+  return (!peers_.ranks().empty() || !store_.shelf().segments().empty()) &&
          std::ranges::any_of(missing(), [this](Range range) { return !in_vain_.contains(range); });
 }
 
@@ -90,7 +96,7 @@ std::size_t HistoryRepairer::count_damage() const {
 }
 
 void HistoryRepairer::check() {
-  if (!job_) start_next();
+  if (!job_ && env_.now() >= retry_at_) start_next();
 }
 
 void HistoryRepairer::start_next() {
@@ -120,7 +126,10 @@ void HistoryRepairer::read_own() {
     job_->is_refused.reset();
     job_->peers.clear();
     for (const std::size_t peer : peers_.ranks()) {
-      if (!peers_.is_open(peer)) continue;
+      if (!peers_.is_open(peer)) {
+        if (store_.members().votes(peer)) job_->is_refused = false;
+        continue;
+      }
       peer == last_helper_ ? job_->peers.push_front(peer) : job_->peers.push_back(peer);
     }
     ask();
@@ -140,8 +149,8 @@ void HistoryRepairer::ask() {
   wire::LogHistoryFetch& fetch = *message.mutable_history_fetch();
   fetch.set_first(job_->draft->range.last + 1);
   fetch.set_last(wanted.last);
-  // A replica that does not thin fetches whole segments where a peer has them.
-  fetch.set_only_thinned(!config_.retention.thins() && is_before_oldest(wanted));
+  // A replica that keeps everything fetches whole segments where a peer has them.
+  fetch.set_only_thinned(config_.retention.keeps_all() && is_before_oldest(wanted));
   peers_.send(job_->peers.front(), std::move(message));
   answer_timeout_ = env_.after(kAnswerWait, [this] {
     job_->is_refused = false;
@@ -170,7 +179,9 @@ void HistoryRepairer::store_draft() {
     const Range range = job_->draft->range;
     if (!error.empty()) {
       spdlog::warn("log: cannot store {} yet: {}", history_name(range), error);
-      return give_up(job_->wanted.last + 1, true);
+      job_.reset();
+      retry_at_ = env_.now() + kRetryDelay;
+      return;
     }
     if (job_->repairs) {
       spdlog::info("log: repaired {}", history_name(range));

@@ -42,8 +42,8 @@ class HistoryRepairer {
     std::deque<std::size_t> peers;
     /// The earliest later entry that a peer has offered instead.
     std::optional<Index> offer;
-    /// Set by a refusal. Cleared for good by a peer's silence, or if one has whole segments, which
-    /// the Repairer is fetching.
+    /// Set by a refusal. Cleared for good by a voter that is silent or cannot be asked, or if a
+    /// peer has whole segments, which the Repairer is fetching.
     std::optional<bool> is_refused;
   };
 
@@ -71,6 +71,8 @@ class HistoryRepairer {
   /// The ranges whose last try brought nothing. They are tried again only from time to time.
   std::set<Range> in_vain_;
   Instant next_pass_{};
+  /// After this replica's own disk has failed.
+  Instant retry_at_{};
   std::optional<std::size_t> last_helper_;
   std::set<std::size_t> serving_;
   Handle answer_timeout_;

@@ -8,8 +8,6 @@
 namespace comove::log {
 namespace {
 
-constexpr int kScrubReadsPerSecond = 10;
-constexpr Duration kScrubRest = 5s;
 constexpr Duration kRepairPeriod = 100ms;
 constexpr Duration kStartAskPeriod = 1s;
 constexpr std::size_t kCopyBytes = 4 << 20;
@@ -22,51 +20,6 @@ constexpr Duration kMaxRetryDelay = 10min;
 constexpr const char* kDraftName = "repair.new";
 
 }  // namespace
-
-Scrubber::Scrubber(Env& env, const Config& config, Store& store)
-    : env_(env),
-      config_(config),
-      store_(store),
-      small_files_timer_(env.every(kScrubRest, [this] { store_.scrub_small_files(); })) {
-  rest(1s);
-  rest_from_history(1s);
-}
-
-std::size_t Scrubber::bytes_per_read() const {
-  return config_.scrub_bytes_per_s / kScrubReadsPerSecond + 1;
-}
-
-void Scrubber::read_next() {
-  Archive& archive = store_.archive();
-  next_ = std::max(next_, archive.base().index + 1);
-  if (next_ > archive.last().index) {
-    next_ = 0;
-    return rest(kScrubRest);
-  }
-  const Index last = archive.find(next_)->last();
-  archive.read({next_, last, bytes_per_read()}, [this, last](const SegmentRead& read) {
-    next_ = read.damaged ? last + 1 : read.next;
-    rest(Duration(1s) / kScrubReadsPerSecond);
-  });
-}
-
-void Scrubber::read_next_history() {
-  History& history = store_.history();
-  const std::optional<Index> first = history.next_sound(std::exchange(next_in_history_, 0));
-  if (!first) return rest_from_history(kScrubRest);
-  history.read({*first, history.extent().last, bytes_per_read()}, [this](const SegmentRead& read) {
-    next_in_history_ = read.next;
-    rest_from_history(Duration(1s) / kScrubReadsPerSecond);
-  });
-}
-
-void Scrubber::rest_from_history(Duration delay) {
-  history_timer_ = env_.after(delay, [this] { read_next_history(); });
-}
-
-void Scrubber::rest(Duration delay) {
-  timer_ = env_.after(delay, [this] { read_next(); });
-}
 
 struct Repairer::Draft {
   SegmentName name;
@@ -176,10 +129,10 @@ void Repairer::receive(wire::LogFetched& fetched) {
 }
 
 void Repairer::check() {
-  std::erase_if(unrepaired_,
-                [&](Index last) { return !store_.archive().damaged().contains(last); });
   if (needs_peer_ && (peers_.ranks().empty() || ++misses_ > kMaxMisses)) {
-    if (!draft_->extends && !peers_.ranks().empty()) unrepaired_.insert(draft_->name.last->index);
+    if (!draft_->extends && !peers_.ranks().empty()) {
+      store_.archive().note_unrepaired(draft_->name.last->index);
+    }
     give_up();
   }
   if (needs_peer_) {
@@ -237,7 +190,7 @@ void Repairer::write(Entries entries) {
   }
   draft_->next += entries.size();
   auto work = [draft = draft_, &folder = store_.folder(), entries = std::move(entries),
-               now = env_.wall_clock(),
+               now = store_.clock().stamp(),
                reserve = config_.reserve_bytes] { draft->add(folder, entries, now, reserve); };
   attempt(store_.archive().upkeep_lane(), std::move(work), [this](const std::string& error) {
     if (error.empty() && draft_->next <= draft_->name.last->index) {

@@ -3,37 +3,12 @@
 #include <cstddef>
 #include <map>
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "log/peers.hpp"
 #include "log/storage/reader.hpp"
 
 namespace comove::log {
-
-/// Re-reads the stored files, slowly and for ever, so that damage is found while the other replicas
-/// still have good copies.
-class Scrubber {
- public:
-  Scrubber(Env& env, const Config& config, Store& store);
-
- private:
-  /// Segments and history files are read apart, so that a long history does not hold up the rest.
-  void read_next();
-  void read_next_history();
-  void rest(Duration delay);
-  void rest_from_history(Duration delay);
-  std::size_t bytes_per_read() const;
-
-  Env& env_;
-  const Config& config_;
-  Store& store_;
-  Index next_ = 0;
-  Index next_in_history_ = 0;
-  Handle timer_;
-  Handle history_timer_;
-  Handle small_files_timer_;
-};
 
 /// Rewrites damaged segments, one at a time. It takes each entry from this replica if that copy is
 /// sound and otherwise from a peer, so a segment is whole again if each entry survives somewhere.
@@ -50,9 +25,6 @@ class Repairer {
   void send_start(std::size_t peer, Index index);
   /// A peer has the entries from `start` to our oldest.
   void extend(Position start);
-
-  /// Whether a segment is damaged, and the peers have been asked for its entries in vain.
-  bool has_lasting_damage() const { return !unrepaired_.empty(); }
 
  private:
   struct Draft;
@@ -79,8 +51,6 @@ class Repairer {
   Index last_tried_ = 0;
   /// Until when a failed repair is not tried again, by the last index of its segment.
   std::map<Index, Instant> postponed_;
-  /// The last indexes of the damaged segments for which no peer had an entry.
-  std::set<Index> unrepaired_;
   Instant next_start_ask_{};
   Handle read_;
   std::vector<Handle> serving_;

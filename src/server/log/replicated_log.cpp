@@ -8,9 +8,11 @@
 #include "base/error.hpp"
 #include "log/applier.hpp"
 #include "log/history_repair.hpp"
+#include "log/raft/holdings.hpp"
 #include "log/raft/member.hpp"
 #include "log/repair.hpp"
 #include "log/retainer.hpp"
+#include "log/scrubber.hpp"
 
 namespace comove::log {
 namespace {
@@ -30,7 +32,7 @@ class Log final : public ReplicatedLog {
         store_(env, config_, [this] { flushed(); }),
         reader_(env, store_),
         peers_(env, config_, store_.members(), peer_handlers()),
-        member_(env, config_, store_, reader_, peers_),
+        member_(env, config_, store_, reader_, peers_, [this] { return holdings(); }),
         applier_(store_, reader_, listener, [this] { wake(); }),
         scrubber_(env, config_, store_),
         repairer_(env, config_, store_, reader_, peers_),
@@ -66,7 +68,7 @@ class Log final : public ReplicatedLog {
 
   std::size_t pending_bytes() const override { return pending_bytes_; }
 
-  void save_checkpoint(Index index, std::string state, std::optional<Mark> keep_from) override {
+  void save_checkpoint(Index index, std::string state, std::vector<Mark> keep_from) override {
     invariant(index <= applier_.applied(), "a checkpoint is of applied entries");
     invariant(state.size() <= kMaxCheckpointBytes, "a checkpoint is within its bound");
     wire::LogCheckpoint checkpoint;
@@ -75,9 +77,7 @@ class Log final : public ReplicatedLog {
       checkpoint.set_term(store_.position(index).term);
     }
     checkpoint.set_state(std::move(state));
-    const wire::LogCheckpoint& last = *store_.checkpoints().latest();
-    checkpoint.set_keep_stream(keep_from ? keep_from->stream : last.keep_stream());
-    checkpoint.set_keep_key(keep_from ? keep_from->key : last.keep_key());
+    keep_marks(checkpoint, std::move(keep_from), *store_.checkpoints().latest());
     store_.checkpoints().save(std::move(checkpoint));
   }
 
@@ -139,29 +139,31 @@ class Log final : public ReplicatedLog {
   void stand_in(const wire::Roster& roster) override { learn(roster); }
 
   Status status() const override {
-    return {
-        .awaits_founding = store_.members().seats() == 1 && !store_.members().holds_log(),
-        .alone = store_.members().has_run_alone(),
-        .seated = store_.members().is_seated(),
-        .roster_is_durable = store_.members().agreed() && store_.has_stored_members(),
-        .votes = store_.members().votes(config_.rank),
-        .gated = !member_.has_rejoined(),
-        .catching_up = catching_up_,
-        .leading = told_reign_.has_value(),
-        .leader = member_.leader(),
-        .term = store_.vote().term,
-        .first = store_.base().index + 1,
-        .first_marked = store_.first_marked(),
-        .whole = store_.base() == kOrigin,
-        .all_marks = store_.first_marked() == kOrigin.index + 1,
-        .copying_history = history_repairer_.is_copying(),
-        .applied = applier_.applied(),
-        .committed = std::max(store_.committed(), member_.known_committed().value_or(0)),
-        .disk_bytes = store_.disk_bytes(),
-        .history_bytes = store_.history().bytes(),
-        .damaged_segments = store_.archive().damaged().size() + history_repairer_.count_damage(),
-        .disk_error = member_.disk_error(),
-        .dispute = peers_.dispute()};
+    return {.awaits_founding = store_.members().seats() == 1 && !store_.members().holds_log(),
+            .alone = store_.members().has_run_alone(),
+            .seated = store_.members().is_seated(),
+            .roster_is_durable = store_.members().agreed() && store_.has_stored_members(),
+            .votes = store_.members().votes(config_.rank),
+            .gated = !member_.has_rejoined(),
+            .catching_up = catching_up_,
+            .leading = told_reign_.has_value(),
+            .leader = member_.leader(),
+            .term = store_.vote().term,
+            .first = store_.base().index + 1,
+            .first_kept = store_.first_kept(),
+            .first_marked = store_.first_marked(),
+            .whole = store_.base() == kOrigin,
+            .keeps_oldest = store_.first_kept() == kOrigin.index + 1,
+            .all_marks = store_.first_marked() == kOrigin.index + 1,
+            .copying_history = history_repairer_.is_copying(),
+            .applied = applier_.applied(),
+            .committed = std::max(store_.committed(), member_.known_committed().value_or(0)),
+            .disk_bytes = store_.disk_bytes(),
+            .history_bytes = store_.history().bytes(),
+            .is_blocked = applier_.is_blocked(),
+            .damaged_segments = count_damage(),
+            .disk_error = member_.disk_error(),
+            .dispute = peers_.dispute()};
   }
 
  private:
@@ -177,6 +179,18 @@ class Log final : public ReplicatedLog {
     Index committed = 0;
     std::function<void(bool)> callback;
   };
+
+  std::size_t count_damage() const {
+    return store_.archive().damaged().size() + history_repairer_.count_damage();
+  }
+
+  wire::LogHoldings holdings() const {
+    wire::LogHoldings held = describe_holdings(store_, config_.retention);
+    held.set_is_copying(history_repairer_.is_copying());
+    held.set_is_damaged(!store_.archive().damaged().empty() || !store_.history().damaged().empty());
+    held.set_is_checked(scrubber_.has_checked());
+    return held;
+  }
 
   Peers::Handlers peer_handlers() {
     return {.on_message = [this](std::size_t peer, auto& message) { receive(peer, message); },
@@ -203,6 +217,7 @@ class Log final : public ReplicatedLog {
 
   void receive(std::size_t peer, wire::LogMessage& message) {
     wake();
+    if (message.poll().check_files()) scrubber_.hurry();
     if (message.has_fetch()) {
       repairer_.receive(peer, message.fetch());
     } else if (message.has_fetched()) {
@@ -232,9 +247,10 @@ class Log final : public ReplicatedLog {
   }
 
   void tick() {
-    // A leader cannot refill a follower past a damaged entry. If the other replicas have thinned
-    // that entry away, it stays damaged, so one of them had better lead.
-    const bool can_ship = config_.retention.keeps_all() || !repairer_.has_lasting_damage();
+    // A leader refills a follower only from beyond a damaged entry. If the other replicas have
+    // thinned that entry away, it stays damaged, so one of them had better lead.
+    const bool can_ship = config_.retention.keeps_all() || store_.archive().unrepaired().empty();
+    if (member_.wants_check()) scrubber_.hurry();
     member_.tick(can_ship && !applier_.is_blocked() && lag() <= kMaxLagEntries);
     applier_.retry();
     turn();

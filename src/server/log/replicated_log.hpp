@@ -87,6 +87,8 @@ struct Config {
   /// leaders are not replaced in haste more often than this.
   Duration trial = 2s;
   Retention retention;
+  /// The cluster's time, if it is known, by which files age. Without this the machine's is used.
+  std::function<std::optional<UnixNanos>()> cluster_time;
   /// A segment is closed once it passes this size or this age.
   std::uint64_t segment_bytes = 64 << 20;
   Duration segment_age = 10min;
@@ -121,16 +123,20 @@ struct Status {
   bool leading = false;
   std::optional<std::size_t> leader;  ///< Its rank.
   std::uint64_t term = 0;
-  Index first = 0;         ///< Before this, at most the marked entries are retained.
-  Index first_marked = 0;  ///< Nothing before this is retained.
-  bool whole = true;       ///< Nothing came before `first`.
-  bool all_marks = true;   ///< Nothing came before `first_marked`.
+  Index first = 0;           ///< Every entry from here on is retained.
+  Index first_kept = 0;      ///< Before this, at most the marked ones. Gaps may follow, to `first`.
+  Index first_marked = 0;    ///< Nothing before this is retained.
+  bool whole = true;         ///< Nothing came before `first`.
+  bool keeps_oldest = true;  ///< Nothing came before `first_kept`.
+  bool all_marks = true;     ///< Nothing came before `first_marked`.
   /// Marked entries from before `first` are being fetched from other replicas.
   bool copying_history = false;
   Index applied = 0;
   Index committed = 0;
   std::uint64_t disk_bytes = 0;
   std::uint64_t history_bytes = 0;  ///< The part of that which is in history files.
+  /// It lacks a checkpoint, or an entry after its own, and can apply nothing until it has one.
+  bool is_blocked = false;
   /// Segments and history files known to be damaged and not yet repaired.
   std::size_t damaged_segments = 0;
   /// If not empty, why this replica, or a majority, cannot store entries. Fit for a user.
@@ -189,11 +195,12 @@ class ReplicatedLog {
 
   /// Stores, in the background, the listener's state after applying `index`. Every replica saves
   /// its own. A restart replays from the latest, so save one every few seconds. Retention keeps
-  /// the entries of `keep_from`'s stream from its key on; without one, the last such mark stays.
+  /// the entries of each `keep_from`'s stream from its key on. Another stream's last mark stays.
   virtual void save_checkpoint(Index index, std::string checkpoint,
-                               std::optional<Mark> keep_from = {}) = 0;
+                               std::vector<Mark> keep_from = {}) = 0;
 
-  /// Whether a read gives a Record for each lost entry.
+  /// Whether a read gives a Record for each lost entry. If so it starts at Status::first_kept, and
+  /// gives one for each gap before Status::first.
   enum class Losses { kSkip, kReport };
 
   /// The applied entries in [first, last] from Status::first on, stopping once past `max_bytes`.

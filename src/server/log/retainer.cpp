@@ -17,42 +17,75 @@ constexpr int kMaxSkips = 16;
 
 }  // namespace
 
+template <typename Oldest>
+bool Retainer::is_past(const Retention::Bound& bound, std::uint64_t bytes, Oldest oldest) const {
+  if (bound.max_bytes > 0 && bytes > bound.max_bytes) return true;
+  const auto now = bound.max_age > Duration{} ? store_.clock().earliest() : std::nullopt;
+  return now && oldest(*now).value_or(*now) + bound.max_age < *now;
+}
+
 void Retainer::poll() {
   const Archive& archive = store_.archive();
   if (draft_ || store_.is_resetting() || store_.is_retention_paused() || archive.is_removing() ||
-      store_.history().is_busy()) {
+      store_.history().is_busy() || store_.shelf().is_removing() || clear_shelf()) {
     return;
   }
   // Thinning comes first, as it may make room without deleting any history.
   if (is_past(retention_.unmarked, store_.disk_bytes() - store_.history().bytes(),
-              archive.oldest_sealed_at()) &&
+              [&](UnixNanos now) { return archive.oldest_sealed_at(now); }) &&
       env_.now() >= retry_at_ && can_spare_oldest_segment()) {
     return thin_oldest();
   }
   delete_oldest();
 }
 
-bool Retainer::can_spare_oldest_segment() const {
-  const SealedSegment* oldest = store_.archive().find(store_.base().index + 1);
-  if (oldest == nullptr || oldest->last() > store_.checkpoints().stored()) return false;
-  const wire::LogCheckpoint& checkpoint = *store_.checkpoints().latest();
-  const Selection kept{.stream = checkpoint.keep_stream(),
-                       .first_key = checkpoint.keep_key(),
-                       .last_key = std::numeric_limits<std::int64_t>::max()};
-  return kept.stream.empty() || store_.archive().keys().seek(kept) != oldest->first();
+bool Retainer::clear_shelf() {
+  Shelf& shelf = store_.shelf();
+  if (shelf.segments().empty()) return false;
+  const Archive& archive = store_.archive();
+  if (const SealedSegment& newest = shelf.segments().back();
+      archive.base().index < newest.first() && newest.last() <= archive.last().index &&
+      archive.damaged().empty()) {
+    shelf.drop(newest.last());
+    return true;
+  }
+  // The HistoryRepairer takes its marked entries, so that thinning it is only dropping it.
+  const SealedSegment& oldest = shelf.segments().front();
+  const History& history = store_.history();
+  const auto age = [&](UnixNanos now) {
+    return oldest.sealed_at().value_or(now) < now ? oldest.sealed_at()
+                                                  : archive.oldest_sealed_at(now);
+  };
+  const bool comes_first = history.empty() || oldest.first() <= history.extent().first;
+  const bool is_deleted = comes_first && is_past(retention_.all, store_.disk_bytes(), age);
+  if (!is_deleted &&
+      !(is_past(retention_.unmarked, store_.disk_bytes() - history.bytes(), age) &&
+        history.holds({std::max(oldest.first(), history.dropped() + 1), oldest.last()}))) {
+    return false;
+  }
+  if (is_deleted && history.empty()) store_.history().note_dropped(oldest.last());
+  shelf.drop(oldest.last());
+  return true;
 }
 
-bool Retainer::is_past(const Retention::Bound& bound, std::uint64_t bytes,
-                       std::optional<UnixNanos> oldest) const {
-  return (bound.max_bytes > 0 && bytes > bound.max_bytes) ||
-         (bound.max_age > Duration{} && oldest && *oldest + bound.max_age < env_.wall_clock());
+bool Retainer::can_spare_oldest_segment() const {
+  const SealedSegment* oldest = store_.archive().find(store_.base().index + 1);
+  if (oldest == nullptr || oldest->last() > store_.twice_covered()) return false;
+  return std::ranges::none_of(kept_marks(*store_.checkpoints().latest()), [&](const Mark& mark) {
+    const Selection kept{.stream = mark.stream,
+                         .first_key = mark.key,
+                         .last_key = std::numeric_limits<std::int64_t>::max()};
+    return store_.archive().keys().seek(kept) == oldest->first();
+  });
 }
 
 void Retainer::delete_oldest() {
   History& history = store_.history();
   Archive& archive = store_.archive();
-  std::optional<UnixNanos> oldest = history.oldest_sealed_at();
-  if (!oldest) oldest = archive.oldest_sealed_at();
+  const auto oldest = [&](UnixNanos now) {
+    const std::optional<UnixNanos> thinned = history.oldest_sealed_at(now);
+    return thinned ? thinned : archive.oldest_sealed_at(now);
+  };
   if (!is_past(retention_.all, store_.disk_bytes(), oldest)) return;
   if (!history.empty()) return history.drop_oldest();
   if (!can_spare_oldest_segment()) return;
@@ -88,7 +121,8 @@ void Retainer::take(SegmentRead read) {
   }
   skips_ = 0;
   unreadable_since_.reset();
-  const UnixNanos sealed = store_.archive().sealed_at(segment_.last()).value_or(env_.wall_clock());
+  const UnixNanos sealed =
+      store_.archive().sealed_at(segment_.last()).value_or(store_.clock().stamp());
   store_.history().add(draft_, std::move(read), sealed, [this] {
     draft_->range.last < segment_.last() ? read_more() : store_draft();
   });

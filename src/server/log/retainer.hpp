@@ -23,8 +23,11 @@ class Retainer {
  private:
   /// Whether the oldest segment can go without harm to a restart or to what the checkpoint keeps.
   bool can_spare_oldest_segment() const;
-  bool is_past(const Retention::Bound& bound, std::uint64_t bytes,
-               std::optional<UnixNanos> oldest) const;
+  /// `oldest` gives the age of the oldest file that is from before the time that it is passed.
+  template <typename Oldest>
+  bool is_past(const Retention::Bound& bound, std::uint64_t bytes, Oldest oldest) const;
+  /// Drops a shelved segment that is no longer needed, if there is one.
+  bool clear_shelf();
   void delete_oldest();
   void thin_oldest();
   void read_more();

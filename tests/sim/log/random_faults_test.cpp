@@ -44,7 +44,10 @@ class Vandal {
         thins_(thins),
         world_(cluster.world()),
         random_(world_.random()),
-        rotting_(random_.below(cluster.size())) {}
+        rotting_(random_.below(cluster.size())) {
+    if (thins) steward.can_spare = [this](std::size_t rank) { return others_have_history(rank); };
+  }
+  ~Vandal() { steward_.can_spare = nullptr; }
 
   void run(Duration duration) {
     auto& conditions = cluster_.network().conditions;
@@ -168,14 +171,11 @@ class Vandal {
   }
 
   bool others_have_history(std::size_t rank) {
-    for (std::size_t other = 0; other < cluster_.size(); ++other) {
+    return std::ranges::all_of(cluster_.members(), [&](std::size_t other) {
       const Status status = cluster_.status(other);
-      if (other != rank && (status.gated || !status.all_marks || status.copying_history ||
-                            status.damaged_segments > 0)) {
-        return false;
-      }
-    }
-    return true;
+      return other == rank || (!status.gated && status.all_marks && !status.copying_history &&
+                               status.damaged_segments == 0);
+    });
   }
 
   /// Only entries that every replica has, or the rest of the faults could take the last good copy.
@@ -224,20 +224,43 @@ std::string describe(LogCluster& cluster) {
 struct Variant {
   bool thins = false;
   bool changes_members = false;
+  /// Replica 0 keeps every entry.
+  bool has_keeper = false;
+  /// There is a limit of three days, and the machines' clocks jump by a year, but not the
+  /// cluster's.
+  bool clocks_jump = false;
   Duration trial = Config{}.trial;
   std::uint64_t seeds = 40;
 };
 
+void jump_clocks(LogCluster& cluster) {
+  sim::World& world = cluster.world();
+  world.after(world.between(0s, 1s), [&cluster, &random = world.random()] {
+    cluster.machine(random.below(cluster.size())).conditions.clock_error =
+        one_of(random, {-365, 0, 0, 365}) * 24h;
+    jump_clocks(cluster);
+  });
+}
+
 void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
   const bool thins = variant.thins;
   SCOPED_TRACE(fmt::format("COMOVE_SEEDS={}", seed));
-  LogCluster cluster(seed, replicas, draw_config(seed), [=](Config& config) {
+  LogCluster cluster(seed, replicas, draw_config(seed), [&](Config& config) {
     config.trial = variant.trial;
     if (thins) draw_thinning(seed, config);
+    // The replica with the loosest limit could not be replaced.
+    if (thins && variant.changes_members) config.retention.unmarked.max_bytes = 10 << 10;
+    if (variant.clocks_jump) {
+      config.retention.all.max_age = 72h;
+      config.cluster_time = [&cluster] { return cluster.world().true_time(); };
+    }
+    if (variant.has_keeper && config.rank == 0) config.retention = {};
   });
+  if (variant.clocks_jump) jump_clocks(cluster);
   cluster.audit_share = 0.05;
   cluster.load_period = one_of<Duration>(cluster.world().random(), {3ms, 10ms, 100ms});
   Steward steward(cluster);
+  steward.allows_rot_during_changes = thins;
   if (variant.changes_members) steward.start();
   Vandal(cluster, steward, thins).run(15s);
   ASSERT_EQ(cluster.violation(), "");
@@ -286,6 +309,14 @@ TEST_P(RandomFaults, LoseNothingInHurriedElections) { run_seeds(GetParam(), {.tr
 /// The steward lingers over some changes, so it takes more seeds to see about 500 of them.
 TEST_P(RandomFaults, LoseNothingWhileMembersChange) {
   run_seeds(GetParam(), {.changes_members = true, .seeds = 70});
+}
+
+TEST_P(RandomFaults, LoseNoHistoryWhileMembersChange) {
+  run_seeds(GetParam(), {.thins = true, .changes_members = true, .seeds = 20});
+}
+
+TEST_P(RandomFaults, LoseNoHistoryUnderUnlikeLimitsAndWrongClocks) {
+  run_seeds(GetParam(), {.thins = true, .has_keeper = true, .clocks_jump = true, .seeds = 20});
 }
 
 TEST(RandomFaultsSabotage, FindEntriesWithoutAMajorityIfEachReplicaObeysItsFile) {

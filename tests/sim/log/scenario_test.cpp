@@ -396,6 +396,7 @@ TEST_F(Scenario, TheLongestLogCanLeadWithoutItsCheckpoint) {
   run_for(100ms);
   sim::DiskImage image = cluster->disk(leader).durable_image();
   image.erase("checkpoint");
+  image.erase("checkpoint-spare");
   cluster->replace_disk(leader, image);
   cluster->tamper = nullptr;
   for (std::size_t rank = 0; rank < 3; ++rank) cluster->machine(rank).reboot();

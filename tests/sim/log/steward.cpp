@@ -61,6 +61,7 @@ void Steward::begin_replacement() {
   const std::size_t leaver = members[seat];
   const bool is_gone = random_.chance(0.25);
   if (is_gone ? !can_lose(leaver) : count_damaged() > tolerance(true)) return;
+  if (is_gone && can_spare && !can_spare(leaver)) return;
   leaver_ = leaver;
   for (const std::size_t rank : machines()) {
     if (cluster_.seat_of(rank) != seat || rank == leaver) continue;

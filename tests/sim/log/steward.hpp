@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <optional>
 #include <set>
 #include <vector>
@@ -32,8 +33,12 @@ class Steward {
 
   /// A replacement gives up one copy of the old entries, as rot does. Three replicas cannot afford
   /// both and a lost disk too.
-  bool can_rot() const { return !newcomer_; }
+  bool can_rot() const { return !newcomer_ || allows_rot_during_changes; }
   void note_rot() { has_rot_ = true; }
+
+  bool allows_rot_during_changes = false;
+  /// If set, a machine is scrapped while it has a seat only if this allows it too.
+  std::function<bool(std::size_t rank)> can_spare;
 
  private:
   void work();

@@ -157,7 +157,7 @@ TEST_F(Thinning, AReplicaThatDoesNotThinStillGetsTheHistoryBeforeItSaysSo) {
 TEST_F(Thinning, ALaggingReplicaKeepsItsHistoryAndFetchesOnlyWhatItMissed) {
   start(3);
   const std::string oldest = cluster->history_files(1).front();
-  const Index had = cluster->status(1).first;
+  const Index had = cluster->status(1).applied;
   cluster->machine(1).kill();
   ASSERT_TRUE(cluster->commits(1000, 10s));
   Index first_asked = ~Index{0};
@@ -170,7 +170,7 @@ TEST_F(Thinning, ALaggingReplicaKeepsItsHistoryAndFetchesOnlyWhatItMissed) {
   cluster->machine(1).reboot();
   run_for(3s);
   cluster->tamper = nullptr;
-  EXPECT_THAT(first_asked, testing::AllOf(testing::Ge(had), testing::Lt(had + 100)));
+  EXPECT_THAT(first_asked, testing::AllOf(testing::Ge(had - 5), testing::Lt(had + 10)));
   EXPECT_EQ(cluster->history_files(1).front(), oldest);
   expect_whole_history(1);
 }

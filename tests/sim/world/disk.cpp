@@ -19,11 +19,16 @@ void Disk::Inode::sync() {
 
 class Disk::OpenFile final : public File {
  public:
-  OpenFile(Disk& disk, std::shared_ptr<Inode> inode) : disk_(disk), inode_(std::move(inode)) {}
+  OpenFile(Disk& disk, std::string name)
+      : disk_(disk), name_(std::move(name)), inode_(disk.find(name_)) {}
 
   std::uint64_t size() override { return inode_->visible.size(); }
 
   std::string read(std::uint64_t offset, std::size_t bytes) override {
+    const std::optional<std::uint64_t> bad = inode_->unreadable_at;
+    if (bad && *bad >= offset && *bad - offset < bytes && *bad < size()) {
+      throw Error("cannot read: Input/output error");
+    }
     return offset < size() ? inode_->visible.substr(offset, bytes) : std::string();
   }
 
@@ -43,6 +48,11 @@ class Disk::OpenFile final : public File {
     if (disk_.begin_sync()) inode_->sync();
   }
 
+  bool is_in_place() override {
+    const auto named = disk_.names_.find(name_);
+    return named != disk_.names_.end() && named->second == inode_;
+  }
+
  private:
   void change(Change next) {
     disk_.count_call();
@@ -51,6 +61,7 @@ class Disk::OpenFile final : public File {
   }
 
   Disk& disk_;
+  std::string name_;
   std::shared_ptr<Inode> inode_;
 };
 
@@ -62,7 +73,7 @@ std::vector<std::string> Disk::list() {
 }
 
 std::unique_ptr<File> Disk::open(const std::string& name) {
-  return std::make_unique<OpenFile>(*this, find(name));
+  return std::make_unique<OpenFile>(*this, name);
 }
 
 std::unique_ptr<File> Disk::create(const std::string& name) {
@@ -78,6 +89,9 @@ std::unique_ptr<File> Disk::create(const std::string& name) {
 
 void Disk::rename(const std::string& from, const std::string& to) {
   count_call();
+  if (faults.refuses_name && faults.refuses_name(to)) {
+    throw Error("cannot rename {}: Input/output error", from);
+  }
   auto inode = find(from);
   names_.erase(from);
   names_[to] = std::move(inode);
@@ -142,6 +156,10 @@ void Disk::flip_bit(const std::string& name, std::uint64_t bit) {
   for (std::string* content : {&inode->visible, &inode->durable}) {
     if (bit / 8 < content->size()) (*content)[bit / 8] ^= static_cast<char>(1 << (bit % 8));
   }
+}
+
+void Disk::make_unreadable(const std::string& name, std::uint64_t offset) {
+  find(name)->unreadable_at = offset;
 }
 
 void Disk::count_call() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <map>
 #include <memory>
@@ -33,6 +34,8 @@ class Disk final : public comove::Disk {
     bool syncs_lie = false;
     /// The power fails just before this many more changing calls have been made.
     std::optional<int> calls_until_power_cut;
+    /// No file can be renamed to a name that this picks.
+    std::function<bool(const std::string&)> refuses_name;
   };
 
   explicit Disk(Random& random) : random_(random) {}
@@ -53,6 +56,8 @@ class Disk final : public comove::Disk {
   /// Makes everything that reads back durable, as a node does when it opens its folder.
   void settle();
   void flip_bit(const std::string& name, std::uint64_t bit);
+  /// Every read of this file that includes the byte at `offset` fails from now on.
+  void make_unreadable(const std::string& name, std::uint64_t offset);
 
   /// Calls of sync() and sync_names() so far.
   std::uint64_t syncs() const { return syncs_; }
@@ -71,6 +76,7 @@ class Disk final : public comove::Disk {
     std::string visible;
     std::string durable;
     std::vector<Change> unsynced;
+    std::optional<std::uint64_t> unreadable_at;
     void sync();
   };
   using Names = std::map<std::string, std::shared_ptr<Inode>>;

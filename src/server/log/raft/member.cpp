@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.hpp"
 #include "base/random.hpp"
@@ -14,19 +15,23 @@ constexpr int kTicksPerHeartbeat = 3;
 constexpr int kTicksPerPoll = 9;
 /// Beyond this the oldest is dropped, as a network might drop it.
 constexpr std::size_t kMaxHeldMessages = 64;
-/// A write that takes this long makes a replica unfit to lead.
+/// An entry that waits this long for the disk makes a replica unfit to lead.
 constexpr Duration kMaxWriteLag = 1s;
+/// A sound disk on a busy machine can pass that, but not this.
+constexpr Duration kReportedWriteLag = 5s;
 /// An unfit replica stands only if nobody else has won for this many election timeouts.
 constexpr int kUnfitPatience = 4;
 
 }  // namespace
 
-Member::Member(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers)
+Member::Member(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers,
+               Usher::OwnHoldings own_holdings)
     : env_(env),
       config_(config),
       store_(store),
       reader_(reader),
       peers_(peers),
+      own_holdings_(std::move(own_holdings)),
       members_(store.members()),
       followed_roster_(members_.agreed()),
       followed_voters_(members_.voters()),
@@ -153,7 +158,10 @@ void Member::stand() {
 }
 
 std::string Member::disk_error() const {
-  return store_.error().empty() ? health_.majority_disk_error() : store_.error();
+  if (!store_.trouble().empty()) return store_.trouble();
+  if (store_.write_lag() >= kReportedWriteLag) return "the disk does not keep up with the log";
+  std::string error = health_.majority_disk_error();
+  return error.empty() ? store_.history().error() : error;
 }
 
 void Member::poll(bool timed) {
@@ -161,6 +169,7 @@ void Member::poll(bool timed) {
   message.mutable_poll()->set_boot(boot_);
   message.mutable_poll()->set_round(next_round_++);
   message.mutable_poll()->set_gated(is_gated());
+  message.mutable_poll()->set_check_files(wants_check());
   if (timed) message.mutable_poll()->set_sent_ns(env_.now().time_since_epoch().count());
   peers_.send_to_all(message);
 }
@@ -185,6 +194,7 @@ void Member::answer(std::size_t peer, const wire::LogPoll& poll) {
   answer.set_sent_ns(poll.sent_ns());
   answer.set_round_trip_ns(health_.round_trip().count());
   answer.set_disk_error(store_.error());
+  *answer.mutable_holdings() = own_holdings_();
   peers_.send(peer, std::move(message));
 }
 
@@ -350,7 +360,8 @@ void Member::follow_members() {
 }
 
 bool Member::is_fit() const {
-  return !is_gated() && can_apply_ && store_.error().empty() && store_.write_lag() < kMaxWriteLag;
+  return !is_gated() && can_apply_ && store_.trouble().empty() &&
+         store_.write_lag() < kMaxWriteLag && !store_.is_overfull();
 }
 
 }  // namespace comove::log

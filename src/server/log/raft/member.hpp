@@ -37,7 +37,8 @@ class Member {
   /// tick() is due this many times in an election timeout.
   static constexpr int kTicksPerTimeout = 15;
 
-  Member(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers);
+  Member(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers,
+         Usher::OwnHoldings own_holdings);
 
   /// Takes any message but those of repair.
   void receive(std::size_t peer, wire::LogMessage& message);
@@ -81,6 +82,9 @@ class Member {
   /// Works towards `holder` voting in that seat, and returns what that is waiting for.
   std::string seat(std::size_t rank, const Replica& holder);
 
+  /// Whether that is for the replicas to check their files.
+  bool wants_check() const { return usher_ && usher_->wants_check(); }
+
   /// Takes in an agreed roster from outside the log. These are as Membership's.
   void learn(const wire::Roster& roster);
   void yield_to(const wire::Roster& foreign);
@@ -98,7 +102,7 @@ class Member {
   /// The highest index that a leader has called committed. Empty until one is heard.
   std::optional<Index> known_committed() const { return known_committed_; }
 
-  /// Why this replica, or a majority, cannot store entries. Otherwise empty.
+  /// Why this replica, or a majority, cannot store entries or keep up. Otherwise empty.
   std::string disk_error() const;
 
  private:
@@ -170,6 +174,7 @@ class Member {
   Store& store_;
   Reader& reader_;
   Peers& peers_;
+  Usher::OwnHoldings own_holdings_;
   Membership& members_;
   /// The roster and the voters that the parts below have been told of.
   SharedRoster followed_roster_;

@@ -11,8 +11,6 @@ namespace {
 
 /// Barriers that replace lost entries are committed this many at a time.
 constexpr Index kMaxFillers = 4096;
-/// With this much in memory beyond the cache and a segment, a leader takes no more entries.
-constexpr std::uint64_t kMaxUnsealedBytes = 512 << 20;
 
 }  // namespace
 
@@ -36,8 +34,7 @@ void Member::lead() {
   timer_.heard(config_.rank, led_term_, cadence_.patience());
   known_committed_ = std::max(known_committed_.value_or(0), store_.committed());
   if (handover_ && env_.now() >= handover_->deadline) handover_.reset();
-  const std::uint64_t max_cached = config_.cache_bytes + config_.segment_bytes + kMaxUnsealedBytes;
-  if (handover_ || store_.cached_bytes() > max_cached) {
+  if (handover_ || store_.is_overfull()) {
     reign_.reset();
     usher_.reset();
   } else if (!reign_) {
@@ -52,7 +49,7 @@ void Member::begin_reign() {
   const Position last = store_.last();
   if (last.index >= checkpoint) {
     reign_ = core_->submit_barrier();
-    usher_.emplace(env_, config_, store_, health_, *core_, *reign_);
+    usher_.emplace(env_, config_, store_, health_, *core_, own_holdings_, *reign_);
   } else if (last.term != led_term_ || last.index == store_.committed()) {
     const Index end = std::min(checkpoint, last.index + kMaxFillers);
     spdlog::error("log: entries {} to {} are lost; going on from the checkpoint", last.index + 1,

@@ -26,6 +26,9 @@ class PeerHealth {
   /// The peer's last answer, or null if it has fallen silent.
   const wire::LogAnswer* recent(std::size_t peer) const;
 
+  /// The same however old it is. It is empty if there was none.
+  const wire::LogAnswer& last(std::size_t peer) const { return peers_[peer].answer; }
+
   /// How long this replica has lately taken, at worst, to hear back from a majority. A slow network
   /// and a busy thread both show here. Zero if unknown.
   Duration round_trip() const { return majority_round_trip(Case::kWorst); }

@@ -27,8 +27,8 @@ void Shipper::heartbeat() {
 }
 
 void Shipper::pump() {
-  if (sent_.index < store_.base().index) {
-    probe(store_.base().index);
+  if (sent_.index < base().index) {
+    probe(base().index);
   }
   if (probing_ || !peers_.is_open(peer_)) {
     return;
@@ -60,7 +60,7 @@ void Shipper::receive(const wire::LogAppended& reply) {
   }
   if (std::exchange(probing_, false)) {
     // From what is on its disk, so that the window also bounds what it holds only in memory.
-    sent_ = last.index < store_.base().index ? sent_ : last;
+    sent_ = last.index < base().index ? sent_ : last;
   }
   acknowledged_ = std::max(acknowledged_, last.index);
   while (!in_flight_.empty() && in_flight_.front().last <= acknowledged_) {
@@ -72,7 +72,7 @@ void Shipper::receive(const wire::LogAppended& reply) {
 void Shipper::probe(Index index) {
   ++attempt_;
   probing_ = true;
-  sent_ = store_.position(std::max(index, store_.base().index));
+  sent_ = store_.position(std::max(index, base().index));
   acknowledged_ = 0;
   in_flight_.clear();
   awaited_.clear();
@@ -88,8 +88,20 @@ void Shipper::read_archive(const Selection& selection) {
     if (!resting_) {
       send(found.entries);
       pump();
+    } else if (!found.error.empty()) {
+      skip_lasting_damage();
     }
   });
+}
+
+/// The follower would never get past it, and may be needed for a majority. So it starts afresh
+/// after the segment, as it does where retention has dropped what it needs.
+void Shipper::skip_lasting_damage() {
+  const SealedSegment* segment = store_.archive().find(sent_.index + 1);
+  if (segment != nullptr && store_.archive().unrepaired().contains(segment->last()) &&
+      store_.can_start_after(*segment->name.last)) {
+    skipped_ = *segment->name.last;
+  }
 }
 
 void Shipper::send(const Entries& entries) {
@@ -100,7 +112,7 @@ void Shipper::send(const Entries& entries) {
   append.set_committed(store_.committed());
   append.set_attempt(attempt_);
   append.set_patience_ns(cadence_.patience().count());
-  append.set_from_base(sent_ == store_.base());
+  append.set_from_base(sent_ == base());
   std::size_t bytes = 0;
   for (const Entry& entry : entries) {
     *append.add_entries() = *entry;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -43,7 +44,7 @@ class Shipper {
   bool has_sent_all() const { return !probing_ && sent_ == store_.last(); }
 
   /// The follower needs the oldest entries that are retained.
-  bool is_at_base() const { return sent_ == store_.base() && sent_ != store_.last(); }
+  bool is_at_base() const { return sent_ == base() && sent_ != store_.last(); }
 
  private:
   struct InFlight {
@@ -51,6 +52,9 @@ class Shipper {
     std::size_t bytes = 0;
   };
 
+  /// Nothing up to here can be sent.
+  Position base() const { return std::max(store_.base(), skipped_); }
+  void skip_lasting_damage();
   void probe(Index index);
   void read_archive(const Selection& selection);
   void send(const Entries& entries);
@@ -64,6 +68,8 @@ class Shipper {
   std::uint64_t attempt_ = 1;
   bool probing_ = false;
   Position sent_;
+  /// The end of a segment that the follower needs, and that nobody can repair.
+  Position skipped_;
   Index acknowledged_ = 0;
   /// The marks and barriers that were sent, and that the follower does not know to be committed.
   std::deque<Index> awaited_;

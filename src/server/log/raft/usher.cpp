@@ -8,23 +8,27 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "log/raft/holdings.hpp"
 
 namespace comove::log {
 namespace {
 
 /// One more than the disks that five replicas may lose.
 constexpr std::size_t kWitnesses = 3;
+/// A check goes on for this long after the last request that needs it.
+constexpr Duration kCheckLife = 2s;
 
 }  // namespace
 
 Usher::Usher(Env& env, const Config& config, const Store& store, const PeerHealth& health,
-             Core& core, Index reign)
+             Core& core, const OwnHoldings& own_holdings, Index reign)
     : env_(env),
       config_(config),
       store_(store),
       members_(store.members()),
       health_(health),
       core_(core),
+      own_holdings_(own_holdings),
       reign_(reign) {}
 
 std::string Usher::seat(std::size_t rank, const Replica& holder) {
@@ -39,6 +43,7 @@ std::string Usher::seat(std::size_t rank, const Replica& holder) {
     return fmt::format("{} has yet to catch up", members_.seat(*other).name());
   }
   std::string waiting = obstacle(voters_of(next));
+  if (waiting.empty() && members_.votes(rank)) waiting = obstacle_to_leaving(rank);
   if (waiting.empty()) {
     spdlog::info("log: seating {} at {}", holder.name, to_string(holder.address));
     submit(std::move(next));
@@ -67,6 +72,42 @@ std::string Usher::obstacle(Voters staying) const {
   }
   if (staying.count() - unready.size() >= std::min(kWitnesses, staying.count())) return {};
   return fmt::format("{} must be up and ready", fmt::join(unready, " and "));
+}
+
+std::string Usher::obstacle_to_leaving(std::size_t leaver) {
+  const std::string& name = members_.seat(leaver).name();
+  const wire::LogAnswer& last_word = health_.last(leaver);
+  const bool runs = health_.recent(leaver) != nullptr;
+  bool are_marks_covered = !last_word.has_holdings();
+  bool are_entries_covered = are_marks_covered;
+  std::string unchecked;
+  for (std::size_t rank = 0; rank < members_.seats(); ++rank) {
+    if (rank == leaver || !members_.votes(rank) || !is_ready(rank)) continue;
+    const wire::LogHoldings held =
+        rank == config_.rank ? own_holdings_() : health_.last(rank).holdings();
+    const std::string& stayer = members_.seat(rank).name();
+    if (held.is_copying()) {
+      return fmt::format(
+          "{} is copying history{}", stayer,
+          runs ? "" : fmt::format(", and needs {}; if that is gone for good, add --gone", name));
+    }
+    if (runs && held.is_damaged()) {
+      return fmt::format("{} has yet to repair a damaged file; if it cannot, stop {}", stayer,
+                         name);
+    }
+    if (runs && !held.is_checked()) unchecked = stayer;
+    are_marks_covered = are_marks_covered || covers_marks(held, last_word.holdings());
+    are_entries_covered = are_entries_covered || covers_entries(held, last_word.holdings());
+  }
+  if (!are_marks_covered || !are_entries_covered) {
+    return fmt::format(
+        "{} keeps older {} than the others do; to keep them, stop it, start the new gateway on a "
+        "copy of its folder, and add --gone",
+        name, are_entries_covered ? "results" : "quotes");
+  }
+  if (unchecked.empty()) return {};
+  check_lapses_ = env_.now() + kCheckLife;
+  return fmt::format("{} is checking its files", unchecked);
 }
 
 std::optional<std::size_t> Usher::newcomer() const {

@@ -18,21 +18,28 @@ Archive::Archive(Env& env, const Folder& folder, const std::vector<SegmentName>&
     : env_(env),
       folder_(folder),
       base_(names.empty() ? kOrigin : names.front().after),
+      remover_(env, folder),
       read_lane_(env.make_lane("log-read")),
       upkeep_lane_(env.make_lane("log-upkeep")) {
   for (const SegmentName& name : names) {
     if (!name.last) {
       continue;
     }
-    if (name.after.index > last().index) {
-      add({.name = {last(), name.after}, .damaged = true});
-    }
+    note_missing(name.after);
     if (name.after != last() || name.last->index <= name.after.index) {
       throw Error("data file {} overlaps the segment before it: remove the one that was copied in",
                   name.text());
     }
     add(inspect_segment(folder_, name));
   }
+}
+
+void Archive::note_missing(Position end) {
+  if (end.index > last().index) add({.name = {last(), end}, .damaged = true});
+}
+
+void Archive::note_unrepaired(Index last) {
+  if (damaged_.contains(last)) unrepaired_.insert(last);
 }
 
 const SealedSegment* Archive::find(Index index) const {
@@ -63,23 +70,26 @@ void Archive::read(Selection selection, std::function<void(SegmentRead)> done) {
       });
 }
 
-void Archive::seal(const SegmentName& name, Entries entries) {
-  sealing_ = std::make_shared<Sealing>(Sealing{name, std::move(entries)});
+void Archive::seal(const SegmentName& name, Entries entries, UnixNanos now) {
+  sealing_ = std::make_shared<Sealing>(Sealing{name, std::move(entries), now});
   try_seal();
 }
 
+SealedSegment Archive::write_seal(const Sealing& sealing) const {
+  const TableBuilder table(folder_, sealing.entries);
+  const SegmentName open{sealing.name.after};
+  // It may have been removed or cut short since its last entry was written.
+  if (inspect_file(folder_, open.text()).bytes < table.end()) {
+    write_open_segment(folder_, open, sealing.entries, "seal.new");
+  }
+  SealedSegment sealed = table.seal(*folder_.disk().open(open.text()), sealing.name, sealing.time);
+  folder_.disk().rename(open.text(), sealing.name.text());
+  return sealed;
+}
+
 void Archive::try_seal() {
-  const auto work = [this, sealing = sealing_, now = env_.wall_clock()] {
-    if (!sealing->sealed) {
-      TableBuilder table(folder_);
-      for (const Entry& entry : sealing->entries) {
-        table.add(*entry);
-      }
-      const std::string open_name = SegmentName{sealing->name.after}.text();
-      SealedSegment sealed = table.seal(*folder_.disk().open(open_name), sealing->name, now);
-      folder_.disk().rename(open_name, sealing->name.text());
-      sealing->sealed = std::move(sealed);
-    }
+  const auto work = [this, sealing = sealing_] {
+    if (!sealing->sealed) sealing->sealed = write_seal(*sealing);
     folder_.disk().sync_names();
   };
   attempt(*upkeep_lane_, work, [this, sealing = sealing_](const std::string& error) {
@@ -87,45 +97,34 @@ void Archive::try_seal() {
       return;
     }
     if (error.empty()) {
+      seal_error_.clear();
       add(*std::exchange(sealing_, nullptr)->sealed);
       return;
     }
-    spdlog::warn("log: cannot seal {} yet: {}", sealing->name.text(), error);
+    const std::string reason = fmt::format("cannot seal {}: {}", sealing->name.text(), error);
+    if (std::exchange(seal_error_, reason) != reason) spdlog::error("log: {}", reason);
     seal_retry_ = env_.after(kRetryDelay, [this] { try_seal(); });
   });
 }
 
 std::optional<UnixNanos> Archive::sealed_at(Index index) const {
   const SealedSegment* segment = find(index);
-  if (segment == nullptr || !segment->summary) return {};
-  return to_time(segment->summary->sealed_ns());
+  return segment != nullptr ? segment->sealed_at() : std::nullopt;
 }
 
-std::optional<UnixNanos> Archive::oldest_sealed_at() const {
-  const auto dated = std::ranges::find_if(segments_, [](const auto& s) { return !!s.summary; });
-  return dated == segments_.end() ? std::nullopt : sealed_at(dated->last());
+std::optional<UnixNanos> Archive::oldest_sealed_at(UnixNanos now) const {
+  const auto dated = std::ranges::find_if(
+      segments_, [now](const SealedSegment& s) { return s.sealed_at().value_or(now) < now; });
+  return dated == segments_.end() ? std::nullopt : dated->sealed_at();
 }
 
 void Archive::drop_oldest() {
-  invariant(!segments_.empty() && !removing_, "segments are removed one at a time");
+  invariant(!segments_.empty(), "only a segment in the archive is dropped");
   const SegmentName name = segments_.front().name;
   base_ = *name.last;
   discount(segments_.front());
   segments_.pop_front();
-  removing_ = true;
-  try_remove(name);
-}
-
-void Archive::try_remove(const SegmentName& name) {
-  attempt(
-      *upkeep_lane_, [this, name] { remove_file(folder_.disk(), name.text()); },
-      [this, name](const std::string& error) {
-        removing_ = !error.empty();
-        if (removing_) {
-          spdlog::warn("log: cannot remove {} yet: {}", name.text(), error);
-          remove_retry_ = env_.after(kRetryDelay, [this, name] { try_remove(name); });
-        }
-      });
+  remover_.remove(*upkeep_lane_, name.text());
 }
 
 void Archive::forget(Position base, std::function<void()> done) {
@@ -133,6 +132,8 @@ void Archive::forget(Position base, std::function<void()> done) {
   segments_.clear();
   keys_ = {};
   damaged_.clear();
+  unrepaired_.clear();
+  seal_error_.clear();
   bytes_ = 0;
   sealing_.reset();
   seal_retry_.reset();
@@ -172,6 +173,7 @@ void Archive::discount(const SealedSegment& segment) {
   bytes_ -= segment.bytes;
   keys_.remove(segment);
   damaged_.erase(segment.last());
+  unrepaired_.erase(segment.last());
 }
 
 }  // namespace comove::log

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "log/storage/key_index.hpp"
+#include "log/storage/remover.hpp"
 #include "log/storage/segment.hpp"
 
 namespace comove::log {
@@ -20,6 +21,9 @@ class Archive {
   /// Takes stock of the sealed segments among `names`. A missing one counts as damaged.
   Archive(Env& env, const Folder& folder, const std::vector<SegmentName>& names);
 
+  /// Counts the committed entries from last() to `end` as a segment that is missing.
+  void note_missing(Position end);
+
   /// The position before the first entry, and that of the last. Equal if there is no segment.
   Position base() const { return base_; }
   Position last() const { return segments_.empty() ? base_ : *segments_.back().name.last; }
@@ -27,6 +31,9 @@ class Archive {
   const KeyIndex& keys() const { return keys_; }
   /// The last index of each segment that needs repair.
   const std::set<Index>& damaged() const { return damaged_; }
+  /// The same for those whose damaged entries the peers have been asked for in vain.
+  const std::set<Index>& unrepaired() const { return unrepaired_; }
+  void note_unrepaired(Index last);
   std::uint64_t bytes() const { return bytes_; }
 
   /// The segment that holds `index`, or null.
@@ -36,17 +43,20 @@ class Archive {
   void read(Selection selection, std::function<void(SegmentRead)> done);
 
   /// Seals the open segment that holds `entries` and follows last(), retrying until that works.
-  void seal(const SegmentName& name, Entries entries);
+  void seal(const SegmentName& name, Entries entries, UnixNanos now);
   bool is_sealing() const { return sealing_ != nullptr; }
+  /// Why the last try failed, or empty.
+  const std::string& seal_error() const { return seal_error_; }
 
   /// When the segment that holds `index` was sealed, if there is one and that is known.
   std::optional<UnixNanos> sealed_at(Index index) const;
-  /// The same for the oldest segment of known age. One of unknown age before it is no younger.
-  std::optional<UnixNanos> oldest_sealed_at() const;
+  /// The same for the oldest segment that is known to be from before `now`. Any other before it is
+  /// no younger.
+  std::optional<UnixNanos> oldest_sealed_at(UnixNanos now) const;
 
   /// Starts to remove the oldest segment. There must be one, and is_removing() must be false.
   void drop_oldest();
-  bool is_removing() const { return removing_; }
+  bool is_removing() const { return remover_.is_busy(); }
 
   /// Forgets every segment, and calls `done` once no earlier work can touch their files.
   void forget(Position base, std::function<void()> done);
@@ -63,6 +73,7 @@ class Archive {
   struct Sealing {
     SegmentName name;
     Entries entries;
+    UnixNanos time;
     /// Set once the file has its new name.
     std::optional<SealedSegment> sealed;
   };
@@ -72,7 +83,7 @@ class Archive {
   void count(const SealedSegment& segment);
   void discount(const SealedSegment& segment);
   void try_seal();
-  void try_remove(const SegmentName& name);
+  SealedSegment write_seal(const Sealing& sealing) const;
   SealedSegment* find(const SegmentName& name);
 
   Env& env_;
@@ -81,11 +92,12 @@ class Archive {
   std::deque<SealedSegment> segments_;
   KeyIndex keys_;
   std::set<Index> damaged_;
+  std::set<Index> unrepaired_;
   std::uint64_t bytes_ = 0;
   std::shared_ptr<Sealing> sealing_;
-  bool removing_ = false;
+  std::string seal_error_;
   Handle seal_retry_;
-  Handle remove_retry_;
+  Remover remover_;
   std::unique_ptr<Lane> read_lane_;
   std::unique_ptr<Lane> upkeep_lane_;
 };

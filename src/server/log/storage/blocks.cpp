@@ -1,5 +1,6 @@
 #include "log/storage/blocks.hpp"
 
+#include <spdlog/spdlog.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -14,12 +15,22 @@ namespace comove::log {
 namespace {
 
 constexpr std::size_t kChecksumBytes = 8;
-constexpr std::size_t kPrefixBytes = kChecksumBytes + 4;
 
 /// Covers the length as well as the body.
 std::uint64_t checksum(const unsigned char* block, std::size_t body_bytes, std::string_view kind) {
   return XXH3_64bits_withSeed(block + kChecksumBytes, kPrefixBytes - kChecksumBytes + body_bytes,
                               kind.empty() ? 0 : XXH3_64bits(kind.data(), kind.size()));
+}
+
+void move_aside(Disk& disk, const std::string& file, const std::string& name) {
+  const std::vector<std::string> taken = disk.list();
+  std::string free;
+  for (int number = 1; free.empty() || std::ranges::binary_search(taken, free); ++number) {
+    free = fmt::format("aside-{}-{}", number, name);
+  }
+  disk.rename(file, free);
+  disk.sync_names();
+  spdlog::warn("log: what cannot be used of {} is kept as {}", name, free);
 }
 
 }  // namespace
@@ -113,6 +124,16 @@ void remove_file(Disk& disk, const std::string& name) {
     if (std::ranges::binary_search(disk.list(), name)) throw;
   }
   disk.sync_names();
+}
+
+void set_aside(Disk& disk, const std::string& name) { move_aside(disk, name, name); }
+
+void set_aside(Disk& disk, const std::string& name, std::string_view content) {
+  const std::string draft = "aside.new";
+  const auto file = disk.create(draft);
+  file->write(0, content);
+  file->sync();
+  move_aside(disk, draft, name);
 }
 
 void attempt(Lane& lane, std::function<void()> work,

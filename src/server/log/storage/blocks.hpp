@@ -15,6 +15,9 @@ namespace comove::log {
 /// The version of every file of the log.
 inline constexpr std::uint32_t kFormat = 1;
 
+/// What comes before a block's message: its checksum and its length.
+inline constexpr std::size_t kPrefixBytes = 12;
+
 using Stored = google::protobuf::MessageLite;
 
 /// Appends `message` as a block: a checksum, a length and the encoded message. The checksum also
@@ -58,6 +61,11 @@ class Folder {
 
 /// Removes the file, if it exists, and syncs: a crash cannot undo this yet keep a later change.
 void remove_file(Disk& disk, const std::string& name);
+
+/// Renames the file, so that the log ignores it from now on and nothing ever deletes it.
+void set_aside(Disk& disk, const std::string& name);
+/// Keeps `content`, which comes from the file `name`, in the same way.
+void set_aside(Disk& disk, const std::string& name, std::string_view content);
 
 /// Runs `work` on `lane`, and then `done` with the text of the Error that it threw, if any.
 void attempt(Lane& lane, std::function<void()> work,

@@ -9,15 +9,36 @@
 namespace comove::log {
 namespace {
 
-constexpr const char* kFileName = "checkpoint";
 constexpr Duration kRetryDelay = 1s;
 
 }  // namespace
 
-Checkpoints::Checkpoints(Env& env, const Folder& folder)
-    : env_(env), folder_(folder), lane_(env.make_lane("log-checkpoint")) {
+std::vector<Mark> kept_marks(const wire::LogCheckpoint& checkpoint) {
+  std::vector<Mark> marks;
+  if (!checkpoint.keep_stream().empty()) {
+    marks.push_back({checkpoint.keep_stream(), checkpoint.keep_key()});
+  }
+  for (const auto& kept : checkpoint.kept()) marks.push_back({kept.stream(), kept.key()});
+  return marks;
+}
+
+void keep_marks(wire::LogCheckpoint& checkpoint, std::vector<Mark> marks,
+                const wire::LogCheckpoint& last) {
+  for (Mark& mark : kept_marks(last)) {
+    if (std::ranges::count(marks, mark.stream, &Mark::stream) == 0)
+      marks.push_back(std::move(mark));
+  }
+  for (const Mark& mark : marks) {
+    wire::LogCheckpoint::Kept& kept = *checkpoint.add_kept();
+    kept.set_stream(mark.stream);
+    kept.set_key(mark.key);
+  }
+}
+
+Checkpoints::Checkpoints(Env& env, const Folder& folder, std::string name)
+    : env_(env), folder_(folder), name_(std::move(name)), lane_(env.make_lane("log-checkpoint")) {
   wire::LogCheckpoint checkpoint;
-  if (!folder_.load(kFileName, checkpoint)) {
+  if (!folder_.load(name_, checkpoint)) {
     checkpoint.Clear();
   }
   stored_ = checkpoint.index();
@@ -25,8 +46,12 @@ Checkpoints::Checkpoints(Env& env, const Folder& folder)
 }
 
 void Checkpoints::save(wire::LogCheckpoint checkpoint) {
-  if (checkpoint.index() > latest_->index()) {
-    latest_ = std::make_shared<const wire::LogCheckpoint>(std::move(checkpoint));
+  save(std::make_shared<const wire::LogCheckpoint>(std::move(checkpoint)));
+}
+
+void Checkpoints::save(std::shared_ptr<const wire::LogCheckpoint> checkpoint) {
+  if (checkpoint->index() > latest_->index()) {
+    latest_ = std::move(checkpoint);
     write();
   }
 }
@@ -37,8 +62,8 @@ void Checkpoints::scrub() {
   }
   busy_ = true;
   const auto check = [this] {
-    if (wire::LogCheckpoint checkpoint; !folder_.load(kFileName, checkpoint)) {
-      throw Error("the checkpoint file is damaged");
+    if (wire::LogCheckpoint checkpoint; !folder_.load(name_, checkpoint)) {
+      throw Error("the {} file is damaged", name_);
     }
   };
   attempt(*lane_, check, [this](const std::string& error) {
@@ -57,15 +82,17 @@ void Checkpoints::write() {
   }
   busy_ = true;
   attempt(
-      *lane_, [this, checkpoint = latest_] { folder_.save(kFileName, *checkpoint); },
+      *lane_, [this, checkpoint = latest_] { folder_.save(name_, *checkpoint); },
       [this, index = latest_->index()](const std::string& error) {
         busy_ = false;
         if (error.empty()) {
           stored_ = index;
+          error_.clear();
           write();
           return;
         }
-        spdlog::warn("log: cannot save a checkpoint: {}", error);
+        error_ = "cannot save a checkpoint: " + error;
+        spdlog::warn("log: {}", error_);
         retry_ = env_.after(kRetryDelay, [this] { write(); });
       });
 }

@@ -2,18 +2,27 @@
 
 #include <algorithm>
 #include <memory>
+#include <string>
+#include <vector>
 
 #include "log/entry.hpp"
 #include "log/storage/blocks.hpp"
 
 namespace comove::log {
 
+/// For each of some streams, the key from which retention keeps its entries.
+std::vector<Mark> kept_marks(const wire::LogCheckpoint& checkpoint);
+
+/// Has `checkpoint` keep `marks`, and what the `last` one kept of any other stream.
+void keep_marks(wire::LogCheckpoint& checkpoint, std::vector<Mark> marks,
+                const wire::LogCheckpoint& last);
+
 /// The latest checkpoint, in memory and, soon after, on disk. One that is overtaken while it waits
 /// for the disk is never written.
 class Checkpoints {
  public:
-  /// Loads the stored checkpoint, unless it is damaged.
-  Checkpoints(Env& env, const Folder& folder);
+  /// Loads the one in the file `name`, unless it is damaged.
+  Checkpoints(Env& env, const Folder& folder, std::string name);
 
   /// With no checkpoint, its index is 0.
   const std::shared_ptr<const wire::LogCheckpoint>& latest() const { return latest_; }
@@ -27,6 +36,10 @@ class Checkpoints {
 
   /// Ignored unless it is newer than latest().
   void save(wire::LogCheckpoint checkpoint);
+  void save(std::shared_ptr<const wire::LogCheckpoint> checkpoint);
+
+  /// Why the last try to store one failed, or empty.
+  const std::string& error() const { return error_; }
 
   /// Re-reads the file, and rewrites it if it is damaged.
   void scrub();
@@ -36,10 +49,12 @@ class Checkpoints {
 
   Env& env_;
   const Folder& folder_;
+  std::string name_;
   std::shared_ptr<const wire::LogCheckpoint> latest_;
   Index stored_ = 0;
   Index required_ = 0;
   bool busy_ = false;
+  std::string error_;
   Handle retry_;
   std::unique_ptr<Lane> lane_;
 };

@@ -11,6 +11,8 @@ namespace comove::log {
 namespace {
 
 constexpr Duration kRetryDelay = 500ms;
+/// Longer than any caller waits before it tries again. One that does not has no more need to.
+constexpr Duration kErrorLife = 3s;
 
 std::int64_t period_of(UnixNanos time) { return time.time_since_epoch() / History::kFilePeriod; }
 
@@ -59,9 +61,20 @@ std::optional<UnixNanos> History::sealed_at(Index index) const {
   return to_time(file->state.summary->sealed_ns());
 }
 
-std::optional<UnixNanos> History::oldest_sealed_at() const {
-  const auto dated = std::ranges::find_if(files_, [](const auto& f) { return !!f.state.summary; });
+std::optional<UnixNanos> History::oldest_sealed_at(UnixNanos now) const {
+  const auto dated = std::ranges::find_if(files_, [now](const Stock& f) {
+    return f.state.summary && to_time(f.state.summary->sealed_ns()) < now;
+  });
   return dated == files_.end() ? std::nullopt : sealed_at(dated->held.last);
+}
+
+bool History::holds(Range range) const {
+  while (range.first <= range.last) {
+    const Stock* file = find(range.first);
+    if (file == nullptr || damaged_.contains(file->held)) return false;
+    range.first = file->held.last + 1;
+  }
+  return true;
 }
 
 void History::read(Selection selection, std::function<void(SegmentRead)> done) {
@@ -136,6 +149,10 @@ void History::write(const std::shared_ptr<const Draft>& draft, std::uint64_t res
     file->state = write_history(folder_, file->named, *pieces, draft->newest);
   };
   attempt(*write_lane_, work, [=, this](const std::string& error) {
+    if (has_place) {
+      error_ = error.empty() ? "" : fmt::format("cannot store {}: {}", history_name(range), error);
+      error_expires_ = env_.now() + kErrorLife;
+    }
     if (error.empty()) {
       if (old) erase(old->held.last);
       insert(*file);

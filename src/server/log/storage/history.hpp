@@ -51,8 +51,10 @@ class History {
   std::optional<Index> next_sound(Index index) const;
   /// When the file that holds `index` was sealed, if there is one and that is known.
   std::optional<UnixNanos> sealed_at(Index index) const;
-  /// The same for the oldest file that has a known age.
-  std::optional<UnixNanos> oldest_sealed_at() const;
+  /// The same for the oldest file that is known to be from before `now`.
+  std::optional<UnixNanos> oldest_sealed_at(UnixNanos now) const;
+  /// Whether all of `range` is in files that are not known to be damaged.
+  bool holds(Range range) const;
 
   /// Reads the part of `selection` that is in the file where it starts, or nothing if it starts in
   /// no file. Notes any damage.
@@ -67,6 +69,9 @@ class History {
   /// free, or if the draft no longer has a place.
   void store(std::shared_ptr<const Draft> draft, std::uint64_t reserve_bytes,
              std::function<void(const std::string& error)> done);
+
+  /// Why a file could not be stored just now, or empty.
+  std::string error() const { return env_.now() < error_expires_ ? error_ : std::string(); }
 
   /// Whether a file is being stored or removed.
   bool is_busy() const { return !changes_.empty(); }
@@ -114,6 +119,8 @@ class History {
   Index dropped_ = kOrigin.index;
   /// Changes to the folder are made one at a time. The first is in progress.
   std::deque<std::function<void()>> changes_;
+  std::string error_;
+  Instant error_expires_{};
   Handle remove_retry_;
   std::unique_ptr<Lane> read_lane_;
   std::unique_ptr<Lane> write_lane_;

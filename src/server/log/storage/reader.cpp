@@ -76,6 +76,10 @@ std::optional<std::int64_t> Reader::first_key_after_base(std::string_view stream
 
 void Reader::read_marked_part(Index first, Index last, std::function<void(SegmentRead)> done) {
   const Selection selection = Selection::marked(first, std::min(last, store_.committed()));
+  if (is_only_shelved(first)) {
+    return store_.shelf().read(
+        Selection::marked(first, std::clamp(last, first, store_.base().index)), std::move(done));
+  }
   if (first <= store_.base().index) {
     return store_.history().read(Selection::marked(first, std::max(first, last)), std::move(done));
   }
@@ -100,9 +104,15 @@ Index Reader::next_marked(Index index) const {
 }
 
 UnixNanos Reader::sealed_at(Index index) const {
-  const auto time = index <= store_.base().index ? store_.history().sealed_at(index)
-                                                 : store_.archive().sealed_at(index);
-  return time.value_or(env_.wall_clock());
+  std::optional<UnixNanos> time = index <= store_.base().index ? store_.history().sealed_at(index)
+                                                               : store_.archive().sealed_at(index);
+  if (is_only_shelved(index)) time = store_.shelf().find(index)->sealed_at();
+  return time ? *time : store_.clock().stamp();
+}
+
+bool Reader::is_only_shelved(Index index) const {
+  return index <= store_.base().index && store_.shelf().find(index) != nullptr &&
+         !store_.history().holds({index, index});
 }
 
 std::optional<Index> Reader::seek_history(const Selection& selection) const {
@@ -122,9 +132,15 @@ std::optional<Index> Reader::seek_history(const Selection& selection) const {
 
 void Reader::advance(const std::shared_ptr<Query>& query) {
   Selection& rest = query->rest;
-  const Index oldest = rest.stream.empty() ? store_.base().index + 1 : store_.first_marked();
+  const bool uses_shelf = rest.kind == Selection::Kind::kPayloadsAndLosses;
+  Index oldest = rest.stream.empty() ? store_.base().index + 1 : store_.first_marked();
+  if (uses_shelf) oldest = store_.first_kept();
   if (rest.first < oldest && !query->found.entries.empty()) {
     return query->finish(true);  // Retention has overtaken the query: leave no hole in an answer.
+  }
+  if (uses_shelf) rest.first = std::max(rest.first, oldest);
+  if (uses_shelf && rest.first <= std::min(rest.last, store_.base().index)) {
+    return rest.max_bytes == 0 ? query->finish(true) : read_shelf(query);
   }
   if (const std::optional<Index> thinned = seek_history(rest)) {
     rest.first = *thinned;
@@ -142,13 +158,25 @@ void Reader::advance(const std::shared_ptr<Query>& query) {
   query->finish(cached.more);
 }
 
+void Reader::read_shelf(const std::shared_ptr<Query>& query) {
+  if (store_.shelf().find(query->rest.first) != nullptr) return read_file(query);
+  // A gap is an answer by itself, so that the reader can try another replica first.
+  if (!query->found.entries.empty()) return query->finish(true);
+  const SealedSegment* next = store_.shelf().seek(query->rest.first);
+  const bool is_before_base = next != nullptr && next->first() <= store_.base().index;
+  const Position end = is_before_base ? next->name.after : store_.base();
+  query->add({make_loss(end, end.index)});
+  query->finish(end.index < query->rest.last);
+}
+
 void Reader::read_file(const std::shared_ptr<Query>& query) {
   if (waiting_ >= kMaxWaiting) {
     return query->fail("too many reads are waiting for the disk");
   }
   ++waiting_;
-  const bool is_thinned = query->rest.first <= store_.base().index;
-  const auto take = [this, is_thinned, weak = std::weak_ptr(query)](SegmentRead read) {
+  const bool is_early = query->rest.first <= store_.base().index;
+  const bool is_thinned = is_early && !query->rest.stream.empty();
+  const auto take = [this, is_early, weak = std::weak_ptr(query)](SegmentRead read) {
     --waiting_;
     const auto waiter = weak.lock();
     if (!waiter) {
@@ -156,13 +184,14 @@ void Reader::read_file(const std::shared_ptr<Query>& query) {
     }
     waiter->add(std::move(read.entries));
     const bool stuck = std::exchange(waiter->rest.first, read.next) == read.next;
-    const Index oldest = is_thinned ? store_.first_marked() : store_.base().index + 1;
+    const Index oldest = is_early ? store_.first_marked() : store_.base().index + 1;
     if (stuck && read.next >= oldest) {
       return waiter->fail(fmt::format("entry {} is damaged here and awaits repair", read.next));
     }
     advance(waiter);
   };
-  is_thinned ? store_.history().read(query->rest, take) : store_.archive().read(query->rest, take);
+  if (is_thinned) return store_.history().read(query->rest, take);
+  is_early ? store_.shelf().read(query->rest, take) : store_.archive().read(query->rest, take);
 }
 
 }  // namespace comove::log

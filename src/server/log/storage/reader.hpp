@@ -18,8 +18,8 @@ struct Found {
 };
 
 /// Answers selections of committed entries, from the archive and from memory alike. Only a
-/// selection of one stream also draws on the history, so nothing that is shipped or applied comes
-/// from there.
+/// selection of one stream also draws on the history, and only one that reports losses on the
+/// shelf, so nothing that is shipped or applied comes from either.
 class Reader {
  public:
   /// Beyond this many reads of the disk, another is answered with an error.
@@ -48,10 +48,14 @@ class Reader {
  private:
   struct Query;
 
+  /// Whether the entry, if it is marked, can be had from the shelf and from nowhere else here.
+  bool is_only_shelved(Index index) const;
   void advance(const std::shared_ptr<Query>& query);
   std::optional<std::int64_t> first_key_after_base(std::string_view stream) const;
   /// The first index up to the log's base that may be one of the selection's.
   std::optional<Index> seek_history(const Selection& selection) const;
+  /// Goes on from the shelf, or crosses a gap in it.
+  void read_shelf(const std::shared_ptr<Query>& query);
   void read_file(const std::shared_ptr<Query>& query);
 
   Env& env_;

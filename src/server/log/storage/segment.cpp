@@ -10,6 +10,9 @@
 namespace comove::log {
 namespace {
 
+constexpr std::string_view kPrefix = "segment";
+constexpr std::string_view kShelvedPrefix = "earlier";
+
 /// Reads the selected entries of a segment whose table is sound.
 class TableReader {
  public:
@@ -97,6 +100,16 @@ void read_without_table(const Scan& scan, const Selection& selection, SegmentRea
   }
 }
 
+/// Leaves the file unsynced.
+std::unique_ptr<File> write_draft(const Folder& folder, const std::string& draft,
+                                  const Entries& entries) {
+  const std::string blocks = encode_segment(folder, entries);
+  auto file = folder.disk().create(draft);
+  folder.require_room(blocks.size());
+  file->write(0, blocks);
+  return file;
+}
+
 }  // namespace
 
 std::optional<SegmentName> SegmentName::parse(const std::string& text) {
@@ -115,7 +128,8 @@ std::optional<SegmentName> SegmentName::parse(const std::string& text) {
 
 std::string SegmentName::text() const {
   const std::string end = last ? fmt::format("{:016}.{}", last->index, last->term) : "open";
-  return fmt::format("segment-{:016}.{}-{}", after.index, after.term, end);
+  return fmt::format("{}-{:016}.{}-{}", is_shelved ? kShelvedPrefix : kPrefix, after.index,
+                     after.term, end);
 }
 
 std::vector<SegmentName> list_segments(Disk& disk) {
@@ -128,8 +142,40 @@ std::vector<SegmentName> list_segments(Disk& disk) {
   return names;
 }
 
-TableBuilder::TableBuilder(const Folder& folder) : end_(folder.header().size()) {
+std::vector<SegmentName> list_shelved(Disk& disk) {
+  std::vector<SegmentName> names;
+  for (std::string& text : disk.list()) {
+    if (!text.starts_with(kShelvedPrefix)) continue;
+    const auto name = SegmentName::parse(text.replace(0, kShelvedPrefix.size(), kPrefix));
+    if (name && name->last) names.push_back({name->after, name->last, true});
+  }
+  return names;
+}
+
+std::string encode_segment(const Folder& folder, const Entries& entries) {
+  std::string blocks = folder.header();
+  for (const Entry& entry : entries) put_block(blocks, *entry);
+  return blocks;
+}
+
+void write_open_segment(const Folder& folder, const SegmentName& name, const Entries& entries,
+                        const std::string& draft) {
+  write_draft(folder, draft, entries)->sync();
+  folder.disk().rename(draft, name.text());
+  folder.disk().sync_names();
+}
+
+void write_sealed_segment(const Folder& folder, const SegmentName& name, const Entries& entries,
+                          const std::string& draft, UnixNanos now) {
+  TableBuilder(folder, entries).seal(*write_draft(folder, draft, entries), name, now);
+  folder.disk().rename(draft, name.text());
+  folder.disk().sync_names();
+}
+
+TableBuilder::TableBuilder(const Folder& folder, const Entries& entries)
+    : end_(folder.header().size()) {
   table_.set_first_offset(end_);
+  for (const Entry& entry : entries) add(*entry);
 }
 
 void TableBuilder::add(const wire::LogEntry& entry) {
@@ -162,8 +208,7 @@ SealedSegment TableBuilder::seal(File& file, const SegmentName& name, UnixNanos 
   return {.name = name, .bytes = end_ + footer.size(), .summary = std::move(summary)};
 }
 
-Scan scan_segment(const Folder& folder, File& file, const SegmentName& name) {
-  const std::string content = file.read(0, file.size());
+Scan scan_segment(const Folder& folder, std::string_view content, const SegmentName& name) {
   std::string_view rest = content;
   Scan scan;
   if (!folder.take_header(rest, name.text())) {
@@ -195,7 +240,7 @@ SegmentRead read_segment(const Folder& folder, const SegmentName& name,
     if (!load_table(*file, table) ||
         std::cmp_not_equal(table.block_bytes_size(), name.last->index - name.after.index)) {
       read.damaged = true;
-      read_without_table(scan_segment(folder, *file, name), selection, read);
+      read_without_table(scan_segment(folder, file->read(0, file->size()), name), selection, read);
       return read;
     }
     TableReader reader(*file, table, name.after.index + 1, read);

@@ -21,7 +21,10 @@ struct SegmentName {
   Position after;
   /// Empty while the segment is open.
   std::optional<Position> last;
+  /// It is on the Shelf, and so no part of the log that Raft keeps.
+  bool is_shelved = false;
 
+  /// Knows no shelved segment.
   static std::optional<SegmentName> parse(const std::string& text);
   std::string text() const;
   bool operator==(const SegmentName&) const = default;
@@ -29,6 +32,18 @@ struct SegmentName {
 
 /// The segments in `disk`, in log order.
 std::vector<SegmentName> list_segments(Disk& disk);
+/// The same for those on the Shelf.
+std::vector<SegmentName> list_shelved(Disk& disk);
+
+/// The content of an open segment.
+std::string encode_segment(const Folder& folder, const Entries& entries);
+/// Atomically and durably makes the open segment `name` from `entries`, in place of any that there
+/// is. No other lane may use the name `draft`.
+void write_open_segment(const Folder& folder, const SegmentName& name, const Entries& entries,
+                        const std::string& draft);
+/// The same for a segment that has an end.
+void write_sealed_segment(const Folder& folder, const SegmentName& name, const Entries& entries,
+                          const std::string& draft, UnixNanos now);
 
 struct SealedSegment {
   SegmentName name;
@@ -40,12 +55,15 @@ struct SealedSegment {
 
   Index first() const { return name.after.index + 1; }
   Index last() const { return name.last->index; }
+  std::optional<UnixNanos> sealed_at() const {
+    return summary ? std::optional(to_time(summary->sealed_ns())) : std::nullopt;
+  }
 };
 
 /// Collects the table of a segment, entry by entry.
 class TableBuilder {
  public:
-  explicit TableBuilder(const Folder& folder);
+  explicit TableBuilder(const Folder& folder, const Entries& entries = {});
 
   void add(const wire::LogEntry& entry);
 
@@ -67,7 +85,7 @@ struct Scan {
   Entries entries;
   std::vector<std::uint64_t> offsets;
 };
-Scan scan_segment(const Folder& folder, File& file, const SegmentName& name);
+Scan scan_segment(const Folder& folder, std::string_view content, const SegmentName& name);
 
 /// Reads only the header and the summary. Throws as Folder::take_header() does.
 SealedSegment inspect_segment(const Folder& folder, const SegmentName& name);

@@ -13,10 +13,29 @@ namespace {
 constexpr const char* kVoteFile = "vote";
 /// Without a second copy, one damaged block would leave entries whose log is not known.
 constexpr const char* kRosterFile = "roster";
+constexpr const char* kCheckpointFile = "checkpoint";
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kRetentionPause = 2s;
 /// Freeing a whole segment's entries at once would hold up the node's thread.
 constexpr int kMaxEvictions = 512;
+/// With this much in memory beyond the cache and a segment, a leader takes no more entries.
+constexpr std::uint64_t kMaxUnsealedBytes = 512 << 20;
+/// Entries that come this soon after another count as having come with it.
+constexpr Duration kArrivalGrain = 20ms;
+
+/// Throws Error if one of them is there and cannot be opened. That is no damage, to be written
+/// over, but a matter of who owns the file.
+std::vector<SegmentName> open_small_files_and_list_segments(Disk& disk) {
+  for (const std::string& name : disk.list()) {
+    if (name == kVoteFile || name == kCheckpointFile) disk.open(name);
+  }
+  return list_segments(disk);
+}
+
+std::optional<UnixNanos> newest_stamp(const Archive& archive, const History& history) {
+  const std::optional<UnixNanos> sealed = archive.sealed_at(archive.last().index);
+  return sealed || history.empty() ? sealed : history.sealed_at(history.extent().last);
+}
 
 Vote load_vote(const Folder& folder) {
   wire::StoredVote stored;
@@ -60,14 +79,18 @@ struct Store::Batch {
   std::optional<Vote> vote;
   bool copies_members = false;
   bool vote_stored = false;
-  bool reset = false;
+  /// Set if the log is reset. The batch then leaves what the shelf has in `shelved`.
+  std::shared_ptr<Shelf::Leftover> reset;
+  Shelf::Stock shelved;
   bool roll = false;
   Position after;
   Entries entries;
+  /// For TailFiles::cut().
+  Entries held;
 };
 
 Store::Store(Env& env, const Config& config, std::function<void()> on_flushed)
-    : Store(env, config, std::move(on_flushed), list_segments(env.disk())) {}
+    : Store(env, config, std::move(on_flushed), open_small_files_and_list_segments(env.disk())) {}
 
 Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
              const std::vector<SegmentName>& names)
@@ -77,10 +100,11 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
       folder_(env.disk(), config.cluster_id),
       archive_(env, folder_, names),
       history_(env, folder_, config.history_file_bytes),
-      checkpoints_(env, folder_),
+      shelf_(env, folder_),
+      clock_(env, config, newest_stamp(archive_, history_)),
+      checkpoints_(env, folder_, kCheckpointFile),
+      spare_(env, folder_, "checkpoint-spare"),
       tail_(folder_, config.segment_bytes),
-      cache_base_(archive_.last()),
-      committed_(cache_base_.index),
       stored_vote_(load_vote(folder_)),
       members_(config, stored_vote_.members),
       roll_at_(env.now() + config.segment_age),
@@ -88,13 +112,8 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
   set_vote(stored_vote_.term, stored_vote_.voted_for);
   // A process that was killed may have left names that are visible but not yet durable.
   env.disk().sync_names();
-  std::vector<SegmentName> open = names;
-  std::erase_if(open, [](const SegmentName& name) { return name.last.has_value(); });
-  for (Entry& entry : tail_.recover(cache_base_, open)) {
-    put(std::move(entry));
-  }
-  tail_bytes_ = tail_.bytes();
-  stored_ = last().index;
+  if (checkpoints_.stored() < base().index) checkpoints_.save(spare_.latest());
+  recover_tail(names);
   const bool has_entries = last() != kOrigin || checkpoints_.latest()->index() != 0;
   members_.resume(has_entries, env.entropy());
   if (!has_entries && term_ == kOrigin.term && voted_for_ == 0) members_.unlearn_founding();
@@ -111,6 +130,57 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
   if (checkpoint.index() <= stored_ && position(checkpoint.index()).term == checkpoint.term()) {
     commit(checkpoint.index());
   }
+}
+
+void Store::recover_tail(std::vector<SegmentName> names) {
+  std::erase_if(names, [](const SegmentName& name) { return name.last.has_value(); });
+  const wire::LogCheckpoint& checkpoint = *checkpoints_.latest();
+  const bool is_alone = members_.seats() == 1;
+  // If what comes before the open segments was committed, the newest sealed one is missing.
+  const auto next = std::ranges::find_if(
+      names, [this](const SegmentName& name) { return name.after.index >= archive_.last().index; });
+  if (next != names.end() && (is_alone || (checkpoint.term() == next->after.term &&
+                                           checkpoint.index() >= next->after.index))) {
+    archive_.note_missing(next->after);
+  }
+  cache_base_ = archive_.last();
+  committed_ = cache_base_.index;
+  const auto lone_checkpoint = is_alone ? std::optional(checkpoint.index()) : std::nullopt;
+  for (Entry& entry : tail_.recover(cache_base_, names, lone_checkpoint)) {
+    put(std::move(entry));
+  }
+  tail_bytes_ = tail_.bytes();
+  stored_ = last().index;
+  arrivals_.clear();
+}
+
+Index Store::first_kept() const {
+  const Index first = base().index + 1;
+  if (shelf_.segments().empty()) return first;
+  // A reader needs the marked entries beside them.
+  const Index shelved = shelf_.segments().front().first();
+  return first_marked() <= shelved ? std::min(shelved, first) : first;
+}
+
+const std::string& Store::trouble() const {
+  for (const std::string* reason : {&error_, &archive_.seal_error(), &checkpoints_.error()}) {
+    if (!reason->empty()) return *reason;
+  }
+  return spare_.error();
+}
+
+Duration Store::write_lag() const {
+  const Instant now = env_.now();
+  return now - std::min(writing_since_.value_or(now), arrivals_.empty() ? now : arrivals_[0].at);
+}
+
+bool Store::is_overfull() const {
+  return cached_bytes_ > config_.cache_bytes + config_.segment_bytes + kMaxUnsealedBytes;
+}
+
+Entries Store::slice(Index after, Index last) const {
+  const auto at = [this](Index index) { return cache_.begin() + (index - cache_base_.index); };
+  return {at(after), at(last)};
 }
 
 Position Store::position(Index index) const {
@@ -130,6 +200,10 @@ void Store::put(Entry entry) {
   }
   stored_ = std::min(stored_, keep);
   writing_to_ = std::min(writing_to_, keep);
+  while (!arrivals_.empty() && arrivals_.back().index > keep) arrivals_.pop_back();
+  if (arrivals_.empty() || env_.now() >= arrivals_.back().at + kArrivalGrain) {
+    arrivals_.push_back({keep + 1, env_.now()});
+  }
   members_.put(entry);
   cached_bytes_ += weight(*entry);
   cache_.push_back(std::move(entry));
@@ -142,6 +216,13 @@ void Store::commit(Index index) {
 }
 
 void Store::reset(Position base) {
+  // The leader of the base's term wrote one log, so any earlier entry of that term is committed.
+  const Index end = std::max(committed_, std::min(last().index, base.index));
+  Index sure = end;
+  while (sure > committed_ && position(sure).term != base.term) --sure;
+  leftover_ = std::make_shared<Shelf::Leftover>(Shelf::Leftover{
+      archive_.last(), slice(archive_.last().index, sure), slice(sure, end), clock_.stamp()});
+  arrivals_.clear();
   members_.reset();
   cache_.clear();
   cached_bytes_ = 0;
@@ -163,16 +244,20 @@ void Store::flush() {
   }
   const bool has_vote = vote() != stored_vote_ || vote_damaged_;
   const bool roll = env_.now() >= roll_at_;
-  const bool has_work = has_vote || roll || resetting_ || stored_ < last().index || !error_.empty();
+  const std::optional<Position> mends_after = resetting_ ? std::nullopt : tail_.mends_after();
+  const bool has_work = has_vote || roll || resetting_ || stored_ < last().index ||
+                        !error_.empty() || mends_after || checks_tail_;
   if (!has_work || env_.now() < retry_at_) {
     return;
   }
   auto batch =
       std::make_shared<Batch>(Batch{.vote = has_vote ? std::optional(vote()) : std::nullopt,
                                     .copies_members = vote_damaged_ || !has_stored_members(),
-                                    .reset = resetting_,
+                                    .reset = leftover_,
                                     .roll = roll,
                                     .after = position(stored_)});
+  if (mends_after) batch->held = slice(mends_after->index, stored_);
+  checks_tail_ = false;
   std::size_t bytes = 0;
   for (writing_to_ = stored_; writing_to_ < last().index && bytes < TailFiles::kMaxBatchBytes;) {
     bytes += weight(*batch->entries.emplace_back(entry(++writing_to_)));
@@ -193,10 +278,13 @@ void Store::tidy() {
   // A restart does not look for changes of membership in sealed segments.
   if (!archive_.is_sealing() && has_stored_members()) {
     if (const auto name = tail_.release(std::min(stored_, committed_))) {
-      const auto at = [&](Position p) { return cache_.begin() + (p.index - cache_base_.index); };
-      archive_.seal(*name, Entries(at(name->after), at(*name->last)));
+      archive_.seal(*name, slice(name->after.index, name->last->index), clock_.stamp());
       roll_at_ = env_.now() + config_.segment_age;
     }
+  }
+  if ((!config_.retention.keeps_all() || base() != kOrigin) && archive_.last() != kOrigin &&
+      spare_.latest()->index() < archive_.last().index) {
+    spare_.save(checkpoints_.latest());
   }
   tail_bytes_ = tail_.bytes();
   for (int i = 0; i < kMaxEvictions && cached_bytes_ > config_.cache_bytes &&
@@ -214,9 +302,11 @@ void Store::write(Batch& batch) {
     batch.vote_stored = true;
   }
   if (batch.reset) {
+    batch.reset->store(folder_);
     tail_.reset(batch.after);
+    batch.shelved = Shelf::take_stock(folder_);
   }
-  tail_.cut(batch.after);
+  tail_.cut(batch.after, batch.held);
   if (batch.roll) {
     tail_.roll(batch.after);
   }
@@ -226,7 +316,7 @@ void Store::write(Batch& batch) {
 }
 
 void Store::finish(const Batch& batch, const std::string& error) {
-  env_.metrics().time("log_sync", write_lag());
+  env_.metrics().time("log_sync", env_.now() - *writing_since_);
   writing_since_.reset();
   if (batch.vote_stored) {
     stored_vote_ = *batch.vote;
@@ -234,7 +324,15 @@ void Store::finish(const Batch& batch, const std::string& error) {
   }
   if (error.empty()) {
     stored_ = writing_to_;
-    resetting_ = resetting_ && !batch.reset;
+    while (!arrivals_.empty() &&
+           (arrivals_.size() > 1 ? arrivals_[1].index - 1 : last().index) <= stored_) {
+      arrivals_.pop_front();
+    }
+    if (batch.reset) {
+      resetting_ = false;
+      leftover_.reset();
+      shelf_.restock(batch.shelved);
+    }
     roll_at_ = batch.roll ? env_.now() + config_.segment_age : roll_at_;
     if (!error_.empty()) {
       spdlog::info("log: the disk works again");
@@ -252,6 +350,8 @@ void Store::finish(const Batch& batch, const std::string& error) {
 
 void Store::scrub_small_files() {
   checkpoints_.scrub();
+  spare_.scrub();
+  checks_tail_ = true;
   if (std::exchange(checking_vote_, true)) {
     return;
   }

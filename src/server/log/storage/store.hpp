@@ -8,9 +8,11 @@
 #include <string>
 
 #include "log/membership.hpp"
+#include "log/storage/age_clock.hpp"
 #include "log/storage/archive.hpp"
 #include "log/storage/checkpoints.hpp"
 #include "log/storage/history.hpp"
+#include "log/storage/shelf.hpp"
 #include "log/storage/tail_files.hpp"
 
 namespace comove::log {
@@ -39,6 +41,8 @@ class Store {
   Index first_marked() const {
     return std::min(base().index + 1, history_.empty() ? ~Index{0} : history_.extent().first);
   }
+  /// The oldest entry that can be read whole. The shelf may reach back before base().
+  Index first_kept() const;
   Position last() const { return cache_.empty() ? cache_base_ : position_of(*cache_.back()); }
   /// The disk has the log up to here.
   Position stored() const { return resetting_ ? kOrigin : position(stored_); }
@@ -59,10 +63,13 @@ class Store {
 
   /// Whether the disk can do without the entries up to `base`: a stored checkpoint covers them.
   bool can_start_after(Position base) const {
-    return base == kOrigin || checkpoints_.stored() >= base.index;
+    return base == kOrigin || std::max(checkpoints_.stored(), spare_.stored()) >= base.index;
   }
+  /// Two stored checkpoints cover the entries up to here, so damage to one does not need them.
+  Index twice_covered() const { return std::min(checkpoints_.stored(), spare_.stored()); }
 
-  /// Discards the whole log, and continues after `base`, for which can_start_after() must hold.
+  /// Continues after `base`, for which can_start_after() must hold. The committed entries go on the
+  /// shelf, and any that may have been committed are set aside.
   void reset(Position base);
   bool is_resetting() const { return resetting_; }
 
@@ -92,26 +99,40 @@ class Store {
 
   /// Why the last batch failed, or empty.
   const std::string& error() const { return error_; }
-  /// How long the batch in progress has taken.
-  Duration write_lag() const { return writing_since_ ? env_.now() - *writing_since_ : Duration{}; }
-  /// The weight of the entries in memory.
-  std::uint64_t cached_bytes() const { return cached_bytes_; }
-  std::uint64_t disk_bytes() const { return history_.bytes() + archive_.bytes() + tail_bytes_; }
+  /// The same, or else why a segment cannot be sealed or a checkpoint saved.
+  const std::string& trouble() const;
+  /// How long the batch in progress, or the oldest entry that is not yet stored, has waited.
+  Duration write_lag() const;
+  /// So many entries are in memory that a leader must take no more.
+  bool is_overfull() const;
+  std::uint64_t disk_bytes() const {
+    return history_.bytes() + shelf_.bytes() + archive_.bytes() + tail_bytes_;
+  }
 
   const Folder& folder() const { return folder_; }
   Archive& archive() { return archive_; }
   const Archive& archive() const { return archive_; }
   History& history() { return history_; }
   const History& history() const { return history_; }
+  Shelf& shelf() { return shelf_; }
+  const Shelf& shelf() const { return shelf_; }
+  AgeClock& clock() { return clock_; }
   Checkpoints& checkpoints() { return checkpoints_; }
   const Checkpoints& checkpoints() const { return checkpoints_; }
 
  private:
   struct Batch;
+  struct Arrival {
+    Index index = 0;
+    Instant at;
+  };
 
   Store(Env& env, const Config& config, std::function<void()> on_flushed,
         const std::vector<SegmentName>& names);
 
+  void recover_tail(std::vector<SegmentName> names);
+  /// The entries in memory after `after`, up to `last`.
+  Entries slice(Index after, Index last) const;
   void tidy();
   void write(Batch& batch);
   void finish(const Batch& batch, const std::string& error);
@@ -122,7 +143,11 @@ class Store {
   Folder folder_;
   Archive archive_;
   History history_;
+  Shelf shelf_;
+  AgeClock clock_;
   Checkpoints checkpoints_;
+  /// An older one, for when the entries that could rebuild the latest are gone.
+  Checkpoints spare_;
   /// Belongs to the lane while a batch is in progress.
   TailFiles tail_;
   std::uint64_t tail_bytes_ = 0;
@@ -143,7 +168,13 @@ class Store {
   /// How far the batch in progress still agrees with the log in memory.
   Index writing_to_ = 0;
   bool resetting_ = false;
+  /// While resetting: what the log held beyond its sealed segments. Belongs to the lane in a batch.
+  std::shared_ptr<Shelf::Leftover> leftover_;
   bool awaiting_archive_ = false;
+  /// A batch is due, even an empty one, as that notices an open segment that is gone.
+  bool checks_tail_ = false;
+  /// When the entries came that are not yet stored. Each stands for those up to the next.
+  std::deque<Arrival> arrivals_;
   Instant roll_at_;
   Instant retry_at_{};
   Instant retention_resumes_{};

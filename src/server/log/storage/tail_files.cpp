@@ -6,16 +6,38 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "log/storage/salvage.hpp"
 
 namespace comove::log {
 namespace {
 
 /// If an earlier process died after a failed sync, its last batch reads back but is not on disk,
 /// and no later sync would put it there.
-void rewrite_last_batch(File& file, const std::vector<std::uint64_t>& offsets) {
+void rewrite_last_batch(File& file, std::string_view content,
+                        const std::vector<std::uint64_t>& offsets) {
   const std::uint64_t last_entry = offsets[offsets.size() - 2];
   const std::uint64_t begin = last_entry - std::min(last_entry, TailFiles::kMaxBatchBytes);
-  file.write(begin, file.read(begin, offsets.back() - begin));
+  file.write(begin, content.substr(begin, offsets.back() - begin));
+}
+
+/// Goes on from `entries`, which follow `after`, with those that were `found` beyond damage, and
+/// then up to the `next` file. It crosses only the gaps that the checkpoint covers.
+void bridge(Entries& entries, Position after, const Entries& found, std::optional<Position> next,
+            Index checkpoint) {
+  // A name is all that tells of the entries before it, so a wrong one must not fill the memory.
+  constexpr Index kMaxLosses = 1 << 22;
+  const auto end = [&] { return entries.empty() ? after : position_of(*entries.back()); };
+  const auto reaches = [&](Position last) {
+    if (last.index <= checkpoint && last.index <= end().index + kMaxLosses) {
+      add_losses(entries, end(), last, checkpoint);
+    }
+    return end().index == last.index;
+  };
+  for (const Entry& entry : found) {
+    if (!reaches({end().term, entry->index() - 1})) return;
+    entries.push_back(entry);
+  }
+  if (next) reaches(*next);
 }
 
 }  // namespace
@@ -23,43 +45,82 @@ void rewrite_last_batch(File& file, const std::vector<std::uint64_t>& offsets) {
 TailFiles::TailFiles(const Folder& folder, std::uint64_t segment_bytes)
     : folder_(folder), segment_bytes_(segment_bytes) {}
 
-Entries TailFiles::recover(Position after, const std::vector<SegmentName>& names) {
+Entries TailFiles::recover(Position after, const std::vector<SegmentName>& names,
+                           std::optional<Index> lone_checkpoint) {
   Entries entries;
-  for (const SegmentName& name : names) {
-    auto file = folder_.disk().open(name.text());
-    Scan scan = scan_segment(folder_, *file, name);
-    if (name.after != after) {
-      spdlog::warn("log: discarding {}, which does not continue the log", name.text());
-      remove_file(folder_.disk(), name.text());
+  for (auto name = names.begin(); name != names.end(); ++name) {
+    if (name->after != after) {
+      inspect_file(folder_, name->text());  // Refuses another cluster's.
+      spdlog::warn("log: {} does not continue the log", name->text());
+      set_aside(folder_.disk(), name->text());
       continue;
     }
-    if (const std::uint64_t excess =
-            file->size() - (scan.offsets.empty() ? 0 : scan.offsets.back());
-        excess > 0) {
-      spdlog::warn("log: discarding {} torn or damaged bytes at the end of {}", excess,
-                   name.text());
-    }
-    if (scan.entries.empty()) {
-      // Kept, as its name may be the only record of where the log stands. Written anew, as its
-      // header may be damaged or may have failed to sync.
-      start(after);
-      continue;
-    }
-    rewrite_last_batch(*file, scan.offsets);
-    trim(open_.emplace_back(Open{after, std::move(file), std::move(scan.offsets), true}));
-    after = position_of(*scan.entries.back());
-    entries.insert(entries.end(), scan.entries.begin(), scan.entries.end());
+    const auto next = name + 1 == names.end() ? std::nullopt : std::optional(name[1].after);
+    const Entries more = recover_file(after, next, lone_checkpoint);
+    if (!more.empty()) after = position_of(*more.back());
+    entries.insert(entries.end(), more.begin(), more.end());
   }
   return entries;
 }
 
-void TailFiles::cut(Position keep) {
+Entries TailFiles::recover_file(Position after, std::optional<Position> next,
+                                std::optional<Index> lone_checkpoint) {
+  const SegmentName name{after};
+  auto file = folder_.disk().open(name.text());
+  // A failure to read may pass, so the only copy is not given up for one.
+  const std::string content =
+      lone_checkpoint ? file->read(0, file->size()) : read_around_bad_sectors(*file);
+  Scan scan = scan_segment(folder_, content, name);
+  const std::size_t sound_entries = scan.entries.size();
+  const std::string_view rest =
+      std::string_view(content).substr(scan.offsets.empty() ? 0 : scan.offsets.back());
+  if (!rest.empty())
+    spdlog::warn("log: the last {} bytes of {} are torn or damaged", rest.size(), name.text());
+  const Entries found =
+      find_entries(rest, scan.entries.empty() ? after : position_of(*scan.entries.back()));
+  if (lone_checkpoint) bridge(scan.entries, after, found, next, *lone_checkpoint);
+  const bool is_damaged = !found.empty() || scan.entries.size() > sound_entries;
+  if (is_damaged && !rest.empty()) remains_.emplace_back(name.text(), rest);
+
+  if (scan.offsets.empty()) scan.offsets = {folder_.header().size()};
+  Open& open = open_.emplace_back(Open{after, std::move(file), std::move(scan.offsets), true});
+  if (is_damaged) {
+    open.unsound = true;
+  } else if (scan.entries.empty()) {
+    // Kept, as its name may be the only record of where the log stands. Its header is written
+    // anew, as it may be damaged or may have failed to sync.
+    try {
+      open.file->write(0, folder_.header());
+      trim(open);
+    } catch (const Error&) {
+      open.unsound = true;
+    }
+  }
+  if (sound_entries > 0) {
+    rewrite_last_batch(*open.file, content, open.offsets);
+    is_damaged ? open.file->sync() : trim(open);
+  }
+  return std::move(scan.entries);
+}
+
+std::optional<Position> TailFiles::mends_after() const {
+  if (std::ranges::none_of(open_, &Open::unsound)) return {};
+  return open_.front().after;
+}
+
+void TailFiles::cut(Position keep, const Entries& held) {
+  set_remains_aside();
   while (!open_.empty() && open_.back().after.index > keep.index) {
     remove_file(folder_.disk(), SegmentName{open_.back().after}.text());
     open_.pop_back();
   }
   if (open_.empty()) {
     start(keep);
+  }
+  for (std::size_t i = 0; i < open_.size(); ++i) {
+    if (!open_[i].unsound) continue;
+    const auto at = [&](Position p) { return held.begin() + (p.index - open_[0].after.index); };
+    mend(open_[i], {at(open_[i].after), at(i + 1 < open_.size() ? open_[i + 1].after : keep)});
   }
   Open& last = open_.back();
   if (const std::size_t kept = keep.index - last.after.index + 1; kept < last.offsets.size()) {
@@ -71,6 +132,7 @@ void TailFiles::cut(Position keep) {
 }
 
 void TailFiles::append(Position after, const Entries& entries) {
+  check();  // A write would hide that a file has been cut short.
   std::string blocks;
   std::vector<std::uint64_t> ends;
   for (const Entry& entry : entries) {
@@ -83,6 +145,7 @@ void TailFiles::append(Position after, const Entries& entries) {
     after = position_of(*entry);
   }
   write(blocks, ends);
+  check();
 }
 
 void TailFiles::roll(Position last) {
@@ -92,6 +155,7 @@ void TailFiles::roll(Position last) {
 }
 
 void TailFiles::reset(Position base) {
+  set_remains_aside();
   open_.clear();
   // In this order, a crash at any point leaves a log without holes.
   std::vector<SegmentName> names = list_segments(folder_.disk());
@@ -100,14 +164,18 @@ void TailFiles::reset(Position base) {
   std::ranges::reverse(open);
   std::ranges::rotate(names, open.begin());
   for (const SegmentName& name : names) {
-    folder_.disk().remove(name.text());
+    if (name.last) {
+      folder_.disk().rename(name.text(), SegmentName{name.after, name.last, true}.text());
+    } else {
+      folder_.disk().remove(name.text());
+    }
     folder_.disk().sync_names();
   }
   start(base);
 }
 
 std::optional<SegmentName> TailFiles::release(Index limit) {
-  if (open_.size() < 2 || open_[1].after.index > limit) {
+  if (open_.size() < 2 || open_[1].after.index > limit || open_[0].unsound) {
     return {};
   }
   const SegmentName name{open_[0].after, open_[1].after};
@@ -121,6 +189,29 @@ std::uint64_t TailFiles::bytes() const {
     total += open.offsets.back();
   }
   return total;
+}
+
+void TailFiles::set_remains_aside() {
+  for (; !remains_.empty(); remains_.pop_back()) {
+    set_aside(folder_.disk(), remains_.back().first, remains_.back().second);
+  }
+}
+
+void TailFiles::mend(Open& open, const Entries& entries) {
+  const SegmentName name{open.after};
+  write_open_segment(folder_, name, entries, "tail.new");
+  open = {open.after, folder_.disk().open(name.text()), {folder_.header().size()}};
+  for (const Entry& entry : entries) {
+    open.offsets.push_back(open.offsets.back() + block_bytes(*entry));
+  }
+}
+
+void TailFiles::check() {
+  for (Open& open : open_) {
+    if (open.file->is_in_place() && open.file->size() >= open.offsets.back()) continue;
+    open.unsound = true;
+    throw Error("{} has been removed, replaced or cut short", SegmentName{open.after}.text());
+  }
 }
 
 void TailFiles::start(Position after) {

@@ -4,6 +4,8 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "log/storage/segment.hpp"
@@ -19,20 +21,29 @@ class TailFiles {
 
   TailFiles(const Folder& folder, std::uint64_t segment_bytes);
 
-  /// Reads the entries that follow `after`, and makes them durable. Torn or damaged ones are
-  /// discarded with all that comes later.
-  Entries recover(Position after, const std::vector<SegmentName>& names);
+  /// Reads the entries that follow `after`, and makes them durable. The log ends at the first torn
+  /// or damaged one, and any sound ones beyond it are set aside.
+  ///
+  /// A replica that has no peer to send them again gives the index of its `lone_checkpoint`. Up to
+  /// there, barriers take the place of damaged entries and the log goes on.
+  Entries recover(Position after, const std::vector<SegmentName>& names,
+                  std::optional<Index> lone_checkpoint = {});
 
-  /// Discards every entry after `keep`.
-  void cut(Position keep);
+  /// If a file is damaged or gone, and has to be written anew: where the oldest file starts.
+  std::optional<Position> mends_after() const;
 
-  /// Adds `entries`, which follow the position last given to cut(), and syncs them.
+  /// Discards every entry after `keep`. If mends_after() says a position, `held` has the entries
+  /// from there to `keep`.
+  void cut(Position keep, const Entries& held = {});
+
+  /// Adds `entries`, which follow the position last given to cut(), and syncs them. Fails if any
+  /// file is no longer in the folder as it was written.
   void append(Position after, const Entries& entries);
 
   /// Closes the last segment, which ends at `last`, unless it is empty.
   void roll(Position last);
 
-  /// Removes every segment, sealed ones too, and starts an empty log at `base`.
+  /// Removes the open segments, shelves the sealed ones, and starts an empty log at `base`.
   void reset(Position base);
 
   /// Gives up the oldest segment, for sealing, if it is closed and ends at or before `limit`.
@@ -48,8 +59,16 @@ class TailFiles {
     std::vector<std::uint64_t> offsets;
     /// The file may hold more than `offsets` tells.
     bool ragged = false;
+    /// The file does not hold what `offsets` tells.
+    bool unsound = false;
   };
 
+  /// `next` is where the following file starts, if there is one.
+  Entries recover_file(Position after, std::optional<Position> next,
+                       std::optional<Index> lone_checkpoint);
+  void set_remains_aside();
+  void mend(Open& open, const Entries& entries);
+  void check();
   void start(Position after);
   void write(const std::string& blocks, const std::vector<std::uint64_t>& ends);
   static void trim(Open& open);
@@ -57,6 +76,8 @@ class TailFiles {
   const Folder& folder_;
   std::uint64_t segment_bytes_;
   std::deque<Open> open_;
+  /// By the file's name, its damaged part, which is set aside before anything replaces it.
+  std::vector<std::pair<std::string, std::string>> remains_;
 };
 
 }  // namespace comove::log

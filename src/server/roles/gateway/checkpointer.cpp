@@ -4,8 +4,7 @@
 
 namespace comove {
 
-bool Checkpointer::save(log::Index index, const Ledger& ledger,
-                        std::optional<log::Mark> keep_from) {
+bool Checkpointer::save(log::Index index, const Ledger& ledger, std::vector<log::Mark> keep_from) {
   if (copy_) return false;
   lane_->post([this, &copy = copy_.emplace(ledger)] { encoded_ = copy.checkpoint(); },
               [this, index, keep_from = std::move(keep_from)] {

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "log/replicated_log.hpp"
 #include "roles/gateway/ledger.hpp"
@@ -16,7 +17,7 @@ class Checkpointer {
 
   /// `ledger` has applied the log up to `index`. Returns false, and does nothing, while the last
   /// checkpoint is still being encoded.
-  bool save(log::Index index, const Ledger& ledger, std::optional<log::Mark> keep_from);
+  bool save(log::Index index, const Ledger& ledger, std::vector<log::Mark> keep_from);
 
  private:
   log::ReplicatedLog& log_;

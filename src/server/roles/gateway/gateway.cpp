@@ -27,7 +27,7 @@ Duration report_phase(std::size_t rank) {
   return place % 2 * 1s + (place / 2 + 1) * 250ms;
 }
 
-log::Config log_config(const Cluster& cluster, const NodeSpec& spec) {
+log::Config log_config(const Cluster& cluster, const NodeSpec& spec, const ClusterClock& clock) {
   log::Config config;
   for (const NodeSpec* gateway : cluster.with_role(RoleKind::kGateway)) {
     config.replicas.push_back({gateway->name, gateway->address});
@@ -36,6 +36,7 @@ log::Config log_config(const Cluster& cluster, const NodeSpec& spec) {
   config.cluster_id = cluster.log_id();
   config.hello = cluster.hello(spec.name, wire::Hello::REPLICA);
   config.election_timeout = cluster.tuning.election_timeout;
+  config.cluster_time = [&clock] { return clock.earliest(); };
   config.retention.unmarked.max_bytes = cluster.tuning.retention_quote_bytes;
   config.retention.unmarked.max_age = std::chrono::days{cluster.tuning.retention_quote_days};
   config.retention.all.max_bytes = cluster.tuning.retention_bytes;
@@ -88,7 +89,7 @@ Gateway::Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec)
       cluster_(cluster),
       clock_(env, cluster.addresses(RoleKind::kGateway),
              cluster.hello(spec.name, wire::Hello::READ)),
-      log_(log::ReplicatedLog::open(env, log_config(cluster, spec), *this)),
+      log_(log::ReplicatedLog::open(env, log_config(cluster, spec, clock_), *this)),
       unpacker_(env),
       checkpointer_(env, *log_),
       feeds_(env, committed_,
@@ -157,11 +158,20 @@ void Gateway::describe(wire::NodeStatus& status) const {
   } else if (log.gated || log.catching_up || !log.votes || !committed_.is_started() ||
              !clock_.latest()) {
     status.set_state("catching up");
+    if (log.is_blocked) {
+      status.set_detail(
+          "a checkpoint or a segment is damaged or missing, and must come from another gateway or "
+          "from a backup");
+    }
   } else if (log.copying_history) {
     status.set_state("copying history");
   } else {
     status.set_state("ready");
     status.set_ready(true);
+    if (log.damaged_segments > 0) {
+      status.set_detail(
+          fmt::format("{}; damaged files: {}", status.detail(), log.damaged_segments));
+    }
   }
 }
 
@@ -309,8 +319,10 @@ void Gateway::report() {
   env_.metrics().set("log_bytes", log.disk_bytes);
   env_.metrics().set("log_history_bytes", log.history_bytes);
   env_.metrics().set("log_damaged_files", log.damaged_segments);
-  if (uplink_) keep_from_ = uplink_->keep_from();
-  if (applied_ == checkpointed_ || !checkpointer_.save(applied_, committed_, keep_from_)) return;
+  std::vector<log::Mark> kept;
+  if (keep_from_) kept.push_back(*keep_from_);
+  if (uplink_) kept.push_back(uplink_->keep_from());
+  if (applied_ == checkpointed_ || !checkpointer_.save(applied_, committed_, kept)) return;
   checkpointed_ = applied_;
   env_.metrics().set("instruments", committed_.book().listings().all().size());
   env_.metrics().set("missing_lines",

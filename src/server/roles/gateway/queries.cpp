@@ -223,6 +223,17 @@ Handle find_sealed_before(wire::Page& first, log::Index start, log::ReplicatedLo
   return log.read_marked(kStepStream, 0, newest, 1, done, start);
 }
 
+/// Where a replica's answer to a query for records can start. Only a reader that has the symbols
+/// named again after each gap is given what lies before one.
+struct RecordsStart {
+  log::Index first = 0;
+  bool is_whole = false;
+
+  RecordsStart(const wire::Query& query, const log::Status& status)
+      : first(query.all_symbols() ? status.first_kept : status.first),
+        is_whole(query.all_symbols() ? status.keeps_oldest : status.whole) {}
+};
+
 /// Reads one page of records. One whose quotes are to be named ends where entries are lost.
 Handle read_records(const wire::Query& query, log::ReplicatedLog& log, const Reply& reply) {
   const auto done = [reply](log::ReadResult result) {
@@ -245,11 +256,11 @@ Handle read_records(const wire::Query& query, log::ReplicatedLog& log, const Rep
 Handle records(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,
                const Reply& reply) {
   if (query.from() != 0 && !query.after_loss()) return read_records(query, log, reply);
-  const log::Status before = log.status();
-  const bool from_origin = query.from() == 0 && before.whole;
+  const RecordsStart before(query, log.status());
+  const bool from_origin = query.from() == 0 && before.is_whole;
   const log::Index start = std::max<log::Index>(query.from(), before.first);
   const Reply finish = [start, query, &log, reply](wire::Page& page) {
-    if (query.from() == 0 && log.status().first != start) {
+    if (query.from() == 0 && RecordsStart(query, log.status()).first != start) {
       page.set_error("retention moved the start of the log");
     }
     reply(page);
@@ -296,7 +307,8 @@ std::int64_t late_start(const wire::Query& query, const log::ReplicatedLog& log,
   const log::Status status = log.status();
   const std::int64_t known = known_until(query, status, ledger);
   const bool needs_quotes = query.kind() == wire::Query::RECORDS;
-  if ((needs_quotes ? status.whole : status.all_marks) || known <= 0) return 0;
+  const RecordsStart records(query, status);
+  if ((needs_quotes ? records.is_whole : status.all_marks) || known <= 0) return 0;
   const std::string stream =
       query.kind() == wire::Query::STEPS ? kStepStream : result_stream(query.view());
   const auto lacks = [&](std::int64_t key) {
@@ -304,13 +316,14 @@ std::int64_t late_start(const wire::Query& query, const log::ReplicatedLog& log,
   };
   bool is_late = false;
   if (needs_quotes) {
-    is_late = std::cmp_less(query.from(), status.first);
+    is_late = std::cmp_less(query.from(), records.first);
   } else if (query.kind() == wire::Query::NEWEST_RESULT) {
     is_late = query.to() < known && lacks(query.to());
   } else {
     is_late = lacks(query.from());
   }
-  return is_late ? static_cast<std::int64_t>(needs_quotes ? status.first : status.first_marked) : 0;
+  return is_late ? static_cast<std::int64_t>(needs_quotes ? records.first : status.first_marked)
+                 : 0;
 }
 
 Handle decline(const std::string& reason, const Reply& reply) {
@@ -331,6 +344,9 @@ Handle read(const wire::Query& query, log::ReplicatedLog& log, const Ledger& led
       page.Clear();
       page.set_error("retention has dropped the records that were being read");
       page.set_starts_late_at(start);
+    } else if (page.ends_in_loss() && page.records().empty() && query.from() != 0 &&
+               std::cmp_less_equal(page.next(), log.status().first)) {
+      page.set_starts_late_at(page.next());  // Another replica may have what is a gap here.
     }
     send(page);
   };

@@ -1,0 +1,46 @@
+#include "log/raft/holdings.hpp"
+
+namespace comove::log {
+namespace {
+
+using Limit = wire::LogHoldings::Limit;
+
+void set_limit(Limit& limit, const Retention::Bound& bound) {
+  limit.set_bytes(bound.max_bytes);
+  limit.set_age_ns(bound.max_age.count());
+}
+
+bool is_set(const Limit& limit) { return limit.bytes() != 0 || limit.age_ns() != 0; }
+
+bool is_no_tighter(const Limit& a, const Limit& b) {
+  const auto allows = [](std::uint64_t x, std::uint64_t y) { return x == 0 || (y != 0 && x >= y); };
+  return allows(a.bytes(), b.bytes()) && allows(a.age_ns(), b.age_ns());
+}
+
+}  // namespace
+
+wire::LogHoldings describe_holdings(const Store& store, const Retention& retention) {
+  wire::LogHoldings holdings;
+  const Shelf::Stock& shelved = store.shelf().segments();
+  holdings.set_first(store.base().index + 1);
+  holdings.set_first_kept(shelved.empty() ? holdings.first()
+                                          : std::min(shelved.front().first(), holdings.first()));
+  holdings.set_first_marked(store.first_marked());
+  set_limit(*holdings.mutable_unmarked(), retention.unmarked);
+  set_limit(*holdings.mutable_all(), retention.all);
+  return holdings;
+}
+
+bool covers_marks(const wire::LogHoldings& stayer, const wire::LogHoldings& leaver) {
+  return stayer.first_marked() <= leaver.first_marked() ||
+         (is_set(stayer.all()) && is_no_tighter(stayer.all(), leaver.all()));
+}
+
+bool covers_entries(const wire::LogHoldings& stayer, const wire::LogHoldings& leaver) {
+  return stayer.first() <= leaver.first_kept() ||
+         ((is_set(stayer.unmarked()) || is_set(stayer.all())) &&
+          is_no_tighter(stayer.unmarked(), leaver.unmarked()) &&
+          is_no_tighter(stayer.all(), leaver.all()));
+}
+
+}  // namespace comove::log

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "log/storage/store.hpp"
+
+namespace comove::log {
+
+/// All but what the repairs and the scrub know.
+wire::LogHoldings describe_holdings(const Store& store, const Retention& retention);
+
+/// Whether nothing is lost if `leaver` goes and `stayer` remains, of the marked entries and of all
+/// entries. Under the same limits two replicas drop files at different moments, which is no loss.
+bool covers_marks(const wire::LogHoldings& stayer, const wire::LogHoldings& leaver);
+bool covers_entries(const wire::LogHoldings& stayer, const wire::LogHoldings& leaver);
+
+}  // namespace comove::log

@@ -1,0 +1,95 @@
+#include "log/scrubber.hpp"
+
+#include <algorithm>
+
+namespace comove::log {
+namespace {
+
+constexpr int kReadsPerSecond = 10;
+constexpr Duration kRest = 5s;
+constexpr std::size_t kHurriedBytes = 2 << 20;
+/// Outlasts a change of leader.
+constexpr Duration kHurryLife = 10s;
+
+}  // namespace
+
+Scrubber::Scrubber(Env& env, const Config& config, Store& store)
+    : env_(env),
+      config_(config),
+      store_(store),
+      small_files_timer_(env.every(kRest, [this] { store_.scrub_small_files(); })) {
+  const auto draw = [&](Index first, Index last) {
+    return first < last ? first + env.entropy() % (last - first + 1) : first;
+  };
+  segments_.next = draw(store.base().index + 1, store.archive().last().index);
+  if (const History& history = store.history(); !history.empty()) {
+    history_.next = draw(history.extent().first, history.extent().last);
+  }
+  rest(segments_, 1s);
+  rest(history_, 1s);
+}
+
+void Scrubber::hurry() {
+  const bool is_new = env_.now() >= hurry_lapses_;
+  hurry_lapses_ = env_.now() + kHurryLife;
+  if (!is_new) return;
+  for (Pass* pass : {&segments_, &history_}) {
+    pass->check = Pass::Check::kDue;
+    if (pass->timer) rest(*pass, 0s);
+  }
+}
+
+bool Scrubber::has_checked() const {
+  if (store_.history().empty() && store_.archive().last() == store_.base()) return true;
+  return env_.now() < hurry_lapses_ && !is_hurried(segments_) && !is_hurried(history_);
+}
+
+void Scrubber::read_segments() {
+  Archive& archive = store_.archive();
+  const Index first = std::max(segments_.next, archive.base().index + 1);
+  if (first > archive.last().index) return end(segments_);
+  const Index last = archive.find(first)->last();
+  archive.read({first, last, bytes_per_read(segments_)}, [this, last](const SegmentRead& read) {
+    go_on(segments_, read.damaged ? last + 1 : read.next);
+  });
+}
+
+void Scrubber::read_history() {
+  History& history = store_.history();
+  const std::optional<Index> first = history.next_sound(history_.next);
+  if (!first) return end(history_);
+  history.read({*first, history.extent().last, bytes_per_read(history_)},
+               [this](const SegmentRead& read) { go_on(history_, read.next); });
+}
+
+void Scrubber::rest(Pass& pass, Duration delay) {
+  pass.timer = env_.after(delay, [this, &pass] {
+    pass.timer.reset();
+    if (pass.check == Pass::Check::kDue) {
+      pass.check = Pass::Check::kRunning;
+      pass.next = 0;
+    }
+    (this->*pass.read_next)();
+  });
+}
+
+void Scrubber::go_on(Pass& pass, Index next) {
+  pass.next = next;
+  rest(pass, is_hurried(pass) ? Duration{} : Duration(1s) / kReadsPerSecond);
+}
+
+void Scrubber::end(Pass& pass) {
+  pass.next = 0;
+  pass.check = Pass::Check::kDone;
+  rest(pass, kRest);
+}
+
+bool Scrubber::is_hurried(const Pass& pass) const {
+  return pass.check != Pass::Check::kDone && env_.now() < hurry_lapses_;
+}
+
+std::size_t Scrubber::bytes_per_read(const Pass& pass) const {
+  return is_hurried(pass) ? kHurriedBytes : config_.scrub_bytes_per_s / kReadsPerSecond + 1;
+}
+
+}  // namespace comove::log

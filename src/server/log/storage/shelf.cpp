@@ -1,0 +1,79 @@
+#include "log/storage/shelf.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.hpp"
+
+namespace comove::log {
+
+void Shelf::Leftover::store(const Folder& folder) {
+  if (!committed.empty()) {
+    const SegmentName name{after, position_of(*committed.back()), true};
+    write_sealed_segment(folder, name, committed, "shelf.new", now);
+    after = *name.last;
+    committed.clear();
+  }
+  if (std::ranges::any_of(doubtful, [](const Entry& entry) { return !entry->barrier(); })) {
+    set_aside(folder.disk(), SegmentName{after}.text(), encode_segment(folder, doubtful));
+    doubtful.clear();
+  }
+}
+
+Shelf::Shelf(Env& env, const Folder& folder) : env_(env), folder_(folder), remover_(env, folder) {
+  restock(take_stock(folder));
+}
+
+Shelf::Stock Shelf::take_stock(const Folder& folder) {
+  std::vector<SegmentName> names = list_shelved(folder.disk());
+  // Of two that start together, the longer comes first.
+  std::ranges::sort(names, {}, [](const SegmentName& name) {
+    return std::pair(name.after.index, ~name.last->index);
+  });
+  Stock stock;
+  for (const SegmentName& name : names) {
+    if (name.last->index > std::max(name.after.index, stock.empty() ? 0 : stock.back().last())) {
+      stock.push_back(inspect_segment(folder, name));
+    }
+  }
+  return stock;
+}
+
+void Shelf::restock(Stock stock) {
+  segments_ = std::move(stock);
+  bytes_ = 0;
+  for (const SealedSegment& segment : segments_) bytes_ += segment.bytes;
+  if (!lane_ && !segments_.empty()) lane_ = env_.make_lane("log-shelf");
+}
+
+const SealedSegment* Shelf::seek(Index index) const {
+  const auto found = std::ranges::lower_bound(segments_, index, {}, &SealedSegment::last);
+  return found != segments_.end() ? &*found : nullptr;
+}
+
+const SealedSegment* Shelf::find(Index index) const {
+  const SealedSegment* next = seek(index);
+  return next != nullptr && next->first() <= index ? next : nullptr;
+}
+
+void Shelf::read(Selection selection, std::function<void(SegmentRead)> done) {
+  const SealedSegment* segment = find(selection.first);
+  invariant(segment != nullptr, "a read starts on the shelf");
+  selection.last = std::min(selection.last, segment->last());
+  auto read = std::make_shared<SegmentRead>();
+  lane_->post(
+      [this, read, name = segment->name, selection = std::move(selection)] {
+        *read = read_segment(folder_, name, selection);
+      },
+      [read, done = std::move(done)] { done(std::move(*read)); });
+}
+
+void Shelf::drop(Index index) {
+  const auto segment = std::ranges::lower_bound(segments_, index, {}, &SealedSegment::last);
+  invariant(segment != segments_.end(), "only a segment on the shelf is dropped");
+  remover_.remove(*lane_, segment->name.text());
+  bytes_ -= segment->bytes;
+  segments_.erase(segment);
+}
+
+}  // namespace comove::log

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "log/storage/remover.hpp"
+#include "log/storage/segment.hpp"
+
+namespace comove::log {
+
+/// The committed entries that this replica had when it was made to start afresh after a gap. Its
+/// peers have dropped them, so this may be the only copy. They are no part of the log that Raft
+/// ships and replicas apply, but can be read until this replica's own limits drop them.
+class Shelf {
+ public:
+  /// Both their starts and their ends rise. There may be gaps and overlaps.
+  using Stock = std::deque<SealedSegment>;
+
+  /// The entries after `after` that were in no sealed segment.
+  struct Leftover {
+    Position after;
+    Entries committed;
+    /// They follow those, and nobody can tell any more whether they were committed.
+    Entries doubtful;
+    UnixNanos now;
+
+    /// Shelves the first kind and sets the second aside. Blocks, and may be repeated if it throws.
+    void store(const Folder& folder);
+  };
+
+  Shelf(Env& env, const Folder& folder);
+
+  /// What the folder has. Blocks, and throws as Folder::take_header() does.
+  static Stock take_stock(const Folder& folder);
+  void restock(Stock stock);
+
+  const Stock& segments() const { return segments_; }
+  std::uint64_t bytes() const { return bytes_; }
+
+  /// The first segment that ends at or after `index`, or null.
+  const SealedSegment* seek(Index index) const;
+  /// The segment that holds `index`, or null.
+  const SealedSegment* find(Index index) const;
+
+  /// Reads the part of `selection` that is in the segment where it starts.
+  void read(Selection selection, std::function<void(SegmentRead)> done);
+
+  /// Starts to remove the segment that holds `index`. is_removing() must be false.
+  void drop(Index index);
+  bool is_removing() const { return remover_.is_busy(); }
+
+ private:
+  Env& env_;
+  const Folder& folder_;
+  Stock segments_;
+  std::uint64_t bytes_ = 0;
+  Remover remover_;
+  /// Made when first needed, as most replicas never shelve anything.
+  std::unique_ptr<Lane> lane_;
+};
+
+}  // namespace comove::log
