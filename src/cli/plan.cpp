@@ -106,6 +106,7 @@ void run(const Options& options) {
   lay_out_with_sites(cluster, machines, options.demand);
   cluster.require_room(options.demand.instruments, cluster.settings);
   require_fit(cluster, machines, options.demand);
+  cluster.machines = declare(cluster, machines, options.demand);
 
   std::vector<std::string> hosts = options.aliases;
   std::ranges::for_each(hosts, require_host);

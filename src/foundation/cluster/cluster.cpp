@@ -6,9 +6,11 @@
 #include <array>
 #include <cctype>
 #include <cmath>
+#include <ranges>
 
 #include "base/error.hpp"
 #include "base/quote.hpp"
+#include "cluster/footprint.hpp"
 
 namespace comove {
 namespace {
@@ -113,7 +115,10 @@ std::size_t Cluster::rank(const NodeSpec& node) const {
 
 std::uint32_t Cluster::max_instruments(const wire::Settings& views) const {
   const double fits = std::sqrt(2 * kMaxStripePairs * tuning.stripes / count_windows(views));
-  return std::min(kMaxInstruments, static_cast<std::uint32_t>(fits));
+  const std::uint32_t in_stripes = std::min(kMaxInstruments, static_cast<std::uint32_t>(fits));
+  const auto counts = std::views::iota(2U, in_stripes + 1);
+  const auto fits_memory = [&](std::uint32_t count) { return !find_shortage(*this, views, count); };
+  return 1 + (std::ranges::partition_point(counts, fits_memory) - counts.begin());
 }
 
 void Cluster::require_room(std::uint32_t instruments, const wire::Settings& views) const {
@@ -121,6 +126,13 @@ void Cluster::require_room(std::uint32_t instruments, const wire::Settings& view
   if (instruments > kMaxInstruments) {
     throw Error("{} instruments could have edges, and the limit is {}: raise min_moves",
                 instruments, kMaxInstruments);
+  }
+  if (const auto shortage = find_shortage(*this, views, instruments)) {
+    throw Error(
+        "with these settings, {} instruments would need {:.1f} GB on {} in a market crash, and its "
+        "memory_gb is {}: use fewer views or a shorter window, or give it more memory, say so in "
+        "the cluster file and restart the nodes",
+        instruments, shortage->needed_gb, shortage->host, machines.memory_gb.at(shortage->host));
   }
   const double pairs = 0.5 * instruments * instruments * count_windows(views);
   throw Error(

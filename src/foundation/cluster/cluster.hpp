@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -96,6 +97,14 @@ struct Credentials {
   bool secured() const { return !authority.empty(); }
 };
 
+/// What the cluster file declares of the machines. It bounds the slots.
+struct Machines {
+  /// By host. One that is not listed is taken to have enough.
+  std::map<std::string, unsigned> memory_gb;
+  /// The publishers keep memory for this many screens.
+  std::uint32_t screens = 0;
+};
+
 /// The cluster file. There is no master: every assignment follows from this.
 struct Cluster {
   /// Random. It keeps nodes, clients and data folders of different clusters apart.
@@ -111,6 +120,7 @@ struct Cluster {
   /// The site whose log is meant by "the gateways" and "the log", or empty for the main log. So
   /// whatever runs, feeds or reads a log does the same for a site, given at_site().
   std::string site;
+  Machines machines;
 
   /// The same cluster with `site` set. Throws Error, listing the sites, if there is no such one.
   Cluster at_site(std::string_view name) const;
@@ -130,7 +140,8 @@ struct Cluster {
   /// The node's place among those with its role.
   std::size_t rank(const NodeSpec& node) const;
 
-  /// The most instruments whose sums the correlators can hold under these settings.
+  /// The most instruments whose sums the correlators can hold under these settings, and that fit
+  /// the declared memory through a market crash. At least 1.
   std::uint32_t max_instruments(const wire::Settings& views) const;
 
   /// Throws Error, with the remedy, if that is fewer than `instruments`.

@@ -6,6 +6,7 @@
 
 #include "cluster/cluster_file.hpp"
 #include "cluster/file_keys.hpp"
+#include "cluster/layout.hpp"
 #include "cluster/small_file.hpp"
 #include "cluster/toml_section.hpp"
 #include "wire/settings.hpp"
@@ -114,6 +115,21 @@ void read_sites(std::vector<TomlSection> sections, std::vector<Site>& sites) {
     sites.push_back({section.text("name").value_or(""), section.texts("lines")});
     section.refuse_unknown_keys();
     section.checking("name", [&] { validate(sites); });
+  }
+}
+
+void read_machines(std::vector<TomlSection> sections, Machines& machines) {
+  for (TomlSection& section : sections) {
+    const std::vector<std::string> hosts = section.texts("hosts");
+    const auto memory_gb = section.integer("memory_gb", 1, kMaxMemoryGb);
+    section.refuse_unknown_keys();
+    if (hosts.empty()) throw section.error("hosts", "hosts must name at least one host");
+    if (!memory_gb) throw section.error("memory_gb", "memory_gb is missing");
+    for (const std::string& host : hosts) {
+      section.checking("hosts", [&] { require_host(host); });
+      if (machines.memory_gb.emplace(host, *memory_gb).second) continue;
+      throw section.error("hosts", fmt::format("the memory of {} is given twice", host));
+    }
   }
 }
 
@@ -247,6 +263,8 @@ Cluster parse_cluster(const std::string& text, const fs::path& path) {
   if (const auto file = root.text("names")) {
     cluster.names_csv = root.checking("names", [&] { return read_small_file(folder / *file); });
   }
+  cluster.machines.screens = root.integer("screens", 0, INT32_MAX).value_or(0);
+  read_machines(root.sections("machines"), cluster.machines);
   const auto settings = root.section("settings");
   const auto views = root.sections("views");
   const auto tuning = root.section("tuning");

@@ -1,5 +1,6 @@
 #include <fmt/ranges.h>
 
+#include <map>
 #include <tuple>
 #include <type_traits>
 
@@ -76,6 +77,18 @@ std::string format_run(const NodeRun& run) {
   return text;
 }
 
+std::string format_machines(const Machines& machines) {
+  if (machines.memory_gb.empty()) return {};
+  std::map<unsigned, std::vector<std::string>> hosts_with;
+  for (const auto& [host, memory_gb] : machines.memory_gb) hosts_with[memory_gb].push_back(host);
+  std::string text = "\n# Only as many instruments get edges as fit this memory.";
+  for (const auto& [memory_gb, hosts] : hosts_with) {
+    text +=
+        fmt::format("\n[[machines]]\nhosts = {}\nmemory_gb = {}\n", format_list(hosts), memory_gb);
+  }
+  return text;
+}
+
 bool holds(const std::filesystem::path& file, const std::string& text) {
   return std::filesystem::exists(file) && read_small_file(file) == text;
 }
@@ -131,9 +144,12 @@ std::string format_cluster(const Cluster& cluster) {
   text += fmt::format("format = {}\nid = \"{}\"\n",
                       cluster.sites.empty() ? kClusterFormat : kClusterFormatWithSites, cluster.id);
   if (!cluster.names_csv.empty()) text += fmt::format("names = \"{}\"\n", file_keys::kNamesFile);
+  if (cluster.machines.screens != 0)
+    text += fmt::format("screens = {}\n", cluster.machines.screens);
   text +=
       "\n# A new log starts with these settings and views. `comove settings` changes them later.\n";
-  text += format_settings(cluster.settings) + format_tuning(cluster.tuning);
+  text += format_settings(cluster.settings) + format_tuning(cluster.tuning) +
+          format_machines(cluster.machines);
   if (cluster.credentials.secured()) {
     text += "\n# A client needs only the authority and its own token.\n[credentials]\n";
     for (const file_keys::Credential& credential : file_keys::kCredentials) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "base/error.hpp"
 #include "cluster/correlator_memory.hpp"
@@ -48,29 +49,30 @@ std::uint64_t arena_bytes(const wire::Settings& settings, std::uint64_t instrume
   return bytes;
 }
 
-std::uint64_t node_bytes(const Cluster& cluster, const NodeSpec& node, const Demand& demand) {
+std::uint64_t node_bytes(const Cluster& cluster, const wire::Settings& settings,
+                         const NodeSpec& node, const Demand& demand) {
   const std::uint64_t instruments = demand.instruments;
-  const std::uint64_t views = cluster.settings.views_size();
+  const std::uint64_t views = settings.views_size();
   const std::uint64_t graphs = views * instruments * instruments / 8;
   const std::uint64_t search =
       views * std::min(instruments, kMostInstrumentsPacked) * kSearchBytesPerInstrument *
-      (kRanksThatDoubleASearch + cluster.settings.groups()) / kRanksThatDoubleASearch;
+      (kRanksThatDoubleASearch + settings.groups()) / kRanksThatDoubleASearch;
   const std::uint64_t windows =
-      instruments * (views * kSymbolBytes + kReturnBytes * wire::reach(cluster.settings));
+      instruments * (views * kSymbolBytes + kReturnBytes * wire::reach(settings));
   switch (node.role) {
     case RoleKind::kGateway:
       return kProcessBytes + kGatewayBytes + instruments * kGatewayBytesPerInstrument;
     case RoleKind::kCorrelator:
-      return correlator_bytes(demand.instruments, cluster.tuning.stripes, cluster.settings);
+      return correlator_bytes(demand.instruments, cluster.tuning.stripes, settings);
     case RoleKind::kRelay:
       return kProcessBytes + graphs + graphs / 4;
     case RoleKind::kSearcher:
       return kProcessBytes + graphs + node.searchers * search;
     case RoleKind::kJudge:
       return kProcessBytes + graphs + graphs / 8 + windows + kSearchesOfAJudge * search +
-             arena_bytes(cluster.settings, instruments) +
-             views * std::min(instruments, kMembersOfAGroup * cluster.settings.groups()) *
-                 kReturnBytes * cluster.settings.window();
+             arena_bytes(settings, instruments) +
+             views * std::min(instruments, kMembersOfAGroup * settings.groups()) * kReturnBytes *
+                 settings.window();
     case RoleKind::kPublisher:
       // The others take over the screens of one that is lost.
       const std::uint64_t left = cluster.with_role(RoleKind::kPublisher).size() - 1;
@@ -94,9 +96,34 @@ double correlator_cores(const Cluster& cluster, const std::string& host, const D
 std::uint64_t memory_needed(const Cluster& cluster, const std::string& host, const Demand& demand) {
   std::uint64_t bytes = 0;
   for (const NodeSpec& node : cluster.nodes) {
-    if (node.address.host == host) bytes += node_bytes(cluster, node, demand);
+    if (node.address.host == host) bytes += node_bytes(cluster, cluster.settings, node, demand);
   }
   return bytes;
+}
+
+std::optional<Shortage> find_shortage(const Cluster& cluster, const wire::Settings& settings,
+                                      std::uint32_t instruments) {
+  const Demand demand{.instruments = instruments, .screens = cluster.machines.screens};
+  std::map<std::string_view, std::uint64_t> bytes;
+  for (const NodeSpec& node : cluster.nodes) {
+    if (!cluster.machines.memory_gb.contains(node.address.host)) continue;
+    bytes[node.address.host] += node_bytes(cluster, settings, node, demand);
+  }
+  for (const auto& [host, has_gb] : cluster.machines.memory_gb) {
+    const double needed_gb = static_cast<double>(in_a_crash(bytes[host])) / 1e9;
+    if (needed_gb > has_gb) return Shortage{host, needed_gb};
+  }
+  return std::nullopt;
+}
+
+Machines declare(const Cluster& cluster, std::span<const Machine> machines, const Demand& demand) {
+  Machines declared;
+  for (const Machine& machine : machines) {
+    if (!machine.memory_gb || memory_needed(cluster, machine.host, demand) == 0) continue;
+    declared.memory_gb[machine.host] = *machine.memory_gb;
+    declared.screens = demand.screens;
+  }
+  return declared;
 }
 
 void require_fit(const Cluster& cluster, std::span<const Machine> machines, const Demand& demand) {

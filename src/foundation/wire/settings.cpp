@@ -111,7 +111,8 @@ std::string crowding_notice(const Step& step) {
   return fmt::format("{} instruments have no edges, because there is room for only {}: {}",
                      step.left_out(), is_planned ? step.slot_limit() : kMaxInstruments,
                      is_planned ? "remove a view, or raise `stripes` in the cluster file, list as "
-                                  "many correlators there and restart the nodes"
+                                  "many correlators there, see that any `memory_gb` there is "
+                                  "enough, and restart the nodes"
                                 : "raise min_moves, or leave some symbols out");
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/random.hpp"
+#include "cluster/cluster_file.hpp"
 #include "cluster/footprint.hpp"
 #include "wire/settings.hpp"
 
@@ -114,6 +115,36 @@ TEST(Layout, IsRefusedWithTheRemedyIfAMachineCannotCarryItsNodes) {
   machines[3].memory_gb = 1;
   EXPECT_THAT(check(machines), refusal("in a market crash, and has 1 GB: use more or larger"));
   EXPECT_THAT(check(alike(1, 1)), refusal("host0 would need 2 cores to keep up, and has 1: add"));
+}
+
+TEST(Layout, GivesAsManySlotsAsTheSmallestMachineHoldsThroughACrash) {
+  std::vector<Machine> machines{{"127.0.0.1", 8}, {"127.0.0.2", 8}, {"127.0.0.3", 8, 1}};
+  const auto limit_for = [&](Demand demand) {
+    Cluster planned = plan(machines, demand);
+    planned.id = "test";
+    planned.machines = declare(planned, machines, demand);
+    const Cluster cluster = parse_cluster(format_cluster(planned), "cluster.toml");
+    const std::uint32_t limit = demand.instruments = cluster.max_instruments(cluster.settings);
+    EXPECT_NO_THROW(require_fit(cluster, machines, demand));
+    ++demand.instruments;
+    EXPECT_THROW(require_fit(cluster, machines, demand), Error);
+    EXPECT_THAT(
+        [&] { cluster.require_room(limit + 1, cluster.settings); },
+        testing::ThrowsMessage<Error>(testing::HasSubstr("on 127.0.0.3 in a market crash")));
+
+    wire::Settings longer = cluster.settings;
+    longer.set_window(3000);
+    EXPECT_LT(cluster.max_instruments(longer), limit);
+    return limit;
+  };
+  EXPECT_GT(limit_for({}), 4000U);
+  EXPECT_LT(limit_for({.screens = 4000}), limit_for({}));
+}
+
+TEST(Layout, KeepsALimitWhereNothingFits) {
+  Cluster cluster = plan(alike(1, 2), {});
+  cluster.machines = {.memory_gb = {{"host0", 1}}, .screens = 100'000};
+  EXPECT_EQ(cluster.max_instruments(cluster.settings), 1U);
 }
 
 TEST(Layout, OneMachineGetsEveryRoleOnPortsJustAboveTheScreen) {

@@ -1,6 +1,7 @@
 #include "roles/gateway/intake.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.hpp"
 #include "roles/gateway/stamps.hpp"
@@ -43,6 +44,13 @@ void Intake::learn_symbols(Symbols& symbols, const wire::Batch& batch) {
     validate_symbol(symbol);
     symbols.names.push_back(symbol);
   }
+}
+
+std::uint32_t Intake::slot_limit() {
+  if (std::exchange(slot_limit_serial_, ledger_.settings_serial()) != ledger_.settings_serial()) {
+    slot_limit_ = cluster_.max_instruments(ledger_.settings());
+  }
+  return slot_limit_;
 }
 
 void Intake::sift(Symbols& symbols, std::uint64_t first, UnixNanos clock,

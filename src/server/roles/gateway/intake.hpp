@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -32,7 +33,7 @@ class Intake {
             wire::QuotesRecord& record);
 
   /// How many slots the machines hold under the settings in force.
-  std::uint32_t slot_limit() const { return cluster_.max_instruments(ledger_.settings()); }
+  std::uint32_t slot_limit();
 
  private:
   bool define(Symbols& symbols, SymbolId own, bool usable, wire::QuotesRecord& record);
@@ -40,6 +41,9 @@ class Intake {
   Metrics& metrics_;
   const Cluster& cluster_;
   Ledger& ledger_;
+  /// As of that serial of the settings. It is slow to work out for many machines.
+  std::uint32_t slot_limit_ = 0;
+  std::optional<std::uint64_t> slot_limit_serial_;
 };
 
 }  // namespace comove
