@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 
@@ -24,10 +25,16 @@ struct Options {
   bool json = false;
 };
 
+/// The last version for which some of the head's settings do not hold.
+std::int64_t after_version(const wire::Head& head) {
+  return std::max(head.version(), head.spread_after());
+}
+
 /// With the keys of the cluster file.
 std::string settings_json(const wire::Head& head) {
   const wire::Settings& settings = head.settings();
-  boost::json::object fields{{"after_version", head.version()}};
+  boost::json::object fields{{"after_version", after_version(head)}};
+  if (head.spread_after() != 0) fields["others_after_version"] = head.version();
   for (const file_keys::Setting& setting : file_keys::kSettings) {
     fields[setting.key] = (settings.*setting.get)();
   }
@@ -56,8 +63,11 @@ void run(const Options& options) {
   if (options.json) {
     fmt::print("{}\n", settings_json(head));
   } else {
-    fmt::print("# In force for the versions after {}.\n{}", head.version(),
-               format_settings(head.settings()));
+    fmt::print("# In force for the versions after {}.\n", after_version(head));
+    if (head.spread_after() != 0) {
+      fmt::print("# Only max_spread waits until then. The rest holds after {}.\n", head.version());
+    }
+    fmt::print("{}", format_settings(head.settings()));
   }
   if (format_settings(head.settings()) != format_settings(cluster.settings)) {
     spdlog::warn("{} has other settings; --apply puts those in force", options.cluster);

@@ -28,10 +28,8 @@ std::optional<Version> SiteVersions::find(Version version, std::int64_t passed_u
                                           UnixNanos arrived, std::string_view symbol) const {
   // A restored site has forgotten parts that it passed up, but their numbers are earlier times.
   const std::int64_t after = std::max(passed_up, count(arrived - kClockSlack));
-  const auto found = stretches_.lower_bound(version);
+  const auto found = stretches_.find(version);
   if (found == stretches_.end()) return std::nullopt;
-  // Retention has dropped the main log's record of it.
-  if (found->first != version) return version;
   for (const Stretch& stretch : found->second) {
     if (stretch.last_number > after && (stretch.closes || stretch.symbols.contains(symbol))) {
       return stretch.counted;

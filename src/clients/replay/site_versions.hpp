@@ -23,7 +23,8 @@ class SiteVersions {
   void add(const wire::SitePart& part, Version counted, std::vector<std::string> symbols);
 
   /// For a quote that `arrived` at the site after its part of number `passed_up`, and counted for
-  /// `version` there. Empty if the main log has not had its price.
+  /// `version` there. Empty if the main log has not had its price, or retention has dropped the
+  /// record that says when.
   std::optional<Version> find(Version version, std::int64_t passed_up, UnixNanos arrived,
                               std::string_view symbol) const;
 

@@ -23,7 +23,8 @@ void TieOrder::take(const wire::Record& record, std::span<const Quote> quotes,
   const Version closed = std::min(sealed_, first_version(written_, {}, step) - step);
   std::string rest;
   std::size_t done = 0;
-  for (const std::size_t place : ranks_.take(quotes, batch.twin(), settings_, closed)) {
+  const SpreadLimits spreads(settings_.max_spread_e4());
+  for (const std::size_t place : ranks_.take(quotes, batch.twin(), settings_, spreads, closed)) {
     const std::size_t begin = place == 0 ? 0 : row_ends[place - 1];
     rest += text.substr(done, begin - done);
     done = row_ends[place];

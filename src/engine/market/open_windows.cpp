@@ -51,7 +51,7 @@ void OpenWindows::save(wire::BookState& state) const {
 }
 
 void OpenWindows::add(std::span<const Quote> quotes, std::size_t symbols,
-                      const wire::Settings& settings, Version sealed) {
+                      const wire::Settings& settings, const SpreadLimits& spreads, Version sealed) {
   places_.resize(symbols);
   for (const Quote& quote : quotes) {
     invariant(index(quote.symbol) < symbols, "a quote's symbol is in the book's table");
@@ -59,11 +59,11 @@ void OpenWindows::add(std::span<const Quote> quotes, std::size_t symbols,
   for (const Quote& quote : quotes.first(std::min(kLookAhead, quotes.size()))) {
     __builtin_prefetch(&places_[index(quote.symbol)]);
   }
-  const std::uint32_t max_spread_e4 = settings.max_spread_e4();
   // Neighbouring quotes nearly always share a second, and so a window.
   Version second = Version::min();
   Version version;
   Window* window = nullptr;
+  std::uint32_t max_spread_e4 = 0;
   for (std::size_t i = 0; i < quotes.size(); ++i) {
     const Quote& quote = quotes[i];
     const auto quote_second = std::chrono::floor<std::chrono::seconds>(quote.time);
@@ -71,6 +71,7 @@ void OpenWindows::add(std::span<const Quote> quotes, std::size_t symbols,
       second = quote_second;
       version = first_version(quote.time, sealed, wire::step_of(settings));
       window = &windows_[version];
+      max_spread_e4 = spreads.at(version);
       if (window->size > 2 * symbols) compact(version, *window);
     }
     if (i + kLookAhead < quotes.size()) {

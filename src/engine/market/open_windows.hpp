@@ -11,6 +11,7 @@
 
 #include "base/quote.hpp"
 #include "comove/record.pb.h"
+#include "market/spread_limits.hpp"
 
 namespace comove {
 
@@ -55,7 +56,7 @@ class OpenWindows {
   /// Takes quotes whose symbols are below `symbols`. One whose window is sealed counts for the
   /// next.
   void add(std::span<const Quote> quotes, std::size_t symbols, const wire::Settings& settings,
-           Version sealed);
+           const SpreadLimits& spreads, Version sealed);
 
   /// Removes a version's ticks. A symbol may have several, of which the later wins a tie. Apart
   /// from that, only their turns tell in which order they came.
@@ -65,6 +66,8 @@ class OpenWindows {
   std::vector<Tick> peek(Version version) const;
 
   std::optional<Version> first() const;
+  /// The newest version that has a tick, or 0.
+  Version last() const { return windows_.empty() ? Version{} : windows_.rbegin()->first; }
   std::size_t size() const { return size_; }
   bool holds(SymbolId symbol) const {
     return index(symbol) < places_.size() && places_[index(symbol)].ticks > 0;

@@ -18,7 +18,10 @@ PastPrices::PastPrices(const wire::BookState& state) {
   for (int age = 0; age < std::min<int>(state.past_prices_size(), generations_.size()); ++age) {
     const wire::PastPrices& stored = state.past_prices(age);
     for (int i = 0; i < std::min(stored.keys_size(), stored.prices_size()); ++i) {
-      generations_[age].emplace_hint(generations_[age].end(), stored.keys(i), stored.prices(i));
+      const Past past{stored.prices(i),
+                      i < stored.time_ns_size() ? stored.time_ns(i) : Tick::kNever};
+      generations_[age].emplace_hint(generations_[age].end(), stored.keys(i), past);
+      newest_ns_ = std::max(newest_ns_, past.time_ns);
     }
   }
 }
@@ -26,23 +29,33 @@ PastPrices::PastPrices(const wire::BookState& state) {
 void PastPrices::save(wire::BookState& state) const {
   for (const auto& generation : generations_) {
     wire::PastPrices& stored = *state.add_past_prices();
-    for (const auto& [key, price] : generation) {
+    for (const auto& [key, past] : generation) {
       stored.add_keys(key);
-      stored.add_prices(price);
+      stored.add_prices(past.price);
+      stored.add_time_ns(past.time_ns);
     }
   }
 }
 
-void PastPrices::remember(std::string_view symbol, std::int64_t price) {
+void PastPrices::remember(std::string_view symbol, Past past) {
   auto& [newer, older] = generations_;
   if (newer.size() == kMaxInstruments) older = std::exchange(newer, {});
-  newer[key_of(symbol)] = price;
+  newer[key_of(symbol)] = past;
+  newest_ns_ = std::max(newest_ns_, past.time_ns);
+}
+
+PastPrices::Past PastPrices::find(std::string_view symbol) const {
+  const std::uint64_t key = key_of(symbol);
+  for (const auto& generation : generations_) {
+    if (const auto found = generation.find(key); found != generation.end()) return found->second;
+  }
+  return {};
 }
 
 std::int64_t PastPrices::take(std::string_view symbol) {
   const std::uint64_t key = key_of(symbol);
   for (auto& generation : generations_) {
-    if (const auto found = generation.extract(key)) return found.mapped();
+    if (const auto found = generation.extract(key)) return found.mapped().price;
   }
   return 0;
 }

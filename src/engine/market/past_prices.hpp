@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "comove/record.pb.h"
+#include "market/open_windows.hpp"
 
 namespace comove {
 
@@ -14,18 +15,29 @@ namespace comove {
 /// night or a long halt still has its gap. It knows at least the kMaxInstruments that left last.
 class PastPrices {
  public:
+  struct Past {
+    std::int64_t price = 0;
+    std::int64_t time_ns = Tick::kNever;  ///< Unknown if a log of format 3 forgot the instrument.
+  };
+
   PastPrices() = default;
   explicit PastPrices(const wire::BookState& state);
   void save(wire::BookState& state) const;
 
-  void remember(std::string_view symbol, std::int64_t price);
+  void remember(std::string_view symbol, Past past);
+
+  /// Its price is 0 if there is none.
+  Past find(std::string_view symbol) const;
+  /// None that it holds is later.
+  std::int64_t newest_ns() const { return newest_ns_; }
 
   /// Gives the price back and forgets it. 0 if there is none.
   std::int64_t take(std::string_view symbol);
 
  private:
   /// By a hash of the symbol. When the first is full it replaces the second.
-  std::array<absl::btree_map<std::uint64_t, std::int64_t>, 2> generations_;
+  std::array<absl::btree_map<std::uint64_t, Past>, 2> generations_;
+  std::int64_t newest_ns_ = Tick::kNever;
 };
 
 }  // namespace comove

@@ -18,6 +18,8 @@ constexpr std::size_t kTrailBytesPerSymbol = 5;
 constexpr std::size_t kMaxGapBytes = 4 << 20;
 constexpr std::size_t kBytesPerGap = 7;
 
+constexpr std::uint32_t kFirstFormatWithPastTimes = 4;
+
 /// Whatever the settings were, an instrument whose price is older has no move within reach.
 constexpr std::int64_t kLongestMemorySteps = wire::kMaxWindow + wire::kMaxHorizon + wire::kMaxGap;
 
@@ -28,10 +30,12 @@ void mark_quiet(wire::Step& step, std::uint32_t slot) {
   bits[slot / 8] = static_cast<char>(bits[slot / 8] | 1 << slot % 8);
 }
 
-PriceBook::PriceBook(wire::Settings settings) : settings_(std::move(settings)) {}
+PriceBook::PriceBook(wire::Settings settings)
+    : settings_(std::move(settings)), spreads_(settings_.max_spread_e4()) {}
 
 PriceBook::PriceBook(const wire::BookState& state)
     : settings_(state.settings()),
+      spreads_(state),
       symbols_(std::vector(state.symbols().begin(), state.symbols().end())),
       open_(state),
       twin_ranks_(state.twin_ranks()),
@@ -49,6 +53,7 @@ void PriceBook::save(wire::BookState& state) const {
   state.mutable_symbols()->Reserve(symbols_.size());
   for (const std::string& name : symbols_.names()) state.add_symbols(name);
   state.mutable_sealed()->set_version(count(sealed_));
+  spreads_.save(state);
   listings_.save(state);
   open_.save(state);
   twin_ranks_.save(*state.mutable_twin_ranks());
@@ -60,13 +65,16 @@ void PriceBook::save(wire::BookState& state) const {
   state.set_trail_turn(trail_turn_);
 }
 
-void PriceBook::set_settings(const wire::Settings& settings) {
+void PriceBook::set_settings(const wire::Settings& settings, Version spread_after) {
   invariant(settings.step_s() == settings_.step_s(), "the step never changes");
   settings_ = settings;
+  spreads_.change(settings.max_spread_e4(), spread_after);
+  spreads_.forget_until(sealed_);
 }
 
 void PriceBook::add(std::span<const Quote> quotes, const wire::TwinNumbers& numbers) {
-  const std::vector<std::size_t> outranked = twin_ranks_.take(quotes, numbers, settings_, sealed_);
+  const std::vector<std::size_t> outranked =
+      twin_ranks_.take(quotes, numbers, settings_, spreads_, sealed_);
   if (outranked.empty()) return add(quotes);
   // Like any unusable quote, these still count for a version, and displace no price.
   std::vector<Quote> ranked(quotes.begin(), quotes.end());
@@ -104,16 +112,21 @@ bool PriceBook::write_quiet(wire::Step& step, const auto& slot_of) const {
 }
 
 wire::Step PriceBook::seal(Version version, std::uint32_t slot_limit, wire::Trail* trail) {
-  return seal(version, slot_limit, trail, false);
+  return seal(version, slot_limit, trail, kFirstFormatWithPastTimes);
+}
+
+wire::Step PriceBook::seal_format_3(Version version, std::uint32_t slot_limit) {
+  return seal(version, slot_limit, nullptr, 3);
 }
 
 wire::Step PriceBook::seal_format_2(Version version, std::uint32_t slot_limit) {
-  return seal(version, slot_limit, nullptr, true);
+  return seal(version, slot_limit, nullptr, 2);
 }
 
 /// A seal of format 2 leaves the hours and the past prices empty, as its checkpoints have them.
 wire::Step PriceBook::seal(Version version, std::uint32_t slot_limit, wire::Trail* trail,
-                           bool is_format_2) {
+                           std::uint32_t format) {
+  const bool is_format_2 = format == 2;
   wire::Step step = begin_step(version);
   step.set_slot_limit(slot_limit);
   if (trail_from_ == Version{}) {
@@ -121,9 +134,10 @@ wire::Step PriceBook::seal(Version version, std::uint32_t slot_limit, wire::Trai
     trail_from_ = version;
   }
   sealed_ = version;
+  spreads_.forget_until(version);
 
   const std::vector<SymbolId> before = holders();
-  const auto [moves, resumed] = listings_.update(open_.take(version), version, settings_);
+  const auto [moves, resumed] = listings_.update(take_ticks(version), version, settings_);
   if (!is_format_2) {
     write_gaps(step, resumed);
     step.set_after_hours(hours_.is_after_hours(version, moves, symbols_.names()));
@@ -140,8 +154,9 @@ wire::Step PriceBook::seal(Version version, std::uint32_t slot_limit, wire::Trai
   std::vector<SymbolId> gone;
   for (const Tick& last : listings_.delist(version, settings_, universe_, symbols_)) {
     gone.push_back(last.symbol);
-    if (last.price != 0 && !is_format_2)
-      past_prices_.remember(symbols_.name(last.symbol), last.price);
+    if (last.price == 0 || is_format_2) continue;
+    const std::int64_t time_ns = format < kFirstFormatWithPastTimes ? Tick::kNever : last.time_ns;
+    past_prices_.remember(symbols_.name(last.symbol), {last.price, time_ns});
   }
   universe_.forget(gone);
   step.set_instruments(listings_.all().size());
@@ -151,6 +166,21 @@ wire::Step PriceBook::seal(Version version, std::uint32_t slot_limit, wire::Trai
   symbols_.release(unneeded);
   for (const SymbolId symbol : unneeded) twin_ranks_.forget(symbol);
   return step;
+}
+
+/// A quote that is older than a forgotten instrument's price lists it again at that price.
+std::vector<Tick> PriceBook::take_ticks(Version version) {
+  std::vector<Tick> ticks = open_.take(version);
+  for (Tick& tick : ticks) {
+    // No forgotten price is as new as a quote that is in time.
+    if (tick.price == 0 || tick.time_ns >= past_prices_.newest_ns()) [[likely]]
+      continue;
+    const PastPrices::Past past = past_prices_.find(symbols_.name(tick.symbol));
+    if (past.time_ns <= tick.time_ns) continue;
+    tick.price = past.price;
+    tick.time_ns = past.time_ns;
+  }
+  return ticks;
 }
 
 wire::Step PriceBook::seal_format_1(Version version) {
@@ -191,6 +221,7 @@ wire::Step PriceBook::begin_step(Version version) const {
   step.set_version(count(version));
   step.set_previous(count(sealed_));
   *step.mutable_settings() = settings_;
+  step.mutable_settings()->set_max_spread_e4(spreads_.at(version));
   return step;
 }
 

@@ -38,8 +38,10 @@ class PriceBook {
   void save(wire::BookState& state) const;
 
   const wire::Settings& settings() const { return settings_; }
-  /// For quotes added and versions sealed from now on. The step cannot change.
-  void set_settings(const wire::Settings& settings);
+  /// For quotes added and versions sealed from now on, but those up to `spread_after` keep their
+  /// `max_spread`. The step cannot change.
+  void set_settings(const wire::Settings& settings, Version spread_after = {});
+  const SpreadLimits& spreads() const { return spreads_; }
 
   /// The table that added quotes refer to. A seal releases the symbols that are no longer needed.
   SymbolTable& symbols() { return symbols_; }
@@ -54,7 +56,7 @@ class PriceBook {
   /// Quotes may come in any order of time. One whose window is sealed counts for the next. None
   /// counts for a version before `earliest`.
   void add(std::span<const Quote> quotes, Version earliest = {}) {
-    open_.add(quotes, symbols_.size(), settings_, std::max(sealed_, earliest - 1s));
+    open_.add(quotes, symbols_.size(), settings_, spreads_, std::max(sealed_, earliest - 1s));
   }
 
   /// The same for a record of twins. Among one run's quotes, the higher number wins a tie.
@@ -74,6 +76,9 @@ class PriceBook {
   /// The first unsealed version that a quote counts for. The versions before it are empty.
   std::optional<Version> first_open() const { return open_.first(); }
 
+  /// The last such version, or 0.
+  Version last_open() const { return open_.last(); }
+
   /// How many prices are held for unsealed versions. The caller bounds this.
   std::size_t open_prices() const { return open_.size(); }
 
@@ -86,6 +91,9 @@ class PriceBook {
   /// with the empty versions before it. Leaves what concerns feed lines and the clock to the
   /// caller. A `slot_limit` of 0 stands for kMaxInstruments.
   wire::Step seal(Version version, std::uint32_t slot_limit = 0, wire::Trail* trail = nullptr);
+
+  /// The same as a log of format 3 did it, which kept no times with forgotten prices.
+  wire::Step seal_format_3(Version version, std::uint32_t slot_limit);
 
   /// The same as a log of format 2 did it, which knew no gaps and no hours.
   wire::Step seal_format_2(Version version, std::uint32_t slot_limit);
@@ -101,7 +109,9 @@ class PriceBook {
   Version reassigned_at() const { return reassigned_at_; }
 
  private:
-  wire::Step seal(Version version, std::uint32_t slot_limit, wire::Trail* trail, bool is_format_2);
+  wire::Step seal(Version version, std::uint32_t slot_limit, wire::Trail* trail,
+                  std::uint32_t format);
+  std::vector<Tick> take_ticks(Version version);
   void write_gaps(wire::Step& step, std::span<const Listings::Resumption> resumed);
   wire::Step begin_step(Version version) const;
   std::vector<SymbolId> holders() const;
@@ -111,6 +121,7 @@ class PriceBook {
   std::vector<SymbolId> find_unneeded() const;
 
   wire::Settings settings_;
+  SpreadLimits spreads_;
   SymbolTable symbols_;
   OpenWindows open_;
   TwinRanks twin_ranks_;

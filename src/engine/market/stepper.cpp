@@ -64,7 +64,8 @@ std::optional<wire::Step> LogStepper::apply(const wire::Record& record) {
   require_record_format("record", record.format());
   if (record.has_settings() && !book_) book_.emplace(record.settings());
   if (!book_) throw Error("the log's oldest records are gone, so prices cannot be recomputed");
-  if (record.has_settings()) book_->set_settings(record.settings());
+  if (record.has_settings())
+    book_->set_settings(record.settings(), to_version(record.spread_after()));
   if (record.has_quotes()) {
     define_symbols(record.quotes());
     unpack_quotes(record.quotes().packed(), book_->symbols().size(), quotes_);
@@ -102,10 +103,11 @@ void LogStepper::check_seal(const wire::Record& record) {
       (is_old && book_->trail_from() != Version{})) {
     throw Error("the log seals version {} out of order", logged.version());
   }
-  const wire::Step step = is_old ? book_->seal_format_1(version)
-                          : record.format() == 2
-                              ? book_->seal_format_2(version, logged.slot_limit())
-                              : book_->seal(version, logged.slot_limit());
+  const wire::Step step =
+      is_old                 ? book_->seal_format_1(version)
+      : record.format() == 2 ? book_->seal_format_2(version, logged.slot_limit())
+      : record.format() == 3 ? book_->seal_format_3(version, logged.slot_limit())
+                             : book_->seal(version, logged.slot_limit());
   if (!is_same_market(step, logged)) {
     throw Error("the log's quotes do not give the returns sealed as version {}", logged.version());
   }

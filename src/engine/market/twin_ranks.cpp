@@ -28,7 +28,8 @@ void TwinRanks::save(wire::RankColumns& columns) const {
 
 std::vector<std::size_t> TwinRanks::take(std::span<const Quote> quotes,
                                          const wire::TwinNumbers& numbers,
-                                         const wire::Settings& settings, Version sealed) {
+                                         const wire::Settings& settings,
+                                         const SpreadLimits& spreads, Version sealed) {
   const std::chrono::seconds step = wire::step_of(settings);
   const UnixNanos next{sealed + step};
   std::vector<std::size_t> outranked;
@@ -39,11 +40,11 @@ std::vector<std::size_t> TwinRanks::take(std::span<const Quote> quotes,
     for (auto number = range.first; number <= range.last && place < quotes.size();
          ++number, ++place) {
       const Quote& quote = quotes[place];
-      if (!is_usable(quote, settings.max_spread_e4())) continue;
       if (quote.time < from || quote.time >= until) {
         until = first_version(quote.time, sealed, step);
         from = until <= next ? UnixNanos::min() : until - step;
       }
+      if (!is_usable(quote, spreads.at(std::chrono::floor<std::chrono::seconds>(until)))) continue;
       Ranks& ranks = ranks_of(quote.symbol);
       // Those of sealed windows now share the next one, in which only the last time counts.
       const auto later = std::ranges::lower_bound(ranks, next, {}, &Rank::time);

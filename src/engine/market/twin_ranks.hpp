@@ -7,6 +7,7 @@
 
 #include "base/quote.hpp"
 #include "comove/record.pb.h"
+#include "market/spread_limits.hpp"
 
 namespace comove {
 
@@ -24,7 +25,8 @@ class TwinRanks {
   /// but for a usable quote with the same symbol and time and a higher number. As in a PriceBook,
   /// a quote from before `sealed` counts for the next window.
   std::vector<std::size_t> take(std::span<const Quote> quotes, const wire::TwinNumbers& numbers,
-                                const wire::Settings& settings, Version sealed);
+                                const wire::Settings& settings, const SpreadLimits& spreads,
+                                Version sealed);
 
   /// For a place in the table of symbols that goes to another.
   void forget(SymbolId symbol);

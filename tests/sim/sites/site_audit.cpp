@@ -17,7 +17,7 @@ namespace {
 struct Counted {
   std::string line;
   std::optional<Version> version;
-  std::uint32_t max_spread_e4 = 0;  ///< As it was when the quote was stored.
+  std::uint32_t max_spread_e4 = 0;  ///< That of its version in the log that stored it.
 };
 
 using Quotes = std::map<NamedQuote, Counted>;
@@ -111,6 +111,7 @@ class Audit {
       for (const Quote& quote : stepper.quotes()) {
         const std::string& symbol = book.symbols().name(quote.symbol);
         std::optional version = first_version(quote.time, book.sealed(), 1s);
+        const std::uint32_t max_spread_e4 = book.spreads().at(*version);
         if (!site.empty()) {
           // What a site lost before it had sealed it never counted.
           version = *version > newest && !is_final
@@ -118,7 +119,7 @@ class Audit {
                         : sites_[line_of_site(site)].find(*version, passed_up,
                                                           to_time(batch.arrived_ns()), symbol);
         }
-        const Counted counted{batch.line(), version, book.settings().max_spread_e4()};
+        const Counted counted{batch.line(), version, max_spread_e4};
         require(
             quotes.emplace(NamedQuote{quote.time, symbol, quote.bid, quote.ask}, counted).second,
             "durable: a quote of {} is stored twice", batch.line());

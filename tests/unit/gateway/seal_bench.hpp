@@ -122,11 +122,11 @@ class SealBench : public testing::Test {
   void poll() {
     Sealer::Decision decision;
     while ((decision = sealer.decide(ledger, instant(), kT + now)).seal) {
-      const auto& [version, missing, in_turn] = *decision.seal;
+      const Version version = decision.seal->version;
+      const std::vector<std::string>& missing = decision.seal->missing_lines;
       seals.push_back(fmt::format("{} at {}{}{}", (version - kT).count(), to_millis(now),
                                   missing.empty() ? "" : " ", fmt::join(missing, " ")));
-      steps.push_back(ledger.seal(version, missing, kT + now));
-      steps.back().set_in_turn(in_turn);
+      steps.push_back(ledger.seal(version, missing, kT + now, 0, nullptr, decision.seal->in_turn));
     }
     wake = now + std::min<Duration>(decision.wait.value_or(20ms), 20ms);
   }

@@ -246,21 +246,6 @@ TEST_F(EveryVersion, HistoryIsSealedAtThePaceOfItsResultsWhoeverLeads) {
   }
 }
 
-TEST_F(EveryVersion, HistoryGoesOnIfNoResultComes) {
-  run_until(Pacer::kPatience - 1s);
-  EXPECT_EQ(steps.size(), wire::kMaxInTurnAhead);
-  run_until(Pacer::kPatience);
-  EXPECT_EQ(steps.size(), 100U);
-  EXPECT_FALSE(steps.back().in_turn());
-}
-
-TEST_F(EveryVersion, ALiveLineIsNotKeptWaiting) {
-  open("live");
-  quote("live", -1ms);
-  beat_at(5ms, "live", 5ms);
-  EXPECT_EQ(seals.back(), "0 at 5");
-}
-
 TEST_F(SealerTest, ACheckpointKeepsTheLinesAndTheBook) {
   start_two_lines();
   quote("a", 600ms);

@@ -81,7 +81,7 @@ void Correlator::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) 
   link->set_handlers({.on_message = [=, this](wire::Message& message) { receive(caller, message); },
                       .on_close = [=, this](std::string_view) { callers_.erase(caller); }});
   callers_.emplace(caller, Caller{std::move(link), judges_.contains(hello.name())});
-  for (const auto& view : views_) view->has_new_caller = true;
+  for (const auto& view : views_) view->again_from = Version{};
   work();
 }
 
@@ -141,8 +141,15 @@ void Correlator::receive(CallerId caller, const wire::Message& message) {
   if (!message.farm().has_snapshot_request()) {
     throw Error("a correlator takes only requests for snapshots");
   }
-  for (const auto& view : views_) {
-    if (view->name == message.farm().snapshot_request().view()) std::erase(view->current, caller);
+  const wire::SnapshotRequest& request = message.farm().snapshot_request();
+  const auto view = std::ranges::find(views_, request.view(), &View::name);
+  if (view == views_.end()) return;
+  if (request.again_from() == 0) {
+    std::erase((*view)->current, caller);
+  } else if (callers_.at(caller).link->backlog_bytes() <= kMaxCallerBacklogBytes) {
+    // A caller that has yet to drain would miss the version again. It repeats its request.
+    (*view)->again_from =
+        std::min((*view)->again_from.value_or(Version::max()), to_version(request.again_from()));
   }
   work();
 }
@@ -152,9 +159,8 @@ void Correlator::work() {
   for (const auto& view : views_) {
     // A judge that has just started needs every graph of history that still awaits its result, and
     // a snapshot gives only the newest. The other callers ignore what they have already.
-    if (std::exchange(view->has_new_caller, false) && view->backlog.rewind()) {
-      view->stripe = Stripe(id_, crew_);
-    }
+    const std::optional<Version> from = std::exchange(view->again_from, std::nullopt);
+    if (from && view->backlog.rewind(*from)) view->stripe = Stripe(id_, crew_);
     send_snapshots(*view);
   }
   if (const auto view = most_urgent()) return compute(view);
@@ -205,6 +211,7 @@ void Correlator::compute(const std::shared_ptr<View>& view) {
         computing_ = false;
         if (std::ranges::find(views_, view) != views_.end()) {
           computed_ = window->version();
+          if (view->again_from == computed_) view->again_from.reset();
           send_flips(*view, *frame);
         }
         env_.metrics().time("correlate", env_.now() - started);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
@@ -65,8 +66,8 @@ class Correlator : public Role {
     /// The callers that have been sent the stripe as it is. Judges come first, as results wait for
     /// them.
     std::vector<CallerId> current;
-    /// A caller has come since the last window was begun.
-    bool has_new_caller = false;
+    /// Since the last window was begun, a caller has come, or asked for history from this version.
+    std::optional<Version> again_from;
   };
 
   LogFollower::Handlers log_handlers(bool shares_machine);

@@ -77,6 +77,7 @@ Leader::Session Leader::open(const wire::OpenLine& request) {
     throw_fenced(request.line());
   }
   if (line == nullptr || line->run() != run) start_run(request, run);
+  sealer_.note_open(request.line());
   Session session{request.line(), run};
   if (is_twin) session.twin = join_twins(request, run);
   return session;
@@ -291,7 +292,8 @@ void Leader::propose(wire::Result result) {
   if (wire::find_view(ledger_.settings(), result.view()) == nullptr ||
       to_version(result.follows()) != ledger_.results().last(result.view()) ||
       result.version() <= std::max(result.follows(), ledger_.gaps().closed_until(result.view())) ||
-      to_version(result.version()) > ledger_.book().sealed()) {
+      to_version(result.version()) >
+          std::min(ledger_.book().sealed(), ledger_.turns().next(result.view()))) {
     return;
   }
   // Never our own clock: a stamp from the future would keep publishers from going stale.
@@ -316,7 +318,7 @@ void Leader::append_results(std::vector<wire::Record> records) {
   }
 }
 
-void Leader::propose(const wire::Settings& settings) {
+void Leader::propose(const wire::Settings& settings, Version spread_after) {
   if (ledger_.is_started() &&
       settings.SerializeAsString() == ledger_.settings().SerializeAsString()) {
     return;
@@ -324,14 +326,43 @@ void Leader::propose(const wire::Settings& settings) {
   append_results(ledger_.results().records_for(settings));
   wire::Record record;
   *record.mutable_settings() = settings;
+  if (ledger_.is_started()) record.set_spread_after(count(std::max(spread_after, last_judged())));
   apply_and_append(record);
+}
+
+/// The newest version whose quotes have been judged by the present `max_spread`, or will have been
+/// before a site hears of another. If a site was further still, results name its lines.
+Version Leader::last_judged() const {
+  const Version last = ledger_.book().last_open();
+  const auto is_running_site = [](const auto& entry) {
+    return entry.second.has_site() && !entry.second.ended();
+  };
+  if (std::ranges::none_of(ledger_.lines(), is_running_site)) return last;
+  const std::chrono::seconds step = wire::step_of(ledger_.settings());
+  const std::optional<UnixNanos> clock = ledger_.lines().is_live() ? clock_.latest() : std::nullopt;
+  const UnixNanos present = clock.value_or(ledger_.sealed() + step);
+  return std::max(last, first_version(present + kMaxLag, {}, step));
+}
+
+void Leader::require_timely_change(const wire::Settings& settings) const {
+  if (settings.max_spread_e4() == ledger_.settings().max_spread_e4()) return;
+  const Version far = ledger_.sealed() + wire::kMaxInTurnAhead * wire::step_of(settings);
+  const Version last = ledger_.book().last_open();
+  if (ledger_.turns().most_owed() == 0 || last <= far) return;
+  throw Error(
+      "history up to version {} is stored already, and was judged by the present max_spread; "
+      "change that once its results are in",
+      count(last));
 }
 
 void Leader::poll() {
   timer_.reset();
+  // This is called many times a second, so the process has stood still, and its links are unread.
+  if (env_.now() > polled_at_ + kHiccup) sealer_.start_afresh(env_.now());
   if (const std::optional<Duration> wait = seal_due_versions()) {
     timer_ = env_.after(*wait, [this] { poll(); });
   }
+  polled_at_ = env_.now();
   on_room_();
 }
 
@@ -340,8 +371,9 @@ std::optional<Duration> Leader::seal_due_versions() {
   const std::optional<UnixNanos> clock = clock_.earliest();
   if (!clock) return kClockRetry;
   for (int seals = 0; seals < kMaxSealsPerTurn; ++seals) {
-    if (std::exchange(was_congested_, is_congested())) sealer_.start_afresh(env_.now());
+    const bool had_no_room = std::exchange(was_congested_, is_congested());
     if (was_congested_) return std::nullopt;
+    if (had_no_room) sealer_.start_afresh(env_.now());
     if (after_large_seal_) return std::nullopt;
     const Sealer::Decision decision = sealer_.decide(ledger_, env_.now(), *clock);
     if (!decision.seal) return decision.wait;
@@ -364,8 +396,7 @@ void Leader::seal(const Sealer::Seal& seal, UnixNanos clock) {
   std::vector<PricePart> parts = cut_into_parts(ledger_.book(), seal.version);
   wire::Record record;
   *record.mutable_seal() = ledger_.seal(seal.version, seal.missing_lines, clock,
-                                        intake_.slot_limit(), record.mutable_trail());
-  record.mutable_seal()->set_in_turn(seal.in_turn);
+                                        intake_.slot_limit(), record.mutable_trail(), seal.in_turn);
   name_doubted_twins(*record.mutable_seal());
   pass_up(std::move(parts), record.seal());
   appender_.append(std::move(record), log::Mark{kStepStream, count(seal.version)});

@@ -75,8 +75,13 @@ class Leader {
   /// Logs the whole result if its version waits for its graph, and otherwise ignores the report.
   void propose(wire::GraphReport report);
 
-  /// `settings` must be valid, and keep the step.
-  void propose(const wire::Settings& settings);
+  /// `settings` must be valid, and keep the step. A new `max_spread` holds after the versions that
+  /// have quotes already, and after `spread_after`.
+  void propose(const wire::Settings& settings, Version spread_after = {});
+
+  /// Throws Error if `max_spread` would change while a file's stored quotes wait for their results.
+  /// It is then meant for that file, and could change none of those versions.
+  void require_timely_change(const wire::Settings& settings) const;
 
   /// On the main log: logs a part of a site's prices, if it is the next. Throws Error if it is
   /// malformed, or cannot be stored now. The clock must be known.
@@ -107,6 +112,7 @@ class Leader {
                                            const wire::Batch& batch, std::uint64_t first);
   std::optional<std::string> store(Session& session, const wire::LineState& line,
                                    const wire::Batch& batch, std::uint64_t first);
+  Version last_judged() const;
   void append_results(std::vector<wire::Record> records);
   void apply_and_append(wire::Record& record, std::optional<log::Mark> mark = {});
   std::optional<Duration> seal_due_versions();
@@ -127,6 +133,7 @@ class Leader {
   std::map<std::string, std::shared_ptr<TwinGroup>> twins_;  ///< By line, for its present run.
   bool awaits_twin_ = false;
   bool was_congested_ = false;
+  Instant polled_at_ = env_.now();
   /// The batch in hand. It is copied for the log, so that this memory stays in the cache.
   std::vector<Quote> quotes_;
   Handle timer_;

@@ -21,6 +21,7 @@ Ledger::Ledger(std::string_view checkpoint) {
   lines_ = Lines(state);
   twins_ = TwinBook(state.twins());
   results_ = ResultBook(state);
+  turns_ = TurnBook(state);
   settings_serial_ = state.settings_serial();
   gaps_ = GapBook{state.gaps()};
   site_ = SiteBook{state.site()};
@@ -35,6 +36,7 @@ std::string Ledger::checkpoint() const {
   lines_.save(state);
   twins_.save(*state.mutable_twins());
   results_.save(state);
+  turns_.save(state);
   state.set_settings_serial(settings_serial_);
   *state.mutable_gaps() = gaps_.state();
   site_.save(*state.mutable_site());
@@ -50,6 +52,7 @@ void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>>
       keeper_.stepper().apply(record);
       settings_ = record.settings();
       ++settings_serial_;
+      turns_.add(record.settings());
       gaps_.add(record.settings(), count(sealed_));
       return lines_.declare(record.settings());
     case wire::Record::kRun:
@@ -63,6 +66,7 @@ void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>>
       return note_seal(record.seal(), record.format());
     case wire::Record::kResult:
     case wire::Record::kEarlyResult:
+      turns_.add(record.has_result() ? record.result() : record.early_result());
       return results_.apply(record);
     case wire::Record::kPrices:
       return site_.take(record.prices().part());
@@ -100,9 +104,12 @@ void Ledger::note_quotes(const wire::QuotesRecord& record, std::span<const Quote
 }
 
 wire::Step Ledger::seal(Version version, std::span<const std::string> missing_lines,
-                        UnixNanos sealed_at, std::uint32_t slot_limit, wire::Trail* trail) {
+                        UnixNanos sealed_at, std::uint32_t slot_limit, wire::Trail* trail,
+                        bool in_turn) {
   wire::Step step = keeper_.stepper().book().seal(version, slot_limit, trail);
   sealed_ = version;
+  step.set_in_turn(in_turn);
+  turns_.add(step);
   gaps_.add(step);
   step.mutable_missed()->Add(missing_lines.begin(), missing_lines.end());
   step.set_sealed_at_ns(count(sealed_at));
@@ -147,6 +154,7 @@ void Ledger::note_seal(wire::Step step, std::uint32_t format) {
   } else {
     in_turn_reaches_.clear();
   }
+  turns_.add(step);
   gaps_.add(step);
   if (format >= 4) return note_misses(step);
   lines_.seal(step);
@@ -159,6 +167,7 @@ wire::Head Ledger::head() const {
   if (!in_turn_reaches_.empty()) head.set_history_from(in_turn_reaches_.front());
   *head.mutable_settings() = settings();
   head.set_settings_serial(settings_serial_);
+  head.set_spread_after(count(book().spreads().latest_after()));
   *head.mutable_removals() = gaps_.state().removals();
   for (const auto& [view, until] : gaps_.removed_views(settings(), head.version())) {
     wire::Result& ending = *head.add_endings();

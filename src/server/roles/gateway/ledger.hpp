@@ -15,6 +15,7 @@
 #include "roles/gateway/lines.hpp"
 #include "roles/gateway/result_book.hpp"
 #include "roles/gateway/sites/site_book.hpp"
+#include "roles/gateway/turn_book.hpp"
 #include "roles/gateway/twins/twin_book.hpp"
 
 namespace comove {
@@ -45,7 +46,7 @@ class Ledger {
 
   /// For the leader: seals a version, and returns the step for its record.
   wire::Step seal(Version version, std::span<const std::string> missing_lines, UnixNanos sealed_at,
-                  std::uint32_t slot_limit = 0, wire::Trail* trail = nullptr);
+                  std::uint32_t slot_limit = 0, wire::Trail* trail = nullptr, bool in_turn = false);
 
   /// For the leader, whose next record must list the symbol as new.
   SymbolId intern(std::string_view symbol) {
@@ -71,6 +72,7 @@ class Ledger {
   UnixNanos affected_since() const;
 
   const ResultBook& results() const { return results_; }
+  const TurnBook& turns() const { return turns_; }
   const GapBook& gaps() const { return gaps_; }
   /// Empty unless this is the log of a site.
   const SiteBook& site() const { return site_; }
@@ -90,6 +92,7 @@ class Ledger {
   Lines lines_;
   TwinBook twins_;
   ResultBook results_;
+  TurnBook turns_;
   GapBook gaps_;
   SiteBook site_;
   /// How far back each of the newest committed steps reaches, for as long as they are `in_turn`.

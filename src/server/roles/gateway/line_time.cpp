@@ -86,8 +86,13 @@ class Walk {
   void weigh_leap(UnixNanos time) {
     const UnixNanos leap = to_time(timing_.leap_ns());
     if (scrutiny_.confirmation > 0s && time < leap + scrutiny_.confirmation) return;
+    const Duration leap_lag{timing_.leap_lag_ns()};
+    if (leap_lag < Duration{timing_.lag_ns()} - scrutiny_.tolerance && scrutiny_.quarantine > 0s &&
+        scrutiny_.arrived < leap + leap_lag + scrutiny_.quarantine) {
+      return;
+    }
     believe(std::min(leap, time), span_, horizon_);
-    if (leap <= time) expect_lag(Duration{timing_.leap_lag_ns()});
+    if (leap <= time) expect_lag(leap_lag);
     timing_.clear_leap_ns();
     settle(timing_);
   }

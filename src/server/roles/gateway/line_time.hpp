@@ -15,6 +15,8 @@ struct Scrutiny {
   Duration tolerance{};
   /// How far beyond a leap a further quote must be stamped to confirm it.
   Duration confirmation{};
+  /// How long after a leap that cuts the line's lag such a quote must arrive.
+  Duration quarantine{};
 };
 
 /// What the believed quotes of a batch span. Stragglers are left out.

@@ -47,9 +47,12 @@ bool is_live(const wire::LineState& line) { return !is_backfilling(line) || line
 bool is_paced(const wire::LineState& line) { return is_live(line) && is_known(line.timing()); }
 
 /// A line that flows will soon confirm a leap that is real, so it can afford to be strict. History
-/// and bars leap all the time, and two quotes that agree are enough.
+/// leaps all the time, and two quotes that agree are enough. Bars that have been coming at the pace
+/// of the clock need a later batch, which would refute the leap if it were wrong.
 Scrutiny scrutiny_of(const wire::LineState& line, UnixNanos arrived) {
-  if (!is_paced(line) || Duration{line.timing().gap_ns()} > kMaxLag) return {arrived, kMaxLag};
+  if (!is_paced(line) || Duration{line.timing().gap_ns()} > kMaxLag) {
+    return {arrived, kMaxLag, {}, is_live(line) && line.timing().keeps_pace() ? kMaxLag : 0s};
+  }
   return {arrived, kCaution + allowance(line.timing().disorder()), kCaution};
 }
 
@@ -125,7 +128,11 @@ void learn_from_move(wire::LineState& line, const wire::QuotesRecord& record,
   // Neither a straggler nor a leap says how far behind the line is.
   if (timing.newest_ns() != newest_before_ns || record.heartbeat_ns() != 0) {
     const UnixNanos newest = to_time(std::max(timing.newest_ns(), record.heartbeat_ns()));
-    timing.set_lag_ns(std::max<Duration>(arrived - newest, 0s).count());
+    const Duration lag = std::max<Duration>(arrived - newest, 0s);
+    if (const Duration moved{timing.newest_ns() - newest_before_ns}; moved > kMaxLag / 2) {
+      timing.set_keeps_pace(line.moves() > 0 && std::chrono::abs(lag - lag_of(line)) < moved / 2);
+    }
+    timing.set_lag_ns(lag.count());
     if (lag_of(line) <= kMaxLag) timing.set_caught_up(true);
   }
   // A short history may reach the present within its first batch.

@@ -1,6 +1,7 @@
 #include "roles/gateway/line_watch.hpp"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "base/error.hpp"
@@ -35,6 +36,8 @@ void LineWatch::observe(const wire::LineState& line, const wire::Settings& setti
     moved_at_ = now;
     idle_.reset();
     closed_at_.reset();
+    holds_ = 0;
+    is_said_timely_ = false;
     measure_gain(line, settings, now);
   }
   state_ = classify(line, settings, now);
@@ -51,11 +54,30 @@ void LineWatch::observe(const wire::LineState& line, const wire::Settings& setti
 void LineWatch::note_idle(Instant now, UnixNanos clock) {
   idle_ = {now, clock};
   closed_at_.reset();
+  holds_ = 0;
+}
+
+void LineWatch::note_closed(Instant now) {
+  closed_at_ = closed_at_.value_or(now);
+  holds_ = std::numeric_limits<std::size_t>::max();
+}
+
+void LineWatch::note_held_up(Instant now, std::size_t turns) {
+  if (holds_ >= turns) return;
+  ++holds_;
+  held_until_ = now;
+}
+
+void LineWatch::succeed(const LineWatch& earlier) {
+  const bool was_running = earlier.state_ != State::kAwaited && earlier.state_ != State::kEnded;
+  if (was_running && earlier.moves_ == 0 && !earlier.idle_) moved_at_ = earlier.moved_at_;
 }
 
 void LineWatch::note_heard(const wire::LineState& site, Instant now, UnixNanos clock,
-                           Version empty_until) {
+                           Version empty_until, bool is_timely) {
   closed_at_.reset();
+  holds_ = 0;
+  is_said_timely_ = is_timely;
   if (empty_until > to_version(site.reached_ns() == 0 ? 0 : site.site().version())) {
     idle_ = {now, clock, empty_until};
   } else {
@@ -95,7 +117,7 @@ LineWatch::State LineWatch::classify(const wire::LineState& line, const wire::Se
     return State::kBackfilling;
   }
   if (is_untried(line) && now < moved_at_ + kStallPatience) return State::kStarting;
-  if (lag_of(line) <= lag_limit(settings)) return State::kTimely;
+  if (lag_of(line) <= lag_limit(settings) || is_said_timely_) return State::kTimely;
   return is_gaining_ && !idle_ && line.misses() == 0 ? State::kRecovering : State::kBehind;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <optional>
 
@@ -36,10 +37,27 @@ class LineWatch {
 
   /// For a site: one of its lines was heard from. If `empty_until` is news, the site counts as idle
   /// up to that version.
-  void note_heard(const wire::LineState& site, Instant now, UnixNanos clock, Version empty_until);
+  /// If it `is_timely`, that counts for more than the lag of its last part, which may be a step
+  /// old.
+  void note_heard(const wire::LineState& site, Instant now, UnixNanos clock, Version empty_until,
+                  bool is_timely);
 
   /// The run's last connection has closed.
-  void note_closed(Instant now) { closed_at_ = closed_at_.value_or(now); }
+  void note_closed(Instant now);
+  /// It has a connection again.
+  void note_open() { holds_ = 0; }
+
+  /// The gateway did not read from its links until `now`. That excuses the line, unless it has no
+  /// link, or has let `turns` such chances to be read go by.
+  void note_held_up(Instant now, std::size_t turns);
+  /// Until when the gateway may have kept the line from being heard.
+  Instant held_until() const { return held_until_; }
+
+  /// Another run has the line, so this watch follows none.
+  void note_replaced() { run_ = 0; }
+  /// This run has replaced that one. If that was never heard, its patience is not given anew, or a
+  /// producer that keeps dying at its start would be waited for without end.
+  void succeed(const LineWatch& earlier);
 
   /// The gateway is not reading from the line, so the line is not to blame for standing still.
   void excuse(Instant now) { moved_at_ = now; }
@@ -83,6 +101,10 @@ class LineWatch {
   Instant moved_at_;
   std::optional<Idle> idle_;  ///< Only if it came after the last move.
   std::optional<Instant> closed_at_;
+  Instant held_until_ = Instant::min();
+  std::size_t holds_ =
+      0;  ///< Since it was last heard, or the greatest number while it has no link.
+  bool is_said_timely_ = false;  ///< Since the last move.
   Mark mark_;
   bool is_gaining_;
   Version passed_;

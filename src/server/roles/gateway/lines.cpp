@@ -216,6 +216,7 @@ wire::LineState Lines::retire_run(const wire::LineState& line, const wire::Setti
     *rest.mutable_timing() = legacy_of(line);
   }
   rest.set_cursor(line.cursor());
+  rest.set_quoted_ns(line.quoted_ns());
   rest.set_late_quotes(line.late_quotes());
   rest.set_unreported_late_quotes(line.unreported_late_quotes());
   *rest.mutable_fenced_runs() = line.fenced_runs();

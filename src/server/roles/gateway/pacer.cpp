@@ -1,50 +1,43 @@
 #include "roles/gateway/pacer.hpp"
 
 #include <algorithm>
-#include <utility>
 
 #include "roles/gateway/line_timing.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
-
-bool is_asked_for(const Ledger& ledger, Version version) {
-  if (version <= ledger.lines().left_paced()) return true;
-  return std::ranges::any_of(ledger.lines(), [&](const auto& entry) {
-    const wire::LineState& line = entry.second;
-    return line.history() && line.every_version() &&
-           reached_version(line, ledger.settings()) >= version;
-  });
-}
-
 namespace {
 
-Version slowest_result(const Ledger& ledger) {
-  Version slowest = Version::max();
-  for (const wire::View& view : ledger.settings().views()) {
-    slowest = std::min(slowest, ledger.results().last(view.name()));
+Asked asked_by(const wire::LineState& line, const wire::Settings& settings, Version version) {
+  // What a site has asked for outlasts the runs of its line, which come and go with its activity.
+  if (line.has_site()) {
+    if (count(version) > line.site().paced_until()) return Asked::kNo;
+    return line.site().paced_live() ? Asked::kLive : Asked::kHistory;
   }
-  return slowest;
+  if (!line.history() || !line.every_version() || reached_version(line, settings) < version) {
+    return Asked::kNo;
+  }
+  return line.timing().live() ? Asked::kLive : Asked::kHistory;
 }
 
 }  // namespace
 
-Pacer::Turn Pacer::take_turn(const Ledger& ledger, Version version, Instant now) {
-  if (!is_asked_for(ledger, version)) return Turn::kUnpaced;
-  // An earlier leader may have sealed as far ahead as is allowed.
-  if (!std::exchange(has_started_, true)) {
-    awaited_.assign(wire::kMaxInTurnAhead, ledger.book().sealed());
+Asked asked_for(const Ledger& ledger, Version version) {
+  if (version <= ledger.lines().left_paced()) return Asked::kHistory;
+  Asked asked = Asked::kNo;
+  for (const auto& [name, line] : ledger.lines()) {
+    asked = std::max(asked, asked_by(line, ledger.settings(), version));
   }
-  const Version slowest = slowest_result(ledger);
-  while (!awaited_.empty() && awaited_.front() <= slowest) awaited_.pop_front();
+  return asked;
+}
 
-  if (std::ssize(awaited_) < wire::kMaxInTurnAhead) {
-    awaited_.push_back(version);
-    waiting_since_.reset();
-    return Turn::kInTurn;
-  }
-  if (!waiting_since_) waiting_since_ = now;
-  return now < *waiting_since_ + kPatience ? Turn::kWait : Turn::kUnpaced;
+Turn turn_of(const Ledger& ledger, Version version, bool is_timely) {
+  const int owed = ledger.turns().most_owed();
+  const Asked asked = asked_for(ledger, version);
+  // Nodes skip ahead to a step that is not in turn, so it waits until no result is owed.
+  if (asked == Asked::kNo) return owed == 0 ? Turn::kUnpaced : Turn::kWait;
+  if (asked == Asked::kLive && is_timely && owed == 0) return Turn::kUnpaced;
+  return owed < wire::kMaxInTurnAhead ? Turn::kInTurn : Turn::kWait;
 }
 
 }  // namespace comove

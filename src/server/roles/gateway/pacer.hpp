@@ -1,38 +1,26 @@
+// Slows the sealing of history to the pace of its results, for lines that ask for a result at every
+// version. It goes by the ledger alone, so no wait and no change of leader ends it.
 #pragma once
 
 #include <cstdint>
-#include <deque>
-#include <optional>
 
 #include "base/time.hpp"
 #include "roles/gateway/ledger.hpp"
 
 namespace comove {
 
-/// Whether a line asks for a result at this version.
-bool is_asked_for(const Ledger& ledger, Version version);
+/// Whether a line asks for a result at a version, and if so whether all that do have gone live.
+enum class Asked : std::uint8_t { kNo, kLive, kHistory };
+Asked asked_for(const Ledger& ledger, Version version);
 
-/// Slows the sealing of history to the pace of its results, for lines that ask for a result at
-/// every version. One lives as long as one leadership.
-class Pacer {
- public:
-  /// If the slowest view gives no result for this long, history goes on without it.
-  static constexpr Duration kPatience = 10s;
-
-  enum class Turn : std::uint8_t {
-    kInTurn,   ///< Seal the version, and mark it so that no node skips it.
-    kUnpaced,  ///< Seal it as any other: no line asks for more, or results have stopped.
-    kWait,     ///< Ask again when a result has come, or a little time has passed.
-  };
-
-  /// Says what to do with the next version, which is otherwise ready to be sealed.
-  Turn take_turn(const Ledger& ledger, Version version, Instant now);
-
- private:
-  bool has_started_ = false;
-  /// The versions sealed in turn that the slowest view has yet to reach.
-  std::deque<Version> awaited_;
-  std::optional<Instant> waiting_since_;
+enum class Turn : std::uint8_t {
+  kInTurn,   ///< Seal the version, and mark it so that no node skips it.
+  kUnpaced,  ///< Seal it as any other.
+  kWait,     ///< Ask again when a result has come.
 };
+
+/// Says what to do with the next version, which is otherwise ready to be sealed. It `is_timely` if
+/// it has only just closed, and a line keeps up with the clock.
+Turn turn_of(const Ledger& ledger, Version version, bool is_timely);
 
 }  // namespace comove

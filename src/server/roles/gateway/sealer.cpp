@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "market/quote_codec.hpp"
 #include "roles/gateway/line_timing.hpp"
+#include "roles/gateway/pacer.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -14,6 +15,8 @@ using State = LineWatch::State;
 
 /// Beyond this many, a passage takes the time of the one before.
 constexpr std::size_t kMaxPassages = 4096;
+/// A line may have two twins with two ways each, and every link gets a second chance.
+constexpr std::size_t kTurnsPerLine = 8;
 constexpr Instant kNoWait = Instant::min();
 
 Duration max_wait(const wire::Settings& settings) {
@@ -66,30 +69,62 @@ Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clo
   invariant(ledger.book().sealed() < *version && *version <= clock,
             "a version is sealed once, and never before the clock has reached it");
 
-  Window window{.version = *version,
-                .closed_at = now - (clock - *version),
-                .passed_at = std::max(first_passed(*version, frontier, now), afresh_)};
-  window.is_old = window.passed_at - window.closed_at > lag_limit(settings);
-
-  Seal seal{*version};
-  Instant due = wait_for_newcomers(ledger, window);
-  for (const auto& [name, line] : ledger.lines()) {
-    const LineWatch& watch = watches_.at(name);
-    if (wait_for_twins_) due = std::max(due, wait_for_twins_(line, *version, window.passed_at));
-    if (watch.passed() >= *version) continue;
-    if (is_missing(line, watch, settings, *version, now)) seal.missing_lines.push_back(name);
-    due = std::max(due, wait_for_line(line, ledger, window) + (line.has_site() ? kSiteMargin : 0s));
-  }
+  const Window window = Window{.version = *version,
+                               .closed_at = now - (clock - *version),
+                               .passed_at = first_passed(*version, frontier, now)}
+                            .after(leading_since_, settings);
+  Instant due = wait_for_newcomers(ledger, window.after(held_until_, settings));
+  Seal seal = review_lines(ledger, window, now, due);
   if (due > now && !is_overfull(ledger)) return {.wait = due - now};
 
   // A site has no results to wait for. The main log paces its history.
-  if (!timely_since_ && settings.site().empty()) {
-    const Pacer::Turn turn = pacer_.take_turn(ledger, *version, now);
-    if (turn == Pacer::Turn::kWait) return {};
-    seal.in_turn = turn == Pacer::Turn::kInTurn;
+  if (settings.site().empty()) {
+    const bool is_fresh = timely_since_ && *version >= overdue_;
+    const Turn turn = turn_of(ledger, *version, is_fresh);
+    if (turn == Turn::kWait) return {};
+    seal.in_turn = turn == Turn::kInTurn;
   }
   while (!passages_.empty() && passages_.front().version <= *version) passages_.pop_front();
   return {.seal = std::move(seal)};
+}
+
+/// Finds the lines that the window would lack, and puts `due` off for those that it waits for.
+Sealer::Seal Sealer::review_lines(const Ledger& ledger, const Window& window, Instant now,
+                                  Instant& due) {
+  const wire::Settings& settings = ledger.settings();
+  Seal seal{window.version};
+  for (const auto& [name, line] : ledger.lines()) {
+    const LineWatch& watch = watches_.at(name);
+    const Window own = window.after(watch.held_until(), settings);
+    if (wait_for_twins_) due = std::max(due, wait_for_twins_(line, own.version, own.passed_at));
+    if (watch.passed() >= own.version) continue;
+    if (is_missing(line, watch, settings, own.version, now)) seal.missing_lines.push_back(name);
+    due = std::max(due, wait_for_line(line, ledger, own) + (line.has_site() ? kSiteMargin : 0s));
+  }
+  return seal;
+}
+
+Sealer::Window Sealer::Window::after(Instant held_until, const wire::Settings& settings) const {
+  Window window = *this;
+  window.afresh = std::max(afresh, held_until);
+  window.passed_at = std::max(passed_at, held_until);
+  window.is_old = window.passed_at - closed_at > lag_limit(settings);
+  return window;
+}
+
+/// Links get the room in turn, so a line that has something to send is read within a few rounds.
+void Sealer::start_afresh(Instant now) {
+  held_until_ = now;
+  for (auto& [name, watch] : watches_) watch.note_held_up(now, kTurnsPerLine * watches_.size());
+}
+
+void Sealer::note_new_run(const std::string& line) {
+  if (const auto found = watches_.find(line); found != watches_.end())
+    found->second.note_replaced();
+}
+
+void Sealer::note_open(const std::string& line) {
+  if (const auto found = watches_.find(line); found != watches_.end()) found->second.note_open();
 }
 
 void Sealer::note_idle(const wire::LineState& line, const wire::Settings& settings, Instant now,
@@ -115,7 +150,9 @@ LineWatch& Sealer::watch(const wire::LineState& line, const wire::Settings& sett
         std::ranges::none_of(watches_, is_active)) {
       gathering_ = {line.name(), now};
     }
-    found = watches_.insert_or_assign(line.name(), LineWatch(line, now)).first;
+    LineWatch next(line, now);
+    if (found != watches_.end() && !line.has_site()) next.succeed(found->second);
+    found = watches_.insert_or_assign(line.name(), next).first;
   }
   found->second.observe(line, settings, now);
   return found->second;
@@ -128,7 +165,7 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
   const bool is_full = Sealer::is_full(book);
   Front front{.passed =
                   std::max(is_full ? *book.first_open() : Version{}, ledger.lines().left_passed())};
-  const Version overdue = version_at(clock - lag_limit(settings), settings);
+  overdue_ = version_at(clock - lag_limit(settings), settings);
   const bool is_live =
       ledger.lines().is_live() && clock < book.sealed() + wire::step_of(settings) + kLongMemory;
   bool any_timely = false;
@@ -139,7 +176,7 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
     // A site that has neither a running line nor a price to seal stands still.
     if (line.run() != 0 && (!line.ended() || book.first_open())) {
       front.passed = std::max(front.passed, elsewhere_.passed);
-      any_timely |= elsewhere_.is_timely && elsewhere_.passed >= overdue;
+      any_timely |= elsewhere_.is_timely && elsewhere_.passed >= overdue_;
     }
     // A run that has sent nothing may turn out to be a delayed feed. It keeps live windows closing,
     // but must not bring those of the past up to the present.
@@ -148,8 +185,10 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
     if (seen.is_idle(now)) {
       front.passed_idle = std::min(front.passed_idle.value_or(Version::max()), seen.passed());
     }
-    any_timely |= seen.state() == State::kTimely && seen.passed() >= overdue;
+    if (is_timely(seen)) timely_heard_at_ = std::max(timely_heard_at_, seen.heard_at());
+    any_timely |= is_timely(seen);
   }
+  if (elsewhere_.is_timely) timely_heard_at_ = now;
   timely_since_ = any_timely ? std::optional(timely_since_.value_or(now)) : std::nullopt;
   return front;
 }
@@ -196,23 +235,30 @@ Instant Sealer::wait_for_line(const wire::LineState& line, const Ledger& ledger,
   if (line.misses() < (line.has_site() ? 1 : kMissesTolerated) || is_back) {
     until = std::max(until, window.passed_at + max_wait(settings));
   }
-  return std::max(until, wait_for_progress(line, settings, window));
+  return std::max(until, wait_for_progress(line, ledger, window));
 }
 
 /// The part of that wait which a line earns by moving.
-Instant Sealer::wait_for_progress(const wire::LineState& line, const wire::Settings& settings,
+Instant Sealer::wait_for_progress(const wire::LineState& line, const Ledger& ledger,
                                   const Window& window) const {
   const LineWatch& watch = watches_.at(line.name());
-  const Duration limit = lag_limit(settings);
+  const Duration limit = lag_limit(ledger.settings());
   const bool was_missing = line.misses() > 0;
   // A line is not blamed for a silence that it shared with every other line, or with the gateway.
   Instant heard_at = watch.heard_at();
-  if (!was_missing) heard_at = std::max(heard_at, window.is_old ? window.passed_at : afresh_);
+  if (!was_missing) heard_at = std::max(heard_at, window.is_old ? window.passed_at : window.afresh);
+
+  // History whose quotes are all late changes nothing of this window by going on.
+  const bool is_late = line.reached_ns() != 0 &&
+                       to_time(line.reached_ns()) < std::max(ledger.sealed(), elsewhere_.sealed);
+  const bool holds_up_another = timely_since_ && timely_heard_at_ > window.closed_at + limit / 2;
+  const bool is_in_vain = watch.state() == State::kBackfilling && is_late &&
+                          (holds_up_another || (timely_since_ && was_missing));
 
   Duration patience = limit;
-  switch (watch.state()) {
+  switch (is_in_vain ? State::kBehind : watch.state()) {
     case State::kBackfilling:
-      return std::max(watch.moved_at(), was_missing ? kNoWait : afresh_) + kHistoryPatience;
+      return std::max(watch.moved_at(), was_missing ? kNoWait : window.afresh) + kHistoryPatience;
     case State::kAwaited:
       return was_missing ? kNoWait : window.closed_at + kMaxLag;
     case State::kBehind:
@@ -237,7 +283,7 @@ Instant Sealer::wait_for_progress(const wire::LineState& line, const wire::Setti
 
   // Another line is timely. If it has only just caught up, say after an outage, then this one gets
   // as long again as the window had waited by then, or longer if it is catching up too.
-  const Instant since = std::max(*timely_since_, afresh_);
+  const Instant since = std::max(*timely_since_, window.afresh);
   Instant limit_at = std::max(window.closed_at + limit,
                               since + std::min(since - window.closed_at, kHistoryPatience));
   if (watch.state() == State::kRecovering) {

@@ -14,7 +14,6 @@
 #include "roles/gateway/ledger.hpp"
 #include "roles/gateway/line_limits.hpp"
 #include "roles/gateway/line_watch.hpp"
-#include "roles/gateway/pacer.hpp"
 
 namespace comove {
 
@@ -57,6 +56,7 @@ class Sealer {
   struct Elsewhere {
     Version passed;
     bool is_timely = false;
+    Version sealed;  ///< By the main log.
     bool operator==(const Elsewhere&) const = default;
   };
 
@@ -64,7 +64,9 @@ class Sealer {
   using TwinWait = std::function<Instant(const wire::LineState&, Version, Instant)>;
 
   explicit Sealer(Instant leading_since, TwinWait wait_for_twins = {})
-      : wait_for_twins_(std::move(wait_for_twins)), afresh_(leading_since) {}
+      : wait_for_twins_(std::move(wait_for_twins)),
+        leading_since_(leading_since),
+        held_until_(leading_since) {}
 
   /// Call it after each change to the ledger. `clock` is a lower bound on cluster time.
   Decision decide(const Ledger& ledger, Instant now, UnixNanos clock);
@@ -75,8 +77,8 @@ class Sealer {
 
   /// For the line of a site, as LineWatch::note_heard().
   void note_heard(const wire::LineState& line, const wire::Settings& settings, Instant now,
-                  UnixNanos clock, Version empty_until) {
-    watch(line, settings, now).note_heard(line, now, clock, empty_until);
+                  UnixNanos clock, Version empty_until, bool is_timely) {
+    watch(line, settings, now).note_heard(line, now, clock, empty_until, is_timely);
   }
 
   /// From now on, the site's lines are waited for as if those others were in the same log.
@@ -85,17 +87,26 @@ class Sealer {
   /// By line, as of the last decision.
   const std::map<std::string, LineWatch>& watches() const { return watches_; }
 
+  /// Whether the line kept up with the clock, as of the last decision.
+  bool is_timely(const LineWatch& watch) const {
+    return watch.state() == LineWatch::State::kTimely && watch.passed() >= overdue_;
+  }
+
+  /// The line's present run has a new connection.
+  void note_open(const std::string& line);
+
   /// The connection of the line's present run has closed.
   void note_closed(const std::string& line, Instant now);
 
   /// A run of the line has started. If it is one of twins, it may have had the line before.
-  void note_new_run(const std::string& line) { watches_.erase(line); }
+  void note_new_run(const std::string& line);
 
-  /// The gateway itself held the lines up until `now`, so every wait starts again.
-  void start_afresh(Instant now) { afresh_ = now; }
+  /// The gateway itself held the lines up until `now`, so the waits start again for all that may
+  /// have had something to say.
+  void start_afresh(Instant now);
 
   /// Whether a batch that arrives now may have been delayed by the cluster, and not by its source.
-  bool has_held_up(Instant now) const { return now < afresh_ + kHiccup; }
+  bool has_held_up(Instant now) const { return now < held_until_ + kHiccup; }
 
  private:
   /// From `at` on, some line had passed every version up to `version`, and so had the clock.
@@ -109,9 +120,12 @@ class Sealer {
     Instant closed_at;  ///< When the clock passed it.
     Instant passed_at;  ///< When the clock and one line had.
     bool is_old;        ///< No line passed it in time.
+    Instant afresh;     ///< No wait starts before this.
 
     /// When the cluster's clock showed `time`.
     Instant instant_of(UnixNanos time) const { return closed_at + (time - version); }
+    /// The window as it is for a line that could not be heard until `held_until`.
+    Window after(Instant held_until, const wire::Settings& settings) const;
   };
   /// A run opened at `since` while no other was active, so others may be about to.
   struct Gathering {
@@ -127,25 +141,30 @@ class Sealer {
   LineWatch& watch(const wire::LineState& line, const wire::Settings& settings, Instant now);
   Front observe_lines(const Ledger& ledger, Instant now, UnixNanos clock);
   Instant first_passed(Version version, Version frontier, Instant now);
+  Seal review_lines(const Ledger& ledger, const Window& window, Instant now, Instant& due);
 
   Instant wait_for_newcomers(const Ledger& ledger, const Window& window) const;
   Instant wait_for_declared(const wire::LineState& line, const Window& window) const;
   Instant wait_for_line(const wire::LineState& line, const Ledger& ledger,
                         const Window& window) const;
-  Instant wait_for_progress(const wire::LineState& line, const wire::Settings& settings,
+  Instant wait_for_progress(const wire::LineState& line, const Ledger& ledger,
                             const Window& window) const;
 
   TwinWait wait_for_twins_;
-  Instant afresh_;
+  Instant leading_since_;
+  Instant held_until_;
+  /// The newest version that has been closed for longer than a timely line lags.
+  Version overdue_;
   /// Since when some line has kept up with the clock, if one does now.
   std::optional<Instant> timely_since_;
+  /// When such a line was last heard from.
+  Instant timely_heard_at_ = Instant::min();
   /// When a run last began to send from the past.
   UnixNanos backlog_since_;
   std::optional<Gathering> gathering_;
   Elsewhere elsewhere_;
   std::deque<Passage> passages_;
   std::map<std::string, LineWatch> watches_;
-  Pacer pacer_;
 };
 
 }  // namespace comove

@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/line_timing.hpp"
+#include "roles/gateway/pacer.hpp"
 #include "roles/gateway/stamps.hpp"
 #include "wire/settings.hpp"
 
@@ -36,7 +37,8 @@ wire::SiteLines describe_lines(const Ledger& ledger, const Watches& watches, Ver
         line.ended() || watch == watches.end()
             ? is_backfilling(line) && reached_version(line, ledger.settings()) > sealed
             : watch->second.state() == LineWatch::State::kBackfilling;
-    if (backfills) lines.set_backfilling(true);
+    // The main log need not be patient with a line that this site has stopped waiting for.
+    if (backfills && line.misses() == 0) lines.set_backfilling(true);
   }
   for (wire::LineHole& hole :
        ledger.twins().holes(ledger.affected_since(), UnixNanos::max(), sealed)) {
@@ -105,7 +107,9 @@ void Leader::pass_up(std::vector<PricePart> parts, const wire::Step& step) {
   wire::SitePart head;
   head.set_version(step.version());
   head.set_follows(step.previous());
-  head.set_paced(is_asked_for(ledger_, version));
+  const Asked asked = asked_for(ledger_, version);
+  head.set_paced(asked != Asked::kNo);
+  head.set_paced_live(asked == Asked::kLive);
   head.set_step_s(step.settings().step_s());
   *head.mutable_lines() = describe_lines(ledger_, sealer_.watches(), version - 1s);
   add_reports(*head.mutable_lines(), step, ledger_.site().counts(version));
@@ -144,6 +148,7 @@ std::optional<wire::SitePulse> Leader::pulse() const {
     const LineWatch& watch = found->second;
     if (now < watch.heard_at() + kJustHeard) pulse.set_heard(true);
     if (line.ended()) continue;
+    if (sealer_.is_timely(watch)) pulse.set_timely(true);
     is_lost = is_lost && (watch.closed_at() || refused_since(line, *clock));
     // How far to trust an idle run that has sent nothing is left to the main log, which sees seals.
     if (line.reached_ns() != 0 || lag_of(line) > kMaxLag || !watch.is_idle(now)) {
@@ -161,12 +166,12 @@ void Leader::note_elsewhere(const Sealer::Elsewhere& elsewhere) {
 }
 
 Sealer::Elsewhere Leader::beside(const std::string& site_line) const {
-  Sealer::Elsewhere others{.passed = ledger_.book().sealed()};
+  Sealer::Elsewhere others{.passed = ledger_.sealed(), .sealed = ledger_.sealed()};
   for (const auto& [name, watch] : sealer_.watches()) {
     const wire::LineState* line = ledger_.find_line(name);
     if (name == site_line || line == nullptr || line->reached_ns() == 0) continue;
     others.passed = std::max(others.passed, watch.passed());
-    others.is_timely |= watch.state() == LineWatch::State::kTimely;
+    others.is_timely |= sealer_.is_timely(watch);
   }
   return others;
 }
@@ -214,7 +219,8 @@ void Leader::take(const std::string& site_line, const wire::SitePulse& pulse) {
   if (line == nullptr || line->ended()) return;
   if (pulse.heard()) {
     sealer_.note_heard(*line, ledger_.settings(), env_.now(), *clock,
-                       is_current ? to_version(pulse.empty_until()) : Version{});
+                       is_current ? to_version(pulse.empty_until()) : Version{},
+                       is_current && pulse.timely() && to_time(pulse.at_ns()) + kMaxLag > *clock);
   } else if (pulse.lost() && is_current) {
     lose_site(site_line);
   }

@@ -100,9 +100,10 @@ void take_from_site(wire::LineState& line, const wire::QuotesRecord& record, Ver
 
   site.set_number(part.number());
   if (part.closes()) site.set_version(std::max(site.version(), part.version()));
-  if (part.paced()) site.set_paced_until(std::max(site.paced_until(), part.version()));
-  line.set_every_version(to_version(site.paced_until()) > sealed);
-  line.set_history(line.every_version());
+  if (part.paced()) {
+    site.set_paced_until(std::max(site.paced_until(), part.version()));
+    site.set_paced_live(part.paced_live());
+  }
 
   const UnixNanos version = to_version(part.version());
   wire::LineTiming& timing = *line.mutable_timing();

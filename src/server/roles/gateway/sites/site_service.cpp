@@ -103,6 +103,7 @@ void SiteService::acknowledge(Caller& caller) {
   receipt.set_number(news.number);
   receipt.set_others_passed(count(news.others.passed));
   receipt.set_others_timely(news.others.is_timely);
+  receipt.set_sealed(count(news.others.sealed));
   *receipt.mutable_settings() = committed_.settings();
   caller.link->send(message);
 }

@@ -165,7 +165,8 @@ void SiteUplink::inform_leader() {
   const wire::Settings& own = committed_.is_started() ? committed_.settings() : cluster_.settings;
   if (receipt.settings().step_s() != own.step_s()) return;
   leader_->propose(cluster_.own_settings(receipt.settings()));
-  leader_->note_elsewhere({to_version(receipt.others_passed()), receipt.others_timely()});
+  leader_->note_elsewhere(
+      {to_version(receipt.others_passed()), receipt.others_timely(), to_version(receipt.sealed())});
 }
 
 bool SiteUplink::has_room() const {

@@ -1,0 +1,94 @@
+// Each wait for a line has a reason and an end.
+#include "unit/gateway/seal_bench.hpp"
+
+namespace comove {
+namespace {
+
+using testing::ElementsAre;
+
+class Waits : public SealBench {
+ protected:
+  void every(Duration period, Duration from, Duration until, const std::function<void()>& act) {
+    for (Duration time = from; time < until; time += period) agenda.emplace(time, act);
+  }
+
+  bool is_silent(int version, const std::string& line) const {
+    const auto& lines = step(version).lines();
+    return std::ranges::find(lines, line, &wire::LineReport::name)->silent();
+  }
+
+  /// A bar of two symbols, a quarter of an hour old, and then `outliers` quotes that are stamped
+  /// now.
+  void send_bar(int outliers = 0, Duration lag = 900s) {
+    std::vector<Quote> quotes(2, {kT + now - lag, ledger.intern("A"), {1}, {1}});
+    quotes.resize(2 + outliers, {kT + now, ledger.intern("B"), {1}, {1}});
+    wire::QuotesRecord record = batch("bars");
+    record.set_through(record.through() + quotes.size());
+    record.set_reached_ns(count(quotes.back().time));
+    store(record, quotes);
+  }
+};
+
+TEST_F(Waits, HistoryThatIsAllLateHoldsNoLiveWindowForLong) {
+  play({.line = "live"});
+  agenda.emplace(4100ms, [this] { open("old", true); });
+  every(1s, 4200ms, 30s, [this] { quote("old", now - 7 * 24h); });
+  run_until(25s);
+  EXPECT_LE(worst_delay_ms(1, 24), 1500);
+  EXPECT_LT(worst_delay_ms(8, 24), 100);
+  EXPECT_THAT(step(24).missing_lines(), ElementsAre("old"));
+}
+
+TEST_F(Waits, AProducerThatKeepsDyingAtItsStartIsWaitedForOnce) {
+  play({.line = "live"});
+  every(3s, 4100ms, 30s, [this] { open("looping", true); });
+  run_until(25s);
+  EXPECT_LE(worst_delay_ms(10, 24), 500 + 50);
+  EXPECT_THAT(step(24).missing_lines(), ElementsAre("looping"));
+}
+
+TEST_F(Waits, ASourceStaysSilentWhenItsProducerReconnects) {
+  play({.line = "live", .until = 60s, .alive_until = 60s});
+  play({.line = "dead", .until = 3s, .alive_until = 60s});
+  every(8s, 11s, 60s, [this] { open("dead"); });
+  run_until(50s);
+  for (int version = 20; version < 48; ++version) {
+    EXPECT_TRUE(is_silent(version, "dead") || step(version).missing_lines_size() > 0) << version;
+  }
+}
+
+class PushBack : public Waits, public testing::WithParamInterface<bool> {};
+
+TEST_P(PushBack, ProlongsNoWaitForALineThatIsGone) {
+  play({.line = "busy"});
+  play({.line = "gone", .until = 4500ms, .alive_until = 4500ms});
+  if (GetParam()) agenda.emplace(4500ms, [this] { sealer.note_closed("gone", instant()); });
+  every(50ms, 4s, 30s, [this] { sealer.start_afresh(instant()); });
+  run_until(15s);
+  EXPECT_LT(worst_delay_ms(1, 14), GetParam() ? 600 : 2000);
+  EXPECT_THAT(step(14).missing_lines(), ElementsAre("gone"));
+}
+
+INSTANTIATE_TEST_SUITE_P(IsClosed, PushBack, testing::Bool());
+
+TEST_F(Waits, OutliersInOneBatchDoNotMoveALineOfBars) {
+  open("bars");
+  every(2s, 100ms, 8s, [this] { send_bar(); });
+  agenda.emplace(8100ms, [this] { send_bar(3); });
+  every(2s, 10'100ms, 20s, [this] { send_bar(); });
+  run_until(20s);
+  EXPECT_EQ(late("bars"), 0U);
+  EXPECT_EQ(ledger.sealed(), kT - 883s);
+}
+
+TEST_F(Waits, BarsThatComeToThePresentForGoodAreBelieved) {
+  open("bars");
+  every(2s, 100ms, 8s, [this] { send_bar(); });
+  every(2s, 8100ms, 20s, [this] { send_bar(0, 0s); });
+  run_until(13s);
+  EXPECT_EQ(late("bars"), 0U);
+  EXPECT_GE(ledger.sealed(), kT + 11s);
+}
+
+}  // namespace
+}  // namespace comove
