@@ -13,8 +13,10 @@ import logging
 import queue
 import sys
 import threading
+import zlib
 
-from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaException, TopicPartition
+from confluent_kafka import (OFFSET_BEGINNING, Consumer, KafkaError, KafkaException, Message,
+                             TopicPartition)
 
 import comove
 
@@ -28,27 +30,59 @@ settings = {
 }
 
 
-def relay(partition: int, feed: comove.Feed, offset: int) -> None:
-    consumer = Consumer(settings)
-    consumer.assign([TopicPartition(topic, partition, offset)])
+def has_all(consumer: Consumer, partition: int, offset: int) -> bool:
+    """Whether the partition's broker answers, and has nothing from `offset` on."""
+    try:
+        marks = consumer.get_watermark_offsets(TopicPartition(topic, partition), timeout=1)
+    except KafkaException:
+        return False
+    return bool(marks and marks[1] <= offset)
+
+
+def poll(consumer: Consumer, partition: int, offset: int, feed: comove.Feed) -> Message | None:
+    """While the broker is away the line must not say that it is idle, so that results name it."""
+    message = consumer.poll(1)
+    if message is None and not has_all(consumer, partition, offset):
+        with feed.holding_quotes():
+            while (message := consumer.poll(0.1)) is None:
+                if has_all(consumer, partition, offset):
+                    break
+    return message
+
+
+def relay(partition: int, feed: comove.Feed, stored: str) -> None:
+    """A cursor is the next offset, and a checksum of the message before it."""
+    start = offset = int(stored.split()[0]) if stored else OFFSET_BEGINNING
+    consumer, place = Consumer(settings), TopicPartition(topic, partition)
+    is_checkable = " " in stored and consumer.get_watermark_offsets(place)[0] < start
+    consumer.assign([TopicPartition(topic, partition, start - 1 if is_checkable else start)])
     while True:
-        if (message := consumer.poll(1)) is None:
+        if (message := poll(consumer, partition, offset, feed)) is None:
             continue
         if error := message.error():
             if error.code() != KafkaError._PARTITION_EOF:
                 raise KafkaException(error)
+            offset = message.offset()
+            if offset < start:
+                raise ValueError(f"partition {partition} has lost messages that were relayed")
             feed.go_live()
             continue
-        cursor = message.offset() + 1
+        offset = message.offset() + 1
+        cursor = f"{offset} {zlib.crc32(message.value() or b'')}"
+        if offset <= start:
+            if offset == start and cursor != stored:
+                raise ValueError(f"partition {partition} is not the one that was relayed up to "
+                                 f"offset {start}; a topic that is made anew needs a new name")
+            continue
         try:
             quote = json.loads(message.value())
             symbol, bid, ask, ts = (quote[key] for key in ("symbol", "bid", "ask", "ts"))
             if ask is None or ts is None:  # send() would take the bid, or the present time.
                 raise ValueError("its ask or its ts is null")
             feed.send(symbol, bid, ask, time_ns=ts, cursor=cursor)
-        except (KeyError, TypeError, ValueError) as fault:
+        except (KeyError, RecursionError, TypeError, ValueError) as fault:
             if message.value() is not None:  # A tombstone is no fault.
-                logging.warning("partition %d, offset %d: %r", partition, cursor - 1, fault)
+                logging.warning("partition %d, offset %d: %r", partition, offset - 1, fault)
             feed.send_many([], [], cursor=cursor)
 
 
@@ -59,8 +93,7 @@ if found.error:
 # no window closes on one partition's backlog before the others have passed it too.
 feeds = {number: comove.Feed(cluster, f"{topic}-{number}", history=True)
          for number in found.partitions}
-starts = [(number, feed, int(feed.stored_cursor() or OFFSET_BEGINNING))
-          for number, feed in feeds.items()]
+starts = [(number, feed, feed.stored_cursor().decode()) for number, feed in feeds.items()]
 failures: queue.Queue[BaseException] = queue.Queue()
 threading.excepthook = lambda failed: failures.put(failed.exc_value or failed.exc_type())
 for start in starts:

@@ -12,5 +12,7 @@ import pyarrow.parquet
 
 import comove
 
-pieces = (batch.to_pandas() for batch in pyarrow.parquet.ParquetFile(sys.argv[2]).iter_batches())
+# One null would otherwise make floats of a piece's whole numbers, and round its nanoseconds.
+pieces = (batch.to_pandas(integer_object_nulls=True)
+          for batch in pyarrow.parquet.ParquetFile(sys.argv[2]).iter_batches())
 print(comove.feed_frames(sys.argv[1], pieces, line="parquet"))

@@ -196,6 +196,39 @@ def test_the_kafka_example_warns_of_a_null_and_makes_nothing_up_for_it(cluster):
     assert stored_bids(cluster) == [2]
 
 
+def test_the_kafka_example_passes_over_a_message_that_is_nested_too_deeply(cluster):
+    kafka, command = kafka_example(cluster)
+    for value in ("[" * 100_000, json.dumps({"ts": START_NS, "symbol": "A", "bid": 1, "ask": 1})):
+        kafka.produce("quotes", value, partition=0)
+    kafka.flush(60)
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as relay:
+        try:
+            wait_for(lambda: stored_bids(cluster) == [1])
+        finally:
+            relay.kill()
+
+
+def test_the_kafka_example_stops_at_a_topic_that_was_made_anew(cluster):
+    def fill(bids):
+        kafka, command = kafka_example(cluster)
+        for bid in bids:
+            quote = {"ts": START_NS + bid, "symbol": "A", "bid": bid, "ask": bid}
+            kafka.produce("quotes", json.dumps(quote), partition=0)
+        kafka.flush(60)
+        return kafka, command
+
+    old, command = fill([1, 2])
+    with subprocess.Popen(command) as relay:
+        try:
+            wait_for(lambda: stored_bids(cluster) == [1, 2])
+        finally:
+            relay.kill()
+    new, command = fill([3, 4, 5])
+    done = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert done.returncode != 0 and "made anew" in done.stderr
+    assert stored_bids(cluster) == [1, 2]
+
+
 def test_the_kafka_example_resumes_from_the_stored_offset(cluster):
     kafka, command = kafka_example(cluster)
     bid = 0

@@ -12,8 +12,10 @@ import pandas as pd
 import pytest
 
 import comove
+from comove.publishers import Publishers
 from support import BINARY, LocalCluster, json_lines
 from support import comove as run
+from support.nodes import NodeCluster
 
 pytestmark = pytest.mark.filterwarnings("error::UserWarning")
 
@@ -254,6 +256,47 @@ def test_a_frame_marks_the_groups_that_rest_on_one_step():
     assert replay(closes().iloc[:5]).rests_on.dtype == "Int64"
 
 
+def test_a_frame_is_read_by_the_clusters_settings(tmp_path):
+    times = pd.date_range("2025-03-10 14:30Z", periods=50, freq="min")
+    split = pd.DataFrame({"ts": times, "symbol": "A", "close": [100] * 40 + [20] * 10})
+    wide = pd.DataFrame({"ts": times, "symbol": "B", "bid": 1.0, "ask": 1.2})
+    with NodeCluster(tmp_path, "step = 60\nmax_gap = 100\nmax_spread = 0.5") as cluster:
+        with comove.Feed(cluster.file, history=True) as feed:
+            with pytest.raises(comove.FrameError, match="--jumps"):
+                comove.send_frame(feed, split.drop(range(10, 40)))
+            comove.send_frame(feed, wide)
+    assert feed.totals().acked == 50
+
+
+def test_a_quote_that_the_cluster_refuses_is_no_frame_error(tmp_path):
+    frame = pd.DataFrame({"ts": [1_700_000_000, 4_000_000_000], "symbol": "A", "price": 1})
+    with cluster_for_bars(tmp_path) as cluster:
+        with pytest.raises(comove.Error, match="refused 1 quotes") as raised:
+            comove.feed_frames(cluster.file, [frame])
+    assert not isinstance(raised.value, comove.FrameError)
+
+
+def test_a_unix_second_may_be_a_float(tmp_path):
+    wide = closes()
+    start, end = wide.index[150].timestamp(), wide.index[200].timestamp()
+    with cluster_for_bars(tmp_path) as cluster:
+        comove.feed_frames(cluster.file, [wide])
+        groups = comove.fetch_groups(cluster.file, start - 0.5, end)
+    assert sorted(set(groups.version)) == list(range(int(start), int(end), 60))
+
+
+@pytest.mark.parametrize("cause, reached", [("no graph", {}), ("not yet", {"computing": True})])
+def test_a_fetch_warns_of_versions_that_had_quotes(monkeypatch, cause, reached):
+    answers = {
+        "cluster": {"step": 1, "views": [{"name": "a"}]},
+        "results": {"results": [], "gaps": [{"from": 105, "to": 109, "cause": cause}]},
+        "range": {"last": 104, "live": False} | reached,
+    }
+    monkeypatch.setattr(Publishers, "get", lambda _, path, query: answers[path])
+    with pytest.warns(UserWarning, match=cause):
+        comove.fetch_groups(comove.Cluster(publishers=(comove.Address("127.0.0.1", 1),)), 100, 110)
+
+
 def test_fetched_groups_name_the_lines_whose_quotes_came_late(tmp_path):
     wide = closes().iloc[:200]
     with cluster_for_bars(tmp_path) as cluster:
@@ -332,3 +375,17 @@ def test_the_parquet_example_sends_each_row_once(tmp_path, arrow_python):
     assert [(int(row["ts"]), row["symbol"], float(row["bid"])) for row in stored] == [
         (ts.value, symbol, bid) for ts, symbol, bid in quotes.itertuples(index=False)
     ]
+
+
+def test_a_parquet_file_may_lack_a_time(tmp_path, arrow_python):
+    write = (
+        "import pyarrow, pyarrow.parquet; pyarrow.parquet.write_table(pyarrow.table({"
+        "'ts': [1700000000123456789, None], 'symbol': ['A', 'A'], 'price': [1.5, 2.5]"
+        "}), 'quotes.parquet')"
+    )
+    subprocess.run([arrow_python, "-c", write], cwd=tmp_path, check=True)
+    with cluster_for_bars(tmp_path / "cluster") as cluster:
+        example = [ROOT / "python/examples/parquet_feed.py", cluster.file, "quotes.parquet"]
+        subprocess.run([arrow_python, *example], cwd=tmp_path, check=True, timeout=300)
+        (row,) = csv.DictReader(cluster.run("export", "quotes").stdout.splitlines())
+    assert row["ts"] == "1700000000123456789"

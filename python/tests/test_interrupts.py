@@ -6,6 +6,7 @@ import itertools
 import math
 import os
 import random
+import subprocess
 import sys
 import traceback
 
@@ -105,6 +106,51 @@ def test_a_feed_closes_wherever_its_end_is_interrupted(cluster):
         assert bids == list(range(1, len(bids) + 1)) != []
 
     in_child(produce)
+
+
+def test_a_signal_handler_may_finish_the_feed_anywhere_in_a_send(cluster):
+    def send_and_finish(point):
+        points = itertools.count()
+
+        def handle(frame, event, _):
+            if event in ("call", "c_return") and next(points) == point:
+                feed.finish()
+
+        feed = comove.Feed(cluster.file, history=True, patience_s=60)
+        done = int(feed.stored_cursor() or 0)
+        try:
+            sys.setprofile(handle)
+            send_message(feed, done, 1, "")
+        except comove.Error:
+            return done
+        finally:
+            sys.setprofile(None)
+            feed.finish()
+        return done + 1
+
+    def produce():
+        counts = [send_and_finish(point) for point in range(70)]
+        assert 0 < counts[-1] < len(counts)
+        assert stored_bids(cluster) == list(range(1, counts[-1] + 1))
+
+    in_child(produce)
+
+
+def test_a_feed_in_a_thread_finds_its_gateways_after_the_main_thread_has_returned(cluster):
+    program = """if True:
+        import dataclasses, sys, threading, comove
+        cluster = comove.Cluster.load(sys.argv[1])
+        named = tuple(comove.Address("localhost", port) for _, port in cluster.gateways)
+
+        def send():
+            threading.main_thread().join()
+            with comove.Feed(dataclasses.replace(cluster, gateways=named)) as feed:
+                feed.send("A", 2)
+
+        threading.Thread(target=send).start()
+    """
+    subprocess.run([sys.executable, "-c", program, cluster.file], check=True, timeout=120)
+    assert stored_bids(cluster) == [2]
 
 
 def test_a_feed_fails_in_a_forked_process_and_goes_on_in_its_own(cluster):

@@ -99,9 +99,7 @@ generator::Options to_options(const GenFlags& flags) {
   return options;
 }
 
-/// When a run may begin on a log that is in use. A market with a new start has other prices than
-/// the last had. Were the jump between them a return, it would tie every instrument together, so
-/// the run leaves a gap too long for one. With the same start it is the same market, and goes on.
+/// When a run may begin on a log that is in use. MarketStart says why.
 UnixNanos earliest_time(const wire::Head& head, bool same_market) {
   const seconds gap = wire::step_of(head.settings()) * (head.settings().max_gap() + 2);
   return to_version(head.version()) + (same_market ? 0s : gap);
@@ -113,23 +111,22 @@ void generate_to_cluster(const GenFlags& flags, generator::Options options) {
   if (send.line.empty() && options.parts > 1) {
     send.line = fmt::format("part-{}", flags.part.first);
   }
-  const feeding::Schedule schedule{
-      .not_before =
-          earliest_time(feeding::read_log_head(cluster, send.line_name()), flags.start.has_value()),
-      .twin = send.twin};
+  const wire::Head head = feeding::read_log_head(cluster, send.line_name());
+  const UnixNanos earliest = earliest_time(head, flags.start.has_value());
   const Version now = std::chrono::floor<seconds>(std::chrono::system_clock::now()) -
                       options.profile.delivery.delay;
   options.start = flags.start ? to_version(*flags.start) : now;
-  if (schedule.not_before > options.start - options.history) {
-    const Version resumes = std::chrono::floor<seconds>(schedule.not_before);
+  if (earliest > options.start - options.history) {
+    const Version resumes = std::chrono::floor<seconds>(earliest);
     spdlog::info("the log already holds quotes, so these begin at version {}", count(resumes));
     options.start = flags.start ? options.start : std::max(now, resumes);
   }
+  const feeding::MarketStart market{options.start, earliest, earliest_time(head, false)};
   if (!options.profile.delivery.is_prompt() || options.profile.silence.length > 0s) {
-    return send_lines(send, cluster, options, schedule.not_before);
+    return send_lines(send, cluster, options, market);
   }
   generator::Generator source{options};
-  send_to_cluster(send, cluster, source, schedule);
+  send_to_cluster(send, cluster, source, {.market = market, .twin = send.twin});
 }
 
 void generate_to_file(const GenFlags& flags, generator::Options options) {

@@ -20,15 +20,15 @@ UnixNanos now() { return std::chrono::system_clock::now(); }
 class RelayedLine {
  public:
   RelayedLine(const Cluster& cluster, const std::string& name, const std::string& twin,
-              const generator::Options& options, UnixNanos not_before)
+              const generator::Options& options, const feeding::MarketStart& market)
       : name_(name),
         is_twin_(!twin.empty()),
-        not_before_(not_before),
+        market_(market),
         courier_(options),
         feed_(cluster, {.line = name, .history = true, .linger = 1ms, .twin = twin},
               handlers_for(ledger_)) {}
 
-  void wait_until_open() { feed_.flush(); }
+  void wait_until_open() { not_before_ = market_.earliest(feed_); }
 
   void run(const std::stop_token& stop) {
     constexpr Duration kLongestSleep = 50ms;
@@ -66,11 +66,13 @@ class RelayedLine {
     }
     ledger_.add_sent(packet.quotes.size(), live ? std::optional{packet.arrives} : std::nullopt);
     feed_.send_numbered(packet.quotes, numbers);
+    market_.note_sent(feed_);
   }
 
   std::string name_;
   bool is_twin_;
   std::uint64_t made_ = 0;
+  feeding::MarketStart market_;
   UnixNanos not_before_;
   generator::Courier courier_;
   std::size_t symbols_named_ = 0;
@@ -81,17 +83,17 @@ class RelayedLine {
 }  // namespace
 
 void send_lines(const SendFlags& flags, const Cluster& cluster, const generator::Options& options,
-                UnixNanos not_before) {
+                const feeding::MarketStart& market) {
   std::deque<RelayedLine> lines;
   if (options.parts > 1 || options.lines() == 1) {
-    lines.emplace_back(cluster, flags.line_name(), flags.twin, options, not_before);
+    lines.emplace_back(cluster, flags.line_name(), flags.twin, options, market);
   } else {
     generator::Options own = options;
     own.parts = options.lines();
     for (own.part = 0; own.part < own.parts; ++own.part) {
       const std::string stem = flags.line.empty() ? "part" : flags.line;
       lines.emplace_back(cluster, fmt::format("{}-{}", stem, own.part + 1), flags.twin, own,
-                         not_before);
+                         market);
       own.on_planted = nullptr;  // The first line tells of all groups.
     }
   }

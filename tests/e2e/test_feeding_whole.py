@@ -200,3 +200,20 @@ def test_a_file_that_is_stopped_part_way_gives_the_results_of_the_whole(cluster,
     _, body = cluster.get(f"/v1/results?from={replayed[0]['version']}&to={replayed[-1]['version']}")
     live = json_lines(body)[0]["results"]
     assert [result["digest"] for result in live] == [result["digest"] for result in replayed]
+
+
+def test_a_generator_with_a_new_start_leaves_a_gap(cluster):
+    market = ("gen", "--profile", "small", "--rate", 500, "--history", 0)
+    cluster.run(*market, "--start", START, "--seconds", 20)
+    wait_for(lambda: cluster.get(f"/v1/results/{START + 20}")[0] == 200)
+    cluster.run(*market, "--start", START + 20, "--seconds", 30)
+    rows = cluster.run("export", "quotes").stdout.splitlines()[1:]
+    seconds = {int(row.split(",")[0]) // 10**9 - START for row in rows}
+    assert seconds == {*range(20), *range(32, 50)}
+
+
+@pytest.mark.parametrize("command", ["settings", "status", "watch"])
+def test_output_that_cannot_be_written_is_an_error(cluster, command):
+    with open("/dev/full", "w") as full:
+        done = subprocess.run([BINARY, command, "--cluster", cluster.file], stdout=full, timeout=60)
+    assert done.returncode == 1

@@ -13,6 +13,7 @@ from types import TracebackType
 from comove.cluster import Cluster, as_cluster
 from comove.error import Error
 from comove.line import Line, Phase
+from comove.loop import Loop
 from comove.outbox import BATCH_QUOTES, MAX_BATCH_QUOTES, Totals
 from comove.publishers import AwaitedResults
 from comove.pulse import Basis
@@ -60,17 +61,19 @@ class Feed:
         max_unacked: int = 1_000_000,
         patience_s: float = 120,
     ) -> None:
-        cluster = as_cluster(cluster).for_line(line)
+        whole = as_cluster(cluster)
+        cluster = whole.for_line(line)
         if not cluster.gateways:
             raise Error("the cluster has no gateway")
         self._line = Line(cluster, line, history or every_version, every_version, twin)
         self._inbox, self._outbox = self._line.inbox, self._line.outbox
+        self._callers = threading.RLock()
         self._process = os.getpid()
         self._max_unacked = max_unacked
         self._patience_s = min(patience_s, threading.TIMEOUT_MAX)
         self._failure = ""
-        self._awaited = AwaitedResults(cluster) if every_version else None
-        self._loop = asyncio.new_event_loop()
+        self._awaited = AwaitedResults(whole) if every_version else None
+        self._loop = Loop()
         self._task = self._loop.create_task(self._line.run())
         self._thread = threading.Thread(target=self._run, name=f"comove {line}", daemon=True)
         self._thread.start()
@@ -98,6 +101,13 @@ class Feed:
         self.stored_cursor()
         return self._outbox.receipt.step_s
 
+    def reading_flags(self) -> dict[str, object]:
+        """The cluster's settings that decide how quotes are read, as the program's flags."""
+        flags: dict[str, object] = {"step": self.step_s()}
+        if known := self._line.settings:
+            flags |= {"max_gap": known.max_gap, "max_spread": known.max_spread_e4 / 10_000}
+        return flags
+
     def send(
         self,
         symbol: str,
@@ -121,14 +131,15 @@ class Feed:
         place = b"" if cursor is None else to_cursor(cursor)
         numbers = None if number is None else [operator.index(number)]
         self._wait(self._has_room)
-        with self._inbox.lock:
+        with self._callers:
             self._require_open()
             self._outbox.check_symbols((symbol,))
             self._check_numbers(numbers, given is not None)
-            stamp = given or time.time_ns()
+            stamp = time.time_ns()
 
             def take() -> None:
-                self._outbox.add(symbol, stamp, bid_nanos, ask_nanos, place)
+                taken = given or max(stamp, self._line.vouched_ns)
+                self._outbox.add(symbol, taken, bid_nanos, ask_nanos, place)
                 self._note_quotes([given] if given else None, numbers)
 
             self._put(take, 1, numbers)
@@ -190,7 +201,7 @@ class Feed:
         with self._lock():
             self._require_open()
             self._put(functools.partial(self._take_heartbeat, time_ns))
-            self._loop.call_soon_threadsafe(self._line.urgent.set)
+            self._call_soon(self._line.urgent.set)
 
     def go_live(self) -> None:
         """Ends the history. Call it once the quotes sent have caught up with their source."""
@@ -223,15 +234,14 @@ class Feed:
         """Drops what is unacknowledged. Without finish(), the line then counts as missing."""
         if os.getpid() != self._process:
             return
-        with self._inbox.lock:
-            if not self._failure:
-                self._loop.call_soon_threadsafe(self._task.cancel)
+        self._call_soon(self._task.cancel)
         self._thread.join()
 
     def totals(self) -> Totals:
         with self._lock():
-            totals = self._outbox.totals()
-            return Totals(totals.sent + self._inbox.quotes(), totals.acked, totals.refused)
+            receipt = self._outbox.receipt
+            sent, _ = self._inbox.reached()
+            return Totals(sent, receipt.through - receipt.refused, receipt.refused)
 
     def __enter__(self) -> "Feed":
         return self
@@ -253,15 +263,14 @@ class Feed:
             try:
                 runner.get_loop().run_until_complete(self._task)
             except (Exception, asyncio.CancelledError) as error:
-                with self._inbox.lock:
-                    self._failure = str(error) or "the feed is closed"
-                    self._inbox.ring()
+                self._failure = str(error) or "the feed is closed"
+                self._inbox.ring()
 
     def _check_numbers(self, numbers: list[int] | None, has_times: bool) -> None:
         if self._outbox.twin:
             if numbers is None or not has_times:
                 raise ValueError("a twin gives each quote its source's number and time")
-            self._outbox.twin.check(numbers, self._inbox.last_number())
+            self._outbox.twin.check(numbers, self._inbox.reached()[1])
         elif numbers is not None:
             raise ValueError("only a twin numbers its quotes: give the feed a `twin` name")
 
@@ -275,13 +284,15 @@ class Feed:
         numbers: list[int] | None,
     ) -> None:
         self._wait(self._has_room)
-        with self._inbox.lock:
+        with self._callers:
             self._require_open()
             if numbers:
                 self._check_numbers(numbers, True)  # Another thread may have sent meanwhile.
-            stamps = times_ns or [time.time_ns()] * len(symbols)
+            stamp = time.time_ns()
 
             def take() -> None:
+                # The line may have vouched for its clock while this call was on its way.
+                stamps = times_ns or [max(stamp, self._line.vouched_ns)] * len(symbols)
                 self._outbox.add_columns(symbols, stamps, bids, asks, cursor)
                 if symbols:
                     self._note_quotes(times_ns, numbers)
@@ -290,17 +301,19 @@ class Feed:
 
     def holding_quotes(self) -> contextlib.AbstractContextManager[bool]:
         """Meanwhile the line neither says that it is idle nor vouches for its clock."""
-        with self._lock():
-            return self._inbox.hold()
+        return self._inbox.hold()
+
+    def _require_own_process(self) -> None:
+        if os.getpid() != self._process:
+            raise Error("this Feed belongs to the process that made it: after a fork, make another")
 
     def _lock(self) -> contextlib.AbstractContextManager[bool]:
         """A fork copies the lock as it stands, and not the thread that would release it."""
-        if os.getpid() != self._process:
-            raise Error("this Feed belongs to the process that made it: after a fork, make another")
-        return self._inbox.lock
+        self._require_own_process()
+        return self._callers
 
     def _has_room(self) -> bool:
-        sent = self._outbox.sent + self._inbox.quotes()
+        sent, _ = self._inbox.reached()
         return sent - self._outbox.receipt.through < self._max_unacked
 
     def _require_open(self) -> None:
@@ -310,25 +323,30 @@ class Feed:
     def _put(
         self, call: Callable[[], None], quotes: int = 0, numbers: list[int] | None = None
     ) -> None:
-        if self._inbox.put(call, quotes, numbers[-1] if numbers else 0) and not self._failure:
-            self._loop.call_soon_threadsafe(self._line.work.set)
+        self._inbox.put(call, quotes, numbers[-1] if numbers else 0)
+        if len(self._inbox) == 1:
+            self._call_soon(self._line.work.set)
+        if quotes and self._failure and self._inbox:  # A signal handler may have closed the feed.
+            raise Error(self._failure)
+
+    def _call_soon(self, call: Callable[[], object]) -> None:
+        with contextlib.suppress(RuntimeError):  # The loop has closed, and `_failure` says why.
+            self._loop.call_soon_threadsafe(call)
 
     def _wait(self, done: Callable[[], bool]) -> None:
         """A caller that waits here is not reading its source, where quotes may be piling up."""
-        while bell := self._bell_unless(done):
-            with self.holding_quotes():
+        self._require_own_process()
+        while not done():
+            bell, failure = self._inbox.bell(), self._failure
+            if done():
+                return
+            if failure:
+                raise Error(failure)
+            with self._inbox.hold():
                 has_rung = bell.acquire(timeout=max(self._patience_s, 0))
                 self._line.pulse.note_held(time.monotonic())
             if not has_rung:
                 raise Error(f"no acknowledgement in {self._patience_s} s: {self._line.trouble}")
-
-    def _bell_unless(self, done: Callable[[], bool]) -> "threading.Lock | None":
-        with self._lock():
-            if done():
-                return None
-            if self._failure:
-                raise Error(self._failure)
-            return self._inbox.bell()
 
     # The rest run on the feed's thread.
 

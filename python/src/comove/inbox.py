@@ -1,44 +1,48 @@
 """How a feed's callers hand things to its thread, and wait for it.
 
-KeyboardInterrupt, or whatever a signal handler raises, can leave a caller's Python code between any
-two calls. So callers change nothing in two steps: each hands over one call with one append, and the
-feed's thread, where no handler runs, makes it. For the same reason only the interpreter's own locks
-are used. A Condition is Python code, and can be left held.
+A signal handler can run between any two calls of a caller's Python code, and may raise, or call the
+feed itself. So callers change nothing in two steps: each hands over one call with one append, and
+the feed's thread, where no handler runs, makes it. That thread waits for no lock of theirs. Only
+the interpreter's own locks are used, since a Condition is Python code and can be left held.
 """
 
 import threading
+from collections import deque
 from collections.abc import Callable
 from contextlib import AbstractContextManager
 
 
 class Inbox:
-    """Use it while holding `lock`, which also guards what its calls change."""
+    """Callers put one at a time."""
 
     def __init__(self) -> None:
-        self.lock = threading.RLock()
-        # Each call, with the quotes that it and those before it hold, and a twin's last number.
-        self._calls: list[tuple[Callable[[], object], int, int]] = []
-        self._bells: list[threading.Lock] = []
+        # Each call, with the run's count of quotes and a twin's last number once it is made.
+        self._calls: deque[tuple[Callable[[], object], int, int]] = deque()
+        self._made = 0, 0
+        self._bells: deque[threading.Lock] = deque()
         self._holds: dict[int, threading.RLock] = {}
 
-    def put(self, call: Callable[[], object], quotes: int = 0, last_number: int = 0) -> bool:
-        """Returns whether the inbox was empty."""
-        _, before, number = self._calls[-1] if self._calls else (None, 0, 0)
-        self._calls.append((call, before + quotes, last_number or number))
-        return len(self._calls) == 1
+    def __len__(self) -> int:
+        return len(self._calls)
 
-    def quotes(self) -> int:
-        return self._calls[-1][1] if self._calls else 0
+    def put(self, call: Callable[[], object], quotes: int = 0, last_number: int = 0) -> None:
+        sent, number = self.reached()
+        self._calls.append((call, sent + quotes, last_number or number))
 
-    def last_number(self) -> int:
-        return self._calls[-1][2] if self._calls else 0
+    def reached(self) -> tuple[int, int]:
+        """How many quotes have ever been put, and the last of their numbers."""
+        try:
+            return self._calls[-1][1:]
+        except IndexError:
+            return self._made
 
-    def drain(self) -> bool:
-        """For the feed's thread. Makes the calls, and returns whether there were any."""
-        calls, self._calls = self._calls, []
-        for call, _, _ in calls:
+    def drain(self) -> None:
+        """For the feed's thread. Makes the calls that are there now."""
+        for _ in range(len(self._calls)):
+            call, sent, number = self._calls[0]
             call()
-        return bool(calls)
+            self._made = sent, number
+            self._calls.popleft()
 
     def bell(self) -> "threading.Lock":
         """A lock that can be acquired after the next ring()."""
@@ -48,8 +52,8 @@ class Inbox:
         return bell
 
     def ring(self) -> None:
-        while self._bells:
-            self._bells.pop().release()
+        for _ in range(len(self._bells)):
+            self._bells.popleft().release()
 
     def hold(self) -> AbstractContextManager[bool]:
         """What the calling thread enters for as long as it is kept from reading its source."""
@@ -57,7 +61,7 @@ class Inbox:
 
     def is_held(self) -> bool:
         """For the feed's thread."""
-        for hold in self._holds.values():
+        for hold in list(self._holds.values()):
             if not hold.acquire(blocking=False):
                 return True
             hold.release()

@@ -14,11 +14,12 @@ from comove.error import Error
 from comove.feed_pb2 import Batch, FeedMessage, Leadership, OpenLine, Receipt
 from comove.hedge import Hedge
 from comove.inbox import Inbox
-from comove.leader_link import ANOTHER_LOG, LeaderLink
+from comove.leader_link import LeaderLink
 from comove.link import Link
 from comove.message_pb2 import Message
 from comove.outbox import Outbox, Position
 from comove.pulse import Pulse
+from comove.settings_pb2 import Settings
 
 LINGER_S = 0.002
 """How long a quote waits for others to share its batch."""
@@ -27,6 +28,8 @@ TIMER_SLACK_S = 0.0015
 WATCH_PERIOD_S = 0.3
 QUIET_WAIT_S = 2.0
 """How long the line waits for the cluster before it says why. An election is shorter."""
+NO_SEAT = "callers with this token"
+"""Marks the only refusal that may pass, so that an open line waits it out."""
 
 log = logging.getLogger("comove")
 
@@ -61,8 +64,8 @@ class Line:
     says, the LeaderLink finds the ways to send it by, and the Hedge decides when one way is not
     enough. This is the conversation that joins them.
 
-    run() has an event loop to itself. Other threads may read the public attributes while they hold
-    the inbox's lock, and change them through the inbox, which rings at each receipt.
+    run() has an event loop to itself. Other threads may read the public attributes, and change
+    them through the inbox, which rings at each receipt.
     """
 
     def __init__(
@@ -75,6 +78,10 @@ class Line:
         self.stored_cursor: bytes | None = None
         """What earlier runs left. It is known once any leader has confirmed this one."""
         self.stored_number = 0
+        self.settings: Settings | None = None
+        """The cluster's, if a leader has told them."""
+        self.vouched_ns = 0
+        """The last time that the line has vouched for by its own clock."""
         self.trouble = "no gateway has answered"
         self.work = asyncio.Event()
         """To be set, on the loop, when the inbox or the outbox has something new."""
@@ -98,6 +105,8 @@ class Line:
 
     def on_way(self, link: Link, leadership: Leadership) -> None:
         assert leadership.term >= self._request.term
+        if leadership.HasField("head"):
+            self.settings = leadership.head.settings
         self._routes.pop(link, None)
         if not self._routes:
             self._enter(Status.OPENING, "the leader has not confirmed it")
@@ -119,7 +128,7 @@ class Line:
 
     def on_lost(self, reason: str, denied: bool) -> None:
         self._enter(Status.SEEKING, reason)
-        if denied and (self.stored_cursor is None or ANOTHER_LOG in reason):
+        if denied and (self.stored_cursor is None or NO_SEAT not in reason):
             raise Error(reason)
 
     def on_message(self, link: Link, message: FeedMessage) -> None:
@@ -140,19 +149,18 @@ class Line:
         self._status, self.trouble = status, trouble
 
     def _take_receipt(self, link: Link, receipt: Receipt) -> None:
-        with self.inbox.lock:
-            acked, sent = self.outbox.unacknowledged_numbers()
-            if not self._floors[link] <= receipt.through <= sent:
-                raise Error(f"the gateway has {receipt.through} quotes of this run, but {acked} "
-                            f"were acknowledged and {sent} sent")
-            # A twin's receipts start again from each OpenLine, which may be older than the last.
-            if not self.outbox.twin:
-                self._floors[link] = receipt.through
-            if twin := self.outbox.twin:
-                twin.note_refusals(receipt)
-            if receipt.through < acked:
-                return
-            receipt = twin.translate(receipt) if twin else receipt
+        acked, sent = self.outbox.unacknowledged_numbers()
+        if not self._floors[link] <= receipt.through <= sent:
+            raise Error(f"the gateway has {receipt.through} quotes of this run, but {acked} "
+                        f"were acknowledged and {sent} sent")
+        # A twin's receipts start again from each OpenLine, which may be older than the last.
+        if not self.outbox.twin:
+            self._floors[link] = receipt.through
+        if twin := self.outbox.twin:
+            twin.note_refusals(receipt)
+        if receipt.through < acked:
+            return
+        receipt = twin.translate(receipt) if twin else receipt
         self._acknowledge(receipt)
 
     def _acknowledge(self, receipt: Receipt) -> None:
@@ -168,26 +176,26 @@ class Line:
                 log.warning("%s of quotes %d to %d were refused: %s",
                             "some" if refused.stored else "all",
                             refused.first, refused.last, refused.reason)
-        with self.inbox.lock:
-            self.outbox.take_receipt(receipt)
-            if self.stored_cursor is None:
-                self.stored_cursor, self.stored_number = receipt.cursor, receipt.stored_number
-            self.inbox.ring()
+        self.outbox.take_receipt(receipt)
+        if self.stored_cursor is None:
+            self.stored_number, self.stored_cursor = receipt.stored_number, receipt.cursor
+        self.inbox.ring()
 
     async def _pump(self) -> None:
         while True:
             self.work.clear()
             self.urgent.clear()
-            with self.inbox.lock:
-                self.inbox.drain()
-                routes = self._routes_in_use()
-                ready = [route for route in routes if not route.link.is_backed_up()]
-                batches = [self.outbox.next_batch(route.position) for route in ready]
-                if ready and not any(batches):
-                    batches = [self._take_idle()] * len(ready)
-                if routes:  # Quotes that a full link has not taken are waiting too.
-                    self._hedge.note_sent(self.outbox.sent, time.monotonic())
-                is_drained = all(self.outbox.is_drained(route.position) for route in ready)
+            self.inbox.drain()
+            if self.inbox:
+                self.work.set()
+            routes = self._routes_in_use()
+            ready = [route for route in routes if not route.link.is_backed_up()]
+            batches = [self.outbox.next_batch(route.position) for route in ready]
+            if ready and not any(batches):
+                batches = [self._take_idle()] * len(ready)
+            if routes:  # Quotes that a full link has not taken are waiting too.
+                self._hedge.note_sent(self.outbox.sent, time.monotonic())
+            is_drained = all(self.outbox.is_drained(route.position) for route in ready)
             for route, batch in zip(ready, batches):
                 if batch:
                     route.link.send(Message(feed=FeedMessage(batch=batch)))
@@ -230,18 +238,18 @@ class Line:
     async def _beat(self) -> None:
         while True:
             await self._await_beat()
-            # Quotes are stamped under this lock too, so none is older than an earlier heartbeat.
-            with self.inbox.lock:
-                if self.inbox.drain():  # A caller may have been stopped before it woke the loop.
-                    self.work.set()
-                now, clock_ns = time.monotonic(), time.time_ns()
-                self.pulse.beat(now)
-                if self.phase is not Phase.LIVE or self.inbox.is_held():
-                    continue
-                if self.pulse.take_heartbeat(now, clock_ns):
-                    self.outbox.marks = self.outbox.marks._replace(heartbeat_ns=clock_ns)
-                    self.urgent.set()
-                self._idle_is_due = True
+            if self.inbox:  # A caller may have been stopped before it woke the loop.
+                self.inbox.drain()
+                self.work.set()
+            now, clock_ns = time.monotonic(), time.time_ns()
+            self.pulse.beat(now)
+            if self.phase is not Phase.LIVE or self.inbox.is_held():
+                continue
+            if self.pulse.take_heartbeat(now, clock_ns):
+                self.outbox.marks = self.outbox.marks._replace(heartbeat_ns=clock_ns)
+                self.vouched_ns = clock_ns
+                self.urgent.set()
+            self._idle_is_due = True
             self.work.set()
 
     async def _await_beat(self) -> None:

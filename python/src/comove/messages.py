@@ -60,6 +60,7 @@ class Groups:
     silent_lines: list[str] = field(default_factory=list)
     events: list[Event] = field(default_factory=list)
     unaided: bool = False
+    disputed: list[int] = field(default_factory=list)
     unmoved_steps: int = 0
 
 
@@ -73,11 +74,15 @@ class Result(Groups):
 
 @dataclass(frozen=True)
 class Graph:
-    """What the graph adds to earlier `Groups`. Both are None if it could not be computed."""
+    """What the graph adds to earlier `Groups`. `edges` and `digest` are None if it could not be
+    computed, and also if it is `not_kept`: the publishers have passed over it, and history has it.
+    """
 
     version: int
     edges: int | None = None
     digest: str | None = None
+    disputed: list[int] = field(default_factory=list)
+    not_kept: bool = False
 
 
 @dataclass(frozen=True)
@@ -108,7 +113,8 @@ class Heartbeat:
     time_ms: int | None = None
     """The answer to a probe."""
     view: str = ""
-    """The view that a `settings` message names."""
+    step: int = 0
+    """The view and the step that a `settings` message names."""
 
 
 def parse_message(document: dict[str, Any]) -> GroupsFirstMessage | Heartbeat:
@@ -124,7 +130,7 @@ def parse_message(document: dict[str, Any]) -> GroupsFirstMessage | Heartbeat:
         case "stale":
             return Stale(document["last_version"], document["reason"])
         case "settings":
-            return Heartbeat(view=document["view"])
+            return Heartbeat(view=document["view"], step=document.get("step", 0))
     return Heartbeat(document.get("time_ms"))
 
 

@@ -56,7 +56,8 @@ def send_frame(
     if frame.empty:
         return feed.send_many([], [], cursor=cursor)
     with feed.holding_quotes():
-        packed = _run(binary, "read", [frame], flags | {"step": feed.step_s(), "packed": True})
+        flags |= feed.reading_flags() | {"packed": True}
+        packed = _run(binary, "read", [frame], flags)
         count = int.from_bytes(packed[-8:], "little")
         times, places, bids, asks = numpy.frombuffer(packed, "<i8", 4 * count).reshape(-1, 4).T
         names = numpy.array(packed[32 * count:-8].decode().split("\n"), dtype=object)[places]

@@ -18,6 +18,7 @@ from websockets.exceptions import WebSocketException
 from comove.cluster import Address, Cluster, as_cluster
 from comove.error import Error
 from comove.lean import LeanReader
+from comove.loop import Loop
 from comove.messages import Groups, GroupsFirstMessage, Heartbeat, Message, Stale, parse_message
 from comove.tracker import MAX_SILENCE_S, Incoming, Shown, Tracker
 from comove.websocket import Declined, Socket, open_socket
@@ -81,7 +82,7 @@ def subscribe(
     async def close() -> None:
         await messages.aclose()
 
-    with asyncio.Runner() as runner:
+    with asyncio.Runner(loop_factory=Loop) as runner:
         try:
             while True:
                 yield runner.run(receive())

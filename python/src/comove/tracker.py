@@ -26,6 +26,8 @@ class _Link:
     """The publisher's reason, while it says that it is stale."""
     astray: bool = False
     """It carries another view."""
+    graphed: int = 0
+    """The version of its last graph. They come in order."""
 
 
 class Tracker:
@@ -44,7 +46,7 @@ class Tracker:
         self._step_s = step_s
         self._links: dict[int, _Link] = {}
         self._last_version = 0
-        self._awaited: deque[int] = deque(maxlen=MAX_AWAITED)
+        self._awaited: deque[int] = deque()
         self._offsets: deque[float] = deque(maxlen=4)
         self._fresh_until = now + step_s + STALE_MARGIN_S
         self._trusted_until = now
@@ -82,14 +84,17 @@ class Tracker:
             case Groups():
                 state.stale = ""
                 return self._take_result(message, state.dialed, now)
-            case Graph() if message.version in self._awaited:
-                self._awaited.remove(message.version)
-                return [message]
+            case Graph():
+                state.graphed = message.version
+                return self._take_graph(message, now)
             case Skipped():
                 gap = self._cover(message.first - self._step_s, "changed publisher")
                 return gap + self._cover(message.last, message.reason)
             case Stale():
                 state.stale = message.reason or "stale"
+            case Heartbeat() if message.step:
+                self._fresh_until += message.step - self._step_s
+                self._step_s = message.step
             case Heartbeat() if message.time_ms is not None and state.asked is not None:
                 self._offsets.append(message.time_ms / 1000 - state.asked)
                 state.asked = None
@@ -134,9 +139,23 @@ class Tracker:
         self.covered = result.version
         if not isinstance(result, Result):
             self._awaited.append(result.version)
+        if len(self._awaited) > MAX_AWAITED:
+            gap.insert(0, Graph(self._awaited.popleft(), not_kept=True))
         # A float of today's Unix time is exact only to a microsecond, so the rest is noise.
         age_ms = math.ceil(round(age_s * 1000, 3))
         return [*gap, replace(result, age_ms=age_ms, late=result.late or age_ms > LATE_AFTER_MS)]
+
+    def _take_graph(self, graph: Graph, now: float) -> Shown:
+        """Gives up on the earlier graphs that every publisher has passed over."""
+        passed = min(link.graphed for link in self._links.values()
+                     if not link.astray and now - link.heard <= MAX_SILENCE_S)
+        shown: Shown = []
+        while self._awaited and self._awaited[0] < min(passed + 1, graph.version):
+            shown.append(Graph(self._awaited.popleft(), not_kept=True))
+        if graph.version in self._awaited:
+            self._awaited.remove(graph.version)
+            shown.append(graph)
+        return shown
 
     def _cover(self, last: int, reason: str) -> Shown:
         if self.covered is None:

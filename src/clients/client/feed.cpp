@@ -1,5 +1,6 @@
 #include "client/feed.hpp"
 
+#include <pthread.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include <mutex>
 #include <optional>
 #include <thread>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -18,6 +20,16 @@
 #include "wire/settings.hpp"
 
 namespace comove {
+namespace {
+
+/// Rises in the child at each fork. Asking for the process's id would cost each send a system call.
+std::uint64_t forks() {
+  static std::uint64_t count = 0;
+  [[maybe_unused]] static const int registered = pthread_atfork(nullptr, nullptr, [] { ++count; });
+  return count;
+}
+
+}  // namespace
 
 /// The caller's thread fills an inbox under the mutex, and the feed's thread empties it into the
 /// client. So one quote a call costs a lock, and not a wake-up.
@@ -26,7 +38,7 @@ class Feed::Worker {
   Worker(Cluster cluster, FeedOptions options, FeedClient::Handlers handlers, Duration patience)
       : cluster_(std::move(cluster)),
         options_(std::move(options)),
-        patience_(patience),
+        patience_(std::min(patience, kLongestPatience)),
         handlers_(std::move(handlers)),
         env_(cluster_.credentials),
         client_(env_, cluster_, options_,
@@ -41,6 +53,9 @@ class Feed::Worker {
     env_.post([this] { env_.stop(); });
     thread_.join();
   }
+
+  /// A fork copies neither the thread, nor whichever of the two holds the mutex.
+  bool is_forked() const { return forks_ != forks(); }
 
   SymbolId symbol(std::string_view name) {
     const std::size_t known = symbols_.size();
@@ -122,6 +137,8 @@ class Feed::Worker {
 
  private:
   static constexpr Duration kWatchPeriod = 250ms;
+  /// Over a century, and yet it can be added to the clock.
+  static constexpr Duration kLongestPatience = Duration::max() / 2;
 
   /// Anything but a plain send: either a send with a cursor, or an action.
   struct Call {
@@ -272,6 +289,7 @@ class Feed::Worker {
   const Cluster cluster_;
   const FeedOptions options_;
   const Duration patience_;
+  const std::uint64_t forks_ = forks();
   const FeedClient::Handlers handlers_;
 
   // The caller's thread's.
@@ -304,54 +322,64 @@ Feed::Feed(Cluster cluster, FeedOptions options, FeedClient::Handlers handlers, 
     : worker_(std::make_unique<Worker>(std::move(cluster), std::move(options), std::move(handlers),
                                        patience)) {}
 
-Feed::~Feed() = default;
-
-SymbolId Feed::symbol(std::string_view name) { return worker_->symbol(name); }
-
-void Feed::forget_symbols() { worker_->forget_symbols(); }
-
-std::string Feed::stored_cursor() { return worker_->stored_cursor(); }
-
-void Feed::send(std::span<const Quote> quotes, std::string_view cursor) {
-  worker_->send(quotes, {}, cursor);
+Feed::~Feed() {
+  // There is no thread to stop, and its connections are the parent's.
+  if (worker_->is_forked()) std::ignore = worker_.release();
 }
 
-std::uint64_t Feed::stored_number() { return worker_->stored_number(); }
+Feed::Worker& Feed::worker() const {
+  if (worker_->is_forked()) {
+    throw Error("this Feed belongs to the process that made it: after a fork, make another");
+  }
+  return *worker_;
+}
+
+SymbolId Feed::symbol(std::string_view name) { return worker().symbol(name); }
+
+void Feed::forget_symbols() { worker().forget_symbols(); }
+
+std::string Feed::stored_cursor() { return worker().stored_cursor(); }
+
+void Feed::send(std::span<const Quote> quotes, std::string_view cursor) {
+  worker().send(quotes, {}, cursor);
+}
+
+std::uint64_t Feed::stored_number() { return worker().stored_number(); }
 
 void Feed::send_numbered(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
                          std::string_view cursor) {
-  worker_->send(quotes, numbers, cursor);
+  worker().send(quotes, numbers, cursor);
 }
 
-void Feed::note_gap() { worker_->then(&FeedClient::note_gap); }
+void Feed::note_gap() { worker().then(&FeedClient::note_gap); }
 
 void Feed::heartbeat(UnixNanos time) {
-  check_time(worker_->options(), time);
-  worker_->then([time](FeedClient& client) { client.heartbeat(time); });
+  check_time(worker().options(), time);
+  worker().then([time](FeedClient& client) { client.heartbeat(time); });
 }
 
 void Feed::expect(UnixNanos time) {
-  check_time(worker_->options(), time);
-  worker_->then([time](FeedClient& client) { client.expect(time); });
+  check_time(worker().options(), time);
+  worker().then([time](FeedClient& client) { client.expect(time); });
 }
 
-void Feed::go_live() { worker_->then(&FeedClient::go_live); }
+void Feed::go_live() { worker().then(&FeedClient::go_live); }
 
-Feed::Totals Feed::flush() { return worker_->wait_until_acked(false); }
+Feed::Totals Feed::flush() { return worker().wait_until_acked(false); }
 
 Feed::Totals Feed::end() {
-  worker_->then(&FeedClient::end);
-  return worker_->wait_until_acked(true);
+  worker().then(&FeedClient::end);
+  return worker().wait_until_acked(true);
 }
 
 Feed::Totals Feed::finish() {
   const Totals totals = end();
-  worker_->wait_for_results();
+  worker().wait_for_results();
   return totals;
 }
 
-Feed::Totals Feed::totals() const { return worker_->totals(); }
+Feed::Totals Feed::totals() const { return worker().totals(); }
 
-bool Feed::has_ended() const { return worker_->has_ended(); }
+bool Feed::has_ended() const { return worker().has_ended(); }
 
 }  // namespace comove

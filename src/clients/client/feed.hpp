@@ -14,7 +14,7 @@
 namespace comove {
 
 /// A feed line for ordinary programs: a FeedClient on a thread of its own, behind blocking calls.
-/// Use it from one thread at a time.
+/// Use it from one thread at a time, and not in a forked child.
 ///
 ///     Feed feed(cluster, {.line = "nyse"});
 ///     feed.send(Quote{time, feed.symbol("BRK.B"), bid, ask});
@@ -80,6 +80,8 @@ class Feed {
 
  private:
   class Worker;
+  Worker& worker() const;
+
   std::unique_ptr<Worker> worker_;
 };
 

@@ -220,7 +220,9 @@ void FeedClient::open_by(LeaderLink::Way way, const wire::Leadership& leadership
 void FeedClient::lose(const std::string& reason, bool denied) {
   if (status_ == Status::kFinished) return;
   enter(Status::kSeeking, reason);
-  if (denied && (!has_opened() || is_about_another_log(reason))) finish(reason);
+  // Of all refusals only this one may pass, so an open line waits it out.
+  const bool lacks_seat = reason.find("callers with this token") != std::string::npos;
+  if (denied && (!has_opened() || !lacks_seat)) finish(reason);
 }
 
 void FeedClient::receive(LeaderLink::Way way, const wire::FeedMessage& message) {

@@ -23,10 +23,10 @@ wire::Hello::Purpose purpose_for(const Cluster& cluster) {
 }  // namespace
 
 LogFollower::LogFollower(Env& env, const Cluster& cluster, std::string_view name, Handlers handlers,
-                         std::uint32_t recent_results)
+                         std::optional<std::uint32_t> recent_results)
     : env_(env),
       handlers_(std::move(handlers)),
-      recent_results_(recent_results),
+      recent_results_(handlers_.on_step ? recent_results.value_or(1) : recent_results),
       archive_(env, cluster, name, Archive::kPatience,
                handlers_.on_graph ? Archive::Results::kGroupsFirst : Archive::Results::kWhole),
       dialers_(env, cluster.addresses(RoleKind::kGateway),
@@ -66,7 +66,7 @@ void LogFollower::greet(Gateway& gateway) {
   wire::Message message;
   wire::Follow& follow = *message.mutable_archive()->mutable_follow();
   follow.set_steps(handlers_.on_step != nullptr);
-  follow.set_results(handlers_.on_result ? recent_results_ : 0);
+  follow.set_results(handlers_.on_result ? recent_results_.value_or(1) : 0);
   follow.set_groups_first(handlers_.on_graph != nullptr);
   dialers_[gateway.rank].send(message);
 }

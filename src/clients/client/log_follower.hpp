@@ -44,8 +44,8 @@ class LogFollower {
     /// whole window, it stays true until one has, or the window has moved past the hole.
     std::function<void(const wire::Step& step, bool more)> on_step;
     /// In rising order for each view, and independent of the steps: a result may come before its
-    /// step. After a loss of all gateways only the newest `recent_results` are made up for, and
-    /// only if the log can be read: `follows` shows what is left out. Results are whole
+    /// step. What a slow program or a loss of all gateways has missed is made up for, if the log
+    /// can be read: `follows` shows what is left out. Results are whole
     /// unless there is an on_graph. Then one may be `graph_pending`, or already `graph_missing`.
     std::function<void(const wire::Result& result)> on_result;
     /// For each result that was delivered as `graph_pending`, in rising order: what its graph adds,
@@ -58,10 +58,12 @@ class LogFollower {
     std::function<void()> on_rewind;
   };
 
-  /// Starts with up to `recent_results` (1 to 64) of each view's latest results. Uses the node
-  /// token if the cluster has one; without it, it can follow but not propose.
+  /// Starts with each view's latest result. With `recent_results` (1 to 64), it starts with up to
+  /// that many, and never makes up for more. One that takes steps keeps up with those, so its
+  /// default is 1. Uses the node token if the cluster has one; without it, it can follow but not
+  /// propose.
   LogFollower(Env& env, const Cluster& cluster, std::string_view name, Handlers handlers,
-              std::uint32_t recent_results = 1);
+              std::optional<std::uint32_t> recent_results = {});
 
   /// Offers a result to the log, again and again if need be, until on_result delivers one of that
   /// view that is later than `result.follows()`. It replaces the view's earlier proposal.
@@ -123,7 +125,7 @@ class LogFollower {
 
   Env& env_;
   Handlers handlers_;
-  std::uint32_t recent_results_;
+  std::optional<std::uint32_t> recent_results_;
   Archive archive_;
   LogWitness witness_{archive_};
   std::optional<wire::Settings> settings_;

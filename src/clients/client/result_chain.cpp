@@ -11,6 +11,8 @@ namespace {
 
 /// The rest of a greeting, or another gateway's, usually makes a query needless.
 constexpr Duration kGreetingWait = 20ms;
+/// Bounds the results that are held while a long gap is filled.
+constexpr int kStepsAtOnce = 1024;
 
 }  // namespace
 
@@ -34,11 +36,16 @@ void ResultChain::hold(wire::Result result) {
   }
 }
 
+bool ResultChain::lacks_results_until(Version follows) const {
+  if (!depth_) return delivered_ != Version{} && follows > std::max(delivered_, asked_until_);
+  return follows > delivered_ && follows != asked_until_ && waiting_.size() < *depth_;
+}
+
 void ResultChain::release(std::chrono::seconds step) {
   release_graphs(step);
   while (!waiting_.empty()) {
     const Version follows = to_version(waiting_.begin()->second.follows());
-    if (follows > delivered_ && follows != asked_until_ && waiting_.size() < depth_) {
+    if (lacks_results_until(follows)) {
       if (!fetch_) fetch_ = env_.after(kGreetingWait, [this, step] { fetch(step); });
       return;
     }
@@ -58,9 +65,14 @@ void ResultChain::release(std::chrono::seconds step) {
 /// If versions were skipped, the range has too few results, and release() asks for the one before.
 void ResultChain::fetch(std::chrono::seconds step) {
   const wire::Result& result = waiting_.begin()->second;
-  const Version to = to_version(result.follows());
-  const auto wanted = static_cast<int>(depth_ - waiting_.size());
-  const Version from = std::max(delivered_ + 1s, to - (wanted - 1) * step);
+  Version from = std::max(delivered_, asked_until_) + 1s;
+  Version to = to_version(result.follows());
+  if (depth_) {
+    const auto wanted = static_cast<int>(*depth_ - waiting_.size());
+    from = std::max(delivered_ + 1s, to - (wanted - 1) * step);
+  } else {
+    to = std::min(to, from + kStepsAtOnce * step);
+  }
   const auto done = [this, to, step](const std::optional<Error>& error) {
     if (error) spdlog::warn("fetching results: {}", error->what());
     fetch_.reset();

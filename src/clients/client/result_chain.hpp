@@ -28,8 +28,9 @@ class ResultChain {
     std::function<void(const wire::GraphReport& report)> on_graph;
   };
 
-  /// Gaps are filled among the newest `depth` results. One that the archive cannot fill is left.
-  ResultChain(Env& env, Archive& archive, std::size_t depth, Handlers handlers)
+  /// Gaps are filled among the newest `depth` results, or without that, all that follow the first
+  /// result. One that the archive cannot fill is left.
+  ResultChain(Env& env, Archive& archive, std::optional<std::size_t> depth, Handlers handlers)
       : env_(env), archive_(archive), depth_(depth), handlers_(std::move(handlers)) {}
 
   /// Takes results in any order and form, and repeats too. `step` is the time between versions.
@@ -43,6 +44,7 @@ class ResultChain {
 
  private:
   void hold(wire::Result result);
+  bool lacks_results_until(Version follows) const;
   void release(std::chrono::seconds step);
   void fetch(std::chrono::seconds step);
   void release_graphs(std::chrono::seconds step);
@@ -50,7 +52,7 @@ class ResultChain {
 
   Env& env_;
   Archive& archive_;
-  std::size_t depth_;
+  std::optional<std::size_t> depth_;
   Handlers handlers_;
   std::string view_;
   Version delivered_;

@@ -66,6 +66,7 @@ FeedClient::Handlers Pacer::handlers() {
 
 void Pacer::run(const std::stop_token& stop) {
   stop_ = stop;
+  if (schedule_.market) not_before_ = schedule_.market->earliest(feed_);
   const bool has_bookmarks = !peek().empty() && schedule_.bookmarks != Bookmarks::kNone;
   const std::uint64_t lost = has_bookmarks ? resume() : 0;
   switch (schedule_.pace) {
@@ -143,7 +144,7 @@ std::span<const Quote> Pacer::peek() {
     const std::span<const Quote> quotes = read();
     has_source_ended_ = quotes.empty();
     block_.assign(quotes.begin(), quotes.end());
-    std::erase_if(block_, [&](const Quote& quote) { return quote.time < schedule_.not_before; });
+    std::erase_if(block_, [&](const Quote& quote) { return quote.time < not_before_; });
     if (!schedule_.twin.empty()) number(quotes.size());
     taken_ = 0;
     if (schedule_.on_read) schedule_.on_read(block_);
@@ -286,6 +287,7 @@ void Pacer::send(std::span<const Quote> quotes, std::optional<UnixNanos> due) {
   const std::uint64_t place = keeper_.bookmark().quotes;
   take(quotes);
   hand_over(quotes, numbers, place, due);
+  if (schedule_.market) schedule_.market->note_sent(feed_);
 }
 
 void Pacer::hand_over(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,

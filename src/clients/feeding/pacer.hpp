@@ -11,6 +11,7 @@
 #include "client/feed.hpp"
 #include "feeding/bookmark.hpp"
 #include "feeding/ledger.hpp"
+#include "feeding/market_start.hpp"
 #include "feeding/refusals.hpp"
 
 namespace comove::feeding {
@@ -37,8 +38,8 @@ enum class Bookmarks {
 struct Schedule {
   /// Added to every time. A run that resumes another keeps that one's shift.
   std::chrono::seconds shift{};
-  /// Quotes that the source stamps earlier than this are left out.
-  UnixNanos not_before = UnixNanos::min();
+  /// For a generated source, whose quotes are left out until it may begin.
+  std::optional<MarketStart> market;
   Pace pace = Pace::kClock;
   Bookmarks bookmarks = Bookmarks::kNone;
   /// Anything besides the quotes that must be the same for a run to continue another.
@@ -117,6 +118,7 @@ class Pacer {
   std::uint64_t refusals_stored_ = 0;
   UnixNanos newest_;  ///< Of the quotes taken, before any shift.
   UnixNanos read_at_;
+  UnixNanos not_before_ = UnixNanos::min();
   std::vector<Quote> block_;
   std::vector<std::uint64_t> numbers_;  ///< A twin has one for each quote of the block.
   std::uint64_t read_ = 0;

@@ -188,11 +188,8 @@ Client::~Client() {
 void Client::dial(std::size_t link) {
   boost::urls::url target{"/v1/stream"};
   target.params().append({"cluster", cluster_.id});
-  if (merger_.view().empty()) {
-    target.params().append({"settings", "true"});
-  } else {
-    target.params().append({"view", merger_.view()});
-  }
+  target.params().append({"settings", "true"});
+  if (!merger_.view().empty()) target.params().append({"view", merger_.view()});
   if (const auto covered = merger_.covered()) {
     target.params().append({"after", std::to_string(count(*covered))});
   }

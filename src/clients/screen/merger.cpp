@@ -55,6 +55,11 @@ std::vector<Message> Merger::receive(std::size_t link, Message message, Instant 
   state.open = true;
   state.patience = kMaxSilence;
   state.heard = heard_ = now;
+  // The log's settings outrank the cluster file's.
+  if (message.step != 0s) {
+    fresh_until_ += message.step - step_;
+    step_ = message.step;
+  }
 
   std::vector<Message> shown;
   switch (message.type) {
@@ -66,8 +71,8 @@ std::vector<Message> Merger::receive(std::size_t link, Message message, Instant 
         last_result_ = message.to;
         stale_.reset();
         if (message.graph_pending) awaited_.push_back(message.to);
-        if (awaited_.size() > kMaxAwaited) awaited_.erase(awaited_.begin());
         shown = cover(std::move(message));
+        if (awaited_.size() > kMaxAwaited) shown.insert(shown.begin(), give_up_oldest_graph());
       }
       break;
     case Message::Type::kSkipped:
@@ -76,7 +81,8 @@ std::vector<Message> Merger::receive(std::size_t link, Message message, Instant 
       }
       break;
     case Message::Type::kGraph:
-      if (std::erase(awaited_, message.to) > 0) shown.push_back(std::move(message));
+      state.graphed = message.to;
+      shown = take_graph(std::move(message), now);
       break;
     case Message::Type::kStale:
       state.stale = std::move(message.reason);
@@ -91,6 +97,28 @@ std::vector<Message> Merger::receive(std::size_t link, Message message, Instant 
     shown.push_back(std::move(*stale));
   }
   return shown;
+}
+
+/// Gives up on the earlier graphs that every publisher has passed over.
+std::vector<Message> Merger::take_graph(Message graph, Instant now) {
+  Version passed = graph.to - 1s;
+  for (const LinkState& state : links_) {
+    if (state.open && now - state.heard <= kMaxSilence) passed = std::min(passed, state.graphed);
+  }
+  std::vector<Message> shown;
+  while (!awaited_.empty() && awaited_.front() <= passed) shown.push_back(give_up_oldest_graph());
+  if (std::erase(awaited_, graph.to) > 0) shown.push_back(std::move(graph));
+  return shown;
+}
+
+Message Merger::give_up_oldest_graph() {
+  const Version version = awaited_.front();
+  awaited_.erase(awaited_.begin());
+  return {.type = Message::Type::kGraph,
+          .from = version,
+          .to = version,
+          .graph_missing = true,
+          .not_kept = true};
 }
 
 void Merger::record_time(LinkState& state, UnixNanos time) {

@@ -78,10 +78,13 @@ class Merger {
     std::optional<std::string> stale;
     std::optional<Instant> probed;
     bool probe_pending = false;
+    Version graphed;  ///< Of its last graph. They come in order.
   };
 
   void record_time(LinkState& state, UnixNanos time);
   void correct_age(const LinkState& state, Message& result, Instant now);
+  std::vector<Message> take_graph(Message graph, Instant now);
+  Message give_up_oldest_graph();
   std::vector<Message> cover(Message message);
 
   std::chrono::seconds step_;

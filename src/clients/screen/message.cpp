@@ -90,6 +90,11 @@ json::value parse_head(std::string_view head, json::storage_ptr memory = {}) {
   return json::parse(std::string{head}.append("null}"), std::move(memory));
 }
 
+std::chrono::seconds step_in(const json::object& fields) {
+  const json::value* step = fields.if_contains("step");
+  return std::chrono::seconds{step != nullptr ? step->to_number<std::uint32_t>() : 0};
+}
+
 Message decode_result(const json::object& fields, std::string_view head, std::string_view groups) {
   if (groups.empty()) throw Error("a result has no groups");
   const Version version = version_in(fields, "version");
@@ -102,7 +107,8 @@ Message decode_result(const json::object& fields, std::string_view head, std::st
           .head = head,
           .groups = groups,
           .base = fields.contains("base") ? version_in(fields, "base") : std::optional<Version>{},
-          .view = fields.at("view").as_string().c_str()};
+          .view = fields.at("view").as_string().c_str(),
+          .step = step_in(fields)};
 }
 
 Message decode_notice(const json::object& fields, std::string_view text) {
@@ -125,6 +131,7 @@ Message decode_notice(const json::object& fields, std::string_view text) {
     message.head = text;
   } else if (type == "settings") {
     message.view = fields.at("view").as_string();
+    message.step = step_in(fields);
   } else if (fields.contains("time_ms")) {
     message.time = UnixNanos{millis_in(fields, "time_ms")};
   }
@@ -164,6 +171,8 @@ Message decode(std::string_view text) try {
 }
 
 json::object head_of(const Message& message) {
+  if (message.not_kept)
+    return {{"type", "graph"}, {"version", count(message.to)}, {"not_kept", true}};
   if (message.type == Message::Type::kGraph) return json::parse(message.head).as_object();
   json::object fields = std::move(parse_head(message.head).as_object());
   fields.stable_erase("base");
@@ -185,7 +194,7 @@ std::string encode(const Message& message) {
     case Message::Type::kStale:
       return stale_json(message.to, message.reason);
     case Message::Type::kGraph:
-      return std::string{message.head};
+      return message.not_kept ? compact(head_of(message)) : std::string{message.head};
     case Message::Type::kHeartbeat:
       break;
   }

@@ -28,6 +28,8 @@ struct Message {
   bool graph_pending = false;
   /// A `graph` message which says that there will be none.
   bool graph_missing = false;
+  /// One that a Merger makes, with no text, once its publishers have passed over that graph.
+  bool not_kept = false;
   /// A result's text up to its list of groups, and from there on. They point into what was decoded.
   /// A `graph` message is all head.
   std::string_view head;
@@ -36,6 +38,8 @@ struct Message {
   std::optional<Version> base;
   /// The view that a result or a `settings` message names.
   std::string view;
+  /// The step that either names, or 0.
+  std::chrono::seconds step{};
   std::string reason;
   /// Set in the answer to a probe.
   std::optional<UnixNanos> time;

@@ -107,6 +107,8 @@ std::string result_text(const Message& message) {
 
 std::string graph_text(const Message& message) {
   const json::object graph = head_of(message);
+  if (message.not_kept)
+    return fmt::format("  version {} has its graph in history\n", count(message.to));
   if (message.graph_missing) return fmt::format("  version {} has no graph\n", count(message.to));
   const json::value* disputed = graph.if_contains("disputed");
   return fmt::format("  version {} has {} edges{}\n", count(message.to),

@@ -35,7 +35,7 @@ class RecentResults : public testing::Test {
     }
   }
 
-  void follow(std::uint32_t recent) {
+  void follow(std::optional<std::uint32_t> recent) {
     rig.world.machine("follower").boot([this, recent](Env& env) {
       const auto take = [this](const wire::Result& result) { seen.push_back(result.version()); };
       return std::make_shared<LogFollower>(env, rig.cluster, "follower",
@@ -76,6 +76,17 @@ TEST_F(RecentResults, FillTheGapOfAFollowerThatWasCutOff) {
   rig.world.network().isolate("follower");
   rig.world.run_for(10s);
   restart_gateways();
+  rig.world.network().heal();
+  rig.world.run_for(3s);
+  rig.run_to_next_close(500ms);
+  EXPECT_EQ(seen, newest(judge.results.size()));
+}
+
+TEST_F(RecentResults, AreAllMadeUpForByDefault) {
+  follow({});
+  rig.world.run_for(5s);
+  rig.world.network().isolate("follower");
+  rig.world.run_for(100s);
   rig.world.network().heal();
   rig.world.run_for(3s);
   rig.run_to_next_close(500ms);

@@ -50,6 +50,33 @@ class MergerTest : public testing::Test {
   Merger merger{1s, 2, at(100)};
 };
 
+TEST_F(MergerTest, TheStreamsStepOutranksTheFiles) {
+  for (const std::int64_t version : {100, 105}) {
+    Message message = result(version);
+    message.step = 5s;
+    EXPECT_EQ(merger.receive(0, message, at(version)).size(), 1);
+    merger.receive(0, {}, at(version + 2));
+    EXPECT_FALSE(merger.check(at(version + 4)));
+  }
+}
+
+TEST_F(MergerTest, AGraphIsGivenUpOnceEveryPublisherHasPassedOverIt) {
+  for (const std::int64_t version : {100, 101, 102}) {
+    Message groups = result(version);
+    groups.graph_pending = true;
+    merger.receive(0, groups, at(100));
+  }
+  const auto graph = [&](std::size_t link, std::int64_t version) {
+    const Message message{
+        .type = Type::kGraph, .from = to_version(version), .to = to_version(version)};
+    return merger.receive(link, message, at(100));
+  };
+  EXPECT_EQ(brief(graph(1, 102)), "graph 102-102;");
+  const std::vector<Message> shown = graph(0, 101);
+  EXPECT_EQ(brief(shown), "graph 100-100;graph 101-101;");
+  EXPECT_EQ(encode(shown.at(0)), R"({"type":"graph","version":100,"not_kept":true})");
+}
+
 TEST_F(MergerTest, TakesEachVersionFromWhicheverLinkIsFirst) {
   learn_time();
   EXPECT_EQ(brief(merger.receive(0, result(100), at(100, 40ms))), "result 100-100;");

@@ -1,0 +1,114 @@
+"""The Python subscriber against a stand-in publisher, and a caller that takes its time."""
+
+import asyncio
+import contextlib
+import json
+import queue
+import threading
+import time
+
+import pytest
+import websockets
+
+import comove
+from comove import subscriber
+from comove.messages import parse_message
+from comove.tracker import MAX_AWAITED, Tracker
+
+VERSION = 1_800_000_000
+
+
+def result(version, step=1, **more):
+    return dict(type="result", version=version, late=False, age_ms=0, view="a", step=step,
+                threshold=0.5, warming_up=False, instruments=0, edges=0, digest="", searchers=1,
+                missing_lines=[], groups=[]) | more
+
+
+def graph(version, **more):
+    return {"type": "graph", "version": version, "edges": 1, "digest": "00"} | more
+
+
+@contextlib.contextmanager
+def publisher(outgoing):
+    """Sends what is put in the queue, and heartbeats. Gives its cluster and its connections."""
+    started, stop, connections = queue.Queue(), threading.Event(), []
+
+    async def publish(link, *_):
+        connections.append(link)
+        with contextlib.suppress(websockets.ConnectionClosed):
+            while not stop.is_set():
+                message = {"type": "heartbeat"} if outgoing.empty() else outgoing.get()
+                await link.send(json.dumps(message))
+                await asyncio.sleep(0.3)
+
+    async def serve():
+        async with websockets.serve(publish, "127.0.0.1", 0, close_timeout=0.1) as server:
+            started.put(next(iter(server.sockets)).getsockname()[1])
+            while not stop.is_set():
+                await asyncio.sleep(0.05)
+
+    threading.Thread(target=asyncio.run, args=(serve(),), daemon=True).start()
+    try:
+        yield comove.Cluster(publishers=(comove.Address("127.0.0.1", started.get()),)), connections
+    finally:
+        stop.set()
+
+
+def test_the_callers_turn_is_no_silence_of_the_publishers():
+    outgoing = queue.Queue()
+    with publisher(outgoing) as (cluster, connections):
+        with contextlib.closing(comove.subscribe(cluster)) as messages:
+            outgoing.put({"type": "settings", "view": "a", "step": 600})
+            for turn in range(3):
+                outgoing.put(result(VERSION + 600 * turn, step=600))
+                assert isinstance(next(messages), comove.Result)
+                time.sleep(4 if turn < 2 else 0)
+    assert len(connections) == 1
+
+
+def test_leaving_ends_a_link_that_swallows_its_cancellation(monkeypatch):
+    async def run(*_):
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.sleep(3600)
+        await asyncio.sleep(3600)
+
+    async def leave():
+        cluster = comove.Cluster(publishers=(comove.Address("127.0.0.1", 1),))
+        messages = comove.subscribe_async(cluster)
+        assert isinstance(await anext(messages), comove.Stale)
+        await asyncio.wait_for(messages.aclose(), 60)
+
+    monkeypatch.setattr(subscriber._Reader, "run", run)
+    asyncio.run(leave())
+
+
+def tracked(*sent, after=None):
+    """What is shown of (link, message) pairs."""
+    tracker = Tracker(1, 0, after, "a")
+    for link in range(2):
+        tracker.dialing(link, 0)
+    return [each for link, message in sent
+            for each in tracker.receive(link, parse_message(message), 0)]
+
+
+def test_a_graph_is_given_up_once_every_publisher_has_passed_over_it():
+    groups = [(link, result(VERSION + n, graph_pending=True)) for n in range(3) for link in (0, 1)]
+    shown = tracked(*groups, (1, graph(VERSION + 2)), (0, graph(VERSION + 1)))
+    assert [(each.version - VERSION, each.not_kept) for each in shown[3:]] == [
+        (2, False), (0, True), (1, False)]
+
+
+def test_a_graph_is_given_up_once_no_publisher_can_hold_it():
+    shown = tracked(*((0, result(VERSION + n, graph_pending=True)) for n in range(MAX_AWAITED + 1)))
+    assert shown[-2] == comove.Graph(VERSION, not_kept=True)
+
+
+def test_the_step_is_the_streams():
+    skip = {"type": "skipped", "from": VERSION + 10, "to": VERSION + 50, "reason": "not kept"}
+    shown = tracked((0, {"type": "settings", "view": "a", "step": 10}), (0, skip), after=VERSION)
+    assert shown == [comove.Skipped(VERSION + 10, VERSION + 50, "not kept")]
+
+
+@pytest.mark.parametrize("form", [result, graph])
+def test_disputed_groups_are_named(form):
+    assert parse_message(form(VERSION, disputed=[7])).disputed == [7]
