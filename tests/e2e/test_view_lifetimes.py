@@ -5,9 +5,11 @@ import os
 import re
 import shutil
 import signal
+import time
 from pathlib import Path
 
 from support import LocalCluster, json_lines, wait_for
+from support.nodes import NodeCluster
 from support.small_market import BANKS, ENERGY, LONERS, START, write_prices
 
 SMALL = ["--searchers", 1, "--window", 20, "--min-moves", 5]
@@ -135,3 +137,20 @@ def test_nodes_that_outlive_a_restore_drop_what_the_log_has_lost(tmp_path):
             assert result(cluster, second)["digest"] == replayed[second - 1]["digest"]
         assert result(cluster, 50)["digest"] != lost["digest"]
         assert [g["members"] for g in result(cluster, 55)["groups"]] == list(map(sorted, mixed))
+
+
+def test_a_removed_view_ends_at_its_last_whole_result(tmp_path):
+    kept, removed = '[[views]]\nname = "a"\n', '[[views]]\nname = "b"\n'
+    with NodeCluster(tmp_path, "window = 30", kept + removed) as cluster:
+        cluster.spawn("gen", "--profile", "small", "--history", 30)
+        wait_for(lambda: (result := cluster.latest("b")) and not result["late"])
+        cluster.stop_nodes("correlator-1")
+        stopped = int(time.time())
+        groups = "/v1/range?view=b&groups_first=true"
+        wait_for(lambda: cluster.json(groups)["last"] > stopped + 2)
+        cluster.write("window = 30", kept)
+        cluster.run("settings", "--apply")
+        wait_for(lambda: not cluster.json(groups)["in_force"])
+        last = cluster.json("/v1/range?view=b")["last"]
+        assert last <= stopped < cluster.json(groups)["last"]
+        assert "digest" in cluster.json(f"/v1/results/{last}?view=b")

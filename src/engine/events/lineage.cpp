@@ -17,22 +17,26 @@ Lineage Lineage::of(const wire::Result& result) {
     lineage.silences.push_back(
         {to_version(result.empty_after()), to_version(result.empty_until())});
   }
+  lineage.whole_before = to_version(result.whole_before());
   return lineage;
 }
 
 Gap Lineage::gap_from(Version from, std::chrono::seconds step) const {
   invariant(from < version, "a gap lies before the result that explains it");
-  if (from <= follows) return {from, follows, Gap::Cause::kNotKept};
-  Version to = std::max(from, version - step);
+  // Version 0 stands for none, and goes with those after it.
+  const Version start = std::max(from, Version{1s});
+  // A silence can reach back beyond the result before, if that had no quotes either.
+  const bool is_earlier = start <= follows;
+  Version to = is_earlier ? follows : std::max(from, version - step);
   // An absence is looked for first, because it holds whether or not there were quotes.
   for (const auto& [runs, cause] :
        {std::pair{&absences, Gap::Cause::kViewAbsent}, {&silences, Gap::Cause::kNoQuotes}}) {
     for (const Run& run : *runs) {
-      if (run.after < from && from <= run.until) return {from, std::min(to, run.until), cause};
-      if (from <= run.after) to = std::min(to, run.after);
+      if (run.after < start && start <= run.until) return {from, std::min(to, run.until), cause};
+      if (start <= run.after) to = std::min(to, run.after);
     }
   }
-  return {from, to, Gap::Cause::kJumpedOver};
+  return {from, to, is_earlier ? Gap::Cause::kNotKept : Gap::Cause::kJumpedOver};
 }
 
 void Lineage::absorb(const Lineage& silent, std::chrono::seconds step) {

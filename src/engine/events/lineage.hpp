@@ -43,6 +43,8 @@ struct Lineage {
   /// Between those two, the runs that had no quotes and those in which the view was not in force.
   std::vector<Run> silences;
   std::vector<Run> absences;
+  /// As in a result whose graph is missing, and in a view's ending.
+  Version whole_before;
 
   static Lineage of(const wire::Result& result);
 

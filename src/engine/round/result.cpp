@@ -75,7 +75,7 @@ wire::Result draft_result(GroupStatistics& statistics, const Groups& groups, boo
   result.set_clamped(window.clamped());
   result.set_unmoved_steps(window.unmoved_places());
   *result.mutable_missing_lines() = step.missing_lines();
-  result.set_notice(complete ? window.notice() : kUnprovenNotice);
+  result.set_notice(window.notice(complete ? "" : kUnprovenNotice));
   result.mutable_lines()->Add(window.lines().begin(), window.lines().end());
   result.set_no_quotes(step.no_quotes());
   result.set_sealed_at_ns(step.sealed_at_ns());

@@ -1,6 +1,7 @@
 #include "view/window.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
@@ -52,8 +53,14 @@ std::uint64_t Window::clamped() const {
   return total;
 }
 
-std::string Window::notice() const {
-  if (step_->left_out() > 0) return wire::crowding_notice(*step_);
+std::string Window::notice(std::string more) const {
+  std::vector<std::string> parts{wire::crowding_notice(*step_), standstill_notice(),
+                                 std::move(more)};
+  std::erase(parts, "");
+  return fmt::format("{}", fmt::join(parts, "; "));
+}
+
+std::string Window::standstill_notice() const {
   if (wire::is_passed_over(*step_)) {
     return "only a few instruments are moving, so the market counts as closed and the window "
            "stands still";

@@ -143,8 +143,8 @@ class Window {
   std::uint64_t clamped() const;
 
   /// Tells the user if the market is closed, or the data too sparse for the step or too wide for
-  /// the cluster.
-  std::string notice() const;
+  /// the cluster, and then `more`.
+  std::string notice(std::string more = {}) const;
 
   /// The step's lines, each with the late quotes that affect this window.
   std::span<const wire::LineReport> lines() const { return lines_; }
@@ -153,6 +153,7 @@ class Window {
   friend class Tape;
   friend class Track;
 
+  std::string standstill_notice() const;
   std::string spacing_advice() const;
 
   struct Series {

@@ -12,9 +12,6 @@ namespace comove {
 void Assembly::add(wire::StripeUpdate update) {
   const std::uint32_t count = stripes_.size();
   check_update(update, count);
-  if (update.stripe() >= count) {
-    throw Error("an update is for stripe {}, but the cluster file has {}", update.stripe(), count);
-  }
   Updates& updates = stripes_[update.stripe()];
   const std::pair key{GraphName::of(update), GraphName::base_of(update)};
   if (key.first.version <= version() || updates.contains(key)) return;

@@ -110,6 +110,10 @@ wire::Frame update_frame(wire::GraphUpdate& update, Instant started_at, Instant 
 
 void check_update(const wire::StripeUpdate& update, std::uint32_t stripes) {
   check_shared_fields(update, stripes);
+  if (update.stripe() >= stripes) {
+    throw Error("an update is for stripe {}, but the cluster file has {}", update.stripe(),
+                stripes);
+  }
 }
 
 void check_update(const wire::GraphUpdate& update, std::uint32_t stripes) {

@@ -69,10 +69,8 @@ void StripeFeed::receive(std::size_t copy, wire::Message& message) {
   if (!message.farm().has_stripe_update()) throw Error("expected a stripe's update");
   wire::StripeUpdate& update = *message.mutable_farm()->mutable_stripe_update();
   check_update(update, stripes_);
-  if (update.stripe() != copies_[copy].stripe) {
-    throw Error("expected stripe {} but got {}; do the nodes have the same cluster file?",
-                copies_[copy].stripe, update.stripe());
-  }
+  // A correlator's stripe follows from its own cluster file, which may be newer than ours.
+  copies_[copy].stripe = update.stripe();
   const std::string name = update.view();
   const GraphName graph = GraphName::of(update);
   copies_[copy].newest = std::max(copies_[copy].newest, graph.version);

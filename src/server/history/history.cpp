@@ -103,7 +103,8 @@ void History::range(const Subject& subject, const Reply& reply) {
     std::optional<Version> first_detail;
     if (extent.first) {
       // The log's last result may be newer than ours, but may still be waiting for its graph.
-      const bool takes_logs = subject.groups_first || !publisher_.is_current(subject.view);
+      const bool takes_logs =
+          subject.groups_first || !(subject.ending || publisher_.is_current(subject.view));
       last = std::max(subject.newest, takes_logs ? extent.last : *extent.first);
       if (extent.whole_from && extent.whole_from <= last) {
         first_detail = std::max(extent.first, extent.whole_from);

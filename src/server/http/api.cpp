@@ -258,6 +258,8 @@ Subject Api::subject_of(const Target& target, const std::string& view, Version l
     subject.ending = *ending;
     // The extent may have been read before the view's last results came.
     subject.newest = subject.last = std::max(last, ending->follows);
+    if (!subject.groups_first && ending->whole_before != Version{})
+      subject.newest = ending->whole_before;
   }
   return subject;
 }

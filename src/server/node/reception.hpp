@@ -22,7 +22,7 @@ class Reception {
   static constexpr std::size_t kMaxVisitors = 4096;
   /// Callers with the feed token, and as many with the view token. One more is refused, so neither
   /// can take the places that the other or the nodes need.
-  static constexpr long kMaxClients = 1024;
+  static constexpr long kMaxClients = 4096;
   static constexpr Duration kHelloTimeout = 5s;
 
   /// `identity` holds the pid and data folder to report. The references outlive this.

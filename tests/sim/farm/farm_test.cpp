@@ -103,10 +103,14 @@ class FarmTest : public ::testing::TestWithParam<std::uint64_t> {
     if (spec.role == RoleKind::kRelay) return std::make_unique<Relay>(env, cluster, spec);
     if (spec.role == RoleKind::kSearcher) return std::make_unique<Searcher>(env, cluster, spec);
     if (spec.role == RoleKind::kCorrelator) {
-      return std::make_unique<PlayedCorrelator>(env, world, history, cluster.rank(spec) % kStripes);
+      return std::make_unique<PlayedCorrelator>(env, world, history,
+                                                (cluster.rank(spec) + shift) % kStripes);
     }
     return std::make_unique<RecordingJudge>(std::bind_front(&FarmTest::record, this));
   }
+
+  /// By how many places the correlators' own cluster file has moved them.
+  std::size_t shift = 0;
 
   void record(const wire::Cliques& report) {
     Heard& total = heard[report.version()];
@@ -187,6 +191,16 @@ TEST_P(FarmTest, NothingThatASearcherMakesUpGetsPastItsRelay) {
   };
   world.machine("searcher1").pause(10s);
   expect_versions(5, kSearchers - 1);
+}
+
+TEST_P(FarmTest, TakesEachStripeFromWhicheverCorrelatorNowHasIt) {
+  shift = 1;
+  for (const NodeSpec* spec : cluster.with_role(RoleKind::kCorrelator)) {
+    world.machine(spec->name).kill();
+    world.machine(spec->name).reboot();
+  }
+  world.run_for(4s);
+  expect_versions(3, kSearchers);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FarmTest, ::testing::Range<std::uint64_t>(0, 4));

@@ -1,4 +1,6 @@
 // A gateway's bounds on its readers, which must not catch those that do no wrong.
+#include <list>
+
 #include "sim/gateway/rig.hpp"
 
 namespace comove {
@@ -19,6 +21,82 @@ TEST(Queries, ThatAreAnsweredAtOnceGiveTheirPlacesBack) {
     ASSERT_TRUE(found) << "query " << i;
     EXPECT_EQ(found->at(0).version(), newest);
   }
+}
+
+TEST(Readers, WithTheViewTokenAreTakenUpToTheirStatedNumberAndLeaveRoomForNodes) {
+  Rig rig(1, [](Cluster& cluster) {
+    cluster.credentials = {.authority = "a", .node_token = "n", .view_token = "v"};
+  });
+  wire::Hello hello = rig.cluster.hello("reader", wire::Hello::READ);
+  int refused = 0;
+  std::list<Dialer> readers;
+  const auto dial = [&](int count) {
+    while (count-- > 0) {
+      readers.emplace_back(rig.world.machine("reader"), std::vector<Address>{{"g1", 1}}, hello,
+                           Dialer::Handlers{.on_close = [&](std::string_view) { ++refused; }});
+      if (count % 64 == 0) rig.world.run_for(5ms);
+    }
+  };
+  hello.set_token("v");
+  dial(4096);
+  hello.set_token("n");
+  dial(100);
+  EXPECT_EQ(refused, 0);
+  hello.set_token("v");
+  dial(1);
+  EXPECT_GT(refused, 0);
+}
+
+TEST(Greeting, HasNoResultsOfARemovedView) {
+  Rig rig(3);
+  rig.produce("a", {});
+  rig.watch("watcher");
+  rig.world.run_for(4s);
+  wire::Message proposal;
+  wire::Settings& settings = *proposal.mutable_archive()->mutable_settings() = rig.cluster.settings;
+  settings.mutable_views(0)->set_name("renamed");
+  Dialer dialer(rig.world.machine("watcher"), {{rig.leader(), 1}},
+                rig.cluster.hello("test", wire::Hello::PROPOSE), {});
+  rig.world.run_for(100ms);
+  dialer.send(proposal);
+  rig.world.run_for(1s);
+  const Watcher& late = rig.watch("late");
+  rig.world.run_for(2s);
+  EXPECT_FALSE(late.steps.empty());
+  EXPECT_TRUE(late.results.empty());
+}
+
+TEST(Greeting, IsSentOnceHoweverLongItTakesToRead) {
+  Rig rig(2);
+  rig.produce("a", {});
+  rig.watch("watcher");
+  int heads = 0;
+  Instant next_read;
+  rig.world.network().inspector = [&](auto& from, auto& to, wire::Message& message) {
+    wire::ArchiveMessage* archive = message.has_archive() ? message.mutable_archive() : nullptr;
+    if (archive == nullptr) return true;
+    if (from == "watcher" && archive->has_result()) {
+      archive->mutable_result()->mutable_notice()->resize(200'000, 'x');
+    }
+    if (to != "publisher" || from != "g1") return true;
+    const Instant now = rig.world.machine("publisher").now();
+    if (now < next_read) return false;
+    next_read = now + 200ms;
+    heads += archive->has_head() ? 1 : 0;
+    return true;
+  };
+  rig.world.run_for(70s);
+  std::int64_t newest = 0;
+  rig.world.machine("publisher").boot([&](Env& env) {
+    const auto take = [&](const wire::Result& result) { newest = result.version(); };
+    return std::make_shared<LogFollower>(env, rig.cluster, "publisher",
+                                         LogFollower::Handlers{.on_result = take}, 64);
+  });
+  rig.world.run_for(40s);
+  rig.world.machine("publisher").kill();
+  rig.world.network().inspector = nullptr;
+  EXPECT_EQ(heads, 1);
+  EXPECT_LT(rig.world.true_time() - to_version(newest), 2s);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "graph/edge_set.hpp"
 #include "node/reception.hpp"
 #include "sim/world/world.hpp"
+#include "unit/correlator/clog_link.hpp"
 #include "unit/view/steps.hpp"
 
 namespace comove::test {
@@ -220,26 +221,6 @@ TEST_F(CorrelatorTest, NewViewIsBuiltAfterTheRunningOnesHaveBeenSent) {
   EXPECT_EQ(caller.order, (std::vector<std::string>{"default", "new", "new", "default"}));
 }
 
-/// A link whose backlog the test sets. It notes each update's base and version.
-struct ClogLink : Link {
-  void set_handlers(Handlers /*handlers*/) override {}
-  void send(wire::Frame frame) override {
-    wire::Message message;
-    ASSERT_TRUE(message.ParseFromString(frame->substr(wire::kFrameHeaderBytes)));
-    const wire::StripeUpdate& update = message.farm().stripe_update();
-    sent.emplace_back(update.base(), update.version());
-  }
-  std::size_t backlog_bytes() const override { return backlog; }
-  std::uint64_t received_bytes() const override { return 0; }
-  void set_paused(bool /*paused*/) override {}
-  void set_max_frame_bytes(std::size_t /*bytes*/) override {}
-  void expect_client() override {}
-  std::string peer() const override { return "clogged"; }
-
-  std::size_t backlog = 0;
-  std::vector<std::pair<int, int>> sent;
-};
-
 TEST_F(CorrelatorTest, SlowCallerHoldsNobodyUpAndGetsASnapshotOnceDrained) {
   auto link = std::make_unique<ClogLink>();
   ClogLink& slow = *link;
@@ -279,6 +260,26 @@ TEST_F(CorrelatorTest, LargeFrameReachesOtherCallersAfterTheJudgesOrAfterHalfASe
   EXPECT_EQ(links["relay"]->sent.size(), 1);
   world.run_for(400ms);
   EXPECT_EQ(links["relay"]->sent, links["judge"]->sent);
+}
+
+TEST_F(CorrelatorTest, ACallerThatIsStillReceivingItsSnapshotGoesOnGettingFlips) {
+  world.machine("b").kill();
+  cluster.tuning.stripes = 1;
+  gateway->returns = [](std::size_t step) { return Returns(8400, step % 2 == 0 ? 5 : -5); };
+  Correlator* correlator = nullptr;
+  world.machine("a").boot([&](Env& env) {
+    auto node = std::make_shared<Hosted<Correlator>>(env, cluster, cluster.node("a"));
+    correlator = &node->role;
+    return node;
+  });
+  world.run_for(3s);
+  auto link = std::make_unique<ClogLink>();
+  ClogLink& judge = *link;
+  judge.is_stuck = true;
+  correlator->accept(std::move(link), cluster.hello("judge", wire::Hello::STRIPES));
+  world.run_for(2s);
+  EXPECT_GT(judge.backlog, Correlator::kMaxCallerBacklogBytes);
+  EXPECT_EQ(judge.sent, (std::vector<std::pair<int, int>>{{0, 3}, {3, 4}, {4, 5}}));
 }
 
 /// The versions that a correlator computes in 1,000 s if each takes it `cost_ms`.

@@ -23,6 +23,18 @@ TEST(Notice, SaysThatAMarketInWhichNothingMovesIsClosed) {
   }
 }
 
+TEST(Notice, HasEachThatApplies) {
+  Steps steps{settings_for({}, 8, 5000)};
+  steps.settings.set_trading_time(true);
+  wire::Step step = steps.next({1, 0});
+  step.set_after_hours(true);
+  step.set_left_out(400);
+  Tape tape;
+  tape.push(step);
+  EXPECT_THAT(tape.windows().front()->notice("more"),
+              testing::MatchesRegex("400 .*closed.*; more"));
+}
+
 /// The version that twelve unrelated names rest on, if they all move by these from version 50 on.
 std::int64_t rests_on(std::int32_t first, std::int32_t second) {
   Random random(1);

@@ -226,21 +226,26 @@ void Correlator::compute(const std::shared_ptr<View>& view) {
 
 void Correlator::send_flips(View& view, const wire::Frame& frame) {
   std::erase_if(view.current, [&](CallerId caller) {
-    const auto link = callers_.find(caller);
-    return link == callers_.end() || link->second.link->backlog_bytes() > kMaxCallerBacklogBytes;
+    const auto found = callers_.find(caller);
+    return found == callers_.end() ||
+           !found->second.watch.keeps_up(*found->second.link, env_.now());
   });
-  for (const CallerId caller : view.current) send(caller, frame);
+  for (const CallerId caller : view.current) send({caller, frame});
 }
 
 /// No whole result waits for a caller that is not a judge. So a crash's flips, which fill the
 /// network for a while, go to the judges first, and the other callers' frames wait their turn.
-void Correlator::send(CallerId caller, const wire::Frame& frame) {
-  const Caller& entry = callers_.at(caller);
-  if (entry.is_judge || (held_.empty() && frame->size() <= kMaxCallerBacklogBytes)) {
-    return entry.link->send(frame);
-  }
-  held_.emplace_back(caller, frame);
+void Correlator::send(const Parcel& parcel) {
+  const bool is_small = parcel.frame->size() <= kMaxCallerBacklogBytes;
+  if (callers_.at(parcel.to).is_judge || (held_.empty() && is_small)) return deliver(parcel);
+  held_.push_back(parcel);
   if (held_.size() == 1) send_held_by(env_.now() + kMaxHold);
+}
+
+void Correlator::deliver(const Parcel& parcel) {
+  Caller& caller = callers_.at(parcel.to);
+  if (parcel.is_catch_up) return caller.watch.catch_up(*caller.link, parcel.frame);
+  caller.link->send(parcel.frame);
 }
 
 void Correlator::send_held_by(Instant deadline) {
@@ -251,8 +256,8 @@ void Correlator::send_held_by(Instant deadline) {
     hold_ = env_.after(kDrainCheck, [=, this] { send_held_by(deadline); });
     return;
   }
-  for (const auto& [caller, frame] : std::exchange(held_, {})) {
-    if (callers_.contains(caller)) callers_.at(caller).link->send(frame);
+  for (const Parcel& parcel : std::exchange(held_, {})) {
+    if (callers_.contains(parcel.to)) deliver(parcel);
   }
 }
 
@@ -260,16 +265,15 @@ void Correlator::send_snapshots(View& view) {
   if (!view.stripe.window()) return;
   std::erase_if(view.current, [&](CallerId caller) { return !callers_.contains(caller); });
   for (const auto& [caller, entry] : callers_) {
-    const auto& link = entry.link;
     if (std::ranges::find(view.current, caller) != view.current.end()) continue;
-    if (link->backlog_bytes() > kMaxCallerBacklogBytes) {
+    if (!entry.watch.has_drained(*entry.link)) {
       retry_ = env_.after(kDrainCheck, [this] { work(); });
       continue;
     }
     if (!view.snapshot) {
       view.snapshot = encode_update(view.stripe.snapshot());
     }
-    send(caller, view.snapshot);
+    send({.to = caller, .frame = view.snapshot, .is_catch_up = true});
     view.current.insert(entry.is_judge ? view.current.begin() : view.current.end(), caller);
     env_.metrics().add("correlator_snapshots", 1);
   }

@@ -16,6 +16,7 @@
 #include "measure/stripe.hpp"
 #include "roles/correlator/backlog.hpp"
 #include "roles/correlator/courtesy.hpp"
+#include "runtime/backlog_watch.hpp"
 #include "runtime/env.hpp"
 #include "runtime/role.hpp"
 
@@ -31,7 +32,7 @@ class Correlator : public Role {
  public:
   /// Further callers are refused.
   static constexpr std::size_t kMaxCallers = 256;
-  /// A caller with more than this still to receive counts as slow.
+  /// The bound of each caller's BacklogWatch.
   static constexpr std::size_t kMaxCallerBacklogBytes = 4 << 20;
   /// How long after its flips have left a node begins on the next step's work. Until then the other
   /// roles on its machine are busy with those flips.
@@ -50,6 +51,13 @@ class Correlator : public Role {
   struct Caller {
     std::unique_ptr<Link> link;
     bool is_judge = false;
+    BacklogWatch watch{kMaxCallerBacklogBytes};
+  };
+
+  struct Parcel {
+    CallerId to = 0;
+    wire::Frame frame;
+    bool is_catch_up = false;
   };
 
   struct View {
@@ -80,7 +88,8 @@ class Correlator : public Role {
   void compute(const std::shared_ptr<View>& view);
   void send_flips(View& view, const wire::Frame& frame);
   void send_snapshots(View& view);
-  void send(CallerId caller, const wire::Frame& frame);
+  void send(const Parcel& parcel);
+  void deliver(const Parcel& parcel);
   void send_held_by(Instant deadline);
 
   Env& env_;
@@ -98,7 +107,7 @@ class Correlator : public Role {
   CallerId next_caller_ = 0;
   Handle retry_;
   /// Frames that wait until the judges have theirs, in order.
-  std::vector<std::pair<CallerId, wire::Frame>> held_;
+  std::vector<Parcel> held_;
   Handle hold_;
   /// Of the last step.
   int slots_ = 0;

@@ -210,7 +210,7 @@ void Gateway::on_apply(log::Index index, std::string_view payload) {
   wire::Record record;
   invariant(record.ParseFromArray(payload.data(), payload.size()), "a committed record parses");
   // These are on the way to the screens, so they go out before anything else is done with them.
-  if (record.has_seal() || record.has_early_result()) readers_.publish(record);
+  if (record.has_seal() || record.has_early_result()) readers_.publish(record, env_.now());
   std::optional<std::vector<Quote>> quotes = unpacker_.take(index, payload);
   if (leader_) quotes = leader_->release_quotes(index);
   if (quotes) record.mutable_quotes()->clear_packed();
@@ -225,7 +225,7 @@ void Gateway::on_apply(log::Index index, std::string_view payload) {
     const Version start = wire::oldest_needed(step) - kSpareSteps * wire::step_of(step.settings());
     keep_from_ = {kStepStream, count(start)};
   } else if (!record.has_early_result()) {
-    readers_.publish(record);
+    readers_.publish(record, env_.now());
   }
   if (leader_ && !after_commits_) after_commits_ = env_.after(0s, [this] { after_commits(); });
 }

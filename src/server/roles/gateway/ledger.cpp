@@ -174,6 +174,7 @@ wire::Head Ledger::head() const {
     ending.set_view(view);
     ending.set_version(until + settings().step_s());
     ending.set_follows(count(results_.last(view)));
+    ending.set_whole_before(count(results_.last_whole(view)));
     gaps_.explain(ending);
   }
   return head;

@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "roles/gateway/queries.hpp"
 #include "wire/result.hpp"
+#include "wire/settings.hpp"
 
 namespace comove {
 namespace {
@@ -89,7 +90,7 @@ bool ReadService::is_hoarding(const Reader& reader) const {
   return own > kMaxQueries * kMaxBacklogBytes || total > kMaxTotalBacklogBytes;
 }
 
-void ReadService::publish(wire::Record& record) {
+void ReadService::publish(wire::Record& record, Instant now) {
   const bool is_step = record.has_seal();
   const bool is_result = record.has_result() || record.has_early_result();
   const bool is_whole = record.has_result() && wire::is_whole(record.result());
@@ -109,12 +110,13 @@ void ReadService::publish(wire::Record& record) {
   } else if (record.has_result()) {
     frame = remember(std::move(*record.mutable_result()));
   } else if (record.has_settings()) {
+    forget_removed_views();
     frame = head();
   } else {
     return;
   }
   for (Reader& reader : readers_) {
-    if (reader.link->backlog_bytes() > kMaxBacklogBytes) reader.greeted = false;
+    if (!reader.watch.keeps_up(*reader.link, now)) reader.greeted = false;
     if (!reader.greeted || (is_step && !reader.follow->steps()) ||
         (is_result && !takes(*reader.follow, is_whole))) {
       continue;
@@ -128,7 +130,15 @@ void ReadService::restart() {
   for (const auto& [name, view] : committed_.results().views()) {
     if (view.last_final) remember(*view.last_final);
   }
+  forget_removed_views();
   for (Reader& reader : readers_) reader.greeted = false;
+}
+
+/// A follower fetches a view's earlier results if that comes back.
+void ReadService::forget_removed_views() {
+  std::erase_if(recent_results_, [this](const auto& entry) {
+    return wire::find_view(committed_.settings(), entry.first) == nullptr;
+  });
 }
 
 void ReadService::greet_followers() {

@@ -20,8 +20,8 @@ namespace comove {
 /// A gateway's conversations with those who follow or query the committed log.
 class ReadService {
  public:
-  /// Further readers are refused.
-  static constexpr std::size_t kMaxReaders = 4096;
+  /// Further readers are refused. The view token gets only half of them, so nodes find room.
+  static constexpr std::size_t kMaxReaders = 8192;
   /// A reader's further queries are declined, and it tries another gateway.
   static constexpr std::size_t kMaxQueries = 8;
   /// The bound of each follower's BacklogWatch. One that falls behind is sent nothing until it has
@@ -48,7 +48,7 @@ class ReadService {
 
   /// Passes on a committed record. A seal or an early result is left as it was, and may be
   /// applied to the ledger afterwards. Any other record must have been applied already.
-  void publish(wire::Record& record);
+  void publish(wire::Record& record, Instant now);
 
   /// The ledger has been replaced by a checkpoint.
   void restart();
@@ -75,6 +75,7 @@ class ReadService {
   void query(Reader& reader, const wire::Query& query);
   bool is_hoarding(const Reader& reader) const;
   void greet(Reader& reader);
+  void forget_removed_views();
   wire::Frame remember(wire::Result result);
   wire::Frame head() const;
 

@@ -92,16 +92,20 @@ std::vector<wire::Record> ResultBook::records_for(const wire::Settings& settings
   return records;
 }
 
+Version ResultBook::newest_whole(const View& view) {
+  const wire::Result& last = view.last_final ? *view.last_final : wire::Result::default_instance();
+  return to_version(last.graph_missing() ? last.whole_before() : last.version());
+}
+
 std::vector<wire::Record> ResultBook::give_up_before(const View& view, std::int64_t version) {
   wire::GraphReport none;
   none.set_missing(true);
-  const wire::Result& last = view.last_final ? *view.last_final : wire::Result::default_instance();
   std::vector<wire::Record> records;
   for (const Shared& early : view.early) {
     if (early->version() >= version) break;
     wire::Result& result = *records.emplace_back().mutable_result() = *early;
     wire::settle(result, none);
-    result.set_whole_before(last.graph_missing() ? last.whole_before() : last.version());
+    result.set_whole_before(count(newest_whole(view)));
   }
   return records;
 }

@@ -45,6 +45,7 @@ class ResultBook {
   /// The version of a view's newest result in any form, and of its newest final one. 0 for none.
   Version last(std::string_view name) const;
   Version last_final(std::string_view name) const;
+  Version last_whole(std::string_view name) const { return newest_whole(view(name)); }
 
   /// The records that put the view's next result into the log.
   std::vector<wire::Record> records_for(wire::Result result) const;
@@ -56,6 +57,7 @@ class ResultBook {
   std::vector<wire::Record> records_for(const wire::Settings& settings) const;
 
  private:
+  static Version newest_whole(const View& view);
   /// Gives up waiting for the graphs of the versions before `version`.
   static std::vector<wire::Record> give_up_before(const View& view, std::int64_t version);
 

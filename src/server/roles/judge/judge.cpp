@@ -45,8 +45,10 @@ void Judge::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
 }
 
 void Judge::describe(wire::NodeStatus& status) const {
+  const bool lacks_window = log_.newest() != Version{} && !steps_.is_filled();
   std::string state = !log_.is_connected()    ? "no gateway"
                       : !feed_.is_connected() ? "stripe missing"
+                      : lacks_window          ? "catching up"
                                               : "ready";
   std::uint32_t searchers = 0;
   std::string stalls;
@@ -102,7 +104,9 @@ void Judge::take_result(const wire::Result& result) {
 }
 
 void Judge::take_graph_report(const wire::GraphReport& report) {
-  if (JudgedView* view = views_.find(report.view())) view->take_final(to_version(report.version()));
+  if (JudgedView* view = views_.find(report.view())) {
+    view->take_final(to_version(report.version()), !report.missing());
+  }
 }
 
 void Judge::take_farm_report(const std::string& relay, const wire::FarmMessage& message) {

@@ -55,12 +55,13 @@ void JudgedView::take_window(WindowPtr window) {
 void JudgedView::take_result(const wire::Result& result) {
   proposals_.note_committed(result);
   const Version version = to_version(result.version());
-  if (!result.graph_pending()) return take_final(version);
+  if (!result.graph_pending()) return take_final(version, !result.graph_missing());
   unchecked_[version] = result;
   if (unchecked_.size() > wire::kMaxPendingGraphs) unchecked_.erase(unchecked_.begin());
 }
 
-void JudgedView::take_final(Version version) {
+void JudgedView::take_final(Version version, bool has_graph) {
+  if (has_graph) whole_until_ = std::max(whole_until_, version);
   unchecked_.erase(unchecked_.begin(), unchecked_.upper_bound(version));
 }
 

@@ -66,7 +66,7 @@ class JudgedView {
   /// Call advance() after any of these, and when a graph may have come.
   void take_window(WindowPtr window);
   void take_result(const wire::Result& result);
-  void take_final(Version version);
+  void take_final(Version version, bool has_graph);
   void take_report(const std::string& relay, const wire::Cliques& report);
 
   /// Gives the front and the rear their next jobs, if they are idle.
