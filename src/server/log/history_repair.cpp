@@ -55,7 +55,8 @@ void HistoryRepairer::receive(std::size_t peer, wire::LogHistoryFetched& fetched
     if (fetched.offer() > fetched.first()) {
       job_->offer = std::min(job_->offer.value_or(fetched.offer()), fetched.offer());
     }
-    job_->is_refused = job_->is_refused.value_or(true) && !fetched.is_whole();
+    const bool comes_whole = fetched.is_whole() && config_.retention.keeps_all();
+    job_->is_refused = job_->is_refused.value_or(true) && !comes_whole;
     return pass_over_peer();
   }
   answer_timeout_.reset();
@@ -68,16 +69,14 @@ void HistoryRepairer::receive(std::size_t peer, wire::LogHistoryFetched& fetched
   add(std::move(read), to_time(fetched.sealed_ns()));
 }
 
-/// In order. With a limit on the whole log and no thinning, a late start is taken for retention.
+/// In order. No peer may have what is on the shelf, so a range begins there too.
 std::vector<Range> HistoryRepairer::missing() const {
   const History& history = store_.history();
-  std::vector<Range> ranges;
-  if (config_.retention.thins() || config_.retention.keeps_all()) {
-    ranges.push_back({history.dropped() + 1, store_.first_marked() - 1});
-  } else if (const Shelf::Stock& shelved = store_.shelf().segments(); !shelved.empty()) {
-    ranges.push_back(
-        {std::max(history.dropped() + 1, shelved.front().first()), store_.first_marked() - 1});
-  }
+  const Shelf::Stock& shelved = store_.shelf().segments();
+  const Index first = history.dropped() + 1;
+  const Index end = store_.first_marked();
+  const Index own = std::max(first, shelved.empty() ? end : std::min(shelved.front().first(), end));
+  std::vector<Range> ranges{{first, std::min(own, end) - 1}, {own, end - 1}};
   ranges.insert(ranges.end(), history.holes().begin(), history.holes().end());
   if (!history.empty()) ranges.push_back({history.extent().last + 1, store_.base().index});
   std::erase_if(ranges, [](Range range) { return range.first > range.last; });
@@ -149,8 +148,8 @@ void HistoryRepairer::ask() {
   wire::LogHistoryFetch& fetch = *message.mutable_history_fetch();
   fetch.set_first(job_->draft->range.last + 1);
   fetch.set_last(wanted.last);
-  // A replica that keeps everything fetches whole segments where a peer has them.
-  fetch.set_only_thinned(config_.retention.keeps_all() && is_before_oldest(wanted));
+  // A replica that does not thin makes no history of what its peers have whole.
+  fetch.set_only_thinned(!config_.retention.thins() && is_before_oldest(wanted));
   peers_.send(job_->peers.front(), std::move(message));
   answer_timeout_ = env_.after(kAnswerWait, [this] {
     job_->is_refused = false;

@@ -10,6 +10,8 @@ namespace comove::log {
 namespace {
 
 constexpr Duration kRetryDelay = 1s;
+/// Finding that a segment is kept may take a walk through the open one.
+constexpr Duration kLookPeriod = 100ms;
 /// A segment that the system will not read may be sound, so it is given this long to recover.
 constexpr Duration kUnreadablePatience = 10min;
 /// After this many damaged entries in a row, the rest of their segment is given up.
@@ -68,15 +70,35 @@ bool Retainer::clear_shelf() {
   return true;
 }
 
-bool Retainer::can_spare_oldest_segment() const {
+bool Retainer::can_spare_oldest_segment() {
   const SealedSegment* oldest = store_.archive().find(store_.base().index + 1);
-  if (oldest == nullptr || oldest->last() > store_.twice_covered()) return false;
-  return std::ranges::none_of(kept_marks(*store_.checkpoints().latest()), [&](const Mark& mark) {
-    const Selection kept{.stream = mark.stream,
-                         .first_key = mark.key,
-                         .last_key = std::numeric_limits<std::int64_t>::max()};
-    return store_.archive().keys().seek(kept) == oldest->first();
-  });
+  if (oldest == nullptr || oldest->last() > store_.twice_covered() || env_.now() < next_look_) {
+    return false;
+  }
+  const bool is_kept = std::ranges::any_of(kept_marks(*store_.checkpoints().latest()),
+                                           [&](const Mark& mark) { return keeps(mark, *oldest); });
+  if (is_kept) next_look_ = env_.now() + kLookPeriod;
+  return !is_kept;
+}
+
+bool Retainer::keeps(const Mark& mark, const SealedSegment& segment) const {
+  if (mark.stream.empty()) {
+    const std::int64_t key = segment.summary ? segment.summary->loose_key() : 0;
+    return key != 0 && key >= mark.key;
+  }
+  // What leads up to a marked entry goes with it, so only a later one can show that all is older.
+  const Archive& archive = store_.archive();
+  if (archive.keys().seek({.first = segment.last() + 1,
+                           .stream = mark.stream,
+                           .first_key = std::numeric_limits<std::int64_t>::min(),
+                           .last_key = mark.key})) {
+    return false;
+  }
+  for (Index index = archive.last().index + 1; index <= store_.committed(); ++index) {
+    const Entry& entry = store_.entry(index);
+    if (entry->stream() == mark.stream) return entry->key() > mark.key;
+  }
+  return true;
 }
 
 void Retainer::delete_oldest() {

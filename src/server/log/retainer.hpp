@@ -22,7 +22,8 @@ class Retainer {
 
  private:
   /// Whether the oldest segment can go without harm to a restart or to what the checkpoint keeps.
-  bool can_spare_oldest_segment() const;
+  bool can_spare_oldest_segment();
+  bool keeps(const Mark& mark, const SealedSegment& segment) const;
   /// `oldest` gives the age of the oldest file that is from before the time that it is passed.
   template <typename Oldest>
   bool is_past(const Retention::Bound& bound, std::uint64_t bytes, Oldest oldest) const;
@@ -46,6 +47,7 @@ class Retainer {
   int skips_ = 0;
   std::optional<Instant> unreadable_since_;
   Instant retry_at_{};
+  Instant next_look_{};
 };
 
 }  // namespace comove::log

@@ -234,7 +234,7 @@ TEST_F(OnlyCopy, RetentionKeepsEachMarkThatACheckpointNames) {
     rest();
     cluster->append(0);
     ASSERT_TRUE(cluster->commits(1, 1s));
-    std::vector<Mark> marks{{"even", 0}, {"other", 0}};
+    std::vector<Mark> marks{{"even", 0}, {"", 0}};
     if (!comes_first) std::ranges::reverse(marks);
     cluster->log(0).save_checkpoint(cluster->status(0).applied, "", marks);
     cluster->load_period = 5ms;
@@ -304,6 +304,20 @@ TEST_F(Replacing, NobodyIsReadyWithoutHistoryThatAnAbsentReplicaMayHave) {
   cluster->machine(0).reboot();
   ASSERT_TRUE(await([&] { return is_ready(1); }));
   EXPECT_TRUE(cluster->reads_every_mark(1));
+}
+
+TEST_F(Replacing, AReplicaWithOnlyALimitOnTheWholeLogFetchesTheHistoryToo) {
+  bool thins = true;
+  start(3, [&](Config& config) {
+    config.retention.all.max_age = kYear;
+    if (thins) thin(config);
+  });
+  thins = false;
+  for (const std::size_t rank : {0, 1, 2}) {
+    wipe(rank);
+    ASSERT_TRUE(await([&] { return is_ready(rank); }));
+    EXPECT_TRUE(cluster->reads_every_mark(rank));
+  }
 }
 
 TEST_F(Replacing, AReplicaThatCannotStoreItsHistorySaysSo) {

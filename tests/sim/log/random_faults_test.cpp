@@ -49,6 +49,9 @@ class Vandal {
   }
   ~Vandal() { steward_.can_spare = nullptr; }
 
+  /// A replica whose segments do not rot, since it has the only copy of most.
+  std::optional<std::size_t> keeper;
+
   void run(Duration duration) {
     auto& conditions = cluster_.network().conditions;
     conditions.max_delay = one_of<Duration>(random_, {500us, 5ms, 30ms});
@@ -184,7 +187,7 @@ class Vandal {
     const bool in_history = thins_ && random_.chance(0.5);
     const std::vector<std::string> names =
         in_history ? cluster_.history_files(rotting_) : cluster_.sealed_segments(rotting_);
-    if (names.empty()) return;
+    if (names.empty() || (!in_history && rotting_ == keeper)) return;
     const std::string& name = names[random_.below(names.size())];
     if (!steward_.can_rot()) return;
     for (const std::size_t rank : in_history ? std::vector<std::size_t>() : cluster_.members()) {
@@ -262,7 +265,9 @@ void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
   Steward steward(cluster);
   steward.allows_rot_during_changes = thins;
   if (variant.changes_members) steward.start();
-  Vandal(cluster, steward, thins).run(15s);
+  Vandal vandal(cluster, steward, thins);
+  if (variant.has_keeper) vandal.keeper = 0;
+  vandal.run(15s);
   ASSERT_EQ(cluster.violation(), "");
   ASSERT_TRUE(steward.finish(20s)) << describe(cluster);
 

@@ -186,6 +186,8 @@ void TableBuilder::add(const wire::LogEntry& entry) {
     auto& stream = streams_[entry.stream()];
     stream.add_indexes(entry.index());
     stream.add_keys(entry.key());
+  } else if (!entry.barrier()) {
+    loose_key_ = std::max(loose_key_, entry.key());
   }
 }
 
@@ -194,6 +196,7 @@ SealedSegment TableBuilder::seal(File& file, const SegmentName& name, UnixNanos 
   wire::SegmentSummary summary;
   summary.set_table_offset(end_);
   summary.set_sealed_ns(count(now));
+  summary.set_loose_key(loose_key_);
   for (const auto& [stream_name, stream] : streams_) {
     (*table.add_streams() = stream).set_name(stream_name);
     auto& range = *summary.add_streams();

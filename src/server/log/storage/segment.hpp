@@ -76,6 +76,7 @@ class TableBuilder {
  private:
   wire::SegmentTable table_;
   std::map<std::string, wire::SegmentTable::Stream> streams_;
+  std::int64_t loose_key_ = 0;
   std::uint64_t end_;
 };
 

@@ -1,5 +1,6 @@
 #include "roles/gateway/appender.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "market/quote_codec.hpp"
@@ -20,7 +21,12 @@ struct Appender::Job {
 
   void encode() {
     record.set_format(kRecordFormat);
-    if (!quotes.empty()) record.mutable_quotes()->set_packed(pack_quotes(quotes));
+    if (!quotes.empty()) {
+      record.mutable_quotes()->set_packed(pack_quotes(quotes));
+      // Quotes may be stored long before their seal, so retention must know how far they reach.
+      const UnixNanos newest = std::ranges::max(quotes, {}, &Quote::time).time;
+      mark = {.key = count(Version{std::chrono::floor<std::chrono::seconds>(newest)})};
+    }
     if (complete) complete(record);
     payload = record.SerializeAsString();
   }
