@@ -125,6 +125,7 @@ struct Options {
 struct OpenLog {
   OpenLog(SystemEnv& env, const Cluster& cluster) try
       : site(cluster.site), archive(env, cluster, "export"), summary(read_summary(env, archive)) {
+    archive.keep_to(summary);
   } catch (const Error& error) {
     if (cluster.site.empty()) throw;
     throw Error("site {}: {}; --site exports any other site alone", cluster.site, error.what());

@@ -12,6 +12,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/error.hpp"
 #include "cli/commands.hpp"
 #include "cluster/cluster_file.hpp"
 #include "cluster/credentials.hpp"
@@ -143,6 +144,16 @@ void run(const Options& options) {
   env.run();
 }
 
+void keep_running(const Options& options) {
+  while (true) {
+    try {
+      return run(options);
+    } catch (const StartAgain& reason) {
+      spdlog::warn("{}", reason.what());
+    }
+  }
+}
+
 }  // namespace
 
 void add_node(CLI::App& app) {
@@ -157,7 +168,7 @@ void add_node(CLI::App& app) {
       ->envname("COMOVE_BUSY_MB_S")
       ->check(CLI::NonNegativeNumber)
       ->capture_default_str();
-  command.callback([options] { run(*options); });
+  command.callback([options] { keep_running(*options); });
 }
 
 }  // namespace comove::cli

@@ -45,6 +45,24 @@ struct Archive::Request : std::enable_shared_from_this<Request> {
   wire::Page best;
   /// Whether a gateway has declined this page because retention has dropped its start.
   bool is_overtaken = false;
+  /// Whether steps must have their slots named after a gap, and the last that was given.
+  bool names_slots = false;
+  std::optional<std::int64_t> last_step;
+
+  /// Ends the page before a step whose slots may have changed hands in steps that are gone. Returns
+  /// whether there is one.
+  bool cut_at_gap(wire::Page& page) {
+    if (!names_slots) return false;
+    if (query.all_symbols()) last_step.reset();
+    auto& steps = *page.mutable_steps();
+    for (auto step = steps.begin(); step != steps.end(); last_step = step++->version()) {
+      if (step->previous() == last_step.value_or(step->previous())) continue;
+      page.set_next(step->version());
+      steps.erase(step, steps.end());
+      return true;
+    }
+    return false;
+  }
 
   void give(auto& items, const auto& each) {
     for (auto& item : items) {
@@ -74,6 +92,7 @@ Dialer::Handlers Archive::handlers_for(std::size_t gateway) {
 
 Handle Archive::summary(Each<wire::Summary> each, Done done) {
   const auto unpack = [each = std::move(each)](wire::Page& page, Request&) {
+    *page.mutable_summary()->mutable_place() = page.place();
     each(*page.mutable_summary());
   };
   return start(make_query(wire::Query::SUMMARY, {}, {}, {}), unpack, std::move(done));
@@ -137,6 +156,7 @@ Handle Archive::records(const wire::Summary& summary, Each<wire::Record> each, D
   query.set_kind(wire::Query::RECORDS);
   query.set_to(summary.last_position());
   query.set_all_symbols(with_symbols);
+  *query.mutable_seen() = summary.place();
   const auto unpack = [each = std::move(each), on_start = std::move(on_start), is_first = true,
                        ended_in_loss = false](wire::Page& page, Request& request) mutable {
     const bool is_after_loss = std::exchange(ended_in_loss, page.ends_in_loss());
@@ -159,6 +179,8 @@ Handle Archive::records(const wire::Summary& summary, Each<wire::Record> each, D
 Handle Archive::start(wire::Query query, std::function<void(wire::Page&, Request&)> unpack,
                       Done done, Done on_overtaken) {
   const auto request = std::make_shared<Request>();
+  if (kept_to_.index() > query.seen().index()) *query.mutable_seen() = kept_to_;
+  request->names_slots = query.kind() == wire::Query::STEPS && query.all_symbols();
   request->query = std::move(query);
   request->unpack = std::move(unpack);
   request->done = std::move(done);
@@ -218,6 +240,7 @@ void Archive::receive(std::size_t gateway, wire::Page& page) {
   const std::shared_ptr<Request> request =
       found == requests_.end() ? nullptr : found->second.lock();
   if (!request || request->over) return;
+  if (page.is_lost()) return finish(*request, Error("{}", page.error()));
   if (!page.error().empty()) {
     last_failure_ = page.error();
     if (page.starts_late_at() != 0) request->is_overtaken = true;
@@ -235,14 +258,18 @@ void Archive::receive(std::size_t gateway, wire::Page& page) {
 void Archive::take(Request& request, wire::Page page) {
   const auto keep_alive = request.shared_from_this();
   requests_.erase(page.id());
+  const bool has_gap = request.cut_at_gap(page);
   const bool has_item = !page.steps().empty() || !page.results().empty();
   const bool is_last =
-      page.next() <= request.query.from() || (request.query.only_first() && has_item);
+      !has_gap && (page.next() <= request.query.from() || (request.query.only_first() && has_item));
   if (!is_last) {
     // The gateway reads the next page while this one is worked through.
     request.query.set_from(page.next());
     request.query.set_after_loss(page.ends_in_loss());
-    if (!page.steps().empty()) request.query.set_all_symbols(false);
+    if (has_gap || !page.steps().empty()) request.query.set_all_symbols(has_gap);
+    if (page.place().index() > request.query.seen().index()) {
+      *request.query.mutable_seen() = page.place();
+    }
     ask_for_page(request);
   }
   try {

@@ -24,6 +24,8 @@ namespace comove {
 /// handle cancels it, also from inside a handler. A handler that throws Error ends the query with
 /// that error. Ranges are inclusive, and leave out only what no gateway within reach has kept. Drop
 /// the handles before the archive.
+///
+/// A query never joins two histories: it fails if the log loses its end meanwhile, as by a restore.
 class Archive {
  public:
   using Done = std::function<void(const std::optional<Error>& error)>;
@@ -40,8 +42,12 @@ class Archive {
   /// The settings, the newest version, the extent of the log and its table of symbols.
   [[nodiscard]] Handle summary(Each<wire::Summary> each, Done done);
 
+  /// Later queries fail if the log no longer has all that it had at `summary`.
+  void keep_to(const wire::Summary& summary) { kept_to_ = summary.place(); }
+
   /// With `all_symbols`, the first step lists the holder of every slot in new_symbols, so that a
-  /// window can start from it. A version's windows need the steps from its reaches_from on.
+  /// window can start from it. So does any that follows steps which the log no longer has. A
+  /// version's windows need the steps from its reaches_from on.
   [[nodiscard]] Handle steps(Version from, Version to, Each<wire::Step> each, Done done,
                              bool all_symbols = true);
 
@@ -102,6 +108,7 @@ class Archive {
   Results results_;
   GatewayDialers gateways_;
   std::size_t preferred_;
+  wire::LogPlace kept_to_;
   std::uint64_t next_id_ = 1;
   std::map<std::uint64_t, std::weak_ptr<Request>> requests_;
   std::string last_failure_ = "no gateway has answered";

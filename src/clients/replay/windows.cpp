@@ -108,7 +108,9 @@ class LogReader {
   explicit LogReader(const Cluster& cluster)
       : env_(cluster.credentials),
         archive_(env_, cluster, "replay"),
-        summary_(read_summary(env_, archive_)) {}
+        summary_(read_summary(env_, archive_)) {
+    archive_.keep_to(summary_);
+  }
 
   /// Recomputes the steps from the quotes. If retention has dropped the oldest of those, or
   /// overtakes the replay, it goes on from the seals.
@@ -117,6 +119,7 @@ class LogReader {
     std::optional<std::string> dropped;
     Version reached;
     bool is_overtaken = false;
+    bool is_wanted = true;
     const auto on_start = [&](const Archive::RecordsStart& start) {
       if (start.is_whole) return;
       dropped = start.describe_dropped();
@@ -126,7 +129,8 @@ class LogReader {
       if (dropped) return false;
       std::optional<wire::Step> step = recompute(stepper, record);
       if (step) reached = to_version(step->version());
-      return !step || selector.take(*step);
+      is_wanted = !step || selector.take(*step);
+      return is_wanted;
     };
     await_query(env_, [&](const Archive::Done& done) {
       const auto on_overtaken = [&, done](const std::optional<Error>& /*error*/) {
@@ -137,6 +141,9 @@ class LogReader {
                               on_overtaken);
     });
     if (is_overtaken) return read_rest(reached, selector);
+    if (!dropped && is_wanted && reached < to_version(summary_.head().version())) {
+      throw Error("the log has lost its entries after version {}", count(reached));
+    }
     if (!dropped) return;
     spdlog::warn("{}, so this replay starts from the returns in the log's seals", *dropped);
     read_stored(selection, selector);

@@ -18,6 +18,12 @@ class Error : public std::runtime_error {
       : std::runtime_error(fmt::format(format, std::forward<Args>(args)...)) {}
 };
 
+/// Thrown from a timer, it ends the node's role, which is then started again.
+class StartAgain : public Error {
+ public:
+  using Error::Error;
+};
+
 [[noreturn]] void broken_invariant(std::string_view what, std::source_location where);
 
 /// Aborts, in every build, if the program itself is wrong. Never for input: throw Error for that.

@@ -57,12 +57,24 @@ void GatewayDialers::check(std::size_t rank, const wire::LogTag& log) {
                       wire::format_identity(log.identity()), size());
   } else {
     identity_ = log.identity();
-    return gateway.objection.clear();
+    gateway.objection.clear();
+    return enter_era(log);
   }
   why = fmt::format("{}the gateway at {} {}", wire::kAnotherLog,
                     to_string(gateway.dialer->address()), why);
   if (std::exchange(gateway.objection, why) != why) spdlog::warn("{}", why);
   gateway.dialer->redial(fmt::format("{}{}", kRefusedPrefix, why));
+}
+
+void GatewayDialers::enter_era(const wire::LogTag& log) {
+  if (log.identity() != identity_ || log.era() <= era_) return;
+  if (std::exchange(era_, log.era()) == 0) return;
+  for (std::size_t rank = 0; rank < size(); ++rank) {
+    gateways_[rank].generation.reset();
+    if (!log.has_roster() && rank < listed_.size())
+      gateways_[rank].dialer->move_to({listed_[rank]});
+  }
+  if (log.has_roster()) follow(log.roster());
 }
 
 void GatewayDialers::follow(const wire::Roster& roster) {
@@ -83,10 +95,9 @@ void GatewayDialers::review_scout() {
   if (std::ranges::any_of(gateways_, [](const Gateway& each) { return each.dialer->is_open(); })) {
     scout_.reset();
   } else if (!scout_) {
-    wire::Hello hello = hello_;
-    hello.set_purpose(wire::Hello::CLOCK);  // It brings nothing but keepalives.
-    const Dialer::Handlers handlers{.on_roster = [this](const auto& roster) { follow(roster); }};
-    scout_ = std::make_unique<Dialer>(env_, listed_, hello, handlers);
+    const Dialer::Handlers handlers{.on_roster = [this](const auto& roster) { follow(roster); },
+                                    .on_log = [this](const auto& log) { enter_era(log); }};
+    scout_ = std::make_unique<Dialer>(env_, listed_, hello_, handlers);
   }
 }
 

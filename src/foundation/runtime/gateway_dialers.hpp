@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "runtime/dialer.hpp"
+#include "wire/era.hpp"
 #include "wire/log_identity.hpp"
 
 namespace comove {
@@ -18,7 +19,8 @@ namespace comove {
 /// address, and an added gateway gets the next rank. Do not destroy it from a handler.
 ///
 /// It may be sent to gateways that are all gone, as when a backup is restored on other machines. So
-/// while it reaches none of them, it also asks for news at the cluster file's addresses.
+/// while it reaches none of them, it also asks for news at the cluster file's addresses. A restore
+/// also undoes changes, so the word of a gateway in a later wire::Era replaces all that was heard.
 ///
 /// It keeps to the first log that a gateway speaks for. The link to a gateway of another closes
 /// before it brings anything, for a reason that is_about_another_log().
@@ -53,6 +55,7 @@ class GatewayDialers {
 
   void add(const Address& address);
   void check(std::size_t rank, const wire::LogTag& log);
+  void enter_era(const wire::LogTag& log);
   void follow(const wire::Roster& roster);
   void review_scout();
 
@@ -61,6 +64,7 @@ class GatewayDialers {
   wire::Hello hello_;
   MakeHandlers make_handlers_;
   wire::LogIdentity identity_ = 0;
+  wire::Era era_ = 0;
   std::vector<Gateway> gateways_;
   std::unique_ptr<Dialer> scout_;
   Handle scout_review_;

@@ -16,4 +16,10 @@ inline constexpr int kElectionBits = 16;
 constexpr Era era_of(std::uint64_t term) { return (term >> kElectionBits) + 1; }
 constexpr std::uint64_t first_term_of(Era era) { return (era - 1) << kElectionBits; }
 
+/// Whether the leader of `term` has been deposed, for one who knows of a leader of `known`. Across
+/// eras that cannot be told: the later one may have been abandoned.
+constexpr bool is_deposed(std::uint64_t term, std::uint64_t known) {
+  return term < known && era_of(term) == era_of(known);
+}
+
 }  // namespace comove::wire

@@ -13,6 +13,7 @@
 #include "log/repair.hpp"
 #include "log/retainer.hpp"
 #include "log/scrubber.hpp"
+#include "log/storage/abandoned.hpp"
 
 namespace comove::log {
 namespace {
@@ -77,6 +78,8 @@ class Log final : public ReplicatedLog {
       checkpoint.set_term(store_.position(index).term);
     }
     checkpoint.set_state(std::move(state));
+    Eras& eras = *checkpoint.mutable_eras() = store_.eras();
+    note_era(eras, index + 1, era_at(eras, index));
     keep_marks(checkpoint, std::move(keep_from), *store_.checkpoints().latest());
     store_.checkpoints().save(std::move(checkpoint));
   }
@@ -118,6 +121,21 @@ class Log final : public ReplicatedLog {
 
   wire::LogIdentity identity() const override {
     return member_.is_gated() ? 0 : store_.members().lineage().identity();
+  }
+
+  wire::LogPlace place() const override {
+    wire::LogPlace place;
+    place.set_index(applier_.applied());
+    place.set_era(era_at(store_.eras(), place.index()));
+    return place;
+  }
+
+  Fate fate_of(const wire::LogPlace& place) const override {
+    if (place.era() == 0) return Fate::kKept;
+    const wire::Era ours = era_at(store_.eras(), std::min(place.index(), store_.settled()));
+    if (ours == 0 || ours == place.era()) return Fate::kKept;
+    const bool may_come = place.index() > store_.settled() && ours < place.era() && !told_reign_;
+    return may_come ? Fate::kUnknown : Fate::kLost;
   }
 
   void found() override {
@@ -217,7 +235,10 @@ class Log final : public ReplicatedLog {
 
   void receive(std::size_t peer, wire::LogMessage& message) {
     wake();
+    if (member_.is_abandoned()) return;
     if (message.poll().check_files()) scrubber_.hurry();
+    // Until then it takes no part in repairs, which could mix two histories.
+    if (!member_.is_vetted()) return member_.receive(peer, message);
     if (message.has_fetch()) {
       repairer_.receive(peer, message.fetch());
     } else if (message.has_fetched()) {
@@ -264,6 +285,12 @@ class Log final : public ReplicatedLog {
 
   void turn() {
     turn_.reset();
+    if (member_.is_abandoned()) {
+      mark_abandoned(env_.disk());
+      throw StartAgain(
+          "log: this folder holds a history that was abandoned when the log was restored; its "
+          "files are set aside, and the log is copied afresh");
+    }
     store_.flush();
     retainer_.poll();
     member_.pump();

@@ -19,8 +19,8 @@ using Index = std::uint64_t;
 
 using SharedRoster = std::shared_ptr<const wire::Roster>;
 
-inline constexpr std::size_t kMaxPayloadBytes = 16 << 20;
-inline constexpr std::size_t kMaxCheckpointBytes = 128 << 20;
+inline constexpr std::size_t kMaxPayloadBytes = 32 << 20;
+inline constexpr std::size_t kMaxCheckpointBytes = 768 << 20;
 
 /// Lets an entry be found again. Within a stream, keys must increase with the index.
 struct Mark {
@@ -173,6 +173,9 @@ class Listener {
 
 /// A log of opaque entries that a majority of the replicas has synced to disk before any of them
 /// applies it. No call blocks, except that open() reads the disk.
+///
+/// If the disk turns out to hold a history that the log has abandoned, a timer throws StartAgain.
+/// The next open() sets the files aside, and the replica is refilled.
 class ReplicatedLog {
  public:
   using ReadCallback = std::function<void(ReadResult)>;
@@ -229,6 +232,14 @@ class ReplicatedLog {
   /// 0 until this replica has passed the rejoin gate. It is on disk by then and never changes, so
   /// a leader always has it.
   virtual wire::LogIdentity identity() const = 0;
+
+  /// The last entry that was applied. Only past the gate, as is fate_of().
+  virtual wire::LogPlace place() const = 0;
+
+  /// What has become of a place() that some replica once gave. One that is ahead of this replica is
+  /// kept unless there is a sign that it is not.
+  enum class Fate { kKept, kLost, kUnknown };
+  virtual Fate fate_of(const wire::LogPlace& place) const = 0;
 
   /// Starts a new log if Status::awaits_founding. Only a person's word is ground for this, since a
   /// new disk looks like one that was wiped.

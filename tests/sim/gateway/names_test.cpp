@@ -165,6 +165,25 @@ TEST_F(LostEntries, DoNotMisnameANumberThatChangedHandsAmongThem) {
   EXPECT_GE(named.symbol_of_bid.size(), 28U * 24);
 }
 
+TEST_F(LostEntries, DoNotMisnameASlotThatChangedHandsAmongThem) {
+  quote_for(60);
+  lose(15);
+  quote_for(10);
+  const auto steps_from = [&](Version from) {
+    return rig
+        .query<wire::Step>([from](Archive& archive, auto each, auto done) {
+          return archive.steps(from, Version::max(), each, done);
+        })
+        .value();
+  };
+  const std::vector<wire::Step> steps = steps_from({});
+  const auto gap = std::ranges::adjacent_find(
+      steps, [](const auto& a, const auto& b) { return b.previous() != a.version(); });
+  ASSERT_NE(gap, steps.end());
+  const wire::Step named = steps_from(to_version(gap[1].version())).front();
+  EXPECT_TRUE(std::ranges::equal(gap[1].new_symbols(), named.new_symbols()));
+}
+
 TEST_F(LostEntries, AreRefusedIfTheSealsThatWouldNameLaterQuotesAreLostToo) {
   lose(15);
   quote_for(10);

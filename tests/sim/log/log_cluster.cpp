@@ -70,17 +70,25 @@ class LogCluster::Process final : public Role, public Listener {
 
   void on_restore(Index index, std::string_view checkpoint) override {
     std::istringstream(std::string(checkpoint)) >> digest_ >> count_;
-    const auto known = cluster_.truth_.find(index);
-    if (leading_ || known == cluster_.truth_.end() || known->second.digest != digest_) {
+    index_ = index;
+    if (!is_excused() && (leading_ || !is_true())) {
       cluster_.fail(fmt::format("r{} restored a wrong checkpoint at {}", rank_, index));
     }
-    index_ = index;
   }
+
+  bool is_true() const {
+    const auto known = cluster_.truth_.find(index_);
+    return known != cluster_.truth_.end() && known->second.digest == digest_;
+  }
+
+  /// Nothing is answered from a replica whose gate is shut.
+  bool is_excused() const { return cluster_.nodes_[rank_].is_suspect && log_->status().gated; }
 
   void on_apply(Index index, std::string_view payload) override {
     digest_ = mix(digest_ ^ std::hash<std::string_view>{}(payload));
     index_ = index;
-    cluster_.applied(rank_, index, {std::string(payload), digest_, count_++});
+    const std::int64_t number = count_++;
+    if (!is_excused()) cluster_.applied(rank_, index, {std::string(payload), digest_, number});
   }
 
   void on_leadership(bool leading) override {
@@ -90,6 +98,9 @@ class LogCluster::Process final : public Role, public Listener {
 
   void work() {
     Node& node = cluster_.nodes_[rank_];
+    if (!is_excused() && std::exchange(node.is_suspect, false) && index_ != 0 && !is_true()) {
+      cluster_.fail(fmt::format("r{} has rejoined with an abandoned history", rank_));
+    }
     if (node.damaged && !log_->status().gated && log_->status().seated) {
       node.damaged = false;
       if (!cluster_.truth_.empty()) cluster_.audit(cluster_.truth_.rbegin()->first);
@@ -279,9 +290,9 @@ void LogCluster::read_some(std::size_t rank) {
   const std::size_t max_bytes = random.below(30'000);
   const auto check = [this, rank, marked, first = from->first, before = status(rank),
                       last = to->first](const auto& result) {
-    // Retention may have moved during the read, so an answer may start anywhere up to its limit.
-    const Index retained =
-        marked ? std::max(before.first_marked, status(rank).first_marked) : status(rank).first;
+    // The log's start may have moved either way meanwhile, so an answer may start up to the later.
+    const Index retained = marked ? std::max(before.first_marked, status(rank).first_marked)
+                                  : std::max(before.first, status(rank).first);
     Index start = std::max(first, retained);
     if (!result.records.empty()) start = std::clamp(result.records.front().index, first, start);
     if (result.error.empty()) check_read(result, start, last, marked);
@@ -300,7 +311,8 @@ bool LogCluster::reads_everything(std::size_t rank) {
     return false;
   }
   const Index first = result->records.empty() ? kEnd : result->records.front().index;
-  check_read(*result, std::min(first, status(rank).first), before.applied, false);
+  check_read(*result, std::min(first, std::max(before.first, status(rank).first)), before.applied,
+             false);
   return !result->more;
 }
 
@@ -337,6 +349,29 @@ void LogCluster::replace_disk(std::size_t rank, const sim::DiskImage& image) {
   machine(rank).lose_power();
   disk(rank).restore(image);
   nodes_[rank].damaged = true;
+}
+
+LogCluster::Backup LogCluster::back_up(std::size_t rank) {
+  Backup backup{disk(rank).durable_image()};
+  sim::Disk copy(world_.random());
+  copy.restore(backup.image);
+  wire::LogCheckpoint checkpoint;
+  Folder(copy, "test").load("checkpoint", checkpoint);
+  backup.truth = {truth_.begin(), truth_.upper_bound(checkpoint.index())};
+  return backup;
+}
+
+void LogCluster::restore(const Backup& backup, std::size_t rank) {
+  for (std::size_t each = 0; each < size(); ++each) {
+    replace_disk(each, each == rank ? backup.image : sim::DiskImage{});
+  }
+  truth_ = backup.truth;
+  for (std::size_t each = 0; each < size(); ++each) machine(each).reboot();
+}
+
+void LogCluster::put_back(const Backup& backup, std::size_t rank) {
+  replace_disk(rank, backup.image);
+  nodes_[rank].is_suspect = true;
 }
 
 void LogCluster::store_roster(std::size_t rank, const wire::Roster* roster) {

@@ -16,6 +16,7 @@ namespace comove::log {
 /// - an entry that is lost, changed, skipped or applied twice, or a checkpoint that is wrong;
 /// - two leaders in one term;
 /// - an entry that is applied, or a gate that opens, without a majority of disks holding the entry;
+/// - a gate that opens on a history that a restore has abandoned;
 /// - a read that gives a wrong or incomplete answer;
 /// - a change of membership that moves more than one vote, or follows one that is not committed.
 ///
@@ -84,6 +85,13 @@ class LogCluster {
 
   /// Cuts the power and replaces the disk. The replica counts as damaged until its gate opens.
   void replace_disk(std::size_t rank, const sim::DiskImage& image);
+  struct Backup;
+  /// A copy of the disk as it is now.
+  Backup back_up(std::size_t rank);
+  /// Stops all, empties their disks but for the backup on that of `rank`, and starts them.
+  void restore(const Backup& backup, std::size_t rank);
+  /// As replace_disk(), with a backup that may be of an abandoned history.
+  void put_back(const Backup& backup, std::size_t rank);
   /// Rewrites the roster in the vote file of a machine that is down. Null leaves it none.
   void store_roster(std::size_t rank, const wire::Roster* roster);
   bool is_damaged(std::size_t rank) const { return nodes_[rank].damaged; }
@@ -108,6 +116,8 @@ class LogCluster {
   struct Node {
     Process* process = nullptr;
     bool damaged = false;
+    /// Until its gate opens, what it applies may be of an abandoned history.
+    bool is_suspect = false;
     std::size_t seat = 0;
     std::vector<Replica> file;
   };
@@ -140,6 +150,12 @@ class LogCluster {
   std::uint64_t serial_ = 0;
   std::string violation_;
   sim::World world_;
+};
+
+struct LogCluster::Backup {
+  sim::DiskImage image;
+  /// The entries that its checkpoint covers. The log commits any others anew.
+  std::map<Index, Committed> truth;
 };
 
 }  // namespace comove::log

@@ -114,6 +114,9 @@ void Machine::run_guarded(const std::function<void()>& action) {
     action();
   } catch (const PowerCut&) {
     lose_power();
+  } catch (const StartAgain&) {
+    kill();
+    reboot();
   } catch (const Error& error) {
     last_error_ = error.what();
     kill();

@@ -19,7 +19,11 @@ wire::Era draw_era(wire::Era after, UnixNanos clock, std::uint64_t lot) {
 
 }  // namespace
 
-Gate::Gate(const wire::Roster& roster) { follow(roster); }
+bool Gate::is_everyone(const auto& has) const {
+  return std::cmp_equal(std::ranges::count_if(peers_, has) + 1, peers_.size());
+}
+
+Gate::Gate(const wire::Roster& roster, bool is_blank) : is_blank_(is_blank) { follow(roster); }
 
 void Gate::follow(const wire::Roster& roster) {
   peers_.assign(roster.seats_size(), {});
@@ -37,19 +41,34 @@ bool Gate::hear(std::size_t peer, const wire::LogAnswer& answer, std::uint64_t n
   if (voters_[peer] && !answer.gated() && !from.ungated_term) from.ungated_term = answer.term();
   if (answer.leader() && is_current(answer.term())) lower_floor(stored);
 
-  const auto is_everyone = [this](auto has) {
-    return std::cmp_equal(std::ranges::count_if(peers_, has) + 1, peers_.size());
-  };
   if (!second_round_) {
     if (is_everyone([](const Peer& p) { return p.heard; })) second_round_ = next_round;
     return second_round_.has_value();
   }
-  // Nobody could be elected if the floor were set by a peer that cannot stand.
-  if (answer.round() >= *second_round_) from.second = answer.voteless() ? kOrigin : stored;
+  if (answer.round() >= *second_round_) {
+    from.second = stored;
+    from.is_voteless = answer.voteless();
+  }
   if (is_everyone([](const Peer& p) { return p.second.has_value(); })) {
-    lower_floor(*std::ranges::max(peers_, {}, &Peer::second).second);
+    // Nobody could be elected if the floor were set by a peer that cannot stand. But if only such
+    // a peer has a log, it takes its vote back.
+    lower_floor(furthest(is_blank_ && are_voters_blank()));
   }
   return false;
+}
+
+Position Gate::furthest(bool counts_voteless) const {
+  Position position = kOrigin;
+  for (const Peer& peer : peers_) {
+    if (counts_voteless || !peer.is_voteless)
+      position = std::max(position, peer.second.value_or(kOrigin));
+  }
+  return position;
+}
+
+bool Gate::are_voters_blank() const {
+  return is_everyone([](const Peer& p) { return p.second.has_value(); }) &&
+         furthest(false) == kOrigin;
 }
 
 Term Gate::first_term(Term stored, UnixNanos clock, std::uint64_t lot) const {

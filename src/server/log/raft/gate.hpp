@@ -26,7 +26,8 @@ namespace comove::log {
 /// voters. "Every peer" includes one without a vote, since it may have been given one meanwhile.
 class Gate {
  public:
-  explicit Gate(const wire::Roster& roster);
+  /// `is_blank` says that this replica's disk has no entry.
+  explicit Gate(const wire::Roster& roster, bool is_blank = false);
 
   /// Starts the count of answers again, for a newer roster. What has been concluded stays.
   void follow(const wire::Roster& roster);
@@ -44,6 +45,9 @@ class Gate {
   /// its disk does not leave us waiting for an entry that nobody has.
   const std::optional<Position>& floor() const { return floor_; }
 
+  /// Whether every peer has answered twice, and none that votes has any entry.
+  bool are_voters_blank() const;
+
   /// The highest term heard of.
   Term term() const { return term_; }
 
@@ -60,13 +64,17 @@ class Gate {
     /// From its first answer as an ungated replica.
     std::optional<Term> ungated_term;
     std::optional<Position> second;
+    bool is_voteless = false;
   };
 
+  bool is_everyone(const auto& has) const;
+  Position furthest(bool counts_voteless) const;
   bool is_current(Term leader_term) const;
   void lower_floor(Position floor);
 
   std::vector<Peer> peers_;
   Voters voters_;
+  bool is_blank_;
   Term term_ = 0;
   std::optional<std::uint64_t> second_round_;
   std::optional<Position> floor_;

@@ -39,7 +39,7 @@ Member::Member(Env& env, const Config& config, Store& store, Reader& reader, Pee
       health_(env, config, members_),
       brake_(env, health_),
       founding_(store, boot_),
-      gate_(members_.roster()),
+      gate_(members_.roster(), store.last() == kOrigin),
       timer_(env, config, members_),
       cadence_(env, config),
       ballot_(followed_voters_.count()),
@@ -68,6 +68,7 @@ void Member::dialled(std::size_t peer) {
 void Member::accepted(std::size_t peer) {
   founding_.forget(peer);
   gate_.forget(peer);
+  vetting_.forget(peer);
   ballot_.forget(peer);
 }
 
@@ -190,6 +191,7 @@ void Member::answer(std::size_t peer, const wire::LogPoll& poll) {
   answer.set_roster_serial(store_.stored_vote().roster_serial());
   answer.set_voteless(!members_.votes(config_.rank));
   founding_.describe(answer);
+  if (poll.gated()) vetting_.describe(answer);
   answer.set_fit(is_fit());
   answer.set_sent_ns(poll.sent_ns());
   answer.set_round_trip_ns(health_.round_trip().count());
@@ -205,7 +207,9 @@ void Member::hear(std::size_t peer, const wire::LogAnswer& answer) {
   health_.hear(peer, answer);
   if (members_.stage() != Membership::Stage::kFounded) return founding_.hear(peer, answer);
   if (is_gated()) {
-    return gate_.hear(peer, answer, next_round_) ? poll() : void();
+    vetting_.hear(peer, answer);
+    if (is_abandoned()) return;
+    return gate_.hear(peer, answer, next_round_) ? poll() : take_vote_back();
   }
   wire::LogVote vote;
   vote.set_term(core_->term());
@@ -213,6 +217,17 @@ void Member::hear(std::size_t peer, const wire::LogAnswer& answer) {
   for (const std::size_t voter : ballot_.hear(vote.term(), peer, answer.round())) {
     core_->receive(voter, vote);
   }
+}
+
+/// A backup may be from the middle of a change, in which its gateway had no vote. If every voter is
+/// empty, the log has been restored from it, and only it can lead.
+void Member::take_vote_back() {
+  if (members_.votes(config_.rank) || store_.last() == kOrigin || !gate_.are_voters_blank()) return;
+  spdlog::warn("log: only this gateway has the log, so it takes a vote");
+  wire::Roster roster = members_.roster();
+  roster.set_serial(roster.serial() + 1);
+  roster.mutable_seats(static_cast<int>(config_.rank))->set_votes(true);
+  members_.learn(roster);
 }
 
 void Member::pass_gate() {
@@ -260,6 +275,8 @@ void Member::take_part(std::size_t peer, wire::LogMessage& message) {
 }
 
 void Member::follow(std::size_t peer, wire::LogAppend& append) {
+  vetting_.hear(append);
+  if (is_abandoned()) return;
   core_->receive(peer, append);
   if (append.term() == core_->term()) {
     timer_.heard(peer, append.term(), Duration(append.patience_ns()));

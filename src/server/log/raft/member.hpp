@@ -18,6 +18,7 @@
 #include "log/raft/peer_health.hpp"
 #include "log/raft/shipper.hpp"
 #include "log/raft/usher.hpp"
+#include "log/raft/vetting.hpp"
 
 namespace comove::log {
 
@@ -94,6 +95,11 @@ class Member {
 
   bool is_gated() const { return standing_ != Standing::kAdmitted; }
 
+  /// Whether the disk is known to be of the log's history, and whether of an abandoned one. In the
+  /// second case the replica must stop at once.
+  bool is_vetted() const { return !is_gated() || known_committed_.has_value(); }
+  bool is_abandoned() const { return vetting_.is_abandoned(); }
+
   /// Whether the gate is open and the disk also has the checkpoint that its log needs. A replica
   /// that lacks only that can stand: its log may be the one from which a peer makes the checkpoint.
   bool has_rejoined() const { return has_rejoined_; }
@@ -149,6 +155,7 @@ class Member {
   void answer(std::size_t peer, const wire::LogPoll& poll);
   void hear(std::size_t peer, const wire::LogAnswer& answer);
   void pass_gate();
+  void take_vote_back();
 
   void take_part(std::size_t peer, wire::LogMessage& message);
   void follow(std::size_t peer, wire::LogAppend& append);
@@ -186,6 +193,7 @@ class Member {
   PeerHealth health_;
   HandoverBrake brake_;
   Founding founding_;
+  Vetting vetting_{store_};
   Gate gate_;
   Standing standing_ = Standing::kAsking;
   bool has_rejoined_ = false;

@@ -113,6 +113,11 @@ void Shipper::send(const Entries& entries) {
   append.set_attempt(attempt_);
   append.set_patience_ns(cadence_.patience().count());
   append.set_from_base(sent_ == base());
+  if (acknowledged_ == 0 && peers_.is_open(peer_)) {
+    *append.mutable_eras() = store_.eras();
+    note_era(*append.mutable_eras(), std::max(store_.last().index, store_.settled()) + 1,
+             wire::era_of(term_));
+  }
   std::size_t bytes = 0;
   for (const Entry& entry : entries) {
     *append.add_entries() = *entry;

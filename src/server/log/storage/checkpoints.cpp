@@ -42,7 +42,7 @@ Checkpoints::Checkpoints(Env& env, const Folder& folder, std::string name)
     checkpoint.Clear();
   }
   stored_ = checkpoint.index();
-  latest_ = std::make_shared<const wire::LogCheckpoint>(std::move(checkpoint));
+  due_ = latest_ = std::make_shared<const wire::LogCheckpoint>(std::move(checkpoint));
 }
 
 void Checkpoints::save(wire::LogCheckpoint checkpoint) {
@@ -52,8 +52,30 @@ void Checkpoints::save(wire::LogCheckpoint checkpoint) {
 void Checkpoints::save(std::shared_ptr<const wire::LogCheckpoint> checkpoint) {
   if (checkpoint->index() > latest_->index()) {
     latest_ = std::move(checkpoint);
-    write();
+    advance();
   }
+}
+
+void Checkpoints::cover(Index index) {
+  covered_ = index;
+  advance();
+}
+
+void Checkpoints::require(Index index) {
+  required_ = std::max(required_, index);
+  advance();
+}
+
+void Checkpoints::advance() {
+  const Index before = due_->index();
+  if (latest_->index() <= covered_ || (before < required_ && required_ <= latest_->index())) {
+    due_ = latest_;
+  } else if (waiting_ && waiting_->index() <= covered_) {
+    due_ = waiting_;
+  }
+  if (!waiting_ || waiting_->index() <= due_->index())
+    waiting_ = due_ == latest_ ? nullptr : latest_;
+  if (due_->index() != before) write();
 }
 
 void Checkpoints::scrub() {
@@ -77,13 +99,13 @@ void Checkpoints::scrub() {
 }
 
 void Checkpoints::write() {
-  if (busy_ || stored_ == latest_->index()) {
+  if (busy_ || stored_ == due_->index()) {
     return;
   }
   busy_ = true;
   attempt(
-      *lane_, [this, checkpoint = latest_] { folder_.save(name_, *checkpoint); },
-      [this, index = latest_->index()](const std::string& error) {
+      *lane_, [this, checkpoint = due_] { folder_.save(name_, *checkpoint); },
+      [this, index = due_->index()](const std::string& error) {
         busy_ = false;
         if (error.empty()) {
           stored_ = index;

@@ -27,11 +27,18 @@ class Checkpoints {
   /// With no checkpoint, its index is 0.
   const std::shared_ptr<const wire::LogCheckpoint>& latest() const { return latest_; }
 
+  /// The newest that the disk has, or is about to have.
+  const std::shared_ptr<const wire::LogCheckpoint>& due() const { return due_; }
+
+  /// The log on this disk reaches `index`. A later checkpoint is stored only if it is required, as
+  /// a copy of the folder would otherwise claim entries that it lacks.
+  void cover(Index index);
+
   /// The index of the checkpoint on disk.
   Index stored() const { return stored_; }
 
   /// Notes that this replica cannot go on without a checkpoint at `index` or later.
-  void require(Index index) { required_ = std::max(required_, index); }
+  void require(Index index);
   Index required() const { return required_; }
 
   /// Ignored unless it is newer than latest().
@@ -45,12 +52,17 @@ class Checkpoints {
   void scrub();
 
  private:
+  void advance();
   void write();
 
   Env& env_;
   const Folder& folder_;
   std::string name_;
   std::shared_ptr<const wire::LogCheckpoint> latest_;
+  std::shared_ptr<const wire::LogCheckpoint> due_;
+  /// The oldest that the log does not reach, since a slow disk might never reach the latest.
+  std::shared_ptr<const wire::LogCheckpoint> waiting_;
+  Index covered_ = 0;
   Index stored_ = 0;
   Index required_ = 0;
   bool busy_ = false;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "log/storage/abandoned.hpp"
 
 namespace comove::log {
 namespace {
@@ -90,7 +91,8 @@ struct Store::Batch {
 };
 
 Store::Store(Env& env, const Config& config, std::function<void()> on_flushed)
-    : Store(env, config, std::move(on_flushed), open_small_files_and_list_segments(env.disk())) {}
+    : Store(env, config, std::move(on_flushed),
+            open_small_files_and_list_segments(clear_if_abandoned(env.disk()))) {}
 
 Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
              const std::vector<SegmentName>& names)
@@ -143,6 +145,7 @@ void Store::recover_tail(std::vector<SegmentName> names) {
                                            checkpoint.index() >= next->after.index))) {
     archive_.note_missing(next->after);
   }
+  entry_eras_ = read_eras(folder_, archive_, checkpoint.index());
   cache_base_ = archive_.last();
   committed_ = cache_base_.index;
   const auto lone_checkpoint = is_alone ? std::optional(checkpoint.index()) : std::nullopt;
@@ -151,6 +154,8 @@ void Store::recover_tail(std::vector<SegmentName> names) {
   }
   tail_bytes_ = tail_.bytes();
   stored_ = last().index;
+  checkpoints_.cover(stored_);
+  spare_.cover(~Index{0});
   arrivals_.clear();
 }
 
@@ -183,6 +188,13 @@ Entries Store::slice(Index after, Index last) const {
   return {at(after), at(last)};
 }
 
+Eras Store::eras() const {
+  const wire::LogCheckpoint& checkpoint = *checkpoints_.latest();
+  if (checkpoint.index() == 0) return entry_eras_;
+  if (checkpoint.index() >= last().index) return eras_of(checkpoint);
+  return join(eras_of(checkpoint), checkpoint.index(), entry_eras_);
+}
+
 Position Store::position(Index index) const {
   if (index >= cache_base_.index) {
     return index == cache_base_.index ? cache_base_ : position_of(*entry(index));
@@ -205,6 +217,7 @@ void Store::put(Entry entry) {
     arrivals_.push_back({keep + 1, env_.now()});
   }
   members_.put(entry);
+  note_era(entry_eras_, *entry);
   cached_bytes_ += weight(*entry);
   cache_.push_back(std::move(entry));
 }
@@ -224,6 +237,8 @@ void Store::reset(Position base) {
       archive_.last(), slice(archive_.last().index, sure), slice(sure, end), clock_.stamp()});
   arrivals_.clear();
   members_.reset();
+  entry_eras_.Clear();
+  note_era(entry_eras_, base.index, wire::era_of(base.term));
   cache_.clear();
   cached_bytes_ = 0;
   cache_base_ = base;
@@ -284,7 +299,7 @@ void Store::tidy() {
   }
   if ((!config_.retention.keeps_all() || base() != kOrigin) && archive_.last() != kOrigin &&
       spare_.latest()->index() < archive_.last().index) {
-    spare_.save(checkpoints_.latest());
+    spare_.save(checkpoints_.due());
   }
   tail_bytes_ = tail_.bytes();
   for (int i = 0; i < kMaxEvictions && cached_bytes_ > config_.cache_bytes &&
@@ -344,6 +359,7 @@ void Store::finish(const Batch& batch, const std::string& error) {
     }
   }
   error_ = error;
+  checkpoints_.cover(stored().index);
   on_flushed_();
   flush();
 }

@@ -11,6 +11,7 @@
 #include "log/storage/age_clock.hpp"
 #include "log/storage/archive.hpp"
 #include "log/storage/checkpoints.hpp"
+#include "log/storage/eras.hpp"
 #include "log/storage/history.hpp"
 #include "log/storage/shelf.hpp"
 #include "log/storage/tail_files.hpp"
@@ -48,6 +49,12 @@ class Store {
   Position stored() const { return resetting_ ? kOrigin : position(stored_); }
   /// The log is known to be committed up to here. Never falls.
   Index committed() const { return committed_; }
+
+  /// The same, or as far as the checkpoint goes.
+  Index settled() const { return std::max(committed_, checkpoints_.latest()->index()); }
+
+  /// Those of the checkpoint, and of the entries after it.
+  Eras eras() const;
 
   /// Entries after this are in memory.
   Index cache_base() const { return cache_base_.index; }
@@ -152,6 +159,8 @@ class Store {
   TailFiles tail_;
   std::uint64_t tail_bytes_ = 0;
 
+  /// Of the entries, which need not agree with the checkpoint where that covers them.
+  Eras entry_eras_;
   Position cache_base_;
   std::deque<Entry> cache_;
   std::uint64_t cached_bytes_ = 0;

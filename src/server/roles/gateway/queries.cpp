@@ -390,11 +390,24 @@ Handle read_confirmed(const wire::Query& query, log::ReplicatedLog& log, const L
 }  // namespace
 
 Handle answer_query(const wire::Query& query, log::ReplicatedLog& log, const Ledger& committed,
-                    const Reply& reply) {
+                    const Reply& send) {
+  const Reply reply = [&log, send](wire::Page& page) {
+    if (page.error().empty()) *page.mutable_place() = log.place();
+    send(page);
+  };
   if (query.from() < 0 || query.to() < 0) throw Error("a query's range must not be negative");
   if (query.view().size() > 64) throw Error("a view's name has at most 64 characters");
   const log::Status status = log.status();
   if (status.gated || !committed.is_started()) return decline("the gateway is catching up", reply);
+  if (const auto fate = log.fate_of(query.seen()); fate != log::ReplicatedLog::Fate::kKept) {
+    wire::Page page;
+    page.set_is_lost(fate == log::ReplicatedLog::Fate::kLost);
+    page.set_error(
+        page.is_lost()
+            ? "the log has lost its end while it was being read, as by a restore; read it again"
+            : "the gateway is catching up");
+    return reply_now(page, reply);
+  }
   const std::int64_t known = known_until(query, status, committed);
   if (query.to() <= known) return read(query, log, committed, reply);
   if (status.leading) return read_confirmed(query, log, committed, reply);

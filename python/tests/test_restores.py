@@ -1,0 +1,112 @@
+"""A restore abandons a history. Its disks are set aside, and those who knew of it are told."""
+
+import shutil
+import subprocess
+import time
+
+import pytest
+
+from comove import Error, Feed
+from support import wait_for
+from support.nodes import NodeCluster
+
+GATEWAYS = "gateway-1", "gateway-2", "gateway-3"
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with NodeCluster(tmp_path, "window = 30\nmin_moves = 3") as running:
+        yield running
+
+
+def store(cluster, symbol, count=1):
+    with Feed(cluster.file, line=symbol.lower()) as feed:
+        feed.send_many([symbol] * count, range(1, count + 1))
+
+
+def symbols(cluster):
+    return [row[1] for row in cluster.stored()]
+
+
+def restart(cluster, name):
+    cluster.stop_nodes(name)
+    cluster.start_nodes(name)
+    cluster.wait_for_gateways()
+
+
+def back_up(cluster, copy):
+    """Of the leader, which has all that was acknowledged."""
+    name = wait_for(cluster.leader)
+    cluster.stop_nodes(name)
+    shutil.copytree(cluster.folder / name, cluster.folder / copy)
+    cluster.start_nodes(name)
+    cluster.wait_for_gateways()
+
+
+def put_back(cluster, copy, name, *emptied):
+    cluster.stop_nodes(name, *emptied)
+    for each in (name, *emptied):
+        shutil.rmtree(cluster.folder / each)
+    shutil.copytree(cluster.folder / copy, cluster.folder / name)
+    cluster.start_nodes(name, *emptied)
+    cluster.wait_for_gateways()
+
+
+def write(producer, text):
+    producer.stdin.write(text)
+    producer.stdin.flush()
+
+
+def test_a_backup_of_the_abandoned_history_is_set_aside_and_refilled(cluster):
+    store(cluster, "MON")
+    back_up(cluster, "first")
+    for _ in range(10):
+        store(cluster, "TUE")
+    stored_at = time.time()
+    checkpoints = [cluster.folder / name / "checkpoint" for name in GATEWAYS]
+    wait_for(lambda: all(c.exists() and c.stat().st_mtime > stored_at for c in checkpoints))
+    back_up(cluster, "second")
+    put_back(cluster, "first", *GATEWAYS)
+    store(cluster, "WED")
+    unlucky = next(name for name in GATEWAYS if name != cluster.leader())
+    put_back(cluster, "second", unlucky)
+    assert list((cluster.folder / unlucky).glob("aside-1-segment-*"))
+    for name in GATEWAYS:
+        restart(cluster, name)
+        assert symbols(cluster) == ["MON", "WED"]
+
+
+def test_producers_notice_though_the_abandoned_history_had_more_elections(cluster):
+    piped = cluster.pipe("--line", "piped")
+    write(piped, "ts,symbol,price\n")
+    feed = Feed(cluster.file, line="python")
+    back_up(cluster, "backup")
+    for _ in range(4):
+        restart(cluster, wait_for(cluster.leader))
+    write(piped, f"{time.time_ns()},PIPED,1\n")
+    feed.send("PYTHON", 1)
+    feed.flush()
+    wait_for(lambda: len(symbols(cluster)) == 2)
+    put_back(cluster, "backup", *GATEWAYS)
+    assert piped.wait(60) == 1
+    with pytest.raises(Error):
+        wait_for(lambda: feed.send("PYTHON", 1))
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_an_export_that_spans_a_restore_fails(cluster, is_restored):
+    back_up(cluster, "backup")
+    with Feed(cluster.file, line="lost") as feed:
+        feed.send_many(["LOST"] * 10**6, [pow(7, n, 10**9 + 7) for n in range(10**6)])
+    flags = "quotes", "--cluster", cluster.file
+    export = cluster._launch("export", *flags, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    export.stdout.read(1000)
+    if is_restored:
+        put_back(cluster, "backup", *GATEWAYS)
+    else:
+        cluster.stop_nodes(*GATEWAYS)
+        cluster.start_nodes(*GATEWAYS)
+        cluster.wait_for_gateways()
+    store(cluster, "AFTER")
+    _, said = export.communicate(timeout=120)
+    assert (export.returncode, "as by a restore" in said) == (int(is_restored), is_restored)

@@ -1,0 +1,28 @@
+#include "log/raft/vetting.hpp"
+
+#include <algorithm>
+
+namespace comove::log {
+
+void Vetting::describe(wire::LogAnswer& answer) const {
+  *answer.mutable_eras() = store_.eras();
+  answer.set_settled(store_.settled());
+}
+
+void Vetting::hear(std::size_t peer, const wire::LogAnswer& answer) {
+  // Raft overwrites entries that are not committed, unless they would win it an election.
+  const bool would_win = store_.last() > from_wire(answer.stored());
+  const Index ours = std::max(store_.settled(), would_win ? store_.last().index : 0);
+  const Index common = std::min(answer.settled(), ours);
+  opponents_[peer] = differ_at(store_.eras(), answer.eras(), common);
+  const Voters voters = store_.members().voters();
+  is_abandoned_ = is_abandoned_ || (opponents_[peer] && !answer.gated()) ||
+                  (opponents_ & voters).count() > voters.count() / 2;
+}
+
+void Vetting::hear(const wire::LogAppend& append) {
+  if (append.eras().empty() || append.term() < store_.term()) return;
+  is_abandoned_ = is_abandoned_ || differ_at(store_.eras(), append.eras(), store_.settled());
+}
+
+}  // namespace comove::log

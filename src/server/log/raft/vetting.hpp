@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+
+#include "log/storage/store.hpp"
+
+namespace comove::log {
+
+/// Finds out whether this replica's disk is of a history that the log has abandoned, as a backup is
+/// once an earlier one has been restored. Raft would take its word for what is committed.
+///
+/// A leader's word is enough, and comes with its first message. But such a disk could be elected
+/// itself if a wrong clock has given it the later era. So answers at the gate count too: of one
+/// replica that is past it, or of a majority.
+class Vetting {
+ public:
+  /// `store` outlives this.
+  explicit Vetting(const Store& store) : store_(store) {}
+
+  /// Adds this replica's history to its answer to a gated one.
+  void describe(wire::LogAnswer& answer) const;
+
+  /// Only while this replica is gated.
+  void hear(std::size_t peer, const wire::LogAnswer& answer);
+  void hear(const wire::LogAppend& append);
+
+  /// The peer may have restarted with another disk.
+  void forget(std::size_t peer) { opponents_.reset(peer); }
+
+  /// It never turns false again.
+  bool is_abandoned() const { return is_abandoned_; }
+
+ private:
+  const Store& store_;
+  /// Those that have committed other entries than this replica has.
+  Voters opponents_;
+  bool is_abandoned_ = false;
+};
+
+}  // namespace comove::log

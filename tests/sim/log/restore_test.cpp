@@ -1,0 +1,196 @@
+// A restore abandons a history. Its backups stay about, and are never taken for the log.
+#include <gmock/gmock.h>
+
+#include "log/storage/blocks.hpp"
+#include "sim/log/log_cluster.hpp"
+#include "sim/world/seeds.hpp"
+
+namespace comove::log {
+namespace {
+
+using Backup = LogCluster::Backup;
+using testing::Contains;
+using testing::StartsWith;
+
+void restart_all(LogCluster& cluster) {
+  for (std::size_t rank = 0; rank < cluster.size(); ++rank) cluster.machine(rank).lose_power();
+  for (std::size_t rank = 0; rank < cluster.size(); ++rank) cluster.machine(rank).reboot();
+}
+
+void set_clocks(LogCluster& cluster, Duration error) {
+  for (std::size_t rank = 0; rank < cluster.size(); ++rank) {
+    cluster.machine(rank).conditions.clock_error = error;
+  }
+}
+
+/// Runs until all are level and have saved a checkpoint.
+void run(LogCluster& cluster, Duration duration) {
+  cluster.settle();
+  cluster.world().run_for(duration + 500ms);
+  cluster.settle();
+}
+
+/// The second backup has gone much further than the log that is restored from the first.
+class Restored : public testing::TestWithParam<int> {
+ protected:
+  void restore_at(Duration error) {
+    run(cluster, 0s);
+    const Backup first = cluster.back_up(0);
+    restart_all(cluster);
+    run(cluster, 4s);
+    abandoned = cluster.back_up(1);
+    set_clocks(cluster, error);
+    cluster.restore(first, 0);
+    run(cluster, 0s);
+    unlucky = (cluster.settle() + 1) % 3;
+  }
+
+  void expect_refill() {
+    run(cluster, 1s);
+    EXPECT_THAT(cluster.disk(unlucky).list(), Contains(StartsWith("aside-1-segment")));
+    cluster.machine(cluster.settle()).kill();
+    EXPECT_TRUE(cluster.commits(20, 5s));
+    EXPECT_TRUE(cluster.reads_everything(unlucky));
+    EXPECT_EQ(cluster.violation(), "");
+  }
+
+  LogCluster cluster{static_cast<std::uint64_t>(GetParam()), 3};
+  Backup abandoned;
+  std::size_t unlucky = 0;
+  /// In every other run, the restored log's terms are lower than those that it abandons.
+  const Duration clock_error = GetParam() % 2 == 0 ? 0h : -24h;
+};
+
+TEST_P(Restored, ADiskOfTheAbandonedHistoryIsSetAsideAndRefilled) {
+  restore_at(clock_error);
+  cluster.put_back(abandoned, unlucky);
+  cluster.machine(unlucky).reboot();
+  expect_refill();
+}
+
+TEST_P(Restored, SoItIsWhenAllStartTogether) {
+  restore_at(clock_error);
+  cluster.put_back(abandoned, unlucky);
+  restart_all(cluster);
+  expect_refill();
+}
+
+TEST_P(Restored, SoItIsThoughThePowerFailsMeanwhile) {
+  restore_at(clock_error);
+  cluster.put_back(abandoned, unlucky);
+  for (int calls = 1; calls < 40; calls += 1 + GetParam()) {
+    cluster.machine(unlucky).lose_power();
+    cluster.disk(unlucky).faults.calls_until_power_cut = calls;
+    cluster.machine(unlucky).reboot();
+    cluster.world().run_for(100ms);
+  }
+  cluster.disk(unlucky).faults = {};
+  cluster.machine(unlucky).reboot();
+  expect_refill();
+}
+
+TEST_P(Restored, APlaceOfTheAbandonedHistoryIsKnownToBeLost) {
+  run(cluster, 0s);
+  const wire::LogPlace kept = cluster.log(0).place();
+  run(cluster, 0s);
+  const Backup first = cluster.back_up(0);
+  run(cluster, 0s);
+  const wire::LogPlace soon = cluster.log(0).place();
+  restart_all(cluster);
+  run(cluster, 4s);
+  const wire::LogPlace late = cluster.log(0).place();
+  EXPECT_EQ(cluster.log(1).fate_of(soon), ReplicatedLog::Fate::kKept);
+  set_clocks(cluster, clock_error);
+  cluster.restore(first, 0);
+  run(cluster, 1s);
+  const ReplicatedLog& log = cluster.log(cluster.settle());
+  EXPECT_EQ(log.fate_of(kept), ReplicatedLog::Fate::kKept);
+  EXPECT_EQ(log.fate_of(soon), ReplicatedLog::Fate::kLost);
+  EXPECT_EQ(log.fate_of(late), ReplicatedLog::Fate::kLost);
+}
+
+TEST_P(Restored, SabotageThatHidesTheErasIsCaught) {
+  restore_at(-24h);
+  cluster.tamper = [](std::size_t, std::size_t, wire::LogMessage& message) {
+    if (message.has_append()) message.mutable_append()->clear_eras();
+    if (message.has_answer()) message.mutable_answer()->clear_eras();
+    return true;
+  };
+  cluster.put_back(abandoned, unlucky);
+  cluster.machine(unlucky).reboot();
+  cluster.world().run_until([&] { return !cluster.violation().empty(); }, 5s);
+  EXPECT_THAT(cluster.violation(), testing::ContainsRegex("(abandoned|different) history"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Restored, testing::Range(1, 5));
+
+TEST(Backups, OfAReplicaThatCannotStoreClaimNoMoreThanTheyHold) {
+  LogCluster cluster(1, 3);
+  run(cluster, 0s);
+  const std::size_t full = (cluster.settle() + 1) % 3;
+  sim::Disk& disk = cluster.disk(full);
+  disk.faults.capacity_bytes -= disk.free_bytes() - LogCluster::small_config().reserve_bytes / 2;
+  cluster.world().run_for(2s);
+  const Backup backup = cluster.back_up(full);
+  disk.faults = {};
+  cluster.restore(backup, full);
+  run(cluster, 0s);
+  for (std::size_t rank = 0; rank < 3; ++rank) EXPECT_TRUE(cluster.reads_everything(rank));
+  EXPECT_EQ(cluster.violation(), "");
+}
+
+TEST(Backups, OfAReplicaThatHadNoVoteRestoreTheLog) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    LogCluster cluster(seed, 3);
+    run(cluster, 0s);
+    wire::Roster changing = cluster.roster();
+    changing.set_serial(1);
+    changing.mutable_seats(1)->set_votes(false);
+    changing.mutable_seats(1)->set_generation(1);
+    cluster.machine(1).kill();
+    cluster.store_roster(1, &changing);
+    cluster.restore(cluster.back_up(1), 1);
+    run(cluster, 0s);
+    EXPECT_TRUE(cluster.commits(20, 5s));
+    for (std::size_t rank = 0; rank < 3; ++rank) EXPECT_TRUE(cluster.reads_everything(rank));
+    EXPECT_EQ(cluster.violation(), "") << "seed " << seed;
+  }
+}
+
+class RandomRestores : public testing::TestWithParam<std::uint64_t> {};
+
+/// Any backup that was ever taken restores the log, or is put on one replica, at any clock.
+TEST_P(RandomRestores, NeverJoinTwoHistories) {
+  Random random(GetParam());
+  Config config = LogCluster::small_config();
+  config.retention.unmarked.max_bytes = random.chance(0.5) ? 0 : 20 << 10;
+  config.max_replay_entries = random.chance(0.5) ? 100 : 100'000;
+  LogCluster cluster(GetParam(), random.chance(0.5) ? 3 : 5, config);
+  cluster.audit_share = 0.02;
+  std::vector<Backup> backups;
+  for (int turn = 0; turn < 12 && cluster.violation().empty(); ++turn) {
+    run(cluster, cluster.world().between(0s, 1s));
+    backups.push_back(cluster.back_up(random.below(cluster.size())));
+    if (random.chance(0.2)) set_clocks(cluster, cluster.world().between(0h, 48h) - 24h);
+    const std::size_t rank = random.below(cluster.size());
+    const Backup& backup = backups[random.below(backups.size())];
+    if (random.chance(0.4)) {
+      cluster.restore(backup, rank);
+      continue;
+    }
+    cluster.put_back(backup, rank);
+    if (random.chance(0.4)) restart_all(cluster);
+    cluster.machine(rank).reboot();
+  }
+  run(cluster, 1s);
+  for (std::size_t rank = 0; rank < cluster.size(); ++rank) {
+    const auto is_whole = [&] { return cluster.status(rank).all_marks; };
+    EXPECT_TRUE(cluster.world().run_until(is_whole, 20s) && cluster.reads_every_mark(rank));
+  }
+  EXPECT_EQ(cluster.violation(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, RandomRestores, sim::seeds(24));
+
+}  // namespace
+}  // namespace comove::log
