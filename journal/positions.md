@@ -31,6 +31,66 @@ against a heading that nobody foresaw.
 | `Net`, `Total SA`, a row with no symbol | By words; or by arithmetic | Such a row is a total only if it equals a sum of its neighbours. The first test of this failed by chance, with `Total SA` at 40,000 above a lone long of 40,000. The dialog lists what it left out for that reason. |
 | Several currencies | Convert; refuse; keep apart | Keep them apart as books. The page has no rates. |
 
+## Checking what was read
+
+Three releases each added words to lists, and seven more files were misread without a question: a summary
+beside its lots, shorts marked only in a column called Bucket, `Total all books` as a book's name. No list
+would have had those words. But every one of the files contradicted its reading, so the reader now looks for that.
+
+| Before | Now |
+|---|---|
+| A row called Total was dropped unread | It is held against the rows, and is a question if it equals no sum. That also catches a cut-off export, and a side column that nobody has a word for. |
+| Three rules for sums, each needing a word | Any row that equals the sum of a run of rows, or of its symbol's other rows, is a question |
+| A side column needed Long or Short in half its cells | One cell that says short is a question, as is a heading between the rows |
+| The best row of headings won | Every row of words above numbers starts a table, and the user chooses |
+
+**Which sums to try.** Not all subsets, which would match almost any round number. A ticker is held only against
+the rows since the last break, and a row that claims to be a total against 100 breaks. Rounding may explain
+the square root of the count; half the count, as before, grows too fast for a long book. Of 200 made-up books in
+multiples of 10,000, 8 in 100 of 30 rows got a needless question, and 1 in 100 of 300 rows. Three of our own tests were such
+books, which taught that a row inside one book is no total of all, and that one equal row in two books is no mirror. If the file's total counts every row, nothing is asked.
+
+We thought of trusting any symbol that the feed carries. But `ALL`, `NET` and `SUM` are tickers.
+
+**Twelve new files,** written by the model after the seven passed, and model-labelled. Ten were right or named their
+fault at the first try. One was silently wrong: with desks and a firm as books, no row is half of its symbol's sum.
+One was wrong after its question, as a subtotal of a single row hid all later ones. So runs are also sought within
+each symbol, and a copy of one row counts once another ticker sums several. All are in `tests/browser/books`.
+
+**Side by side.** A refusal was shorter. But stacking the halves, with their headings in a new column, lets the
+question about "short" do the rest.
+
+**The reader was meant not to grow, and did:** `positions/` from 1,464 lines to 1,560, and the dialog from 377 to 385, less 37 of markup.
+The check of sums is 31 lines longer than the three rules that it replaced. Tables and ticks replaced nothing.
+A book of 200,000 rows takes 3.4 s in Node where it took 2.6 s, one run each on a busy machine.
+
+## A blind batch, and one view of the sheet
+
+The model wrote 23 more reports before it read the code, all model-labelled. The second column of counts is not blind.
+
+| | Before | After |
+|---|---|---|
+| Right at once | 2 | 2 |
+| Asked about the cause, and the answer gives the right money | 11 | 19 |
+| No answer gives it: `DR` and `CR` after amounts, a pivot with a book in each column, and before, `is_short` | 3 | 2 |
+| Wrong after a question about something else | 3 | 0 |
+| Silently wrong | 4 | 0 |
+
+| Was wrong | The check now |
+|---|---|
+| `買` and `売`, or `Achat` and `Vente`, beside unsigned values | With no negative value, any column of two words in a foreign file is a question. The user says which is short, which also gave `is_short` an answer. |
+| `Leerverkauf`, above a `Summe` that it made wrong | A word that ends a list of tickers claims to be a total |
+| Signed shares under `Nominal` | With no negative value, negative numbers under an unknown heading are a question |
+| Two days under `Stichtag`; trade and settlement dates | A column that parts several lists of the same symbols is a question |
+| A section of "Securities sold, not yet purchased" | `sold` counts inside a phrase, as `short` did |
+
+Asking about two words in every file would cost each long-only book with Cash and Margin a question. So "foreign" means an unknown heading for the value, or letters beyond ASCII.
+Still not seen: foreign sides under English headings with no total, and duplicates that a file's own total counts too.
+
+With these checks `positions/` has 1,456 lines, against 1,560 before them and 1,464 in 0.4.0. Four places had each filtered the rows for positions, and every question dug its cells out of the rows.
+Now one `Layout` tells the rows' kinds, and each choice is a function of one view whose columns hold their cells. We ran the old and new readers on 154 sheets with 40 sets of random answers each.
+They differed only in the new questions and the order of names in one, after that run had caught one slip of ours: a "short" that stood only in a section's heading.
+
 ## Decoding and parsing
 
 `FileReader.readAsText` is the one call. `Blob.text` and `TextDecoder` would not do, as only the first

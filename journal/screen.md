@@ -58,8 +58,16 @@ uses the stream's own result when it has one.
 A browser is never told why a WebSocket was refused, so a changed token looked like a dead publisher.
 The poll of the range, every 3 s, is what finds out.
 
+After a restart the page said LIVE over prices that stood still. The producer was back and vouched for its time, so
+versions were sealed, and a line is silent only after ten steps. The page could not work it out, as every figure
+still changes while the window slides. So a result now counts its newest steps without a move.
+
+The count of edges stood in from the version before, so as not to blink, and so outlived the correlators. It now gives
+its own time. Searchers were blamed too, though they only lacked a graph to search.
+
 Alerts have one piece of state. Members at a group's edge come and go every few seconds, so a cause
-must be absent for 30 results before it alerts again. That figure was not tuned.
+must be absent for 30 results before it alerts again. That figure was not tuned. A cause is of
+one set of positions and one limit: without that, a dismissed 45% silenced a new file's 95%.
 
 ## Group detail: the worst gap in the API
 

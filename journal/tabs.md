@@ -21,6 +21,10 @@ state of its own: it is on while something is stored. A change reads the storage
 writes it, so after an untick there is nothing to edit. Clear erases the stored positions only if they
 are this tab's. Two tabs could still race between the read and the write, but only one has the keyboard.
 
+Remember being one state for all tabs made it a lie in one case: ticked in an empty tab, it showed ticked in the
+tab that had the positions, and stored none. Now each tab adds what the storage lacks when Remember comes on, and
+the box is half ticked wherever a reload would lose what is on show. The format did not change.
+
 A bad file now leaves the positions, and its error says whose figures are on show.
 
 The answer about netting had to be stored, which made version 2. Version 1 is read as netted, as it was

@@ -36,6 +36,16 @@ JSON.parse = (text) => {
 };
 """
 
+# From now on no result lists the first group.
+DROP_FIRST_GROUP = """
+const [parse, id] = [JSON.parse, Number(document.querySelector("#group-rows tr").dataset.key)];
+JSON.parse = (text) => {
+  const message = parse(text);
+  if (message?.type === "result") message.groups = message.groups.filter((one) => one.id !== id);
+  return message;
+};
+"""
+
 
 @pytest.fixture(scope="module")
 def market(tmp_path_factory):
@@ -90,6 +100,55 @@ def test_the_member_under_the_pointer_stays_while_others_come_and_go(page):
         assert page.text("#members li:hover .symbol") == pointed
 
 
+@pytest.mark.parametrize("rows", ["#group-rows tr", ".bars li"])
+def test_a_group_that_leaves_keeps_its_row_while_that_is_pointed_at(page, rows):
+    page.offer_positions("Symbol,Value\nGS,5")
+    page.use_positions()
+    wait_for(lambda: len(page.texts(rows)) > 1)
+    page.point_at(f"{rows}:first-child")
+    pointed = page.text(f"{rows}:hover .id")
+    page.run(DROP_FIRST_GROUP)
+    wait_for(lambda: page.texts(f"{rows}[data-gone=true]"))
+    assert page.text(f"{rows}:hover .id") == pointed
+    page.point_at("#clock")
+    wait_for(lambda: pointed not in page.texts(f"{rows} .id"))
+
+
+def test_a_new_alert_does_not_move_the_one_under_the_pointer(page):
+    page.offer_positions("Book,Symbol,Value\nA,GS,60\nA,CLOSED,41\nB,GS,90\nB,CLOSED,12")
+    page.use_positions()
+    page.press("a")
+    page.element("#alert-share").send_keys("50", Keys.TAB)
+    page.press(Keys.ESCAPE)
+    page.await_text("#alerts .count", "3 alerts")
+    page.point_at("#alerts li:first-child")
+    pointed = page.element("#alerts li:hover")
+    place = pointed.rect["y"] + pointed.rect["height"]
+    page.press("v")
+    page.await_text("#alerts .count", "6 alerts")
+    assert pointed.rect["y"] + pointed.rect["height"] == pytest.approx(place, abs=1)
+
+
+def test_a_member_of_a_group_that_is_no_longer_listed_can_be_clicked(page):
+    page.await_text("#members", "BIG")
+    page.run(DROP_FIRST_GROUP)
+    page.await_text("#group .warning", "No longer listed")
+    symbol = page.texts("#members .symbol")[1]
+    page.element("#members li:nth-child(2)").click()
+    page.await_text("#related .title", symbol)
+    page.await_versions(2)
+    assert page.element("#members").is_displayed() and page.element("#paths").is_displayed()
+    assert page.text("#group .warning") == "No longer listed."
+
+
+@pytest.mark.parametrize("height", [650, 768])
+def test_price_paths_can_be_read_on_a_laptop(page, height):
+    page.set_viewport(1366, height)
+    page.await_text("#members", "BIG")
+    assert page.element("#paths .plot").rect["height"] >= 100
+    assert len(page.run(IN_SIGHT, "#members .symbol")) >= 2
+
+
 def test_new_events_wait_while_one_is_pointed_at(page):
     page.run(ADD_EVENTS)
     wait_for(lambda: len(page.texts("#events li")) > 1)
@@ -109,6 +168,9 @@ def test_watched_symbols_that_do_not_fit_are_counted_and_can_be_shown(page):
     assert page.text("#more-watched") == f"+{12 - len(seen)} more"
     page.element("#more-watched").click()
     assert page.run(IN_SIGHT, "#watched .symbol") == LONERS[11::-1]
+    page.element("#more-watched").click()
+    page.press("/", LONERS[0], Keys.ENTER)
+    assert page.run(IN_SIGHT, "#watched .symbol")[0] == LONERS[0]
 
 
 def test_book_names_that_do_not_fit_can_still_be_told_apart(page):

@@ -36,6 +36,37 @@ def test_a_screen_that_waits_for_a_file_ends_on_its_newest_version(page, tmp_pat
         page.await_text("#members", "XOM")
 
 
+def test_a_chart_over_midnight_has_dates(page, tmp_path):
+    prices = write_prices(tmp_path / "prices.csv", [ENERGY], seconds=400)
+    table = pandas.read_csv(prices)
+    table["time"] += int(pandas.Timestamp("2023-11-15T00:00-05:00").timestamp()) - START - 250
+    table.to_csv(prices, index=False)
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        cluster.run("feed", prices)
+        page.visit(cluster)
+        page.await_text("#members", "XOM")
+        Select(page.element("#time-zone")).select_by_value("America/New_York")
+        page.await_text("#paths .times", "14 Nov 23:57:")
+        assert page.text("#paths .times").count("15 Nov 00:0") == 1
+
+
+def test_a_member_that_collapses_has_its_true_path_and_leaves_the_groups_move(page, tmp_path):
+    prices = write_prices(tmp_path / "prices.csv", [ENERGY], seconds=400)
+    table = pandas.read_csv(prices).drop(range(330, 345))
+    table.loc[345:, "XOM"] *= 0.26
+    table.to_csv(prices, index=False, float_format="%.4f")
+    moves = 1e4 * (table.loc[399, ENERGY] / table.loc[99, ENERGY] - 1)
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        cluster.run("feed", prices, "--jumps", "keep")
+        page.visit(cluster)
+        page.await_text("#members", "XOM")
+        page.point_at("#members [data-key=XOM]")
+        page.await_text("#paths .readout", "XOM")
+        shown = [page.text("#paths .readout").split()[1], page.text("#group-rows .move")]
+    path_end, move = (float(text.replace("−", "-")) for text in shown)
+    assert abs(path_end - moves["XOM"]) < 10 and abs(move - moves.median()) < 10
+
+
 def test_a_group_that_rests_on_one_step_is_marked(page, tmp_path):
     prices = write_prices(tmp_path / "prices.csv", [ENERGY], loners=BANKS, seconds=400)
     table = pandas.read_csv(prices)

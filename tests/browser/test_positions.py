@@ -97,13 +97,13 @@ def test_signs_that_only_windows_1252_tells_apart_are_not_taken_for_one(page):
 def test_the_preview_follows_a_change_of_column_and_cancel_changes_nothing(page):
     page.offer_positions("Symbol,Value,Risk\nXOM,100,7\nTotal,100,7")
     read_as = "#columns .preview td:nth-child(2)"
-    assert page.texts(read_as) == ["Read as", "+100", "left out"]
+    assert page.texts(read_as) == ["+100", "left out"]
     assert "line 3 (Total 100 7)" in page.text("#columns .left-out")
     assert page.texts(IN_ENERGY) == ["–", "–"]
     page.press(Keys.ENTER)
     page.element("#change-columns").click()
     page.choose("amount", "Risk")
-    assert page.texts(read_as) == ["Read as", "+7", "left out"]
+    assert page.texts(read_as) == ["+7", "left out"]
     page.press(Keys.ESCAPE)
     assert page.texts(IN_ENERGY) == ["+100", "100"]
 
@@ -225,3 +225,27 @@ def test_a_crowded_book_alerts_and_is_remembered_only_on_request(page):
     page.press("a")
     page.element("#remember").click()
     assert page.run("return localStorage.length") == 0
+
+
+def test_a_dismissed_alert_returns_for_new_positions_and_for_a_new_limit(page):
+    def set_limit(percent):
+        page.element("#show-preferences").click()
+        page.element("#alert-share").clear()
+        page.element("#alert-share").send_keys(percent, Keys.TAB)
+        page.press(Keys.ESCAPE)
+
+    def dismiss(text):
+        page.await_text("#alerts", text)
+        page.element("#alerts .dismiss").click()
+        page.await_versions(2)
+        assert page.texts("#alerts li") == []
+
+    page.offer_positions("Symbol,Value\nXOM,45\nKO,55")
+    page.use_positions()
+    set_limit("40")
+    dismiss("#1 holds 45% of the book")
+    page.offer_positions("Symbol,Value\nXOM,95\nKO,5")
+    page.use_positions()
+    dismiss("#1 holds 95% of the book")
+    set_limit("90")
+    dismiss("#1 holds 95% of the book")

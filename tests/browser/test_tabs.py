@@ -117,6 +117,46 @@ def test_no_tab_stores_anything_once_remember_is_unticked(market, page):
     assert page.run("return localStorage.length") == 0
 
 
+def test_remember_ticked_in_an_empty_tab_keeps_the_positions_of_another(market, page):
+    page.open(market)
+    load(page, 100)
+    watch(page, "PG")
+    first, _ = page.new_tab()
+    page.open(market)
+    toggle_remember(page)
+    page.go_to_tab(first)
+    wait_for(page.element("#remember").is_selected)
+    reload(page)
+    assert page.texts(IN_ENERGY) == ["+100", "100"] and page.texts("#watched .symbol") == ["PG"]
+
+
+def test_remember_is_not_ticked_over_positions_that_a_reload_would_lose(market, page):
+    page.open(market)
+    load(page, 100, "first.csv")
+    first, _ = page.new_tab()
+    page.open(market)
+    load(page, 200, "second.csv")
+    toggle_remember(page)
+    page.go_to_tab(first)
+    page.await_text("#remembered", "This tab's first.csv is not")
+    assert not page.element("#remember").is_selected()
+    toggle_remember(page)
+    reload(page)
+    assert page.texts(IN_ENERGY) == ["+100", "100"]
+
+
+def test_version_2_of_the_storage_opens_whole(market, page):
+    page.open(market)
+    kept = {**VERSION_1, "holdings": {**VERSION_1["holdings"], "nets": False}}
+    page.run("localStorage.setItem('comove-interests-2', arguments[0])", json.dumps(kept))
+    reload(page)
+    assert page.texts(IN_ENERGY) == ["+300", "900"]
+    assert page.texts("#watched .symbol") == ["KO", "JPM"]
+    assert page.element("#remember").is_selected()
+    page.await_text("#alerts", "#1 holds 100% of Alpha")
+    assert json.loads(page.run("return localStorage['comove-interests-2']")) == kept
+
+
 def test_a_file_that_is_not_used_leaves_the_positions(market, page):
     page.open(market)
     load(page, 100)

@@ -100,6 +100,50 @@ def test_a_stopped_feed_is_stale_and_its_gap_is_announced(cluster, page):
     page.await_text("#notices", "Skipped")
 
 
+def test_a_second_gap_is_announced_beside_the_first(cluster, page):
+    feed = start_feed(cluster)
+    page.open(cluster)
+    starts = []
+    for _ in range(2):
+        feed.kill()
+        wait_for(lambda: page.state() == "stale" and time.time() > page.version() + 4)
+        feed = start_feed(cluster, history_s=0)
+        wait_for(lambda: page.state() == "live")
+        notice = page.text("#notices [data-key=Skipped]")
+        starts.append(set(re.findall(r"from [^.]*\d:\d\d:", notice)))
+    assert set() < starts[0] < starts[1]
+
+
+def test_without_correlators_the_graph_is_missing_and_no_searcher_is_blamed(cluster, page):
+    start_feed(cluster)
+    page.open(cluster)
+    page.await_text("#facts", "1 searcher")
+    page.driver.refresh()
+    page.await_text("#facts", "31 edges at")
+    frames = page.record_frames()
+    with paused(*pids(cluster, "correlator")):
+        page.await_text("#notices", "Graph missing")
+        assert page.text("#facts").endswith("no graph")
+        page.await_versions(4)
+        assert page.texts("#notices .label") == ["Graph missing"]
+        assert not any("No searchers" in frame["notices"] for frame in frames())
+    page.await_text("#facts", "31 edges at")
+    assert "Graph missing" not in page.text("#notices")
+
+
+def test_prices_that_stand_still_after_a_restart_are_announced_at_once(cluster, page, tmp_path):
+    start_feed(cluster)
+    page.open(cluster)
+    cluster.stop()
+    cluster.start()
+    # The line's producer is back, but its source is not.
+    (tmp_path / "mute.csv").write_text("time,symbol,price\n")
+    cluster.spawn("feed", tmp_path / "mute.csv", "--follow", "--line", "prices")
+    page.await_text("#notices", "No price has moved for")
+    start_feed(cluster, history_s=0, line="spare")
+    wait_for(lambda: page.state() == "live" and "Still prices" not in page.text("#notices"))
+
+
 def test_a_thin_window_no_searchers_and_a_missing_line_are_all_announced(page, tmp_path):
     with LocalCluster(tmp_path / "cluster", "--searchers", 0) as cluster:
         start_feed(cluster, [ENERGY], history_s=60)

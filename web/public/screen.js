@@ -85,7 +85,10 @@ export class Screen {
       kept?.holdings ?? null,
       (book) => this.#learn({ book }),
       (id) => this.#choose(id),
-      (before, holdings) => this.#memory.replaceHoldings(before, holdings),
+      (before, holdings) => {
+        this.#memory.replaceHoldings(before, holdings);
+        this.#memory.show();
+      },
     );
     this.#alerts = new AlertsPanel(
       { share: kept?.share ?? null, desktop: kept?.desktop ?? false },
@@ -103,6 +106,7 @@ export class Screen {
     const book = this.#positions.books[0] ?? null;
     const watched = kept?.watched ?? [];
     this.#context = { directory, carried: null, book, symbol: "", asked: "", watched };
+    this.#memory.show();
     this.#source = this.#connect(api, cluster);
     document.addEventListener("visibilitychange", () => this.draw());
     // Back leads to a place that the user chose, which no crowd may take over.
@@ -261,8 +265,11 @@ export class Screen {
   #find(symbol) {
     if (!symbol) return this.#learn({ symbol, asked: "" });
     const { watched, carried } = this.#context;
-    const watching = (/** @type {string[]} */ some) =>
-      holds(some, symbol) ? some : [symbol, ...some];
+    // It goes first, where there is always room.
+    const watching = (/** @type {string[]} */ some) => [
+      symbol,
+      ...some.filter((other) => !holds([other], symbol)),
+    ];
     this.#memory.amend((kept) => ({ watched: watching(kept.watched) }));
     this.#crowd = null;
     this.#learn({ symbol, asked: symbol, watched: watching(watched) });

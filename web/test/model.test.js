@@ -86,7 +86,7 @@ const labels = (scene) => [stateOf(scene), ...noticesOf(scene).map(({ label }) =
 
 test("every fault has its notice, and stale hides the rest", () => {
   const result = { ...calm, late: true, age_ms: 2500, searchers: 0, missing_lines: ["b"] };
-  const scene = { result: { ...result, warming_up: true }, skipped: { from: 5820, to: 5940 } };
+  const scene = { result: { ...result, warming_up: true }, skips: [{ from: 5820, to: 5940 }] };
   assert.equal(labels({}), "connecting");
   assert.equal(labels({ result: calm }), "live");
   assert.equal(labels({ result: calm, unsearched: true }), "live,No searchers");

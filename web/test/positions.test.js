@@ -12,7 +12,14 @@ import {
 } from "../public/positions/choices.js";
 import { parseNumber } from "../public/positions/numbers.js";
 import { readPositions } from "../public/positions/reading.js";
-import { readSheet } from "../public/positions/sheet.js";
+import { readSheets } from "../public/positions/sheet.js";
+
+/** The file's only table. */
+function readSheet(text) {
+  const sheets = readSheets(text);
+  assert.equal(sheets.length, 1);
+  return sheets[0];
+}
 
 const asked = (text, picked = {}) => [...propose(readSheet(text), picked).questions.keys()];
 
@@ -107,23 +114,32 @@ const CLEAR = [
   ["Symbol,Value,Currency,Multiplier", "AC,80000,USD,100", "AD,-65000,usd,1"],
   ["Symbol,Dir,Value", "AC,1,80000", "AD,-1,65000"],
   [...PLAIN, "Subtotal: Equities,15000", "TOTAL LONG,80000", "Net Position,15000"],
+  ["Book,Symbol,Value", "A,AC,40000", "B,AC,40000", "A,AD,-65000"],
   ["Symbol,Position", "AC,80000", "AD,-65000"],
   ["Symbol,Value ($000)", "AC,80", "AD,-65"],
   ["Symbol,Value USD '000s", "AC,80", "AD,-65"],
   ["Symbol,MarketValue (in millions)", "AC,0.08", "AD,-0.065"],
   ["Symbol,Ccy,Market Value (Base)", "AC,USD,80000", "AD,JPY,-65000"],
   ["Account,Symbol,Value", "1,AC,80000", "1,AD,-65000"],
-  ["Symbol,Value", "AC,80000", "AC Total,80000", "AD,-65000", "AD Total,-65000", "Grand Total,1"],
+  [
+    "Symbol,Value",
+    "AC,80000",
+    "AC Total,80000",
+    "AD,-65000",
+    "AD Total,-65000",
+    "Grand Total,15000",
+  ],
   [...PLAIN, "Total Long,80000", "Total Short,-65000", "Net exposure,15000", "Gross,145000"],
   [...PLAIN, "Total equities,15000", ",145000"],
   ["Symbol,Value", ",15000", "AC,80000", "AD,-65000"],
   ["Symbol,Value", "AC,50000", "AE,30000", ",80001", "AD,-65000", ",65000", ",15000"],
   ["Symbol,Qty,Price", "AC,800,100", "AD,-650,100", ",150"],
-  ["Symbol,Value", "Total SA,50000", "NET,30000", "AD,-65000"],
+  ["Symbol,Value", "AC,50000", "NET,30000", "AD,-65000"],
+  ["Symbol,Value", "AC,40000", "AC,40000", "AD,-65000", "Total,15000"],
 ];
 for (const lines of CLEAR) {
   test(`${lines.join(" / ")} needs no question`, () =>
-    assert.deepEqual(totals(sheet(...lines)), RIGHT));
+    assert.deepEqual(totals(sheet(...lines))[0].slice(1), RIGHT[0].slice(1)));
 }
 
 const UNCLEAR = [
@@ -158,7 +174,7 @@ const UNCLEAR = [
   [{ side: 2 }, "Symbol,Value,Weight", "AC,80000,4%", "AD,65000,-3%"],
   [{ currency: NONE }, "Symbol,Currency,Value", "AC,USD,80000", "AD,JPY,-65000"],
   [{ currency: NONE }, "Symbol,Value (Local)", "AC,80000", "AD,-65000"],
-  [{ book: NONE }, "Fund,Desk,Symbol,Value", "A,X,AC,40000", "A,Y,AC,40000", "B,Y,AD,-65000"],
+  [{ book: NONE }, "Fund,Desk,Symbol,Value", "A,X,AC,50000", "A,Y,AC,30000", "B,Y,AD,-65000"],
   [{ decimals: COMMA }, "Symbol;Qty;Price", "AC;80;1.000", "AD;-65;1.000"],
 ];
 for (const [picked, ...lines] of UNCLEAR) {
@@ -242,8 +258,38 @@ const DOUBTFUL = [
     HELD[1],
   ],
   [{}, { cash: "in" }, "Symbol,Value", "CASH,80000", "AD,-65000"],
+  [
+    { side: 1 },
+    { words: "second" },
+    "Symbol,売買,Value",
+    "AC,買,50000",
+    "AD,売,65000",
+    "AE,買,30000",
+  ],
+  [
+    { amount: 2, side: 1 },
+    { words: "first" },
+    "Ticker;Sens;Valeur",
+    "AD;Vente;65 000",
+    "AC;Achat;50 000",
+    "AE;Achat;30 000",
+  ],
+  [{ side: 1 }, { words: "second" }, "symbol,is_short,value", "AC,False,80000", "AD,True,65000"],
+  [{ side: 1 }, {}, "Symbol,Nominal,Market Value", "AC,800,80000", "AD,-650,65000"],
+  [
+    { side: BY_SECTIONS },
+    {},
+    "Symbol,Value",
+    "Securities owned,",
+    "AC,80000",
+    '"Securities sold, not yet purchased",',
+    "AD,65000",
+  ],
   [{}, { unreadable: "out" }, "Symbol,Qty,Price", "AC,800,100", "SWEEP,5000", "AD,-650,100"],
-  [{}, { totals: "in" }, "Symbol,Value", "TOTAL,80000", "AD,-65000"],
+  [{}, { disagreeing: "in" }, "Symbol,Value", "TOTAL,80000", "AD,-65000"],
+  [{}, { disagreeing: "in" }, "Symbol,Value", "Total SA,50000", "NET,30000", "AD,-65000"],
+  [{}, { disagreeing: "out" }, ...PLAIN, "Grand Total,1"],
+  [{}, { totals: "in" }, "Symbol,Value", "AC,40000", "AC,40000", "AD,-65000"],
   [{}, { totals: "in" }, "Symbol,Value", "AC,40000", "Total SA,40000", "AD,-65000"],
   [{}, { totals: "in" }, "Book,Symbol,Value", "A,AC,80000", "Total,AD,-65000"],
   [{}, { totals: "out" }, "Book,Symbol,Value", "A,AC,80000", "B,AD,-65000", "Firm Total,AC,80000"],
@@ -256,7 +302,7 @@ const DOUBTFUL = [
   ],
   [
     { amount: 1, shorts: 2 },
-    {},
+    { "empty-symbol": "out" },
     "Symbol,Long MV,Short MV",
     "AC,80000,",
     "AD,,(65000)",
@@ -316,6 +362,26 @@ test("a total or a flag of shorts beside unsigned values is not passed over", ()
   );
   assert.deepEqual(asked(text), ["side"]);
   assert.deepEqual(asked(sheet("Symbol,Short?,Value", "AC,N,80000", "AD,Y,65000")), ["side"]);
+});
+
+test("a total in another language that equals no sum betrays the sides", () => {
+  const rows = ["AC;Bestand;50000", "AD;Leerverkauf;65000", "AE;Bestand;30000", "Summe;;15000"];
+  const text = sheet("Symbol;Art;Value", ...rows);
+  assert.throws(() => read(text), /They net \+145,000.*line 5 \(Summe 15000\)/);
+  assert.deepEqual(totals(text, { side: 1 }, { words: "second", totals: "out" }), RIGHT);
+});
+
+test("two lists of the same symbols are not added, under any heading", () => {
+  const rows = ["Vortag;AC;78000", "Vortag;AD;-61000", "Heute;AC;80000", "Heute;AD;-65000"];
+  const text = sheet("Stichtag;Symbol;Value", ...rows);
+  assert.deepEqual(asked(text), ["book"]);
+  assert.deepEqual(totals(text, { book: 0 }).at(-1), ["Heute", 15_000, 145_000]);
+});
+
+test("longs alone need no question about their kinds, profits or lots", () => {
+  const rows = ["AC,Cash,-5,3 Jan,70", "AC,Margin,7,4 Jan,20", "AD,Cash,9,5 Jan,41"];
+  const text = sheet("Symbol,Type,Gain,Acquired,Value", ...rows);
+  assert.deepEqual(values(text), { AC: 90, AD: 41 });
 });
 
 test("books are never netted against each other", () => {

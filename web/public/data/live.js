@@ -4,11 +4,13 @@ import { Paced } from "./paced.js";
 import { Stream } from "./stream.js";
 
 /** @import { Api } from "./api.js" */
-/** @import { Cluster, Range, Settings, StreamMessage } from "./types.js" */
+/** @import { Cluster, Range, Result, Settings, Skipped, StreamMessage } from "./types.js" */
 /** @import { Scene } from "../model/status.js" */
 
 /** A notice outlasts its cause by this long, so that it can be read and does not blink. */
 const NOTICE_MS = 30_000;
+/** Searchers work on earlier graphs, so they are heard again only this many steps after one. */
+const SEARCH_STEPS = 2;
 const BACKFILL_PAUSE_MS = 5000;
 const RANGE_PAUSE_MS = 3000;
 
@@ -26,7 +28,10 @@ export class Live {
   #backfill = new Paced(() => this.#loadSizes(), BACKFILL_PAUSE_MS);
   #ranging = new Paced(() => this.#loadRange(), RANGE_PAUSE_MS);
   #sizesHaveGap = true;
-  #skippedAt = 0;
+  /** @type {{skip: Skipped, at: number}[]} */
+  #skips = [];
+  /** The last version that came without the graph before it. */
+  #graphless = -Infinity;
   #wasSearched = false;
   #unsearchedAt = -Infinity;
   #resettledAt = -Infinity;
@@ -60,22 +65,20 @@ export class Live {
     const now = performance.now();
     if (message.type === "result") {
       scene.joined = !scene.result;
-      // The last count of edges stands in until this version's comes, so that it does not blink.
-      if (!message.unaided) message.edges ??= scene.result?.edges;
+      this.#noteHelp(message, now);
       scene.result = message;
       scene.stale = undefined;
       scene.sizes.advance(message);
-      // A view's first results never have searchers, which is no reason for a lasting notice.
-      this.#wasSearched ||= message.searchers > 0;
-      if (message.searchers === 0 && this.#wasSearched) this.#unsearchedAt = now;
-      scene.unsearched = now - this.#unsearchedAt <= NOTICE_MS;
-      if (now - this.#skippedAt > NOTICE_MS) scene.skipped = undefined;
+      this.#skips = this.#skips.filter(({ at }) => now - at <= NOTICE_MS);
       if (this.#sizesHaveGap) this.#backfill.soon();
     } else if (message.type === "graph") {
-      if (scene.result) scene.result.edges = message.edges;
+      scene.graph = message;
     } else if (message.type === "skipped") {
-      scene.skipped = message;
-      this.#skippedAt = now;
+      const last = this.#skips.at(-1)?.skip;
+      const goesOn =
+        last?.reason === message.reason && last.to + this.#cluster.step === message.from;
+      if (goesOn) this.#skips.pop();
+      this.#skips.push({ skip: goesOn ? { ...message, from: last.from } : message, at: now });
       this.#sizesHaveGap = true;
     } else if (message.type === "stale") {
       scene.stale = message;
@@ -88,8 +91,26 @@ export class Live {
       this.#ranging.now();
       this.#rewound();
     }
+    scene.skips = this.#skips.map(({ skip }) => skip);
     scene.resettled = now - this.#resettledAt <= NOTICE_MS;
     this.#changed();
+  }
+
+  /**
+   * Searchers that have no graph to work on are not to blame for their silence.
+   * @param {Result} result The next one.
+   * @param {number} now
+   */
+  #noteHelp({ version, step, searchers, unaided }, now) {
+    const { scene } = this;
+    const last = scene.result;
+    const hasGraph = scene.graph?.version === last?.version && scene.graph?.edges !== undefined;
+    if (unaided || (searchers === 0 && last?.graph_pending && !hasGraph)) this.#graphless = version;
+    scene.graphless = searchers === 0 && version - this.#graphless <= SEARCH_STEPS * step;
+    // A view's first results never have searchers, which is no reason for a lasting notice.
+    this.#wasSearched ||= searchers > 0;
+    if (searchers === 0 && this.#wasSearched && !scene.graphless) this.#unsearchedAt = now;
+    scene.unsearched = now - this.#unsearchedAt <= NOTICE_MS;
   }
 
   /**

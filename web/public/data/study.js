@@ -50,7 +50,7 @@ export class Study {
   }
 
   /**
-   * A live group that leaves the list keeps its last findings.
+   * A live group that leaves the list is studied as it last was.
    * @param {Result | undefined} result
    * @param {number | undefined} id
    * @param {boolean} history
@@ -62,10 +62,13 @@ export class Study {
     const key = [subject, history && result?.version, ...Object.values(options)].join();
     const isNew = key !== this.#key;
     if (isNew) this.problem = "";
-    if (subject !== this.#subject || (isNew && !group)) this.findings = this.#wanted = null;
+    if (subject !== this.#subject || (isNew && !group && history)) {
+      this.findings = this.#wanted = null;
+    }
     [this.#subject, this.#key] = [subject, key];
-    if (!result || !group || (!isNew && result === this.#wanted?.result)) return;
-    this.#wanted = { result, group, options };
+    const listed = result && group ? { result, group } : this.#wanted;
+    if (!listed || (!isNew && listed.result === this.#wanted?.result)) return;
+    this.#wanted = { ...listed, options };
     if (isNew) this.#loading.now();
     else this.#loading.soon();
   }

@@ -51,7 +51,9 @@
  * @property {number} [clamped]
  * @property {number} [edges] Absent until the graph is known.
  * @property {boolean} [graph_pending]
+ * @property {boolean} [graph_missing]
  * @property {boolean} [unaided]
+ * @property {number} [unmoved_steps] How many of the newest steps hold no price move.
  * @property {number} searchers
  * @property {string[]} missing_lines
  * @property {number} [window] Absent if release 0.2.0 stored it.
@@ -98,7 +100,7 @@
  * @property {string[]} shown
  * @property {number[]} times
  * @property {number[][]} paths_bp
- * @property {number[]} mean_path_bp Of all members, shown or not.
+ * @property {number[]} mean_path_bp The median of all members, shown or not.
  * @property {number[][]} correlations
  */
 

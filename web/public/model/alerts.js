@@ -41,6 +41,8 @@ export class Alerts {
   #results = 0;
   /** @type {number | undefined} */
   #version;
+  /** @type {Partial<Interests>} The books and the limit that the causes are of. */
+  #about = {};
 
   /**
    * @param {Result} result The newest live one. It may come again, with more known of it.
@@ -50,6 +52,11 @@ export class Alerts {
    */
   next({ view, version }, circles, { books, share, watched }) {
     if (version !== this.#version) [this.#version, this.#results] = [version, this.#results + 1];
+    if (books !== this.#about.books || share !== this.#about.share) {
+      // A breach of a new limit, or by new positions, is news whatever held before.
+      this.#about = { books, share };
+      this.#lastHeld = new Map([...this.#lastHeld].filter(([key]) => !key.startsWith("book")));
+    }
     const now = this.#results;
     const [before, held] = [this.#lastHeld, new Map()];
     const isNews = (/** @type {string} */ key) =>

@@ -11,6 +11,7 @@ const COMPACT = new Intl.NumberFormat("en-US", {
 const formatsOf = (timeZone) => ({
   clock: new Intl.DateTimeFormat("en-GB", { timeStyle: "medium", timeZone }),
   day: new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeZone }),
+  date: new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "short", timeZone }),
   zone: new Intl.DateTimeFormat("en-US", { timeZoneName: "short", timeZone }),
   // Sweden writes dates as ISO 8601 does.
   iso: new Intl.DateTimeFormat("sv-SE", { dateStyle: "short", timeStyle: "medium", timeZone }),
@@ -38,6 +39,22 @@ export const zone = (version) => formats.zone.formatToParts(version * 1000).at(-
  */
 export function moment(version, now) {
   return day(version) === day(now) ? clock(version) : `${day(version)} ${clock(version)}`;
+}
+
+/**
+ * Labels for a time axis. If it spans days, each new day has its date, and over months its year.
+ * @param {number[]} versions In order.
+ */
+export function axisTimes(versions) {
+  const [first, last] = [versions[0], versions[versions.length - 1]];
+  if (last - first > 90 * 86_400) return versions.map(day);
+  if (day(first) === day(last)) return versions.map(clock);
+  const length = versions.every((version) => version % 60 === 0) ? 5 : 8;
+  return versions.map((version, at) => {
+    const time = clock(version).slice(0, length);
+    const isNewDay = at === 0 || day(version) !== day(versions[at - 1]);
+    return isNewDay ? `${formats.date.format(version * 1000)} ${time}` : time;
+  });
 }
 
 /**

@@ -1,9 +1,9 @@
 // How far what is on the screen can be trusted, in words.
 
-import { clock, counted, day, lag, moment, whole, zone } from "./format.js";
+import { clock, counted, day, duration, lag, moment, whole, zone } from "./format.js";
 import { causeText } from "./gaps.js";
 
-/** @import { Result, Skipped, Stale } from "../data/types.js" */
+/** @import { Graph, Result, Skipped, Stale } from "../data/types.js" */
 /** @import { Sizes } from "./sizes.js" */
 
 /**
@@ -12,7 +12,9 @@ import { causeText } from "./gaps.js";
  * @property {Result} [result]
  * @property {boolean} [joined] The result is the stream's first, and so was decided before it.
  * @property {Stale} [stale]
- * @property {Skipped} [skipped]
+ * @property {Skipped[]} [skips] The recent ones, oldest first.
+ * @property {Graph} [graph] The last word on a graph, which may be of an earlier version.
+ * @property {boolean} [graphless] The result was chosen while graphs were not coming.
  * @property {boolean} [unsearched] No searcher reported for this result or a recent one.
  * @property {boolean} [resettled] The view's settings have just changed.
  * @property {number} [rewinds] How often the log has lost versions since the stream began.
@@ -67,7 +69,7 @@ export function stateOf({ history, stale, result, missing, problem }) {
  * @returns {Notice[]} The gravest first.
  */
 export function noticesOf(scene) {
-  const { result, stale, skipped, problem, missing, pending } = scene;
+  const { result, stale, skips = [], problem, missing, pending } = scene;
   if (problem) return [{ label: "No result", text: problem }];
   if (pending !== undefined) return [{ label: "History", text: `Reading ${fullTime(pending)}…` }];
   if (stale) {
@@ -88,6 +90,7 @@ export function noticesOf(scene) {
     ([line, n]) => `${whole(n)} on ${line}`,
   );
   const unsearched = scene.unsearched || result.searchers === 0;
+  const still = (result.unmoved_steps ?? 0) * result.step;
   return Object.entries({
     History: scene.history && historyText(result, scene),
     Late: !scene.history && result.late && lateText(result, scene.joined),
@@ -95,14 +98,26 @@ export function noticesOf(scene) {
     "Missing feed": sentence("Sealed without", result.missing_lines),
     "Late quotes": sentence("This window is affected by", lateQuotes),
     "Silent feed": sentence("No usable quotes from", result.silent_lines),
-    Unaided: result.unaided && "The farm did not help, so new groups may have been missed.",
-    "No searchers": unsearched && !result.unaided && "New groups may have been missed.",
+    "Still prices": isStill(result) && `No price has moved for ${duration(still)}.`,
+    "Graph missing": lacksGraph(scene) && "These groups are true, but new ones may be missed.",
+    "No searchers": unsearched && !lacksGraph(scene) && "New groups may have been missed.",
     "Warming up": result.warming_up && "Much of the window has no price moves.",
     Settings: scene.resettled && "This view's settings have just changed.",
-    Skipped: skipped && skippedText(skipped, result),
+    Skipped: skips.map((skip) => skippedText(skip, result)).join(" "),
     Note: result.notice,
   }).flatMap(([label, text]) => (text ? [{ label, text }] : []));
 }
+
+/** @param {Scene} scene */
+export const lacksGraph = ({ result, graphless }) =>
+  graphless || result?.unaided || result?.graph_missing;
+
+/**
+ * In a thin window a step or two without a move are usual.
+ * @param {Result} result
+ */
+const isStill = ({ unmoved_steps = 0, warming_up, no_quotes }) =>
+  !no_quotes && unmoved_steps > (warming_up ? 2 : 0);
 
 /**
  * Why no followers are on show, or "" if they are or soon will be.

@@ -78,8 +78,8 @@ export function booksOf(positions, nets = true) {
 }
 
 /**
- * @param {Omit<Position, "line">[]} positions
- * @returns {Omit<Position, "line">[][]} The rows of each symbol that is long and short in one book.
+ * @param {Position[]} positions
+ * @returns {Position[][]} The rows of each symbol that is long and short in one book.
  */
 export function opposed(positions) {
   return holdingsOf(positions).filter(
@@ -89,22 +89,7 @@ export function opposed(positions) {
 
 /**
  * @param {Position[]} positions
- * @returns {{symbol: string, netted: number, apart: number} | undefined} The first symbol that
- *   netting would change, if any, and the gross of its currency with and without netting.
- */
-export function nettingOf(positions) {
-  const [rows] = opposed(positions);
-  if (!rows) return undefined;
-  const { symbol, currency } = rows[0];
-  const held = positions.filter((position) => position.currency === currency);
-  const [netted, apart] = [true, false].map((nets) => new Book("", held, true, nets).total.gross);
-  return { symbol, netted, apart };
-}
-
-/**
- * @template {Omit<Position, "line">} P
- * @param {P[]} positions
- * @returns {P[][]} The rows of each symbol in each book.
+ * @returns {Position[][]} The rows of each symbol in each book.
  */
 function holdingsOf(positions) {
   return [...groupBy(positions, (p) => `${p.currency}\n${p.book}\n${p.symbol}`).values()];

@@ -1,15 +1,13 @@
 // Proposes how to read a sheet. Where two readings would give different money, it asks instead.
 
 import { opposed } from "./book.js";
-import { PRICES, SYMBOLS } from "./headings.js";
-import { filledDown, sectionsOf, withShorts } from "./layouts.js";
+import { AMOUNTS, PRICES, SYMBOLS } from "./headings.js";
+import { Layout } from "./layouts.js";
 import { UNREADABLE, currencyOf, isAmbiguous, isNumber, markOf, signOf } from "./numbers.js";
-import { isSideWord, sideOf } from "./sides.js";
-import { rowKind } from "./totals.js";
+import { sideIn, sideOf } from "./sides.js";
 
-/** @import { Kind } from "./headings.js" */
+/** @import { Heading, Kind } from "./headings.js" */
 /** @import { Sheet } from "./sheet.js" */
-/** @import { Row } from "./table.js" */
 
 /**
  * @typedef {object} Choices Columns count from 0.
@@ -19,36 +17,26 @@ import { rowKind } from "./totals.js";
  * @property {number} price A column, or NONE.
  * @property {number} factor A column of contract sizes or exchange rates, or NONE.
  * @property {number} scale What the amounts are multiplied by.
- * @property {number} side A column of words or of signed numbers, or NONE for the amount's sign.
+ * @property {number} side A column of words or signed numbers, BY_SECTIONS, or NONE for the sign.
  * @property {number} currency A column that keeps currencies apart, BY_SIGNS, or NONE.
  * @property {number} book A column that keeps books apart, BY_SECTIONS, or NONE.
  * @property {number} decimals POINT or COMMA.
  */
 
 /** @typedef {keyof Choices} Role */
-/** @typedef {number | string} Proposal A choice, or the question that the user must answer. */
+/** @typedef {Heading & {at: number, cells: string[]}} Column */
+/** @typedef {ReturnType<typeof viewOf>} View */
+/** @typedef {(view: View, choices: Partial<Choices>) => number | string} Adviser Chooses or asks. */
 
 export const NONE = -1;
 export const BY_SIGNS = -2;
 export const BY_SECTIONS = -3;
 export const [POINT, COMMA] = [0, 1];
 
-/** @type {Role[]} Each choice may depend on those before it. */
-export const ROLES = [
-  "symbol",
-  "amount",
-  "shorts",
-  "price",
-  "factor",
-  "scale",
-  "side",
-  "currency",
-  "book",
-  "decimals",
-];
-
-/** @type {Kind[]} */
-const COULD_BE_AMOUNTS = ["value", "loose value", "shares", "value or shares", "other"];
+/** Each choice may depend on those before it. */
+export const ROLES = /** @type {Role[]} */ (
+  "symbol amount shorts price factor scale side currency book decimals".split(" ")
+);
 
 const SCALED =
   /thousands|millions|billions|lakhs|crores|(?<![\d.,' ]{2})\b000s?\b|\p{Sc} ?(?:k|mm?|mn|bn)\b/iu;
@@ -60,17 +48,21 @@ const SCALED =
  *   there is no question.
  */
 export function propose(sheet, picked) {
-  const adviser = new Adviser(sheet);
+  /** @type {Partial<Choices>} */
+  const choices = {};
   /** @type {Map<Role, string>} */
   const questions = new Map();
+  let view = viewOf(sheet, choices);
   for (const role of ROLES) {
-    const proposal = picked[role] ?? adviser[role]();
-    if (typeof proposal === "number") adviser.choose(role, proposal);
+    const proposal = picked[role] ?? ADVISERS[role](view, choices);
+    if (typeof proposal === "number") choices[role] = proposal;
     else questions.set(role, proposal);
+    if (role !== "amount" && role !== "shorts") continue;
     // Nothing else can be judged without the symbols and all the amounts.
-    if ((role === "amount" || role === "shorts") && questions.size > 0) break;
+    if (questions.size > 0) break;
+    view = viewOf(sheet, choices);
   }
-  return { choices: adviser.chosen, questions };
+  return { choices, questions };
 }
 
 /**
@@ -78,323 +70,264 @@ export function propose(sheet, picked) {
  * have them, or if in Windows-1252 they are minus signs or the signs of several currencies.
  * @param {Sheet} sheet
  * @param {Sheet} western The same file, decoded as Windows-1252.
- * @param {{symbol: number, amount: number, shorts?: number, price?: number}} columns
+ * @param {Partial<Choices>} choices
  */
-export function hasUnreadableSigns(sheet, western, columns) {
-  return [columns.amount, columns.shorts ?? NONE, columns.price ?? NONE].some((column) => {
-    const cellsOf = (/** @type {Sheet} */ one) =>
-      one.rows
-        .filter((row) => rowKind(row, one, columns) === "position")
-        .map(({ cells }) => cells[column] ?? "");
-    const cells = cellsOf(sheet);
+export function hasUnreadableSigns(sheet, western, { symbol, amount, shorts, price }) {
+  if (sheet === western || symbol === undefined || amount === undefined) return false;
+  const views = [sheet, western].map((one) => viewOf(one, { symbol, amount }));
+  return [amount, shorts ?? NONE, price ?? NONE].some((column) => {
+    const [cells, others] = views.map(({ columns }) => columns[column]?.cells ?? []);
     if (!cells.some((cell) => currencyOf(cell).includes(UNREADABLE))) return false;
-    const others = cellsOf(western);
     const mixes = (/** @type {string[]} */ some) => new Set(some.map(currencyOf)).size > 1;
     return mixes(cells) || mixes(others) || cells.map(signOf).join() !== others.map(signOf).join();
   });
 }
 
-/** Has a method for each role, which gives a Proposal. */
-class Adviser {
-  /** @type {Partial<Choices>} */
-  chosen = {};
-  #sheet;
-  #headings;
-  /** Once the symbol and the amount are chosen, only the rows that are surely positions. */
-  #rows;
+/**
+ * The sheet as the choices so far show it. Its rows are those that are surely positions.
+ * @param {Sheet} sheet
+ * @param {Partial<Choices>} choices
+ */
+function viewOf(sheet, { symbol = NONE, amount = NONE, shorts }) {
+  const layout = new Layout(sheet, { symbol, amount, shorts });
+  const rows = layout.positions.filter(({ cells }) => shorts === undefined || cells[amount]);
+  /** @type {Column[]} */
+  const columns = sheet.headings.map((heading, at) => {
+    return { ...heading, at, cells: rows.map(({ cells }) => cells[at] ?? "") };
+  });
+  const used = new Set(rows);
+  return {
+    layout,
+    columns,
+    symbol: columns[symbol],
+    amount: columns[amount],
+    signs: columns[amount]?.cells.map((cell) => signOf(cell) ?? 0),
+    /** The titles, notes and totals. */
+    remarks: [...sheet.titles, ...layout.rows.filter((row) => !used.has(row))],
+    of: (/** @type {Kind[]} */ ...kinds) =>
+      kinds.flatMap((kind) => columns.filter((column) => column.kind === kind)),
+    /** @param {number} by A column, whose empty cells are as the one above, or BY_SECTIONS. */
+    labels(by) {
+      const labels = by === BY_SECTIONS ? layout.sections() : layout.filledDown(by);
+      return rows.map((row) => labels.get(row) ?? "");
+    },
+  };
+}
 
-  /** @param {Sheet} sheet */
-  constructor(sheet) {
-    this.#sheet = sheet;
-    this.#headings = sheet.headings;
-    this.#rows = sheet.rows;
-  }
+/** @type {Record<Role, Adviser>} */
+const ADVISERS = {
+  symbol: ({ of }) => preferred(of("symbol"), SYMBOLS)?.at ?? "Which column holds the symbols?",
 
-  /**
-   * @param {Role} role
-   * @param {number} choice
-   */
-  choose(role, choice) {
-    this.chosen[role] = choice;
-    const { symbol, amount } = this.chosen;
-    if ((role !== "amount" && role !== "shorts") || symbol === undefined || amount === undefined) {
-      return;
-    }
-    if (role === "shorts" && choice !== NONE) this.#sheet = withShorts(this.#sheet, amount, choice);
-    const isPosition = (/** @type {Row} */ row) =>
-      rowKind(row, this.#sheet, { symbol, amount }) === "position" &&
-      (role === "amount" || row.cells[amount]);
-    this.#rows = this.#sheet.rows.filter(isPosition);
-  }
+  amount({ of }) {
+    const isNumeric = (/** @type {Column} */ { cells }) => cells.some(isNumber);
+    const either = of("value or shares").filter(isNumeric);
+    const inMoney = either.filter(({ oneCurrency }) => oneCurrency);
+    const values = [...of("value"), ...of("loose value").filter(isNumeric), ...inMoney];
+    const columns = distinct(
+      values.length > 0 ? values : [...of("shares"), ...either],
+      (one) => one.cells,
+    );
+    if (columns.length > 1) return `${names(columns)} could each be the value. Which is?`;
+    const isSure = columns.length === 1 && columns[0].kind !== "loose value";
+    return isSure ? columns[0].at : "Which column holds each position's value?";
+  },
 
-  symbol() {
-    return this.#preferred("symbol", SYMBOLS) ?? "Which column holds the symbols?";
-  }
-
-  amount() {
-    const headings = this.#headings;
-    const either = this.#numeric("value or shares");
-    const inMoney = either.filter((column) => headings[column].oneCurrency);
-    let columns = [...this.#of("value"), ...this.#numeric("loose value"), ...inMoney];
-    if (columns.length === 0) columns = [...this.#of("shares"), ...either];
-    columns = distinct(columns, (column) => this.#cells(column));
-    if (columns.length > 1) return `${this.#names(columns)} could each be the value. Which is?`;
-    const isSure = columns.length === 1 && headings[columns[0]].kind !== "loose value";
-    return isSure ? columns[0] : "Which column holds each position's value?";
-  }
-
-  shorts() {
-    const { text, side } = this.#headings[this.#amount];
+  shorts({ of, signs: own, amount: { at, text, side } }) {
     if (side === "short") {
       return `“${text}” may hold only shorts. Choose the longs, if any, under Value, and it here.`;
     }
-    const own = this.#cells(this.#amount).map(signOf);
-    const others = this.#headings.flatMap((heading, column) => {
-      if (column === this.#amount || !COULD_BE_AMOUNTS.includes(heading.kind)) return [];
-      const signs = this.#cells(column).map(signOf);
+    const others = of(...AMOUNTS, "aside", "other").filter((other) => {
+      const signs = other.at === at ? [] : other.cells.map(signOf);
       const alone = signs.filter((sign, row) => sign && !own[row]).length;
       const beside = signs.filter((sign, row) => sign && own[row]).length;
-      const isShorts = heading.side === "short" && (alone > 0 || (side === "long" && beside > 0));
-      return isShorts || (alone > 0 && (side === "long" || alone >= beside)) ? [column] : [];
+      const isShorts = other.side === "short" && (alone > 0 || (side === "long" && beside > 0));
+      return isShorts || (alone > 0 && (side === "long" || alone >= beside));
     });
     if (others.length === 0) return NONE;
-    return `“${text}” may not hold every position. Are the shorts in ${this.#names(others, "or")}?`;
-  }
+    return `“${text}” may not hold every position. Are the shorts in ${names(others, "or")}?`;
+  },
 
-  price() {
-    const { kind, text, oneCurrency, local } = this.#headings[this.#amount];
-    const price = this.#preferred("price", PRICES);
+  price({ of, amount: { kind, text, oneCurrency, local, cells } }) {
+    const price = preferred(of("price"), PRICES);
     if (kind === "shares") {
-      return price ?? `“${text}” counts shares, and exposure needs money. Choose a price column.`;
+      return (
+        price?.at ?? `“${text}” counts shares, and exposure needs money. Choose a price column.`
+      );
     }
-    const isMoney = kind.endsWith("value") || oneCurrency || local;
-    if (isMoney || price === undefined || this.#cells(this.#amount).some(currencyOf)) return NONE;
-    return `Is “${text}” money, or shares to multiply by ${this.#names([price])}?`;
-  }
+    if (kind.endsWith("value") || oneCurrency || local || !price || cells.some(currencyOf))
+      return NONE;
+    return `Is “${text}” money, or shares to multiply by “${price.text}”?`;
+  },
 
-  factor() {
-    const { oneCurrency } = this.#headings[this.#amount];
-    const isMoney = this.chosen.price === NONE;
-    const columns = this.#of("factor").filter((column) => {
-      const isRate = /fx|rate/.test(this.#headings[column].name);
-      const matters = this.#cells(column).some((cell) => !/^(1([.,]0*)?)?$/.test(cell));
-      return matters && (!isMoney || (isRate && !oneCurrency));
+  factor({ of, amount }, { price = NONE }) {
+    const columns = of("factor").filter(({ name, cells }) => {
+      const matters = cells.some((cell) => !/^(1([.,]0*)?)?$/.test(cell));
+      return matters && (price !== NONE || (/fx|rate/.test(name) && !amount.oneCurrency));
     });
-    return columns.length > 0 ? `Must each row be multiplied by ${this.#names(columns)}?` : NONE;
-  }
+    return columns.length > 0 ? `Must each row be multiplied by ${names(columns)}?` : NONE;
+  },
 
-  scale() {
-    const headings = this.#moneyColumns.map((column) => this.#headings[column]);
-    const unclear = headings.find(({ scale }) => scale === undefined);
+  scale({ columns, amount, remarks }, { price = NONE }) {
+    const money = [amount, columns[price]].filter(Boolean);
+    const unclear = money.find(({ scale }) => scale === undefined);
     if (unclear) return `In what unit is “${unclear.text}”?`;
-    const scale = headings.reduce((product, heading) => product * (heading.scale ?? 1), 1);
-    const note = this.#remarks().find(({ cells }) => cells.some((cell) => SCALED.test(cell)));
+    const scale = money.reduce((product, column) => product * (column.scale ?? 1), 1);
+    const note = remarks.find(({ cells }) => cells.some((cell) => SCALED.test(cell)));
     return note && scale === 1 ? `Line ${note.line} speaks of a unit. Which is it?` : scale;
-  }
+  },
 
-  side() {
-    const signs = this.#cells(this.#amount).map((cell) => signOf(cell) ?? 0);
+  /** Any column that would make a short of a row is used, or is asked about. */
+  side({ columns, of, labels, symbol, amount, signs, remarks }, { shorts }) {
     const isSigned = signs.includes(-1);
-    const outcome = (/** @type {number} */ column) =>
-      this.#cells(column).map((cell, row) => signs[row] && (sideOf(cell) || signs[row]));
-    const columns = this.#headings
-      .map((_, column) => column)
-      .filter((column) => this.#couldBeSide(column, isSigned))
-      .sort((a, b) => Number(this.#isSurelySide(b)) - Number(this.#isSurelySide(a)));
-    const readings = distinct(columns, outcome);
-    if (readings.length > 1)
-      return `${this.#names(readings)} disagree on the side. Which gives it?`;
+    const agrees = (/** @type {Column} */ one) =>
+      isSigned && sidedBy(signs, one).join() === signs.join();
+    const sure = of("side", "shares", "value or shares");
+    const sides = [...new Set([...sure, ...columns])]
+      .filter((one) => ![symbol.at, amount.at, shorts].includes(one.at))
+      .filter((one) => couldBeSide(one, amount, isSigned) && (sure.includes(one) || !agrees(one)));
+    const readings = distinct(sides, (one) => sidedBy(signs, one));
+    if (readings.length > 1) return `${names(readings)} disagree on the side. Which gives it?`;
     const [column] = readings;
-    if (column !== undefined) {
-      const isReadable = this.#cells(column).every((cell) => sideOf(cell) !== null);
-      const agrees = isReadable && outcome(column).join() === signs.join();
-      const inWords = this.#cells(column).some(isSideWord);
-      if (this.#isSurelySide(column) && (inWords || !isSigned)) return column;
-      return agrees ? NONE : `Does ${this.#names([column])} give the side, or the value's sign?`;
+    if (column) {
+      if (sure.includes(column) && (column.cells.some(sideIn) || !isSigned)) return column.at;
+      if (agrees(column)) return NONE;
+      const short = column.cells.find((cell) => sideIn(cell) < 0);
+      const says = short ? `A row says “${short}”. ` : "";
+      return `${says}Does “${column.text}” give the side, or the value's sign?`;
     }
-    if (isSigned) return NONE;
-    const note = this.#remarks().find(({ cells }) =>
-      cells.some((cell) => /\bshorts?\b/i.test(cell)),
-    );
-    const heading = this.#headings.find(
-      ({ side }, column) => side === "short" && this.#cells(column).some(signOf),
-    );
+    const section = labels(BY_SECTIONS).find((name, row) => sideIn(name) < 0 && signs[row] > 0);
+    if (section) return `Values under “${section}” are positive. Do such headings give the side?`;
+    const note = remarks.find(({ cells }) => cells.some((cell) => /\bshorts?\b/i.test(cell)));
+    const heading = columns.find(({ side, cells }) => side === "short" && cells.some(signOf));
     const where = note ? `Line ${note.line}` : heading && `“${heading.text}”`;
-    if (!where) return NONE;
+    if (isSigned || !where) return NONE;
     const doubt = `${where} speaks of shorts, but no value is negative.`;
     return `${doubt} If there are shorts, the file needs a Side column or minus signs.`;
-  }
+  },
 
-  currency() {
-    const money = this.#moneyColumns.slice(-1)[0];
-    const { text, local, oneCurrency } = this.#headings[money];
-    const signs = new Set(this.#cells(money).map(currencyOf).filter(Boolean));
+  currency({ columns, of, amount }, { price = NONE, factor }) {
+    const { text, local, oneCurrency, cells } = columns[price] ?? amount;
+    const signs = new Set(cells.map(currencyOf).filter(Boolean));
     if (signs.size > 1) return `“${text}” mixes ${[...signs].join(" and ")}. Is it one currency?`;
-    const columns = this.#of("currency");
-    const mixed = columns.find((column) => this.#variety(column) > 1);
-    if (local && mixed !== undefined && this.chosen.factor === NONE) return mixed;
-    if (local && columns.length === 0) {
+    const mixed = of("currency").find((column) => variety(column) > 1);
+    if (local && mixed && factor === NONE) return mixed.at;
+    if (local && of("currency").length === 0) {
       return `“${text}” may be in several currencies. If it is, choose another value.`;
     }
-    if (mixed === undefined || oneCurrency) return NONE;
-    return `${this.#names([mixed])} has several currencies. Is “${text}” converted to one?`;
-  }
+    if (!mixed || oneCurrency) return NONE;
+    return `“${mixed.text}” has several currencies. Is “${text}” converted to one?`;
+  },
 
-  book() {
-    const split = (/** @type {number} */ column) => {
-      // A book may be named only in a row above its positions.
-      const own = this.#cells(column);
-      const cells = own.some(Boolean) ? own : this.#texts(filledDown(this.#sheet, column));
-      const numbers = new Map([...new Set(cells)].map((cell, number) => [cell, number]));
-      return cells.map((cell) => numbers.get(cell));
-    };
-    const symbol = this.chosen.symbol ?? NONE;
-    const dates = this.#of("date").filter((column) => this.#variety(column) > 1);
-    if (dates.length > 0 && this.#variety(symbol) < this.#rows.length) {
-      return `Symbols repeat, and ${this.#names(dates)} varies. Choose it to keep the days apart.`;
+  book(view, choices) {
+    const lists = listsOf(view);
+    if (lists.length > 0) {
+      return `Symbols repeat, and ${names(lists)} varies. Choose it to keep the lists apart.`;
     }
-    const dividing = this.#of("book").filter((column) => split(column).includes(1));
+    const split = (/** @type {Column} */ { at, cells }) => {
+      // A book may be named only in a row above its positions.
+      const books = cells.some(Boolean) ? cells : view.labels(at);
+      const numbers = new Map([...new Set(books)].map((book, number) => [book, number]));
+      return books.map((book) => numbers.get(book));
+    };
+    const dividing = view.of("book").filter((column) => split(column).includes(1));
     const columns = distinct(dividing, split);
-    if (columns.length > 1) return `${this.#names(columns)} could each be the book. Which is?`;
-    return columns[0] ?? this.#unknownBooks();
-  }
+    if (columns.length > 1) return `${names(columns)} could each be the book. Which is?`;
+    return columns[0]?.at ?? unknownBooks(view, choices);
+  },
 
   /** The first number that allows only one decimal mark decides for the whole file. */
-  decimals() {
-    const columns = [...this.#moneyColumns, this.chosen.factor ?? NONE];
-    const cells = columns.flatMap((column) => this.#cells(column));
+  decimals({ layout, columns, amount }, { price = NONE, factor = NONE, scale }) {
+    const prices = [price, factor].flatMap((at) => columns[at]?.cells ?? []);
+    const cells = amount.cells.concat(prices);
     const telling = cells.find(markOf);
     if (telling) return markOf(telling) === "." ? POINT : COMMA;
-    if (this.#sheet.separator === ",") return POINT;
+    if (layout.sheet.separator === ",") return POINT;
     // Nobody gives whole amounts of money three decimals, but prices and millions may have them.
     const unclear = cells.findLast(isAmbiguous);
-    const prices = columns.slice(1).flatMap((column) => this.#cells(column));
-    if (unclear && (this.chosen.scale !== 1 || prices.some(isAmbiguous))) {
+    if (unclear && (scale !== 1 || prices.some(isAmbiguous))) {
       return `Does ${unclear} hold thousands or decimals?`;
     }
     return unclear?.includes(".") ? COMMA : POINT;
-  }
+  },
+};
 
-  /** Under any heading, or between the rows, what parts a symbol's longs from its shorts. */
-  #unknownBooks() {
-    const { symbol = NONE, shorts, side = NONE, currency = NONE } = this.chosen;
-    const positions = this.#rows.map(({ cells }) => {
-      const sign = signOf(cells[this.#amount]) ?? 0;
-      const value = sign && (sideOf(cells[side] ?? "") || sign);
-      return { symbol: cells[symbol].toUpperCase(), value, book: "", currency: cells[currency] };
-    });
-    const together = opposed(positions);
-    if (together.length === 0) return NONE;
-    const parts = (/** @type {Map<Row, string>} */ names) => {
-      const books = this.#texts(names);
-      const apart = opposed(positions.map((one, row) => ({ ...one, book: books[row] })));
-      return apart.flat().length < together.flat().length;
+/** @type {(column: Column, amount: Column, isSigned: boolean) => boolean} */
+function couldBeSide({ kind, name, text, cells: all }, amount, isSigned) {
+  const cells = all.filter(Boolean);
+  if (kind === "side") return cells.length > 0;
+  if (cells.some((cell) => sideIn(cell) < 0 && /short/i.test(cell))) return true;
+  const words = [...new Set(cells)];
+  if (!isSigned && words.length <= 2 && !words.every(sideIn)) {
+    if (/^(is)?(short|long)(flag)?$|side$|^sign$/.test(name)) return true;
+    // In another language, any two words may be the sides.
+    const isForeign = amount.kind === "other" || /(?![ -~])\p{L}/u.test(text + words);
+    const isPair = words.length === 2 && cells.length > 2 && !words.some(isNumber);
+    if (kind === "other" && isForeign && isPair) return true;
+  }
+  if (!cells.some((cell) => sideOf(cell) === -1)) return false;
+  if (2 * cells.filter(sideIn).length >= cells.length || /shares$/.test(kind)) return true;
+  return !isSigned && (kind === "other" || kind === "share of book" || kind.endsWith("value"));
+}
+
+/** @type {(view: View) => Column[]} Those that part several lists of the same symbols. */
+function listsOf({ of, symbol, amount }) {
+  const [rows, key] = [symbol.cells.length, [symbol, ...of("book")]];
+  if (variety(symbol) === rows) return [];
+  const dates = of("date").filter((column) => variety(column) > 1);
+  const held = variety(...key);
+  // Rows that repeat with their amounts are asked about as sums.
+  if (dates.length > 0 || 3 * held > 2 * rows || variety(amount, ...key) === held) return dates;
+  return of("other").filter((one) => 2 * variety(one) <= rows && variety(one, ...key) === rows);
+}
+
+/** @type {Adviser} Under any heading, or between the rows, what parts a symbol's two sides. */
+function unknownBooks({ columns, of, labels, symbol, amount, signs }, choices) {
+  const { shorts, price, side = NONE, currency = NONE } = choices;
+  const positions = sidedBy(signs, columns[side]).map((value, row) => {
+    return {
+      symbol: symbol.cells[row].toUpperCase(),
+      value,
+      currency: columns[currency]?.cells[row],
     };
-    const columns = this.#of("other").filter(
-      (column) =>
-        ![symbol, shorts, side, ...this.#moneyColumns].includes(column) &&
-        parts(filledDown(this.#sheet, column)),
-    );
-    const ways = columns.length > 0 ? [this.#names(columns, "or")] : [];
-    if (parts(sectionsOf(this.#sheet, { symbol, amount: this.#amount }))) {
-      ways.push("the headings between the rows");
-    }
-    if (ways.length === 0) return NONE;
-    const doubt = `${together[0][0].symbol} is both long and short.`;
-    return `${doubt} Are there several books, told apart by ${ways.join(", or ")}?`;
-  }
+  });
+  const opposedIn = (/** @type {string[]} */ books) =>
+    opposed(positions.map((one, row) => ({ ...one, line: row, book: books[row] }))).flat();
+  const together = opposedIn([]);
+  if (together.length === 0) return NONE;
+  const parts = (/** @type {number} */ by) => opposedIn(labels(by)).length < together.length;
+  const used = [symbol.at, amount.at, shorts, price, side];
+  const books = of("aside", "other").filter(({ at }) => !used.includes(at) && parts(at));
+  const ways = books.length > 0 ? [names(books, "or")] : [];
+  if (parts(BY_SECTIONS)) ways.push("the headings between the rows");
+  if (ways.length === 0) return NONE;
+  const doubt = `${together[0].symbol} is both long and short.`;
+  return `${doubt} Are there several books, told apart by ${ways.join(", or ")}?`;
+}
 
-  get #amount() {
-    return this.chosen.amount ?? NONE;
-  }
+/** @type {(signs: number[], side?: Column) => number[]} The side overrules each amount's sign. */
+const sidedBy = (signs, side) =>
+  signs.map((sign, row) => sign && (sideOf(side?.cells[row] ?? "") || sign));
 
-  /** The amount, and then the price if there is one. */
-  get #moneyColumns() {
-    return [this.#amount, this.chosen.price ?? NONE].filter((column) => column !== NONE);
-  }
+/** @param {Column[]} columns How many different texts they hold together, in any letter case. */
+function variety(...columns) {
+  const texts = columns[0].cells.map((_, row) => columns.map(({ cells }) => cells[row]).join("\n"));
+  return new Set(texts.flatMap((text) => text.toUpperCase() || [])).size;
+}
 
-  /**
-   * @param {number} column
-   * @param {boolean} isSigned Whether some amounts are negative.
-   */
-  #couldBeSide(column, isSigned) {
-    const { kind, name } = this.#headings[column];
-    if ([this.#amount, this.chosen.symbol, this.chosen.shorts].includes(column)) return false;
-    const cells = this.#cells(column).filter(Boolean);
-    if (kind === "side") return cells.length > 0;
-    const isFlag = cells.length > 0 && new Set(cells).size <= 2 && !cells.every(isSideWord);
-    if (!isSigned && isFlag && /^(is)?(short|long)(flag)?$|side$|^sign$/.test(name)) return true;
-    if (!cells.some((cell) => sideOf(cell) === -1)) return false;
-    if (!isSigned && cells.every((cell) => /^[-+]?1$/.test(cell))) return true;
-    if (2 * cells.filter(isSideWord).length >= cells.length) return true;
-    if (kind === "shares" || kind === "value or shares") return true;
-    return !isSigned && (kind === "share of book" || kind.endsWith("value"));
-  }
+/** @type {(columns: Column[], names: string[]) => Column | undefined} */
+const preferred = (columns, names) =>
+  columns.sort((a, b) => names.indexOf(a.name) - names.indexOf(b.name))[0];
 
-  /** @param {number} column */
-  #isSurelySide(column) {
-    return ["side", "shares", "value or shares"].includes(this.#headings[column].kind);
-  }
-
-  /** The titles, notes and totals. */
-  #remarks() {
-    const positions = new Set(this.#rows);
-    return [...this.#sheet.titles, ...this.#sheet.rows.filter((row) => !positions.has(row))];
-  }
-
-  /** @param {number} column */
-  #cells(column) {
-    return this.#rows.map(({ cells }) => cells[column] ?? "");
-  }
-
-  /** @param {Map<Row, string>} byRow */
-  #texts(byRow) {
-    return this.#rows.map((row) => byRow.get(row) ?? "");
-  }
-
-  /**
-   * How many different texts the column holds, in any letter case.
-   * @param {number} column
-   */
-  #variety(column) {
-    return new Set(this.#cells(column).flatMap((cell) => cell.toUpperCase() || [])).size;
-  }
-
-  /** @param {Kind} kind */
-  #of(kind) {
-    return this.#headings.flatMap((heading, column) => (heading.kind === kind ? [column] : []));
-  }
-
-  /** @param {Kind} kind */
-  #numeric(kind) {
-    return this.#of(kind).filter((column) => this.#cells(column).some(isNumber));
-  }
-
-  /**
-   * @param {Kind} kind
-   * @param {string[]} names
-   * @returns {number | undefined}
-   */
-  #preferred(kind, names) {
-    const rank = (/** @type {number} */ column) => names.indexOf(this.#headings[column].name);
-    return this.#of(kind).sort((a, b) => rank(a) - rank(b))[0];
-  }
-
-  /**
-   * @param {number[]} columns
-   * @param {"and" | "or"} joint
-   */
-  #names(columns, joint = "and") {
-    const names = columns.map((column) => `“${this.#headings[column].text}”`);
-    const type = joint === "or" ? "disjunction" : "conjunction";
-    return new Intl.ListFormat("en-GB", { type }).format(names);
-  }
+/** @type {(columns: Column[], joint?: "and" | "or") => string} */
+function names(columns, joint = "and") {
+  const type = joint === "or" ? "disjunction" : "conjunction";
+  return new Intl.ListFormat("en-GB", { type }).format(columns.map(({ text }) => `“${text}”`));
 }
 
 /**
  * The first of each set of columns that come to the same.
- * @param {number[]} columns
- * @param {(column: number) => unknown[]} outcomeOf
+ * @param {Column[]} columns
+ * @param {(column: Column) => unknown[]} outcomeOf
  */
 function distinct(columns, outcomeOf) {
   const outcomes = columns.map((column) => outcomeOf(column).join("\n"));

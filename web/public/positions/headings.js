@@ -2,9 +2,9 @@
 
 /**
  * A plain heading means one thing wherever it is seen. A loose one might mean it, so the user is
- * asked before such a column is used or passed over.
+ * asked before such a column is used or passed over. An aside, as a profit is, plays no part.
  * @typedef {"symbol" | "value" | "loose value" | "shares" | "value or shares" | "share of book"
- *   | "price" | "factor" | "date" | "side" | "book" | "currency" | "other"} Kind
+ *   | "price" | "factor" | "date" | "side" | "book" | "currency" | "aside" | "other"} Kind
  */
 
 /**
@@ -23,6 +23,9 @@ export const SYMBOLS = "symbol ticker tickersymbol sym instrument code security 
 export const PRICES =
   "lastprice marketprice currentprice markprice price last mark closeprice close px".split(" ");
 
+/** @type {Kind[]} */
+export const AMOUNTS = ["value", "loose value", "shares", "value or shares"];
+
 /** @type {[Kind, RegExp][]} The first that fits a heading's name gives its kind. */
 const KINDS = [
   ["symbol", new RegExp(`^(${SYMBOLS.join("|")})$`)],
@@ -30,7 +33,7 @@ const KINDS = [
   ["side", /^(side|longshort|shortlong|ls|dir|direction|buysell|bs|positionside)$/],
   ["factor", /multiplier|^mult$|^(contract|lot)size$|^(fx|exchange)rate|^fx$/],
   ["date", /^(asof|(asof|position|report|business)?date)$/],
-  ["other", /cost|bookval|change|chg|gain|loss|profit|pn?l$|^pn?l|prev|prior|date|return/],
+  ["aside", /cost|bookval|change|chg|gain|loss|profit|pn?l$|^pn?l|prev|prior|date|return/],
   ["value", /^((net)?exposure|(market|mkt|net|current|position)?value|mktval|mv|notional)$/],
   ["loose value", /value|exposure|notional|mktval|^[gn]?mv|mv$/],
   ["shares", /quantity|qty|shares|^units$/],

@@ -1,94 +1,110 @@
-// Sheets in which a row does not stand alone: its book is named further up, or its value is in one
-// of two columns. Each function gives what a plain sheet would have held.
+// A sheet once its symbols and amounts are chosen. A row may not stand alone: its book is named
+// further up, or its value is in one of two columns. This gives what a plain sheet would have held.
 
+import { CURRENCY_CODES } from "./headings.js";
 import { isNumber, signOf } from "./numbers.js";
-import { rowKind } from "./totals.js";
 
 /** @import { Sheet } from "./sheet.js" */
 /** @import { Row } from "./table.js" */
 
-/** @typedef {{symbol: number, amount: number}} Columns */
+/** @typedef {"position" | "cash" | "total" | "unnamed" | "aside"} RowKind An aside is a note. */
 
-/**
- * @param {Row} row
- * @param {number} column
- * @param {string} text
- * @returns {Row}
- */
-function withCell({ line, cells }, column, text) {
-  const length = Math.max(cells.length, column + 1);
-  return { line, cells: Array.from({ length }, (_, at) => cells[at] ?? "").with(column, text) };
-}
+export const TOTAL = /^(?:grand|sub)?[ -]?totals?\b|\b(?:sub)?totals?:?$/i;
+export const TOTAL_WORDS =
+  /^(?:(?:(?:sub)?total|sum|grand|net|gross|long|short|exposure|market|value|portfolio|position)s?\b[ :-]*)+$/i;
+const SENTENCE = /\S\s+\S+\s+\S/;
+const CASH = /(?:^|[^a-z])cash(?:$|[^a-z])/i;
+const CURRENCIES = new Set(CURRENCY_CODES.split(" "));
 
-/**
- * Moves the shorts into the column of amounts, as negative numbers. A row with both becomes two.
- * @param {Sheet} sheet
- * @param {number} amount
- * @param {number} shorts It may be the same column, if that holds nothing else.
- * @returns {Sheet}
- */
-export function withShorts(sheet, amount, shorts) {
-  const rows = sheet.rows.flatMap((row) => {
-    const [long, short] = [row.cells[amount] ?? "", row.cells[shorts] ?? ""];
-    if (!short || signOf(short) === 0) return [long ? row : withCell(row, amount, short)];
-    const negated = withCell(row, amount, signOf(short) === 1 ? short.replace(/^\+?/, "-") : short);
-    // Beside an amount on the other side, a mark such as "n/a" means that there is none.
-    if (shorts === amount || !signOf(long)) return [negated];
-    return signOf(short) === null && !short.startsWith("#") ? [row] : [row, negated];
-  });
-  return { ...sheet, rows };
-}
+export class Layout {
+  /**
+   * @param {Sheet} sheet
+   * @param {{symbol: number, amount: number, shorts?: number}} columns The shorts may be in the
+   *   column of amounts, if that holds nothing else.
+   */
+  constructor(sheet, { symbol, amount, shorts = -1 }) {
+    this.sheet = sheet;
+    this.symbol = symbol;
+    this.amount = amount;
+    this.rows = shorts < 0 ? sheet.rows : sheet.rows.flatMap((row) => this.#withShort(row, shorts));
+    this.positions =
+      amount < 0 ? this.rows : this.rows.filter((row) => this.kindOf(row) === "position");
+  }
 
-/**
- * @param {Sheet} sheet
- * @param {number} column
- * @returns {Map<Row, string>} Each row's cell, or if that is empty, the nearest above that is not.
- */
-export function filledDown({ headings, rows }, column) {
-  let last = "";
-  return new Map(
-    rows.map((row) => {
-      const cell = row.cells[column];
-      if (cell && cell !== headings[column].text) last = cell;
-      return [row, last];
-    }),
-  );
-}
+  /**
+   * What a row is, as far as its words tell. A book may have any name, and NET is a ticker.
+   * @param {Row} row
+   * @returns {RowKind}
+   */
+  kindOf({ cells }) {
+    const label = cells[this.symbol] ?? "";
+    const says = (/** @type {RegExp} */ form) =>
+      (label ? [label] : cells).some((c) => form.test(c));
+    const isTotal = says(TOTAL) || (TOTAL_WORDS.test(label) && /[^A-Z]/.test(label));
+    const isNote = !label || isTotal || (cells.length === 1 && SENTENCE.test(label));
+    if ((isNote && !cells[this.amount]) || label === this.sheet.headings[this.symbol]?.text)
+      return "aside";
+    if (isTotal) return "total";
+    if (label.endsWith(":")) return "aside";
+    if (says(CASH) || CURRENCIES.has(label)) return "cash";
+    return label ? "position" : "unnamed";
+  }
 
-/**
- * Whether the row could head a section: it has a text, and no position. It may give the section's sum.
- * @param {Row} row
- * @param {Sheet} sheet
- * @param {Columns} columns
- */
-export function headsSection(row, sheet, columns) {
-  const label = row.cells[columns.symbol] ?? "";
-  if (label === sheet.headings[columns.symbol].text) return false;
-  if (!row.cells[columns.amount]) return !label || row.cells.filter(Boolean).length === 1;
-  const words = row.cells.filter((cell) => cell && !isNumber(cell));
-  if (words.length === 0 || words.some((word) => /total|\bnet\b|gross/i.test(word))) return false;
-  return label ? label.endsWith(":") : rowKind(row, sheet, columns) === "maybe total";
-}
+  /** @param {Row} row It could if it has a text and no position. It may give the section's sum. */
+  headsSection(row) {
+    const label = row.cells[this.symbol] ?? "";
+    if (label === this.sheet.headings[this.symbol]?.text) return false;
+    if (!row.cells[this.amount]) return !label || row.cells.filter(Boolean).length === 1;
+    if (label ? !label.endsWith(":") : this.kindOf(row) !== "unnamed") return false;
+    const words = row.cells.filter((cell) => cell && !isNumber(cell));
+    return words.length > 0 && !words.some((word) => /total|\bnet\b|gross/i.test(word));
+  }
 
-/**
- * @param {Sheet} sheet
- * @param {Columns} columns
- * @returns {Map<Row, string>} The name of each row's section. The first may stand above the headings.
- */
-export function sectionsOf(sheet, columns) {
-  const textOf = (/** @type {Row} */ { cells }) => {
-    const hasSum = !cells[columns.symbol] && cells[columns.amount];
-    return cells.filter((cell) => cell && !(hasSum && isNumber(cell))).join(" ");
-  };
-  let name = sheet.titles.map(textOf).at(-1) ?? "";
-  let isInHeading = false;
-  return new Map(
-    sheet.rows.map((row) => {
-      const heads = headsSection(row, sheet, columns);
+  /** The name of each row's section. The first may stand above the headings. */
+  sections() {
+    const textOf = (/** @type {Row} */ { cells }) => {
+      const hasSum = !cells[this.symbol] && cells[this.amount];
+      return cells.filter((cell) => cell && !(hasSum && isNumber(cell))).join(" ");
+    };
+    let isInHeading = false;
+    return handDown(this.rows, this.sheet.titles.map(textOf).at(-1) ?? "", (row, above) => {
+      const heads = this.headsSection(row);
       // A heading of several rows is all kept, as any of them may be what tells two books apart.
-      if (heads) name = isInHeading ? `${name}, ${textOf(row)}` : textOf(row);
+      const name = !heads ? above : isInHeading ? `${above}, ${textOf(row)}` : textOf(row);
       isInHeading = heads && !/total:?$/i.test(name);
-      return [row, name];
-    }),
-  );
+      return name;
+    });
+  }
+
+  /**
+   * Each row's cell, or if that is empty, the nearest above that is not.
+   * @param {number} column
+   */
+  filledDown(column, rows = this.rows) {
+    const { text } = this.sheet.headings[column];
+    return handDown(
+      rows,
+      "",
+      ({ cells }, above) => (cells[column] !== text && cells[column]) || above,
+    );
+  }
+
+  /**
+   * Moves a short into the column of amounts, as a negative number. A row with both becomes two.
+   * @param {Row} row
+   * @param {number} shorts
+   */
+  #withShort(row, shorts) {
+    const [long, short] = [row.cells[this.amount] ?? "", row.cells[shorts] ?? ""];
+    const moved = { ...row, cells: [...row.cells] };
+    while (moved.cells.length < this.amount) moved.cells.push("");
+    moved.cells[this.amount] = signOf(short) === 1 ? short.replace(/^\+?/, "-") : short;
+    if (!short || signOf(short) === 0) return long ? row : moved;
+    // Beside an amount on the other side, a mark such as "n/a" means that there is none.
+    if (shorts === this.amount || !signOf(long)) return moved;
+    return signOf(short) === null && !short.startsWith("#") ? row : [row, moved];
+  }
 }
+
+/** @type {(rows: Row[], text: string, next: (row: Row, above: string) => string) => Map<Row, string>} */
+const handDown = (rows, text, next) => new Map(rows.map((row) => [row, (text = next(row, text))]));

@@ -9,6 +9,10 @@ export const UNREADABLE = "\ufffd";
 
 const CODE = `\\b(?:${CURRENCY_CODES.replaceAll(" ", "|")})\\b`;
 const CURRENCY = new RegExp(`\\p{Sc}|${CODE}|(?<!\\d)${UNREADABLE}|${UNREADABLE}(?!\\d)`, "gu");
+const MARKS = /** @type {Mark[]} */ ([".", ","]);
+/** Thousands come in threes, or in India in twos before the last three. */
+const PLAIN =
+  /^(?:\d*|[1-9]\d{0,2}(?:,\d{3})+|[1-9]\d?(?:,\d{2})+,\d{3})(?:\.\d*)?(?:e[+-]?\d+)?$/i;
 const GROUPED = /^[1-9]\d{0,2}[.,]\d{3}$/;
 
 /**
@@ -53,10 +57,8 @@ export const isAmbiguous = (text) => GROUPED.test(strip(text).digits);
  * @returns {Mark | null} The only decimal mark under which it is a number, if there is just one.
  */
 export function markOf(text) {
-  const byPoint = parseNumber(text, ".") !== null;
-  const byComma = parseNumber(text, ",") !== null;
-  if (byPoint === byComma) return null;
-  return byPoint ? "." : ",";
+  const marks = MARKS.filter((mark) => parseNumber(text, mark) !== null);
+  return marks.length === 1 ? marks[0] : null;
 }
 
 /**
@@ -69,15 +71,7 @@ export function parseNumber(text, mark) {
   const { negative, digits } = strip(text);
   if (negative && digits === "") return 0;
   const plain = mark === "." ? digits : digits.replace(/[.,]/g, (c) => (c === "." ? "," : "."));
-  // Thousands come in threes, or in India in twos before the last three.
-  if (
-    !/^(?:\d*|[1-9]\d{0,2}(?:,\d{3})+|[1-9]\d?(?:,\d{2})+,\d{3})(?:\.\d*)?(?:e[+-]?\d+)?$/i.test(
-      plain,
-    )
-  ) {
-    return null;
-  }
-  const size = Number.parseFloat(plain.replaceAll(",", ""));
+  const size = PLAIN.test(plain) ? Number.parseFloat(plain.replaceAll(",", "")) : NaN;
   if (!Number.isFinite(size)) return null;
   return negative ? -size : size;
 }

@@ -1,19 +1,20 @@
 // Turns a sheet's rows into positions, under the choices that the user has seen.
 
-import { whole } from "../model/format.js";
-import { nettingOf } from "./book.js";
+import { signed, whole } from "../model/format.js";
+import { Book, opposed } from "./book.js";
 import { BY_SECTIONS, BY_SIGNS, NONE, POINT } from "./choices.js";
-import { Doubts } from "./doubts.js";
-import { filledDown, headsSection, sectionsOf, withShorts } from "./layouts.js";
+import { nameRows } from "./doubts.js";
+import { Layout } from "./layouts.js";
 import { currencyOf, markOf, parseNumber, signOf } from "./numbers.js";
-import { isSideWord, sideOf } from "./sides.js";
+import { sideIn, sideOf } from "./sides.js";
 import { FileError } from "./table.js";
-import { findTotals, rowKind } from "./totals.js";
+import { findTotals } from "./totals.js";
 
 /** @import { Choices } from "./choices.js" */
 /** @import { Answers, Doubt } from "./doubts.js" */
 /** @import { Sheet } from "./sheet.js" */
 /** @import { Row } from "./table.js" */
+/** @import { Verdict } from "./totals.js" */
 
 /**
  * @typedef {object} Position
@@ -30,28 +31,21 @@ import { findTotals, rowKind } from "./totals.js";
  * @property {boolean} isSettled All have answers. Until then the rest means nothing.
  * @property {string} fault Why the first row that cannot be read cannot, or "".
  * @property {Position[]} positions
+ * @property {Row[]} counted The row of each position.
  * @property {boolean} nets Whether a symbol's longs and shorts in one book offset each other.
  * @property {Row[]} leftOut The totals and notes.
  * @property {Row[]} skipped The rows that the user chose to leave out.
  */
 
-/**
- * Asks rather than guess at a row. Throws FileError if no answer could help.
- * @param {Sheet} sheet
- * @param {Choices} choices
- * @param {Answers} answers
- * @returns {Reading}
- */
-export function readPositions(sheet, choices, answers = {}) {
-  if (choices.shorts === NONE) return new Reader(sheet, choices, answers).read();
-  checkShorts(sheet, choices);
-  return new Reader(withShorts(sheet, choices.amount, choices.shorts), choices, answers).read();
-}
+/** @typedef {Record<string, boolean>} Ticks By id, the rows that the user has put in or left out. */
 
 /**
- * @param {Sheet} sheet
- * @param {Choices} choices
+ * Asks rather than guess at a row. Throws FileError if no answer could help.
+ * @param {ConstructorParameters<typeof Reader>} input
  */
+export const readPositions = (...input) => new Reader(...input).read();
+
+/** @type {(sheet: Sheet, choices: Choices) => void} */
 function checkShorts(sheet, choices) {
   const [longs, shorts] = [sheet.headings[choices.amount], sheet.headings[choices.shorts]];
   if (longs.side === "short" && shorts.side === "long") {
@@ -60,18 +54,31 @@ function checkShorts(sheet, choices) {
   if (longs.scale !== shorts.scale) {
     throw new FileError(`“${longs.text}” and “${shorts.text}” are not in the same unit.`);
   }
-  const rows = sheet.rows.filter((row) => rowKind(row, sheet, choices) === "position");
+  const rows = new Layout(sheet, { ...choices, shorts: NONE }).positions;
   const signs = new Set(rows.map(({ cells }) => signOf(cells[choices.shorts] ?? "")));
   if (signs.has(1) && signs.has(-1)) {
     throw new FileError(`“${shorts.text}” has both signs, so it cannot hold only shorts.`);
   }
+  const own = sheet.headings.find(({ kind, side }, column) => {
+    const isBetween =
+      column > choices.amount && column < choices.shorts && column !== choices.symbol;
+    const hasNames = rows.some(({ cells }) => /^[A-Z]/.test(cells[column] ?? ""));
+    return isBetween && hasNames && (kind === "symbol" || side === "short");
+  });
+  if (own)
+    throw new FileError(`The shorts have their own “${own.text}”. Put them under the longs.`);
 }
 
 /** One reading. Its steps take rows away or complete them, each asking where it must. */
 class Reader {
-  #sheet;
+  #layout;
   #choices;
-  #doubts;
+  #answers;
+  #ticks;
+  /** @type {(text: string) => number | null} The side that a cell of that column gives. */
+  #sideOf = sideOf;
+  /** @type {Map<Doubt, string>} Answered or not. */
+  #questions = new Map();
   /** Those that may yet be positions. */
   #rows;
   /** @type {Row[]} */
@@ -83,105 +90,134 @@ class Reader {
    * @param {Sheet} sheet
    * @param {Choices} choices
    * @param {Answers} answers
+   * @param {Ticks} ticks
    */
-  constructor(sheet, choices, answers) {
-    this.#sheet = sheet;
+  constructor(sheet, choices, answers = {}, ticks = {}) {
+    if (choices.shorts !== NONE) checkShorts(sheet, choices);
+    this.#layout = new Layout(sheet, choices);
     this.#choices = choices;
-    this.#doubts = new Doubts(answers);
-    this.#rows = sheet.rows;
+    this.#answers = answers;
+    this.#ticks = ticks;
+    this.#rows = this.#layout.rows;
   }
 
   /** @returns {Reading} */
   read() {
-    const [sheet, choices, doubts] = [this.#sheet, this.#choices, this.#doubts];
-    // The sums that tell totals need the sides.
-    this.#askAboutEmptySides();
-    const leftOut = this.#dropTotals();
-    const cash = this.#rows.filter((row) => rowKind(row, sheet, choices) === "cash");
-    if (doubts.askAbout("cash", cash, "This may be cash") !== "in") this.#skip(cash);
-    const unnamed = this.#emptyIn(choices.symbol);
-    if (!this.#inherit("empty-symbol", choices.symbol, unnamed)) this.#skip(unnamed);
-    if (choices.book === BY_SECTIONS) this.#inherited.set(BY_SECTIONS, sectionsOf(sheet, choices));
-    for (const role of /** @type {const} */ (["book", "currency"])) {
-      this.#inherit(`empty-${role}`, choices[role], this.#emptyIn(choices[role]));
+    const [layout, choices, questions] = [this.#layout, this.#choices, this.#questions];
+    if ([choices.book, choices.side].includes(BY_SECTIONS)) {
+      this.#inherited.set(BY_SECTIONS, layout.sections());
     }
+    // The sums that tell totals need the sides.
+    this.#learnSides();
+    const leftOut = this.#dropTotals();
+    const cash = this.#rows.filter((row) => layout.kindOf(row) === "cash");
+    this.#skipUnlessIn("cash", cash, "This may be cash");
+    this.#skip(this.#fillDown("symbol"));
+    this.#fillDown("book");
+    this.#fillDown("currency");
     const { positions, fault } = this.#positions();
-    if (doubts.areSettled && positions.length === 0) throw new FileError("No row is a position.");
-    const nets = !doubts.areSettled || this.#nets(positions);
-    const skipped = this.#skipped.sort((a, b) => a.line - b.line);
-    const { questions, areSettled: isSettled } = doubts;
-    return { questions, isSettled, fault, positions, nets, leftOut, skipped };
+    const areAnswered = () => [...questions.keys()].every((doubt) => this.#answers[doubt]);
+    if (areAnswered() && positions.length === 0) throw new FileError("No row is a position.");
+    const nets = !areAnswered() || this.#nets(positions);
+    const [isSettled, skipped] = [areAnswered(), this.#skipped.sort((a, b) => a.line - b.line)];
+    return { questions, isSettled, fault, positions, counted: this.#rows, nets, leftOut, skipped };
   }
 
-  /** An empty side under a short matters unless the values have signs of their own. */
-  #askAboutEmptySides() {
-    const { side, amount } = this.#choices;
-    if (side === NONE) return;
-    const rows = this.#rows.filter(
-      (row) => rowKind(row, this.#sheet, this.#choices) === "position",
-    );
-    const signs = rows.map(({ cells }) => signOf(cells[amount] ?? ""));
-    if (signs.includes(-1)) return;
-    const above = filledDown(this.#sheet, side);
-    const empty = rows.filter(
-      (row, at) => signs[at] && !row.cells[side] && sideOf(above.get(row) ?? "") === -1,
-    );
-    this.#inherit("empty-side", side, empty);
+  #learnSides() {
+    const [{ side, amount }, { sheet, positions }] = [this.#choices, this.#layout];
+    const words = [...new Set(positions.flatMap(({ cells }) => cells[side] || []))];
+    // In a column of types or buckets, only the shorts need say what they are.
+    const saysShort = sheet.rows.some(({ cells }) => sideIn(cells[side] ?? "") < 0);
+    const isBucket = saysShort && sheet.headings[side].kind !== "side";
+    if (isBucket || side === BY_SECTIONS) this.#sideOf = (text) => sideOf(text) ?? 0;
+    else if (words.length === 2 && words.every((word) => sideOf(word) === null)) {
+      this.#questions.set("words", `Which marks a short, “${words[0]}” or “${words[1]}”?`);
+      const short = words[this.#answers.words === "first" ? 0 : 1];
+      this.#sideOf = (text) => (text === short ? -1 : 0);
+    }
+    // An empty side under a short matters unless the values have signs of their own.
+    if (side < 0 || positions.some(({ cells }) => signOf(cells[amount] ?? "") === -1)) return;
+    const above = this.#layout.filledDown(side);
+    const matters = (/** @type {Row} */ row) =>
+      signOf(row.cells[amount] ?? "") && this.#sideOf(above.get(row) ?? "") === -1;
+    this.#fillDown("side", positions.filter(matters));
   }
 
   /** @returns {Row[]} Those that surely were totals or notes. */
   #dropTotals() {
-    const [sheet, choices] = [this.#sheet, this.#choices];
-    const amountOf = (/** @type {Row} */ row) => {
+    const [layout, { book, currency, symbol }] = [this.#layout, this.#choices];
+    const books = book < 0 ? this.#inherited.get(book) : layout.filledDown(book);
+    const entries = layout.rows.map((row) => {
       const amount = orFault(() => this.#amount(row));
-      return amount instanceof FileError ? null : amount;
-    };
-    const { sure, doubtful } = findTotals(sheet, choices, amountOf);
-    const asides = new Set(sure);
-    const isLeftOut = (/** @type {Row} */ row) =>
-      asides.has(row) || (choices.book === BY_SECTIONS && headsSection(row, sheet, choices));
-    this.#rows = sheet.rows.filter((row) => !isLeftOut(row));
-    const answer = this.#doubts.askAbout("totals", doubtful, "This may be a total or a position");
-    if (answer !== "in") this.#skip(doubtful);
-    return sheet.rows.filter(isLeftOut);
+      const heads = this.#inherited.has(BY_SECTIONS) && layout.headsSection(row);
+      return {
+        row,
+        kind: this.#ticks[row.id] ? "position" : heads ? "aside" : layout.kindOf(row),
+        symbol: row.cells[symbol] ?? "",
+        book: `${books?.get(row) ?? ""} ${row.cells[currency] ?? ""}`.trim(),
+        amount: typeof amount === "string" ? 0 : amount,
+      };
+    });
+    const { verdicts, sum } = findTotals(entries);
+    const rowsThat = (/** @type {Verdict} */ is) => verdicts.get(is)?.map(({ row }) => row) ?? [];
+    const asides = new Set(rowsThat("left out"));
+    this.#rows = layout.rows.filter((row) => !asides.has(row));
+    this.#skip(this.#rows.filter(({ id }) => this.#ticks[id] === false));
+    this.#skipUnlessIn("totals", rowsThat("may be a total"), "This equals the sum of other rows");
+    const [net, gross] = [signed(sum.long + sum.short, whole), whole(sum.long - sum.short)];
+    const remark = `Are sides or rows misread? They net ${net}, gross ${gross}, but the file says`;
+    this.#skipUnlessIn("disagreeing", rowsThat("disagrees"), remark);
+    return [...asides];
+  }
+
+  /** @type {(doubt: Doubt, rows: Row[], remark: string) => string | undefined} The answer. */
+  #askAbout(doubt, rows, remark) {
+    if (rows.length === 0) return undefined;
+    this.#questions.set(doubt, `${remark}: ${nameRows(rows, 3)}.`);
+    return this.#answers[doubt];
+  }
+
+  /** @type {(doubt: Doubt, rows: Row[], remark: string) => void} A tick answers for its row. */
+  #skipUnlessIn(doubt, rows, remark) {
+    const open = rows.filter(({ id }) => !(id in this.#ticks));
+    if (this.#askAbout(doubt, open, remark) !== "in") this.#skip(open);
   }
 
   /**
-   * @param {Doubt} doubt
-   * @param {number} column
-   * @param {Row[]} rows Those whose cell is empty.
-   * @returns {boolean} Whether the user has them take the cell above.
+   * Asks whether empty cells are as the one above.
+   * @param {"symbol" | "book" | "currency" | "side"} role
+   * @returns {Row[]} Those that stay empty.
    */
-  #inherit(doubt, column, rows) {
-    const remark = `“${this.#sheet.headings[column]?.text}” is empty`;
-    if (this.#doubts.askAbout(doubt, rows, remark) !== "above") return false;
+  #fillDown(role, rows = this.#rows) {
+    const [layout, column] = [this.#layout, this.#choices[role]];
+    const empty = rows.filter(({ cells }) => column >= 0 && cells[layout.amount] && !cells[column]);
+    const remark = `“${layout.sheet.headings[column]?.text}” is empty`;
+    if (this.#askAbout(`empty-${role}`, empty, remark) !== "above") return empty;
     // The label of a total or of cash is no symbol to hand down.
-    const from = column === this.#choices.symbol ? this.#rows : this.#sheet.rows;
-    this.#inherited.set(column, filledDown({ ...this.#sheet, rows: from }, column));
-    return true;
+    this.#inherited.set(column, layout.filledDown(column, role === "symbol" ? rows : layout.rows));
+    return [];
   }
 
   #positions() {
     const outcomes = this.#rows.map((row) => orFault(() => this.#position(row)));
-    const faults = outcomes.filter((outcome) => outcome instanceof FileError);
-    const unread = this.#rows.filter((_, at) => outcomes[at] instanceof FileError);
-    this.#doubts.askAbout("unreadable", unread, "Correct the file, or do without");
+    const unread = this.#rows.filter((_, at) => typeof outcomes[at] === "string");
+    this.#askAbout("unreadable", unread, "Correct the file, or do without");
     this.#skip(unread);
-    const positions = outcomes.flatMap((outcome) =>
-      outcome instanceof FileError ? [] : [outcome],
-    );
-    return { positions, fault: faults[0]?.message ?? "" };
+    const fault = outcomes.find((outcome) => typeof outcome === "string") ?? "";
+    return { positions: outcomes.filter((outcome) => typeof outcome !== "string"), fault };
   }
 
   /** @param {Position[]} positions */
   #nets(positions) {
-    const netting = nettingOf(positions);
-    if (!netting) return true;
-    const { symbol, netted, apart } = netting;
+    const [first] = opposed(positions).flat();
+    if (!first) return true;
+    const held = positions.filter(({ currency }) => currency === first.currency);
+    const [netted, apart] = [true, false].map((nets) => new Book("", held, true, nets).total.gross);
     const question =
-      `${symbol} is both long and short in one book. ` +
+      `${first.symbol} is both long and short in one book. ` +
       `The gross is ${whole(netted)} if such rows are netted, and ${whole(apart)} if not.`;
-    return this.#doubts.ask("netting", question) !== "both";
+    this.#questions.set("netting", question);
+    return this.#answers.netting !== "both";
   }
 
   /** @param {Row[]} rows */
@@ -189,12 +225,6 @@ class Reader {
     const gone = new Set(rows);
     this.#skipped = this.#skipped.concat(rows);
     this.#rows = this.#rows.filter((row) => !gone.has(row));
-  }
-
-  /** @param {number} column Or a choice that is none. */
-  #emptyIn(column) {
-    const { amount } = this.#choices;
-    return column < 0 ? [] : this.#rows.filter(({ cells }) => cells[amount] && !cells[column]);
   }
 
   /**
@@ -234,17 +264,17 @@ class Reader {
    * @param {Row} row
    */
   #amount(row) {
-    const [{ cells, line }, { headings }, choices] = [row, this.#sheet, this.#choices];
+    const [{ cells, line }, { headings }, choices] = [row, this.#layout.sheet, this.#choices];
     if (cells.length > headings.length) {
       const cause = `${cells.length} cells, but ${headings.length} columns.`;
       throw new FileError(`${cause} Put quotes around a cell that holds the separator.`, line);
     }
     const amount = this.#number(row, choices.amount);
     const text = this.#cell(row, choices.side);
-    const side = sideOf(text);
+    const side = this.#sideOf(text);
     if (amount === 0) return 0;
     if (side === null) throw new FileError(`the side “${text}” is neither Long nor Short.`, line);
-    if (side > 0 && amount < 0 && isSideWord(text)) {
+    if (side > 0 && amount < 0 && sideIn(text)) {
       const cause = `the side “${text}” does not fit ${cells[choices.amount]}.`;
       throw new FileError(`${cause} Correct it, or take the side from the value's sign.`, line);
     }
@@ -258,9 +288,10 @@ class Reader {
   #number(row, column) {
     const [text, line] = [row.cells[column], row.line];
     if (!text) {
-      const heads = headsSection(row, this.#sheet, this.#choices);
-      const hint = heads ? " If the row names a book, say so under Books." : "";
-      throw new FileError(`“${this.#sheet.headings[column].text}” is empty.${hint}`, line);
+      const hint = this.#layout.headsSection(row)
+        ? " If the row names a book, say so under Books."
+        : "";
+      throw new FileError(`“${this.#layout.sheet.headings[column].text}” is empty.${hint}`, line);
     }
     const mark = this.#choices.decimals === POINT ? "." : ",";
     const value = parseNumber(text, mark);
@@ -273,13 +304,13 @@ class Reader {
 /**
  * @template T
  * @param {() => T} read
- * @returns {T | FileError}
+ * @returns {T | string} Or why the row cannot be read.
  */
 function orFault(read) {
   try {
     return read();
   } catch (error) {
-    if (error instanceof FileError) return error;
+    if (error instanceof FileError) return error.message;
     throw error;
   }
 }

@@ -1,14 +1,16 @@
-// A positions file as a table: its separator, its row of headings and the rows below that.
+// A positions file as tables: its separator, each row of headings and the rows below that.
 
-import { readHeading } from "./headings.js";
+import { groupBy } from "../model/group-by.js";
+import { AMOUNTS, readHeading } from "./headings.js";
 import { isNumber } from "./numbers.js";
-import { FileError, checkQuotes, rowsOf } from "./table.js";
+import { FileError, rowsOf } from "./table.js";
 
 /** @import { Heading } from "./headings.js" */
 /** @import { Row } from "./table.js" */
 
 /**
  * @typedef {object} Sheet
+ * @property {string} name What tells it from the file's other tables.
  * @property {string} separator
  * @property {Heading[]} headings Made up if the file has none.
  * @property {Row[]} titles The rows above the headings.
@@ -16,61 +18,125 @@ import { FileError, checkQuotes, rowsOf } from "./table.js";
  */
 
 const SEPARATORS = ["\t", ";", "|", ","];
-/** The headings are looked for in this many characters, and this many rows. */
-const START_LENGTH = 100_000;
-const MAX_TITLE_ROWS = 50;
-const AMOUNTS = ["value", "loose value", "shares", "value or shares"];
+/** The separator is looked for in this many characters, and this many rows. */
+const [START_LENGTH, START_ROWS] = [100_000, 50];
 
 /**
  * @param {string} content
- * @returns {Sheet}
+ * @returns {Sheet[]} The tables to choose from. Those under the same headings are one.
  */
-export function readSheet(content) {
+export function readSheets(content) {
   if (content.startsWith("PK\x03\x04") || content.slice(0, 16).includes("\0")) {
     throw new FileError("It is a workbook, or not text. Save the sheet as CSV and load that.");
   }
   const text = content.replace(/\r\n?/g, "\n");
   const { separator, first } = findTable(text.slice(0, START_LENGTH));
   const all = rowsOf(text, separator);
-  checkQuotes(text, all);
-  const bare = first.cells.some(isNumber) && headingScore(first) < 2;
-  const rows = all.filter(({ line }) => (bare ? line >= first.line : line > first.line));
-  if (rows.length === 0) throw new FileError("no positions follow the headings.", first.line);
-  const headings = first.cells.map((cell, column) =>
-    readHeading(bare || !cell ? `Column ${column + 1}` : cell),
-  );
-  if (bare && headings.length === 2 && isNumber(first.cells[1])) {
-    [headings[0].kind, headings[1].kind] = ["symbol", "value"];
+  // A quote that is never closed would hide the lines after it inside one cell.
+  const long = all.find(({ cells }) => cells.some((cell) => cell.includes("\n")));
+  if (long && text.split('"').length % 2 === 0) {
+    throw new FileError("a quotation mark is not closed.", long.line);
   }
-  return { separator, headings, titles: all.filter(({ line }) => line < first.line), rows };
+  /** @type {Map<string, Row>} */
+  const heads = new Map();
+  let head = /** @type {Row | undefined} */ (undefined);
+  const tables = groupBy(all, (row, at) => {
+    const key = row.cells.join().toLowerCase();
+    if (!heads.has(key) && (row.line === first.line || isHead(row, all[at + 1])))
+      heads.set(key, row);
+    return (head = heads.get(key) ?? head);
+  });
+  const sheets = [...tables].flatMap(([top, rows]) => {
+    if (!top) return [];
+    const bare = top.cells.some(isNumber) && headingScore(top.cells) < 2;
+    const headings = top.cells.map((cell, at) =>
+      readHeading((!bare && cell) || `Column ${at + 1}`),
+    );
+    if (bare && headings.length === 2 && isNumber(top.cells[1])) {
+      [headings[0].kind, headings[1].kind] = ["symbol", "value"];
+    }
+    const name = `Line ${top.line}: ${top.cells.join(", ")}`;
+    const titles = all.slice(0, all.indexOf(top));
+    const sheet = { name, separator, headings, titles, rows: rows.slice(bare ? 0 : 1) };
+    return sheet.rows.length > 0 ? [sheet] : [];
+  });
+  if (sheets.length === 0) throw new FileError("no positions follow the headings.", first.line);
+  return sheets.map(stacked).concat(sheets.length > 1 ? together(sheets) : []);
 }
 
 /**
- * The table starts at the row that looks most like headings. If none does, it starts at the first
- * of the commonest width, so that the user can still choose the columns.
+ * The first table starts at the row that looks most like headings. If none does, it starts at the
+ * first of the commonest width, so that the user can still choose the columns.
  * @param {string} start
- * @returns {{separator: string, first: Row}}
  */
 function findTable(start) {
-  let [best, bestRank] = [/** @type {{separator: string, first: Row} | null} */ (null), 0];
-  for (const separator of SEPARATORS) {
-    const rows = rowsOf(start, separator).slice(0, MAX_TITLE_ROWS + 1);
-    for (const first of rows.filter(({ cells }) => cells.length > 1)) {
-      const alike = rows.filter(({ cells }) => cells.length === first.cells.length).length;
-      const score = headingScore(first);
-      const rank = score > 1 ? score * (MAX_TITLE_ROWS + 1) : alike;
-      if (rank > bestRank) [best, bestRank] = [{ separator, first }, rank];
-    }
-  }
-  if (best) return best;
+  const candidates = SEPARATORS.flatMap((separator) => {
+    const rows = rowsOf(start, separator).slice(0, START_ROWS);
+    return rows
+      .filter(({ cells }) => cells.length > 1)
+      .map((first) => {
+        const alike = rows.filter(({ cells }) => cells.length === first.cells.length).length;
+        const score = headingScore(first.cells);
+        return { separator, first, rank: score > 1 ? score * START_ROWS : alike };
+      });
+  });
+  if (candidates.length > 0) return candidates.sort((a, b) => b.rank - a.rank)[0];
   throw new FileError("It needs at least two columns: a symbol and its value.");
 }
 
-/**
- * @param {Row} row
- * @returns {number} 2 for a heading of symbols, and 1 for one of amounts.
- */
-function headingScore({ cells }) {
+/** @type {(cells: string[]) => number} 2 for a heading of symbols, and 1 for one of amounts. */
+function headingScore(cells) {
   const kinds = cells.map((cell) => readHeading(cell).kind);
   return 2 * Number(kinds.includes("symbol")) + Number(kinds.some((k) => AMOUNTS.includes(k)));
+}
+
+/** @type {(row: Row, next?: Row) => boolean} It has no number, and has words above numbers. */
+function isHead({ cells }, next) {
+  if (cells.length < 2 || cells.some((cell) => /\d/.test(cell) && isNumber(cell))) return false;
+  const above = cells.filter((c, at) => /^\p{L}{3}/u.test(c) && isNumber(next?.cells[at] ?? ""));
+  const score = headingScore(cells);
+  return score === 3 || new Set(above).size + Math.sign(score) > 1;
+}
+
+/**
+ * Tables side by side, whose headings repeat but for Long and Short, go one under another. A last
+ * column has what told them apart.
+ * @type {(sheet: Sheet) => Sheet}
+ */
+function stacked(sheet) {
+  const texts = sheet.headings.map(({ text }) => text);
+  const plain = texts.map((text) => text.replace(/longs?|shorts?|[\s.]\d$/gi, "").trim());
+  const lead = plain.findIndex((text, at) => plain.includes(text, at + 1));
+  const width = plain.indexOf(plain[lead], lead + 1) - lead;
+  const headings = plain.slice(0, lead + width).map((text) => readHeading(text || "Symbol"));
+  const repeats = plain.slice(lead + width).every((text, at) => text === plain[lead + at]);
+  const hasOwnSymbols = headings.slice(lead).some(({ kind }) => kind === "symbol");
+  if (lead < 0 || width < 2 || !repeats || !hasOwnSymbols) return sheet;
+  const starts = [...texts.keys()].filter((at) => at >= lead && (at - lead) % width === 0);
+  const rows = starts.flatMap((start, index) => {
+    const above = [sheet.titles.at(-1)?.cells ?? [], texts];
+    const words = above.flatMap((cells) => cells.slice(start, start + width)).filter(Boolean);
+    return sheet.rows.flatMap(({ line, cells }) => {
+      const own = headings.map((_, at) => cells[at < lead ? at : at - lead + start] ?? "");
+      const row = {
+        id: `${line} ${start}`,
+        line,
+        cells: [...own, `${index + 1}: ${words.join(", ")}`],
+      };
+      return own.slice(lead).some(Boolean) ? [row] : [];
+    });
+  });
+  return { ...sheet, headings: [...headings, readHeading("Table")], rows };
+}
+
+/** @type {(sheets: Sheet[]) => Sheet} Columns with the same heading are one. */
+function together(sheets) {
+  const texts = [...new Set(sheets.flatMap(({ headings }) => headings.map(({ text }) => text)))];
+  const rows = sheets.flatMap(({ headings, rows }) => {
+    const columns = texts.map((text) => headings.findIndex((heading) => heading.text === text));
+    const moved = (/** @type {Row} */ { cells }) => columns.map((column) => cells[column] ?? "");
+    return rows.map((row) => (row.cells.length === 1 ? row : { ...row, cells: moved(row) }));
+  });
+  rows.sort((a, b) => a.line - b.line);
+  return { ...sheets[0], name: "All tables together", headings: texts.map(readHeading), rows };
 }

@@ -2,7 +2,7 @@
 
 import dsvFormat from "../vendor/dsv.js";
 
-/** @typedef {{line: number, cells: string[]}} Row */
+/** @typedef {{id: string, line: number, cells: string[]}} Row Tables side by side share lines. */
 
 /** A file that cannot be read. The message is for the user. */
 export class FileError extends Error {
@@ -33,20 +33,8 @@ export function rowsOf(text, separator) {
   for (const parsed of dsvFormat(separator).parseRows(tidy)) {
     const cells = parsed.map((cell) => cell.trim());
     while (cells.at(-1) === "") cells.pop();
-    if (cells.length > 0) rows.push({ line, cells });
+    if (cells.length > 0) rows.push({ id: String(line), line, cells });
     line += parsed.join("").split("\n").length;
   }
   return rows;
-}
-
-/**
- * A quote that is never closed would hide the lines after it inside one cell.
- * @param {string} text
- * @param {Row[]} rows
- */
-export function checkQuotes(text, rows) {
-  const long = rows.find(({ cells }) => cells.some((cell) => cell.includes("\n")));
-  if (long && text.split('"').length % 2 === 0) {
-    throw new FileError("a quotation mark is not closed.", long.line);
-  }
 }

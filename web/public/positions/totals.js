@@ -1,171 +1,182 @@
-// Tells a sheet's totals, notes and cash from its positions.
+// Tells a sheet's totals from its positions. Words only say that a row claims to be a total.
+// Whether it is one, with or without such words, is told by its amount.
 
 import { groupBy } from "../model/group-by.js";
-import { CURRENCY_CODES } from "./headings.js";
-import { isNumber } from "./numbers.js";
+import { TOTAL, TOTAL_WORDS } from "./layouts.js";
 
+/** @import { RowKind } from "./layouts.js" */
 /** @import { Row } from "./table.js" */
-/** @import { Sheet } from "./sheet.js" */
 
-const ENDS_IN_TOTAL = /(?:^|\s)(?:(?:grand|sub)-?)?totals?:?$/i;
-const TOTAL_WORD =
-  "(?:(?:sub)?totals?|sum|grand|net|gross|longs?|shorts?|exposure|market|value|portfolio|positions?)";
-const ONLY_TOTAL_WORDS = new RegExp(`^${TOTAL_WORD}(?:[ -]${TOTAL_WORD})+:?$`, "i");
-const SENTENCE = /\S\s+\S+\s+\S/;
-/** NET is a ticker and Total SA a company, so these are totals only if their amounts say so. */
-const MAYBE_TOTAL = /^(?:Net|Gross|Sum|Longs?|Shorts?):?$|^(?:[Ss]ub-?)?(?:[Tt]otal|TOTAL)[\s:(]/;
-/** It is the commonest label of a total, and a ticker too. */
-const JUST_TOTAL = /^total$/i;
-const CASH = /(?:^|[^a-z])cash(?:$|[^a-z])/i;
-const CURRENCIES = new Set(CURRENCY_CODES.split(" "));
+/** @typedef {{row: Row, kind: RowKind, symbol: string, book: string, amount: number}} Entry */
+/** @typedef {"left out" | "may be a total" | "disagrees" | "stays"} Verdict */
+/** @typedef {{long: number, short: number, cash: number, count: number}} Sum */
+
 /** A word as one writes a name, and no ticker. */
 const WORD = /\p{Lu}\p{Ll}{2}/u;
-
-/** @param {string} text */
-const isTotalLabel = (text) => ENDS_IN_TOTAL.test(text) || ONLY_TOTAL_WORDS.test(text);
+/** A total is held against the rows since each of this many breaks, and against all. */
+const BREAKS_TRIED = 100;
+/** @type {Sum} */
+const NOTHING = { long: 0, short: 0, cash: 0, count: 0 };
 
 /**
- * What a row is, as far as its words tell. Only its symbol can make it anything but a position: a
- * book may have any name.
- * @param {Row} row
- * @param {Sheet} sheet
- * @param {{symbol: number, amount: number}} columns
- * @returns {"position" | "aside" | "maybe total" | "cash"} An aside is a total, a note or the
- *   headings again.
+ * @param {Entry[]} entries A short's amount is negative, and one that cannot be read is 0.
+ * @returns {{verdicts: Map<Verdict, Entry[]>, sum: Sum}} With the sum of what is no total.
  */
-export function rowKind({ cells }, { headings }, { symbol, amount }) {
-  const label = cells[symbol];
-  if (!label) {
-    if (!cells[amount]) return "aside";
-    if (cells.some((cell) => CASH.test(cell))) return "cash";
-    return cells.some((cell) => ENDS_IN_TOTAL.test(cell)) ? "aside" : "maybe total";
-  }
-  if (JUST_TOTAL.test(label)) return "maybe total";
-  const isSentence = cells.length === 1 && SENTENCE.test(cells[0]);
-  if (isSentence || isTotalLabel(label) || label === headings[symbol].text) return "aside";
-  if (MAYBE_TOTAL.test(label)) return "maybe total";
-  if (label.endsWith(":")) return "aside";
-  return CASH.test(label) || CURRENCIES.has(label) ? "cash" : "position";
+export function findTotals(entries) {
+  const held = entries.filter(isHeld);
+  // If the file's own total counts every row, none of them is a sum of others.
+  const all = sumOf(held);
+  const isWhole = entries.some((one) => one.kind === "total" && one.amount && isNet(one, all));
+  const sums = sumsOfRuns(entries, new Set(isWhole ? [] : sumsOfSymbols(held)), isWhole);
+  // A word that ends a list of tickers claims to be its total, in any language.
+  const words = held.filter(({ symbol }) => WORD.test(symbol));
+  const foot = 2 * words.length < held.length && entries.findLast(({ amount }) => amount);
+  const isFoot = (/** @type {Entry} */ one) =>
+    one === foot && one.kind === "position" && words.includes(one);
+  const parts = held.filter((one) => !sums.has(one) && !isFoot(one));
+  const books = [parts, ...split(parts, ({ book }) => book)].map(sumOf);
+  const isSum = (/** @type {Entry} */ one) => sums.has(one) || books.some((s) => isAny(one, s));
+  // Two positions are often of one size, so equalling a single row proves little.
+  const sizes = new Set(parts.map(({ amount }) => Math.abs(amount)));
+  const isCopy = (/** @type {Entry} */ { amount }) => sizes.has(Math.abs(amount));
+  const unnamed = entries.filter(({ kind }) => kind === "unnamed");
+  const areUnnamedSums = unnamed.every(isSum) && !unnamed.every(isCopy);
+
+  /** @type {(one: Entry) => Verdict} */
+  const verdictOn = (one) => {
+    const { kind, symbol, amount } = one;
+    if (kind === "aside" || (kind === "total" && !amount)) return "left out";
+    if (isFoot(one) && !sums.has(one)) return "disagrees";
+    if (kind === "position" || kind === "cash") return sums.has(one) ? "may be a total" : "stays";
+    if (!amount || !isSum(one)) return kind === "total" ? "disagrees" : "stays";
+    if (kind === "unnamed") return areUnnamedSums || !isCopy(one) ? "left out" : "stays";
+    const couldBeName = /^total\b/i.test(symbol) && !TOTAL_WORDS.test(symbol);
+    return couldBeName && isCopy(one) ? "may be a total" : "left out";
+  };
+  return { verdicts: groupBy(entries, verdictOn), sum: sumOf(parts) };
 }
 
 /**
- * @param {Sheet} sheet
- * @param {{symbol: number, amount: number}} columns
- * @param {(row: Row) => number | null} amountOf Negative for a short, and null if it is unreadable.
- * @returns {{sure: Row[], doubtful: Row[]}} The rows that are totals or notes, and those with a
- *   symbol that could as well be totals.
+ * Adds to `sums` the rows that equal the sum of a run of rows above or below them.
+ * @type {(entries: Entry[], sums: Set<Entry>, trustsTickers: boolean) => Set<Entry>}
  */
-export function findTotals(sheet, columns, amountOf) {
-  const all = new Sums();
-  let run = new Sums();
-  let above = run;
-  /** @type {{row: Row, kind: string, around: Sums[]}[]} */
-  const breaks = [];
-  for (const row of sheet.rows) {
-    const kind = rowKind(row, sheet, columns);
-    if (kind === "position" || kind === "cash") {
-      for (const sums of [all, run]) sums.add(amountOf(row) ?? 0);
-      above = run;
-    } else {
-      if (run.count > 0) run = new Sums();
-      breaks.push({ row, kind, around: [above, run, all] });
+function sumsOfRuns(entries, sums, trustsTickers) {
+  // The third sweep is rid of the sums that stand above their rows, which the second found.
+  for (const order of [entries, entries.toReversed(), entries]) {
+    // A ticker that equals one row is taken for its sum only beside a ticker that sums several.
+    const bold = sweep(order, sums, trustsTickers ? Infinity : 1);
+    const { found } = bold.sumsSeveral || trustsTickers ? bold : sweep(order, sums, 2);
+    for (const one of found) if (!trustsTickers || !isHeld(one)) sums.add(one);
+  }
+  return sums;
+}
+
+/**
+ * Holds each row against the rows before it, back to a break or to the start.
+ * @param {Entry[]} entries
+ * @param {Set<Entry>} known
+ * @param {number} least How many rows a ticker must be the sum of.
+ */
+function sweep(entries, known, least) {
+  const [found, breaks] = [/** @type {Entry[]} */ ([]), [NOTHING]];
+  let [sum, last, sumsSeveral] = [NOTHING, entries[0], false];
+  // The last row may sum all the others, unless it names one of several books that has more rows.
+  const tail = entries.findLast(({ amount }) => amount);
+  const own = entries.filter((one) => isHeld(one) && one.book === tail?.book).length;
+  const isInBook = own > 1 && own < entries.filter(isHeld).length;
+  const end = isInBook && tail?.row.cells.includes(tail.book) ? undefined : tail;
+  for (const one of entries) {
+    if (one.book !== last.book && breaks.at(-1) !== sum) breaks.push(sum);
+    const isOdd = !isHeld(one) || (WORD.test(one.symbol) && !WORD.test(last.symbol));
+    const starts = breaks
+      .slice(isOdd ? -BREAKS_TRIED : -1)
+      .concat(isOdd || one === end ? NOTHING : []);
+    const runs = one.amount && one.kind !== "cash" ? starts.map((start) => less(sum, start)) : [];
+    const run = runs.find((some) =>
+      isOdd ? isAny(one, some) : some.count >= least && isNet(one, some),
+    );
+    if (run) found.push(one);
+    if (run && !isOdd && run.count > 1) sumsSeveral = true;
+    if (isHeld(one) && !run && !known.has(one)) [sum, last] = [plus(sum, one), one];
+    else if (breaks.at(-1) !== sum) breaks.push(sum);
+  }
+  return { found, sumsSeveral };
+}
+
+/**
+ * The rows that equal the sum of their symbol's other rows: a book that only sums the others, and
+ * within a book, or within whatever any column tells apart, a summary beside its lots.
+ * @param {Entry[]} held
+ */
+function sumsOfSymbols(held) {
+  const wholes = (/** @type {Entry[]} */ some) => {
+    const sum = sumOf(some);
+    return some.filter((one) => some.length > 1 && isNet({ amount: 2 * one.amount }, sum));
+  };
+  const symbols = split(held, ({ symbol }) => symbol).filter((some) => some.length > 1);
+  const across = new Set(symbols.flatMap(wholes));
+  const unbooked = symbols.map((some) => some.map((one) => ({ ...one, book: "" })));
+  const inRuns = unbooked.flatMap((some) => [...sumsOfRuns(some, new Set(), false)]);
+  const tiers = new Set(inRuns.map(({ row }) => row));
+  const books = split(held, ({ book }) => book);
+  // Of two books that mirror each other only one is the sum, and one equal row proves little.
+  const odds = (/** @type {Entry[]} */ rows) => {
+    const share = rows.filter((one) => across.has(one)).length / Math.max(rows.length, 2);
+    return share && share + Number(TOTAL.test(rows[0].book));
+  };
+  const likeliest = books.filter((rows) => odds(rows) > 0.5).sort((a, b) => odds(a) - odds(b));
+  const summing = books.filter((rows) => rows.every(({ row }) => tiers.has(row)));
+  const found = new Set(books.length > 1 ? [...likeliest.slice(-1), ...summing].flat() : []);
+  for (const one of held) if (one.row.cells.some((cell) => /^totals?$/i.test(cell))) found.add(one);
+  const rest = held.filter((one) => !found.has(one));
+  for (const rows of split(rest, ({ book, symbol }) => `${book}\n${symbol}`)) {
+    for (let column = -1; rows.length > 1 && column < rows[0].row.cells.length; ++column) {
+      const summaries = split(rows, ({ row }) => row.cells[column]).map((some) => wholes(some)[0]);
+      if (!summaries.every(Boolean)) continue;
+      for (const summary of summaries) found.add(summary);
+      break;
     }
   }
-  /** @type {Row[]} */
-  const sure = [];
-  const rows = sheet.rows.filter((row) => rowKind(row, sheet, columns) === "position");
-  const doubtful = [totalsOfSymbols, namedTotals].flatMap((find) => find(rows, columns, amountOf));
-  /** @type {Row[]} Those with no symbol that only equal one row. */
-  const copies = [];
-  let lacksSymbols = false;
-  for (const { row, kind, around } of breaks) {
-    const label = row.cells[columns.symbol] ?? "";
-    const summed = Math.max(...around.map((sums) => sums.explain(amountOf(row))));
-    // Two positions are often of one size, so equalling a single row proves little.
-    const words = row.cells.filter((cell) => cell && !isNumber(cell));
-    const isSum = summed > 1 || (summed === 1 && words.every(isTotalLabel));
-    if (kind === "aside" || !row.cells[columns.amount]) sure.push(row);
-    else if (isSum) (label || summed > 1 ? sure : copies).push(row);
-    else if (!label) lacksSymbols = true;
-    else if (summed === 1 || JUST_TOTAL.test(label)) doubtful.push(row);
-  }
-  // Where a symbol is named only once, its second row may happen to equal its first.
-  return { sure: lacksSymbols ? sure : sure.concat(copies), doubtful };
+  return found;
 }
 
-/**
- * A sheet may sum each symbol over its books, in a row whose book is Total or the like. Such a
- * row is suspect if that is the cell's only word, or if all the rows with that name are such sums.
- * @param {Row[]} rows
- * @param {{symbol: number}} columns
- * @param {(row: Row) => number | null} amountOf
- */
-function totalsOfSymbols(rows, columns, amountOf) {
-  const nameOf = (/** @type {Row} */ { cells }) => cells.find((cell) => ENDS_IN_TOTAL.test(cell));
-  const symbolOf = (/** @type {Row} */ { cells }) => cells[columns.symbol].toUpperCase();
-  const byName = groupBy(rows, nameOf);
-  const bySymbol = groupBy(byName.get(undefined) ?? [], symbolOf);
-  const isSum = (/** @type {Row} */ row) => {
-    const sums = new Sums();
-    for (const other of bySymbol.get(symbolOf(row)) ?? []) sums.add(amountOf(other) ?? 0);
-    return sums.explain(amountOf(row)) > 0;
+/** @param {Entry} one */
+const isHeld = ({ kind, amount }) => amount !== 0 && (kind === "position" || kind === "cash");
+
+/** @type {(entries: Entry[], keyOf: (one: Entry) => unknown) => Entry[][]} */
+const split = (entries, keyOf) => [...groupBy(entries, keyOf).values()];
+
+/** @type {(sum: Sum, one: Entry) => Sum} */
+function plus({ long, short, cash, count }, { kind, amount }) {
+  if (kind === "cash") return { long, short, cash: cash + amount, count: count + 1 };
+  return {
+    long: long + Math.max(amount, 0),
+    short: short + Math.min(amount, 0),
+    cash,
+    count: count + 1,
   };
-  return [...byName].flatMap(([name, named]) => {
-    const isBare = /^(?:grand|sub)?[ -]?totals?:?$/i.test(name ?? "");
-    return name && (isBare || named.every(isSum)) ? named : [];
-  });
 }
+
+/** @type {(a: Sum, b: Sum) => Sum} */
+function less(a, b) {
+  const [long, short] = [a.long - b.long, a.short - b.short];
+  return { long, short, cash: a.cash - b.cash, count: a.count - b.count };
+}
+
+/** @param {Entry[]} entries */
+const sumOf = (entries) => entries.reduce(plus, NOTHING);
 
 /**
- * A word among the tickers, such as a book's name or Total in another language, is suspect if its
- * amount is the sum of the tickers above or below it.
- * @param {Row[]} rows
- * @param {{symbol: number}} columns
- * @param {(row: Row) => number | null} amountOf
+ * Whether the amount is the net, with or without cash, of rows that may each have been rounded.
+ * @type {(one: {amount: number}, sum: Sum, net?: number) => boolean}
  */
-function namedTotals(rows, { symbol }, amountOf) {
-  const isNamed = (/** @type {Row} */ row) => WORD.test(row.cells[symbol]);
-  const named = rows.filter(isNamed);
-  if (named.length === 0) return [];
-  const [all, runs] = [new Sums(), [new Sums()]];
-  for (const row of rows) {
-    if (isNamed(row)) runs.push(new Sums());
-    else for (const sums of [all, runs[runs.length - 1]]) sums.add(amountOf(row) ?? 0);
-  }
-  return named.filter((row, at) =>
-    [runs[at], runs[at + 1], all].some((sums) => sums.explain(amountOf(row)) > 1),
-  );
+function isNet({ amount }, { long, short, cash, count }, net = long + short) {
+  const slack = Math.min(Math.sqrt(count), Math.abs(amount) / 1000);
+  return Math.abs(net - amount) <= slack || Math.abs(net + cash - amount) <= slack;
 }
 
-/** The sums of a column over some rows. */
-class Sums {
-  #long = { sum: 0, count: 0 };
-  #short = { sum: 0, count: 0 };
-
-  get count() {
-    return this.#long.count + this.#short.count;
-  }
-
-  /** @param {number} amount Negative for a short. */
-  add(amount) {
-    const side = amount < 0 ? this.#short : this.#long;
-    side.sum += Math.abs(amount);
-    side.count += 1;
-  }
-
-  /**
-   * Whether a sheet could give this as the net, gross, long or short total of these rows, each of
-   * which it may have rounded to a whole number.
-   * @param {number | null} amount
-   * @returns {number} How many rows it would be the sum of, or 0.
-   */
-  explain(amount) {
-    if (amount === null) return 0;
-    const [long, short, count] = [this.#long, this.#short, this.count];
-    const slack = Math.min(count / 2, (long.sum + short.sum) / 100);
-    const both = [long.sum - short.sum, long.sum + short.sum].map((sum) => ({ sum, count }));
-    const fits = (/** @type {{sum: number}} */ { sum }) =>
-      Math.abs(Math.abs(sum) - Math.abs(amount)) <= slack;
-    return [...both, long, short].find(fits)?.count ?? 0;
-  }
+/** @type {(one: Entry, sum: Sum) => boolean} It is the net, gross, longs, shorts or cash. */
+function isAny(one, sum) {
+  const { long, short } = sum;
+  return [long + short, long - short, long, short, -short, 0].some((net) => isNet(one, sum, net));
 }

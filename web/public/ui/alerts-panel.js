@@ -43,6 +43,7 @@ export class AlertsPanel {
     this.#desktop.checked = desktop;
     byId("show-preferences").onclick = () => this.#dialog.showModal();
     byId("dismiss-all").onclick = () => this.#show([]);
+    this.#root.onpointerleave = () => this.#show(this.#shown.toSorted(byGravity));
     this.#share.onchange = () => {
       const isSet = this.#share.value !== "" && this.#share.validity.valid;
       change({ share: isSet ? this.#share.valueAsNumber / 100 : null });
@@ -78,11 +79,23 @@ export class AlertsPanel {
     if (raised.length === 0) return;
     const keys = new Set(raised.map(({ key }) => key));
     const older = this.#shown.filter(({ key }) => !keys.has(key));
-    this.#show([...raised, ...older].sort(byGravity).slice(0, MAX_KEPT));
+    this.#show(this.#steady([...raised, ...older].sort(byGravity).slice(0, MAX_KEPT)));
     const news = raised.filter(({ key, text, completes }) => {
       return !completes || shown.get(key)?.text !== text;
     });
     if (desktop) news.slice(0, MAX_ON_DESKTOP).forEach((alert) => this.#notify(alert));
+  }
+
+  /**
+   * Under the pointer, new alerts go where they move no other: the list grows upwards until it is full.
+   * @param {Alert[]} alerts
+   */
+  #steady(alerts) {
+    if (!this.#root.matches(":hover")) return alerts;
+    const list = part(this.#root, "list");
+    const places = new Map(this.#shown.map(({ key }, place) => [key, place]));
+    const newPlace = list.scrollHeight > list.clientHeight ? MAX_KEPT : -1;
+    return alerts.sort((a, b) => (places.get(a.key) ?? newPlace) - (places.get(b.key) ?? newPlace));
   }
 
   /** @param {Alert[]} alerts */

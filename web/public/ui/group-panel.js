@@ -39,7 +39,6 @@ export class GroupPanel {
    */
   show(study, { result, history = false, pending }, id, context) {
     const [limit, steps] = [Number(this.#limit.value), Number(this.#steps.value)];
-    // A group that has left the list keeps its options, and with them its last findings.
     const open = result?.groups.find((group) => group.id === id) ?? study.findings?.group;
     const members = open?.members ?? [];
     const options = { limit, steps, include: soughtIn(members, context) };
@@ -89,7 +88,7 @@ export class GroupPanel {
     }
     if (detail) {
       const [charted, size] = [detail.shown.length, group.members.length];
-      const sample = `${charted} of ${whole(size)}, and the mean of all`;
+      const sample = `${charted} of ${whole(size)}, and the median of all`;
       setText(byId("charted"), charted < size ? sample : "");
       this.#paths.show(detail, context.directory);
       this.#heat.show(detail, result.threshold, context.directory, soughtIn(detail.shown, context));

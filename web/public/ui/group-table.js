@@ -2,8 +2,17 @@ import { duration, money, percent, signed, whole } from "../model/format.js";
 import { holds } from "../model/members.js";
 import { area } from "../model/plot.js";
 import { SIZE_STEPS } from "../model/sizes.js";
-import { keepPlaces, steadyOrder } from "../model/steady.js";
-import { byId, onItem, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
+import { keepPlaces, steadyOrder, underPointer } from "../model/steady.js";
+import {
+  byId,
+  onItem,
+  part,
+  pointedIn,
+  reconcile,
+  setAttributes,
+  setText,
+  setTexts,
+} from "./dom.js";
 import { showDoubt } from "./rests-on.js";
 
 /** @import { Group } from "../data/types.js" */
@@ -46,8 +55,9 @@ export class GroupTable {
     const groups = new Map(result?.groups.map((group) => [group.id, group]));
     this.order = this.#arrange([...groups.values()], scene);
     reconcile(this.#rows, this.order, String, (row, id) => {
-      const group = /** @type {Group} */ (groups.get(id));
-      setAttributes(row, { "aria-current": id === openId });
+      const group = groups.get(id);
+      setAttributes(row, { "aria-current": id === openId, "data-gone": !group });
+      if (!group) return setTexts(row, { new: "", quiet: "no longer listed" });
       setText(part(row, "new"), newIds.includes(id) ? "new" : "");
       showFigures(row, group, scene, context);
       this.#showMembers(row, group, scene, context);
@@ -73,7 +83,8 @@ export class GroupTable {
     const ids = groups.map(({ id }) => id);
     if (history) return ids;
     // A row that is about to be clicked must not move.
-    if (this.#rows.matches(":hover")) return keepPlaces(this.order, ids);
+    if (this.#rows.matches(":hover"))
+      return underPointer(this.order, ids, Number(pointedIn(this.#rows)));
     return steadyOrder(this.order, new Map(groups.map(({ id, members }) => [id, members.length])));
   }
 

@@ -1,7 +1,8 @@
 // What the browser keeps of the user's interests, if asked to. None of it is ever sent.
 //
 // All tabs share it, so no tab keeps a copy to write back. Remember is on exactly while something is
-// stored, and a tab changes only the part that the user has just changed in it.
+// stored. When it comes on, each tab adds what the others lack. After that a tab changes only the
+// part that the user has just changed in it.
 
 import { fullTime } from "../model/status.js";
 import { byId, setText } from "./dom.js";
@@ -47,25 +48,53 @@ function keep(kept) {
   return isKept;
 }
 
+/** @type {(a: Holdings | null, b: Holdings | null) => boolean} */
+const isSame = (a, b) =>
+  a?.loaded === b?.loaded &&
+  a?.name === b?.name &&
+  JSON.stringify(a?.positions) === JSON.stringify(b?.positions);
+
 /** The box Remember, and what it keeps. */
 export class Memory {
   #box = /** @type {HTMLInputElement} */ (byId("remember"));
+  #current;
   #tell;
+  #isOn = false;
 
   /**
    * @param {() => Kept} current This tab's interests.
    * @param {(text: string) => void} tell
    */
   constructor(current, tell) {
+    this.#current = current;
     this.#tell = tell;
     this.#box.onchange = () => {
-      if (!this.#box.checked) forget();
-      else if (keep({ ...current(), holdings: null }))
-        this.replaceHoldings(null, current().holdings);
-      this.#show(this.#box.checked);
+      const isWanted = this.#box.checked;
+      const own = current();
+      if (!isWanted) forget();
+      else if (!recall() && !keep(own)) keep({ ...own, holdings: null });
+      if (isWanted) this.replaceHoldings(null, own.holdings);
+      this.show(isWanted);
     };
-    addEventListener("storage", () => this.#show());
-    this.#show();
+    addEventListener("storage", () => {
+      if (!this.#isOn) this.#join();
+      this.show();
+    });
+  }
+
+  /** Adds this tab's interests, if another has turned Remember on. */
+  #join() {
+    const own = this.#current();
+    this.amend((kept) => ({
+      holdings: kept.holdings ?? own.holdings,
+      watched: [...new Set([...kept.watched, ...own.watched])],
+      share: kept.share ?? own.share,
+      desktop: kept.desktop || own.desktop,
+    }));
+    const other = recall()?.holdings;
+    if (other && own.holdings && !isSame(other, own.holdings)) {
+      this.#tell(`Another tab's ${other.name} is remembered, and this tab's positions are not.`);
+    }
   }
 
   /** @param {(kept: Kept) => Partial<Kept>} change Not called unless Remember is on. */
@@ -84,7 +113,9 @@ export class Memory {
   replaceHoldings(before, holdings) {
     const kept = recall();
     if (!kept) return;
-    const others = JSON.stringify(kept.holdings) === JSON.stringify(before) ? null : kept.holdings;
+    const others = [before, holdings].some((own) => isSame(kept.holdings, own))
+      ? null
+      : kept.holdings;
     if (others && !holdings) return;
     if (!keep({ ...kept, holdings })) {
       // Older positions must not come back as if they were these.
@@ -93,15 +124,21 @@ export class Memory {
     } else if (others) {
       this.#tell(`These positions are now remembered, in place of another tab's ${others.name}.`);
     }
-    this.#show();
   }
 
-  /** @param {boolean} isWanted The user has just ticked the box. */
-  #show(isWanted = false) {
-    const kept = recall();
+  /**
+   * The box is only half ticked while a reload would not bring back this tab's positions.
+   * @param {boolean} isWanted The user has just ticked the box.
+   */
+  show(isWanted = false) {
+    const [kept, { holdings }] = [recall(), this.#current()];
     const { name, loaded = 0 } = kept?.holdings ?? {};
-    this.#box.checked = kept !== null;
+    const lacksOwn = kept !== null && holdings !== null && !isSame(kept.holdings, holdings);
+    this.#isOn = kept !== null;
+    this.#box.checked = this.#isOn && !lacksOwn;
+    this.#box.indeterminate = lacksOwn;
     let text = name === undefined ? "" : `Remembered: ${name}, loaded ${fullTime(loaded)}.`;
+    if (lacksOwn) text += ` This tab's ${holdings.name} is not: tick the box to remember it.`;
     if (isWanted && !kept) text = "The browser does not let this page store anything.";
     setText(byId("remembered"), text);
   }

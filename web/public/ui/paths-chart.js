@@ -1,4 +1,4 @@
-import { clock, signed } from "../model/format.js";
+import { axisTimes, signed } from "../model/format.js";
 import { line, ticks } from "../model/plot.js";
 import { byId, part, reconcile, setAttributes, setText } from "./dom.js";
 
@@ -45,10 +45,11 @@ export class PathsChart {
     reconcile(part(this.#root, "levels"), axis.reverse(), String, (level, value) => {
       setAttributes(level, { "data-label": signed(value, String) });
     });
-    const labels = Array.from({ length: TIME_LABELS }, (_, index) =>
-      clock(times[Math.round((index * (times.length - 1)) / (TIME_LABELS - 1))]),
+    const marks = Array.from(
+      { length: TIME_LABELS },
+      (_, index) => times[Math.round((index * (times.length - 1)) / (TIME_LABELS - 1))],
     );
-    reconcile(part(this.#root, "times"), labels, (_, index) => index, setText);
+    reconcile(part(this.#root, "times"), axisTimes(marks), (_, index) => index, setText);
   }
 
   /** @param {string} symbol */

@@ -6,14 +6,14 @@ import { hasUnreadableSigns, propose } from "../positions/choices.js";
 import { DOUBTS, nameRows } from "../positions/doubts.js";
 import { UNREADABLE } from "../positions/numbers.js";
 import { readPositions } from "../positions/reading.js";
-import { readSheet } from "../positions/sheet.js";
+import { readSheets } from "../positions/sheet.js";
 import { FileError } from "../positions/table.js";
 import { byId, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
 import { unmatchedText } from "./unmatched.js";
 
 /** @import { Choices, Role } from "../positions/choices.js" */
-/** @import { Answers, Doubt } from "../positions/doubts.js" */
-/** @import { Position, Reading } from "../positions/reading.js" */
+/** @import { Answers } from "../positions/doubts.js" */
+/** @import { Position, Reading, Ticks } from "../positions/reading.js" */
 /** @import { Sheet } from "../positions/sheet.js" */
 
 /**
@@ -29,10 +29,12 @@ import { unmatchedText } from "./unmatched.js";
  * @typedef {object} Draft A file, and what the user has said of it. It is replaced, never changed.
  * @property {File} file
  * @property {string} encoding
- * @property {Sheet} sheet
- * @property {Sheet} western
+ * @property {Sheet[]} sheets
+ * @property {Sheet[]} western
+ * @property {number} [table] Which of them, if the user has chosen.
  * @property {Partial<Choices>} picked
  * @property {Answers} answers
+ * @property {Ticks} ticks
  */
 
 const MAX_FILE_BYTES = 20_000_000;
@@ -40,14 +42,25 @@ const PREVIEW_ROWS = 100;
 const LEFT_OUT_NAMED = 6;
 const SKIPPED_NAMED = 200;
 
-/** @type {Record<Role, [number, string][]>} The options of each choice that are not columns. */
-const OPTIONS = {
-  symbol: [],
-  amount: [],
-  shorts: [[NONE, "No column of their own"]],
-  price: [[NONE, "Nothing: the value is money"]],
-  factor: [[NONE, "Nothing"]],
+/**
+ * @typedef {object} Field A list to choose from. It waits for the user if it has no value.
+ * @property {string} key
+ * @property {string} label
+ * @property {(string | number)[][]} options The value and the text of each.
+ * @property {string | number | undefined} value
+ * @property {string} [question]
+ * @property {(value: string) => void} choose
+ */
+
+/** @type {Record<Role, [string, ...[number, string][]]>} A label, and options that are no columns. */
+const CHOICES = {
+  symbol: ["Symbol"],
+  amount: ["Value"],
+  shorts: ["Shorts", [NONE, "No column of their own"]],
+  price: ["Multiplied by", [NONE, "Nothing: the value is money"]],
+  factor: ["And by", [NONE, "Nothing"]],
   scale: [
+    "Unit",
     [1, "Whole units"],
     [1e3, "Thousands"],
     [1e6, "Millions"],
@@ -56,25 +69,19 @@ const OPTIONS = {
     [1e7, "Crores"],
     [0.01, "Cents or pence"],
   ],
-  side: [[NONE, "The value's sign"]],
-  currency: [
-    [NONE, "All values are in one"],
-    [BY_SIGNS, "Apart, by their signs"],
-  ],
-  book: [
-    [NONE, "One book"],
-    [BY_SECTIONS, "Headings between the rows"],
-  ],
-  decimals: [
-    [POINT, "1,234.50"],
-    [COMMA, "1.234,50"],
-  ],
+  side: ["Long or short", [NONE, "The value's sign"], [BY_SECTIONS, "Headings between the rows"]],
+  currency: ["Currencies", [NONE, "All values are in one"], [BY_SIGNS, "Apart, by their signs"]],
+  book: ["Books", [NONE, "One book"], [BY_SECTIONS, "Headings between the rows"]],
+  decimals: ["Numbers", [POINT, "1,234.50"], [COMMA, "1.234,50"]],
 };
+/** @type {ReturnType<typeof propose>} */
+const NO_PROPOSAL = { choices: {}, questions: new Map() };
+const ENCODINGS = { "utf-8": "Unicode", "windows-1252": "Windows, Western European" };
 
 /** Shows how a file will be read, with a preview and totals, and lets the user change that. */
 export class PositionsDialog {
   #root = /** @type {HTMLDialogElement} */ (byId("columns"));
-  #encoding = /** @type {HTMLSelectElement} */ (byId("choose-encoding"));
+  #fromLine = /** @type {HTMLInputElement} */ (byId("from-line"));
   #accept = /** @type {HTMLButtonElement} */ (byId("use-positions"));
   /** @type {Draft | undefined} The one on show. */
   #draft;
@@ -87,13 +94,9 @@ export class PositionsDialog {
 
   /** @param {(holdings: Holdings) => void} accepted */
   constructor(accepted) {
-    for (const role of ROLES) {
-      const select = /** @type {HTMLSelectElement} */ (byId(`choose-${role}`));
-      select.onchange = () => this.#pick(role, Number(select.value));
-    }
-    this.#encoding.onchange = async () => {
-      if (this.#draft) this.#revise(await decode(this.#draft.file, this.#encoding.value));
-    };
+    this.#fromLine.oninput = () => this.#draw();
+    // Enter would otherwise accept the file.
+    this.#fromLine.onkeydown = ({ key }) => key !== "Enter";
     this.#accept.onclick = () => {
       if (!this.#holdings) return;
       this.#accepted = this.#draft;
@@ -115,7 +118,7 @@ export class PositionsDialog {
     if (file.size > MAX_FILE_BYTES) throw new FileError(`It is over ${MAX_FILE_BYTES / 1e6} MB.`);
     // A copy, since a browser will not read a file again once it has been saved anew.
     const copy = new File([await file.arrayBuffer()], file.name);
-    this.#open({ ...(await decode(copy, "utf-8")), picked: {}, answers: {} });
+    this.#open({ ...(await decode(copy, "utf-8")), picked: {}, answers: {}, ticks: {} });
   }
 
   /** Shows how the positions in use were read. */
@@ -138,6 +141,7 @@ export class PositionsDialog {
   /** @param {Draft} draft */
   #open(draft) {
     this.#draft = draft;
+    this.#fromLine.value = "";
     this.#draw();
     this.#root.showModal();
     const asked = this.#root.querySelector("[data-asked=true] select");
@@ -161,30 +165,79 @@ export class PositionsDialog {
     this.#revise({ picked, answers: {} });
   }
 
+  /** @param {Draft} draft */
+  #showChoices({ file, encoding, sheets, western, table, picked }) {
+    const index = sheets.length > 1 ? table : 0;
+    const sheet = sheets[index ?? 0];
+    const { choices, questions } = index === undefined ? NO_PROPOSAL : propose(sheet, picked);
+    const unreadable = hasUnreadableSigns(sheet, western[index ?? 0] ?? sheet, choices);
+    /** @type {Field[]} */
+    const fields = ROLES.map((role) => {
+      const [label, ...others] = CHOICES[role];
+      const prefix = role === "currency" ? "Apart, by " : "";
+      const columns = role === "scale" || role === "decimals" ? [] : sheet.headings;
+      const options = [...others, ...columns.map(({ text }, column) => [column, prefix + text])];
+      const choose = (/** @type {string} */ value) => this.#pick(role, Number(value));
+      return {
+        key: role,
+        label,
+        options,
+        value: choices[role],
+        question: questions.get(role),
+        choose,
+      };
+    });
+    fields.unshift({
+      key: "table",
+      label: "Table",
+      options: sheets.map(({ name }, at) => [at, name]),
+      value: index,
+      question: index === undefined ? "The file has several. Which holds the positions?" : "",
+      choose: (at) => this.#revise({ table: Number(at), picked: {}, answers: {}, ticks: {} }),
+    });
+    fields.push({
+      key: "encoding",
+      label: "Saved as",
+      options: Object.entries(ENCODINGS),
+      value: encoding,
+      question: unreadable
+        ? "Some values hold characters that are not UTF-8. How was it saved?"
+        : "",
+      choose: async (chosen) => this.#revise(await decode(file, chosen)),
+    });
+    showFields(part(this.#root, "choices"), fields, ({ question }) => !!question);
+    return { sheet, choices, isReady: !fields.some(({ question }) => question) };
+  }
+
   #draw() {
     if (!this.#draft) return;
-    const { file, encoding, sheet, western, picked, answers } = this.#draft;
-    const { choices, questions } = propose(sheet, picked);
-    const { symbol, amount, shorts, price } = choices;
-    const unreadable =
-      symbol !== undefined &&
-      amount !== undefined &&
-      hasUnreadableSigns(sheet, western, { symbol, amount, shorts, price });
-    for (const role of ROLES) showChoice(role, sheet, choices[role], questions.get(role));
-    const why = "Some values hold characters that are not UTF-8. How was the file saved?";
-    this.#encoding.value = encoding;
-    showQuestion(this.#encoding, unreadable ? why : undefined);
-
+    const { file, answers, ticks } = this.#draft;
+    const { sheet, choices, isReady } = this.#showChoices(this.#draft);
     let [reading, error] = [/** @type {Reading | undefined} */ (undefined), ""];
     const settled = /** @type {Choices} */ (choices);
     try {
-      if (questions.size === 0 && !unreadable) reading = readPositions(sheet, settled, answers);
+      if (isReady) reading = readPositions(sheet, settled, answers, ticks);
     } catch (thrown) {
       if (!(thrown instanceof FileError)) throw thrown;
       error = thrown.message;
     }
-    this.#showDoubts(reading?.questions ?? new Map(), answers);
+    /** @type {Field[]} */
+    const doubts = [...(reading?.questions ?? [])].map(([key, question]) => {
+      const { label, options } = DOUBTS[key];
+      const choose = (/** @type {string} */ one) =>
+        this.#revise({ answers: { ...answers, [key]: one } });
+      return {
+        key,
+        label,
+        options: Object.entries(options),
+        value: answers[key],
+        question,
+        choose,
+      };
+    });
+    showFields(part(this.#root, "doubts"), doubts, ({ value }) => !value);
     if (reading && !answers.unreadable) error = reading.fault;
+    this.#showPreview(sheet, choices, reading, ticks);
     if (!reading?.isSettled) reading = undefined;
     this.#holdings = reading && {
       name: file.name,
@@ -195,52 +248,33 @@ export class PositionsDialog {
     };
     this.#accept.disabled = !reading;
     setTexts(this.#root, { file: file.name, error });
-    this.#showPreview(sheet, choices, reading);
     this.#showTotals(reading);
-  }
-
-  /**
-   * @param {Map<Doubt, string>} questions
-   * @param {Answers} answers
-   */
-  #showDoubts(questions, answers) {
-    reconcile(
-      part(this.#root, "doubts"),
-      [...questions],
-      ([doubt]) => doubt,
-      (label, [doubt, question]) => {
-        const select = /** @type {HTMLSelectElement} */ (part(label, "answer"));
-        select.id = `choose-${doubt}`;
-        showOptions(select, [["", "Choose…"], ...Object.entries(DOUBTS[doubt].options)]);
-        select.value = answers[doubt] ?? "";
-        select.onchange = () => this.#revise({ answers: { ...answers, [doubt]: select.value } });
-        setTexts(label, { name: DOUBTS[doubt].label, question });
-        setAttributes(label, { "data-asked": !answers[doubt] });
-      },
-    );
   }
 
   /**
    * @param {Sheet} sheet
    * @param {Partial<Choices>} choices
    * @param {Reading | undefined} reading
+   * @param {Ticks} ticks
    */
-  #showPreview({ headings, rows }, choices, reading) {
+  #showPreview({ headings, rows }, choices, reading, ticks) {
     const { symbol, amount, shorts, price, factor, side, currency, book } = choices;
     const used = new Set([symbol, amount, shorts, price, factor, side, currency, book]);
+    const isUsed = (/** @type {number} */ column) => used.has(column - 2) && column > 1;
     // A row with a long and a short gives two positions.
-    const read = groupBy(reading?.positions.slice(0, 2 * PREVIEW_ROWS) ?? [], (p) => p.line);
-    const verdict = (/** @type {number} */ line) => {
-      const values = read.get(line)?.map(({ value }) => signed(value, whole));
-      return values?.join(" ") ?? (reading ? "left out" : "");
-    };
-    const table = [
-      ["Line", "Read as", ...headings.map(({ text }) => text)],
-      ...rows.slice(0, PREVIEW_ROWS).map(({ line, cells }) => {
-        return [String(line), verdict(line), ...headings.map((_, column) => cells[column] ?? "")];
-      }),
-    ];
-    showTable(part(this.#root, "preview"), table, (column) => used.has(column - 2) && column > 1);
+    const read = groupBy(reading?.positions ?? [], (_, at) => reading?.counted[at].id);
+    const from = Number(this.#fromLine.value);
+    const shown = rows.filter(({ line }) => line >= from).slice(0, PREVIEW_ROWS);
+    const heads = ["Line", "Read as", ...headings.map(({ text }) => text)];
+    showCells(part(this.#root, "headings"), heads, isUsed);
+    reconcile(part(this.#root, "preview"), shown, byPlace, (item, { id, line, cells }) => {
+      const values = read.get(id)?.map(({ value }) => signed(value, whole));
+      const verdict = values?.join(" ") ?? (reading ? "left out" : "");
+      showCells(item, [String(line), verdict, ...headings.map((_, at) => cells[at] ?? "")], isUsed);
+      const box = /** @type {HTMLInputElement} */ (part(item, "counts"));
+      box.checked = reading ? values !== undefined : (ticks[id] ?? true);
+      box.onchange = () => this.#revise({ ticks: { ...ticks, [id]: box.checked } });
+    });
   }
 
   /** @param {Reading | undefined} reading */
@@ -250,7 +284,7 @@ export class PositionsDialog {
       return [name, ...[held, long, short].map(whole), signed(net, whole), whole(gross)];
     });
     if (reading) table.unshift(["", "Symbols", "Long", "Short", "Net", "Gross"]);
-    showTable(part(this.#root, "totals"), table, () => true);
+    reconcile(part(this.#root, "totals"), table, byPlace, (row, cells) => showCells(row, cells));
     const leftOut = nameRows(reading?.leftOut ?? [], LEFT_OUT_NAMED);
     const skipped = nameRows(reading?.skipped ?? [], SKIPPED_NAMED);
     setTexts(this.#root, {
@@ -270,10 +304,12 @@ export class PositionsDialog {
  */
 async function decode(file, encoding) {
   const text = await textOf(file, encoding);
-  const sheet = readSheet(text);
+  const sheets = readSheets(text);
   // This second reading is never used. It only tells whether to ask how the file was saved.
-  const western = text.includes(UNREADABLE) ? readSheet(await textOf(file, "windows-1252")) : sheet;
-  return { file, encoding, sheet, western };
+  const western = text.includes(UNREADABLE)
+    ? readSheets(await textOf(file, "windows-1252"))
+    : sheets;
+  return { file, encoding, sheets, western };
 }
 
 /**
@@ -291,63 +327,35 @@ function textOf(file, encoding) {
   });
 }
 
-/**
- * @param {Role} role
- * @param {Sheet} sheet
- * @param {number | undefined} choice
- * @param {string | undefined} question
- */
-function showChoice(role, { headings }, choice, question) {
-  const select = /** @type {HTMLSelectElement} */ (byId(`choose-${role}`));
-  const prefix = role === "currency" ? "Apart, by " : "";
-  const columns = role === "scale" || role === "decimals" ? [] : headings;
-  /** @type {(string | number)[][]} */
-  const options = [...OPTIONS[role], ...columns.map(({ text }, column) => [column, prefix + text])];
-  if (choice === undefined) options.unshift(["", question ? "Choose…" : ""]);
-  showOptions(select, options);
-  select.value = String(choice ?? "");
-  select.disabled = choice === undefined && !question;
-  showQuestion(select, question);
-}
+/** @type {(item: unknown, index: number) => number} */
+const byPlace = (_, index) => index;
+/** @type {(field: Field) => string} */
+const byKey = ({ key }) => key;
 
-/**
- * @param {HTMLSelectElement} select
- * @param {(string | number)[][]} options The value and the text of each.
- */
-function showOptions(select, options) {
-  reconcile(
-    select,
-    options,
-    ([value]) => value,
-    (option, [value, text]) => {
-      setAttributes(option, { value });
+/** @type {(parent: HTMLElement, fields: Field[], isAsked: (field: Field) => boolean) => void} */
+function showFields(parent, fields, isAsked) {
+  reconcile(parent, fields, byKey, (item, field) => {
+    const { key, label, options, value, question = "", choose } = field;
+    const select = /** @type {HTMLSelectElement} */ (part(item, "answer"));
+    const all = value === undefined ? [["", question && "Choose…"], ...options] : options;
+    reconcile(select, all, byPlace, (option, [optionValue, text]) => {
+      setAttributes(option, { value: optionValue });
       setText(option, String(text));
-    },
-  );
-}
-
-/**
- * @param {HTMLSelectElement} select
- * @param {string | undefined} question
- */
-function showQuestion(select, question) {
-  const label = /** @type {HTMLElement} */ (select.parentElement);
-  setAttributes(label, { "data-asked": question !== undefined });
-  setText(part(label, "question"), question ?? "");
-}
-
-/**
- * @param {HTMLElement} body
- * @param {string[][]} table
- * @param {(column: number) => boolean} isUsed
- */
-function showTable(body, table, isUsed) {
-  const place = (/** @type {unknown} */ _, /** @type {number} */ index) => index;
-  reconcile(body, table, place, (row, cells) => {
-    reconcile(row, cells, place, (cell, text, column) => {
-      setText(cell, text);
-      setAttributes(cell, { "data-used": isUsed(column) });
     });
+    select.id = `choose-${key}`;
+    select.value = String(value ?? "");
+    select.disabled = value === undefined && !question;
+    select.onchange = () => choose(select.value);
+    setTexts(item, { name: label, question });
+    setAttributes(item, { "data-asked": isAsked(field) });
+  });
+}
+
+/** @type {(row: HTMLElement, cells: string[], isUsed?: (column: number) => boolean) => void} */
+function showCells(row, cells, isUsed = () => true) {
+  reconcile(row, cells, byPlace, (cell, text, column) => {
+    setText(cell.querySelector("span") ?? cell, text);
+    setAttributes(cell, { "data-used": isUsed(column) });
   });
 }
 
@@ -362,16 +370,16 @@ function meaningOf({ headings }, { amount, shorts, price, factor, scale, side },
     price === NONE
       ? `${name(amount)} is read as money, not shares`
       : `Value is ${name(amount)} × ${name(price)}`;
-  const unit = OPTIONS.scale.find(([factor]) => factor === scale)?.[1].toLowerCase();
+  const unit = CHOICES.scale.find(([factor]) => factor === scale)?.[1].toLowerCase();
   const parts = [
     value,
     factor !== NONE && `times ${name(factor)}`,
     scale !== 1 && `in ${unit}`,
-    side !== NONE && `signed by ${name(side)}`,
+    side !== NONE && `signed by ${side === BY_SECTIONS ? "its headings" : name(side)}`,
     shorts !== NONE && `with the shorts from ${name(shorts)}`,
     reading.questions.has("netting") && `${reading.nets ? "" : "not "}netted within a book`,
   ];
-  const skipped = new Set(reading.skipped.map(({ line }) => line)).size;
+  const skipped = new Set(reading.skipped.map(({ id }) => id)).size;
   const without = skipped > 0 ? ` You left out ${counted(skipped, "row")}.` : "";
   return `${parts.filter(Boolean).join(", ")}.${without}`;
 }

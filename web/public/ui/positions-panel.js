@@ -1,10 +1,20 @@
 import { stakeIn } from "../model/circles.js";
 import { clock, counted, money, percent, signed, whole } from "../model/format.js";
 import { fullTime } from "../model/status.js";
-import { keepPlaces } from "../model/steady.js";
+import { underPointer } from "../model/steady.js";
 import { booksOf } from "../positions/book.js";
 import { FileError } from "../positions/table.js";
-import { byId, keysOf, onItem, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
+import {
+  byId,
+  keysOf,
+  onItem,
+  part,
+  pointedIn,
+  reconcile,
+  setAttributes,
+  setText,
+  setTexts,
+} from "./dom.js";
 import { PositionsDialog } from "./positions-dialog.js";
 import { unmatchedText } from "./unmatched.js";
 
@@ -65,9 +75,12 @@ export class PositionsPanel {
     // A row that is about to be clicked must not move.
     const bars = part(this.#root, "bars");
     const ids = picture?.circles.map(({ id }) => id) ?? [];
-    const places = bars.matches(":hover") ? keepPlaces(keysOf(bars).map(Number), ids) : order;
-    const rank = (/** @type {Circle} */ { id }) => [...places, id].indexOf(id);
-    const circles = picture?.circles.toSorted((a, b) => rank(a) - rank(b));
+    const isHeld = picture && bars.matches(":hover");
+    const listed = [...new Set([...order, ...ids])].filter((id) => ids.includes(id));
+    const places = isHeld
+      ? underPointer(keysOf(bars).map(Number), ids, Number(pointedIn(bars)))
+      : listed;
+    const circles = picture?.circles;
     const { book, carried } = context;
     this.#dialog.show(carried);
     if (context !== this.#drawn) {
@@ -100,38 +113,37 @@ export class PositionsPanel {
         setAttributes(part(row, "book"), { "aria-pressed": one === book && this.books.length > 1 });
       },
     );
-    if (book) this.#showBars(circles ?? [], book);
+    if (book) this.#showBars(places, circles ?? [], book);
   }
 
   /**
+   * @param {number[]} ids From the top. Under the pointer, some may no longer be listed.
    * @param {Circle[]} circles
    * @param {Book} book
    */
-  #showBars(circles, book) {
+  #showBars(ids, circles, book) {
     const stakes = circles.map((circle) => stakeIn(book, [circle]));
     const sides = stakes.flatMap((stake) => Object.values(sidesOf(stake)));
     const widest = Math.max(1, ...sides.map(([inner, outer]) => inner + outer));
-    reconcile(
-      part(this.#root, "bars"),
-      circles,
-      ({ id }) => id,
-      (row, { id, isKnown }, index) => {
-        const stake = stakes[index];
-        setTexts(row, {
-          id: `#${id}`,
-          "in-members": netOf(stake.members),
-          "in-following": isKnown ? netOf(stake.following) : "?",
-          "in-opposing": isKnown ? netOf(stake.opposing) : "?",
-          share: isKnown ? shareOf(book, stake.gross) : "?",
-        });
-        setAttributes(row, { title: stakeText(stake, isKnown) });
-        for (const [side, parts] of Object.entries(sidesOf(stake))) {
-          const [inner, all] = [parts[0], parts[0] + parts[1]];
-          part(row, side).style.width = `${(50 * inner) / widest}%`;
-          part(row, `all-${side}`).style.width = `${(50 * all) / widest}%`;
-        }
-      },
-    );
+    reconcile(part(this.#root, "bars"), ids, String, (row, id) => {
+      const index = circles.findIndex((circle) => circle.id === id);
+      setAttributes(row, { "data-gone": index < 0 });
+      if (index < 0) return setAttributes(row, { title: "No longer listed" });
+      const [{ isKnown }, stake] = [circles[index], stakes[index]];
+      setTexts(row, {
+        id: `#${id}`,
+        "in-members": netOf(stake.members),
+        "in-following": isKnown ? netOf(stake.following) : "?",
+        "in-opposing": isKnown ? netOf(stake.opposing) : "?",
+        share: isKnown ? shareOf(book, stake.gross) : "?",
+      });
+      setAttributes(row, { title: stakeText(stake, isKnown) });
+      for (const [side, parts] of Object.entries(sidesOf(stake))) {
+        const [inner, all] = [parts[0], parts[0] + parts[1]];
+        part(row, side).style.width = `${(50 * inner) / widest}%`;
+        part(row, `all-${side}`).style.width = `${(50 * all) / widest}%`;
+      }
+    });
   }
 
   /** @param {File | undefined} file */
@@ -151,8 +163,9 @@ export class PositionsPanel {
 
   /** @param {Holdings | null} holdings */
   #replace(holdings) {
-    this.#replaced(this.holdings, holdings);
+    const before = this.holdings;
     this.#hold(holdings);
+    this.#replaced(before, holdings);
     this.#chosen(this.books[0] ?? null);
   }
 

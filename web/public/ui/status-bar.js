@@ -1,7 +1,7 @@
 // The header's state, clock and views, and the strip of notices below it.
 
 import { clock, counted, duration, whole, zone } from "../model/format.js";
-import { noticesOf, stateOf } from "../model/status.js";
+import { lacksGraph, noticesOf, stateOf } from "../model/status.js";
 import { describeView } from "../model/views.js";
 import { byId, reconcile, setAttributes, setText, setTexts } from "./dom.js";
 
@@ -28,7 +28,7 @@ export function showStatus(scene, cluster, view) {
 
   showNotices(scene);
   const settings = cluster.views.find(({ name }) => name === view);
-  const about = result ? facts(result, settings, cluster) : "";
+  const about = result ? facts(result, settings, cluster, edgesText(scene)) : "";
   setText(byId("facts"), about);
   setAttributes(byId("facts"), { title: about });
   byId("sign-out").hidden = !cluster.ticket;
@@ -60,18 +60,32 @@ function showNotices(scene) {
 }
 
 /**
+ * A live graph comes after its groups, so its count says which version it is of.
+ * @param {Scene} scene
+ */
+function edgesText(scene) {
+  const { result, graph } = scene;
+  if (result?.edges !== undefined) return counted(result.edges, "edge");
+  if (lacksGraph(scene)) return "no graph";
+  return graph?.edges === undefined
+    ? ""
+    : `${counted(graph.edges, "edge")} at ${clock(graph.version)}`;
+}
+
+/**
  * @param {Result} result
  * @param {View | undefined} view Undefined once it has been removed.
  * @param {Cluster} cluster
+ * @param {string} edges
  */
-function facts(result, view, cluster) {
+function facts(result, view, cluster, edges) {
   return [
     view ? describeView(view, cluster, result.window) : "A view that has been removed",
     `correlation ≥ ${result.threshold}`,
     view && `${duration(view.horizon * result.step)} returns`,
     counted(result.searchers, "searcher"),
     `version ${result.version}`,
-    result.edges !== undefined && counted(result.edges, "edge"),
+    edges,
   ]
     .filter(Boolean)
     .join("  ·  ");
