@@ -13,7 +13,7 @@ OUT = "Leave out"
 
 # The answers that each must wait for, by how they begin, and then its net and gross.
 RIGHT = {
-    "summary-and-lots": ({"totals": OUT}, "+63,100 96,900"),
+    "summary-and-lots": ({"date": "All rows", "totals": OUT}, "+63,100 96,900"),
     "bucket-of-shorts": ({"side": "Bucket"}, "+750,000 1,750,000"),
     "short-as-a-type": ({"side": "Type"}, "+80,300 135,500"),
     "total-for-each-symbol": ({"totals": OUT}, "+300,000 1,700,000"),
@@ -34,11 +34,19 @@ RIGHT = {
     ),
     "holdings-then-trades": ({"table": "Line 1:", "amount": "Total Value"}, "+90,240 90,240"),
     "longs-beside-shorts": ({"side": "Table"}, "+67,210 131,470"),
-    "lots-in-two-accounts": ({"totals": OUT}, "+119,601 119,601"),
+    "lots-in-two-accounts": ({"date": "All rows", "totals": OUT}, "+119,601 119,601"),
     "margin-codes": ({"side": "Sub-account", "cash": OUT}, "+62,640 117,840"),
     "pivot-with-sums-above": ({"totals": OUT}, "+76,270 131,470"),
     "rounded-lots-then-summary": ({"totals": OUT}, "+44,489 99,689"),
     "sections-of-shorts": ({"side": "Headings between"}, "+58,110 122,370"),
+    "currency-heading": ({"currency": "Apart, by Instrument Ccy"}, "+1,000 1,000"),
+    "pence-and-pounds": ({"hundredths": "Divide"}, "+50,000 50,000"),
+    "two-dates": ({"date": "One, by Valuation", "day": "2027-01-05"}, "+1,650 1,650"),
+    "two-dates-two-books": ({"date": "One, by Date", "day": "2027-01-05"}, "+770 1,430"),
+    "unit-in-title": ({"scale": "Millions"}, "+750,000 1,750,000"),
+    "unit-in-heading": ({"scale": "Thousands"}, "+750,000 1,750,000"),
+    "multiplier-and-rate": ({"factor": "Multiplier", "factor2": "FX"}, "+2,232,500 2,232,500"),
+    "ticker-as-heading": ({}, "+1,500 1,500"),
 }
 
 
@@ -83,6 +91,13 @@ def test_a_total_that_disagrees_shows_both_figures(page):
     question = page.text("[data-asked=true] .question")
     assert "+117,840" in question and "line 5 (Total 62640)" in question
     assert not page.element("#use-positions").is_enabled()
+
+
+def test_a_cash_line_can_be_left_out_beside_the_ticker_cash(page):
+    page.offer_positions("Symbol,Value\nXOM,80\nCASH,7\nCash balance,500")
+    tick(page, 2)
+    page.choose("cash", OUT)
+    assert page.text(ALL_BOOKS) == "+87 87"
 
 
 def test_any_row_can_be_left_out_or_counted(page):

@@ -35,7 +35,7 @@ def test_a_halt_shows_in_the_move_of_a_group(page, tmp_path):
     prices = prices_of(returns)
     prices.iloc[230:, :12] *= 0.92
     prices.iloc[200:230, :12] = np.nan
-    move = 1e4 * np.log(prices.iloc[-1, :12] / prices.iloc[19, :12]).mean()
+    move = 1e4 * (prices.iloc[-1, :12] / prices.iloc[19, :12] - 1).median()
     with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
         cluster.run("feed", write_quotes(tmp_path / "q.csv", prices))
         page.visit(cluster, f"?at={START + 320}")

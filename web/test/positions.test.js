@@ -7,6 +7,7 @@ import {
   BY_SIGNS,
   COMMA,
   NONE,
+  POINT,
   hasUnreadableSigns,
   propose,
 } from "../public/positions/choices.js";
@@ -160,7 +161,7 @@ const UNCLEAR = [
   [{ factor: 3 }, "Symbol,Qty,Price,Multiplier", "AC,8,100,100", "AD,-65,100,10"],
   [{ factor: 3 }, "Symbol,Qty,Price,FX Rate", "AC,800,100,1", "AD,-650,400,0.25"],
   [{ side: 1 }, "Symbol,Kind,Value", "AC,1,80000", "AD,-1,65000"],
-  [{ book: NONE }, "Date,Symbol,Value", "3 Jan,AC,70000", "4 Jan,AC,10000", "4 Jan,AD,-65000"],
+  [{ date: NONE }, "Date,Symbol,Value", "3 Jan,AC,70000", "4 Jan,AC,10000", "4 Jan,AD,-65000"],
   [{ scale: 1000 }, "Symbol,Value (M)", "AC,80", "AD,-65"],
   [{ scale: 1000 }, "Symbol,Value USDm", "AC,80", "AD,-65"],
   [{ scale: 1000 }, "Symbol,Value (TEUR)", "AC,80", "AD,-65"],
@@ -328,6 +329,117 @@ for (const [picked, answers, ...lines] of DOUBTFUL) {
   });
 }
 
+/** The totals under choices that must each be asked for. */
+function totalsOnceAsked(picked, answers, ...lines) {
+  for (const role of Object.keys(picked)) {
+    assert.ok(asked(sheet(...lines), { ...picked, [role]: undefined }).includes(role), role);
+  }
+  return totals(sheet(...lines), picked, answers);
+}
+
+test("currencies are found by their cells, under any heading or between the rows", () => {
+  for (const names of ["USD JPY", "usd krw", "$ ¥", "Euro Yen", "PLN ZAR"]) {
+    const [a, b] = names.split(" ");
+    const lines = ["Symbol,Value,Denom.", `AC,80,${a}`, `AD,9000,${b}`];
+    assert.deepEqual(totalsOnceAsked({ currency: 2 }, {}, ...lines), [
+      [a.toUpperCase(), 80, 80],
+      [b.toUpperCase(), 9000, 9000],
+    ]);
+  }
+  const lines = ["Symbol,Value", "Held in USD", "AC,80", "JPY", "AD,9000"];
+  assert.deepEqual(totalsOnceAsked({ currency: BY_SECTIONS }, {}, ...lines), [
+    ["USD", 80, 80],
+    ["JPY", 9000, 9000],
+  ]);
+});
+
+test("pence are asked about, also when every row is in them", () => {
+  for (const [unit, other] of [
+    ["GBp", "-650,100,GBP"],
+    ["GBX", "-650,10000,GBX"],
+    ["ZAc", "-650,10000,"],
+  ]) {
+    const text = sheet("Symbol,Qty,Price,Quoted", `AC,800,10000,${unit}`, `AD,${other}`);
+    assert.deepEqual(totals(text, {}, { hundredths: "divide" }), RIGHT);
+  }
+  const inPounds = sheet("Symbol,Value,Ccy", "AC,80000,GBp", "AD,-65000,GBP");
+  assert.deepEqual(totals(inPounds, {}, { hundredths: "whole" }), RIGHT);
+});
+
+test("dates are found by their cells, and only the chosen one counts", () => {
+  for (const days of [
+    "2027-01-04;2027-01-05",
+    "1/4/27;1/5/27",
+    "04.01.2027;05.01.2027",
+    "20270104;20270105",
+    "4-Jan-27;5-Jan-27",
+    "Jan 4;Jan 5",
+    "09:30;16:00",
+  ]) {
+    const [old, day] = days.split(";");
+    const rows = [`${old},X,AC,80000`, `${old},Y,AE,-7`, `${day},X,AC,80000`, `${day},Y,AD,-65000`];
+    assert.deepEqual(totalsOnceAsked({ date: 0 }, { day }, "Cob,Book,Symbol,Value", ...rows), [
+      ["All books", 15_000, 145_000],
+      ["X", 80_000, 80_000],
+      ["Y", -65_000, 65_000],
+    ]);
+  }
+  const lines = [
+    "As of 4 Jan",
+    PLAIN[0],
+    "AC,7",
+    "Total,7",
+    "As of 5 Jan",
+    ...PLAIN,
+    "Total,15000",
+  ];
+  assert.deepEqual(totalsOnceAsked({ date: BY_SECTIONS }, { day: "5 Jan" }, ...lines), RIGHT);
+});
+
+test("a unit in any title, heading, note or column is asked about", () => {
+  const units = [
+    "USD million",
+    "in 1000 USD",
+    "x1000",
+    "USD 1,000",
+    "EURm",
+    "kCHF",
+    "TSEK",
+    "Mio. EUR",
+    "$ in M",
+    "£'000",
+    "百万円",
+    "en milliers",
+  ];
+  for (const unit of units) {
+    for (const lines of [
+      [`Values ${unit}`, "Symbol,Value", "AC,80", "AD,-65"],
+      ["Symbol,Value", "AC,80", "AD,-65", `"All values are ${unit}"`],
+      [`Symbol,Value,"${unit}"`, "AC,80", "AD,-65"],
+    ]) {
+      assert.deepEqual(asked(sheet(...lines)), ["scale"], lines.join());
+    }
+    const { choices } = propose(readSheet(`Symbol,"Value ${unit}"\nAC,80`), { amount: 1 });
+    assert.notEqual(choices.scale, 1, unit);
+  }
+  assert.deepEqual(asked(sheet("Symbol,Value,Unit", "AC,80,thousands")), ["scale"]);
+  assert.deepEqual(asked(sheet("In millions", "Symbol,Value ($000)", "AC,80")), ["scale"]);
+  assert.deepEqual(asked(sheet("In thousands", "Symbol,Value ($000)", "AC,80")), []);
+  assert.deepEqual(
+    asked(sheet("Account 1000 at 10:00", "Symbol,Value", "AC,$1000", "Total,$1000")),
+    [],
+  );
+});
+
+test("every factor is asked about and applied", () => {
+  const lines = [
+    "Symbol,Qty,Price,Multiplier,FX Rate,Lot Size",
+    "AC,8,100,10,2,5",
+    "AD,-65,100,20,0.5,1",
+  ];
+  assert.deepEqual(totalsOnceAsked({ factor: 4, factor2: 3, factor3: 5 }, {}, ...lines), RIGHT);
+});
+
 test("a currency that is named only on its first row is asked about", () => {
   const text = sheet("Ccy,Symbol,Local Value", "USD,AC,1", ",AD,2", "JPY,AE,4", ",AF,8");
   assert.deepEqual(totals(text, {}, { "empty-currency": "above" }), [
@@ -379,8 +491,8 @@ test("two lists of the same symbols are not added, under any heading", () => {
 });
 
 test("longs alone need no question about their kinds, profits or lots", () => {
-  const rows = ["AC,Cash,-5,3 Jan,70", "AC,Margin,7,4 Jan,20", "AD,Cash,9,5 Jan,41"];
-  const text = sheet("Symbol,Type,Gain,Acquired,Value", ...rows);
+  const rows = ["AC,Cash,-5,70", "AC,Margin,7,20", "AD,Cash,9,41"];
+  const text = sheet("Symbol,Type,Gain,Value", ...rows);
   assert.deepEqual(values(text), { AC: 90, AD: 41 });
 });
 
@@ -445,9 +557,15 @@ for (const [content, message] of REFUSED) {
     assert.throws(() => read(content), { message }));
 }
 
-test("amounts with three digits after every mark are in thousands", () => {
-  assert.deepEqual(values("Symbol;Value\nXOM;250.000"), { XOM: 250000 });
-  assert.deepEqual(values("Symbol\tValue\nXOM\t250,000"), { XOM: 250000 });
+test("amounts with three digits after every mark are asked about", () => {
+  for (const [text, inThousands, inDecimals] of [
+    ["Symbol;Value\nXOM;250.000", COMMA, POINT],
+    ["Symbol\tValue\nXOM\t250,000", POINT, COMMA],
+  ]) {
+    assert.deepEqual(asked(text), ["decimals"]);
+    assert.deepEqual(values(text, { decimals: inThousands }), { XOM: 250000 });
+    assert.deepEqual(values(text, { decimals: inDecimals }), { XOM: 250 });
+  }
   assert.deepEqual(values("Symbol;Value\nXOM;250,000\nCVX;0,5"), { XOM: 250, CVX: 0.5 });
 });
 

@@ -1,7 +1,8 @@
 // Proposes how to read a sheet. Where two readings would give different money, it asks instead.
 
 import { opposed } from "./book.js";
-import { AMOUNTS, PRICES, SYMBOLS } from "./headings.js";
+import { currencyIn, currencyNamed, dateIn, isCurrency, speaksOfUnit } from "./contents.js";
+import { AMOUNTS, PRICES, SYMBOLS, readHeading } from "./headings.js";
 import { Layout } from "./layouts.js";
 import { UNREADABLE, currencyOf, isAmbiguous, isNumber, markOf, signOf } from "./numbers.js";
 import { sideIn, sideOf } from "./sides.js";
@@ -16,9 +17,12 @@ import { sideIn, sideOf } from "./sides.js";
  * @property {number} shorts The column that holds the amounts of shorts and no others, or NONE.
  * @property {number} price A column, or NONE.
  * @property {number} factor A column of contract sizes or exchange rates, or NONE.
+ * @property {number} factor2 Another.
+ * @property {number} factor3
  * @property {number} scale What the amounts are multiplied by.
  * @property {number} side A column of words or signed numbers, BY_SECTIONS, or NONE for the sign.
- * @property {number} currency A column that keeps currencies apart, BY_SIGNS, or NONE.
+ * @property {number} currency A column that keeps currencies apart, BY_SIGNS, BY_SECTIONS, or NONE.
+ * @property {number} date A column of dates of which only one counts, BY_SECTIONS, or NONE.
  * @property {number} book A column that keeps books apart, BY_SECTIONS, or NONE.
  * @property {number} decimals POINT or COMMA.
  */
@@ -35,11 +39,13 @@ export const [POINT, COMMA] = [0, 1];
 
 /** Each choice may depend on those before it. */
 export const ROLES = /** @type {Role[]} */ (
-  "symbol amount shorts price factor scale side currency book decimals".split(" ")
+  "symbol amount shorts price factor factor2 factor3 scale side currency date book decimals".split(
+    " ",
+  )
 );
 
-const SCALED =
-  /thousands|millions|billions|lakhs|crores|(?<![\d.,' ]{2})\b000s?\b|\p{Sc} ?(?:k|mm?|mn|bn)\b/iu;
+/** Each is offered once the one before it is taken. */
+export const FACTORS = /** @type {const} */ (["factor", "factor2", "factor3"]);
 
 /**
  * @param {Sheet} sheet
@@ -159,21 +165,30 @@ const ADVISERS = {
     return `Is “${text}” money, or shares to multiply by “${price.text}”?`;
   },
 
-  factor({ of, amount }, { price = NONE }) {
-    const columns = of("factor").filter(({ name, cells }) => {
-      const matters = cells.some((cell) => !/^(1([.,]0*)?)?$/.test(cell));
-      return matters && (price !== NONE || (/fx|rate/.test(name) && !amount.oneCurrency));
-    });
-    return columns.length > 0 ? `Must each row be multiplied by ${names(columns)}?` : NONE;
-  },
+  factor: askForFactor,
+  factor2: (view, choices) => ((choices.factor ?? NONE) < 0 ? NONE : askForFactor(view, choices)),
+  factor3: (view, choices) => ((choices.factor2 ?? NONE) < 0 ? NONE : askForFactor(view, choices)),
 
-  scale({ columns, amount, remarks }, { price = NONE }) {
+  scale({ layout, columns, symbol, amount, remarks }, { price = NONE, shorts }) {
     const money = [amount, columns[price]].filter(Boolean);
     const unclear = money.find(({ scale }) => scale === undefined);
     if (unclear) return `In what unit is “${unclear.text}”?`;
     const scale = money.reduce((product, column) => product * (column.scale ?? 1), 1);
-    const note = remarks.find(({ cells }) => cells.some((cell) => SCALED.test(cell)));
-    return note && scale === 1 ? `Line ${note.line} speaks of a unit. Which is it?` : scale;
+    const differs = (/** @type {string} */ text) =>
+      speaksOfUnit(text) && (scale === 1 || scale !== unitIn(text));
+    // A title's own commas cut it into cells, and a total's "$1,000" is no unit.
+    const { titles, separator } = layout.sheet;
+    const note =
+      titles.find(({ cells }) => differs(cells.join(separator))) ??
+      remarks.find(({ cells }) => cells.some((cell) => !signOf(cell) && differs(cell)));
+    if (note) return `Line ${note.line} speaks of a unit. Which is it?`;
+    const isUnit = (/** @type {string} */ cell) =>
+      !signOf(cell) && !isCurrency(cell) && (differs(cell) || /^[kKM]$/.test(cell));
+    const other = columns.find((one) => {
+      if (money.includes(one) || one.at === shorts) return false;
+      return (scale === 1 && differs(one.text)) || (one !== symbol && mostly(one, isUnit));
+    });
+    return other ? `“${other.text}” speaks of a unit. Which is that of all the values?` : scale;
   },
 
   /** Any column that would make a short of a row is used, or is asked about. */
@@ -205,23 +220,41 @@ const ADVISERS = {
     return `${doubt} If there are shorts, the file needs a Side column or minus signs.`;
   },
 
-  currency({ columns, of, amount }, { price = NONE, factor }) {
-    const { text, local, oneCurrency, cells } = columns[price] ?? amount;
+  currency(view, choices) {
+    const { price = NONE, factor } = choices;
+    const { text, local, oneCurrency, cells } = view.columns[price] ?? view.amount;
     const signs = new Set(cells.map(currencyOf).filter(Boolean));
     if (signs.size > 1) return `“${text}” mixes ${[...signs].join(" and ")}. Is it one currency?`;
-    const mixed = of("currency").find((column) => variety(column) > 1);
-    if (local && mixed && factor === NONE) return mixed.at;
-    if (local && of("currency").length === 0) {
+    const named = unused(view, choices).filter(
+      (one) => one.kind === "currency" || mostly(one, isCurrency),
+    );
+    const currenciesOf = (/** @type {Column} */ one) => one.cells.map(currencyNamed);
+    const mixed = distinct(named, currenciesOf).filter((one) => differ(currenciesOf(one)));
+    if (local && mixed.length === 1 && mixed[0].kind === "currency" && factor === NONE)
+      return mixed[0].at;
+    if (local && named.length === 0) {
       return `“${text}” may be in several currencies. If it is, choose another value.`;
     }
-    if (!mixed || oneCurrency) return NONE;
-    return `“${mixed.text}” has several currencies. Is “${text}” converted to one?`;
+    if (oneCurrency && !local) return NONE;
+    const where = whereVaries(view, mixed, currencyIn);
+    return where
+      ? `There are several currencies in ${where}. Is “${text}” converted to one?`
+      : NONE;
+  },
+
+  date(view, choices) {
+    const isDates = (/** @type {Column} */ one) =>
+      one.kind === "date" || /^date|date$|^asof/.test(one.name) || mostly(one, dateIn);
+    const dated = unused(view, choices).filter((one) => isDates(one) && differ(one.cells));
+    const where = whereVaries(view, dated, dateIn);
+    return where ? `There are several dates in ${where}. Does only one of them count?` : NONE;
   },
 
   book(view, choices) {
-    const lists = listsOf(view);
+    const lists = listsOf(view, choices);
     if (lists.length > 0) {
-      return `Symbols repeat, and ${names(lists)} varies. Choose it to keep the lists apart.`;
+      const doubt = `Symbols repeat, and ${names(lists)} varies.`;
+      return `${doubt} Choose it here if it tells books, or under Date if only one list counts.`;
     }
     const split = (/** @type {Column} */ { at, cells }) => {
       // A book may be named only in a row above its positions.
@@ -236,20 +269,59 @@ const ADVISERS = {
   },
 
   /** The first number that allows only one decimal mark decides for the whole file. */
-  decimals({ layout, columns, amount }, { price = NONE, factor = NONE, scale }) {
-    const prices = [price, factor].flatMap((at) => columns[at]?.cells ?? []);
+  decimals({ layout, columns, amount }, choices) {
+    const others = [choices.price, ...FACTORS.map((role) => choices[role])];
+    const prices = others.flatMap((at) => columns[at ?? NONE]?.cells ?? []);
     const cells = amount.cells.concat(prices);
     const telling = cells.find(markOf);
     if (telling) return markOf(telling) === "." ? POINT : COMMA;
     if (layout.sheet.separator === ",") return POINT;
-    // Nobody gives whole amounts of money three decimals, but prices and millions may have them.
     const unclear = cells.findLast(isAmbiguous);
-    if (unclear && (scale !== 1 || prices.some(isAmbiguous))) {
-      return `Does ${unclear} hold thousands or decimals?`;
-    }
-    return unclear?.includes(".") ? COMMA : POINT;
+    return unclear ? `Does ${unclear} hold thousands or decimals?` : POINT;
   },
 };
+
+/** @type {Adviser} Asks about the columns that no earlier factor has taken. */
+function askForFactor({ of, amount }, choices) {
+  const taken = FACTORS.map((role) => choices[role]);
+  const columns = of("factor").filter(({ at, name, cells }) => {
+    const matters = !taken.includes(at) && cells.some((cell) => !/^(1([.,]0*)?)?$/.test(cell));
+    return (
+      matters && ((choices.price ?? NONE) !== NONE || (/fx|rate/.test(name) && !amount.oneCurrency))
+    );
+  });
+  return columns.length > 0 ? `Must each row be multiplied by ${names(columns, "or")}?` : NONE;
+}
+
+/** @type {(text: string) => number | undefined} What its words of scale come to, if known. */
+const unitIn = (text) => readHeading(text.replace(/[()[\]]/g, " ")).scale;
+
+/** @type {(view: View, choices: Partial<Choices>) => Column[]} Those that give no symbol or figure. */
+function unused({ columns }, choices) {
+  const { symbol, amount, shorts, price } = choices;
+  const used = [symbol, amount, shorts, price, ...FACTORS.map((role) => choices[role])];
+  return columns.filter(({ at }) => !used.includes(at));
+}
+
+/** @type {(column: Column, test: (cell: string) => unknown) => boolean} */
+function mostly({ cells }, test) {
+  const texts = [...new Set(cells)].filter(Boolean);
+  return texts.length > 0 && 2 * texts.filter(test).length > texts.length - 1;
+}
+
+/** @type {(texts: string[]) => boolean} */
+const differ = (texts) => new Set(texts.filter(Boolean)).size > 1;
+
+/**
+ * Names the columns, or else the headings between the rows if what is found in them differs.
+ * @type {(view: View, columns: Column[], findIn: (text: string) => string) => string}
+ */
+function whereVaries({ labels }, columns, findIn) {
+  if (columns.length > 0) return names(columns);
+  return differ([...new Set(labels(BY_SECTIONS))].map(findIn))
+    ? "the headings between the rows"
+    : "";
+}
 
 /** @type {(column: Column, amount: Column, isSigned: boolean) => boolean} */
 function couldBeSide({ kind, name, text, cells: all }, amount, isSigned) {
@@ -269,25 +341,23 @@ function couldBeSide({ kind, name, text, cells: all }, amount, isSigned) {
   return !isSigned && (kind === "other" || kind === "share of book" || kind.endsWith("value"));
 }
 
-/** @type {(view: View) => Column[]} Those that part several lists of the same symbols. */
-function listsOf({ of, symbol, amount }) {
-  const [rows, key] = [symbol.cells.length, [symbol, ...of("book")]];
-  if (variety(symbol) === rows) return [];
-  const dates = of("date").filter((column) => variety(column) > 1);
-  const held = variety(...key);
+/** @type {(view: View, choices: Partial<Choices>) => Column[]} Those that part several lists of the same symbols. */
+function listsOf({ columns, of, symbol, amount }, { date = NONE }) {
+  const key = [symbol, ...of("book"), columns[date]].filter(Boolean);
+  const [rows, held] = [symbol.cells.length, variety(...key)];
   // Rows that repeat with their amounts are asked about as sums.
-  if (dates.length > 0 || 3 * held > 2 * rows || variety(amount, ...key) === held) return dates;
+  if (3 * held > 2 * rows || variety(amount, ...key) === held) return [];
   return of("other").filter((one) => 2 * variety(one) <= rows && variety(one, ...key) === rows);
 }
 
 /** @type {Adviser} Under any heading, or between the rows, what parts a symbol's two sides. */
 function unknownBooks({ columns, of, labels, symbol, amount, signs }, choices) {
-  const { shorts, price, side = NONE, currency = NONE } = choices;
+  const { shorts, price, side = NONE, currency = NONE, date = NONE } = choices;
   const positions = sidedBy(signs, columns[side]).map((value, row) => {
     return {
       symbol: symbol.cells[row].toUpperCase(),
       value,
-      currency: columns[currency]?.cells[row],
+      currency: [currency, date].map((at) => columns[at]?.cells[row]).join(),
     };
   });
   const opposedIn = (/** @type {string[]} */ books) =>

@@ -6,6 +6,13 @@ import { counted } from "../model/format.js";
 
 /** Each doubt's label, and its answers in words. None has an answer until the user gives one. */
 export const DOUBTS = {
+  // The reading gives its options, which are the file's dates.
+  day: { label: "Date to use", options: {} },
+  "empty-date": { label: "No date", options: { above: "As the row above", none: "Count them" } },
+  hundredths: {
+    label: "Pence or cents",
+    options: { divide: "Divide by 100", whole: "Take as they are" },
+  },
   words: { label: "Shorts are", options: { first: "The first", second: "The second" } },
   totals: { label: "Totals", options: { out: "Leave out", in: "Count as positions" } },
   disagreeing: { label: "File's total", options: { out: "Leave out", in: "Count as positions" } },

@@ -1,5 +1,7 @@
 // What a column's heading says: which part the column could play, and in what unit it is.
 
+import { speaksOfUnit } from "./contents.js";
+
 /**
  * A plain heading means one thing wherever it is seen. A loose one might mean it, so the user is
  * asked before such a column is used or passed over. An aside, as a profit is, plays no part.
@@ -78,7 +80,9 @@ export function readHeading(text) {
   const scales = SCALES.filter(([form]) => words.some((word) => form.test(word)));
   const inside = wordsOf(text.match(bracketed)?.join(" ") ?? "");
   const strange = inside.some((word) => !isUnit(word) && !FILLER.test(word));
-  const isUnclear = strange || scales.length > 1 || /GBp|000\D000/.test(text);
+  const hasOtherUnit =
+    scales.length === 0 && (speaksOfUnit(text) || /(?<!\d)10{2,}(?!\d)/.test(text));
+  const isUnclear = strange || hasOtherUnit || scales.length > 1 || /GBp|000\D000/.test(text);
   const [long, short] = [/long|^lmv$/i.test(text), /short|^smv$/i.test(text)];
   return {
     text,

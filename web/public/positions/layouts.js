@@ -31,19 +31,25 @@ export class Layout {
       amount < 0 ? this.rows : this.rows.filter((row) => this.kindOf(row) === "position");
   }
 
+  /** @param {Row} row A ticker may be spelled like its heading, but has an amount beside it. */
+  #repeatsHeadings({ cells }) {
+    const isAlike = cells[this.symbol] === this.sheet.headings[this.symbol]?.text;
+    return isAlike && !isNumber(cells[this.amount] ?? "");
+  }
+
   /**
    * What a row is, as far as its words tell. A book may have any name, and NET is a ticker.
    * @param {Row} row
    * @returns {RowKind}
    */
-  kindOf({ cells }) {
+  kindOf(row) {
+    const { cells } = row;
     const label = cells[this.symbol] ?? "";
     const says = (/** @type {RegExp} */ form) =>
       (label ? [label] : cells).some((c) => form.test(c));
     const isTotal = says(TOTAL) || (TOTAL_WORDS.test(label) && /[^A-Z]/.test(label));
     const isNote = !label || isTotal || (cells.length === 1 && SENTENCE.test(label));
-    if ((isNote && !cells[this.amount]) || label === this.sheet.headings[this.symbol]?.text)
-      return "aside";
+    if ((isNote && !cells[this.amount]) || this.#repeatsHeadings(row)) return "aside";
     if (isTotal) return "total";
     if (label.endsWith(":")) return "aside";
     if (says(CASH) || CURRENCIES.has(label)) return "cash";
@@ -53,7 +59,7 @@ export class Layout {
   /** @param {Row} row It could if it has a text and no position. It may give the section's sum. */
   headsSection(row) {
     const label = row.cells[this.symbol] ?? "";
-    if (label === this.sheet.headings[this.symbol]?.text) return false;
+    if (this.#repeatsHeadings(row)) return false;
     if (!row.cells[this.amount]) return !label || row.cells.filter(Boolean).length === 1;
     if (label ? !label.endsWith(":") : this.kindOf(row) !== "unnamed") return false;
     const words = row.cells.filter((cell) => cell && !isNumber(cell));

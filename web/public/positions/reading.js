@@ -2,7 +2,8 @@
 
 import { signed, whole } from "../model/format.js";
 import { Book, opposed } from "./book.js";
-import { BY_SECTIONS, BY_SIGNS, NONE, POINT } from "./choices.js";
+import { BY_SECTIONS, BY_SIGNS, FACTORS, NONE, POINT } from "./choices.js";
+import { currencyIn, currencyNamed, dateIn, hundredthOf } from "./contents.js";
 import { nameRows } from "./doubts.js";
 import { Layout } from "./layouts.js";
 import { currencyOf, markOf, parseNumber, signOf } from "./numbers.js";
@@ -28,6 +29,7 @@ import { findTotals } from "./totals.js";
 /**
  * @typedef {object} Reading
  * @property {Map<Doubt, string>} questions
+ * @property {string[]} days The dates to choose from.
  * @property {boolean} isSettled All have answers. Until then the rest means nothing.
  * @property {string} fault Why the first row that cannot be read cannot, or "".
  * @property {Position[]} positions
@@ -85,6 +87,8 @@ class Reader {
   #skipped = [];
   /** @type {Map<number, Map<Row, string>>} By column, the cells that stand in for empty ones. */
   #inherited = new Map();
+  /** @type {Set<Row>} Those whose money is in pence or cents. */
+  #inHundredths = new Set();
 
   /**
    * @param {Sheet} sheet
@@ -104,9 +108,10 @@ class Reader {
   /** @returns {Reading} */
   read() {
     const [layout, choices, questions] = [this.#layout, this.#choices, this.#questions];
-    if ([choices.book, choices.side].includes(BY_SECTIONS)) {
+    if ([choices.book, choices.side, choices.currency, choices.date].includes(BY_SECTIONS)) {
       this.#inherited.set(BY_SECTIONS, layout.sections());
     }
+    const days = this.#keepOneDay();
     // The sums that tell totals need the sides.
     this.#learnSides();
     const leftOut = this.#dropTotals();
@@ -115,12 +120,56 @@ class Reader {
     this.#skip(this.#fillDown("symbol"));
     this.#fillDown("book");
     this.#fillDown("currency");
+    this.#findHundredths();
     const { positions, fault } = this.#positions();
     const areAnswered = () => [...questions.keys()].every((doubt) => this.#answers[doubt]);
     if (areAnswered() && positions.length === 0) throw new FileError("No row is a position.");
     const nets = !areAnswered() || this.#nets(positions);
     const [isSettled, skipped] = [areAnswered(), this.#skipped.sort((a, b) => a.line - b.line)];
-    return { questions, isSettled, fault, positions, counted: this.#rows, nets, leftOut, skipped };
+    const counted = this.#rows;
+    return { questions, days, isSettled, fault, positions, counted, nets, leftOut, skipped };
+  }
+
+  /** @returns {string[]} The file's dates. Rows of the others go, unless they are ticked. */
+  #keepOneDay() {
+    const [layout, { date }] = [this.#layout, this.#choices];
+    if (date === NONE) return [];
+    const undated = new Set(this.#fillDown("date", layout.positions));
+    // A total is of the date above it.
+    const above = date === BY_SECTIONS ? layout.sections() : layout.filledDown(date);
+    const dayOf = (/** @type {Row} */ row) => {
+      const text = undated.has(row) ? "" : (above.get(row) ?? "");
+      return date === BY_SECTIONS ? dateIn(text) || text : text;
+    };
+    const days = [...new Set(layout.positions.map(dayOf))].filter(Boolean);
+    if (days.length < 2) return days;
+    this.#questions.set("day", "The rows of the other dates are left out.");
+    const kept = ["", this.#answers.day ?? days[0]];
+    this.#skip(this.#rows.filter((row) => !kept.includes(dayOf(row)) && !this.#ticks[row.id]));
+    return days;
+  }
+
+  /** Some brokers give a price in pence beside a value in pounds, so nothing is assumed. */
+  #findHundredths() {
+    const { symbol, amount, price, scale, currency } = this.#choices;
+    if (scale < 1) return;
+    const { headings } = this.#layout.sheet;
+    // An empty cell in a column of currencies is as the one above.
+    const columns = [...headings.keys()]
+      .filter(
+        (at) =>
+          at !== symbol && this.#layout.rows.some(({ cells }) => hundredthOf(cells[at] ?? "")),
+      )
+      .map((at) => this.#layout.filledDown(at));
+    const sections = this.#layout.sections();
+    const rows = this.#rows.filter((row) => {
+      const named = currency < 0 ? columns.map((one) => one.get(row)) : [this.#cell(row, currency)];
+      return [...named, currencyIn(sections.get(row) ?? "")].some((text) =>
+        hundredthOf(text ?? ""),
+      );
+    });
+    const remark = `“${headings[price === NONE ? amount : price].text}” may be in pence or cents`;
+    if (this.#askAbout("hundredths", rows, remark) === "divide") this.#inHundredths = new Set(rows);
   }
 
   #learnSides() {
@@ -147,21 +196,21 @@ class Reader {
   #dropTotals() {
     const [layout, { book, currency, symbol }] = [this.#layout, this.#choices];
     const books = book < 0 ? this.#inherited.get(book) : layout.filledDown(book);
-    const entries = layout.rows.map((row) => {
+    const entries = this.#rows.map((row) => {
       const amount = orFault(() => this.#amount(row));
       const heads = this.#inherited.has(BY_SECTIONS) && layout.headsSection(row);
       return {
         row,
         kind: this.#ticks[row.id] ? "position" : heads ? "aside" : layout.kindOf(row),
         symbol: row.cells[symbol] ?? "",
-        book: `${books?.get(row) ?? ""} ${row.cells[currency] ?? ""}`.trim(),
+        book: `${books?.get(row) ?? ""} ${this.#cell(row, currency)}`.trim(),
         amount: typeof amount === "string" ? 0 : amount,
       };
     });
     const { verdicts, sum } = findTotals(entries);
     const rowsThat = (/** @type {Verdict} */ is) => verdicts.get(is)?.map(({ row }) => row) ?? [];
     const asides = new Set(rowsThat("left out"));
-    this.#rows = layout.rows.filter((row) => !asides.has(row));
+    this.#rows = this.#rows.filter((row) => !asides.has(row));
     this.#skip(this.#rows.filter(({ id }) => this.#ticks[id] === false));
     this.#skipUnlessIn("totals", rowsThat("may be a total"), "This equals the sum of other rows");
     const [net, gross] = [signed(sum.long + sum.short, whole), whole(sum.long - sum.short)];
@@ -185,7 +234,7 @@ class Reader {
 
   /**
    * Asks whether empty cells are as the one above.
-   * @param {"symbol" | "book" | "currency" | "side"} role
+   * @param {"symbol" | "book" | "currency" | "side" | "date"} role
    * @returns {Row[]} Those that stay empty.
    */
   #fillDown(role, rows = this.#rows) {
@@ -241,21 +290,24 @@ class Reader {
    */
   #position(row) {
     const { cells, line } = row;
-    const { symbol, amount, price, factor, scale, book, currency } = this.#choices;
+    const { symbol, amount, price, scale, book, currency } = this.#choices;
     if (!this.#cell(row, symbol)) throw new FileError(`${cells[amount]} has no symbol.`, line);
     const size = this.#amount(row);
-    const [unit, times] = [price, factor].map((column) =>
+    const factors = FACTORS.map((role) => this.#choices[role]);
+    const [unit, ...times] = [price, ...factors].map((column) =>
       column === NONE ? 1 : this.#number(row, column),
     );
     if (unit < 0) throw new FileError("the price is negative; put the sign on the shares.", line);
     const money = cells[price === NONE ? amount : price];
-    const named = currency === BY_SIGNS ? currencyOf(money) : this.#cell(row, currency);
+    const label = currency === BY_SIGNS ? currencyOf(money) : this.#cell(row, currency);
+    const named = (currency === BY_SECTIONS && currencyIn(label)) || label;
+    const value = times.reduce((product, one) => product * one, size * unit) * scale;
     return {
       line,
       symbol: this.#cell(row, symbol).toUpperCase(),
-      value: size * unit * times * scale,
+      value: this.#inHundredths.has(row) ? value / 100 : value,
       book: book === NONE ? "" : this.#cell(row, book) || "No book",
-      currency: currency === NONE ? "" : named.toUpperCase() || "No currency",
+      currency: currency === NONE ? "" : currencyNamed(named) || "No currency",
     };
   }
 

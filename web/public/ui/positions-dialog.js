@@ -1,7 +1,7 @@
 import { counted, signed, whole } from "../model/format.js";
 import { groupBy } from "../model/group-by.js";
 import { booksOf } from "../positions/book.js";
-import { BY_SECTIONS, BY_SIGNS, COMMA, NONE, POINT, ROLES } from "../positions/choices.js";
+import { BY_SECTIONS, BY_SIGNS, COMMA, FACTORS, NONE, POINT, ROLES } from "../positions/choices.js";
 import { hasUnreadableSigns, propose } from "../positions/choices.js";
 import { DOUBTS, nameRows } from "../positions/doubts.js";
 import { UNREADABLE } from "../positions/numbers.js";
@@ -59,21 +59,38 @@ const CHOICES = {
   shorts: ["Shorts", [NONE, "No column of their own"]],
   price: ["Multiplied by", [NONE, "Nothing: the value is money"]],
   factor: ["And by", [NONE, "Nothing"]],
+  factor2: ["And also by", [NONE, "Nothing more"]],
+  factor3: ["And then by", [NONE, "Nothing more"]],
   scale: [
     "Unit",
     [1, "Whole units"],
     [1e3, "Thousands"],
     [1e6, "Millions"],
     [1e9, "Billions"],
+    [100, "Hundreds"],
+    [1e4, "Tens of thousands"],
     [1e5, "Lakhs"],
     [1e7, "Crores"],
+    [1e8, "Hundreds of millions"],
     [0.01, "Cents or pence"],
   ],
   side: ["Long or short", [NONE, "The value's sign"], [BY_SECTIONS, "Headings between the rows"]],
-  currency: ["Currencies", [NONE, "All values are in one"], [BY_SIGNS, "Apart, by their signs"]],
+  currency: [
+    "Currencies",
+    [NONE, "All values are in one"],
+    [BY_SIGNS, "Apart, by their signs"],
+    [BY_SECTIONS, "Apart, by headings between the rows"],
+  ],
+  date: [
+    "Date",
+    [NONE, "All rows count, and are added"],
+    [BY_SECTIONS, "One, by headings between the rows"],
+  ],
   book: ["Books", [NONE, "One book"], [BY_SECTIONS, "Headings between the rows"]],
   decimals: ["Numbers", [POINT, "1,234.50"], [COMMA, "1.234,50"]],
 };
+/** @type {Partial<Record<Role, string>>} What stands before a column's name. */
+const PREFIXES = { currency: "Apart, by ", date: "One, by " };
 /** @type {ReturnType<typeof propose>} */
 const NO_PROPOSAL = { choices: {}, questions: new Map() };
 const ENCODINGS = { "utf-8": "Unicode", "windows-1252": "Windows, Western European" };
@@ -172,10 +189,10 @@ export class PositionsDialog {
     const { choices, questions } = index === undefined ? NO_PROPOSAL : propose(sheet, picked);
     const unreadable = hasUnreadableSigns(sheet, western[index ?? 0] ?? sheet, choices);
     /** @type {Field[]} */
-    const fields = ROLES.map((role) => {
+    const fields = ROLES.filter((role) => isOffered(role, choices)).map((role) => {
       const [label, ...others] = CHOICES[role];
-      const prefix = role === "currency" ? "Apart, by " : "";
-      const columns = role === "scale" || role === "decimals" ? [] : sheet.headings;
+      const prefix = PREFIXES[role] ?? "";
+      const columns = isColumn(role) ? sheet.headings : [];
       const options = [...others, ...columns.map(({ text }, column) => [column, prefix + text])];
       const choose = (/** @type {string} */ value) => this.#pick(role, Number(value));
       return {
@@ -229,7 +246,8 @@ export class PositionsDialog {
       return {
         key,
         label,
-        options: Object.entries(options),
+        options:
+          key === "day" ? (reading?.days ?? []).map((day) => [day, day]) : Object.entries(options),
         value: answers[key],
         question,
         choose,
@@ -242,7 +260,7 @@ export class PositionsDialog {
     this.#holdings = reading && {
       name: file.name,
       loaded: Math.floor(Date.now() / 1000),
-      meaning: meaningOf(sheet, settled, reading),
+      meaning: meaningOf(sheet, settled, answers, reading),
       positions: reading.positions,
       nets: reading.nets,
     };
@@ -258,8 +276,7 @@ export class PositionsDialog {
    * @param {Ticks} ticks
    */
   #showPreview({ headings, rows }, choices, reading, ticks) {
-    const { symbol, amount, shorts, price, factor, side, currency, book } = choices;
-    const used = new Set([symbol, amount, shorts, price, factor, side, currency, book]);
+    const used = new Set(ROLES.filter(isColumn).map((role) => choices[role]));
     const isUsed = (/** @type {number} */ column) => used.has(column - 2) && column > 1;
     // A row with a long and a short gives two positions.
     const read = groupBy(reading?.positions ?? [], (_, at) => reading?.counted[at].id);
@@ -327,6 +344,15 @@ function textOf(file, encoding) {
   });
 }
 
+/** @type {(role: Role) => boolean} */
+const isColumn = (role) => role !== "scale" && role !== "decimals";
+
+/** @type {(role: Role, choices: Partial<Choices>) => boolean} A further factor waits its turn. */
+function isOffered(role, choices) {
+  const at = FACTORS.findIndex((factor) => factor === role);
+  return at < 1 || [role, FACTORS[at - 1]].some((one) => (choices[one] ?? NONE) !== NONE);
+}
+
 /** @type {(item: unknown, index: number) => number} */
 const byPlace = (_, index) => index;
 /** @type {(field: Field) => string} */
@@ -362,9 +388,11 @@ function showCells(row, cells, isUsed = () => true) {
 /**
  * @param {Sheet} sheet
  * @param {Choices} choices
+ * @param {Answers} answers
  * @param {Reading} reading
  */
-function meaningOf({ headings }, { amount, shorts, price, factor, scale, side }, reading) {
+function meaningOf({ headings }, choices, answers, reading) {
+  const { amount, shorts, price, scale, side } = choices;
   const name = (/** @type {number} */ column) => `“${headings[column].text}”`;
   const value =
     price === NONE
@@ -373,8 +401,12 @@ function meaningOf({ headings }, { amount, shorts, price, factor, scale, side },
   const unit = CHOICES.scale.find(([factor]) => factor === scale)?.[1].toLowerCase();
   const parts = [
     value,
-    factor !== NONE && `times ${name(factor)}`,
+    ...FACTORS.map((role) => choices[role] !== NONE && `times ${name(choices[role])}`),
     scale !== 1 && `in ${unit}`,
+    reading.questions.has("hundredths") &&
+      answers.hundredths === "divide" &&
+      "with pence and cents divided by 100",
+    reading.questions.has("day") && `as of ${answers.day}`,
     side !== NONE && `signed by ${side === BY_SECTIONS ? "its headings" : name(side)}`,
     shorts !== NONE && `with the shorts from ${name(shorts)}`,
     reading.questions.has("netting") && `${reading.nets ? "" : "not "}netted within a book`,
