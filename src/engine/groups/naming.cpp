@@ -65,6 +65,12 @@ std::vector<Claim> claims_on(std::vector<Elder>& elders, const wire::Result& res
   return claims;
 }
 
+std::size_t bytes_of(const Members& members) {
+  std::size_t bytes = 0;
+  for (const std::string& member : members) bytes += member.size() + 2;
+  return bytes;
+}
+
 }  // namespace
 
 void name_groups(wire::Result& result, const wire::Result& previous) {
@@ -89,8 +95,12 @@ void name_groups(wire::Result& result, const wire::Result& previous) {
   result.set_next_group_id(next_id);
 
   result.clear_lapsed();
+  std::size_t bytes = 0;
+  for (const wire::Group& group : result.groups()) bytes += bytes_of(group.members());
   for (const Elder& elder : elders) {
     if (elder.succeeded || result.lapsed_size() == kMaxLapsed) continue;
+    bytes += bytes_of(*elder.members);
+    if (bytes > kMaxMembersBytes) break;
     wire::LapsedGroup& lapsed = *result.add_lapsed();
     lapsed.set_id(elder.id);
     lapsed.set_since(elder.since);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 #include "comove/result.pb.h"
@@ -10,6 +11,8 @@ namespace comove {
 inline constexpr std::int64_t kLapseSteps = 30;
 /// The bound on the groups remembered that way. The longest gone are forgotten first.
 inline constexpr int kMaxLapsed = 10;
+/// One is not remembered if the members of all groups and of those before it would be larger.
+inline constexpr std::size_t kMaxMembersBytes = 7 << 20;
 
 /// Makes `result` the successor of `previous`, which is empty for a view's first: sets `follows`
 /// and each group's `id` and `since`. A group takes over the identity of the earlier one that it

@@ -69,6 +69,7 @@ class OpenWindows {
   /// The newest version that has a tick, or 0.
   Version last() const { return windows_.empty() ? Version{} : windows_.rbegin()->first; }
   std::size_t size() const { return size_; }
+  std::size_t windows() const { return windows_.size(); }
   bool holds(SymbolId symbol) const {
     return index(symbol) < places_.size() && places_[index(symbol)].ticks > 0;
   }

@@ -10,12 +10,7 @@
 namespace comove {
 namespace {
 
-/// A seal's trail names what it releases, so it releases about this much, and the next goes on.
-constexpr std::size_t kMaxReleasedBytes = 2 << 20;
 constexpr std::size_t kTrailBytesPerSymbol = 5;
-
-/// Gaps beyond this are left out, so that a flood of long symbols cannot burst a log record.
-constexpr std::size_t kMaxGapBytes = 4 << 20;
 constexpr std::size_t kBytesPerGap = 7;
 
 constexpr std::uint32_t kFirstFormatWithPastTimes = 4;
@@ -80,6 +75,10 @@ void PriceBook::add(std::span<const Quote> quotes, const wire::TwinNumbers& numb
   std::vector<Quote> ranked(quotes.begin(), quotes.end());
   for (const std::size_t place : outranked) ranked[place].bid = {};
   add(ranked);
+}
+
+std::size_t PriceBook::open_bytes() const {
+  return open_.size() * 20 + open_.windows() * 24 + twin_ranks_.size() * 28;
 }
 
 std::vector<SymbolId> PriceBook::holders() const {
@@ -165,6 +164,7 @@ wire::Step PriceBook::seal(Version version, std::uint32_t slot_limit, wire::Trai
   trail_turn_ = (trail_turn_ + 1) % kTrailSeals;
   symbols_.release(unneeded);
   for (const SymbolId symbol : unneeded) twin_ranks_.forget(symbol);
+  if (twin_ranks_.size() > open_.size() + 2 * symbols_.size()) twin_ranks_.prune(sealed_);
   return step;
 }
 

@@ -32,6 +32,11 @@ namespace comove {
 /// depend on how far beyond a version the quotes had run when it was sealed.
 class PriceBook {
  public:
+  /// A seal's trail names what it releases, so it releases about this much, and the next goes on.
+  static constexpr std::size_t kMaxReleasedBytes = 2 << 20;
+  /// Gaps beyond this are left out, so that a flood of long symbols cannot burst a log record.
+  static constexpr std::size_t kMaxGapBytes = 4 << 20;
+
   explicit PriceBook(wire::Settings settings);
   explicit PriceBook(const wire::BookState& state);
   /// Fills an empty state. One on an arena is several times as quick to fill and to drop.
@@ -81,6 +86,8 @@ class PriceBook {
 
   /// How many prices are held for unsealed versions. The caller bounds this.
   std::size_t open_prices() const { return open_.size(); }
+  /// What they add to a checkpoint at most, with their windows and the numbers of twins.
+  std::size_t open_bytes() const;
 
   /// Whether the symbols of unsealed versions are close to filling the table. Seals make room.
   bool is_crowded() const {

@@ -1,6 +1,7 @@
 #include "market/twin_ranks.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "market/number_ranges.hpp"
 #include "market/prices.hpp"
@@ -8,7 +9,7 @@
 
 namespace comove {
 
-TwinRanks::TwinRanks(const wire::RankColumns& columns) {
+TwinRanks::TwinRanks(const wire::RankColumns& columns) : size_(columns.symbol_size()) {
   for (int row = 0; row < columns.symbol_size(); ++row) {
     ranks_of(SymbolId{columns.symbol(row)})
         .push_back({to_time(columns.time_ns(row)), columns.source(row), columns.number(row)});
@@ -46,18 +47,30 @@ std::vector<std::size_t> TwinRanks::take(std::span<const Quote> quotes,
       }
       if (!is_usable(quote, spreads.at(std::chrono::floor<std::chrono::seconds>(until)))) continue;
       Ranks& ranks = ranks_of(quote.symbol);
-      // Those of sealed windows now share the next one, in which only the last time counts.
-      const auto later = std::ranges::lower_bound(ranks, next, {}, &Rank::time);
-      if (later - ranks.begin() > 1) {
-        ranks.erase(ranks.begin(),
-                    std::ranges::lower_bound(ranks, later[-1].time, {}, &Rank::time));
-      }
+      size_ -= ranks.size();
+      // Those of sealed windows now share the next one.
+      keep_last(ranks, next);
       if (!enter(ranks, {quote.time, numbers.source(), number}, from, until)) {
         outranked.push_back(place);
       }
+      size_ += ranks.size();
     }
   }
   return outranked;
+}
+
+void TwinRanks::keep_last(Ranks& ranks, UnixNanos until) {
+  const auto later = std::ranges::lower_bound(ranks, until, {}, &Rank::time);
+  if (later - ranks.begin() <= 1) return;
+  ranks.erase(ranks.begin(), std::ranges::lower_bound(ranks, later[-1].time, {}, &Rank::time));
+}
+
+void TwinRanks::prune(Version sealed) {
+  size_ = 0;
+  for (Ranks& ranks : by_symbol_) {
+    keep_last(ranks, sealed);
+    size_ += ranks.size();
+  }
 }
 
 bool TwinRanks::enter(Ranks& ranks, const Rank& rank, UnixNanos from, UnixNanos until) {
@@ -79,7 +92,7 @@ bool TwinRanks::enter(Ranks& ranks, const Rank& rank, UnixNanos from, UnixNanos 
 }
 
 void TwinRanks::forget(SymbolId symbol) {
-  if (index(symbol) < by_symbol_.size()) by_symbol_[index(symbol)] = Ranks();
+  if (index(symbol) < by_symbol_.size()) size_ -= std::exchange(ranks_of(symbol), {}).size();
 }
 
 TwinRanks::Ranks& TwinRanks::ranks_of(SymbolId symbol) {

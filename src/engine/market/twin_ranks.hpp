@@ -30,6 +30,10 @@ class TwinRanks {
 
   /// For a place in the table of symbols that goes to another.
   void forget(SymbolId symbol);
+  /// Drops the numbers of sealed windows that can no longer decide a tie.
+  void prune(Version sealed);
+
+  std::size_t size() const { return size_; }
 
  private:
   struct Rank {
@@ -41,10 +45,13 @@ class TwinRanks {
   using Ranks = std::vector<Rank>;
 
   Ranks& ranks_of(SymbolId symbol);
+  /// The times before `until` share one window, in which only the last counts.
+  static void keep_last(Ranks& ranks, UnixNanos until);
   /// Returns false if it is outranked. Its window takes the times from `from` until `until`.
   static bool enter(Ranks& ranks, const Rank& rank, UnixNanos from, UnixNanos until);
 
   std::vector<Ranks> by_symbol_;
+  std::size_t size_ = 0;
 };
 
 }  // namespace comove

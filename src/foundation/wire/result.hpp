@@ -9,6 +9,9 @@ namespace comove::wire {
 /// How many of a view's results may wait for their graphs. Beyond it, the log gives up the oldest.
 inline constexpr std::size_t kMaxPendingGraphs = 32;
 
+/// The most that a judge may propose. The groups of the largest market fit, if all are quiet too.
+inline constexpr std::size_t kMaxResultBytes = 20 << 20;
+
 /// Whether the result has its `edges` and `digest`.
 inline bool is_whole(const Result& result) {
   return !result.graph_pending() && !result.graph_missing();

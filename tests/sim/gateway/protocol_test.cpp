@@ -69,6 +69,41 @@ TEST_F(ProtocolTest, OverlappingBatchesAreStoredOnce) {
   EXPECT_THAT(bids, ElementsAre(Pair(1, 1), Pair(2, 1), Pair(3, 1), Pair(4, 1)));
 }
 
+TEST_F(ProtocolTest, ALateCopyDoesNotMoveTheCursorBack) {
+  const auto with = [](const char* text) {
+    return [=](wire::Batch& batch) { batch.set_cursor(text); };
+  };
+  open();
+  send(1, 1, with("1"));
+  send(2, 1, with("2"));
+  send(1, 1, with("1"));
+  open(8);
+  rig.world.run_for(100ms);
+  EXPECT_EQ(cursor, "2");
+}
+
+TEST_F(ProtocolTest, ABatchWithEveryOtherQuoteRefusedMakesASmallRecord) {
+  open();
+  send(1, 60'000, [](wire::Batch& batch) {
+    auto& deltas = *batch.mutable_quotes()->mutable_time_delta();
+    for (int i = 1; i < deltas.size(); ++i) deltas[i] = Duration{i % 2 == 1 ? 1h : -1h}.count();
+  });
+  EXPECT_EQ(through, 60'000U);
+  const auto summary = rig.query<wire::Summary>(
+      [](Archive& archive, auto each, auto done) { return archive.summary(each, done); });
+  const auto records = rig.query<wire::Record>([&](Archive& archive, auto each, auto done) {
+    return archive.records(summary.value()[0], each, done);
+  });
+  std::uint64_t refused = 0;
+  for (const wire::Record& record : records.value()) {
+    EXPECT_LE(record.quotes().refusals_size(), 64);
+    for (const wire::RefusedQuotes& range : record.quotes().refusals()) {
+      refused += range.last() - range.first() + 1 - range.stored();
+    }
+  }
+  EXPECT_EQ(refused, 30'000U);
+}
+
 TEST_F(ProtocolTest, SymbolsThatTrailTheEndDoNoHarm) {
   open();
   send(1, 2, [](wire::Batch& batch) { batch.set_ends(true); });

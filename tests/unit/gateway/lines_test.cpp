@@ -1,3 +1,4 @@
+#include "roles/gateway/budget.hpp"
 #include "roles/gateway/stamps.hpp"
 #include "unit/gateway/seal_bench.hpp"
 
@@ -40,18 +41,38 @@ TEST_F(LineTable, ACursorOutlivesItsRunItsPlaceInTheTableAndACheckpoint) {
   EXPECT_EQ(ledger.find_line("a")->cursor(), "offset 17");
 }
 
-TEST_F(LineTable, TheCursorsOfEvictedLinesAreBounded) {
-  const auto churn = [&](std::size_t lines) {
-    for (std::size_t i = 0; i < lines; ++i) {
-      const std::string name = std::to_string(1000 + runs);
-      open(name);
-      store_cursor(name, "here");
-      end(name);
-    }
-    return ledger.checkpoint().size();
-  };
-  const std::size_t full = churn(wire::kMaxLines + Lines::kMaxEvictedCursors);
-  EXPECT_EQ(churn(100), full);
+TEST_F(LineTable, NoCursorIsDroppedAndNewNamesAreRefusedAtTheirBound) {
+  const std::string padding(4000, 'x');
+  int lines = 0;
+  for (; ledger.lines().has_room_for_cursor(std::to_string(lines)); ++lines) {
+    ASSERT_LT(lines, 5000);
+    open(std::to_string(lines));
+    store_cursor(std::to_string(lines), std::to_string(lines) + padding);
+    end(std::to_string(lines));
+  }
+  EXPECT_LT(ledger.checkpoint().size(), budget::kCursorsBytes + (2 << 20));
+  change_leader(now);
+  for (int line = 0; line < lines; line += 97) {
+    const std::string name = std::to_string(line);
+    ASSERT_TRUE(ledger.lines().has_room_for_cursor(name));
+    open(name);
+    EXPECT_EQ(ledger.find_line(name)->cursor(), name + padding);
+    end(name);
+  }
+}
+
+TEST_F(LineTable, DeclaredLinesTakeNoRoomFromOthersOrFromSites) {
+  std::vector<std::string> declared;
+  declared.reserve(wire::kMaxLines);
+  for (int i = 0; i < wire::kMaxLines; ++i) declared.push_back(fmt::format("declared-{}", i));
+  declare(declared);
+  for (int i = 0; i < wire::kMaxLines; ++i) {
+    ASSERT_TRUE(has_room());
+    open(std::to_string(i));
+  }
+  EXPECT_FALSE(has_room());
+  EXPECT_TRUE(ledger.lines().has_room_for_site("site.east"));
+  EXPECT_EQ(ledger.lines().size(), 2U * wire::kMaxLines);
 }
 
 TEST_F(LineTable, LateQuotesOfALineThatThenEndsAreStillReported) {

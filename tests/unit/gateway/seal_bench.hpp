@@ -52,6 +52,7 @@ class SealBench : public testing::Test {
     wire::Record record;
     record.mutable_run()->set_line(line);
     record.mutable_run()->set_run(++runs);
+    record.mutable_run()->set_keeps_cursors(true);
     record.mutable_run()->set_history(history);
     record.mutable_run()->set_every_version(every_version);
     apply(record);

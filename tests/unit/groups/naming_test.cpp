@@ -30,6 +30,24 @@ std::vector<std::uint64_t> ids(const wire::Result& result) {
   return all;
 }
 
+TEST(Naming, RemembersOnlyAsManyLargeGroupsAsAResultHasRoomFor) {
+  wire::Result previous;
+  for (int version = 1; version <= 12; ++version) {
+    wire::Result result;
+    result.set_version(version);
+    result.set_step_s(1);
+    wire::Group& group = *result.add_groups();
+    for (int i = 0; i < 40'000; ++i) {
+      group.add_members(std::to_string(version * 100'000 + i) + std::string(57, 'x'));
+    }
+    name_groups(result, previous);
+    EXPECT_LT(result.ByteSizeLong(), 8 << 20);
+    previous = std::move(result);
+  }
+  ASSERT_EQ(previous.lapsed_size(), 1);
+  EXPECT_EQ(previous.lapsed(0).last_seen(), 11);
+}
+
 TEST(Naming, FollowsAGroupUntilNoFounderIsLeftAndAcrossRanks) {
   wire::Result result = next({}, 100, {"abcd", "xyz"});
   result = next(result, 101, {"vwxyz", "cdef"});

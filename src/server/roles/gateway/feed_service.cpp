@@ -90,7 +90,7 @@ void FeedService::receive(Producer& producer, const wire::Message& outer) {
   // Anything meant for an earlier leadership is dropped. The producer has been told, and resends.
   try {
     if (message.has_batch()) {
-      if (producer.session) take(producer, message.batch());
+      if (producer.session && !producer.refusal) take(producer, message.batch());
     } else if (leader_ != nullptr && message.open().term() == term_) {
       producer.session = leader_->open(message.open());
       producer.receipt.reset();
@@ -104,7 +104,6 @@ void FeedService::receive(Producer& producer, const wire::Message& outer) {
 }
 
 void FeedService::refuse(Producer& producer, const Error& error) const {
-  producer.session.reset();
   if (!producer.refusal) producer.refusal = {error.what(), leader_->run_serial()};
   send_refusal_if_due(producer);
 }
@@ -114,6 +113,7 @@ void FeedService::send_refusal_if_due(Producer& producer) const {
   spdlog::warn("producer at {}: {}", producer.link->peer(), producer.refusal->reason);
   producer.link->send(notice(producer.refusal->reason, true));
   producer.refusal.reset();
+  producer.session.reset();
 }
 
 void FeedService::forward(Producer& producer) {
@@ -166,15 +166,22 @@ void FeedService::regulate(Producer& producer) {
 
 void FeedService::acknowledge() {
   for (Producer& producer : producers_) {
-    send_refusal_if_due(producer);
     acknowledge(producer);
+    send_refusal_if_due(producer);
   }
 }
 
 void FeedService::acknowledge(Producer& producer) {
   if (!producer.session) return;
-  const wire::LineState* line = committed_.find_line(producer.session->line);
-  if (line == nullptr || line->run() != producer.session->run) return;
+  const wire::LineState* line =
+      committed_.lines().find_run(producer.session->line, producer.session->run);
+  if (line == nullptr) {
+    // A producer that waits for a receipt sends nothing more that would draw the refusal.
+    const bool is_over = producer.receipt && producer.receipt->ended();
+    if (is_over || committed_.run_serial() < producer.session->run_serial) return;
+    if (const auto error = leader_->why_closed(*producer.session)) refuse(producer, *error);
+    return;
+  }
   if (producer.session->twin) return acknowledge_twin(producer, *line);
   const std::optional<wire::Receipt>& last = producer.receipt;
   if (last && last->through() < line->through() && producer.offered <= last->through() &&

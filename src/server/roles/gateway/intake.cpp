@@ -15,6 +15,10 @@ constexpr std::size_t kLookAhead = 32;
 /// The rest of the log's table is kept for symbols that come with a usable quote.
 constexpr std::size_t kRoomForUnusable = std::size_t{kMaxSymbols} / 4 * 3;
 
+/// A batch may have tens of thousands of ranges of refused quotes. Only so many get a reason of
+/// their own, or a place in its record.
+constexpr int kExplainedRanges = 64;
+
 std::string no_room() {
   return fmt::format(
       "more than {} symbols are in use at once, so new ones wait until a seal has forgotten some",
@@ -27,7 +31,7 @@ void refuse(wire::QuotesRecord& record, std::uint64_t number, const auto& reason
   if (ranges.empty() || ranges.rbegin()->last() + 1 != number) {
     wire::RefusedQuotes& range = *ranges.Add();
     range.set_first(number);
-    range.set_reason(reason());
+    range.set_reason(ranges.size() <= kExplainedRanges ? reason() : "one of many refusals");
   }
   ranges.rbegin()->set_last(number);
 }
@@ -85,6 +89,17 @@ void Intake::sift(Symbols& symbols, std::uint64_t first, UnixNanos clock,
   metrics_.add("refused_quotes", quotes.size() - kept);
   quotes.resize(kept);
   record.set_reached_ns(count(reached));
+}
+
+void Intake::join_surplus_refusals(wire::QuotesRecord& record) {
+  auto& ranges = *record.mutable_refusals();
+  if (ranges.size() <= kExplainedRanges) return;
+  wire::RefusedQuotes& joined = ranges[kExplainedRanges - 1];
+  for (int i = kExplainedRanges; i < ranges.size(); ++i) {
+    joined.set_stored(joined.stored() + ranges[i].first() - joined.last() - 1);
+    joined.set_last(ranges[i].last());
+  }
+  ranges.DeleteSubrange(kExplainedRanges, ranges.size() - kExplainedRanges);
 }
 
 /// Finds the symbol in the log's table, or adds it. Returns false if there is no room.

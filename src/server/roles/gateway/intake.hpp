@@ -32,6 +32,9 @@ class Intake {
   void sift(Symbols& symbols, std::uint64_t first, UnixNanos clock, std::vector<Quote>& quotes,
             wire::QuotesRecord& record);
 
+  /// Bounds the ranges that sift() has left in a record.
+  static void join_surplus_refusals(wire::QuotesRecord& record);
+
   /// How many slots the machines hold under the settings in force.
   std::uint32_t slot_limit();
 

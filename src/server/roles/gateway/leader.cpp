@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "market/quote_codec.hpp"
+#include "roles/gateway/budget.hpp"
 #include "roles/gateway/line_timing.hpp"
 #include "roles/gateway/sites/site_line.hpp"
 #include "roles/gateway/stamps.hpp"
@@ -23,15 +24,15 @@ constexpr int kMaxSealsPerTurn = 16;
 constexpr std::size_t kLargeSeal = 10'000;
 constexpr Duration kClockRetry = 10ms;
 
-[[noreturn]] void throw_fenced(const std::string& line) {
-  throw Error(
+Error fenced(const std::string& line) {
+  return Error(
       "line \"{}\" was opened by a newer run, which fences this one; two producers need "
       "two line names, unless they are twins",
       line);
 }
 
-[[noreturn]] void throw_forgotten(const std::string& line) {
-  throw Error(
+Error forgotten(const std::string& line) {
+  return Error(
       "the log has no record of this run of line \"{}\": its gateways were restored or started "
       "empty, or the line was away for so long that others took its place. Start the producer "
       "again, from the line's stored cursor",
@@ -74,12 +75,15 @@ Leader::Session Leader::open(const wire::OpenLine& request) {
   }
   const std::uint64_t run = is_twin ? twin_run(request.twin()) : request.run();
   if (!is_twin && ledger_.twins().find(request.line(), run) != nullptr) {
-    throw_fenced(request.line());
+    throw fenced(request.line());
   }
-  if (line == nullptr || line->run() != run) start_run(request, run);
+  const bool is_known = is_twin ? line != nullptr && line->run() == run
+                                : ledger_.lines().find_run(request.line(), run) != nullptr;
+  if (!is_known) start_run(request, run);
   sealer_.note_open(request.line());
   Session session{request.line(), run};
   if (is_twin) session.twin = join_twins(request, run);
+  session.run_serial = run_serial();
   return session;
 }
 
@@ -89,9 +93,9 @@ void Leader::start_run(const wire::OpenLine& request, std::uint64_t run) {
   const TwinRun* earlier = ledger_.twins().find(request.line(), run);
   const bool is_held = line != nullptr && line->run() != 0;
   const bool was_fenced = is_held && std::ranges::count(line->fenced_runs(), run) > 0;
-  if (request.resumes() && !was_fenced && earlier == nullptr) throw_forgotten(request.line());
+  if (request.resumes() && !was_fenced && earlier == nullptr) throw forgotten(request.line());
   if ((request.resumes() && is_held) || (was_fenced && request.twin().empty())) {
-    throw_fenced(request.line());
+    throw fenced(request.line());
   }
   if (earlier != nullptr && is_held && !line->ended()) {
     throw Error(
@@ -106,6 +110,10 @@ void Leader::start_run(const wire::OpenLine& request, std::uint64_t run) {
   }
   if (!ledger_.lines().has_room_for(request.line(), ledger_.settings())) {
     throw Error("there are {} lines already: reuse a name, or end one", wire::kMaxLines);
+  }
+  if (!ledger_.lines().has_room_for_cursor(request.line())) {
+    throw Error("the log keeps {} MiB of the cursors of earlier lines already: reuse a name",
+                budget::kCursorsBytes >> 20);
   }
   spdlog::info("line {} starts a new run", request.line());
   log_run(request, run, earlier != nullptr ? earlier->through() : 0);
@@ -123,9 +131,11 @@ void Leader::log_run(const wire::OpenLine& request, std::uint64_t run, std::uint
   logged.set_twin(!request.twin().empty());
   logged.set_through(through);
   apply_and_append(record);
-  std::erase_if(twins_, [&](const auto& entry) {
+  const auto is_over = [&](const auto& entry) {
     return entry.first == request.line() || ledger_.find_line(entry.first) == nullptr;
-  });
+  };
+  std::erase_if(twins_, is_over);
+  std::erase_if(lone_cursors_, is_over);
 }
 
 TwinWay Leader::join_twins(const wire::OpenLine& request, std::uint64_t run) {
@@ -159,13 +169,24 @@ void Leader::name_doubted_twins(wire::Step& step) const {
 }
 
 bool Leader::recall(Session& session) const {
-  const wire::LineState* line = session.twin ? ledger_.find_line(session.line) : nullptr;
-  return line != nullptr && session.twin->recall(*line, env_.now());
+  if (!session.twin) return false;
+  const wire::LineState* line = ledger_.find_line(session.line);
+  return line != nullptr ? session.twin->recall(*line, env_.now()) : session.twin->lose_place();
+}
+
+std::optional<Error> Leader::why_closed(const Session& session) const {
+  const wire::LineState* line = ledger_.find_line(session.line);
+  if (ledger_.lines().find_run(session.line, session.run) != nullptr) return std::nullopt;
+  if (line != nullptr) return fenced(session.line);
+  return session.twin ? std::nullopt : std::optional(forgotten(session.line));
 }
 
 std::optional<std::string> Leader::take(Session& session, const wire::Batch& batch) {
   const wire::LineState* line = ledger_.find_line(session.line);
-  if (line == nullptr || line->run() != session.run) throw_fenced(session.line);
+  if (line == nullptr || line->run() != session.run) {
+    if (const std::optional<Error> error = why_closed(session)) throw Error(*error);
+    return std::nullopt;
+  }
   Intake::learn_symbols(session.symbols, batch);
   // Copies come when the log is behind, so one that holds nothing new is not even unpacked.
   std::uint64_t first = batch.first();
@@ -246,12 +267,15 @@ std::optional<std::string> Leader::store(Session& session, const wire::LineState
   logged.set_through(line.through() + quotes_.size());
   logged.set_ends(batch.ends());
   logged.set_live(batch.live());
-  if (batch.cursor() != line.cursor()) logged.set_cursor(batch.cursor());
+  if (is_cursor_current(line, batch) && batch.cursor() != line.cursor()) {
+    logged.set_cursor(batch.cursor());
+  }
   const UnixNanos clock = *clock_.latest();
   logged.set_arrived_ns(count(clock));
   logged.set_held_up(sealer_.has_held_up(env_.now()));
   intake_.sift(session.symbols, next, clock, quotes_, logged);
   if (session.twin) session.twin->renumber(line, quotes_, logged);
+  Intake::join_surplus_refusals(logged);
 
   std::optional<std::string> notice;
   const UnixNanos heartbeat = to_time(batch.heartbeat_ns());
@@ -271,19 +295,31 @@ std::optional<std::string> Leader::store(Session& session, const wire::LineState
   return notice;
 }
 
+/// A cursor may move with no quote, and a late copy by the other way must not take it back.
+bool Leader::is_cursor_current(const wire::LineState& line, const wire::Batch& batch) {
+  if (!quotes_.empty() || batch.ends() || batch.cursor().empty()) return true;
+  if (batch.quotes().symbol().empty()) {
+    lone_cursors_[line.name()] = line.through();
+    return true;
+  }
+  const auto lone = lone_cursors_.find(line.name());
+  return lone == lone_cursors_.end() || lone->second != line.through();
+}
+
 void Leader::close(const Session& session) {
   const wire::LineState* line = ledger_.find_line(session.line);
   if (line != nullptr && line->run() == session.run) sealer_.note_closed(session.line, env_.now());
 }
 
 bool Leader::may_send(const Session& session) const {
-  if (is_congested() || !clock_.latest()) return false;
+  if (is_congested() || !clock_.latest() || Sealer::is_bursting(ledger_)) return false;
   const PriceBook& book = ledger_.book();
   const wire::LineState* line = ledger_.find_line(session.line);
-  if (line == nullptr || !(Sealer::is_full(book) || has_many_notes(*line, book))) return true;
+  if (line == nullptr || !(Sealer::is_full(ledger_) || has_many_notes(*line, book))) return true;
   // Only its first batch shows whether a run is ahead. There is room for one from each line.
   if (line->reached_ns() == 0) {
-    return book.open_prices() <= Sealer::kMaxOpenPrices + ledger_.lines().size() * kMaxBatchQuotes;
+    return ledger_.open_bytes() <= budget::kOpenBytesForNewRuns &&
+           book.open_prices() <= Sealer::kMaxOpenPrices + ledger_.lines().size() * kMaxBatchQuotes;
   }
   return passed_version(*line, ledger_.settings()) < *book.first_open();
 }
@@ -405,6 +441,7 @@ void Leader::seal(const Sealer::Seal& seal, UnixNanos clock) {
 
 void Leader::apply_and_append(wire::Record& record, std::optional<log::Mark> mark) {
   record.set_format(kRecordFormat);
+  if (record.has_run()) record.mutable_run()->set_keeps_cursors(true);
   ledger_.apply(record);
   appender_.append(std::move(record), std::move(mark));
 }

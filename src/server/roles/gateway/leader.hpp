@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/error.hpp"
 #include "cluster/cluster.hpp"
 #include "log/replicated_log.hpp"
 #include "roles/gateway/appender.hpp"
@@ -37,6 +38,7 @@ class Leader {
     std::uint64_t run = 0;
     Intake::Symbols symbols;
     std::optional<TwinWay> twin;
+    std::uint64_t run_serial = 0;  ///< When it opened.
   };
 
   /// Starts an empty log with the cluster's settings. Calls `on_room` when may_send() may have
@@ -50,6 +52,9 @@ class Leader {
   /// Logs what is new in the batch. Returns the reason if its heartbeat was refused. Throws Error
   /// if the run is fenced or the batch is malformed. The clock must be known.
   std::optional<std::string> take(Session& session, const wire::Batch& batch);
+
+  /// Why the session's run can store nothing more, unless it can or it had ended by then.
+  std::optional<Error> why_closed(const Session& session) const;
 
   /// Whether a twin that was ahead of its line is now to open it again, as TwinWay::recall().
   bool recall(Session& session) const;
@@ -113,6 +118,7 @@ class Leader {
   std::optional<std::string> store(Session& session, const wire::LineState& line,
                                    const wire::Batch& batch, std::uint64_t first);
   Version last_judged() const;
+  bool is_cursor_current(const wire::LineState& line, const wire::Batch& batch);
   void append_results(std::vector<wire::Record> records);
   void apply_and_append(wire::Record& record, std::optional<log::Mark> mark = {});
   std::optional<Duration> seal_due_versions();
@@ -132,6 +138,8 @@ class Leader {
   Sealer sealer_;
   std::map<std::string, std::shared_ptr<TwinGroup>> twins_;  ///< By line, for its present run.
   bool awaits_twin_ = false;
+  /// By line, for its present run: `through` when a batch without quotes last brought a cursor.
+  std::map<std::string, std::uint64_t> lone_cursors_;
   bool was_congested_ = false;
   Instant polled_at_ = env_.now();
   /// The batch in hand. It is copied for the log, so that this memory stays in the cache.

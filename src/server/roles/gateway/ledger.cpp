@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "market/quote_codec.hpp"
+#include "roles/gateway/budget.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -42,6 +43,11 @@ std::string Ledger::checkpoint() const {
   site_.save(*state.mutable_site());
   state.mutable_in_turn_reaches()->Add(in_turn_reaches_.begin(), in_turn_reaches_.end());
   return state.SerializeAsString();
+}
+
+bool Ledger::fits_checkpoint() const {
+  return open_bytes() + results_.bytes() + lines_.shelf().bytes() <=
+         budget::kBacklogBytes + budget::kCursorsBytes;
 }
 
 void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>> unpacked) {

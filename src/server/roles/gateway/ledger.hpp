@@ -34,6 +34,10 @@ class Ledger {
   /// Throws Error for a checkpoint in a newer format.
   explicit Ledger(std::string_view checkpoint);
   std::string checkpoint() const;
+  /// False only while it has more than budget.hpp allows, which release 0.4.0 could admit.
+  bool fits_checkpoint() const;
+  /// What it holds for the versions that are not sealed.
+  std::size_t open_bytes() const { return book().open_bytes() + site_.bytes(); }
 
   /// From now on, apply() leaves booking quotes and checking seals to a lane. See Bookkeeper.
   void use_lane(Env& env) { keeper_.use_lane(env); }

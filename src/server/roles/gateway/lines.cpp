@@ -1,8 +1,10 @@
 #include "roles/gateway/lines.hpp"
 
 #include <algorithm>
+#include <functional>
 
 #include "market/price_book.hpp"
+#include "roles/gateway/budget.hpp"
 #include "roles/gateway/line_time.hpp"
 #include "roles/gateway/line_timing.hpp"
 #include "roles/gateway/sites/site_line.hpp"
@@ -15,6 +17,13 @@ constexpr int kFencedRunsKept = 16;
 constexpr int kRefusalsKept = 64;
 /// A line that has missed this many seals may lose its place to a new one.
 constexpr std::uint32_t kMissesWhenDead = 60;
+
+/// Stands for a run whose number is no longer known.
+constexpr std::uint64_t kLostRun = 1;
+
+bool is_dead(const wire::LineState& line) {
+  return line.ended() || line.misses() >= kMissesWhenDead;
+}
 
 template <typename Field>
 void keep_last(Field& field, int limit) {
@@ -63,6 +72,7 @@ wire::LineReport report_of(const wire::LineState& line, UnixNanos clock, Version
 
 Lines::Lines(const wire::LedgerState& state)
     : evicted_(state.evicted_lines().begin(), state.evicted_lines().end()),
+      shelf_(state.shelf()),
       left_passed_(to_version(state.left_passed())),
       left_paced_(to_version(state.left_paced())),
       live_(state.live()) {
@@ -81,6 +91,7 @@ Lines::Lines(const wire::LedgerState& state)
 void Lines::save(wire::LedgerState& state) const {
   for (const auto& [name, line] : lines_) *state.add_lines() = line;
   state.mutable_evicted_lines()->Add(evicted_.begin(), evicted_.end());
+  shelf_.save(*state.mutable_shelf());
   state.set_left_passed(count(left_passed_));
   state.set_left_paced(count(left_paced_));
   state.set_live(live_);
@@ -104,6 +115,11 @@ void Lines::leave_to_sites() {
 
 void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes, Version sealed,
                  const wire::Settings& settings) {
+  // A leader of release 0.4.0 could keep a line that its replicas had displaced.
+  if (!lines_.contains(record.line())) {
+    recall(record.line(), lines_[record.line()]);
+    lines_[record.line()].set_run(kLostRun);
+  }
   wire::LineState& line = lines_.at(record.line());
   const bool fills = record.has_twin() && record.twin().first() <= line.through();
   line.set_through(record.through());
@@ -159,7 +175,9 @@ void Lines::seal(wire::Step& step) {
   for (wire::LineState& line : evicted_) {
     if (line.unreported_late_quotes() > 0) report(line);
   }
-  std::erase_if(evicted_, [](const wire::LineState& line) { return line.cursor().empty(); });
+  std::erase_if(evicted_, [](const wire::LineState& line) {
+    return line.cursor().empty() && line.run() == 0;
+  });
   for (auto& [name, line] : lines_) {
     if (!line.has_site()) continue;
     seal_site(line, report_of(line, to_time(step.sealed_at_ns()), version, step.settings()), step);
@@ -185,15 +203,8 @@ std::vector<wire::LineReport> Lines::reports(UnixNanos clock, Version sealed,
 void Lines::start_run(const wire::RunRecord& record, const wire::Settings& settings) {
   const wire::LineState* last = find(record.line());
   wire::LineState line = last != nullptr ? retire_run(*last, settings) : wire::LineState{};
-  if (const auto old = std::ranges::find(evicted_, record.line(), &wire::LineState::name);
-      old != evicted_.end()) {
-    line = std::move(*old);
-    evicted_.erase(old);
-  }
-  if (last == nullptr && std::ssize(lines_) >= wire::kMaxLines) {
-    evict(*deadest_line(settings), settings);
-  }
-  line.set_name(record.line());
+  recall(record.line(), line);
+  if (last == nullptr) make_room_for(record, settings);
   line.set_run(record.run());
   line.set_through(record.through());
   line.set_history(record.history());
@@ -225,13 +236,71 @@ wire::LineState Lines::retire_run(const wire::LineState& line, const wire::Setti
   return rest;
 }
 
-void Lines::evict(const wire::LineState& line, const wire::Settings& settings) {
+void Lines::recall(const std::string& name, wire::LineState& line) {
+  if (const auto old = std::ranges::find(evicted_, name, &wire::LineState::name);
+      old != evicted_.end()) {
+    line = std::move(*old);
+    evicted_.erase(old);
+    if (line.run() != 0) line.add_fenced_runs(line.run());
+    line.clear_run();
+    line.clear_ended();
+    line.clear_refused();
+    line.clear_refusals();
+  } else if (!shelf_.find(name).empty()) {
+    line.set_cursor(shelf_.take(name));
+  }
+  line.set_name(name);
+}
+
+int Lines::count_undeclared(const wire::Settings& settings, const auto& condition) const {
+  return std::ranges::count_if(lines_, [&](const auto& entry) {
+    return !entry.second.has_site() && !is_declared(entry.first, settings) &&
+           condition(entry.second);
+  });
+}
+
+/// Before format 4, declared lines and sites counted against the bound too.
+void Lines::make_room_for(const wire::RunRecord& record, const wire::Settings& settings) {
+  if (!record.keeps_cursors()) {
+    const wire::LineState* deadest = deadest_line(settings);
+    if (std::ssize(lines_) >= wire::kMaxLines && deadest != nullptr)
+      evict(*deadest, settings, record.keeps_cursors());
+    return;
+  }
+  if (record.site() || is_declared(record.line(), settings)) return;
+  while (count_undeclared(settings, [](const auto&) { return true; }) >= wire::kMaxLines) {
+    const wire::LineState* deadest = deadest_line(settings);
+    if (deadest == nullptr) return;
+    evict(*deadest, settings, record.keeps_cursors());
+  }
+}
+
+void Lines::evict(const wire::LineState& line, const wire::Settings& settings, bool keeps_cursors) {
   wire::LineState rest = retire_run(line, settings);
-  lines_.erase(rest.name());
-  if (rest.cursor().empty() && rest.unreported_late_quotes() == 0) return;
   rest.clear_fenced_runs();
-  if (evicted_.size() == kMaxEvictedCursors) evicted_.pop_front();
+  // Its producer may have yet to get the last receipt.
+  if (keeps_cursors && line.ended()) {
+    rest.set_run(line.run());
+    rest.set_ended(true);
+    rest.set_through(line.through());
+    rest.set_refused(line.refused());
+    *rest.mutable_refusals() = line.refusals();
+  }
+  lines_.erase(rest.name());
+  if (rest.cursor().empty() && rest.unreported_late_quotes() == 0 && rest.run() == 0) return;
+  if (evicted_.size() == kMaxEvicted) {
+    auto oldest = std::ranges::find(evicted_, 0U, &wire::LineState::unreported_late_quotes);
+    if (!keeps_cursors || oldest == evicted_.end()) oldest = evicted_.begin();
+    if (keeps_cursors) shelf_.put(oldest->name(), oldest->cursor());
+    evicted_.erase(oldest);
+  }
   evicted_.push_back(std::move(rest));
+}
+
+const wire::LineState* Lines::find_run(std::string_view name, std::uint64_t run) const {
+  if (const wire::LineState* line = find(name); line != nullptr && line->run() == run) return line;
+  const auto old = std::ranges::find(evicted_, name, &wire::LineState::name);
+  return old != evicted_.end() && old->run() == run ? &*old : nullptr;
 }
 
 const wire::LineState* Lines::find(std::string_view name) const {
@@ -240,8 +309,19 @@ const wire::LineState* Lines::find(std::string_view name) const {
 }
 
 bool Lines::has_room_for(std::string_view line, const wire::Settings& settings) const {
-  return lines_.contains(line) || std::ssize(lines_) < wire::kMaxLines ||
-         deadest_line(settings) != nullptr;
+  return lines_.contains(line) || is_declared(line, settings) ||
+         count_undeclared(settings, std::not_fn(is_dead)) < wire::kMaxLines;
+}
+
+bool Lines::has_room_for_site(std::string_view line) const {
+  const auto is_site = [](const auto& entry) { return entry.second.has_site(); };
+  return lines_.contains(line) || std::ranges::count_if(lines_, is_site) < wire::kMaxLines;
+}
+
+bool Lines::has_room_for_cursor(std::string_view line) const {
+  return shelf_.bytes() < budget::kCursorsBytes || lines_.contains(line) ||
+         !shelf_.find(line).empty() ||
+         std::ranges::count(evicted_, line, &wire::LineState::name) > 0;
 }
 
 bool is_declared(std::string_view line, const wire::Settings& settings) {
@@ -257,8 +337,7 @@ const wire::LineState* Lines::deadest_line(const wire::Settings& settings) const
   const wire::LineState* deadest = nullptr;
   for (const auto& [name, line] : lines_) {
     if (line.has_site()) continue;
-    if (is_declared(name, settings) || !(line.ended() || line.misses() >= kMissesWhenDead))
-      continue;
+    if (is_declared(name, settings) || !is_dead(line)) continue;
     if (deadest == nullptr || line.reached_ns() < deadest->reached_ns()) deadest = &line;
   }
   return deadest;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <deque>
 #include <map>
 #include <span>
@@ -10,16 +11,18 @@
 
 #include "base/quote.hpp"
 #include "comove/record.pb.h"
+#include "roles/gateway/cursor_shelf.hpp"
 
 namespace comove {
 
 /// The ledger's table of feed lines. Like the rest of the ledger it follows from the log's records
-/// alone. It holds at most wire::kMaxLines that producers opened, and as many declared ones.
+/// alone. It holds at most wire::kMaxLines that producers opened, as many declared ones, and
+/// as many that stand for sites.
 class Lines {
  public:
-  /// This many lines are remembered after they have lost their places to new ones, if they have a
-  /// cursor or late quotes to report.
-  static constexpr std::size_t kMaxEvictedCursors = 256;
+  /// This many lines are remembered after they have lost their places to new ones. Of earlier ones
+  /// only the cursors are.
+  static constexpr std::size_t kMaxEvicted = 256;
 
   Lines() = default;
   explicit Lines(const wire::LedgerState& state);
@@ -49,6 +52,12 @@ class Lines {
   Version left_paced() const { return left_paced_; }
 
   const wire::LineState* find(std::string_view name) const;
+  /// The line while it has that run, or as that run left it if it ended and lately lost its place.
+  const wire::LineState* find_run(std::string_view name, std::uint64_t run) const;
+  /// Whether a cursor of the line would be kept whatever other lines come.
+  bool has_room_for_cursor(std::string_view line) const;
+  const CursorShelf& shelf() const { return shelf_; }
+  bool has_room_for_site(std::string_view line) const;
   /// Whether the line is known, or there is room for it, if need be in place of a dead one.
   bool has_room_for(std::string_view line, const wire::Settings& settings) const;
 
@@ -61,11 +70,17 @@ class Lines {
   void leave_to_sites();
   /// Ends the line's present run, and returns what outlives it.
   wire::LineState retire_run(const wire::LineState& line, const wire::Settings& settings);
-  void evict(const wire::LineState& line, const wire::Settings& settings);
+  /// Moves into `line` what is remembered from when it lost its place.
+  void recall(const std::string& name, wire::LineState& line);
+  void make_room_for(const wire::RunRecord& record, const wire::Settings& settings);
+  void evict(const wire::LineState& line, const wire::Settings& settings, bool keeps_cursors);
+  /// How many lines count against wire::kMaxLines and meet the condition.
+  int count_undeclared(const wire::Settings& settings, const auto& condition) const;
   const wire::LineState* deadest_line(const wire::Settings& settings) const;
 
   std::map<std::string, wire::LineState, std::less<>> lines_;
   std::deque<wire::LineState> evicted_;  ///< The oldest first.
+  CursorShelf shelf_;
   Version left_passed_;
   Version left_paced_;
   bool live_ = false;

@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <iterator>
+#include <ranges>
 #include <utility>
 
+#include "base/error.hpp"
+#include "roles/gateway/budget.hpp"
 #include "wire/result.hpp"
 #include "wire/settings.hpp"
 
@@ -11,7 +14,13 @@ namespace comove {
 namespace {
 
 ResultBook::Shared share(const wire::Result& result) {
-  return std::make_shared<const wire::Result>(result);
+  auto shared = std::make_shared<const wire::Result>(result);
+  shared->ByteSizeLong();  // From now on its size is cached.
+  return shared;
+}
+
+std::size_t bytes_of(const ResultBook::Shared& result) {
+  return result ? result->GetCachedSize() + 8 : 0;
 }
 
 }  // namespace
@@ -59,6 +68,32 @@ Version ResultBook::last_final(std::string_view name) const {
   return to_version(result ? result->version() : 0);
 }
 
+std::size_t ResultBook::bytes() const {
+  std::size_t bytes = 0;
+  for (const auto& [name, own] : views_) {
+    bytes += bytes_of(own.last_final);
+    for (const Shared& early : own.early) bytes += bytes_of(early);
+  }
+  return bytes;
+}
+
+/// A view that comes back goes on from its last result, so that is kept for good.
+void ResultBook::require_room(const wire::Settings& present, const wire::Settings& proposed) const {
+  const auto is_added = [&](const wire::View& view) {
+    return wire::find_view(present, view.name()) == nullptr;
+  };
+  std::size_t removed = 0;
+  for (const auto& [name, own] : views_) {
+    if (wire::find_view(proposed, name) == nullptr) removed += bytes_of(own.last_final);
+  }
+  if (removed > budget::kRemovedViewsBytes && std::ranges::any_of(proposed.views(), is_added)) {
+    throw Error(
+        "the last results of the views that were removed take over {} MiB: give a new view the "
+        "name of a removed one that had large groups",
+        budget::kRemovedViewsBytes >> 20);
+  }
+}
+
 std::vector<wire::Record> ResultBook::records_for(wire::Result result) const {
   const View& own = view(result.view());
   std::vector<wire::Record> records;
@@ -67,9 +102,15 @@ std::vector<wire::Record> ResultBook::records_for(wire::Result result) const {
     *records.emplace_back().mutable_result() = std::move(result);
     return records;
   }
-  if (own.early.size() >= wire::kMaxPendingGraphs) {
-    records = give_up_before(own, own.early[1]->version());
+  std::size_t waiting = 1;
+  std::size_t bytes = result.ByteSizeLong();
+  std::int64_t oldest = result.version();
+  for (const Shared& early : std::views::reverse(own.early)) {
+    bytes += bytes_of(early);
+    if (++waiting > wire::kMaxPendingGraphs || bytes > budget::kEarlyBytesPerView) break;
+    oldest = early->version();
   }
+  records = give_up_before(own, oldest);
   *records.emplace_back().mutable_early_result() = std::move(result);
   return records;
 }

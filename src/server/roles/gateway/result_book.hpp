@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -46,6 +47,11 @@ class ResultBook {
   Version last(std::string_view name) const;
   Version last_final(std::string_view name) const;
   Version last_whole(std::string_view name) const { return newest_whole(view(name)); }
+
+  /// What it adds to a checkpoint.
+  std::size_t bytes() const;
+  /// Throws Error if the settings add a view, and there is no room for its results.
+  void require_room(const wire::Settings& present, const wire::Settings& proposed) const;
 
   /// The records that put the view's next result into the log.
   std::vector<wire::Record> records_for(wire::Result result) const;

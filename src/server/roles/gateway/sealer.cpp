@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "market/quote_codec.hpp"
+#include "roles/gateway/budget.hpp"
 #include "roles/gateway/line_timing.hpp"
 #include "roles/gateway/pacer.hpp"
 #include "wire/settings.hpp"
@@ -47,11 +48,22 @@ bool is_missing(const wire::LineState& line, const LineWatch& watch, const wire:
 /// Lines that have passed a full book's first window are not read from. So the book only grows this
 /// far on quotes that are not believed, and then it cannot wait for their line.
 bool is_overfull(const Ledger& ledger) {
-  return ledger.book().open_prices() >
-         2 * Sealer::kMaxOpenPrices + ledger.lines().size() * kMaxBatchQuotes;
+  return Sealer::is_bursting(ledger) ||
+         ledger.book().open_prices() >
+             2 * Sealer::kMaxOpenPrices + ledger.lines().size() * kMaxBatchQuotes;
 }
 
 }  // namespace
+
+bool Sealer::is_full(const Ledger& ledger) {
+  const PriceBook& book = ledger.book();
+  return book.open_prices() > kMaxOpenPrices || book.is_crowded() ||
+         (book.first_open() && ledger.open_bytes() > budget::kOpenBytesWhenFull);
+}
+
+bool Sealer::is_bursting(const Ledger& ledger) {
+  return ledger.book().first_open() && ledger.open_bytes() > budget::kOpenBytes;
+}
 
 Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clock) {
   const wire::Settings& settings = ledger.settings();
@@ -162,7 +174,7 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
   std::erase_if(watches_, [&](const auto& entry) { return !ledger.find_line(entry.first); });
   const wire::Settings& settings = ledger.settings();
   const PriceBook& book = ledger.book();
-  const bool is_full = Sealer::is_full(book);
+  const bool is_full = Sealer::is_full(ledger);
   Front front{.passed =
                   std::max(is_full ? *book.first_open() : Version{}, ledger.lines().left_passed())};
   overdue_ = version_at(clock - lag_limit(settings), settings);

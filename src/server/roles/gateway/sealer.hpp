@@ -35,9 +35,9 @@ class Sealer {
   static constexpr Duration kLiveEmptyAge = 2s;
   /// A book with more prices than this is full, and lines that are ahead are held back.
   static constexpr std::size_t kMaxOpenPrices = 1 << 20;
-  static bool is_full(const PriceBook& book) {
-    return book.open_prices() > kMaxOpenPrices || book.is_crowded();
-  }
+  static bool is_full(const Ledger& ledger);
+  /// Beyond even that, no line is read from until seals have made room.
+  static bool is_bursting(const Ledger& ledger);
 
   struct Seal {
     Version version;

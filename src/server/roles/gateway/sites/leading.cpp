@@ -236,8 +236,9 @@ void Leader::store_from_site(const std::string& site_line, const wire::SitePart&
     throw Error("a producer has the line \"{}\", which the site needs; retire it", site_line);
   }
   if (line == nullptr || line->ended()) {
-    if (!ledger_.lines().has_room_for(site_line, ledger_.settings())) {
-      throw Error("the main log has {} lines already, and a site needs one", wire::kMaxLines);
+    if (!ledger_.lines().has_room_for_site(site_line)) {
+      throw Error("the main log has known {} sites already: reuse the name of one",
+                  wire::kMaxLines);
     }
     spdlog::info("line {} starts a new run", site_line);
     wire::Record record;
@@ -257,6 +258,7 @@ void Leader::store_from_site(const std::string& site_line, const wire::SitePart&
   Intake::Symbols symbols{.names = std::move(names)};
   symbols.logged_as.find_all(symbols.names, ledger_.book().symbols());
   intake_.sift(symbols, line->through() + 1, *clock_.latest(), quotes, logged);
+  Intake::join_surplus_refusals(logged);
   for (const wire::RefusedQuotes& refusal : logged.refusals()) {
     spdlog::warn("line {}: prices were refused: {}", site_line, refusal.reason());
   }

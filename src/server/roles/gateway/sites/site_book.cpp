@@ -6,10 +6,15 @@
 #include "wire/settings.hpp"
 
 namespace comove {
+namespace {
+
+std::size_t bytes_of_count(const std::string& line) { return line.size() + 24; }
+
+}  // namespace
 
 SiteBook::SiteBook(const wire::SiteBookState& state) : number_(state.number()) {
   for (const wire::SiteBookState::Count& each : state.counts()) {
-    counts_[to_version(each.version())][each.line()] = each.quotes();
+    add(to_version(each.version()), each.line(), each.quotes());
   }
 }
 
@@ -36,15 +41,24 @@ void SiteBook::take(const std::string& line, std::span<const Quote> quotes, Vers
     const auto end = std::find_if(first + 1, quotes.end(), [&](const Quote& quote) {
       return quote.time < from || quote.time >= UnixNanos{version};
     });
-    counts_[version][line] += end - first;
+    add(version, line, end - first);
     first = end;
   }
 }
 
 void SiteBook::take(const wire::SitePart& part) {
   number_ = part.number();
-  if (part.closes())
-    counts_.erase(counts_.begin(), counts_.upper_bound(to_version(part.version())));
+  while (part.closes() && !counts_.empty() &&
+         counts_.begin()->first <= to_version(part.version())) {
+    for (const auto& [line, quotes] : counts_.begin()->second) bytes_ -= bytes_of_count(line);
+    counts_.erase(counts_.begin());
+  }
+}
+
+void SiteBook::add(Version version, const std::string& line, std::uint64_t quotes) {
+  const auto [entry, is_new] = counts_[version].try_emplace(line);
+  entry->second += quotes;
+  if (is_new) bytes_ += bytes_of_count(line);
 }
 
 SiteBook::Counts SiteBook::counts(Version version) const {

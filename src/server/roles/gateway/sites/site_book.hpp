@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <map>
 #include <span>
@@ -31,7 +32,13 @@ class SiteBook {
   /// By line.
   Counts counts(Version version) const;
 
+  /// What it adds to a checkpoint, at most.
+  std::size_t bytes() const { return bytes_; }
+
  private:
+  void add(Version version, const std::string& line, std::uint64_t quotes);
+
+  std::size_t bytes_ = 0;
   std::int64_t number_ = 0;
   std::map<Version, Counts> counts_;
 };

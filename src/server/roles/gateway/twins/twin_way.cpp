@@ -348,6 +348,10 @@ bool TwinWay::settle(const TwinRun& committed, wire::Receipt& receipt) {
   return !receipt.refusals().empty();
 }
 
+bool TwinWay::lose_place() {
+  return !member_->has_left && std::exchange(state_, State::kRecalled) != State::kRecalled;
+}
+
 bool TwinWay::recall(const wire::LineState& line, Instant now) {
   if (state_ != State::kAhead || !group_->ends_wait(line, *member_, first_, ahead_since_, now)) {
     return false;

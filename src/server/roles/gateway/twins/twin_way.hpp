@@ -56,6 +56,8 @@ class TwinWay {
   bool recall(const wire::LineState& line, Instant now);
   /// The twin's next OpenLine may be on its way, and says which receipt it goes on from.
   bool is_recalled() const { return state_ == State::kRecalled; }
+  /// The same when the line has lost its place, which a twin that has not left takes again.
+  bool lose_place();
 
  private:
   enum class State : std::uint8_t {

@@ -1,0 +1,65 @@
+// The bytes of all that a leader admits. The log takes records and checkpoints only up to a size,
+// so each part is bounded before it is logged, and the build fails if the parts no longer fit.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+
+#include "cluster/site.hpp"
+#include "log/replicated_log.hpp"
+#include "market/price_book.hpp"
+#include "market/quote_codec.hpp"
+#include "market/trail.hpp"
+#include "wire/result.hpp"
+#include "wire/settings.hpp"
+
+namespace comove::budget {
+
+/// What the encoding takes at most for a symbol or a line's name, with the few numbers beside it.
+inline constexpr std::size_t kNamedBytes = kMaxSymbolBytes + 24;
+
+// Prices that await their seal, with all that is kept for them.
+
+/// Beyond this the lines that are ahead are held back.
+inline constexpr std::size_t kOpenBytesWhenFull = 64 << 20;
+/// Beyond this a new run waits too.
+inline constexpr std::size_t kOpenBytesForNewRuns = 128 << 20;
+/// Beyond this no line is read from, and no window waits.
+inline constexpr std::size_t kOpenBytes = 160 << 20;
+
+// Results.
+
+/// A view's oldest results stop waiting for their graphs when all that wait are larger than this.
+inline constexpr std::size_t kEarlyBytesPerView = 16 << 20;
+/// No view is added while the last results of those that were removed are larger than this.
+inline constexpr std::size_t kRemovedViewsBytes = 64 << 20;
+/// With the gaps that the leader adds.
+inline constexpr std::size_t kResultBytes = wire::kMaxResultBytes + (1 << 20);
+
+/// No new line is opened while the cursors of those that have lost their places are larger.
+inline constexpr std::size_t kCursorsBytes = 16 << 20;
+
+// A record.
+
+/// A site lists up to 16 times kMaxLines, and each may be both named and reported.
+inline constexpr std::size_t kLineReportsBytes =
+    (kMaxSites + 1) * 16 * wire::kMaxLines * 2 * kNamedBytes;
+/// A listed instrument is spelled twice if it moves as it loses its slot.
+inline constexpr std::size_t kSealBytes =
+    2 * Listings::kMaxListedBytes + Listings::kMaxListed * 7 + std::size_t{kMaxInstruments} * 18 +
+    kMaxSymbols / kTrailSeals * kNamedBytes + PriceBook::kMaxGapBytes +
+    PriceBook::kMaxReleasedBytes + kLineReportsBytes;
+/// Each quote may bring a symbol, a range of numbers and a refusal.
+inline constexpr std::size_t kBatchBytes = kMaxBatchQuotes * (kNamedBytes + 100);
+
+// A checkpoint.
+
+/// The symbols, the instruments, the lines and their twins, each of which has a bound of its own.
+inline constexpr std::size_t kTablesBytes =
+    kMaxSymbols * kNamedBytes + Listings::kMaxListed * 100 + kCursorsBytes + (32 << 20);
+/// The open prices, with the batch that passes their bound, and the results.
+inline constexpr std::size_t kBacklogBytes =
+    kOpenBytes + kBatchBytes + kRemovedViewsBytes +
+    wire::kMaxViews * (kResultBytes + std::max(kResultBytes, kEarlyBytesPerView));
+
+}  // namespace comove::budget

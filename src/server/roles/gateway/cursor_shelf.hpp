@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "comove/record.pb.h"
+
+namespace comove {
+
+/// The cursors of lines of which nothing else is remembered. None is ever dropped, since its line
+/// would look new, and its producer would store everything again.
+class CursorShelf {
+ public:
+  CursorShelf() = default;
+  explicit CursorShelf(const wire::ShelfState& state);
+  void save(wire::ShelfState& state) const;
+
+  /// The line must have none here.
+  void put(const std::string& line, const std::string& cursor);
+  /// Removes the line's cursor and returns it, or empty text.
+  std::string take(std::string_view line);
+  /// Empty text if it has none.
+  std::string_view find(std::string_view line) const;
+
+  /// About the memory that it takes, which is more than it adds to a checkpoint.
+  std::size_t bytes() const { return bytes_; }
+
+ private:
+  std::map<std::string, std::string, std::less<>> cursors_;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace comove
