@@ -154,6 +154,7 @@ paths:
                   deleted_before: { type: boolean }
                   in_force: { type: boolean }
                   live: { type: boolean }
+                  computing: { type: boolean }
         default: { $ref: "#/components/responses/Error" }
   /v1/results:
     get:

@@ -13,4 +13,5 @@ makes it. Waiting uses the interpreter's own locks.
 **Test.** `python/tests/test_interrupts.py` raises KeyboardInterrupt at thousands of seeded points, at the events where
 the interpreter runs handlers.
 
-**Cost.** A closure for each `send`.
+**Cost.** `send` takes about 7.5 µs of processor time in place of 3.6, and `send_many` about a fifth more, on a busy machine.
+A `partial` in place of the closure gained nothing.

@@ -42,11 +42,10 @@ def has_all(consumer: Consumer, partition: int, offset: int) -> bool:
 def poll(consumer: Consumer, partition: int, offset: int, feed: comove.Feed) -> Message | None:
     """While the broker is away the line must not say that it is idle, so that results name it."""
     message = consumer.poll(1)
-    if message is None and not has_all(consumer, partition, offset):
+    if message is None:
         with feed.holding_quotes():
-            while (message := consumer.poll(0.1)) is None:
-                if has_all(consumer, partition, offset):
-                    break
+            while message is None and not has_all(consumer, partition, offset):
+                message = consumer.poll(0.1)
     return message
 
 

@@ -229,6 +229,24 @@ def test_the_kafka_example_stops_at_a_topic_that_was_made_anew(cluster):
     assert stored_bids(cluster) == [1, 2]
 
 
+def test_results_name_a_kafka_partition_whose_broker_is_away(cluster):
+    kafka, command = kafka_example(cluster)
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as relay:
+        try:
+            quote = {"ts": time.time_ns(), "symbol": "A", "bid": 1, "ask": 1}
+            kafka.produce("quotes", json.dumps(quote), partition=0)
+            kafka.flush(60)
+            wait_for(lambda: stored_bids(cluster) == [1])
+            cluster.spawn("gen", "--profile", "small", "--history", 0)
+            del kafka  # The mock broker goes with it.
+            later = time.time() + 10
+            wait_for(lambda: (result := cluster.latest()) and result["version"] > later
+                     and "quotes-0" in result["missing_lines"])
+            assert relay.poll() is None
+        finally:
+            relay.kill()
+
+
 def test_the_kafka_example_resumes_from_the_stored_offset(cluster):
     kafka, command = kafka_example(cluster)
     bid = 0

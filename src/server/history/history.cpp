@@ -110,15 +110,31 @@ void History::range(const Subject& subject, const Reply& reply) {
         first_detail = std::max(extent.first, extent.whole_from);
       }
     }
-    reply({.text = screen::compact({{"view", subject.view},
-                                    {"first", version_or_null(extent.first)},
-                                    {"first_detail", version_or_null(first_detail)},
-                                    {"last", version_or_null(last)},
-                                    {"deleted_before", extent.deleted_before},
-                                    {"in_force", subject.in_force},
-                                    {"live", publisher_.is_live(subject.view)}})});
+    const bool is_live = publisher_.is_live(subject.view);
+    json::object fields{{"view", subject.view},
+                        {"first", version_or_null(extent.first)},
+                        {"first_detail", version_or_null(first_detail)},
+                        {"last", version_or_null(last)},
+                        {"deleted_before", extent.deleted_before},
+                        {"in_force", subject.in_force},
+                        {"live", is_live}};
+    if (is_live || !subject.in_force) return reply({.text = screen::compact(fields)});
+    tell_if_computing(last.value_or(Version{}), std::move(fields), reply);
   };
   extent(subject.view, describe, reply);
+}
+
+void History::tell_if_computing(Version last, json::object fields, Reply reply) {
+  const auto begun = begin(std::move(reply), false);
+  if (!begun) {
+    return;
+  }
+  const auto query = *begun;
+  const auto answer = std::make_shared<json::object>(std::move(fields));
+  const auto take = [answer](wire::Step&) { (*answer)["computing"] = true; };
+  query->reading = archive_.first_step(last + 1s, take, then(query, [=, this] {
+                                         finish(query, {.text = screen::compact(*answer)});
+                                       }));
 }
 
 void History::symbols(Version version, Reply reply) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/json/object.hpp>
 #include <cstddef>
 #include <functional>
 #include <list>
@@ -128,6 +129,8 @@ class History {
 
   /// Ends the query with the reason why `version` has no result.
   void explain(QueryRef query, const Subject& subject, Version version);
+  /// Answers with `fields`, and whether a version has been sealed after `last`.
+  void tell_if_computing(Version last, boost::json::object fields, Reply reply);
   void read_extent(QueryRef query, const std::string& view, std::function<void()> next);
   /// Finds the gaps between the results or outlines that the query has read for the range.
   void read_gaps(QueryRef query, const Range& range, const std::function<void()>& next);

@@ -131,6 +131,13 @@ TEST_F(BrowsingTest, AWholeLogCanBeBrowsedFromItsFirstResult) {
   EXPECT_EQ(get("/v1/events?from=1000").at("events").as_array().size(), 2);
 }
 
+TEST_F(BrowsingTest, TheRangeSaysWhenSealedVersionsAwaitTheirResults) {
+  fill_log();
+  EXPECT_FALSE(get("/v1/range").as_object().contains("computing"));
+  site.log.seal(1710);
+  EXPECT_TRUE(get("/v1/range").as_object().contains("computing"));
+}
+
 TEST_F(BrowsingTest, WhatRetentionDeletedSaysSoAndRaisesNoEvent) {
   fill_log();
   site.log.delete_before(1100);
