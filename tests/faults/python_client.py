@@ -63,6 +63,10 @@ def subscribe(view, form, cluster):
             for mark in "rests_on", "warming_up":
                 if not group[mark]:
                     del group[mark]
+        if fields.pop("not_kept", False):
+            continue  # No publisher has said anything of that graph.
+        if fields.get("disputed") == []:
+            del fields["disputed"]
         if isinstance(message, comove.Skipped):
             fields |= {"from": message.first, "to": message.last}
         if fields["type"] == "groups":
