@@ -15,5 +15,6 @@ command says how to keep the quotes.
 
 **Cost.** Such a gateway is moved by copying its folder, with `--gone`.
 
-**Also.** Comparing only the starts would block most replacements, since gateways with the same limits drop
+**Also.** The first version took equal limits for enough, but a gateway that was refilled by a leader with tight
+limits holds less than its own allow. So it must also be at its limit. Comparing only the starts would block most replacements, since gateways with the same limits drop
 files at different moments.

@@ -43,6 +43,8 @@ struct Archive::Request : std::enable_shared_from_this<Request> {
   /// The gateways whose logs start too late for this page, and the best of their answers.
   std::set<std::size_t> late;
   wire::Page best;
+  /// Those, and the ones that have declined the page because they lack it.
+  std::set<std::size_t> answered;
   /// Whether a gateway has declined this page because retention has dropped its start.
   bool is_overtaken = false;
   /// Whether steps must have their slots named after a gap, and the last that was given.
@@ -201,6 +203,7 @@ void Archive::ask_for_page(Request& request) {
   request.attempts = 0;
   request.waited = {};
   request.late.clear();
+  request.answered.clear();
   request.is_overtaken = false;
   ask(request);
 }
@@ -224,10 +227,18 @@ void Archive::move_on(Request& request) {
   const Duration pause = ++request.attempts % gateways_.size() == 0 ? kRoundPause : 0s;
   request.waited += pause;
   request.timer = env_.after(pause, [this, &request] {
-    // Those that have not answered by now are not waited for.
+    // Those that have not answered by now are not waited for, unless they keep more.
     if (!request.late.empty() && request.waited >= kAnswerWait &&
         request.attempts >= gateways_.size()) {
-      return take(request, std::move(request.best));
+      const auto& keepers = request.best.keepers();
+      const auto unheard = std::ranges::find_if(keepers, [&](std::size_t rank) {
+        return rank < gateways_.size() && !request.answered.contains(rank);
+      });
+      if (unheard == keepers.end() || !waits_for_keepers_) {
+        return take(request, std::move(request.best));
+      }
+      last_failure_ = fmt::format("the one at {} keeps an older part of it, and does not answer",
+                                  to_string(gateways_[*unheard].address()));
     }
     if (request.waited < patience_) return ask(request);
     if (request.is_overtaken && request.on_overtaken) request.done = request.on_overtaken;
@@ -241,6 +252,7 @@ void Archive::receive(std::size_t gateway, wire::Page& page) {
       found == requests_.end() ? nullptr : found->second.lock();
   if (!request || request->over) return;
   if (page.is_lost()) return finish(*request, Error("{}", page.error()));
+  if (page.starts_late_at() != 0) request->answered.insert(gateway);
   if (!page.error().empty()) {
     last_failure_ = page.error();
     if (page.starts_late_at() != 0) request->is_overtaken = true;

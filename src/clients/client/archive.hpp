@@ -22,7 +22,7 @@ namespace comove {
 /// A query calls its item handler for each item in order, and then `done` once. If a gateway fails
 /// it goes on at another, and it fails itself when none has answered for `patience`. Dropping its
 /// handle cancels it, also from inside a handler. A handler that throws Error ends the query with
-/// that error. Ranges are inclusive, and leave out only what no gateway within reach has kept. Drop
+/// that error. Ranges are inclusive, and leave out only what no gateway is known to keep. Drop
 /// the handles before the archive.
 ///
 /// A query never joins two histories: it fails if the log loses its end meanwhile, as by a restore.
@@ -38,6 +38,9 @@ class Archive {
 
   Archive(Env& env, const Cluster& cluster, std::string_view name, Duration patience = kPatience,
           Results results = Results::kWhole);
+
+  /// From now on a query does not wait, and then fail, for a gateway that alone keeps its start.
+  void do_without_absent_gateways() { waits_for_keepers_ = false; }
 
   /// The settings, the newest version, the extent of the log and its table of symbols.
   [[nodiscard]] Handle summary(Each<wire::Summary> each, Done done);
@@ -109,6 +112,7 @@ class Archive {
   GatewayDialers gateways_;
   std::size_t preferred_;
   wire::LogPlace kept_to_;
+  bool waits_for_keepers_ = true;
   std::uint64_t next_id_ = 1;
   std::map<std::uint64_t, std::weak_ptr<Request>> requests_;
   std::string last_failure_ = "no gateway has answered";

@@ -32,6 +32,7 @@ LogFollower::LogFollower(Env& env, const Cluster& cluster, std::string_view name
       dialers_(env, cluster.addresses(RoleKind::kGateway),
                cluster.hello(name, purpose_for(cluster)),
                [this](std::size_t rank) { return add_gateway(rank); }) {
+  archive_.do_without_absent_gateways();  // The present must not wait for the past.
   start_afresh();
 }
 

@@ -106,6 +106,17 @@ class Log final : public ReplicatedLog {
     return reader_.first_key(stream);
   }
 
+  std::vector<std::size_t> keepers(bool only_marked) const override {
+    const wire::LogHoldings own = describe_holdings(store_, config_);
+    std::vector<std::size_t> ranks = peers_.ranks();
+    std::erase_if(ranks, [&](std::size_t peer) {
+      const wire::LogAnswer& answer = member_.last_answer(peer);
+      return !answer.has_holdings() ||
+             (only_marked ? covers_marks : covers_entries)(own, answer.holdings());
+    });
+    return ranks;
+  }
+
   Handle confirm_current(std::function<void(bool)> callback) override {
     const auto wait = std::make_shared<Confirmation>(
         Confirmation{told_reign_, member_.poll_soon(), store_.committed(), std::move(callback)});
@@ -203,7 +214,7 @@ class Log final : public ReplicatedLog {
   }
 
   wire::LogHoldings holdings() const {
-    wire::LogHoldings held = describe_holdings(store_, config_.retention);
+    wire::LogHoldings held = describe_holdings(store_, config_);
     held.set_is_copying(history_repairer_.is_copying());
     held.set_is_damaged(!store_.archive().damaged().empty() || !store_.history().damaged().empty());
     held.set_is_checked(scrubber_.has_checked());

@@ -22,9 +22,10 @@ using SharedRoster = std::shared_ptr<const wire::Roster>;
 inline constexpr std::size_t kMaxPayloadBytes = 32 << 20;
 inline constexpr std::size_t kMaxCheckpointBytes = 768 << 20;
 
-/// Lets an entry be found again. Within a stream, keys must increase with the index.
+/// Lets an entry be found again. Within a stream, keys must increase with the index. A mark with no
+/// stream only lets a checkpoint keep its entry, and such keys may come in any order.
 struct Mark {
-  std::string stream;  ///< 1 to 255 bytes.
+  std::string stream;  ///< Up to 255 bytes.
   std::int64_t key = 0;
   bool operator==(const Mark&) const = default;
 };
@@ -198,7 +199,8 @@ class ReplicatedLog {
 
   /// Stores, in the background, the listener's state after applying `index`. Every replica saves
   /// its own. A restart replays from the latest, so save one every few seconds. Retention keeps
-  /// the entries of each `keep_from`'s stream from its key on. Another stream's last mark stays.
+  /// the entries of each `keep_from`'s stream from its key on, and all that lies between them and
+  /// the one before. Another stream's last mark stays.
   virtual void save_checkpoint(Index index, std::string checkpoint,
                                std::vector<Mark> keep_from = {}) = 0;
 
@@ -219,6 +221,10 @@ class ReplicatedLog {
 
   /// The lowest key of `stream` that is retained, if any is.
   virtual std::optional<std::int64_t> first_key(std::string_view stream) const = 0;
+
+  /// The ranks of the peers that keep older entries, or with `only_marked` older marked ones, by
+  /// their last word. They may be down.
+  virtual std::vector<std::size_t> keepers(bool only_marked) const = 0;
 
   /// Calls back with true once this replica has applied everything that any leader had committed by
   /// the time of the call, or with false if it does not lead until then. A leader that was paused

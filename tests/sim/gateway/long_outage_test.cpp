@@ -36,7 +36,7 @@ TEST(LongOutage, AnExportTakesEachQuoteFromWhicheverGatewayHasIt) {
   rig.world.machine("g1").reboot();
   rig.world.run_for(20s);
 
-  const auto count_exported = [&](const std::string& reader) {
+  const auto count_exported = [&](const std::string& reader) -> std::optional<std::size_t> {
     rig.read_from(reader);
     const wire::Summary summary = rig.query<wire::Summary>([](Archive& from, auto each, auto done) {
                                        return from.summary(each, done);
@@ -46,6 +46,7 @@ TEST(LongOutage, AnExportTakesEachQuoteFromWhicheverGatewayHasIt) {
       return from.records(
           summary, each, done, [](auto&) {}, true);
     });
+    if (!records) return std::nullopt;
     std::set<std::int64_t> bids;
     std::vector<Quote> quotes;
     for (const wire::Record& record : records.value()) {
@@ -57,9 +58,14 @@ TEST(LongOutage, AnExportTakesEachQuoteFromWhicheverGatewayHasIt) {
     return bids.size();
   };
   EXPECT_EQ(count_exported("first"), 60U);
+  // Without g3, nobody may say that the quotes in g1's gap are gone.
   rig.world.machine("g3").kill();
   rig.world.run_for(10s);
-  EXPECT_THAT(count_exported("second"), testing::AllOf(testing::Gt(25U), testing::Lt(60U)));
+  EXPECT_EQ(count_exported("second"), std::nullopt);
+  rig.world.machine("g3").sim_disk().restore({});
+  rig.world.machine("g3").reboot();
+  rig.world.run_for(20s);
+  EXPECT_THAT(count_exported("third").value(), testing::AllOf(testing::Gt(25U), testing::Lt(60U)));
   rig.world.machine("g2").kill();
 }
 

@@ -343,6 +343,16 @@ TEST_F(Replacing, TheOnlyReplicaThatKeepsEverythingStaysEvenIfItFallsSilent) {
   EXPECT_TRUE(cluster->seat(cluster->add_machine(1)));
 }
 
+TEST_F(Replacing, APeerWithTheSameLimitsIsNoCopyOfWhatItWasNeverGiven) {
+  start(3, [](Config& config) {
+    config.retention.unmarked.max_bytes = config.rank == 2 ? 10'000 : 1 << 30;
+  });
+  give_the_lead_to(2);
+  wipe(1);
+  ASSERT_TRUE(await([&] { return is_ready(1); }));
+  EXPECT_FALSE(cluster->seat(cluster->add_machine(0)));
+}
+
 TEST_F(Replacing, AReplicaStaysUntilTheOthersHaveCheckedAndRepairedTheirFiles) {
   start(3, [](Config& config) { config.scrub_bytes_per_s = 1; });
   rest();

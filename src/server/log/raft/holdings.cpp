@@ -19,7 +19,8 @@ bool is_no_tighter(const Limit& a, const Limit& b) {
 
 }  // namespace
 
-wire::LogHoldings describe_holdings(const Store& store, const Retention& retention) {
+wire::LogHoldings describe_holdings(const Store& store, const Config& config) {
+  const Retention& retention = config.retention;
   wire::LogHoldings holdings;
   const Shelf::Stock& shelved = store.shelf().segments();
   holdings.set_first(store.base().index + 1);
@@ -28,6 +29,13 @@ wire::LogHoldings describe_holdings(const Store& store, const Retention& retenti
   holdings.set_first_marked(store.first_marked());
   set_limit(*holdings.mutable_unmarked(), retention.unmarked);
   set_limit(*holdings.mutable_all(), retention.all);
+  // A segment ends a little beyond its size.
+  const auto is_full = [&](const Retention::Bound& bound, std::uint64_t bytes) {
+    return bound.max_bytes != 0 && bytes + config.segment_bytes * 5 / 4 > bound.max_bytes;
+  };
+  holdings.set_is_at_limit(
+      store.archive().starts_by_retention() || is_full(retention.all, store.disk_bytes()) ||
+      is_full(retention.unmarked, store.disk_bytes() - store.history().bytes()));
   return holdings;
 }
 
@@ -38,8 +46,7 @@ bool covers_marks(const wire::LogHoldings& stayer, const wire::LogHoldings& leav
 
 bool covers_entries(const wire::LogHoldings& stayer, const wire::LogHoldings& leaver) {
   return stayer.first() <= leaver.first_kept() ||
-         ((is_set(stayer.unmarked()) || is_set(stayer.all())) &&
-          is_no_tighter(stayer.unmarked(), leaver.unmarked()) &&
+         (stayer.is_at_limit() && is_no_tighter(stayer.unmarked(), leaver.unmarked()) &&
           is_no_tighter(stayer.all(), leaver.all()));
 }
 

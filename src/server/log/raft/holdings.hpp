@@ -5,10 +5,10 @@
 namespace comove::log {
 
 /// All but what the repairs and the scrub know.
-wire::LogHoldings describe_holdings(const Store& store, const Retention& retention);
+wire::LogHoldings describe_holdings(const Store& store, const Config& config);
 
 /// Whether nothing is lost if `leaver` goes and `stayer` remains, of the marked entries and of all
-/// entries. Under the same limits two replicas drop files at different moments, which is no loss.
+/// entries. Two replicas at the same limits drop files at different moments, which is no loss.
 bool covers_marks(const wire::LogHoldings& stayer, const wire::LogHoldings& leaver);
 bool covers_entries(const wire::LogHoldings& stayer, const wire::LogHoldings& leaver);
 

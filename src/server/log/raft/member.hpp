@@ -105,6 +105,8 @@ class Member {
   bool has_rejoined() const { return has_rejoined_; }
   std::optional<std::size_t> leader() const { return timer_.known_leader(); }
 
+  const wire::LogAnswer& last_answer(std::size_t peer) const { return health_.last(peer); }
+
   /// The highest index that a leader has called committed. Empty until one is heard.
   std::optional<Index> known_committed() const { return known_committed_; }
 

@@ -121,7 +121,7 @@ std::optional<UnixNanos> Archive::oldest_sealed_at(UnixNanos now) const {
 void Archive::drop_oldest() {
   invariant(!segments_.empty(), "only a segment in the archive is dropped");
   const SegmentName name = segments_.front().name;
-  base_ = *name.last;
+  dropped_to_ = base_ = *name.last;
   discount(segments_.front());
   segments_.pop_front();
   remover_.remove(*upkeep_lane_, name.text());

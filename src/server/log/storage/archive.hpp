@@ -56,6 +56,8 @@ class Archive {
 
   /// Starts to remove the oldest segment. There must be one, and is_removing() must be false.
   void drop_oldest();
+  /// Whether that is how base() came about, as far as this process knows.
+  bool starts_by_retention() const { return dropped_to_ == base_; }
   bool is_removing() const { return remover_.is_busy(); }
 
   /// Forgets every segment, and calls `done` once no earlier work can touch their files.
@@ -89,6 +91,7 @@ class Archive {
   Env& env_;
   const Folder& folder_;
   Position base_;
+  std::optional<Position> dropped_to_;
   std::deque<SealedSegment> segments_;
   KeyIndex keys_;
   std::set<Index> damaged_;

@@ -348,6 +348,11 @@ Handle read(const wire::Query& query, log::ReplicatedLog& log, const Ledger& led
                std::cmp_less_equal(page.next(), log.status().first)) {
       page.set_starts_late_at(page.next());  // Another replica may have what is a gap here.
     }
+    if (page.starts_late_at() != 0) {
+      for (const std::size_t rank : log.keepers(query.kind() != wire::Query::RECORDS)) {
+        page.add_keepers(rank);
+      }
+    }
     send(page);
   };
   switch (query.kind()) {
