@@ -191,6 +191,18 @@ TEST_F(GroupsFirst, OnlySoManyResultsWait) {
   EXPECT_THAT(ask(kWhole, 50), IsEmpty());
 }
 
+TEST_F(GroupsFirst, TheLargestResultIsTakenAndOutlivesARestart) {
+  wire::Result result;
+  result.set_view("default");
+  result.set_version(origin + 1);
+  result.set_edges(1);
+  result.add_groups()->add_members(std::to_string(result.version()));
+  result.set_notice(std::string(wire::kMaxResultBytes - 1000, 'x'));
+  judge->propose(result);
+  restart_gateways();
+  EXPECT_THAT(ask(kWhole), ElementsAre("1"));
+}
+
 TEST_F(GroupsFirst, EarlyResultsOutliveARestartOfAllGateways) {
   choose(1);
   choose(2);

@@ -52,6 +52,9 @@ inline constexpr std::size_t kSealBytes =
 /// Each quote may bring a symbol, a range of numbers and a refusal.
 inline constexpr std::size_t kBatchBytes = kMaxBatchQuotes * (kNamedBytes + 100);
 
+static_assert(kSealBytes < log::kMaxPayloadBytes && kBatchBytes < log::kMaxPayloadBytes &&
+              kResultBytes < log::kMaxPayloadBytes);
+
 // A checkpoint.
 
 /// The symbols, the instruments, the lines and their twins, each of which has a bound of its own.
@@ -61,5 +64,7 @@ inline constexpr std::size_t kTablesBytes =
 inline constexpr std::size_t kBacklogBytes =
     kOpenBytes + kBatchBytes + kRemovedViewsBytes +
     wire::kMaxViews * (kResultBytes + std::max(kResultBytes, kEarlyBytesPerView));
+
+static_assert(kTablesBytes + kBacklogBytes < log::kMaxCheckpointBytes);
 
 }  // namespace comove::budget

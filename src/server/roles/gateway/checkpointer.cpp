@@ -6,7 +6,7 @@
 namespace comove {
 
 bool Checkpointer::save(log::Index index, const Ledger& ledger, std::vector<log::Mark> keep_from) {
-  if (copy_) return false;
+  if (copy_ || !ledger.fits_checkpoint()) return false;
   // The quotes of the steps that are kept stay too, and before the first step all do.
   if (ledger.sealed() == Version{}) keep_from.push_back({kStepStream, 0});
   if (const auto steps = std::ranges::find(keep_from, kStepStream, &log::Mark::stream);

@@ -16,7 +16,7 @@ class Checkpointer {
   Checkpointer(Env& env, log::ReplicatedLog& log) : log_(log), lane_(env.make_lane("checkpoint")) {}
 
   /// `ledger` has applied the log up to `index`. Returns false, and does nothing, while the last
-  /// checkpoint is still being encoded.
+  /// checkpoint is still being encoded, or the ledger has yet to shrink to its budget.
   bool save(log::Index index, const Ledger& ledger, std::vector<log::Mark> keep_from);
 
  private:

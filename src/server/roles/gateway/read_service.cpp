@@ -28,7 +28,7 @@ void ReadService::accept(std::unique_ptr<Link>&& link, bool may_propose, bool is
     throw Error("this gateway has {} readers already", kMaxReaders);
   const auto reader = readers_.insert(is_urgent ? readers_.begin() : readers_.end(),
                                       {std::move(link), may_propose});
-  reader->link->set_max_frame_bytes(may_propose ? log::kMaxPayloadBytes / 2 : wire::kMaxHelloBytes);
+  reader->link->set_max_frame_bytes(may_propose ? wire::kMaxResultBytes : wire::kMaxHelloBytes);
   reader->link->set_handlers({
       .on_message =
           [this, reader](wire::Message& message) { receive(*reader, *message.mutable_archive()); },

@@ -1,0 +1,13 @@
+# A batch with every other quote refused moved the lead
+
+**Found by.** A model tester of release 0.4.0 (suspects).
+
+**It showed.** The leader stalled for longer than an election takes.
+
+**Cause.** 30,000 ranges each had a reason formatted, were logged, and were joined one by one.
+
+**Fix.** Only 64 get a reason of their own, and the rest are joined in one pass before they are logged.
+
+**Test.** `tests/sim/gateway/protocol_test.cpp`, `ABatchWithEveryOtherQuoteRefusedMakesASmallRecord`.
+
+**Cost.** A batch's later ranges are joined, where its earlier ones were.
