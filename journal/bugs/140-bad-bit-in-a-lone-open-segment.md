@@ -15,5 +15,6 @@ the file is rewritten.
 
 **Cost.** None that was seen.
 
-**Also.** The damaged entry itself is lost, and its line's cursor still counts it. `export quotes` warns of
+**Also.** A backup with such a bit lost as much when it was restored to three gateways, which cannot know at
+start-up that no peer has the entries. Their leader now appends the sound ones again, where it put barriers. The damaged entry itself is lost, and its line's cursor still counts it. `export quotes` warns of
 it.

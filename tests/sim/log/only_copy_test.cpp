@@ -167,6 +167,22 @@ TEST_F(OnlyCopy, EntriesBeyondDamageThatCannotBeUsedAreSetAside) {
   EXPECT_TRUE(cluster->reads_everything(0));
 }
 
+TEST_F(OnlyCopy, ABadBitInTheOpenSegmentOfABackupCostsOneEntry) {
+  start(3);
+  fill_the_open_segment(0);
+  const std::map<Index, std::string> had = exported(0);
+  cluster->disk(0).flip_bit(open_segment(0), 8000);
+  for (const std::size_t rank : {0, 1, 2}) cluster->machine(rank).lose_power();
+  for (const std::size_t rank : {1, 2}) cluster->disk(rank).restore({});
+  for (const std::size_t rank : {0, 1, 2}) cluster->machine(rank).reboot();
+  run_for(3s);
+  for (const std::size_t rank : {0, 1, 2}) {
+    const std::map<Index, std::string> kept = exported(rank);
+    EXPECT_EQ(std::ranges::count_if(had, [&](auto& it) { return kept.at(it.first) != it.second; }),
+              1);
+  }
+}
+
 TEST_F(OnlyCopy, AnOpenSegmentThatIsRemovedOrCutShortIsWrittenAgain) {
   for (const bool is_idle : {false, true}) {
     for (const bool removes : {true, false}) {

@@ -43,7 +43,7 @@ void Member::lead() {
 }
 
 /// The log ends before its checkpoint if the only copy of its end was lost. Entries put there would
-/// never be applied, so barriers fill the gap first.
+/// never be applied, so the gap is filled first: with what is sound of that end, and with barriers.
 void Member::begin_reign() {
   const Index checkpoint = store_.checkpoints().latest()->index();
   const Position last = store_.last();
@@ -52,9 +52,12 @@ void Member::begin_reign() {
     usher_.emplace(env_, config_, store_, health_, *core_, own_holdings_, *reign_);
   } else if (last.term != led_term_ || last.index == store_.committed()) {
     const Index end = std::min(checkpoint, last.index + kMaxFillers);
-    spdlog::error("log: entries {} to {} are lost; going on from the checkpoint", last.index + 1,
-                  end);
-    while (store_.last().index < end) core_->submit_barrier();
+    spdlog::error("log: some of entries {} to {} are lost; going on from the checkpoint",
+                  last.index + 1, end);
+    while (store_.last().index < end) {
+      const Entry sound = store_.stranded(store_.last().index + 1);
+      sound && !sound->barrier() ? core_->submit(*sound) : core_->submit_barrier();
+    }
   }
 }
 

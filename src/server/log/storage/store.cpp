@@ -152,11 +152,20 @@ void Store::recover_tail(std::vector<SegmentName> names) {
   for (Entry& entry : tail_.recover(cache_base_, names, lone_checkpoint)) {
     put(std::move(entry));
   }
+  // Those that lead up to the checkpoint's own entry were committed.
+  stranded_ = tail_.take_stranded();
+  const Position covered{checkpoint.term(), checkpoint.index()};
+  while (!stranded_.empty() && position_of(*stranded_.back()) != covered) stranded_.pop_back();
   tail_bytes_ = tail_.bytes();
   stored_ = last().index;
   checkpoints_.cover(stored_);
   spare_.cover(~Index{0});
   arrivals_.clear();
+}
+
+Entry Store::stranded(Index index) const {
+  const auto found = std::ranges::lower_bound(stranded_, index, {}, &wire::LogEntry::index);
+  return found != stranded_.end() && (*found)->index() == index ? *found : nullptr;
 }
 
 Index Store::first_kept() const {
@@ -290,6 +299,7 @@ void Store::pause_retention() {
 }
 
 void Store::tidy() {
+  if (!stranded_.empty() && stranded_.back()->index() <= committed_) stranded_.clear();
   // A restart does not look for changes of membership in sealed segments.
   if (!archive_.is_sealing() && has_stored_members()) {
     if (const auto name = tail_.release(std::min(stored_, committed_))) {

@@ -64,6 +64,10 @@ class Store {
   /// needs no read, or base() if there is none.
   Position position(Index index) const;
 
+  /// The committed entry at `index`, if start-up found it beyond damage, and otherwise null. It is
+  /// of use only if no peer has it.
+  Entry stranded(Index index) const;
+
   /// Adds `entry`, in place of any at its index or later.
   void put(Entry entry);
   void commit(Index index);
@@ -163,6 +167,7 @@ class Store {
   Eras entry_eras_;
   Position cache_base_;
   std::deque<Entry> cache_;
+  Entries stranded_;
   std::uint64_t cached_bytes_ = 0;
   Index stored_ = 0;
   Index committed_ = 0;

@@ -79,6 +79,7 @@ Entries TailFiles::recover_file(Position after, std::optional<Position> next,
   const Entries found =
       find_entries(rest, scan.entries.empty() ? after : position_of(*scan.entries.back()));
   if (lone_checkpoint) bridge(scan.entries, after, found, next, *lone_checkpoint);
+  if (!lone_checkpoint && !found.empty()) stranded_ = found;
   const bool is_damaged = !found.empty() || scan.entries.size() > sound_entries;
   if (is_damaged && !rest.empty()) remains_.emplace_back(name.text(), rest);
 

@@ -29,6 +29,9 @@ class TailFiles {
   Entries recover(Position after, const std::vector<SegmentName>& names,
                   std::optional<Index> lone_checkpoint = {});
 
+  /// The sound entries that recover() found beyond the end of the log, in the same file.
+  Entries take_stranded() { return std::exchange(stranded_, {}); }
+
   /// If a file is damaged or gone, and has to be written anew: where the oldest file starts.
   std::optional<Position> mends_after() const;
 
@@ -76,6 +79,7 @@ class TailFiles {
   const Folder& folder_;
   std::uint64_t segment_bytes_;
   std::deque<Open> open_;
+  Entries stranded_;
   /// By the file's name, its damaged part, which is set aside before anything replaces it.
   std::vector<std::pair<std::string, std::string>> remains_;
 };
