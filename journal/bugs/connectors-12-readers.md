@@ -10,4 +10,4 @@
 
 **Test.** `Readers.WithTheViewTokenAreTakenUpToTheirStatedNumberAndLeaveRoomForNodes`.
 
-Raising it alone would have let viewers take every place, and shut the judges out. So a gateway has twice as many places.
+Raising it alone would have let viewers take every place, and shut the judges out. So a gateway has twice as many places. We overlooked the same for callers that only ask the time, until `OneTokenCannotTakeThePlacesOfTheOthers` failed.

@@ -6,6 +6,8 @@
 
 **Cause.** Nothing erased a view from the recent results.
 
-**Fix.** They go with the view. Its last result stays in the ledger, since a view that comes back goes on from it.
+**Fix.** All but the last go with the view. That stays, here and in the ledger, since a view that comes back goes on from it.
 
-**Test.** `Greeting.HasNoResultsOfARemovedView`.
+**Test.** `Greeting.HasOnlyTheLastResultOfARemovedView`.
+
+The first attempt dropped the last one too. A judge that restarted meanwhile then never learnt what its result had to follow, and the view that came back had none for good. `RoughWorld` showed that in 13 of 60 seeds.

@@ -19,7 +19,7 @@ class Reception {
   /// Callers that have yet to say Hello. One more pushes out the oldest.
   static constexpr std::size_t kMaxStrangers = 1024;
   /// Status and clock callers. One more is refused.
-  static constexpr std::size_t kMaxVisitors = 4096;
+  static constexpr std::size_t kMaxVisitors = 3 * 4096;
   /// Callers with the feed token, and as many with the view token. One more is refused, so neither
   /// can take the places that the other or the nodes need.
   static constexpr long kMaxClients = 4096;

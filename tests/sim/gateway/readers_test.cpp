@@ -47,7 +47,7 @@ TEST(Readers, WithTheViewTokenAreTakenUpToTheirStatedNumberAndLeaveRoomForNodes)
   EXPECT_GT(refused, 0);
 }
 
-TEST(Greeting, HasNoResultsOfARemovedView) {
+TEST(Greeting, HasOnlyTheLastResultOfARemovedView) {
   Rig rig(3);
   rig.produce("a", {});
   rig.watch("watcher");
@@ -60,10 +60,19 @@ TEST(Greeting, HasNoResultsOfARemovedView) {
   rig.world.run_for(100ms);
   dialer.send(proposal);
   rig.world.run_for(1s);
-  const Watcher& late = rig.watch("late");
+  int results = 0;
+  rig.world.network().inspector = [&](auto& from, auto& to, wire::Message& message) {
+    results += from == "g1" && to == "late" && message.archive().has_result() ? 1 : 0;
+    return true;
+  };
+  rig.world.machine("late").boot([&](Env& env) {
+    return std::make_shared<LogFollower>(
+        env, rig.cluster, "late", LogFollower::Handlers{.on_result = [](const auto&) {}}, 64);
+  });
   rig.world.run_for(2s);
-  EXPECT_FALSE(late.steps.empty());
-  EXPECT_TRUE(late.results.empty());
+  rig.world.machine("late").kill();
+  rig.world.network().inspector = nullptr;
+  EXPECT_EQ(results, 1);
 }
 
 TEST(Greeting, IsSentOnceHoweverLongItTakesToRead) {

@@ -130,15 +130,15 @@ void ReadService::restart() {
   for (const auto& [name, view] : committed_.results().views()) {
     if (view.last_final) remember(*view.last_final);
   }
-  forget_removed_views();
   for (Reader& reader : readers_) reader.greeted = false;
 }
 
-/// A follower fetches a view's earlier results if that comes back.
+/// A view that comes back goes on from its last result, so every judge must have that one.
 void ReadService::forget_removed_views() {
-  std::erase_if(recent_results_, [this](const auto& entry) {
-    return wire::find_view(committed_.settings(), entry.first) == nullptr;
-  });
+  for (auto& [view, results] : recent_results_) {
+    if (wire::find_view(committed_.settings(), view) != nullptr) continue;
+    results.erase(results.begin(), results.end() - 1);
+  }
 }
 
 void ReadService::greet_followers() {
