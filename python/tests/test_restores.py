@@ -1,15 +1,20 @@
 """A restore abandons a history. Its disks are set aside, and those who knew of it are told."""
 
+import asyncio
+import json
 import shutil
+import signal
 import subprocess
 import time
 
 import pytest
+import websockets
 
 from comove import Error, Feed
 from support import wait_for
 from support.nodes import NodeCluster
 
+START_NS = 1_700_000_000 * 10**9
 GATEWAYS = "gateway-1", "gateway-2", "gateway-3"
 
 
@@ -50,6 +55,10 @@ def put_back(cluster, copy, name, *emptied):
     shutil.copytree(cluster.folder / copy, cluster.folder / name)
     cluster.start_nodes(name, *emptied)
     cluster.wait_for_gateways()
+
+
+def rows(numbers):
+    return "".join(f"{n},{START_NS + n * 10**7},S{n % 7},{n}\n" for n in numbers)
 
 
 def write(producer, text):
@@ -93,6 +102,47 @@ def test_producers_notice_though_the_abandoned_history_had_more_elections(cluste
         wait_for(lambda: feed.send("PYTHON", 1))
 
 
+def test_a_twin_notices_though_another_has_gone_past_the_loss(cluster):
+    piped = cluster.pipe("--twin", "day", "--numbered")
+    write(piped, "number,ts,symbol,price\n" + rows(range(1, 11)))
+    wait_for(lambda: len(symbols(cluster)) == 10)
+    back_up(cluster, "backup")
+    write(piped, rows(range(11, 21)))
+    wait_for(lambda: len(symbols(cluster)) == 20)
+    time.sleep(1)  # Its receipt is on the way.
+    piped.send_signal(signal.SIGSTOP)
+    put_back(cluster, "backup", *GATEWAYS)
+    other = cluster.pipe("--twin", "day", "--numbered")
+    write(other, "number,ts,symbol,price\n" + rows(range(21, 31)))
+    wait_for(lambda: len(symbols(cluster)) == 20)
+    piped.send_signal(signal.SIGCONT)
+    assert "as by a restore" in piped.communicate(rows(range(21, 31)), timeout=60)[1]
+    assert piped.returncode == 1
+
+
+@pytest.mark.parametrize("loses_quotes", [False, True])
+def test_a_python_twin_stops_only_if_its_own_quotes_are_lost(cluster, loses_quotes):
+    feed = Feed(cluster.file, twin="day")
+
+    def send(number):
+        feed.send("A", number, time_ns=START_NS + number, number=number)
+        feed.flush()
+
+    send(1)
+    back_up(cluster, "backup")
+    store(cluster, "OTHER")
+    if loses_quotes:
+        send(2)
+    put_back(cluster, "backup", *GATEWAYS)
+    if loses_quotes:
+        with pytest.raises(Error, match="as by a restore"):
+            send(3)
+    else:
+        send(2)
+        feed.close()
+        assert symbols(cluster) == ["A", "A"]
+
+
 @pytest.mark.parametrize("is_restored", [False, True])
 def test_an_export_that_spans_a_restore_fails(cluster, is_restored):
     back_up(cluster, "backup")
@@ -110,3 +160,49 @@ def test_an_export_that_spans_a_restore_fails(cluster, is_restored):
     store(cluster, "AFTER")
     _, said = export.communicate(timeout=120)
     assert (export.returncode, "as by a restore" in said) == (int(is_restored), is_restored)
+
+
+def test_a_restarted_publisher_shows_its_screens_that_there_was_a_restore(cluster):
+    async def read_settings():
+        url = f"ws://127.0.0.1:{cluster.port}/v1/stream?settings=true"
+        async with websockets.connect(url) as socket:
+            while (message := json.loads(await socket.recv()))["type"] != "settings":
+                pass
+            return message
+
+    def log_after_restart():
+        cluster.stop_nodes("publisher-1")
+        cluster.start_nodes("publisher-1")
+        wait_for(lambda: cluster.node("publisher-1")["pid"])
+        return asyncio.run(asyncio.wait_for(read_settings(), 60))["log"]
+
+    back_up(cluster, "backup")
+    before = log_after_restart()
+    assert log_after_restart() == before
+    put_back(cluster, "backup", *GATEWAYS)
+    assert log_after_restart() != before
+
+
+def test_producers_find_gateways_that_a_restore_has_moved_back(cluster):
+    first_file = cluster.file.read_text()
+    piped = cluster.pipe("--line", "piped")
+    write(piped, "ts,symbol,price\n")
+    feed = Feed(cluster.file, line="python")
+    back_up(cluster, "backup")
+    for rank, name in enumerate(GATEWAYS):
+        flags = "--port", cluster.port + 6 + rank, "--wait", 60
+        command = cluster.spawn("gateways", "replace", name, "127.0.0.1", *flags)
+        assert "now lists" in command.stdout.readline()
+        cluster.stop_nodes(name)
+        cluster.start_nodes(name)
+        assert command.wait(60) == 0
+        cluster.wait_for_gateways()
+    write(piped, f"{time.time_ns()},PIPED,1\n")
+    feed.send("PYTHON", 1)
+    feed.flush()
+    wait_for(lambda: len(symbols(cluster)) == 2)
+    cluster.file.write_text(first_file)
+    put_back(cluster, "backup", *GATEWAYS)
+    assert piped.wait(60) == 1
+    with pytest.raises(Error):
+        wait_for(lambda: feed.send("PYTHON", 1))

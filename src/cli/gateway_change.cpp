@@ -69,11 +69,39 @@ GatewayChange::GatewayChange(std::filesystem::path file, std::string_view site,
 
 SeatSurvey GatewayChange::survey(const wire::SeatRequest& request) {
   SeatSurvey found = survey_seats(env_, cluster_, addresses_, request);
+  std::map<Address, std::string> meant = newcomers_;
+  for (const auto& [address, report] : found.reports) {
+    for (const wire::Seat& seat : report.roster().seats()) meant.try_emplace(address_of(seat));
+  }
+  for (const auto& [address, name] : meant) {
+    const auto answer = found.reports.find(address);
+    if (answer == found.reports.end() || !answer->second.has_self()) continue;
+    const wire::Seat& self = answer->second.self();
+    if (address_of(self) == address && (name.empty() || self.name() == name)) continue;
+    found.failures[address] =
+        fmt::format("{} runs there, as {}", self.name(), to_string(address_of(self)));
+    found.reports.erase(answer);
+  }
   for (const auto& [address, report] : found.reports) {
     addresses_.insert(address);
     answered_.insert(address);
   }
   return found;
+}
+
+void GatewayChange::expect(const NodeSpec& newcomer) {
+  const wire::Roster roster = survey().roster();
+  const SeatSurvey there = survey_seats(env_, cluster_, {newcomer.address});
+  if (const auto answer = there.reports.find(newcomer.address); answer != there.reports.end()) {
+    for (const wire::Seat& seat : roster.seats()) {
+      // The cluster file refuses one address that is written twice.
+      if (seat.name() == newcomer.name || address_of(seat) == newcomer.address ||
+          !wire::is_same_holder(seat, answer->second.self()))
+        continue;
+      throw Error("{} is already at {}", seat.name(), to_string(newcomer.address));
+    }
+  }
+  newcomers_[newcomer.address] = newcomer.name;
 }
 
 SeatSurvey GatewayChange::survey_with_leader() {

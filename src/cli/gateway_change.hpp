@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -23,7 +24,11 @@ class GatewayChange {
 
   const Cluster& cluster() const { return cluster_; }
 
+  /// An answer from another gateway than the one that is meant at its address counts as a failure.
   SeatSurvey survey(const wire::SeatRequest& request = {});
+
+  /// From now on, `newcomer` is meant at its address. Throws Error if a seated gateway runs there.
+  void expect(const NodeSpec& newcomer);
 
   /// The same, but gives an election time to end.
   SeatSurvey survey_with_leader();
@@ -63,6 +68,7 @@ class GatewayChange {
   SystemEnv env_;
   std::optional<Instant> deadline_;
   std::set<Address> addresses_;
+  std::map<Address, std::string> newcomers_;
   /// Those of them that have answered at some time.
   std::set<Address> answered_;
 };

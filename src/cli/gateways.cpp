@@ -7,6 +7,7 @@
 #include "cli/commands.hpp"
 #include "cli/gateway_change.hpp"
 #include "cluster/cluster_file.hpp"
+#include "supervisor/host_share.hpp"
 #include "wire/roster.hpp"
 
 namespace comove::cli {
@@ -126,6 +127,7 @@ void add(const Options& options) {
                 to_string(address_of(seat)), wire::kMaxSeats,
                 "`comove gateways replace` moves one");
   }
+  for (std::size_t rank = first; rank < gateways.size(); ++rank) change.expect(gateways[rank]);
   change.rewrite_file(gateways);
   change.announce({gateways.begin() + first, gateways.end()});
   for (std::size_t rank = first; rank < gateways.size(); ++rank) change.seat(rank, gateways[rank]);
@@ -151,6 +153,24 @@ void prepare_founding(const SeatSurvey& survey, wire::Roster& roster, std::size_
                 to_string(address), "restart them with the same file first");
   }
   if (!roster.has_lineage()) *roster.mutable_lineage() = wire::new_lineage(SystemEnv().entropy());
+}
+
+/// With empty disks in most seats, the log goes on from what the rest have, though the old holders
+/// may be only cut off and still acknowledge. That is a restore, which starts by stopping all.
+void require_most_disks(const SeatSurvey& survey, const wire::Roster& roster, std::size_t rank) {
+  int blank = 1;
+  std::string running;
+  for (std::size_t other = 0; const wire::Seat& seat : roster.seats()) {
+    const auto answer = survey.reports.find(address_of(seat));
+    if (other++ == rank || answer == survey.reports.end()) continue;
+    blank += answer->second.is_blank() ? 1 : 0;
+    if (answer->second.has_rejoined()) running = seat.name();
+  }
+  if (blank <= roster.seats_size() / 2 || running.empty()) return;
+  throw Error(
+      "most of the gateways would then be empty, so what only the old ones have acknowledged would "
+      "be lost. If they are gone for good, and not just cut off, restart {} and give this again",
+      running);
 }
 
 void replace(const Options& options) {
@@ -181,9 +201,16 @@ void replace(const Options& options) {
     throw Error("no gateway leads. If {} at {} will never run again, add --gone", options.name,
                 to_string(old));
   }
+  if (options.gone) require_most_disks(survey, roster, rank);
+  change.expect(newcomer);
+  // A gateway that restarts waits for every seat's holder. So the old one gives way at once if it
+  // is down, or if the newcomer can start only by a restart of the `up` that runs them all.
+  const bool restarts_all = is_share_locked(std::filesystem::path(options.cluster).parent_path(),
+                                            newcomer.address.host) &&
+                            old.host == newcomer.address.host;
   change.rewrite_file(gateways);
-  // A gateway that restarts waits for every seat's holder, so one that is down gives way at once.
-  if (!options.gone && !survey.reports.contains(old)) change.reserve_seat(rank, newcomer);
+  if (!options.gone && (restarts_all || !survey.reports.contains(old)))
+    change.reserve_seat(rank, newcomer);
   change.announce({newcomer});
   if (options.gone) return change.stand_in(roster, rank, newcomer);
   change.seat(rank, newcomer);

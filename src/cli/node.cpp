@@ -11,6 +11,7 @@
 #include <future>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "base/error.hpp"
 #include "cli/commands.hpp"
@@ -18,12 +19,14 @@
 #include "cluster/credentials.hpp"
 #include "http/server.hpp"
 #include "monitoring/monitor_server.hpp"
+#include "node/double_watch.hpp"
 #include "node/reception.hpp"
 #include "roles/factory/make_role.hpp"
 #include "roles/publisher/publisher.hpp"
 #include "supervisor/hangup.hpp"
 #include "system/open_files.hpp"
 #include "system/system_env.hpp"
+#include "system/tcp_listener.hpp"
 
 namespace comove::cli {
 namespace {
@@ -101,8 +104,23 @@ Handle give_back_freed_memory(Env& env, RoleKind role) {
   return env.every(1min, [] { ::malloc_trim(0); });
 }
 
-void run(const Options& options) {
-  const Cluster whole = load_cluster(options.cluster);
+std::unique_ptr<Role> make_own_role(Env& env, const Cluster& cluster, const NodeSpec& spec,
+                                    bool is_double) {
+  if (is_double) return std::make_unique<Bystander>();
+  return (spec.role == RoleKind::kSearcher ? make_searcher : make_role)(env, cluster, spec);
+}
+
+/// Has a gateway start again, with `is_double` changed, whenever that turns out to be wrong.
+Handle watch_for_double(Env& env, const Cluster& cluster, const NodeSpec& spec, std::uint64_t boot,
+                        bool& is_double) {
+  if (spec.role != RoleKind::kGateway || !listens_everywhere(spec.address)) return {};
+  return std::make_shared<DoubleWatch>(env, cluster, spec, boot, [&](bool found) {
+    if (std::exchange(is_double, found) == found) return;
+    throw StartAgain("{} leads to {} gateway", to_string(spec.address), found ? "another" : "this");
+  });
+}
+
+void run(const Options& options, const Cluster& whole, bool& is_double) {
   const Cluster cluster = whole.at_site(whole.node(options.name).site);
   require_node_credentials(cluster);
   const NodeSpec& spec = cluster.node(options.name);
@@ -110,7 +128,7 @@ void run(const Options& options) {
   prepare_process();
 
   PrometheusMetrics metrics(spec);
-  if (const auto expiry = find_expiry(cluster.credentials.certificate)) {
+  if (const auto expiry = find_expiry(cluster.credentials)) {
     metrics.set("certificate_expiry_time_seconds", expiry->time_since_epoch() / 1.0s);
   }
   SystemEnv env(cluster.credentials, options.data, &metrics);
@@ -122,10 +140,10 @@ void run(const Options& options) {
   }
   // History is read in bursts, whose parsing must not hold up the screens.
   if (spec.role == RoleKind::kPublisher) env.use_link_threads(options.busy_mb_s * 1e6 / 8);
-  const auto role =
-      (spec.role == RoleKind::kSearcher ? make_searcher : make_role)(env, cluster, spec);
+  const auto role = make_own_role(env, cluster, spec, is_double);
   wire::NodeStatus identity;
   identity.set_pid(::getpid());
+  identity.set_boot(env.entropy());
   identity.set_data(std::filesystem::absolute(options.data));
   Reception reception(env, cluster, spec, *role, identity);
   const Handle monitor =
@@ -134,6 +152,7 @@ void run(const Options& options) {
   if (auto* publisher = dynamic_cast<Publisher*>(role.get())) {
     screens.emplace(env, cluster, spec, *publisher);
   }
+  const Handle watch = watch_for_double(env, cluster, spec, identity.boot(), is_double);
   const Handle trimming = give_back_freed_memory(env, spec.role);
 
   Handle deadline;
@@ -145,9 +164,11 @@ void run(const Options& options) {
 }
 
 void keep_running(const Options& options) {
+  const Cluster whole = load_cluster(options.cluster);
+  bool is_double = false;
   while (true) {
     try {
-      return run(options);
+      return run(options, whole, is_double);
     } catch (const StartAgain& reason) {
       spdlog::warn("{}", reason.what());
     }

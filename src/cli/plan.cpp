@@ -115,8 +115,11 @@ void run(const Options& options) {
     cluster.credentials = create_credentials(hosts, options.valid_days);
   }
   save_new_cluster(cluster, options.out);
-  if (machines.size() < 3) {
-    spdlog::warn("with fewer than three machines, the loss of one can stop the cluster");
+  std::set<std::string> gateway_hosts;
+  for (const Address& at : cluster.addresses(RoleKind::kGateway)) gateway_hosts.insert(at.host);
+  if (gateway_hosts.size() < 3) {
+    spdlog::warn(
+        "with fewer than three machines for the main log, the loss of one can stop the cluster");
   }
   print_roles(cluster);
   print_sites(cluster);
@@ -157,7 +160,7 @@ void add_plan(CLI::App& app) {
   size.add_option("--stripes", demand.stripes, "[by instruments, views and machines]")
       ->check(CLI::Range(1U, kMaxStripes));
   size.add_option("--fan-out", options->fan_out, "The most children of a relay [16]")
-      ->check(CLI::Range(2, 1024));
+      ->check(CLI::Range(2U, kMaxFanOut));
 
   CLI::App& security = *command.add_option_group("Credentials");
   security.add_flag("--secure", options->secure, "Create them even if every host is loopback");

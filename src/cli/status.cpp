@@ -40,6 +40,23 @@ std::vector<NodeReport> ask_everyone(const Cluster& cluster) {
   return reports;
 }
 
+/// The gateways that were added to a log after this file was written.
+std::vector<NodeSpec> find_unlisted(const Cluster& cluster,
+                                    const std::vector<NodeReport>& reports) {
+  std::vector<NodeSpec> found;
+  for (const NodeReport& report : reports) {
+    for (const wire::Seat& seat : report.status.roster().seats()) {
+      const auto has = [&](const auto& nodes) {
+        return std::ranges::count(nodes, seat.name(), &NodeSpec::name) > 0;
+      };
+      if (has(cluster.nodes) || has(found)) continue;
+      found.push_back(
+          {.name = seat.name(), .address = address_of(seat), .site = report.spec->site});
+    }
+  }
+  return found;
+}
+
 void run(const Options& options) {
   const auto deadline = std::chrono::steady_clock::now() + options.wait_s * 1s;
   const auto may_retry = [&] {
@@ -54,6 +71,12 @@ void run(const Options& options) {
   do {
     cluster = load_cluster(options.cluster);
     reports = ask_everyone(cluster);
+    if (const std::vector<NodeSpec> unlisted = find_unlisted(cluster, reports); !unlisted.empty()) {
+      const auto end = std::ranges::find_if(
+          cluster.nodes, [](const NodeSpec& node) { return node.role != RoleKind::kGateway; });
+      cluster.nodes.insert(end, unlisted.begin(), unlisted.end());
+      reports = ask_everyone(cluster);
+    }
   } while (!is_as_expected(reports, options.expect) && may_retry());
 
   fmt::print("{}", options.json ? status_json(reports) : status_table(reports, options.all));

@@ -89,18 +89,39 @@ Cluster reopen(const Options& options, const fs::path& file) {
   }
   const std::uint16_t port = stored.with_role(RoleKind::kPublisher).front()->http_port;
   const std::uint32_t searchers = stored.with_role(RoleKind::kSearcher).size();
-  const Demand demand{.searchers = options.searchers.value_or(searchers),
-                      .gateways = stored.with_role(RoleKind::kGateway).size(),
-                      .stripes = stored.tuning.stripes,
-                      .port = options.port.value_or(port)};
-  if (demand.port == port && demand.searchers == searchers) return cluster;
-  if (read_small_file(file) != format_cluster(stored) ||
-      nodes_on(stored, kLocalHost).size() != stored.nodes.size()) {
+  if (options.port.value_or(port) == port && options.searchers.value_or(searchers) == searchers) {
+    return cluster;
+  }
+  Demand demand{.searchers = searchers,
+                .gateways = stored.with_role(RoleKind::kGateway).size(),
+                .stripes = stored.tuning.stripes,
+                .port = port};
+  lay_out_here(cluster, demand);
+  if (read_small_file(file) != format_cluster(stored) || cluster.nodes != stored.nodes) {
     throw Error("{} has port {} and {} searchers, and `up` rewrites only a file of its own; {}",
                 file.string(), port, searchers, "edit it, or leave the flags out");
   }
+  demand.searchers = options.searchers.value_or(searchers);
+  demand.port = options.port.value_or(port);
   lay_out_here(cluster, demand);
   return cluster;
+}
+
+std::vector<NodeSpec> share_of(const Cluster& cluster, const Options& options,
+                               const fs::path& file) {
+  std::vector<NodeSpec> nodes = nodes_on(cluster, options.host);
+  if (options.only_site.empty()) {
+    for (const Site& site : cluster.sites) {
+      if (!is_run_apart(file, options.data, options.host, site.name)) continue;
+      std::erase_if(nodes, [&](const NodeSpec& node) { return node.site == site.name; });
+    }
+    if (nodes.empty()) throw Error("{} has no other node", options.host);
+    return nodes;
+  }
+  require_site(cluster.sites, options.only_site);
+  std::erase_if(nodes, [&](const NodeSpec& node) { return node.site != options.only_site; });
+  if (nodes.empty()) throw Error("site {} has no gateway on {}", options.only_site, options.host);
+  return nodes;
 }
 
 /// Returns the cluster of the first form of `up`, saved only once it is known to fit.
@@ -112,21 +133,12 @@ Cluster prepare_local(const Options& options, const fs::path& file) {
     throw Error("{} has nodes on other hosts; use --cluster and --host", file.string());
   }
   try {
-    require_free_ports(nodes);
+    require_free_ports(share_of(cluster, options, file));
   } catch (const Error& error) {
     throw Error("{}; choose another --port", error.what());
   }
   if (!exists || cluster.nodes != load_cluster(file).nodes) save_cluster(cluster, file);
   return cluster;
-}
-
-std::vector<NodeSpec> share_of(const Cluster& cluster, const Options& options) {
-  std::vector<NodeSpec> nodes = nodes_on(cluster, options.host);
-  if (options.only_site.empty()) return nodes;
-  require_site(cluster.sites, options.only_site);
-  std::erase_if(nodes, [&](const NodeSpec& node) { return node.site != options.only_site; });
-  if (nodes.empty()) throw Error("site {} has no gateway on {}", options.only_site, options.host);
-  return nodes;
 }
 
 void run(const Options& options) {
@@ -137,9 +149,11 @@ void run(const Options& options) {
   lock_share(options.data,
              options.host + (options.only_site.empty() ? "" : "-") + options.only_site);
   const Cluster cluster = local ? prepare_local(options, file) : load_cluster(file);
-  const std::vector<NodeSpec> nodes = share_of(cluster, options);
+  const std::vector<NodeSpec> nodes = share_of(cluster, options, file);
   require_node_credentials(cluster);
   if (!local) require_free_ports(nodes);
+  if (!options.only_site.empty())
+    note_run_apart(file, options.data, options.host, options.only_site);
 
   std::vector<Supervisor::Program> programs = node_programs(nodes, file, options.data);
   if (options.demo) {
@@ -149,6 +163,9 @@ void run(const Options& options) {
   }
   Supervisor supervisor(std::move(programs));
   fmt::print("Running {} nodes of {} until interrupted.\n", nodes.size(), file.string());
+  if (options.only_site.empty() && nodes.size() != nodes_on(cluster, options.host).size()) {
+    fmt::print("The gateways of sites that have been run with --only are left to that command.\n");
+  }
   const auto publisher = std::ranges::find(nodes, RoleKind::kPublisher, &NodeSpec::role);
   if (publisher != nodes.end()) fmt::print("Screen: {}\n", screen_url(cluster, *publisher));
   std::fflush(stdout);

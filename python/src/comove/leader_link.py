@@ -9,6 +9,7 @@ from typing import Protocol
 from google.protobuf.message import DecodeError
 
 from comove.cluster import Address, Cluster
+from comove.error import Error
 from comove.feed_pb2 import FeedMessage, Forward, Leadership
 from comove.link import Link
 from comove.message_pb2 import Hello, LogTag, Message
@@ -17,6 +18,9 @@ from comove.roster_pb2 import Roster
 PROTOCOL = 1
 RETRY_PAUSE_S = 0.1
 ROUTE_CHECK_PERIOD_S = 0.3
+SCOUT_MESSAGES = 5
+ELECTION_BITS = 16
+"""The bits of a term above these are its era, which is new whenever all gateways have started."""
 ANOTHER_LOG = "two logs are never joined: "
 
 
@@ -53,6 +57,8 @@ class LeaderLink:
         self._ways: dict[Address, Link] = {}
         self._term = 0
         self._log = 0
+        self._era = 0
+        self._scouts: list[asyncio.Task[None]] = []
         self._gateways = list(cluster.gateways)
         """By rank."""
         self._generations: dict[int, int] = {}
@@ -66,7 +72,7 @@ class LeaderLink:
         try:
             await asyncio.gather(self._seek_route(), self._failure)
         finally:
-            for attendant in self._attendants:
+            for attendant in self._attendants + self._scouts:
                 attendant.cancel()
 
     def _start_attending(self, gateway: Address) -> asyncio.Task[None]:
@@ -92,6 +98,20 @@ class LeaderLink:
             )
         self._log = log.identity
 
+    def _enter_era(self, log: LogTag) -> None:
+        """It may be that of a restored log, which has undone changes of gateways."""
+        if log.identity != self._log or log.era <= self._era:
+            return
+        is_first, self._era = not self._era, log.era
+        if is_first:
+            return
+        self._generations.clear()
+        if log.HasField("roster"):
+            self._follow(log.roster)
+        else:
+            for rank, address in enumerate(self._cluster.gateways):
+                self._move(rank, address)
+
     def _follow(self, roster: Roster) -> None:
         if self._log and roster.lineage.identity not in (0, self._log):
             return
@@ -99,17 +119,38 @@ class LeaderLink:
             if seat.generation <= self._generations.get(rank, -1):
                 continue
             self._generations[rank] = seat.generation
-            address = Address(seat.host, seat.port)
-            if rank == len(self._gateways):
-                self._gateways.append(address)
-                self._attendants.append(self._start_attending(address))
-            elif address != (former := self._gateways[rank]):
-                self._attendants[rank].cancel()
-                self._gateways[rank] = address
-                self._attendants[rank] = self._start_attending(address)
-                self._refusers.discard(former)
-                self._links.pop(former, None)
-                self._lose(former, f"{former} has been replaced")
+            self._move(rank, Address(seat.host, seat.port))
+
+    def _move(self, rank: int, address: Address) -> None:
+        if rank == len(self._gateways):
+            self._gateways.append(address)
+            self._attendants.append(self._start_attending(address))
+        elif address != (former := self._gateways[rank]):
+            self._attendants[rank].cancel()
+            self._gateways[rank] = address
+            self._attendants[rank] = self._start_attending(address)
+            self._refusers.discard(former)
+            self._links.pop(former, None)
+            self._lose(former, f"{former} has been replaced")
+
+    def _review_scouts(self) -> None:
+        """While no gateway answers, asks for news at the cluster file's other addresses."""
+        self._scouts = [scout for scout in self._scouts if not scout.done()]
+        if self._links:
+            for scout in self._scouts:
+                scout.cancel()
+        elif not self._scouts:
+            left = (each for each in self._cluster.gateways if each not in self._gateways)
+            self._scouts = [asyncio.create_task(self._scout(address)) for address in left]
+
+    async def _scout(self, address: Address) -> None:
+        with contextlib.suppress(OSError, EOFError, DecodeError, Error):
+            with contextlib.closing(await Link.dial(address, self._tls)) as link:
+                self._greet(link)
+                for _ in range(SCOUT_MESSAGES):
+                    news = (await link.receive()).keepalive
+                    self._enter_era(news.log)
+                    self._follow(news.roster)
 
     async def _seek_route(self) -> None:
         """With no leader at two checks in a row, there may be one that only followers can reach."""
@@ -117,6 +158,7 @@ class LeaderLink:
         turns = (self._gateways[turn % len(self._gateways)] for turn in itertools.count())
         while True:
             await asyncio.sleep(ROUTE_CHECK_PERIOD_S)
+            self._review_scouts()
             is_short = self.wants_spare and len(self._ways) == 1
             others = self._links.keys() - self._ways.keys()
             if others and (is_short or (was_leaderless and not self._ways)):
@@ -136,8 +178,7 @@ class LeaderLink:
                 self._lose(gateway, f"{gateway}: {str(error) or 'no answer'}")
             await asyncio.sleep(RETRY_PAUSE_S)
 
-    async def _converse(self, gateway: Address, link: Link) -> None:
-        """Ends only by an exception."""
+    def _greet(self, link: Link) -> None:
         hello = Hello(
             protocol=PROTOCOL,
             cluster_id=self._cluster.id,
@@ -146,9 +187,16 @@ class LeaderLink:
             token=self._cluster.feed_token,
         )
         link.send(Message(hello=hello))
+
+    async def _converse(self, gateway: Address, link: Link) -> None:
+        """Ends only by an exception."""
+        self._greet(link)
         while not (message := await link.receive()).HasField("refusal"):
             if message.keepalive.HasField("log"):
                 self._check(message.keepalive.log)
+                self._enter_era(message.keepalive.log)
+                if gateway not in self._gateways:
+                    raise ConnectionError("it has been replaced")
             self._refusers.discard(gateway)
             self._links[gateway] = link
             if message.keepalive.HasField("roster"):
@@ -162,7 +210,10 @@ class LeaderLink:
         raise PermissionError(message.refusal.reason)
 
     def _take_leadership(self, gateway: Address, link: Link, leadership: Leadership) -> None:
-        if not leadership.leads or leadership.term < self._term:
+        # A later era may have been abandoned, so it counts only while there is a way to its leader.
+        is_same_era = leadership.term >> ELECTION_BITS == self._term >> ELECTION_BITS
+        is_old = leadership.term < self._term and (is_same_era or bool(self._ways))
+        if not leadership.leads or is_old:
             self._lose(gateway, "no gateway leads")
             return
         while leadership.term > self._term and self._ways:

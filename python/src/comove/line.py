@@ -104,7 +104,6 @@ class Line:
         await asyncio.gather(self._link.run(), self._pump(), self._beat(), self._watch())
 
     def on_way(self, link: Link, leadership: Leadership) -> None:
-        assert leadership.term >= self._request.term
         if leadership.HasField("head"):
             self.settings = leadership.head.settings
         self._routes.pop(link, None)
@@ -160,6 +159,8 @@ class Line:
             twin.note_refusals(receipt)
         if receipt.through < acked:
             return
+        if receipt.through > acked and receipt.HasField("place"):
+            self._request.seen.CopyFrom(receipt.place)
         receipt = twin.translate(receipt) if twin else receipt
         self._acknowledge(receipt)
 

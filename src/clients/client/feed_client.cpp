@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "base/quoted.hpp"
+#include "wire/era.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -194,7 +195,7 @@ void FeedClient::enter(Status status, std::string trouble) {
 void FeedClient::open_by(LeaderLink::Way way, const wire::Leadership& leadership) {
   if (status_ == Status::kFinished) return;
   const std::uint64_t term = leadership.term();
-  invariant(term >= term_, "the link never goes back to an older leader");
+  invariant(!wire::is_deposed(term, term_), "the link never goes back to an older leader");
   routes_.erase(way);
   invariant(term == term_ || routes_.empty(), "all ways lead to one leader");
   if (routes_.empty()) enter(Status::kOpening, "the leader has not answered");
@@ -210,6 +211,7 @@ void FeedClient::open_by(LeaderLink::Way way, const wire::Leadership& leadership
   open.set_existing(options_.existing);
   open.set_twin(options_.twin);
   if (outbox_.twin() != nullptr) open.set_acknowledged(outbox_.acknowledged_number());
+  if (seen_.era() != 0) *open.mutable_seen() = seen_;
   open.set_term(term);
   open.set_resumes(has_opened());
   link_.link(way).send(message);
@@ -250,6 +252,7 @@ void FeedClient::take_receipt(LeaderLink::Way way, const wire::Receipt& receipt)
   if (twin == nullptr) floors_[way] = receipt.through();
   if (twin != nullptr) twin->note_refusals(receipt);
   if (receipt.through() < outbox_.acknowledged_number()) return;
+  if (receipt.through() > outbox_.acknowledged_number()) seen_ = receipt.place();
   acknowledge(twin != nullptr ? twin->translate(receipt) : receipt);
 }
 

@@ -144,6 +144,9 @@ class FeedClient {
   std::optional<std::string> stored_cursor_;
   std::uint64_t stored_number_ = 0;
   std::uint64_t refused_ = 0;
+  /// For a twin: what was acknowledged is in the log up to here. Its numbers cannot show a loss,
+  /// since another twin may have gone past them.
+  wire::LogPlace seen_;
 
   Outbox outbox_;
   Pulse pulse_;

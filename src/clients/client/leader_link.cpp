@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "wire/era.hpp"
+
 namespace comove {
 namespace {
 
@@ -43,7 +45,9 @@ void LeaderLink::receive(std::size_t gateway, const wire::FeedMessage& message) 
     return;
   }
   const wire::Leadership& leadership = message.leadership();
-  if (!leadership.leads() || leadership.term() < term_) return lose(gateway, "no gateway leads");
+  const bool is_old =
+      ways_.empty() ? wire::is_deposed(leadership.term(), term_) : leadership.term() < term_;
+  if (!leadership.leads() || is_old) return lose(gateway, "no gateway leads");
   if (std::exchange(term_, leadership.term()) != leadership.term()) {
     while (!ways_.empty()) close(*ways_.begin());
   }

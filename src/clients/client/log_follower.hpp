@@ -94,6 +94,8 @@ class LogFollower {
 
   /// Whether any gateway is linked.
   bool is_connected() const;
+  /// As GatewayDialers::history().
+  std::string history() const { return dialers_.history(); }
   /// If a gateway is refused for keeping another log, adds why to the node's detail.
   void describe_objection(wire::NodeStatus& status) const;
 

@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "screen/transport.hpp"
+#include "system/resolve.hpp"
 #include "system/verify_node.hpp"
 #include "wire/settings.hpp"
 
@@ -63,11 +64,10 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
         reader_(*client.options_.expander) {}
 
   void start() {
-    resolver_.async_resolve(address_.host, std::to_string(address_.port),
-                            tcp::resolver::numeric_service, then([this](const auto& endpoints) {
-                              asio::async_connect(stream_.next_layer().socket(), endpoints,
-                                                  then([this](const auto&) { secure(); }));
-                            }));
+    resolve(resolver_, address_, then([this](const auto& endpoints) {
+              asio::async_connect(stream_.next_layer().socket(), endpoints,
+                                  then([this](const auto&) { secure(); }));
+            }));
   }
 
   /// The client hears no more of it.

@@ -36,6 +36,8 @@ void require_host(const std::string& host);
 /// Whether `host` is localhost, ::1 or in 127.0.0.0/8. It resolves nothing.
 bool is_loopback(const std::string& host);
 
+inline constexpr std::uint32_t kMaxFanOut = 1024;
+
 struct NodeSpec {
   std::string name;
   RoleKind role = RoleKind::kGateway;

@@ -186,6 +186,7 @@ void save_new_cluster(const Cluster& cluster, const std::filesystem::path& path)
                 file.string());
   };
   refuse_folder(path);
+  const auto lock = lock_folder(std::filesystem::absolute(path).parent_path());
   refuse_to_replace(path);
   for (const file_keys::Credential& credential : file_keys::kCredentials) {
     if (cluster.credentials.secured()) refuse_to_replace(path.parent_path() / credential.file);

@@ -81,6 +81,24 @@ std::string to_pem(const auto& write, const auto&... arguments) {
   return {text, bytes};
 }
 
+std::vector<Certificate> read_certificates(const std::string& pem) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> text{check(BIO_new_mem_buf(pem.c_str(), -1)),
+                                                       BIO_free};
+  std::vector<Certificate> found;
+  while (X509* next = PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr)) {
+    found.emplace_back(next, X509_free);
+  }
+  ERR_clear_error();  // The end of the text is reported as an error.
+  return found;
+}
+
+UnixNanos expiry_of(const Certificate& certificate) {
+  std::tm end{};
+  check(ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &end));
+  // A certificate that never expires says 9999, which nanoseconds cannot hold.
+  return UnixNanos{std::min(::timegm(&end), Duration::max() / 1s) * 1s};
+}
+
 }  // namespace
 
 Credentials create_credentials(const std::vector<std::string>& hosts, int days) {
@@ -110,20 +128,23 @@ Credentials create_credentials(const std::vector<std::string>& hosts, int days) 
   };
 }
 
-std::optional<UnixNanos> find_expiry(const std::string& certificates) {
-  const std::unique_ptr<BIO, decltype(&BIO_free)> text{
-      check(BIO_new_mem_buf(certificates.c_str(), -1)), BIO_free};
-  std::optional<UnixNanos> first;
-  while (
-      const Certificate next{PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free}) {
-    std::tm end{};
-    check(ASN1_TIME_to_tm(X509_get0_notAfter(next.get()), &end));
-    // A certificate that never expires says 9999, which nanoseconds cannot hold.
-    const UnixNanos expiry{std::min(::timegm(&end), Duration::max() / 1s) * 1s};
-    first = std::min(first.value_or(expiry), expiry);
+std::optional<UnixNanos> find_expiry(const Credentials& credentials) {
+  std::vector<Certificate> chain = read_certificates(credentials.certificate);
+  if (chain.empty()) return std::nullopt;
+  // During a renewal there are other authorities, or an older copy of this one. They do not count.
+  std::vector<Certificate> authorities = read_certificates(credentials.authority);
+  std::ranges::sort(authorities, std::greater{}, expiry_of);
+  const auto has_signed = [&](const Certificate& authority) {
+    return X509_verify(chain.back().get(), X509_get0_pubkey(authority.get())) == 1;
+  };
+  while (X509_self_signed(chain.back().get(), 1) != 1) {
+    const auto signer = std::ranges::find_if(authorities, has_signed);
+    if (signer == authorities.end()) break;
+    chain.push_back(std::move(*signer));
+    authorities.erase(signer);
   }
-  ERR_clear_error();  // The end of the text is reported as an error.
-  return first;
+  ERR_clear_error();
+  return expiry_of(*std::ranges::min_element(chain, {}, expiry_of));
 }
 
 std::string random_hex(std::size_t bytes) {

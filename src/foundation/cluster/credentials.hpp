@@ -21,8 +21,9 @@ inline constexpr std::string_view kOwnAuthorityPrefix = "comove authority ";
 /// for nothing else, which makes it safe for a browser to trust.
 Credentials create_credentials(const std::vector<std::string>& hosts, int days);
 
-/// When the first of the certificates in this PEM text expires, or nothing if it holds none.
-std::optional<UnixNanos> find_expiry(const std::string& certificates);
+/// When the nodes' certificate expires, or sooner an authority that it rests on. Nothing if there
+/// is no certificate.
+std::optional<UnixNanos> find_expiry(const Credentials& credentials);
 
 /// `bytes` unpredictable bytes, in hexadecimal.
 std::string random_hex(std::size_t bytes);

@@ -31,7 +31,7 @@ inline constexpr std::array kSettings{
 /// Calls visit(key, field, low, high) for each field of Tuning. Durations are in milliseconds.
 void for_each_tuning(auto& tuning, auto&& visit) {
   visit("stripes", tuning.stripes, 1, kMaxStripes);
-  visit("fan_out", tuning.fan_out, 2, 1024);
+  visit("fan_out", tuning.fan_out, 2, kMaxFanOut);
   visit("search_budget_ms", tuning.search_budget, 0, 60'000);
   visit("report_wait_ms", tuning.report_wait, 0, 60'000);
   visit("search_duty", tuning.search_duty, 0, 1);

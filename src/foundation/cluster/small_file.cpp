@@ -1,6 +1,7 @@
 #include "cluster/small_file.hpp"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <array>
@@ -56,6 +57,15 @@ void write_small_file(const fs::path& path, std::string_view content, Readers re
   write_and_sync(draft, O_WRONLY | O_CREAT | O_EXCL, mode, content);
   fs::rename(draft, path);
   write_and_sync(folder, O_RDONLY | O_DIRECTORY, 0, {});
+}
+
+std::shared_ptr<void> lock_folder(const fs::path& folder) {
+  fs::create_directories(folder);
+  const int file = ::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (file < 0) throw Error("cannot open {}: {}", folder.string(), std::strerror(errno));
+  // Some network file systems cannot lock a folder, and must still be usable.
+  ::flock(file, LOCK_EX);
+  return {nullptr, [file](void*) { ::close(file); }};
 }
 
 }  // namespace comove

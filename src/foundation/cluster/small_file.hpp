@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -15,5 +16,9 @@ enum class Readers { kEveryone, kOwner };
 
 /// Replaces the file durably: a crash leaves the old content or the new. Makes missing folders.
 void write_small_file(const std::filesystem::path& path, std::string_view content, Readers readers);
+
+/// Makes the folder, waits for whoever else has locked it, and locks it until the result is
+/// dropped.
+[[nodiscard]] std::shared_ptr<void> lock_folder(const std::filesystem::path& folder);
 
 }  // namespace comove

@@ -42,6 +42,11 @@ class GatewayDialers {
 
   void send_to_all(const wire::Message& message) const;
 
+  /// Changes whenever the log may have lost its end. Empty until a gateway has spoken for it.
+  std::string history() const {
+    return era_ == 0 ? "" : fmt::format("{}-{:x}", wire::format_identity(identity_), era_);
+  }
+
   /// Why some gateway was refused when it last spoke for a log. Empty if none was.
   std::string objection() const;
 

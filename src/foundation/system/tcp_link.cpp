@@ -13,6 +13,7 @@
 
 #include "base/error.hpp"
 #include "base/time.hpp"
+#include "system/resolve.hpp"
 #include "system/tls_codec.hpp"
 #include "wire/frame_reader.hpp"
 
@@ -45,11 +46,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void dial(const Address& address) {
     peer = to_string(address);
     if (tls_) tls_->call(address.host);
-    resolver_.async_resolve(
-        address.host, std::to_string(address.port), tcp::resolver::numeric_service,
-        unless_failed([this](const auto& endpoints) {
-          asio::async_connect(socket_, endpoints, unless_failed([this](auto&&) { start(); }));
-        }));
+    resolve(resolver_, address, unless_failed([this](const auto& endpoints) {
+              asio::async_connect(socket_, endpoints, unless_failed([this](auto&&) { start(); }));
+            }));
   }
 
   void answer() {

@@ -47,6 +47,10 @@ class Listener : public std::enable_shared_from_this<Listener> {
 
 }  // namespace
 
+bool listens_everywhere(const Address& address) {
+  return endpoint_of(address).address().is_unspecified();
+}
+
 Handle listen_tcp(asio::io_context& io, const Address& address,
                   std::function<void(tcp::socket)> on_accept) try {
   auto listener = std::make_shared<Listener>(io, address, std::move(on_accept));

@@ -17,4 +17,7 @@ namespace comove {
 [[nodiscard]] Handle listen_tcp(boost::asio::io_context& io, const Address& address,
                                 std::function<void(boost::asio::ip::tcp::socket)> on_accept);
 
+/// Whether listening on it means listening on every interface, as for a name.
+bool listens_everywhere(const Address& address);
+
 }  // namespace comove

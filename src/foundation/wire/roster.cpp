@@ -1,6 +1,7 @@
 #include "wire/roster.hpp"
 
 #include <algorithm>
+#include <iterator>
 #include <tuple>
 #include <utility>
 
@@ -11,6 +12,7 @@ namespace comove::wire {
 namespace {
 
 constexpr std::size_t kMaxHostBytes = 253;
+constexpr int kMaxFormerHolders = 3;
 
 bool is_sound(const Seat& seat) {
   return is_name(seat.name()) && !seat.host().empty() && seat.host().size() <= kMaxHostBytes &&
@@ -50,6 +52,18 @@ Lineage new_lineage(std::uint64_t lot) {
   return lineage;
 }
 
+std::vector<Seat> former_holders(const Roster& roster) {
+  std::vector<Seat> found;
+  for (const Seat& seat : roster.seats()) {
+    std::ranges::copy_if(seat.former(), std::back_inserter(found), [&](const Seat& former) {
+      return is_sound(former) && std::ranges::none_of(roster.seats(), [&](const Seat& present) {
+               return present.host() == former.host() && present.port() == former.port();
+             });
+    });
+  }
+  return found;
+}
+
 Roster merge(const Roster& ours, const Roster& theirs) {
   const bool theirs_is_newer = theirs.serial() > ours.serial();
   Roster merged = theirs_is_newer ? theirs : ours;
@@ -76,6 +90,13 @@ Roster with_holder(Roster roster, std::size_t rank, const Seat& holder) {
   for (const Seat& other : roster.seats()) {
     if (&other == &seat || other.host() != holder.host() || other.port() != holder.port()) continue;
     throw Error("{} is already at {}:{}", other.name(), other.host(), other.port());
+  }
+  auto& former = *seat.mutable_former();
+  if (seat.port() != 0 && !is_same_holder(seat, holder)) {
+    Seat leaving = seat;
+    leaving.clear_former();
+    if (former.size() == kMaxFormerHolders) former.erase(former.begin());
+    former.Add(std::move(leaving));
   }
   seat.set_name(holder.name());
   seat.set_host(holder.host());

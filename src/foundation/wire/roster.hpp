@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <vector>
 
 #include "comove/roster.pb.h"
 
@@ -25,6 +26,9 @@ Lineage new_lineage(std::uint64_t lot);
 inline bool operator==(const Lineage& a, const Lineage& b) {
   return a.identity() == b.identity() && a.lone_run() == b.lone_run();
 }
+
+/// Those that have lost their seats, at addresses which no seat has now.
+std::vector<Seat> former_holders(const Roster& roster);
 
 /// What two gateways of one log know together. The higher serial decides which seats there are and
 /// which of them vote, and each seat's higher generation decides its address.

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/cluster.hpp"
 #include "runtime/backlog_watch.hpp"
 #include "runtime/env.hpp"
 
@@ -15,8 +16,8 @@ namespace comove {
 /// The nodes that have dialled a relay or a judge to report to it, by name.
 class Callers {
  public:
-  /// More are refused, and try elsewhere.
-  static constexpr std::size_t kMaxCallers = 256;
+  /// Room for the widest tree, and as many whose parent has failed. More try elsewhere.
+  static constexpr std::size_t kMaxCallers = 2 * std::size_t{kMaxFanOut};
   /// The bound of each caller's BacklogWatch.
   static constexpr std::size_t kMaxBacklogBytes = 1 << 20;
 

@@ -6,10 +6,10 @@
 
 #include <algorithm>
 #include <array>
-#include <boost/asio/ip/address.hpp>
 #include <charconv>
 
 #include "screen/client.hpp"
+#include "system/own_host.hpp"
 
 namespace comove::http {
 namespace {
@@ -19,13 +19,6 @@ using std::chrono::sys_seconds;
 
 bool is_same_secret(std::string_view a, std::string_view b) {
   return a.size() == b.size() && CRYPTO_memcmp(a.data(), b.data(), a.size()) == 0;
-}
-
-std::string_view host_of(std::string_view authority) {
-  if (authority.starts_with('[')) {
-    return authority.substr(1, authority.find(']') - 1);
-  }
-  return authority.substr(0, authority.find(':'));
 }
 
 }  // namespace
@@ -57,7 +50,7 @@ Access::Access(const Cluster& cluster)
 
 void Access::check_source(const Request& request) const {
   const std::string_view authority = request[Field::host];
-  if (!is_own_host(authority)) {
+  if (!is_own_host(cluster_, authority)) {
     throw Refusal(Status::forbidden,
                   "the Host header is not this cluster's; use the address in the cluster file");
   }
@@ -65,18 +58,6 @@ void Access::check_source(const Request& request) const {
   if (origin != request.end() && !is_own_origin(origin->value(), authority)) {
     throw Refusal(Status::forbidden, "only pages from this cluster's publishers may read from it");
   }
-}
-
-bool Access::is_own_host(std::string_view authority) const {
-  // A foreign name can be made to resolve to us, and its pages are then of the same origin. A
-  // number cannot, and under TLS a browser accepts no name that our certificate lacks.
-  const std::string_view host = host_of(authority);
-  boost::system::error_code is_name;
-  boost::asio::ip::make_address(host, is_name);
-  return cluster_.credentials.secured() || !is_name || iequals(host, "localhost") ||
-         std::ranges::any_of(cluster_.nodes, [&](const NodeSpec& node) {
-           return iequals(host, node.address.host);
-         });
 }
 
 bool Access::is_own_origin(std::string_view origin, std::string_view authority) const {

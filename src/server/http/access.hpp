@@ -44,7 +44,6 @@ class Access {
   const std::string& page_policy() const { return page_policy_; }
 
  private:
-  bool is_own_host(std::string_view authority) const;
   bool is_own_origin(std::string_view origin, std::string_view authority) const;
   std::vector<std::string_view> secrets(const Request& request) const;
   std::string sign(std::string_view text) const;

@@ -138,14 +138,23 @@ void Membership::learn(const wire::Roster& roster) {
 
 void Membership::yield_to(const wire::Roster& foreign) {
   wire::validate(foreign);
-  if (!has_run_alone_ || lineage_of(foreign).identity() != lineage().identity()) return;
+  if (lineage_of(foreign).identity() != lineage().identity()) {
+    const auto is_ours = [this](const wire::Seat& former) {
+      return address_of(former) == config_.replicas[config_.rank].address;
+    };
+    if (wire::was_changed(roster()) || std::ranges::none_of(wire::former_holders(foreign), is_ours))
+      return;
+    retired_ = has_yielded_ = true;
+    return;
+  }
+  if (!has_run_alone_) return;
   // With several seats on its disk, no later start at this address will lead alone either. They
   // count as never changed, so that a start at another can still give out what it has stored.
   wire::Roster grown = foreign;
   *grown.mutable_seats(0) = roster().seats(0);
   for (wire::Seat& seat : *grown.mutable_seats()) seat.clear_generation();
   adopt(grown);
-  retire();
+  retired_ = has_yielded_ = true;
 }
 
 void Membership::adopt(const wire::Roster& roster) {

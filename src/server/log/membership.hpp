@@ -97,6 +97,9 @@ class Membership {
   /// This process has lost a seat in which it took part. Its successor may make promises in its
   /// name, so it can have the seat again only after a restart, and through the gate.
   void retire() { retired_ = true; }
+  bool is_seated_again() const {
+    return retired_ && !has_yielded_ && holds(config_.rank, config_.replicas[config_.rank]);
+  }
 
   /// Whether the log ends with a change that is not known to be committed.
   bool is_changing() const { return change_ && change_->roster().serial() > roster().serial(); }
@@ -118,7 +121,8 @@ class Membership {
   void learn(const wire::Roster& roster);
 
   /// Takes note of a roster that cannot be learnt. If it shows that this single replica has been
-  /// running on a copy from before its log grew, the replica stops for good.
+  /// running on a copy from before its log grew, the replica stops for good. It also stops if it
+  /// shows that this log was founded where the other had gateways before they were replaced.
   void yield_to(const wire::Roster& foreign);
 
   /// These follow the Store's log.
@@ -140,6 +144,7 @@ class Membership {
   /// The last change in the log, until it is committed.
   Entry change_;
   bool retired_ = false;
+  bool has_yielded_ = false;
   bool has_run_alone_ = false;
 };
 

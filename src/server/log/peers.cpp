@@ -16,6 +16,16 @@ constexpr Duration kWarningPeriod = 10s;
 /// Those in dispute redial each other several times in this long.
 constexpr Duration kDisputeLife = 1s;
 
+std::string founding_advice(const Membership& members) {
+  if (members.stage() == Membership::Stage::kProposed) {
+    return "start them all with the same cluster file";
+  }
+  std::string advice = "this one has stored its own, so start them all with a file that lists";
+  for (const wire::Seat& seat : members.roster().seats())
+    advice += " " + to_string(address_of(seat));
+  return advice + ", and then change them with `comove gateways`";
+}
+
 }  // namespace
 
 Peers::Peers(Env& env, const Config& config, const Membership& members, Handlers handlers)
@@ -114,7 +124,7 @@ void Peers::hear_out(std::unique_ptr<Link> link, const wire::Hello& hello) {
             if (const std::string why = members_.objection(held, name); !why.empty()) refuse(why);
             if (members_.agreed()) throw Error("{} is not known here as a replica", name);
             warn(fmt::format("{} has another list of gateways; {}", name,
-                             "start them all with the same cluster file"));
+                             founding_advice(members_)));
             throw Error("the gateways' cluster files list different gateways");
           },
       .on_close =

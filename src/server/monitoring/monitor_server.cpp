@@ -11,6 +11,7 @@
 #include <deque>
 #include <optional>
 
+#include "system/own_host.hpp"
 #include "system/tcp_listener.hpp"
 
 namespace comove {
@@ -79,7 +80,7 @@ class Server {
  public:
   Server(SystemEnv& env, const Cluster& cluster, const Address& address, PrometheusMetrics& metrics,
          std::function<wire::NodeStatus()> status)
-      : credentials_(cluster.credentials),
+      : cluster_(cluster),
         metrics_(metrics),
         status_(std::move(status)),
         listener_(listen_tcp(env.io(), address, [this, &env](tcp::socket socket) {
@@ -121,6 +122,11 @@ class Server {
     if (path != "/metrics") {
       return respond(http::status::not_found, "this port has /metrics, /healthz and /readyz\n");
     }
+    if (!is_own_host(cluster_, request[http::field::host]) ||
+        request.count(http::field::origin) > 0) {
+      return respond(http::status::forbidden,
+                     "no page may read this; use the address in the cluster file\n");
+    }
     if (may_view(request)) return respond(http::status::ok, metrics_.scrape(status_()));
     Response refusal = respond(http::status::unauthorized, "send the view token as a bearer\n");
     refusal.set(http::field::www_authenticate, "Bearer");
@@ -128,14 +134,14 @@ class Server {
   }
 
   bool may_view(const Request& request) const {
-    const std::string wanted = "Bearer " + credentials_.view_token;
+    const std::string wanted = "Bearer " + cluster_.credentials.view_token;
     const auto given = request[http::field::authorization];
-    return !credentials_.secured() ||
+    return !cluster_.credentials.secured() ||
            (given.size() == wanted.size() &&
             CRYPTO_memcmp(given.data(), wanted.data(), wanted.size()) == 0);
   }
 
-  const Credentials& credentials_;
+  const Cluster& cluster_;
   PrometheusMetrics& metrics_;
   std::function<wire::NodeStatus()> status_;
   std::deque<std::weak_ptr<Call>> calls_;

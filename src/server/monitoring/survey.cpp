@@ -30,6 +30,9 @@ void Survey::call_next() {
       .on_message =
           [this, node](wire::Message& message) {
             if (!message.has_status()) return;
+            if (message.status().name() != reports_[node].spec->name) {
+              return fail(node, "down", message.status().name() + " runs at its address");
+            }
             reports_[node].answered = true;
             reports_[node].status = std::move(*message.mutable_status());
             hang_up(node);

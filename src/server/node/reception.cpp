@@ -52,7 +52,7 @@ Reception::Reception(Env& env, const Cluster& cluster, const NodeSpec& spec, Rol
       cluster_(cluster),
       role_(role),
       identity_(std::move(identity)),
-      expiry_(find_expiry(cluster.credentials.certificate)) {
+      expiry_(find_expiry(cluster.credentials)) {
   identity_.set_name(spec.name);
   listener_ = env.listen(spec.address, [this](auto link) { greet(std::move(link)); });
   warn_of_expiry();
@@ -67,6 +67,7 @@ void Reception::warn_of_expiry() const {
 wire::NodeStatus Reception::status() const {
   wire::NodeStatus status = identity_;
   role_.describe(status);
+  if (const auto roster = role_.roster()) *status.mutable_roster() = *roster;
   if (expiry_) describe_expiry(*expiry_, env_.wall_clock(), status);
   return status;
 }

@@ -1,7 +1,9 @@
 #include "supervisor/host_share.hpp"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
@@ -9,6 +11,7 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "cluster/small_file.hpp"
 #include "system/system_env.hpp"
 
 namespace comove {
@@ -18,6 +21,14 @@ namespace fs = std::filesystem;
 
 /// The nodes of an `up` that has just been killed take a moment to let their ports go.
 constexpr Duration kPortPatience = 1s;
+
+fs::path lock_path(const fs::path& data, const std::string& host) {
+  return data / fmt::format("up-{}.lock", host);
+}
+
+fs::path note_path(const fs::path& cluster_file, const std::string& host, const std::string& site) {
+  return cluster_file.parent_path() / fmt::format("up-{}-{}.data", host, site);
+}
 
 }  // namespace
 
@@ -30,13 +41,36 @@ void lock_share(const fs::path& data, const std::string& host) {
   std::error_code failure;
   fs::create_directories(data, failure);
   if (failure) throw Error("cannot make the folder {}: {}", data.string(), failure.message());
-  const fs::path path = data / fmt::format("up-{}.lock", host);
+  const fs::path path = lock_path(data, host);
   const int file = ::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
   if (file < 0) throw Error("cannot write {}: {}", path.string(), std::strerror(errno));
   if (::flock(file, LOCK_EX | LOCK_NB) != 0) {
     throw Error("another `comove up` is using {}; stop it, or choose another --data",
                 data.string());
   }
+}
+
+bool is_share_locked(const fs::path& data, const std::string& host) {
+  const int file = ::open(lock_path(data, host).c_str(), O_RDONLY | O_CLOEXEC);
+  if (file < 0) return false;
+  const bool is_locked = ::flock(file, LOCK_SH | LOCK_NB) != 0;
+  ::close(file);
+  return is_locked;
+}
+
+void note_run_apart(const fs::path& cluster_file, const fs::path& data, const std::string& host,
+                    const std::string& site) try {
+  write_small_file(note_path(cluster_file, host, site), fs::canonical(data).string(),
+                   Readers::kEveryone);
+} catch (const std::runtime_error& error) {
+  spdlog::warn("{}; give this the same --data as any other `up` of {}", error.what(), host);
+}
+
+bool is_run_apart(const fs::path& cluster_file, const fs::path& data, const std::string& host,
+                  const std::string& site) {
+  const fs::path note = note_path(cluster_file, host, site);
+  return is_share_locked(data, host + "-" + site) ||
+         (fs::exists(note) && read_small_file(note) != fs::canonical(data).string());
 }
 
 std::vector<NodeSpec> nodes_on(const Cluster& cluster, const std::string& host) {

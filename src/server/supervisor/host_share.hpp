@@ -16,6 +16,18 @@ std::vector<std::string> own_command(std::vector<std::string> arguments);
 /// Throws Error if one is running.
 void lock_share(const std::filesystem::path& data, const std::string& host);
 
+/// Whether an `up` is running `host` in that folder.
+bool is_share_locked(const std::filesystem::path& data, const std::string& host);
+
+/// Records, beside the cluster file, where `up --only` keeps a site's gateways on `host`.
+void note_run_apart(const std::filesystem::path& cluster_file, const std::filesystem::path& data,
+                    const std::string& host, const std::string& site);
+
+/// Whether an `up` of the whole host, in `data`, must leave that site alone: it is running, or its
+/// gateways would start on other folders than their own.
+bool is_run_apart(const std::filesystem::path& cluster_file, const std::filesystem::path& data,
+                  const std::string& host, const std::string& site);
+
 /// The nodes on `host`. Throws Error if there are none.
 std::vector<NodeSpec> nodes_on(const Cluster& cluster, const std::string& host);
 

@@ -96,7 +96,9 @@ TEST_P(Changing, AReplacedProcessHasItsSeatAgainOnlyAfterARestart) {
   ASSERT_TRUE(await([&] { return !cluster.status(former).seated; }));
   cluster.scrap(successor);
   stand_in(former, leader);
-  EXPECT_FALSE(await([&] { return cluster.status(former).seated; }, 1s));
+  ASSERT_FALSE(cluster.status(former).gated);
+  ASSERT_TRUE(await([&] { return cluster.status(former).seated; }, 1s));
+  EXPECT_TRUE(cluster.status(former).gated) << "it starts again, and so goes through the gate";
   cluster.machine(former).kill();
 }
 

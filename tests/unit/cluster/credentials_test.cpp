@@ -41,11 +41,30 @@ TEST(Credentials, TheLongestLifeIs825DaysWithBothEndsCounted) {
   EXPECT_EQ(days * 24h + (seconds + 1) * 1s, 825 * 24h);
 }
 
+std::int64_t days_left(const Credentials& credentials) {
+  return (find_expiry(credentials).value_or(UnixNanos{}) - std::chrono::system_clock::now()) / 24h;
+}
+
 TEST(Credentials, AChainExpiresWithItsFirstCertificate) {
   const std::string chain = create_credentials({"a.example"}, 30).certificate +
                             create_credentials({"a.example"}, 10).authority;
-  EXPECT_EQ((find_expiry(chain).value_or(UnixNanos{}) - std::chrono::system_clock::now()) / 24h, 9);
-  EXPECT_EQ(find_expiry(""), std::nullopt);
+  EXPECT_EQ(days_left({.certificate = chain}), 9);
+  EXPECT_EQ(find_expiry({}), std::nullopt);
+}
+
+TEST(Credentials, ACertificateExpiresWithItsAuthorityAndNoOther) {
+  const Credentials ours = create_credentials({"a.example"}, 30);
+  const auto authority = parse(ours.authority);
+  X509_gmtime_adj(X509_getm_notAfter(authority.get()), 20 * 86'400L - 60);
+  i2d_re_X509_tbs(authority.get(), nullptr);
+  const std::shared_ptr<BIO> text(BIO_new(BIO_s_mem()), BIO_free);
+  PEM_write_bio_X509(text.get(), authority.get());
+  std::string shorter(BIO_pending(text.get()), ' ');
+  BIO_read(text.get(), shorter.data(), static_cast<int>(shorter.size()));
+
+  const std::string other = create_credentials({"a.example"}, 10).authority;
+  EXPECT_EQ(days_left({.authority = other + ours.authority, .certificate = ours.certificate}), 29);
+  EXPECT_EQ(days_left({.authority = other + shorter, .certificate = ours.certificate}), 19);
 }
 
 }  // namespace

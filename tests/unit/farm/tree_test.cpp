@@ -5,6 +5,8 @@
 #include <map>
 #include <set>
 
+#include "farm/callers.hpp"
+
 namespace comove {
 namespace {
 
@@ -27,6 +29,16 @@ TEST(Tree, KeepsSearchersOnTheirOwnHost) {
   const Tree tree(cluster);
   for (const NodeSpec* searcher : cluster.with_role(RoleKind::kSearcher)) {
     EXPECT_EQ(tree.parents(*searcher).front().host, searcher->address.host);
+  }
+}
+
+TEST(Tree, GivesNoRelayMoreChildrenThanItTakes) {
+  Cluster cluster = farm(2, 600, 64);
+  cluster.tuning.fan_out = 300;
+  const Tree tree(cluster);
+  std::map<Address, std::size_t> children;
+  for (const NodeSpec* searcher : cluster.with_role(RoleKind::kSearcher)) {
+    ASSERT_LE(++children[tree.parents(*searcher).front()], Callers::kMaxCallers);
   }
 }
 

@@ -15,7 +15,7 @@ struct ReadyRole : Role {
 /// What a node says when its certificate has `left` to live.
 wire::NodeStatus status_with(Duration left) {
   const Cluster cluster{.credentials = create_credentials({"judge"}, 100)};
-  const UnixNanos expiry = find_expiry(cluster.credentials.certificate).value_or(UnixNanos{});
+  const UnixNanos expiry = find_expiry(cluster.credentials).value_or(UnixNanos{});
   ReadyRole role;
   sim::World world(1);
   wire::NodeStatus status;

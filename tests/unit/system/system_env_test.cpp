@@ -218,14 +218,23 @@ TEST_F(SystemEnvTest, AClientsFrameIsCheckedBeforeItIsParsed) {
 TEST_F(SystemEnvTest, TheNamesOfAbandonedLinksAreNotLookedUp) {
   std::unique_lock name_server_is_down{lookup_mutex};
   lookups = 0;
-  for (int i = 0; i < 20; ++i) dial();
+  const Address named{"localhost", address.port};
+  for (int i = 0; i < 20; ++i) client = env.connect(named);
   client.reset();
   const Instant past_linger = env.now() + 1500ms;
   run_until([&] { return env.now() > past_linger; });
-  dial();
+  client = env.connect(named);
   name_server_is_down.unlock();
   run_until([&] { return server != nullptr; });
   EXPECT_LE(lookups, 2);
+}
+
+TEST_F(SystemEnvTest, ANumberIsDialledWhileTheNameServerIsSilent) {
+  const std::unique_lock name_server_is_down{lookup_mutex};
+  const auto waiting = env.connect({"localhost", 1});
+  dial();
+  run_until([&] { return server != nullptr; });
+  EXPECT_NE(server, nullptr);
 }
 
 TEST_F(SystemEnvTest, EntropyNeedsNoFile) {

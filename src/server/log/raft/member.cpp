@@ -86,6 +86,7 @@ void Member::flushed() {
 }
 
 void Member::tick(bool can_apply) {
+  if (members_.is_seated_again()) throw StartAgain("log: this gateway has its seat again");
   can_apply_ = can_apply;
   const Duration gap = env_.now() - std::exchange(last_tick_, env_.now());
   const bool was_paused = gap > config_.election_timeout / 2;
@@ -114,12 +115,14 @@ void Member::tick(bool can_apply) {
 }
 
 void Member::learn(const wire::Roster& roster) {
+  if (!members_.objection(roster, {}).empty()) yield_to(roster);
   members_.learn(roster);
   settle();
 }
 
 void Member::yield_to(const wire::Roster& foreign) {
   members_.yield_to(foreign);
+  peers_.follow_roster();
   settle();
 }
 

@@ -92,6 +92,11 @@ void FeedService::receive(Producer& producer, const wire::Message& outer) {
     if (message.has_batch()) {
       if (producer.session && !producer.refusal) take(producer, message.batch());
     } else if (leader_ != nullptr && message.open().term() == term_) {
+      if (log_.fate_of(message.open().seen()) == log::ReplicatedLog::Fate::kLost) {
+        throw Error(
+            "the log has lost its end, as by a restore, and with it quotes that were acknowledged "
+            "to this twin");
+      }
       producer.session = leader_->open(message.open());
       producer.receipt.reset();
       producer.timed.reset();
@@ -216,6 +221,7 @@ void FeedService::send_receipt(Producer& producer, const wire::LineState& line,
     return;
   }
   receipt.set_term(term_);
+  if (producer.session->twin) *receipt.mutable_place() = log_.place();
   receipt.set_step_s(committed_.settings().step_s());
   if (!last) receipt.set_cursor(line.cursor());
   wire::Message message;

@@ -27,8 +27,9 @@ class FeedService {
   /// Dials the leader as a producer would. Returns null unless another gateway is known to lead.
   using DialLeader = std::function<std::unique_ptr<Dialer>(Dialer::Handlers)>;
 
-  FeedService(Env& env, const Ledger& committed, DialLeader dial_leader)
-      : env_(env), committed_(committed), dial_leader_(std::move(dial_leader)) {}
+  FeedService(Env& env, const log::ReplicatedLog& log, const Ledger& committed,
+              DialLeader dial_leader)
+      : env_(env), log_(log), committed_(committed), dial_leader_(std::move(dial_leader)) {}
 
   void accept(std::unique_ptr<Link>&& link);
 
@@ -85,6 +86,7 @@ class FeedService {
   void announce(Producer& producer) const;
 
   Env& env_;
+  const log::ReplicatedLog& log_;
   const Ledger& committed_;
   DialLeader dial_leader_;
   Leader* leader_ = nullptr;

@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "cluster/cluster_file.hpp"
+#include "wire/era.hpp"
 #include "wire/settings.hpp"
 #include "wire/versions.hpp"
 
@@ -92,7 +93,7 @@ Gateway::Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec)
       log_(log::ReplicatedLog::open(env, log_config(cluster, spec, clock_), *this)),
       unpacker_(env),
       checkpointer_(env, *log_),
-      feeds_(env, committed_,
+      feeds_(env, *log_, committed_,
              std::bind_front(&Gateway::dial_leader, this,
                              cluster.hello(spec.name, wire::Hello::FEED))),
       readers_(*log_, committed_, format_tuning(cluster.tuning),
@@ -100,7 +101,8 @@ Gateway::Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec)
       proposals_(env, committed_,
                  std::bind_front(&Gateway::dial_leader, this,
                                  cluster.hello(spec.name, wire::Hello::PROPOSE))),
-      seats_(*log_, *this),
+      seats_(*log_, *this, spec),
+      former_seats_(env, cluster, spec, *log_),
       sites_(env, committed_),
       uplink_(SiteUplink::of(env, cluster, spec, *log_, committed_)),
       ticker_(env.every(kTickPeriod, [this] { tick(); })),
@@ -179,7 +181,10 @@ std::optional<wire::LogTag> Gateway::log_tag() const {
   if (log_->identity() == 0) return std::nullopt;
   wire::LogTag tag;
   tag.set_identity(log_->identity());
-  tag.set_alone(log_->status().alone);
+  const log::Status log = log_->status();
+  tag.set_alone(log.alone);
+  tag.set_era(wire::era_of(log.term));
+  if (const log::SharedRoster changed = roster()) *tag.mutable_roster() = *changed;
   return tag;
 }
 
@@ -214,6 +219,8 @@ void Gateway::on_apply(log::Index index, std::string_view payload) {
   std::optional<std::vector<Quote>> quotes = unpacker_.take(index, payload);
   if (leader_) quotes = leader_->release_quotes(index);
   if (quotes) record.mutable_quotes()->clear_packed();
+  // A run that this replaces gets its last receipt.
+  if (leader_ && record.has_run()) feeds_.acknowledge();
   committed_.apply(record, std::move(quotes));
   applied_ = index;
   if (record.has_prices() && uplink_) uplink_->offer(std::move(*record.mutable_prices()));
@@ -270,6 +277,7 @@ void Gateway::propose(wire::ArchiveMessage& proposal) {
     if (!leader_) return;
     try {
       require_room(cluster_, committed_.book(), proposal.settings());
+      committed_.results().require_room(settings, proposal.settings());
     } catch (const Error& error) {
       return proposal.set_refusal(error.what());
     }
@@ -297,6 +305,7 @@ std::unique_ptr<Dialer> Gateway::dial_leader(const wire::Hello& hello, Dialer::H
 
 void Gateway::tick() {
   readers_.greet_followers();
+  former_seats_.poll();
   if (const log::Status log = log_->status(); log.leader && !leader_) feeds_.follow(log.term);
   feeds_.regulate();
   if (leader_) leader_->poll();

@@ -10,6 +10,7 @@
 #include "log/replicated_log.hpp"
 #include "roles/gateway/checkpointer.hpp"
 #include "roles/gateway/feed_service.hpp"
+#include "roles/gateway/former_seats.hpp"
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/ledger.hpp"
 #include "roles/gateway/proposal_box.hpp"
@@ -71,6 +72,7 @@ class Gateway : public Role, private log::Listener {
   std::optional<Leader> leader_;
   ProposalBox proposals_;
   SeatService seats_;
+  FormerSeats former_seats_;
   SiteService sites_;
   std::unique_ptr<SiteUplink> uplink_;  ///< Only at a site.
   Handle after_commits_;

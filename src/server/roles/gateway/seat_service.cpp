@@ -32,7 +32,11 @@ wire::SeatReport SeatService::serve(const wire::SeatRequest& request) {
   gateway_.describe(status);
   report.set_leads(status.leader());
   report.set_ready(status.ready());
-  report.set_durable(log_.status().roster_is_durable);
+  const log::Status log = log_.status();
+  report.set_durable(log.roster_is_durable);
+  report.set_has_rejoined(!log.gated);
+  report.set_is_blank(log.applied <= 1);
+  *report.mutable_self() = make_seat(spec_.name, spec_.address);
   *report.mutable_roster() = log_.roster();
   return report;
 }

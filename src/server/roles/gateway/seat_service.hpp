@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "cluster/cluster.hpp"
 #include "log/replicated_log.hpp"
 #include "runtime/role.hpp"
 
@@ -13,7 +14,8 @@ namespace comove {
 class SeatService {
  public:
   /// The references outlive this.
-  SeatService(log::ReplicatedLog& log, const Role& gateway) : log_(log), gateway_(gateway) {}
+  SeatService(log::ReplicatedLog& log, const Role& gateway, const NodeSpec& spec)
+      : log_(log), gateway_(gateway), spec_(spec) {}
 
   void accept(std::unique_ptr<Link>&& link);
 
@@ -22,6 +24,7 @@ class SeatService {
 
   log::ReplicatedLog& log_;
   const Role& gateway_;
+  const NodeSpec& spec_;
   std::map<const Link*, std::unique_ptr<Link>> callers_;
 };
 

@@ -74,9 +74,11 @@ std::optional<Outgoing> Publisher::Subscription::notice() {
   if (std::exchange(settings_told_, publisher_.settings_changes_) == publisher_.settings_changes_) {
     return {};
   }
-  return Outgoing{screen::compact(documents::with_settings(
-      {{"type", "settings"}, {"cluster", publisher_.cluster_id_}, {"view", view_}},
-      *publisher_.settings_))};
+  return Outgoing{screen::compact(documents::with_settings({{"type", "settings"},
+                                                            {"cluster", publisher_.cluster_id_},
+                                                            {"log", publisher_.follower_.history()},
+                                                            {"view", view_}},
+                                                           *publisher_.settings_))};
 }
 
 std::optional<Outgoing> Publisher::Subscription::news(const Moment& moment) {
