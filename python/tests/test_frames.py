@@ -124,6 +124,17 @@ def test_a_number_is_the_same_symbol_in_a_piece_that_holds_it_as_a_float(kind):
     assert replay(floats).members.tolist() == replay(long).members.tolist() != []
 
 
+def test_an_index_of_dates_outranks_the_time_at_which_a_row_was_loaded():
+    long = long_form(closes().set_axis(pd.date_range("2020-01-01", periods=400)))
+    daily = long.set_index("ts").rename_axis(index="date")
+    flags = SETTINGS | {"step": 86400, "binary": BINARY}
+    expected = comove.replay(daily, **flags).digest.tolist()
+    loaded = daily.index + pd.Timedelta(hours=50)
+    for times in (loaded, loaded.astype(str), loaded.asi8 // 10**6):
+        groups = comove.replay(daily.assign(timestamp=times), **flags)
+        assert groups.digest.tolist() == expected != []
+
+
 def test_tickers_may_be_spelled_like_fields():
     wide = closes().rename(columns={"V": "LOW", "W": "OPEN"})
     assert {"LOW", "OPEN"} <= set(replay(wide).members.iloc[0])

@@ -57,3 +57,8 @@ def test_a_narrow_float_stands_for_its_own_shortest_form(cluster):
         for column in columns:
             feed.send_many(["A"], column, column)
     assert bids(cluster.run("export", "quotes")) == ["412.1"] * len(columns)
+
+
+def test_a_masked_price_is_no_price(cluster):
+    with comove.Feed(cluster.file) as feed, pytest.raises(ValueError, match="not a price"):
+        feed.send_many(["A", "B"], np.ma.array([1, 999], "float32", mask=[False, True]))

@@ -56,16 +56,42 @@ def _index_has_days(frame: "DataFrame") -> bool:
     index = frame.index
     if index.dtype.kind != "M" or frame.columns.nlevels > 1:
         return False
-    return index.dropna().is_normalized and _has_clock(frame.iloc[:0].reset_index(drop=True))
+    if _is_time(index.name) or not index.dropna().is_normalized:
+        return False
+    return any(_may_be_clock(name, column.dtype) and _is_within(column, index)
+               for name, column in frame.items())
+
+
+def _is_within(column: Any, days: Any) -> bool:
+    """False if the column has whole times of other days, such as when its rows were loaded."""
+    import pandas
+
+    known = (column.notna().to_numpy() & days.notna()).nonzero()[0][:1000]
+    column, days = column.iloc[known], days[known].tz_localize(None)
+    if column.dtype.kind == "m" or column.empty:
+        return True
+    if column.dtype.kind in "iuf":
+        unit = next((unit for unit in (1, 10**3, 10**6, 10**9)
+                     if 10**9 <= column.min() / unit <= column.max() / unit < 4 * 10**9), None)
+        if unit is None:
+            return True
+        times = pandas.to_datetime(column.astype("float64") / unit, unit="s", utc=True)
+    elif column.dtype.kind == "M" or re.search(r"\d[-/]\d+[-/]\d", str(column.iloc[0])):
+        times = pandas.to_datetime(column, utc=True, errors="coerce")
+    else:
+        return True
+    hours = (pandas.DatetimeIndex(times).tz_convert(None) - days).total_seconds() / 3600
+    return bool(((-24 < hours) & (hours < 36)).all())  # The days may be those of any zone.
 
 
 def _has_clock(frame: "DataFrame") -> bool:
-    """Whether a column may hold times of day. Floats under a name in capitals are a ticker's."""
     levels = [(frame.index.names[i], frame.index.get_level_values(i).dtype) for i in _levels(frame)]
-    return any(
-        dtype.kind == "m" or (_is_time(name) and not (dtype.kind == "f" and str(name).isupper()))
-        for name, dtype in [*levels, *frame.dtypes.items()]
-    )
+    return any(_may_be_clock(name, dtype) for name, dtype in [*levels, *frame.dtypes.items()])
+
+
+def _may_be_clock(name: object, dtype: Any) -> bool:
+    """Whether a column may hold times of day. Floats under a name in capitals are a ticker's."""
+    return dtype.kind == "m" or (_is_time(name) and not (dtype.kind == "f" and str(name).isupper()))
 
 
 def _is_time(heading: object) -> bool:
