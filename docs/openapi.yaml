@@ -224,6 +224,10 @@ paths:
           in: query
           description: A symbol that must be among those shown, if it is a member.
           schema: { type: string }
+        - name: keep
+          in: query
+          description: Up to 200 places in `members`, from 0 and separated by commas, that are shown before any others.
+          schema: { type: string }
       responses:
         "200":
           description: The group at that version.

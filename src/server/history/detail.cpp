@@ -1,6 +1,8 @@
 #include "history/detail.hpp"
 
 #include <algorithm>
+#include <set>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -17,11 +19,12 @@ using screen::array_of;
 using screen::rounded;
 
 /// The members with the smallest keys, in order of name. That is a fair sample, and it changes only
-/// as far as the members do, so a chart of it holds still. `include` goes before them all.
+/// as far as the members do, so a chart of it holds still. `include` goes before them all, and then
+/// `kept`, which a newcomer with a smaller key would otherwise displace.
 std::vector<Vertex> sample(const Symbols& symbols, std::vector<Vertex> shown, std::size_t limit,
-                           std::string_view include) {
+                           std::string_view include, const std::set<std::string_view>& kept) {
   std::ranges::sort(shown, {}, [&](Vertex v) {
-    return std::pair{symbols.names[v] != include, symbols.keys[v]};
+    return std::tuple{symbols.names[v] != include, !kept.contains(symbols.names[v]), symbols.keys[v]};
   });
   shown.resize(std::min(limit, shown.size()));
   std::ranges::sort(shown, {}, [&](Vertex v) -> std::string_view { return symbols.names[v]; });
@@ -99,12 +102,16 @@ json::array group_path(const Window& window, std::span<const Vertex> members,
 }  // namespace
 
 std::string detail_json(const Scene& scene, std::uint64_t id, std::size_t limit,
-                        std::string_view include) {
+                        std::string_view include, std::span<const std::size_t> keep) {
   const Window& window = scene.window();
   const std::size_t rank = rank_of(scene.result(), id);
   const wire::Group& group = scene.result().groups(static_cast<int>(rank));
   const std::vector<Vertex>& members = scene.members(rank);
-  const std::vector<Vertex> shown = sample(window.symbols(), members, limit, include);
+  std::set<std::string_view> kept;
+  for (const std::size_t place : keep) {
+    if (place < members.size()) kept.insert(group.members(static_cast<int>(place)));
+  }
+  const std::vector<Vertex> shown = sample(window.symbols(), members, limit, include, kept);
   const std::vector<std::size_t> points = path_points(window);
   const auto name = [&](Vertex member) { return window.symbols().names[member]; };
   const std::vector<Version> times = point_times(window);

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -15,9 +16,9 @@ inline constexpr std::size_t kMaxShownMembers = 200;
 inline constexpr std::size_t kMaxPathSteps = 300;
 
 /// A group's members and their mean path, and for a steady sample of up to `limit` of them, the
-/// price paths and the correlation matrix. The sample has `include`, if that is a member. Throws
-/// Error if the result has no such group.
+/// price paths and the correlation matrix. The sample has `include`, if that is a member, and then
+/// those at the places `keep` among the members. Throws Error if the result has no such group.
 std::string detail_json(const Scene& scene, std::uint64_t id, std::size_t limit,
-                        std::string_view include = {});
+                        std::string_view include = {}, std::span<const std::size_t> keep = {});
 
 }  // namespace comove::history

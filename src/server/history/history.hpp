@@ -67,7 +67,7 @@ class History {
   void sizes(const Range& range, Reply reply);
   void events(const Range& range, Reply reply);
   void group(const Subject& subject, Version version, std::uint64_t id, std::size_t limit,
-             const std::string& include, Reply reply);
+             const std::string& include, const std::vector<std::size_t>& keep, Reply reply);
   void related(const Subject& subject, Version version, const std::string& symbol,
                std::size_t limit, Reply reply);
   void related(const Subject& subject, Version version, std::uint64_t id, std::size_t limit,

@@ -1,5 +1,7 @@
 // The part of History that answers from a version's window. All who ask about one view at one
 // version wait for the same scene.
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -10,10 +12,10 @@
 namespace comove::history {
 
 void History::group(const Subject& subject, Version version, std::uint64_t id, std::size_t limit,
-                    const std::string& include, Reply reply) {
+                    const std::string& include, const std::vector<std::size_t>& keep, Reply reply) {
   ask(subject, version,
-      {fmt::format("detail {} {} {}", id, limit, include),
-       [=](const Scene& scene) { return Answer{.text = detail_json(scene, id, limit, include)}; },
+      {fmt::format("detail {} {} [{}] {}", id, limit, fmt::join(keep, ","), include),
+       [=](const Scene& scene) { return Answer{.text = detail_json(scene, id, limit, include, keep)}; },
        std::move(reply), id});
 }
 

@@ -1,6 +1,7 @@
 #include "http/api.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <boost/beast/websocket/rfc6455.hpp>
 #include <limits>
 
@@ -140,6 +141,18 @@ history::Range range_of(const Target& target, const Subject& subject, int usual_
                 count(from), count(to));
   }
   return {subject, from, to};
+}
+
+std::vector<std::size_t> places_to_keep(const Target& target) {
+  std::vector<std::size_t> places;
+  for (const auto part : std::views::split(target.text("keep"), ',')) {
+    if (places.size() == history::kMaxShownMembers) {
+      throw Error("keep lists more than {} members", history::kMaxShownMembers);
+    }
+    const std::string_view text(part.begin(), part.end());
+    places.push_back(static_cast<std::size_t>(parse_number("keep", text, 0, std::numeric_limits<int>::max())));
+  }
+  return places;
 }
 
 }  // namespace
@@ -329,7 +342,7 @@ void Api::route_history(const Target& target, const Subject& subject, const Call
   const auto id = parse_number("the group", parts[4], 0, kMaxGroupId);
   const auto limit = target.number("limit", 1, history::kMaxShownMembers);
   history_.group(subject, version, id, limit.value_or(history::kDefaultShownMembers),
-                 std::string{target.text("include")}, reply_to(caller));
+                 std::string{target.text("include")}, places_to_keep(target), reply_to(caller));
 }
 
 void Api::route_related(const Target& target, const Subject& subject, const Caller& caller) {
