@@ -75,8 +75,8 @@ SeatSurvey GatewayChange::survey(const wire::SeatRequest& request) {
   }
   for (const auto& [address, name] : meant) {
     const auto answer = found.reports.find(address);
-    if (answer == found.reports.end() || !answer->second.has_self()) continue;
-    const wire::Seat& self = answer->second.self();
+    if (answer == found.reports.end() || !answer->second.has_sender()) continue;
+    const wire::Seat& self = answer->second.sender();
     if (address_of(self) == address && (name.empty() || self.name() == name)) continue;
     found.failures[address] =
         fmt::format("{} runs there, as {}", self.name(), to_string(address_of(self)));
@@ -96,7 +96,7 @@ void GatewayChange::expect(const NodeSpec& newcomer) {
     for (const wire::Seat& seat : roster.seats()) {
       // The cluster file refuses one address that is written twice.
       if (seat.name() == newcomer.name || address_of(seat) == newcomer.address ||
-          !wire::is_same_holder(seat, answer->second.self()))
+          !wire::is_same_holder(seat, answer->second.sender()))
         continue;
       throw Error("{} is already at {}", seat.name(), to_string(newcomer.address));
     }

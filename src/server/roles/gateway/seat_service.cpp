@@ -36,7 +36,7 @@ wire::SeatReport SeatService::serve(const wire::SeatRequest& request) {
   report.set_durable(log.roster_is_durable);
   report.set_has_rejoined(!log.gated);
   report.set_is_blank(log.applied <= 1);
-  *report.mutable_self() = make_seat(spec_.name, spec_.address);
+  *report.mutable_sender() = make_seat(spec_.name, spec_.address);
   *report.mutable_roster() = log_.roster();
   return report;
 }
