@@ -6,8 +6,10 @@
 
 **Cause.** Events looked back 120 steps of the calendar, and so did the ages of watched groups.
 
-**Fix.** A result says whether it is in trading time. Then its events look back 120 results, and results with no quotes do not end the memory. History reads back as far as that takes. Stored results lack the mark, and keep their events.
+**Fix.** A result says whether it is in trading time. Then its events look back 120 results, and those of a closed market neither end the memory nor count in a spell. History reads back as far as that takes. Stored results lack the mark, and keep their events.
 
 **Test.** `test_in_trading_time_nights_do_not_use_up_the_memory_of_events`, on a replay and on a restarted cluster's history.
+
+The first fix passed over only results with no quotes. A model tester of the fix then showed that 15 copies of a closing bar made a spell, which raised events at night, some of them false. `test_a_closed_market_completes_no_spell` has that.
 
 **Left.** A producer that stays connected makes a result of every closed version, and those count among the 120. Leaving them out would have a publisher read back through 60,000 results for one night.

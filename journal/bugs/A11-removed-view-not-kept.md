@@ -9,3 +9,5 @@
 **Fix.** It first skips the rest of the channel, each run for its own reason.
 
 **Test.** `GroupsFirstTest.ARemovedViewsVersionsThatLackedTheirGraphsAreSkippedForThatReason`.
+
+A model tester of the fix found the same for a view that is removed while the feed is quiet. `AViewThatIsRemovedInASilenceSkipsThatForItsReason` has that.

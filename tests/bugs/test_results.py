@@ -13,6 +13,22 @@ from support.nodes import NodeCluster
 from support.planned import PlannedCluster
 
 
+@known_bug(67)
+def test_a_closed_market_that_is_still_quoted_does_not_use_up_the_memory_of_events(tmp_path):
+    returns = noise(330, 60)
+    link(returns, slice(0, 20), 0.95, since=200)
+    prices = prices_of(returns)
+    # Each day has ten steps, and the source repeats its closing prices for forty more.
+    days = [[*range(day, day + 10), *[day + 9] * 40] for day in range(0, len(prices), 10)]
+    repeated = prices.iloc[sum(days, [])]
+    repeated.index = range(START, START + len(repeated))
+    path = write_quotes(tmp_path / "q.csv", repeated)
+    flags = "--json --events --trading-time --window 60 --min-moves 10".split()
+    kinds = [event["kind"] for event in json_lines(comove("replay", path, *flags).stdout)]
+    with promised():
+        assert "formed" in kinds
+
+
 @known_bug(68)
 def test_a_group_that_dissolves_long_after_it_was_pushed_off_the_list_breaks_up(tmp_path):
     returns = noise(700, 120)
@@ -27,7 +43,7 @@ def test_a_group_that_dissolves_long_after_it_was_pushed_off_the_list_breaks_up(
         assert "broke_up" in kinds
 
 
-@known_bug(70)
+@known_bug(70, always=False)
 def test_the_oldest_of_very_many_silences_is_not_said_to_have_had_quotes(tmp_path):
     with NodeCluster(tmp_path) as cluster:
         cluster.stop_nodes("judge-1")

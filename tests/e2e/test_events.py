@@ -91,6 +91,25 @@ def test_in_trading_time_nights_do_not_use_up_the_memory_of_events(tmp_path):
             assert [other["kind"] for other in found] == [event["kind"]]
 
 
+def test_a_closed_market_completes_no_spell(tmp_path):
+    returns = noise(330, 60)
+    link(returns, slice(0, 20), 0.95, since=200)
+    flags = "--json --events --trading-time --window 60 --min-moves 10".split()
+
+    def formed_at(prices):
+        path = write_quotes(tmp_path / "q.csv", prices)
+        [event, *_] = json_lines(comove("replay", path, *flags).stdout)
+        assert event["kind"] == "formed"
+        return event["version"] - START
+
+    prices = prices_of(returns)
+    due = formed_at(prices)
+    # The source repeats its closing prices for 30 steps, from 5 before the event is due.
+    repeated = prices.iloc[np.r_[:due - 5, [due - 6] * 30, due - 5:len(prices)]]
+    repeated.index = START + np.arange(len(repeated))
+    assert formed_at(repeated) == due + 30
+
+
 def test_a_shared_jump_neither_forms_a_group_nor_breaks_it_up_when_it_leaves(tmp_path):
     returns = noise(760, 60)
     returns[400, :15] += 300

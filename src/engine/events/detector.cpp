@@ -250,10 +250,8 @@ void add_crowd_events(std::span<const OutlinePtr> past, std::vector<Event>& even
   }
 }
 
-/// In trading time the window stands still while there are no quotes, and nothing is forgotten.
-bool is_night(const Outline& outline) {
-  return outline.trading_time && outline.no_quotes && !outline.warming_up;
-}
+/// A closed market's results only repeat the last, so they neither make a spell nor end one.
+bool is_night(const Outline& outline) { return outline.closed && !outline.warming_up; }
 
 /// Appends the events of the last result in `past`.
 void add_events(std::span<const OutlinePtr> past, std::vector<Event>& events) {

@@ -59,6 +59,7 @@ OutlinePtr outline_of(const wire::Result& result, const wire::Settings& settings
     if (has_fallen(group, result.window())) outline.fallen.push_back(group);
   }
   outline.emerging = result.emerging();
+  outline.closed = result.closed();
   outline.trading_time = result.trading_time();
   std::ranges::transform(result.groups(), std::back_inserter(outline.groups), group_outline);
   if (!result.states_trends()) mark_firm_by_size(result, settings, outline.groups);

@@ -63,6 +63,7 @@ struct Outline : Lineage {
   bool has_members = true;
   bool emerging = false;
   bool trading_time = false;
+  bool closed = false;
   /// The view's window, if the result states trends.
   std::optional<std::uint32_t> trend_window;
   std::vector<GroupOutline> groups;

@@ -167,7 +167,7 @@ bool is_outdated(const wire::WatchedGroup& kept, std::uint32_t size) {
 Watched still_watched(const wire::Result& previous) {
   Watched watched(previous.watched().begin(), previous.watched().end());
   for (const wire::Group& group : previous.groups()) {
-    if (!group.has_trend()) continue;
+    if (!group.has_trend() || previous.closed()) continue;
     auto kept = std::ranges::find_if(watched, [&](const wire::WatchedGroup& other) {
       return is_same_sample(other.trend(), group.trend());
     });
@@ -190,7 +190,7 @@ Watched still_watched(const wire::Result& previous) {
   });
   for (wire::WatchedGroup& group : watched) {
     group.set_listed_age(group.listed_age() + 1);
-    group.set_firm_age(group.firm_age() + 1);
+    group.set_firm_age(group.firm_age() + (previous.closed() ? 0 : 1));
   }
   // Where groups come and go quickly, those that have been gone longest make room.
   std::ranges::stable_sort(watched, {}, &wire::WatchedGroup::firm_age);

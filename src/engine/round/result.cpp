@@ -69,6 +69,7 @@ wire::Result draft_result(GroupStatistics& statistics, const Groups& groups, boo
   result.set_min_size(window.settings().min_size());
   result.set_emerging(window.view().emerging());
   result.set_window(window.length());
+  result.set_closed(window.is_closed());
   result.set_trading_time(window.settings().trading_time());
   result.set_instruments(step.instruments());
   result.set_too_few_moves(count_too_few_moves(window));

@@ -66,8 +66,7 @@ std::string Window::standstill_notice() const {
            "stands still";
   }
   if (std::string advice = spacing_advice(); !advice.empty()) return advice;
-  const Version newest = places_.back().version;
-  if (newest == version() || newest == Version{}) return {};
+  if (!is_closed() || places_.back().version == Version{}) return {};
   return "no price is moving, so the market counts as closed and the window stands still";
 }
 

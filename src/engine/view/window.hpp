@@ -136,6 +136,9 @@ class Window {
   /// others did. They trade in a stretch of some ten places if over a third of them move in it.
   bool warming_up(std::span<const Vertex> members) const;
 
+  /// In trading time: whether its version took no place, so that it stands still.
+  bool is_closed() const { return places_.back().version != version(); }
+
   /// How many of the newest places hold no price move.
   std::uint32_t unmoved_places() const;
 

@@ -173,6 +173,20 @@ TEST_F(GroupsFirstTest, ARemovedViewsVersionsThatLackedTheirGraphsAreSkippedForT
   EXPECT_EQ(screen.take(), "no graph; view not in force; ");
 }
 
+TEST_F(GroupsFirstTest, AViewThatIsRemovedInASilenceSkipsThatForItsReason) {
+  wire::Result silent;
+  silent.set_no_quotes(true);
+  for (int at = 2; at <= 9; ++at) {
+    run_to(at * 1s + 40ms);
+    log->decide(second(at), "default", 0, silent);
+  }
+  world.run_for(20ms);
+  screen.take();
+  remove_view(9, 9);
+  EXPECT_EQ(screen.messages.rbegin()[1].to, second(9));
+  EXPECT_THAT(screen.take(), testing::MatchesRegex("(no quotes; )+view not in force; "));
+}
+
 TEST_F(GroupsFirstTest, ACrowdsGraphsWaitUntilTheNetworkHasCarriedItsGroups) {
   std::deque<Screen> crowd(2000);
   for (Screen& one : crowd) {

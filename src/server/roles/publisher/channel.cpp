@@ -137,7 +137,13 @@ std::optional<Outgoing> Channel::next(Cursor& cursor, UnixNanos latest, bool lea
 }
 
 std::optional<Outgoing> Channel::skip_rest(Cursor& cursor) const {
-  if (!cursor.covered || *cursor.covered >= early_.shown) return {};
+  if (!cursor.covered || *cursor.covered >= newest_) return {};
+  if (*cursor.covered >= early_.shown) {
+    const Version from = *cursor.covered + step_;
+    const events::Gap gap = from < newest_ ? silent_->gap_from(from, step_)
+                                           : events::Gap{from, from, events::Gap::Cause::kNoQuotes};
+    return skip(cursor, gap.to, documents::skip_reason(gap.cause));
+  }
   const auto entry = std::ranges::upper_bound(entries_, *cursor.covered, {}, &Entry::version);
   if (auto skipped = approach(cursor, entry)) return skipped;
   const auto last = std::adjacent_find(entry, entries_.end(), [&](const Entry& a, const Entry& b) {
