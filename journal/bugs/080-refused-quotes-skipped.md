@@ -7,8 +7,8 @@
 **Cause.** The bookmark counted what was sent.
 
 **Fix.** The bookmark lists the places of refused quotes, and the next run sends those first. A run may be killed before
-it hears of a refusal, so quotes that are ahead of its own clock are listed in their own cursor, and the list is put
-right after their receipt. Refusals that cannot be placed (a twin's, merged ranges, over 100 stretches) are counted, and
+it hears of a refusal, so quotes that are ahead of its own clock are counted as in doubt until
+their receipt. Refusals that cannot be placed (a twin's, merged ranges, over 100 stretches) are counted, and
 fail later runs. Keeping the refusals in the gateway was rejected: it needs more stored state for each line.
 
 **Test.** `tests/e2e/test_feeding_whole.py`, `test_a_refused_quote_is_sent_again_by_the_next_run`;

@@ -1,5 +1,6 @@
 """`feed` stores whole rows and whole windows, or fails and says so."""
 
+import os
 import signal
 import subprocess
 import time
@@ -58,7 +59,7 @@ def test_a_pipe_is_stored_up_to_a_row_that_is_torn_or_bad(cluster, ending, is_nu
 @pytest.mark.parametrize("headings, cells, flag", [
     ("ts;symbol;price", ["A;1", "A;1,001"], "--decimal"),
     ("ts,symbol,price,adj close", ["A,1,", "A,1,2"], "--price-column"),
-    ("ts,symbol,bid,ask", ["A,1,1", "A,1,", "A,,1"], "--missing-side"),
+    ("ts,symbol,bid,ask", ["A,1,1", *["A,1,", "A,,1"] * 4, "A,1,"], "--missing-side"),
     ("ts,symbol,close", ["A,1"] * 3, "--bar-seconds 300"),
 ])
 def test_a_follower_fails_at_a_row_that_shows_another_reading(cluster, headings, cells, flag):
@@ -66,6 +67,41 @@ def test_a_follower_fails_at_a_row_that_shows_another_reading(cluster, headings,
     done = pipe(cluster, f"{headings}\n{text}")
     assert done.returncode == 1 and flag in done.stderr
     assert f"standard input:{len(cells) + 1}:" in done.stderr
+
+
+def test_books_with_one_side_before_the_open_stop_no_follower(cluster):
+    early = "".join(f"{START},S{n},{'1,' if n % 2 else ',1'}\n" for n in range(30))
+    assert pipe(cluster, f"ts,symbol,bid,ask\n{early}{START},A,2,2\n").returncode == 0
+    assert stored(cluster) == [2]
+
+
+SLOW_CLOCK = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  const int result = syscall(SYS_clock_gettime, clock, time);
+  if (clock == CLOCK_REALTIME) time->tv_sec -= 600;
+  return result;
+}
+"""
+
+
+def test_a_follower_with_a_slow_clock_that_is_killed_stores_no_quote_twice(cluster, tmp_path):
+    shim, file = tmp_path / "slow.so", tmp_path / "live.csv"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=SLOW_CLOCK.encode(),
+                   check=True)
+    command = [BINARY, "feed", file, "--follow", "--cluster", cluster.file]
+    with file.open("w", buffering=1) as text:
+        text.write(HEADER)
+        for run in range(20):
+            with subprocess.Popen(command, env=os.environ | {"LD_PRELOAD": str(shim)}) as feed:
+                for price in range(200 * run + 1, 200 * run + 201):
+                    text.write(f"{time.time_ns()},A,{price}\n")
+                    time.sleep(0.001)
+                feed.kill()
+    cluster.spawn("feed", file, "--follow")
+    await_stored(cluster, list(range(1, 4001)))
 
 
 def test_a_twin_that_lacks_the_venues_earlier_quotes_stores_nothing(cluster):
@@ -148,6 +184,28 @@ def test_a_last_row_that_seemed_whole_is_put_right_when_the_file_grows(cluster, 
     for _ in range(2):
         cluster.run("feed", file)
     assert stored(cluster) == [*prices(0, 5), 104.5, *prices(5, 8)]
+
+
+def test_a_whole_last_row_is_not_sent_again_for_an_earlier_one_after_it(cluster, tmp_path):
+    text = HEADER + rows(0, 5) + rows(6, 7)
+    (file := tmp_path / "quotes.csv").write_text(text.rstrip())
+    cluster.run("feed", file)
+    file.write_text(text + rows(5, 6))
+    assert cluster.run("feed", file, check=False).returncode == 1
+    assert stored(cluster) == [*prices(0, 5), 106]
+
+
+def test_a_follower_of_a_delayed_source_that_is_stopped_leaves_its_line_open(tmp_path):
+    (file := tmp_path / "live.csv").write_text(HEADER + rows(0, 3))
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1, "--step", 3600) as cluster:
+        command = [BINARY, "feed", file, "--follow", "--cluster", cluster.file]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as feed:
+            try:
+                await_stored(cluster, prices(0, 3))
+                time.sleep(1.5)
+            finally:
+                feed.terminate()
+            assert "left open" in feed.stderr.read()
 
 
 def test_a_refused_quote_is_sent_again_by_the_next_run(cluster, tmp_path):

@@ -43,7 +43,7 @@ def narrow_floats_as_text(column: Any) -> Any:
         import numpy
     except ImportError:
         return None
-    if numpy.ma.isMaskedArray(column) and numpy.ma.is_masked(column):
+    if isinstance(column, numpy.ma.MaskedArray) and numpy.any(column.mask):
         return None  # asarray() would give what is under the mask.
     # To NumPy, an array of pandas' Float32 is one of objects.
     values = numpy.asarray(column, getattr(getattr(column, "dtype", None), "numpy_dtype", None))

@@ -35,8 +35,8 @@ std::string to_text(const Bookmark& bookmark) {
   }
   return fmt::format("{} {} {:x} {:x} {:x} {:x} {:x} {:x}{}", bookmark.quotes,
                      bookmark.shift.count(), bookmark.opening, bookmark.digest,
-                     bookmark.loose_opening, bookmark.loose_digest, bookmark.digest_before_last,
-                     untraced, stretches);
+                     bookmark.loose_opening, bookmark.loose_digest, bookmark.open_digest, untraced,
+                     stretches);
 }
 
 std::optional<Bookmark> parse_bookmark(const std::string& text) {
@@ -47,7 +47,7 @@ std::optional<Bookmark> parse_bookmark(const std::string& text) {
   if (!words) return std::nullopt;
   bookmark.shift = std::chrono::seconds{shift_s};
   // Releases before 0.5 wrote no more.
-  words >> bookmark.loose_opening >> bookmark.loose_digest >> bookmark.digest_before_last >>
+  words >> bookmark.loose_opening >> bookmark.loose_digest >> bookmark.open_digest >>
       bookmark.unstored.untraced;
   for (std::uint64_t first = 0, size = 0; words >> first >> size;) {
     bookmark.unstored.add(first, first + size);
@@ -137,7 +137,11 @@ std::optional<Bookmark> BookmarkKeeper::pick_from(std::vector<Bookmark>& bookmar
 void BookmarkKeeper::advance(std::span<const Quote> quotes, std::span<const std::string> symbols) {
   for (const Quote& quote : quotes) {
     const std::uint64_t own = hash(quote, symbols);
-    bookmark_.digest_before_last = std::exchange(bookmark_.digest, fold(bookmark_.digest, own));
+    if (&quote == &quotes.back()) {
+      const Quote unpriced{.time = quote.time, .symbol = quote.symbol};
+      bookmark_.open_digest = fold(bookmark_.digest, hash(unpriced, symbols));
+    }
+    bookmark_.digest = fold(bookmark_.digest, own);
     bookmark_.loose_digest += static_cast<std::uint32_t>(own);
   }
   bookmark_.quotes += quotes.size();

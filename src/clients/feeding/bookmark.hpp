@@ -40,8 +40,8 @@ struct Bookmark {
   std::uint32_t loose_opening = 0;
   std::uint32_t loose_digest = 0;
   /// If not 0, the last quote may be from a row that was not whole, and this is `digest` without
-  /// it.
-  std::uint64_t digest_before_last = 0;
+  /// its prices.
+  std::uint64_t open_digest = 0;
   Unstored unstored;
 
   bool covers_the_same(const Bookmark& other) const;

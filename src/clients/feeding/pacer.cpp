@@ -18,8 +18,8 @@ constexpr std::size_t kSendQuotes = 8192;
 constexpr std::size_t kEarlierWhileLive = 3;
 /// The gateways refuse a quote that is further ahead of their clock.
 constexpr Duration kMostAhead = 1s;
-/// A followed source that has been quiet for this long has no more for a window that has closed.
-constexpr Duration kAtRest = 1s;
+/// A followed source that has been quiet for a step and this long is not in the middle of a window.
+constexpr Duration kAtRest = 5s;
 
 UnixNanos now() { return std::chrono::system_clock::now(); }
 
@@ -96,7 +96,8 @@ void Pacer::run(const std::stop_token& stop) {
   feed_.end();
   if (lost != 0) {
     throw Error(
-        "{} quotes that an earlier run sent were refused, and cannot be sent again by themselves",
+        "{} quotes that an earlier run sent may not be stored, and cannot be sent again by "
+        "themselves",
         fmt::group_digits(lost));
   }
 }
@@ -107,7 +108,7 @@ bool Pacer::is_cut_off() const {
   if (!stop_.stop_requested()) return false;
   if (schedule_.pace != Pace::kArrival) return has_bookmarks && !has_source_ended_;
   const bool is_at_rest =
-      is_source_dry_ && std::max(read_at_, newest_ + schedule_.step) + kAtRest < now();
+      is_source_dry_ && std::max(read_at_, newest_) + schedule_.step + kAtRest < now();
   return (has_bookmarks || !schedule_.twin.empty()) && !is_at_rest;
 }
 
@@ -227,11 +228,11 @@ std::vector<Quote> Pacer::skip_to(const Bookmark& stored) {
   is_skipping_ = true;
   pass(stored.quotes - 1);
   bool was_torn = false;
-  if (keeper_.bookmark().digest == stored.digest_before_last && stored.digest_before_last != 0 &&
-      !peek().empty()) {
+  if (stored.open_digest != 0 && !peek().empty()) {
     BookmarkKeeper ahead = keeper_;
     ahead.advance(peek().first(1), source_.symbols());
-    was_torn = ahead.bookmark().digest != stored.digest;
+    was_torn = ahead.bookmark().open_digest == stored.open_digest &&
+               ahead.bookmark().digest != stored.digest;
   }
   if (!was_torn) pass(stored.quotes);
   is_skipping_ = false;
@@ -265,7 +266,7 @@ std::string Pacer::cursor(Unstored unstored) const {
   if (schedule_.bookmarks == Bookmarks::kNone) return "";
   Bookmark bookmark = keeper_.bookmark();
   bookmark.unstored = std::move(unstored);
-  if (!schedule_.has_open_row || !schedule_.has_open_row()) bookmark.digest_before_last = 0;
+  if (!schedule_.has_open_row || !schedule_.has_open_row()) bookmark.open_digest = 0;
   return to_cursor(bookmark, earlier_);
 }
 
@@ -297,22 +298,24 @@ void Pacer::hand_over(std::span<const Quote> quotes, std::span<const std::uint64
   ledger_.add_sent(quotes.size(), due);
   if (schedule_.bookmarks == Bookmarks::kNone) return feed_.send_numbered(shifted_, numbers);
 
-  UnixNanos limit = now() + kMostAhead;
-  const auto is_ahead = [&](const Quote& quote) { return quote.time > limit; };
-  const bool expects_refusals = schedule_.twin.empty() && std::ranges::any_of(shifted_, is_ahead);
-  if (expects_refusals) feed_.flush();
+  const UnixNanos clock = now();
+  const auto is_ahead = [&](const Quote& quote) { return quote.time > clock + lead_ + kMostAhead; };
+  const auto doubtful = schedule_.twin.empty() ? std::ranges::count_if(shifted_, is_ahead) : 0;
+  if (doubtful != 0) feed_.flush();
+  const std::uint64_t refused = ledger_.refused();
   refusals_.note_sent(place, quotes.size());
   Unstored unstored = refusals_.unstored();
-  if (!expects_refusals) return feed_.send_numbered(shifted_, numbers, cursor(unstored));
+  // A run may be killed before it hears whether these are refused or its own clock is slow. The
+  // next must then neither call them stored nor send them again.
+  unstored.untraced += doubtful;
+  feed_.send_numbered(shifted_, numbers, cursor(unstored));
+  if (doubtful == 0) return;
 
-  // A run may be killed before it hears of them, so their own cursor foretells the refusals.
-  limit = now() + kMostAhead;
-  for (std::size_t i = 0; i < shifted_.size(); ++i) {
-    if (is_ahead(shifted_[i])) unstored.add(place + i, place + i + 1);
-  }
-  feed_.send(shifted_, cursor(unstored));
   feed_.flush();
   feed_.send(std::span<const Quote>{}, cursor(refusals_.unstored()));
+  if (ledger_.refused() == refused) {
+    lead_ = std::max(lead_, std::ranges::max(shifted_, {}, &Quote::time).time - now());
+  }
 }
 
 void Pacer::send_before(UnixNanos limit, std::optional<UnixNanos> due) {

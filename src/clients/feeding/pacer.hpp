@@ -118,6 +118,7 @@ class Pacer {
   std::uint64_t refusals_stored_ = 0;
   UnixNanos newest_;  ///< Of the quotes taken, before any shift.
   UnixNanos read_at_;
+  Duration lead_{};  ///< The most that a quote was ahead of our clock, and yet was stored.
   UnixNanos not_before_ = UnixNanos::min();
   std::vector<Quote> block_;
   std::vector<std::uint64_t> numbers_;  ///< A twin has one for each quote of the block.

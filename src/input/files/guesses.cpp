@@ -13,6 +13,8 @@ namespace {
 
 /// What depends on how common a kind of row is has been settled after this many.
 constexpr std::uint64_t kTellingRows = 50'000;
+/// A book with one side, as before the open, seldom loses it and gains the other.
+constexpr std::uint64_t kTellingSideChanges = 8;
 
 bool holds_closes(const Layout& layout, const Header& header, const ReadOptions& options) {
   return !options.bar_seconds && !layout.calendar &&
@@ -78,8 +80,15 @@ void Guesses::check_adjusted(Cells cells) const {
 void Guesses::check_sides(Cells cells) {
   const Layout::Series& series = layout_.series.front();
   if (series.bid == series.ask || layout_.missing_side != MissingSide::kDetect) return;
+  const SideCounts before = sides_;
   sides_.add(cells[series.bid], cells[series.ask]);
-  if (!sides_.are_carried(layout_)) return;
+  const bool is_bid = sides_.bids > before.bids;
+  if (!is_bid && sides_.asks == before.asks) return;
+  const std::string listing = fmt::format("{}\n{}", layout_.symbol ? cells[*layout_.symbol] : "",
+                                          layout_.venue ? cells[*layout_.venue] : "");
+  bool& was_bid = lone_sides_.try_emplace(listing, is_bid).first->second;
+  side_changes_ += std::exchange(was_bid, is_bid) != is_bid ? 1 : 0;
+  if (side_changes_ < kTellingSideChanges || !sides_.are_carried(layout_)) return;
   throw Error(
       "most rows so far have a bid or an ask alone; give --missing-side unchanged to carry the "
       "other side forward, or --missing-side withdrawn to take no price from them");

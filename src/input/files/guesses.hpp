@@ -41,6 +41,9 @@ class Guesses {
   /// A column of adjusted prices that the first row left empty.
   std::optional<std::size_t> adjusted_;
   SideCounts sides_;
+  /// By listing: whether its last row with one side alone had the bid.
+  std::map<std::string, bool> lone_sides_;
+  std::uint64_t side_changes_ = 0;
   bool may_be_bars_;
   TimeParser times_;
   BarLength bars_;
