@@ -74,11 +74,55 @@ If the version comes late, they are all late. A price never counts for an earlie
 still has that one open. That is slightly further from the file than it could be, but the quote's line is named for it anyway, and
 `export quotes` can then say exactly where each quote counted.
 
+## 5. A site that says nothing
+
+**Problem.** In 0.4.0 a site whose lines had all ended was a line that had ended: not waited for, and not named. So a
+declared line ended overnight, its site was cut off, its producer restarted, and 420 quotes were acknowledged that results lacked without
+a word. The mistake was to keep a fact ("my lines have ended") that only the site can change, and to go on using it when
+the site could no longer tell us. The same mistake had four more forms: an ended line beside a running one, a line that the main log had never
+heard of, a site that had never had a line, and a site that had never been heard at all.
+
+| Option | Why not |
+|---|---|
+| Name declared lines of a site that is out of reach | It mends the one case. Undeclared and new lines stay hidden. |
+| A site that is cut off refuses lines that the main log does not know to be running | Nothing is hidden, but a site exists to take quotes while the ocean is down. |
+| Name a site once it has been silent for 150 ms | A cut just before a close, and a quote just after it, still give one version that hides an acknowledged quote. |
+| A lease: an idle site promises to acknowledge nothing for 500 ms, unless the main log releases it | An idle site would cost no latency. But the lease must survive a change of leader at the site, and every first quote of the day waits a round trip. |
+| **A version needs each site's word from after its close** | An idle site costs its one-way delay, as a busy one always did. |
+
+Only the last was built. The word is the site's seal of that version, or a pulse stamped after the close with nothing unsent before it. A site's leader sends
+one pulse right at each whole second, or the 20 ms between pulses would add to every result. For an old window the clock's
+close means nothing, since any pulse of today is after it, so there the word must be newer than the moment when a line passed the window. If an idle distant site's
+delay ever matters, the lease is the next step.
+
+Without the word, a result names the site's running and declared lines, and `site.NAME`. We first meant to name the site only if there was no line to
+name, as 0.4.0 did, which kept every old test. It hides a new line that opens beside a running one, so two tests changed instead. Ended
+lines that are not declared are left to `site.NAME`: there may be 64 of them, mostly one-off files.
+
+The main log can name only a site that it knows of. It knows those in its own cluster file from the start, and a site that was added later opens
+no line until a receipt shows that it is known. `retire site.NAME` is the only way to make a site unknown, and the audit excuses exactly that.
+
+## 6. A site that has forgotten
+
+A site that started empty listed no lines, and the main log replaced its list with that. A declared line had been struck off
+the main log's awaited lines when it first reached the site, so now nobody awaited it. Whether it is awaited is now worked out from the sites' present lists, each time.
+
+An empty site is a new log, and the main log refuses it by its identity. The site learns that from its receipt and opens no line, so no quote is acknowledged
+into a log that may be thrown away when the real disks turn up. We did not close the connection instead, because each redial would have looked like a link for a moment.
+
+A restored site keeps its identity, and is worse: last night's backup says that a running line has *ended*. The main log sees the
+site's chain of parts go back, and keeps the lines that were running. It tells the site, which gives each a run without a producer. From then on they are
+ordinary dead lines, and restarting, `retire` and losing a place need no new rule. Comparing run numbers at the site would need no state in the main log, but a follower can
+send old parts, and so overwrite the list, before its leader has had a receipt. Going back is noted once, by how far: an idle restored site stays behind
+for as long as it seals nothing, and every line that then ended would have been taken for lost.
+
 ## What the tests found
 
 - **A fault outside sites.** In 5 of 1,000 simulated runs a producer never finished. A batch of symbols had trailed the line's end by the
   spare way, and was refused as fatal.
 - **Another.** A history that fitted one batch was timely from its first record, so old windows did not wait for the other declared lines.
+- **A site that was idle and had prices.** The audit's newest rule is that a step names every line with an acknowledged quote that it lacks. It failed a test
+  of something else. A site held a backlog for 5 s, and said "nothing up to my first open version". The main log took that for a line that is idle and has never quoted, which is not named.
 - **The checker's own assumption.** It took an acknowledged quote to be known to the log that seals. At a site that is cut off it is not. The
   checker now excuses a line only while the record shows its own site to be cut off, and a test shows that it excuses no other.
 - **A restored site repeats prices.** They move nothing, but are reported as late, and keep their instruments listed a little longer. We left that: it errs towards a warning.

@@ -1,10 +1,12 @@
 #include <fmt/format.h>
 
 #include <memory>
+#include <utility>
 
 #include "cli/commands.hpp"
 #include "client/feed.hpp"
 #include "cluster/cluster_file.hpp"
+#include "cluster/site.hpp"
 
 namespace comove::cli {
 namespace {
@@ -19,8 +21,14 @@ struct Options {
 void run(const Options& options) {
   // As history, the new run sends no heartbeat, so it passes no version.
   const FeedOptions line{.line = options.line, .history = true, .existing = true};
-  Feed(load_cluster(options.cluster), line, {}, kPatience).finish();
-  fmt::print("Line {} is not waited for until a producer opens it again.\n", options.line);
+  Cluster cluster = load_cluster(options.cluster);
+  // The line that stands for a site is the main log's, even if the sites share out every name.
+  const bool is_site = options.line.starts_with(line_of_site(""));
+  if (is_site) cluster.sites.clear();
+  Feed(std::move(cluster), line, {}, kPatience).finish();
+  fmt::print(
+      "Line {} is not waited for until {}.\n", options.line,
+      is_site ? "the site is back, with its old log or a new one" : "a producer opens it again");
 }
 
 }  // namespace

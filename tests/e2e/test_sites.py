@@ -91,10 +91,32 @@ def test_a_site_is_added_to_a_running_cluster_and_outlasts_the_main_log(tmp_path
             line["name"] for line in (cluster.latest() or {}).get("lines", [])
         })
         with frozen(gateways_of(cluster, "tokyo")):
-            wait_for(lambda: (cluster.latest() or {}).get("missing_lines") == ["tokyo"])
+            names = ["tokyo", "site.tokyo"]
+            wait_for(lambda: (cluster.latest() or {}).get("missing_lines") == names)
             failed = cluster.run("export", "quotes", check=False)
             assert failed.returncode == 1 and "site tokyo" in failed.stderr
         wait_for(lambda: (cluster.latest() or {}).get("missing_lines") == [])
+
+
+def test_a_site_that_starts_empty_is_missing_until_it_is_retired(tmp_path):
+    def missing():
+        return set((cluster.latest() or {}).get("missing_lines", ["no result"]))
+
+    flags = *SHORT_WINDOW, "--searchers", 1, "--site", "east=*", "--line", "nyse"
+    market = "gen", "--instruments", 20, "--history", 0, "--line"
+    with LocalCluster(tmp_path / "cluster", *flags) as cluster:
+        cluster.run(*market, "nyse", "--seconds", 2)
+        cluster.stop()
+        for folder in cluster.folder.glob("east-gateway-?"):
+            shutil.rmtree(folder)
+        cluster.spawn("up", "--host", "127.0.0.1", "--data", cluster.folder)
+        wait_for(lambda: "retire site.east" in cluster.run("status", check=False).stdout)
+        cluster.run("retire", "site.east")
+        cluster.run("status", "--wait", 60)
+        cluster.spawn(*market, "cme")
+        wait_for(lambda: missing() == {"nyse"})
+        cluster.spawn(*market, "nyse")
+        wait_for(lambda: missing() == set())
 
 
 def test_retention_at_a_site_waits_for_the_main_log(tmp_path):

@@ -132,7 +132,7 @@ class Feed::Worker {
 
   Totals totals() {
     const std::lock_guard lock(mutex_);
-    return {sent_, state_.through - state_.refused, state_.refused};
+    return {sent_, state_.through - state_.refused, state_.refused, state_.late};
   }
 
  private:
@@ -157,6 +157,7 @@ class Feed::Worker {
   struct State {
     std::uint64_t through = 0;
     std::uint64_t refused = 0;
+    std::uint64_t late = 0;
     bool open = false;
     bool ended = false;
     std::optional<std::string> error;
@@ -255,6 +256,7 @@ class Feed::Worker {
     const std::lock_guard lock(mutex_);
     state_.through = client_.acked();
     state_.refused = client_.refused();
+    state_.late = client_.late();
     state_.open = client_.is_open();
     state_.trouble = client_.trouble();
     state_.stored_cursor = client_.stored_cursor();

@@ -28,6 +28,7 @@ class Feed {
     std::uint64_t sent = 0;
     std::uint64_t acked = 0;  ///< Durably stored.
     std::uint64_t refused = 0;
+    std::uint64_t late = 0;  ///< Of those stored, how many came after their versions were sealed.
   };
 
   /// `handlers` are called on the feed's own thread, and must not call the feed.

@@ -261,6 +261,7 @@ void FeedClient::acknowledge(const wire::Receipt& receipt) {
   const std::vector<wire::RefusedQuotes> refusals = new_refusals(receipt, acked(), refused_);
   outbox_.acknowledge(receipt.through());
   refused_ = receipt.refused();
+  late_ = receipt.late();
   if (!has_opened()) {
     stored_cursor_ = receipt.cursor();
     stored_number_ = receipt.stored_number();

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <map>
 #include <string>
 #include <vector>
@@ -28,6 +29,23 @@ inline Duration delay_of(const wire::Step& step) {
 
 inline std::vector<std::string> missing(const wire::Step& step) {
   return {step.missing_lines().begin(), step.missing_lines().end()};
+}
+
+inline wire::LineReport report_of(const wire::Step& step, const std::string& line) {
+  const auto found = std::ranges::find(step.lines(), line, &wire::LineReport::name);
+  return found == step.lines().end() ? wire::LineReport() : *found;
+}
+
+/// Each of those versions was sealed within `limit`, and names as missing just those lines.
+inline void expect_timely(SiteWorld& sites, Version from, Version to, Duration limit,
+                          const std::vector<std::string>& without = {}) {
+  const auto steps = sites.steps();
+  for (Version version = from; version <= to; version += 1s) {
+    ASSERT_TRUE(steps.contains(version)) << count(version);
+    EXPECT_LT(delay_of(steps.at(version)) / 1ms, limit / 1ms) << count(version);
+    EXPECT_THAT(missing(steps.at(version)), testing::UnorderedElementsAreArray(without))
+        << count(version);
+  }
 }
 
 /// Has a line on each log, and runs until they are known well.

@@ -90,12 +90,14 @@ TEST_P(SiteFaults, AGatewayWithAnOldOrEmptyDiskPassesUpNothingWrong) {
 TEST_P(SiteFaults, ARestoredSiteGoesOnWithoutRepeatingItself) {
   SiteWorld sites(GetParam());
   start_lines(sites);
-  SiteWorld::Backup backup = sites.back_up("east");
-  if (GetParam() % 2 == 1) {
-    for (auto& [host, image] : backup) image.clear();
-  }
+  const SiteWorld::Backup backup = sites.back_up("east");
   sites.world.run_for(sites.world.between(3s, 8s));
-  sites.restore("east", backup);
+  if (GetParam() % 2 == 1) {
+    sites.wipe("east");
+    sites.retire("site.east");
+  } else {
+    sites.restore("east", backup);
+  }
   // Its first quotes are for versions that it had passed up before, and must count all the same.
   sites.run({.options = {.line = "east", .history = true}, .history = 6s});
   expect_recovery(sites);
@@ -139,6 +141,33 @@ TEST_P(SiteFaults, ThePromisesHoldThroughAnyMixOfFaults) {
     sites.world.run_for(sites.world.between(0s, 2s));
   }
   expect_recovery(sites);
+  expect_promises(sites);
+}
+
+TEST_P(SiteFaults, LinesThatComeAndGoAtSitesThatAreCutOffAreNeverHidden) {
+  SiteWorld sites(GetParam(), [](wire::Settings& settings) { settings.add_lines("east"); });
+  Random& random = sites.world.random();
+  sites.produce("home");
+  std::map<std::string, SiteProducer*> running;
+  for (int round = 0; round < 15; ++round) {
+    const std::string site = random.chance(0.5) ? "east" : "west";
+    const std::string line = random.chance(0.7) ? site : fmt::format("{}-{}", site, round);
+    if (const auto old = running.extract(line)) {
+      old.mapped()->end();
+      sites.world.run_for(sites.world.between(0s, 3s));
+      continue;
+    }
+    sites.run_to_next_close(sites.world.between(-300ms, 0ms));
+    sites.cut_off(site);
+    sites.world.run_for(random.chance(0.5) ? 0s : sites.world.between(0s, 3s));
+    const Duration backlog = random.chance(0.3) ? sites.world.between(0s, 10s) : 0s;
+    running[line] =
+        &sites.run({.options = {.line = line, .history = random.chance(0.3)}, .history = backlog});
+    sites.world.run_for(sites.world.between(0s, 4s));
+    sites.world.network().heal();
+  }
+  // Late quotes count for the next version, so there must be one after the last backlog.
+  sites.world.run_for(10s);
   expect_promises(sites);
 }
 
@@ -257,6 +286,19 @@ TEST_F(SiteSabotage, LatePricesThatNameNoLine) {
   sites.world.network().heal();
   sites.world.run_for(5s);
   expect_breach("hides late quotes");
+}
+
+TEST_F(SiteSabotage, AStepThatNamesNeitherLineNorSite) {
+  start_lines(sites);
+  sites.cut_off("east");
+  sites.world.run_for(5s);
+  sites.world.network().heal();
+  sites.world.run_for(3s);
+  SiteHistory history = sites.finish();
+  for (wire::Record& record : history.logs.at("")) {
+    if (record.has_seal()) record.mutable_seal()->clear_missing_lines();
+  }
+  EXPECT_THAT(audit(history).breaches, Contains(HasSubstr("lacks an acknowledged quote of east")));
 }
 
 TEST_F(SiteSabotage, NumbersThatDoNotGrow) {

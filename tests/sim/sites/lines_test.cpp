@@ -10,21 +10,6 @@ using testing::IsEmpty;
 using testing::Key;
 using testing::UnorderedElementsAre;
 
-wire::LineReport report_of(const wire::Step& step, const std::string& line) {
-  const auto found = std::ranges::find(step.lines(), line, &wire::LineReport::name);
-  return found == step.lines().end() ? wire::LineReport() : *found;
-}
-
-void expect_timely(SiteWorld& sites, Version from, Version to, Duration limit,
-                   const std::vector<std::string>& without = {}) {
-  const auto steps = sites.steps();
-  for (Version version = from; version <= to; version += 1s) {
-    ASSERT_TRUE(steps.contains(version)) << count(version);
-    EXPECT_LT(delay_of(steps.at(version)) / 1ms, limit / 1ms) << count(version);
-    EXPECT_EQ(missing(steps.at(version)), without) << count(version);
-  }
-}
-
 TEST(Sites, GiveTheStepsOfAFileSoonAfterEachClose) {
   SiteWorld sites(1);
   start_lines(sites);
@@ -43,8 +28,7 @@ TEST(Sites, AreNotWaitedForWhileTheyHaveNoLine) {
   sites.produce("east");
   SiteProducer& west = sites.produce("west");
   sites.world.run_for(8s);
-  west.quoting = false;
-  west.client().end();
+  west.end();
   const Version from = sites.now();
   sites.world.run_for(6s);
   expect_timely(sites, from, sites.now() - 1s, 60ms);
@@ -139,8 +123,8 @@ TEST(Sites, ASiteThatIsCutOffGoesOnAndRejoins) {
   sites.world.run_for(60s);
   for (const SentRun& run : sites.history.runs) EXPECT_LT(run.quotes.size() - run.acked, 20);
   EXPECT_THAT(sites.status(sites.leader("east")).detail(), testing::HasSubstr("CUT OFF"));
-  expect_timely(sites, hit, hit, 1s, {"east"});
-  expect_timely(sites, hit + 1s, hit + 58s, 60ms, {"east"});
+  expect_timely(sites, hit, hit, 1s, {"east", "site.east"});
+  expect_timely(sites, hit + 1s, hit + 58s, 60ms, {"east", "site.east"});
   EXPECT_GT(report_of(sites.steps().at(hit + 50s), "east").lag_ms(), 50'000);
 
   sites.world.network().heal();
@@ -285,10 +269,7 @@ TEST(Sites, ASiteThatIsGoneForGoodCanBeRetired) {
   SiteProducer& impostor = sites.produce("site.east");
   sites.world.run_for(1s);
   EXPECT_THAT(impostor.client().trouble(), testing::HasSubstr("stands for a site"));
-  SiteProducer& retire =
-      sites.run({.options = {.line = "site.east", .history = true, .existing = true}});
-  retire.quoting = false;
-  retire.client().end();
+  sites.run({.options = {.line = "site.east", .history = true, .existing = true}}).end();
   sites.world.run_for(4s);
   expect_timely(sites, sites.now() - 2s, sites.now() - 1s, 60ms);
   // If it does come back, it goes on where it was.

@@ -18,23 +18,10 @@ struct Counted {
   std::string line;
   std::optional<Version> version;
   std::uint32_t max_spread_e4 = 0;  ///< That of its version in the log that stored it.
+  std::string site;
 };
 
 using Quotes = std::map<NamedQuote, Counted>;
-using Returns = std::map<std::string, std::int32_t>;
-
-/// What a step says, whichever slots its instruments hold.
-Returns returns_of(const wire::Step& step, const PriceBook& book) {
-  Returns returns;
-  const std::vector<std::string> names = book.slot_names();
-  for (int slot = 0; slot < step.returns_size(); ++slot) {
-    if (step.returns(slot) != 0) returns[names[slot]] = step.returns(slot);
-  }
-  for (int i = 0; i < step.unslotted_symbols_size(); ++i) {
-    returns[step.unslotted_symbols(i)] = step.unslotted_returns(i);
-  }
-  return returns;
-}
 
 Version last_sealed(const std::vector<wire::Record>& records) {
   const auto last =
@@ -63,6 +50,7 @@ class Audit {
     may_repeat_ = history.lost_logs.size() > history.lost_logs.count("");
     compare_with_one_log(history.logs.at("").front().settings());
     check_names();
+    for (const SentRun& run : history.runs) check_awaited(run);
   }
 
   SiteVerdict verdict;
@@ -88,6 +76,7 @@ class Audit {
               bool is_final = true) {
     Quotes quotes;
     LogStepper stepper;
+    std::set<std::string> retired;
     std::int64_t passed_up = 0;
     const Version newest = last_sealed(records);
     for (const wire::Record& record : records) {
@@ -100,11 +89,13 @@ class Audit {
       const PriceBook& book = stepper.book();
       if (record.has_prices()) passed_up = record.prices().part().number();
       if (record.has_seal() && site.empty() && is_final) {
-        steps_[book.sealed()] = {record.seal(), returns_of(record.seal(), book)};
+        steps_[book.sealed()] = {record.seal(), returns_of(record.seal(), book), retired};
       }
       if (!record.has_quotes()) continue;
       const wire::QuotesRecord& batch = record.quotes();
+      if (batch.ends() && !batch.has_site()) retired.insert(batch.line());
       if (batch.has_site()) {
+        retired.erase(batch.line());
         if (is_final) note_part(batch, stepper);
         continue;
       }
@@ -119,7 +110,7 @@ class Audit {
                         : sites_[line_of_site(site)].find(*version, passed_up,
                                                           to_time(batch.arrived_ns()), symbol);
         }
-        const Counted counted{batch.line(), version, max_spread_e4};
+        const Counted counted{batch.line(), version, max_spread_e4, site};
         require(
             quotes.emplace(NamedQuote{quote.time, symbol, quote.bid, quote.ask}, counted).second,
             "durable: a quote of {} is stored twice", batch.line());
@@ -187,9 +178,27 @@ class Audit {
     }
   }
 
+  void check_awaited(const SentRun& run) {
+    for (std::size_t i = 0; i < run.acked; ++i) {
+      const auto found = quotes_.find(run.quotes[i]);
+      if (found == quotes_.end() || !found->second.version) continue;
+      const UnixNanos since = std::max(run.quotes[i].time, run.acked_at[i]);
+      for (auto each = steps_.upper_bound(std::chrono::floor<std::chrono::seconds>(since));
+           each != steps_.end() && each->first < *found->second.version; ++each) {
+        const auto& named = each->second.step.missing_lines();
+        const std::string site = line_of_site(found->second.site);
+        require(std::ranges::count(named, run.line) > 0 || std::ranges::count(named, site) > 0 ||
+                    each->second.retired.contains(site),
+                "faithful: version {} lacks an acknowledged quote of {}, and does not say so",
+                count(each->first), run.line);
+      }
+    }
+  }
+
   struct Sealed {
     wire::Step step;
     Returns returns;
+    std::set<std::string> retired;  ///< Has the sites that an operator has said are gone.
   };
 
   /// A site that has lost its tail may pass up prices again. They move nothing, but they count as
@@ -202,6 +211,18 @@ class Audit {
 };
 
 }  // namespace
+
+Returns returns_of(const wire::Step& step, const PriceBook& book) {
+  Returns returns;
+  const std::vector<std::string> names = book.slot_names();
+  for (int slot = 0; slot < step.returns_size(); ++slot) {
+    if (step.returns(slot) != 0) returns[names[slot]] = step.returns(slot);
+  }
+  for (int i = 0; i < step.unslotted_symbols_size(); ++i) {
+    returns[step.unslotted_symbols(i)] = step.unslotted_returns(i);
+  }
+  return returns;
+}
 
 SiteVerdict audit(const SiteHistory& history) { return Audit(history).verdict; }
 

@@ -8,6 +8,7 @@
 
 #include "base/quote.hpp"
 #include "comove/record.pb.h"
+#include "market/price_book.hpp"
 
 namespace comove::sim {
 
@@ -23,6 +24,7 @@ struct SentRun {
   std::string line;
   std::vector<NamedQuote> quotes;
   std::size_t acked = 0;
+  std::vector<UnixNanos> acked_at;  ///< For each of those.
 };
 
 /// What producers sent, and what the logs held. The promises are judged on this alone.
@@ -42,9 +44,14 @@ struct SiteVerdict {
   std::map<std::string, std::size_t> late;
 };
 
+/// What a step says, whichever slots its instruments hold. `book` has just sealed it.
+using Returns = std::map<std::string, std::int32_t>;
+Returns returns_of(const wire::Step& step, const PriceBook& book);
+
 /// Checks that acknowledged quotes are stored once; that each stored quote counts for some version;
-/// that one log which took all quotes for those versions would have sealed the same steps; and that
-/// each step names the lines whose quotes it counted late, and no others.
+/// that one log which took all quotes for those versions would have sealed the same steps; that
+/// each step names the lines whose quotes it counted late, and no others; and that a step which
+/// lacks a quote that was acknowledged before its close names the quote's line or site.
 SiteVerdict audit(const SiteHistory& history);
 
 }  // namespace comove::sim

@@ -16,16 +16,27 @@ constexpr Duration kQuotePeriod = 10ms;
 /// The last digits of a time tell its run.
 constexpr Duration kTimeGrain = 1000ns;
 
+Cluster file_for(const LinePlan& plan, Cluster cluster) {
+  if (!plan.log) return cluster;
+  for (Site& site : cluster.sites) site.lines = {site.name == *plan.log ? "*" : "none"};
+  return cluster;
+}
+
 }  // namespace
 
 SiteProducer::SiteProducer(World& world, Env& env, const Cluster& cluster, LinePlan plan,
                            SentRun& run, int serial)
     : world_(world),
       plan_(std::move(plan)),
+      cluster_(file_for(plan_, cluster)),
       run_(run),
       serial_(serial),
-      client_(env, cluster, plan_.options,
-              {.on_acked = [this](std::uint64_t through) { run_.acked = through; },
+      client_(env, cluster_, plan_.options,
+              {.on_acked =
+                   [this](std::uint64_t through) {
+                     run_.acked = through;
+                     run_.acked_at.resize(through, world_.true_time());
+                   },
                .on_end = [this](const auto& error) { has_ended_ = !error; }}),
       ticker_(env.every(kQuotePeriod, [this] {
         if (quoting) quote_at(world_.true_time() - plan_.lag);
@@ -58,6 +69,11 @@ void SiteProducer::send(UnixNanos time, const std::string& symbol) {
                     {bid.nanos + spread}};
   run_.quotes.push_back({quote.time, symbol, quote.bid, quote.ask});
   client_.send({&quote, 1});
+}
+
+void SiteProducer::end() {
+  quoting = false;
+  client_.end();
 }
 
 struct SiteWorld::Node {
@@ -102,13 +118,32 @@ SiteWorld::~SiteWorld() {
 SiteProducer& SiteWorld::run(const LinePlan& plan) {
   const std::string& line = plan.options.line;
   SentRun& sent = history.runs.emplace_back(SentRun{.line = line});
-  world.machine(line).boot([&](Env& env) {
+  const std::string& host = plan.machine.empty() ? line : plan.machine;
+  world.machine(host).boot([&](Env& env) {
     auto producer =
         std::make_shared<SiteProducer>(world, env, cluster, plan, sent, history.runs.size());
-    producers_[line] = producer;
+    producers_[host] = producer;
     return producer;
   });
-  return *producers_.at(line).lock();
+  return *producers_.at(host).lock();
+}
+
+void SiteWorld::list_sites() {
+  for (const std::string& host : hosts("")) world.machine(host).kill();
+  views_[""].sites = cluster.sites;
+  for (const std::string& host : hosts("")) world.machine(host).reboot();
+}
+
+void SiteWorld::retire(const std::string& line, const std::optional<std::string>& log) {
+  SiteProducer& command = run({.options = {.line = line, .history = true, .existing = true},
+                               .stays_past = true,
+                               .log = log,
+                               .machine = "operator"});
+  command.end();
+  EXPECT_TRUE(world.run_until([&] { return command.has_ended(); }, 10s))
+      << command.client().trouble();
+  kill_producer("operator");
+  producers_.erase("operator");
 }
 
 void SiteWorld::kill_producer(const std::string& line) { world.machine(line).kill(); }
@@ -178,6 +213,12 @@ void SiteWorld::restore(const std::string& site, const Backup& backup) {
   }
 }
 
+void SiteWorld::wipe(const std::string& site) {
+  Backup empty;
+  for (const std::string& host : hosts(site)) empty[host];
+  restore(site, empty);
+}
+
 std::vector<wire::Record> SiteWorld::read_log(const std::string& site) {
   Machine& machine = world.machine("operator");
   machine.boot([](Env&) { return Handle(); });
@@ -210,9 +251,7 @@ const SiteHistory& SiteWorld::finish() {
   for (const auto& [line, latest] : producers_) {
     // A line whose producer is gone is retired.
     if (latest.expired()) run({.options = {.line = line, .history = true}});
-    const auto producer = latest.lock();
-    producer->quoting = false;
-    producer->client().end();
+    latest.lock()->end();
   }
   for (const auto& [line, producer] : producers_) {
     EXPECT_TRUE(world.run_until([&] { return producer.lock()->has_ended(); }, 60s))

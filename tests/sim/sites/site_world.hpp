@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,10 @@ struct LinePlan {
   bool churns = false;
   /// It never goes live, and sends only what the test gives it.
   bool stays_past = false;
+  /// The log that its cluster file gives the line to, if that is not the one that its name gives.
+  std::optional<std::string> log;
+  /// Where it runs, if not on the machine of the line's name.
+  std::string machine;
 };
 
 /// Sends a few quotes every 10 ms while `quoting`. No two quotes of a world have the same time.
@@ -32,6 +37,8 @@ class SiteProducer {
                int serial);
 
   void send(UnixNanos time, const std::string& symbol);
+  /// Stops quoting, and ends the line cleanly.
+  void end();
   FeedClient& client() { return client_; }
   bool has_ended() const { return has_ended_; }
 
@@ -42,6 +49,7 @@ class SiteProducer {
 
   World& world_;
   LinePlan plan_;
+  Cluster cluster_;
   SentRun& run_;
   int serial_;
   bool has_ended_ = false;
@@ -68,6 +76,12 @@ class SiteWorld {
   std::string leader(const std::string& site) const;
   wire::NodeStatus status(const std::string& host) const;
 
+  /// Restarts the main log's gateways with a cluster file that lists the sites.
+  void list_sites();
+
+  /// Ends a line as `comove retire` does.
+  void retire(const std::string& line, const std::optional<std::string>& log = {});
+
   /// Nothing passes between the site and the main log, until the network is healed.
   void cut_off(const std::string& site);
   void propose(const wire::Settings& settings);
@@ -77,6 +91,8 @@ class SiteWorld {
   /// Stops the log's producers and gateways, and starts the gateways from the backup. What they had
   /// stored since is kept for the audit.
   void restore(const std::string& site, const Backup& backup);
+  /// The same with empty disks, on which the gateways found a new log.
+  void wipe(const std::string& site);
 
   /// Runs until the true time is `offset` after a whole second, at least a second from now.
   void run_to_next_close(Duration offset) { world.run_for(2s - world.elapsed() % 1s + offset); }

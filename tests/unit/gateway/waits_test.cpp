@@ -47,6 +47,36 @@ TEST_F(Waits, AProducerThatKeepsDyingAtItsStartIsWaitedForOnce) {
   EXPECT_THAT(step(24).missing_lines(), ElementsAre("looping"));
 }
 
+TEST_F(Waits, ABackfillThatHasDiedIsNotWaitedForByTheNextLeader) {
+  play({.line = "live"});
+  agenda.emplace(1100ms, [this] {
+    open("old", true);
+    beat("old", -1h);
+  });
+  run_until(10'500ms);
+  change_leader(now);
+  open("blank", true);
+  run_until(20'500ms);
+  change_leader(now);
+  run_until(28s);
+  EXPECT_LT(worst_delay_ms(21, 27), 100);
+}
+
+TEST_F(Waits, TheAgeOfAClosedMarketsLastRowIsNoLag) {
+  play({.line = "open", .lag = 3s, .from = -3s});
+  agenda.emplace(5s, [this] {
+    open("closed", true);
+    quote("closed", -6h);
+    wire::QuotesRecord live = batch("closed");
+    live.set_live(true);
+    store(live);
+  });
+  idle("closed", 5010ms, 30s);
+  run_until(29s);
+  EXPECT_LT(worst_delay_ms(15, 24), 3500);
+  EXPECT_THAT(step(24).missing_lines(), ElementsAre("closed"));
+}
+
 TEST_F(Waits, ASourceStaysSilentWhenItsProducerReconnects) {
   play({.line = "live", .until = 60s, .alive_until = 60s});
   play({.line = "dead", .until = 3s, .alive_until = 60s});

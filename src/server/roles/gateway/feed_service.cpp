@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "cluster/site.hpp"
 
 namespace comove {
 namespace {
@@ -21,11 +22,11 @@ wire::Message notice(const std::string& text, bool fatal) {
 
 }  // namespace
 
-void FeedService::accept(std::unique_ptr<Link>&& link) {
+void FeedService::accept(std::unique_ptr<Link>&& link, bool is_node) {
   if (producers_.size() == kMaxProducers) {
     throw Error("this gateway has {} producers already", kMaxProducers);
   }
-  const auto producer = producers_.insert(producers_.end(), {std::move(link)});
+  const auto producer = producers_.insert(producers_.end(), {std::move(link), is_node});
   producer->link->set_max_frame_bytes(wire::kMaxClientFrameBytes);
   producer->link->set_handlers({
       .on_message =
@@ -56,6 +57,7 @@ void FeedService::set_leader(Leader* leader, std::uint64_t term) {
   term_ = term;
   for (Producer& producer : producers_) {
     producer.session.reset();
+    producer.waiting.reset();
     producer.refusal.reset();
     producer.upstream.reset();
     regulate(producer);
@@ -86,26 +88,50 @@ void FeedService::receive(Producer& producer, const wire::Message& outer) {
   if (!message.has_open() && !message.has_batch()) {
     throw Error("a producer may send only OpenLine, Batch and Forward");
   }
+  // A follower checks this too, since it forwards with its own token.
+  if (!producer.is_node && message.open().existing() &&
+      message.open().line().starts_with(line_of_site(""))) {
+    return producer.link->send(notice("retiring a site needs the node token", true));
+  }
   if (producer.upstream) return producer.upstream->send(outer);
   // Anything meant for an earlier leadership is dropped. The producer has been told, and resends.
   try {
     if (message.has_batch()) {
       if (producer.session && !producer.refusal) take(producer, message.batch());
     } else if (leader_ != nullptr && message.open().term() == term_) {
-      if (log_.fate_of(message.open().seen()) == log::ReplicatedLog::Fate::kLost) {
-        throw Error(
-            "the log has lost its end, as by a restore, and with it quotes that were acknowledged "
-            "to this twin");
-      }
-      producer.session = leader_->open(message.open());
-      producer.receipt.reset();
-      producer.timed.reset();
-      producer.offered = 0;
-      acknowledge(producer);
+      producer.waiting = message.open();
+      open(producer);
     }
   } catch (const Error& error) {
     refuse(producer, error);
   }
+}
+
+/// A run that resumes sends batches at once, so it cannot be made to wait.
+void FeedService::open(Producer& producer) {
+  const std::string obstacle = obstacle_ && !producer.waiting->resumes() ? obstacle_() : "";
+  if (!obstacle.empty()) {
+    if (std::exchange(producer.told_obstacle, obstacle) != obstacle)
+      producer.link->send(notice(obstacle, false));
+    return;
+  }
+  const wire::OpenLine request = *std::exchange(producer.waiting, std::nullopt);
+  if (log_.fate_of(request.seen()) == log::ReplicatedLog::Fate::kLost) {
+    throw Error(
+        "the log has lost its end, as by a restore, and with it quotes that were acknowledged "
+        "to this twin");
+  }
+  producer.session = leader_->open(request);
+  producer.receipt.reset();
+  producer.timed.reset();
+  producer.offered = 0;
+  acknowledge(producer);
+}
+
+void FeedService::open_waiting(Producer& producer) try {
+  if (producer.waiting) open(producer);
+} catch (const Error& error) {
+  refuse(producer, error);
 }
 
 void FeedService::refuse(Producer& producer, const Error& error) const {
@@ -153,6 +179,10 @@ void FeedService::take(Producer& producer, const wire::Batch& batch) {
   if (has_copies || (producer.session->twin && batch.ends())) acknowledge(producer);
 }
 
+void FeedService::open_waiting() {
+  for (Producer& producer : producers_) open_waiting(producer);
+}
+
 void FeedService::regulate() {
   for (Producer& producer : producers_) regulate(producer);
 }
@@ -196,6 +226,11 @@ void FeedService::acknowledge(Producer& producer) {
   wire::Receipt receipt;
   receipt.set_through(line->through());
   receipt.set_refused(line->refused());
+  receipt.set_late(line->too_late());
+  if (line->too_late() > 0 && (!last || last->late() == 0)) {
+    producer.link->send(notice(
+        "quotes have come after their versions were sealed, and count only for later ones", false));
+  }
   receipt.set_ended(line->ended());
   if (!last || last->refused() != line->refused()) *receipt.mutable_refusals() = line->refusals();
   send_receipt(producer, *line, std::move(receipt));

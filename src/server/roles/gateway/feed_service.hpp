@@ -31,7 +31,11 @@ class FeedService {
               DialLeader dial_leader)
       : env_(env), log_(log), committed_(committed), dial_leader_(std::move(dial_leader)) {}
 
-  void accept(std::unique_ptr<Link>&& link);
+  /// Only a caller that `is_node` may retire a site.
+  void accept(std::unique_ptr<Link>&& link, bool is_node);
+
+  /// While this gives any text, a new run must wait, and its producer is told that reason.
+  void set_obstacle(std::function<std::string()> obstacle) { obstacle_ = std::move(obstacle); }
 
   /// Closes every line, and tells the producers. `leader` is null unless this gateway leads.
   void set_leader(Leader* leader, std::uint64_t term);
@@ -39,6 +43,9 @@ class FeedService {
   /// Another gateway leads `term`. If that is news, forwarded connections are joined to it, since
   /// their producers may have no other way of hearing of it.
   void follow(std::uint64_t term);
+
+  /// Opens the lines that have waited for an obstacle, if it is gone.
+  void open_waiting();
 
   /// Pauses or resumes each producer, as the leader has room.
   void regulate();
@@ -63,6 +70,9 @@ class FeedService {
   };
   struct Producer {
     std::unique_ptr<Link> link;
+    bool is_node = false;
+    std::optional<wire::OpenLine> waiting;
+    std::string told_obstacle;
     std::optional<Leader::Session> session;
     std::optional<Refusal> refusal;        ///< Until it is sent.
     std::optional<wire::Receipt> receipt;  ///< The last one sent in this session.
@@ -75,6 +85,8 @@ class FeedService {
   /// Whether any connection has this run open.
   bool is_connected(const Leader::Session& run) const;
   void receive(Producer& producer, const wire::Message& outer);
+  void open(Producer& producer);
+  void open_waiting(Producer& producer);
   void refuse(Producer& producer, const Error& error) const;
   void send_refusal_if_due(Producer& producer) const;
   void forward(Producer& producer);
@@ -89,6 +101,7 @@ class FeedService {
   const log::ReplicatedLog& log_;
   const Ledger& committed_;
   DialLeader dial_leader_;
+  std::function<std::string()> obstacle_;
   Leader* leader_ = nullptr;
   std::uint64_t term_ = 0;
   std::uint64_t followed_term_ = 0;

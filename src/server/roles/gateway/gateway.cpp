@@ -61,7 +61,8 @@ std::string founding_advice(const Cluster& cluster) {
 std::string describe_lines(const Ledger& ledger) {
   std::vector<std::string> lines;
   for (const auto& [name, line] : ledger.lines()) {
-    if (!line.ended()) lines.push_back(line.misses() > 0 ? name + " (missing)" : name);
+    if (line.ended() && !(line.has_site() && line.misses() > 0)) continue;
+    lines.push_back(line.misses() > 0 ? name + " (missing)" : name);
   }
   return lines.empty() ? "no feed line" : fmt::format("lines: {}", fmt::join(lines, ", "));
 }
@@ -108,6 +109,7 @@ Gateway::Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec)
       ticker_(env.every(kTickPeriod, [this] { tick(); })),
       report_phase_(report_phase(cluster.rank(spec))) {
   committed_.use_lane(env);
+  if (uplink_) feeds_.set_obstacle([this] { return uplink_->obstacle(); });
   if (log_->status().awaits_founding) spdlog::warn("no log: {}", founding_advice(cluster));
   report_later();
 }
@@ -117,7 +119,8 @@ void Gateway::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
     case wire::Hello::REPLICA:
       return log_->accept(std::move(link), hello);
     case wire::Hello::FEED:
-      return feeds_.accept(std::move(link));
+      return feeds_.accept(std::move(link), !cluster_.credentials.secured() ||
+                                                hello.token() != cluster_.credentials.feed_token);
     case wire::Hello::READ:
     case wire::Hello::PROPOSE:
       return readers_.accept(std::move(link), hello.purpose() == wire::Hello::PROPOSE,
@@ -165,6 +168,9 @@ void Gateway::describe(wire::NodeStatus& status) const {
           "a checkpoint or a segment is damaged or missing, and must come from another gateway or "
           "from a backup");
     }
+  } else if (uplink_ && !uplink_->obstacle().empty()) {
+    status.set_state("not linked");
+    status.set_detail(uplink_->obstacle());
   } else if (log.copying_history) {
     status.set_state("copying history");
   } else {
@@ -277,6 +283,7 @@ void Gateway::propose(wire::ArchiveMessage& proposal) {
     if (!leader_) return;
     try {
       require_room(cluster_, committed_.book(), proposal.settings());
+      leader_->require_timely_change(proposal.settings());
       committed_.results().require_room(settings, proposal.settings());
     } catch (const Error& error) {
       return proposal.set_refusal(error.what());
@@ -307,6 +314,7 @@ void Gateway::tick() {
   readers_.greet_followers();
   former_seats_.poll();
   if (const log::Status log = log_->status(); log.leader && !leader_) feeds_.follow(log.term);
+  feeds_.open_waiting();
   feeds_.regulate();
   if (leader_) leader_->poll();
 }

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "cluster/site.hpp"
 #include "market/quote_codec.hpp"
 #include "roles/gateway/budget.hpp"
 #include "roles/gateway/line_timing.hpp"
@@ -57,6 +58,8 @@ Leader::Leader(Env& env, log::ReplicatedLog& log, const ClusterClock& clock, Led
       on_room_(std::move(on_room)),
       sealer_(env.now(), std::bind_front(&Leader::wait_for_twins, this)) {
   if (!ledger_.is_started()) propose(cluster.own_settings(cluster.settings));
+  if (!cluster.site.empty()) return;
+  for (const Site& site : cluster.sites) listed_sites_.push_back(line_of_site(site.name));
 }
 
 Leader::Session Leader::open(const wire::OpenLine& request) {
@@ -187,6 +190,9 @@ std::optional<std::string> Leader::take(Session& session, const wire::Batch& bat
     if (const std::optional<Error> error = why_closed(session)) throw Error(*error);
     return std::nullopt;
   }
+  if (line->has_site() && (batch.quotes().symbol_size() > 0 || batch.heartbeat_ns() != 0)) {
+    throw Error("the line \"{}\" stands for a site, and can only be retired", session.line);
+  }
   Intake::learn_symbols(session.symbols, batch);
   // Copies come when the log is behind, so one that holds nothing new is not even unpacked.
   std::uint64_t first = batch.first();
@@ -272,6 +278,8 @@ std::optional<std::string> Leader::store(Session& session, const wire::LineState
   }
   const UnixNanos clock = *clock_.latest();
   logged.set_arrived_ns(count(clock));
+  const Version by_main = sealer_.elsewhere().sealed;
+  if (by_main > ledger_.sealed()) logged.set_sealed_by_main(count(by_main));
   logged.set_held_up(sealer_.has_held_up(env_.now()));
   intake_.sift(session.symbols, next, clock, quotes_, logged);
   if (session.twin) session.twin->renumber(line, quotes_, logged);
@@ -406,6 +414,8 @@ void Leader::poll() {
 std::optional<Duration> Leader::seal_due_versions() {
   const std::optional<UnixNanos> clock = clock_.earliest();
   if (!clock) return kClockRetry;
+  expect_sites();
+  if (awaits_numbers()) return std::nullopt;
   for (int seals = 0; seals < kMaxSealsPerTurn; ++seals) {
     const bool had_no_room = std::exchange(was_congested_, is_congested());
     if (was_congested_) return std::nullopt;
@@ -434,6 +444,9 @@ void Leader::seal(const Sealer::Seal& seal, UnixNanos clock) {
   *record.mutable_seal() = ledger_.seal(seal.version, seal.missing_lines, clock,
                                         intake_.slot_limit(), record.mutable_trail(), seal.in_turn);
   name_doubted_twins(*record.mutable_seal());
+  for (const std::string& site : seal.unheard_sites) {
+    name_unheard_site(*ledger_.find_line(site), ledger_.lines(), *record.mutable_seal());
+  }
   pass_up(std::move(parts), record.seal());
   appender_.append(std::move(record), log::Mark{kStepStream, count(seal.version)});
   if (ledger_.lines().is_live()) env_.metrics().time("seal", clock - seal.version);

@@ -94,11 +94,18 @@ class Leader {
   /// On the main log: notes how a site's lines stand. Throws Error as the above.
   void take(const std::string& site_line, const wire::SitePulse& pulse);
   /// On the main log: the site is out of reach.
-  void lose_site(const std::string& site_line) { sealer_.note_closed(site_line, env_.now()); }
+  void lose_site(const std::string& site_line) { sealer_.note_out_of_reach(site_line, env_.now()); }
   /// On the main log: how far the lines outside a site have come.
   Sealer::Elsewhere beside(const std::string& site_line) const;
   /// On a site: takes that from the main log.
   void note_elsewhere(const Sealer::Elsewhere& elsewhere);
+  /// On a site: the main log has had parts of this site up to that number.
+  void note_passed_up(std::int64_t number) { passed_up_ = number; }
+  /// On a site: the main log knows that the line was running, which a restore has undone here. It
+  /// gets a run without a producer, and so is missing like any other line whose producer has died.
+  void restore_line(const std::string& line);
+  /// As in wire::Head.
+  Version spread_after() const { return ledger_.book().spreads().latest_after(); }
   /// On a site: how its lines stand. Empty while the clock is unknown.
   std::optional<wire::SitePulse> pulse() const;
 
@@ -123,8 +130,10 @@ class Leader {
   void apply_and_append(wire::Record& record, std::optional<log::Mark> mark = {});
   std::optional<Duration> seal_due_versions();
   void seal(const Sealer::Seal& seal, UnixNanos clock);
-  /// These two, and the public methods for sites, are in sites/leading.cpp.
-  void store_from_site(const std::string& site_line, const wire::SitePart& part,
+  /// These four, and the public methods for sites, are in sites/leading.cpp.
+  void expect_sites();
+  bool awaits_numbers() const;
+  void store_from_site(const std::string& site_line, wire::SitePart part,
                        std::vector<std::string> names, std::vector<Quote> quotes);
   void pass_up(std::vector<PricePart> parts, const wire::Step& step);
   bool is_congested() const { return appender_.pending_bytes() > kMaxPendingBytes; }
@@ -140,6 +149,9 @@ class Leader {
   bool awaits_twin_ = false;
   /// By line, for its present run: `through` when a batch without quotes last brought a cursor.
   std::map<std::string, std::uint64_t> lone_cursors_;
+  /// The lines of the cluster file's sites, until the log knows of each.
+  std::vector<std::string> listed_sites_;
+  std::optional<std::int64_t> passed_up_;
   bool was_congested_ = false;
   Instant polled_at_ = env_.now();
   /// The batch in hand. It is copied for the log, so that this memory stays in the cache.

@@ -113,6 +113,18 @@ void learn_clearance(wire::LineState& line, Duration delay_before, UnixNanos arr
   timing.set_cleared_ns(std::max(timing.cleared_ns(), cleared_ns));
 }
 
+/// The lag of history falls as fast as its time moves, and that of a live source stays.
+void learn_pace(wire::LineTiming& timing, UnixNanos newest) {
+  const Duration moved = newest - to_time(timing.stretch_from_ns());
+  if (std::chrono::abs(moved) <= kMaxLag / 2) return;
+  if (timing.stretch_from_ns() != 0) {
+    const Duration change{timing.lag_ns() - timing.stretch_lag_ns()};
+    timing.set_keeps_pace(std::chrono::abs(change) < moved / 2);
+  }
+  timing.set_stretch_from_ns(count(newest));
+  timing.set_stretch_lag_ns(timing.lag_ns());
+}
+
 void learn_from_move(wire::LineState& line, const wire::QuotesRecord& record,
                      std::span<const Quote> quotes) {
   wire::LineTiming& timing = *line.mutable_timing();
@@ -128,11 +140,8 @@ void learn_from_move(wire::LineState& line, const wire::QuotesRecord& record,
   // Neither a straggler nor a leap says how far behind the line is.
   if (timing.newest_ns() != newest_before_ns || record.heartbeat_ns() != 0) {
     const UnixNanos newest = to_time(std::max(timing.newest_ns(), record.heartbeat_ns()));
-    const Duration lag = std::max<Duration>(arrived - newest, 0s);
-    if (const Duration moved{timing.newest_ns() - newest_before_ns}; moved > kMaxLag / 2) {
-      timing.set_keeps_pace(line.moves() > 0 && std::chrono::abs(lag - lag_of(line)) < moved / 2);
-    }
-    timing.set_lag_ns(lag.count());
+    timing.set_lag_ns(std::max<Duration>(arrived - newest, 0s).count());
+    learn_pace(timing, newest);
     if (lag_of(line) <= kMaxLag) timing.set_caught_up(true);
   }
   // A short history may reach the present within its first batch.
@@ -199,6 +208,7 @@ wire::LineTiming legacy_of(const wire::LineState& line) {
   // How far history had come says nothing of how the line's quotes arrive.
   if (line.moves() > 0 && !is_live(line)) return legacy;
   legacy.set_lag_ns(timing.lag_ns());
+  legacy.set_keeps_pace(timing.keeps_pace());
   *legacy.mutable_delay() = timing.delay();
   *legacy.mutable_disorder() = timing.disorder();
   return legacy;
@@ -218,8 +228,8 @@ Duration disorder_of(const wire::LineState& line) {
 }
 
 Version reached_version(const wire::LineState& line, const wire::Settings& settings) {
-  if (reached_time(line) == UnixNanos{}) return {};
   if (line.has_site()) return to_version(line.site().version());
+  if (reached_time(line) == UnixNanos{}) return {};
   if (line.ended()) return first_version(reached_time(line), {}, wire::step_of(settings));
   return std::max(version_passed_at(to_time(line.timing().newest_ns()), settings),
                   version_at(to_time(line.timing().vouched_ns()), settings));

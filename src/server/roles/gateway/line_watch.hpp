@@ -75,6 +75,11 @@ class LineWatch {
   /// Whether its producer says, at present, that it has nothing to send.
   bool is_idle(Instant now) const;
 
+  /// The same, for that version. A site may be idle only up to the prices that it has yet to seal.
+  bool is_idle_at(Version version, Instant now) const {
+    return is_idle(now) && version <= idle_->until;
+  }
+
   /// Since when the run has had no connection to this leader.
   std::optional<Instant> closed_at() const { return closed_at_; }
 

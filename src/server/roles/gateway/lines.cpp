@@ -99,16 +99,17 @@ void Lines::save(wire::LedgerState& state) const {
 
 void Lines::declare(const wire::Settings& settings) {
   std::erase_if(lines_, [](const auto& entry) { return entry.second.run() == 0; });
-  for (const std::string& name : settings.lines()) lines_[name].set_name(name);
-  leave_to_sites();
+  await_declared(settings);
 }
 
-/// A declared line that has connected to a site is awaited there, and no longer here.
-void Lines::leave_to_sites() {
-  for (const auto& [name, site] : lines_) {
-    for (const wire::SiteLine& line : site.site().lines().lines()) {
-      const auto awaited = lines_.find(line.name());
-      if (awaited != lines_.end() && awaited->second.run() == 0) lines_.erase(awaited);
+/// A declared line is awaited here unless a site has it, and so again if that site forgets it.
+void Lines::await_declared(const wire::Settings& settings) {
+  for (const std::string& name : settings.lines()) {
+    const auto has_it = [&](const auto& entry) { return line_at_site(entry.second, name); };
+    if (std::ranges::none_of(lines_, has_it)) {
+      lines_[name].set_name(name);
+    } else if (const wire::LineState* line = find(name); line != nullptr && line->run() == 0) {
+      lines_.erase(name);
     }
   }
 }
@@ -128,14 +129,19 @@ void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes
   if (record.has_site()) {
     take_from_site(line, record, sealed);
     if (record.reached_ns() != 0) live_ = lag_of(line) <= kMaxLag;
-    return leave_to_sites();
+    return await_declared(settings);
   }
+  if (line.has_site() && record.ends()) retire_site(line);
   if (!record.cursor().empty()) line.set_cursor(record.cursor());
   learn(line, record, fills ? without_stragglers(line, quotes) : quotes);
   if (record.reached_ns() != 0) live_ = lag_of(line) <= kMaxLag;
 
-  const auto late =
-      std::ranges::count_if(quotes, [&](const Quote& quote) { return quote.time < sealed; });
+  const auto count_before = [&](Version version) {
+    return std::ranges::count_if(quotes, [&](const Quote& quote) { return quote.time < version; });
+  };
+  const auto late = count_before(sealed);
+  const Version by_main = to_version(record.sealed_by_main());
+  line.set_too_late(line.too_late() + (by_main > sealed ? count_before(by_main) : late));
   line.set_late_quotes(line.late_quotes() + late);
   line.set_unreported_late_quotes(line.unreported_late_quotes() + late);
   // The last usable quote stands for the newest, so that one test usually serves a whole batch.
@@ -245,6 +251,7 @@ void Lines::recall(const std::string& name, wire::LineState& line) {
     line.clear_run();
     line.clear_ended();
     line.clear_refused();
+    line.clear_too_late();
     line.clear_refusals();
   } else if (!shelf_.find(name).empty()) {
     line.set_cursor(shelf_.take(name));
@@ -284,6 +291,7 @@ void Lines::evict(const wire::LineState& line, const wire::Settings& settings, b
     rest.set_ended(true);
     rest.set_through(line.through());
     rest.set_refused(line.refused());
+    rest.set_too_late(line.too_late());
     *rest.mutable_refusals() = line.refusals();
   }
   lines_.erase(rest.name());

@@ -67,7 +67,7 @@ class Lines {
   bool empty() const { return lines_.empty(); }
 
  private:
-  void leave_to_sites();
+  void await_declared(const wire::Settings& settings);
   /// Ends the line's present run, and returns what outlives it.
   wire::LineState retire_run(const wire::LineState& line, const wire::Settings& settings);
   /// Moves into `line` what is remembered from when it lost its place.

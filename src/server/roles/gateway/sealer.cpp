@@ -42,7 +42,16 @@ std::optional<Version> next_version(const Ledger& ledger, Version frontier, Unix
 bool is_missing(const wire::LineState& line, const LineWatch& watch, const wire::Settings& settings,
                 Version version, Instant now) {
   if (line.ended() || reached_version(line, settings) >= version) return false;
-  return !watch.is_idle(now) || reached_time(line) != UnixNanos{};
+  return !watch.is_idle_at(version, now) || reached_time(line) != UnixNanos{};
+}
+
+/// Whether the run goes on and has sent nothing, or stands for a site where that is so of every
+/// run.
+bool has_sent_nothing(const wire::LineState& line) {
+  if (line.ended()) return false;
+  const auto is_blank = [](const wire::SiteLine& each) { return each.ended() || each.unquoted(); };
+  return line.reached_ns() == 0 ||
+         (line.has_site() && std::ranges::all_of(line.site().lines().lines(), is_blank));
 }
 
 /// Lines that have passed a full book's first window are not read from. So the book only grows this
@@ -109,8 +118,16 @@ Sealer::Seal Sealer::review_lines(const Ledger& ledger, const Window& window, In
     const LineWatch& watch = watches_.at(name);
     const Window own = window.after(watch.held_until(), settings);
     if (wait_for_twins_) due = std::max(due, wait_for_twins_(line, own.version, own.passed_at));
+    const bool is_unheard = lacks_word(line, window);
+    if (is_unheard) {
+      seal.missing_lines.push_back(name);
+      seal.unheard_sites.push_back(name);
+      due = std::max(due, wait_for_word(line, own));
+    }
     if (watch.passed() >= own.version) continue;
-    if (is_missing(line, watch, settings, own.version, now)) seal.missing_lines.push_back(name);
+    if (!is_unheard && is_missing(line, watch, settings, own.version, now)) {
+      seal.missing_lines.push_back(name);
+    }
     due = std::max(due, wait_for_line(line, ledger, own) + (line.has_site() ? kSiteMargin : 0s));
   }
   return seal;
@@ -147,6 +164,13 @@ void Sealer::note_idle(const wire::LineState& line, const wire::Settings& settin
 void Sealer::note_closed(const std::string& line, Instant now) {
   if (const auto found = watches_.find(line); found != watches_.end())
     found->second.note_closed(now);
+}
+
+void Sealer::note_out_of_reach(const std::string& site_line, Instant now) {
+  note_closed(site_line, now);
+  if (const auto word = words_.find(site_line); word != words_.end()) {
+    word->second.lost_at = word->second.lost_at.value_or(now);
+  }
 }
 
 /// The up-to-date watch of the line's present run.
@@ -192,7 +216,10 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
     }
     // A run that has sent nothing may turn out to be a delayed feed. It keeps live windows closing,
     // but must not bring those of the past up to the present.
-    if (line.reached_ns() == 0 && !line.ended() && !is_live) continue;
+    if (has_sent_nothing(line) && !is_live) {
+      front.passed = std::max(front.passed, to_version(line.site().version()));
+      continue;
+    }
     front.passed = std::max(front.passed, seen.passed());
     if (seen.is_idle(now)) {
       front.passed_idle = std::min(front.passed_idle.value_or(Version::max()), seen.passed());
@@ -235,6 +262,22 @@ Instant Sealer::wait_for_declared(const wire::LineState& line, const Window& win
   return window.instant_of(backlog_since_ + kHistoryPatience);
 }
 
+/// A site acknowledges quotes by itself, so what it said before a window closed does not show that
+/// it has none for it, even if all its lines had ended. An old window closes when a line passes it.
+bool Sealer::lacks_word(const wire::LineState& line, const Window& window) {
+  if (!line.site().expected() || to_version(line.site().version()) >= window.version) return false;
+  return window.instant_of(words_[line.name()].time) <
+         (window.is_old ? window.passed_at : window.closed_at);
+}
+
+/// The wait is long enough for the site to elect a leader, unless all its gateways are silent.
+Instant Sealer::wait_for_word(const wire::LineState& site, const Window& window) const {
+  const Word& word = words_.at(site.name());
+  const Instant spoke_at = std::max(
+      {window.instant_of(word.time), word.part_at, site.misses() > 0 ? kNoWait : window.afresh});
+  return word.lost_at ? std::min(spoke_at + kMaxLag, *word.lost_at + kHiccup) : spoke_at + kMaxLag;
+}
+
 /// Until when a window waits for a line that has not passed it.
 Instant Sealer::wait_for_line(const wire::LineState& line, const Ledger& ledger,
                               const Window& window) const {
@@ -270,6 +313,7 @@ Instant Sealer::wait_for_progress(const wire::LineState& line, const Ledger& led
   Duration patience = limit;
   switch (is_in_vain ? State::kBehind : watch.state()) {
     case State::kBackfilling:
+      if (was_missing && watch.closed_at()) return kNoWait;
       return std::max(watch.moved_at(), was_missing ? kNoWait : window.afresh) + kHistoryPatience;
     case State::kAwaited:
       return was_missing ? kNoWait : window.closed_at + kMaxLag;
@@ -277,6 +321,13 @@ Instant Sealer::wait_for_progress(const wire::LineState& line, const Ledger& led
     case State::kRecovering:
       if (timely_since_ && was_missing) return kNoWait;
       if (!timely_since_) patience = std::max(limit, kHistoryPatience);
+      // The age of history's last quote is no lag, as its market may be closed. Only quotes can
+      // show that such a line is on its way.
+      if (!timely_since_ && line.history() && !line.timing().keeps_pace()) {
+        heard_at =
+            std::min(heard_at, std::max(watch.moved_at(), was_missing ? kNoWait : window.afresh) +
+                                   wire::step_of(ledger.settings()));
+      }
       break;
     case State::kStarting:
     case State::kTimely:

@@ -43,6 +43,8 @@ class Sealer {
     Version version;
     std::vector<std::string> missing_lines;
     bool in_turn = false;
+    /// Those of the missing lines that stand for sites which have not said how they stand.
+    std::vector<std::string> unheard_sites;
   };
   struct Decision {
     /// To be applied to the ledger before the next call.
@@ -81,8 +83,24 @@ class Sealer {
     watch(line, settings, now).note_heard(line, now, clock, empty_until, is_timely);
   }
 
+  /// The log holds all that the site had stored when its clock showed `time`.
+  void note_word(const std::string& site_line, UnixNanos time) {
+    words_[site_line] = {time};
+    note_open(site_line);
+  }
+
+  /// A part of the site has come in time, so its word may be behind further ones.
+  void note_part(const std::string& site_line, Instant now) {
+    words_[site_line] = {words_[site_line].time, now};
+  }
+
+  /// None of the site's gateways is heard.
+  void note_out_of_reach(const std::string& site_line, Instant now);
+
   /// From now on, the site's lines are waited for as if those others were in the same log.
   void note_elsewhere(const Elsewhere& elsewhere) { elsewhere_ = elsewhere; }
+
+  const Elsewhere& elsewhere() const { return elsewhere_; }
 
   /// By line, as of the last decision.
   const std::map<std::string, LineWatch>& watches() const { return watches_; }
@@ -132,6 +150,12 @@ class Sealer {
     std::string line;
     Instant since;
   };
+  /// When a site last said how it stands, and since when it has been out of reach.
+  struct Word {
+    UnixNanos time;
+    Instant part_at;  ///< When a part has last come since.
+    std::optional<Instant> lost_at;
+  };
   /// How far the lines have come.
   struct Front {
     Version passed;                      ///< By the line that leads.
@@ -145,6 +169,8 @@ class Sealer {
 
   Instant wait_for_newcomers(const Ledger& ledger, const Window& window) const;
   Instant wait_for_declared(const wire::LineState& line, const Window& window) const;
+  bool lacks_word(const wire::LineState& line, const Window& window);
+  Instant wait_for_word(const wire::LineState& site, const Window& window) const;
   Instant wait_for_line(const wire::LineState& line, const Ledger& ledger,
                         const Window& window) const;
   Instant wait_for_progress(const wire::LineState& line, const Ledger& ledger,
@@ -165,6 +191,7 @@ class Sealer {
   Elsewhere elsewhere_;
   std::deque<Passage> passages_;
   std::map<std::string, LineWatch> watches_;
+  std::map<std::string, Word> words_;
 };
 
 }  // namespace comove

@@ -10,6 +10,7 @@
 #include "roles/gateway/line_timing.hpp"
 #include "roles/gateway/pacer.hpp"
 #include "roles/gateway/stamps.hpp"
+#include "wire/log_identity.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -22,6 +23,16 @@ constexpr Duration kJustHeard = 60ms;
 /// A site that is still behind its own parts in the main log after this long has been restored.
 constexpr Duration kRestoredAfter = 5s;
 
+/// The entry of that line, which is added if the line has lost its place in the ledger.
+wire::SiteLine& entry_of(wire::SiteLines& lines, const std::string& name) {
+  const auto found = std::ranges::find(*lines.mutable_lines(), name, &wire::SiteLine::name);
+  if (found != lines.lines().end()) return *found;
+  wire::SiteLine& gone = *lines.add_lines();
+  gone.set_name(name);
+  gone.set_ended(true);
+  return gone;
+}
+
 wire::SiteLines describe_lines(const Ledger& ledger, const Watches& watches, Version sealed) {
   wire::SiteLines lines;
   lines.set_active(ledger.book().first_open().has_value());
@@ -30,6 +41,8 @@ wire::SiteLines describe_lines(const Ledger& ledger, const Watches& watches, Ver
     wire::SiteLine& each = *lines.add_lines();
     each.set_name(name);
     each.set_ended(line.ended());
+    each.set_unquoted(!line.ended() && (line.through() == 0 || line.reached_ns() == 0));
+    if (each.unquoted()) each.set_quoted_ns(line.quoted_ns());
     if (!line.ended()) lines.set_active(true);
     // History that has ended is still history until its last version has been passed up.
     const auto watch = watches.find(name);
@@ -40,6 +53,9 @@ wire::SiteLines describe_lines(const Ledger& ledger, const Watches& watches, Ver
     // The main log need not be patient with a line that this site has stopped waiting for.
     if (backfills && line.misses() == 0) lines.set_backfilling(true);
   }
+  for (const auto& [name, version] : ledger.site().late_from()) {
+    entry_of(lines, name).set_late_from(count(version));
+  }
   for (wire::LineHole& hole :
        ledger.twins().holes(ledger.affected_since(), UnixNanos::max(), sealed)) {
     *lines.add_holes() = std::move(hole);
@@ -49,18 +65,10 @@ wire::SiteLines describe_lines(const Ledger& ledger, const Watches& watches, Ver
 
 /// Adds what the step says of each line, and the lines' `counts` of quotes.
 void add_reports(wire::SiteLines& lines, const wire::Step& step, const SiteBook::Counts& counts) {
-  const auto line_named = [&](const std::string& name) -> wire::SiteLine& {
-    const auto found = std::ranges::find(*lines.mutable_lines(), name, &wire::SiteLine::name);
-    if (found != lines.lines().end()) return *found;
-    // It has lost its place in the ledger.
-    wire::SiteLine& gone = *lines.add_lines();
-    gone.set_name(name);
-    gone.set_ended(true);
-    return gone;
-  };
-  for (const auto& [name, quotes] : counts) line_named(name).set_quotes(quotes);
+  for (const auto& [name, quotes] : counts) entry_of(lines, name).set_quotes(quotes);
   for (const wire::LineReport& report : step.lines()) {
-    if (report.late_quotes() > 0) line_named(report.name()).set_late_quotes(report.late_quotes());
+    if (report.late_quotes() > 0)
+      entry_of(lines, report.name()).set_late_quotes(report.late_quotes());
   }
   for (wire::SiteLine& line : *lines.mutable_lines()) {
     line.set_missing(std::ranges::count(step.missing_lines(), line.name()) > 0);
@@ -71,9 +79,24 @@ void add_reports(wire::SiteLines& lines, const wire::Step& step, const SiteBook:
   }
 }
 
+/// A version may have quotes of any number of lines that have lost their places. They come last,
+/// and the site's own name stands for those beyond the bound.
+void bound_lines(wire::SiteLines& lines, const std::string& site_line) {
+  constexpr int kMaxListed = 16 * wire::kMaxLines;
+  if (lines.lines_size() <= kMaxListed) return;
+  const std::vector rest(lines.lines().begin() + kMaxListed - 1, lines.lines().end());
+  lines.mutable_lines()->DeleteSubrange(kMaxListed - 1, static_cast<int>(rest.size()));
+  wire::SiteLine& all = entry_of(lines, site_line);
+  for (const wire::SiteLine& line : rest) {
+    all.set_quotes(all.quotes() + line.quotes());
+    all.set_late_quotes(all.late_quotes() + line.late_quotes());
+    if (all.late_from() == 0 || (line.late_from() != 0 && line.late_from() < all.late_from())) {
+      all.set_late_from(line.late_from());
+    }
+  }
+}
+
 void validate(const wire::SiteLines& lines) {
-  // Beside those that it holds, a version may have quotes of lines that have lost their places.
-  if (lines.lines_size() > 16 * wire::kMaxLines) throw Error("a site lists too many lines");
   for (const wire::SiteLine& line : lines.lines()) {
     if (!wire::is_name(line.name())) throw Error("a site lists a line with an invalid name");
   }
@@ -85,7 +108,8 @@ void validate(const wire::SiteLines& lines) {
 
 bool stand_alike(const wire::SiteLines& a, const wire::SiteLines& b) {
   const auto alike = [](const wire::SiteLine& x, const wire::SiteLine& y) {
-    return x.name() == y.name() && x.ended() == y.ended();
+    return x.name() == y.name() && x.ended() == y.ended() && x.unquoted() == y.unquoted() &&
+           x.late_from() == y.late_from();
   };
   return a.active() == b.active() && a.backfilling() == b.backfilling() &&
          std::ranges::equal(a.lines(), b.lines(), alike) &&
@@ -97,7 +121,47 @@ const wire::SiteState& state_of(const wire::LineState* line) {
   return line == nullptr ? wire::SiteState::default_instance() : line->site();
 }
 
+/// Such a site is told so by its receipts.
+bool is_other_log(const wire::SiteState& site, wire::LogIdentity log) {
+  return site.log() != 0 && log != 0 && log != site.log();
+}
+
 }  // namespace
+
+/// A site that was restored may have a clock that is behind the numbers of the parts that it has
+/// forgotten. So it seals once it has heard how far those went, or else when it must make room.
+bool Leader::awaits_numbers() const {
+  return !ledger_.settings().site().empty() && !passed_up_ && !Sealer::is_full(ledger_);
+}
+
+/// Tells the log of each site before anything is sealed, so that steps name it until it is heard.
+void Leader::expect_sites() {
+  std::erase_if(listed_sites_, [&](const std::string& site_line) {
+    const wire::LineState* line = ledger_.find_line(site_line);
+    const wire::SiteState& site = state_of(line);
+    if (site.expected() || site.retired() || (line != nullptr && !line->has_site())) return true;
+    if (!clock_.latest() || !ledger_.lines().has_room_for_site(site_line)) return false;
+    wire::SitePart news;
+    news.set_previous(site.number());
+    news.set_closes(true);
+    news.set_listed(true);
+    *news.mutable_lines() = site.lines();
+    news.mutable_lines()->set_active(line != nullptr && !line->ended());
+    store_from_site(site_line, std::move(news), {}, {});
+    return true;
+  });
+}
+
+void Leader::restore_line(const std::string& line) {
+  const wire::LineState* known = ledger_.find_line(line);
+  const bool is_running = known != nullptr && known->run() != 0 && !known->ended();
+  if (is_running || !ledger_.lines().has_room_for(line, ledger_.settings())) return;
+  spdlog::warn("line {} was running before this site was restored", line);
+  wire::OpenLine request;
+  request.set_line(line);
+  request.set_run(env_.entropy() | 1);
+  close(open(request));
+}
 
 /// The parts go into the log ahead of the seal. If a leader is lost between them, the next one
 /// seals the version again and passes up all its prices, which repeats some and loses none.
@@ -111,11 +175,13 @@ void Leader::pass_up(std::vector<PricePart> parts, const wire::Step& step) {
   head.set_paced(asked != Asked::kNo);
   head.set_paced_live(asked == Asked::kLive);
   head.set_step_s(step.settings().step_s());
+  head.set_max_spread_e4(step.settings().max_spread_e4());
   *head.mutable_lines() = describe_lines(ledger_, sealer_.watches(), version - 1s);
   add_reports(*head.mutable_lines(), step, ledger_.site().counts(version));
   for (PricePart& part : parts) {
     head.set_previous(ledger_.site().number());
-    head.set_number(std::max(head.previous() + 1, step.sealed_at_ns()));
+    head.set_number(
+        std::max({head.previous() + 1, passed_up_.value_or(0) + 1, step.sealed_at_ns()}));
     head.set_closes(&part == &parts.back());
     wire::Record record;
     record.set_format(kRecordFormat);
@@ -150,10 +216,18 @@ std::optional<wire::SitePulse> Leader::pulse() const {
     if (line.ended()) continue;
     if (sealer_.is_timely(watch)) pulse.set_timely(true);
     is_lost = is_lost && (watch.closed_at() || refused_since(line, *clock));
-    // How far to trust an idle run that has sent nothing is left to the main log, which sees seals.
-    if (line.reached_ns() != 0 || lag_of(line) > kMaxLag || !watch.is_idle(now)) {
+    // An idle run that has sent nothing earns trust by seals, and this site may never have had one.
+    const bool is_left_to_main = line.reached_ns() == 0 && book.sealed() == Version{} &&
+                                 watch.state() != LineWatch::State::kStarting;
+    if (!is_left_to_main || lag_of(line) > kMaxLag || !watch.is_idle(now)) {
       empty_until = std::min(empty_until, watch.passed());
     }
+  }
+  // With no line left to hear, the site still owes the prices that the main log is waiting for.
+  const auto has_ended = [](const wire::SiteLine& line) { return line.ended(); };
+  if (book.first_open() && *book.first_open() <= sealer_.elsewhere().passed &&
+      std::ranges::all_of(pulse.lines().lines(), has_ended)) {
+    pulse.set_heard(true);
   }
   pulse.set_lost(is_lost);
   if (!pulse.lines().backfilling()) pulse.set_empty_until(count(empty_until));
@@ -178,7 +252,9 @@ Sealer::Elsewhere Leader::beside(const std::string& site_line) const {
 
 void Leader::take(const std::string& site_line, const wire::SitePrices& prices) {
   const wire::SitePart& part = prices.part();
-  const std::int64_t stored = state_of(ledger_.find_line(site_line)).number();
+  const wire::SiteState& site = state_of(ledger_.find_line(site_line));
+  if (is_other_log(site, part.log())) return;
+  const std::int64_t stored = site.number();
   // A part after a gap was meant for an earlier leadership. The site has been told, and resends.
   if (part.number() <= stored || part.previous() > stored) return;
   const std::uint32_t step_s = ledger_.settings().step_s();
@@ -191,6 +267,11 @@ void Leader::take(const std::string& site_line, const wire::SitePrices& prices) 
   }
   std::vector<Quote> quotes;
   std::vector<std::string> names = unpack_prices(prices, quotes);
+  // What a restored site seals again is older than what it had passed up, so it must lose a tie.
+  if (part.version() <= (part.previous() < stored ? site.version() : site.restored_until())) {
+    for (Quote& quote : quotes) quote.time -= 1ns;
+  }
+  if (to_version(part.version()) >= ledger_.sealed()) sealer_.note_part(site_line, env_.now());
   store_from_site(site_line, part, std::move(names), std::move(quotes));
   if (part.closes() && part.number() < count(*clock_.latest())) {
     env_.metrics().time("site_transit", *clock_.latest() - to_time(part.number()));
@@ -203,33 +284,39 @@ void Leader::take(const std::string& site_line, const wire::SitePulse& pulse) {
   if (!clock) return;
   const wire::LineState* line = ledger_.find_line(site_line);
   const wire::SiteState& site = state_of(line);
+  if (is_other_log(site, pulse.log())) return;
   // What a pulse says of the site's lines holds only once all that came before it is here.
   const bool is_current = pulse.after() == site.number() ||
                           (pulse.after() < site.number() &&
                            to_time(pulse.at_ns()) - kRestoredAfter > to_time(site.number()));
-  const bool is_over = line == nullptr || line->ended();
   if (is_current &&
-      (!stand_alike(pulse.lines(), site.lines()) || is_over == pulse.lines().active())) {
+      (line == nullptr || site.retired() || site.log() != pulse.log() ||
+       site.behind() != site.number() - pulse.after() || line->ended() == pulse.lines().active() ||
+       !stand_alike(pulse.lines(), site.lines()))) {
     wire::SitePart news;
+    news.set_previous(pulse.after());
     news.set_closes(true);
+    news.set_log(pulse.log());
     *news.mutable_lines() = pulse.lines();
-    store_from_site(site_line, news, {}, {});
+    store_from_site(site_line, std::move(news), {}, {});
     line = ledger_.find_line(site_line);
   }
-  if (line == nullptr || line->ended()) return;
-  if (pulse.heard()) {
+  if (is_current) sealer_.note_word(site_line, to_time(pulse.at_ns()));
+  const bool is_running = line != nullptr && !line->ended();
+  if (is_running && pulse.heard()) {
     sealer_.note_heard(*line, ledger_.settings(), env_.now(), *clock,
                        is_current ? to_version(pulse.empty_until()) : Version{},
                        is_current && pulse.timely() && to_time(pulse.at_ns()) + kMaxLag > *clock);
-  } else if (pulse.lost() && is_current) {
-    lose_site(site_line);
+  } else if (is_running && pulse.lost() && is_current) {
+    sealer_.note_closed(site_line, env_.now());
   }
   poll();
 }
 
 /// The line has a run for each stretch of time in which the site is active.
-void Leader::store_from_site(const std::string& site_line, const wire::SitePart& part,
+void Leader::store_from_site(const std::string& site_line, wire::SitePart part,
                              std::vector<std::string> names, std::vector<Quote> quotes) {
+  bound_lines(*part.mutable_lines(), site_line);
   validate(part.lines());
   const wire::LineState* line = ledger_.find_line(site_line);
   if (line != nullptr && !line->has_site() && !line->ended()) {
@@ -240,7 +327,7 @@ void Leader::store_from_site(const std::string& site_line, const wire::SitePart&
       throw Error("the main log has known {} sites already: reuse the name of one",
                   wire::kMaxLines);
     }
-    spdlog::info("line {} starts a new run", site_line);
+    if (part.lines().active()) spdlog::info("line {} starts a new run", site_line);
     wire::Record record;
     record.mutable_run()->set_line(site_line);
     record.mutable_run()->set_run(env_.entropy() | 1);
@@ -254,7 +341,6 @@ void Leader::store_from_site(const std::string& site_line, const wire::SitePart&
   logged.set_through(line->through() + quotes.size());
   logged.set_ends(part.closes() && !part.lines().active());
   logged.set_arrived_ns(count(*clock_.latest()));
-  *logged.mutable_site() = part;
   Intake::Symbols symbols{.names = std::move(names)};
   symbols.logged_as.find_all(symbols.names, ledger_.book().symbols());
   intake_.sift(symbols, line->through() + 1, *clock_.latest(), quotes, logged);
@@ -263,6 +349,12 @@ void Leader::store_from_site(const std::string& site_line, const wire::SitePart&
     spdlog::warn("line {}: prices were refused: {}", site_line, refusal.reason());
   }
   logged.set_reached_ns(part.closes() ? count(UnixNanos{to_version(part.version())}) : 0);
+  const Version version = to_version(part.version());
+  const bool is_misjudged = part.max_spread_e4() != 0 && version > ledger_.sealed() &&
+                            part.max_spread_e4() != ledger_.book().spreads().at(version);
+  part.set_differs(is_misjudged || !logged.refusals().empty());
+  part.set_behind(line->site().number() - part.previous());
+  *logged.mutable_site() = std::move(part);
   ledger_.apply(logged, quotes);
   appender_.append(std::move(record), {}, std::move(quotes));
 }

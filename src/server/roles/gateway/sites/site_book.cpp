@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/site.hpp"
 #include "market/prices.hpp"
 #include "wire/settings.hpp"
 
@@ -16,10 +17,17 @@ SiteBook::SiteBook(const wire::SiteBookState& state) : number_(state.number()) {
   for (const wire::SiteBookState::Count& each : state.counts()) {
     add(to_version(each.version()), each.line(), each.quotes());
   }
+  for (const wire::SiteLine& line : state.late())
+    late_from_[line.name()] = to_version(line.late_from());
 }
 
 void SiteBook::save(wire::SiteBookState& state) const {
   state.set_number(number_);
+  for (const auto& [name, version] : late_from_) {
+    wire::SiteLine& line = *state.add_late();
+    line.set_name(name);
+    line.set_late_from(count(version));
+  }
   for (const auto& [version, lines] : counts_) {
     for (const auto& [line, quotes] : lines) {
       wire::SiteBookState::Count& each = *state.add_counts();
@@ -41,13 +49,22 @@ void SiteBook::take(const std::string& line, std::span<const Quote> quotes, Vers
     const auto end = std::find_if(first + 1, quotes.end(), [&](const Quote& quote) {
       return quote.time < from || quote.time >= UnixNanos{version};
     });
-    add(version, line, end - first);
+    const Counts& lines = counts_[version];
+    const bool fits = lines.size() < kMaxCountedLines || lines.contains(line);
+    const std::string name = fits ? line : line_of_site(settings.site());
+    add(version, name, end - first);
+    if (const UnixNanos oldest = std::ranges::min_element(first, end, {}, &Quote::time)->time;
+        oldest < sealed) {
+      Version& late_from = late_from_.try_emplace(name, sealed).first->second;
+      late_from = std::min(late_from, first_version(oldest, {}, step));
+    }
     first = end;
   }
 }
 
 void SiteBook::take(const wire::SitePart& part) {
   number_ = part.number();
+  if (part.closes()) late_from_.clear();
   while (part.closes() && !counts_.empty() &&
          counts_.begin()->first <= to_version(part.version())) {
     for (const auto& [line, quotes] : counts_.begin()->second) bytes_ -= bytes_of_count(line);

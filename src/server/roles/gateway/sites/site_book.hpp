@@ -18,6 +18,9 @@ class SiteBook {
  public:
   using Counts = std::map<std::string, std::uint64_t>;
 
+  /// Further lines of one version, which have lost their places anyway, go under the site's name.
+  static constexpr std::size_t kMaxCountedLines = 512;
+
   SiteBook() = default;
   explicit SiteBook(const wire::SiteBookState& state);
   void save(wire::SiteBookState& state) const;
@@ -31,6 +34,8 @@ class SiteBook {
   std::int64_t number() const { return number_; }
   /// By line.
   Counts counts(Version version) const;
+  /// For each line that has had late quotes since the last seal, the first version that lacks one.
+  const std::map<std::string, Version>& late_from() const { return late_from_; }
 
   /// What it adds to a checkpoint, at most.
   std::size_t bytes() const { return bytes_; }
@@ -41,6 +46,7 @@ class SiteBook {
   std::size_t bytes_ = 0;
   std::int64_t number_ = 0;
   std::map<Version, Counts> counts_;
+  std::map<std::string, Version> late_from_;
 };
 
 }  // namespace comove

@@ -4,6 +4,8 @@
 #include <string>
 
 #include "roles/gateway/line_timing.hpp"
+#include "roles/gateway/sites/site_losses.hpp"
+#include "wire/settings.hpp"
 
 namespace comove {
 namespace {
@@ -62,12 +64,36 @@ void note_version(wire::SiteState& site, const wire::SitePart& part) {
   }
 }
 
+/// A site may have sealed versions that the main log has not. Quotes that came too late for those
+/// are reported with the site's next version, so the steps until then name their lines as missing.
+void note_late_at_site(wire::SiteState& site, const wire::SitePart& part, Version sealed) {
+  const std::int64_t until = part.number() == 0 ? site.version() : part.follows();
+  if (until <= count(sealed)) return;
+  for (const wire::SiteLine& line : part.lines().lines()) {
+    if (line.late_from() == 0) continue;
+    const auto is_same = [&](const wire::SiteNote& note) {
+      return note.line() == line.name() && note.missing() && note.until() == until;
+    };
+    const auto known = std::ranges::find_if(*site.mutable_notes(), is_same);
+    const bool is_new = known == site.notes().end();
+    wire::SiteNote& note = is_new ? *site.add_notes() : *known;
+    note.set_line(line.name());
+    note.set_after(std::min(line.late_from() - 1, is_new ? until : note.after()));
+    note.set_until(until);
+    note.set_missing(true);
+  }
+}
+
 void replace_lines(wire::SiteState& site, const wire::SitePart& part) {
   wire::SiteLines lines = part.lines();
   for (wire::SiteLine& line : *lines.mutable_lines()) {
     const wire::SiteLine* known = find_named(site.lines().lines(), line.name());
     line.set_late_quotes(known == nullptr ? 0 : known->late_quotes());
-    if (known != nullptr && part.number() == 0) line.set_lag_ms(known->lag_ms());
+    if (known == nullptr) continue;
+    if (line.unquoted() && line.quoted_ns() == 0) line.set_quoted_ns(known->quoted_ns());
+    if (part.number() != 0) continue;
+    line.set_lag_ms(known->lag_ms());
+    line.set_silent(known->silent() && known->unquoted() == line.unquoted());
   }
   *site.mutable_lines() = std::move(lines);
 }
@@ -90,11 +116,29 @@ void name_missing(wire::Step& step, const std::string& name) {
   if (std::ranges::count(step.missing_lines(), name) == 0) step.add_missing_lines(name);
 }
 
+/// No part need come for a run that has had no quote, so its silence is measured here.
+void name_unquoted(wire::SiteState& site, wire::Step& step) {
+  const Version version = to_version(step.version());
+  const Version recent = version - step.settings().max_gap() * wire::step_of(step.settings());
+  for (wire::SiteLine& line : *site.mutable_lines()->mutable_lines()) {
+    if (!line.unquoted() || line.ended()) continue;
+    if (line.quoted_ns() == 0) line.set_quoted_ns(count(UnixNanos{version}));
+    line.set_silent(to_time(line.quoted_ns()) < recent &&
+                    std::ranges::count(step.missing_lines(), line.name()) == 0);
+    if (line.silent()) report_for(step, line.name()).set_silent(true);
+  }
+}
+
 }  // namespace
 
 void take_from_site(wire::LineState& line, const wire::QuotesRecord& record, Version sealed) {
   const wire::SitePart& part = record.site();
   wire::SiteState& site = *line.mutable_site();
+  site.set_retired(false);
+  if (part.log() != 0) site.set_log(part.log());
+  if (part.log() != 0 || part.listed()) site.set_expected(true);
+  note_losses(line, part);
+  note_late_at_site(site, part, sealed);
   replace_lines(site, part);
   if (part.number() == 0) return;
 
@@ -120,6 +164,30 @@ void take_from_site(wire::LineState& line, const wire::QuotesRecord& record, Ver
   }
 }
 
+void retire_site(wire::LineState& line) {
+  wire::SiteState& site = *line.mutable_site();
+  site.set_retired(true);
+  site.set_expected(false);
+  site.clear_log();
+  site.clear_lost_lines();
+  for (wire::SiteLine& each : *site.mutable_lines()->mutable_lines()) each.set_ended(true);
+}
+
+const wire::SiteLine* line_at_site(const wire::LineState& line, const std::string& name) {
+  return find_named(line.site().lines().lines(), name);
+}
+
+void name_unheard_site(const wire::LineState& line, const Lines& lines, wire::Step& step) {
+  for (const wire::SiteLine& each : line.site().lines().lines()) {
+    const wire::LineState* here = lines.find(each.name());
+    const bool has_moved_here = here != nullptr && !here->ended();
+    if (is_declared(each.name(), step.settings()) && !has_moved_here) {
+      name_missing(step, each.name());
+    }
+  }
+  name_missing(step, line.name());
+}
+
 void seal_site(wire::LineState& line, const wire::LineReport& own, wire::Step& step) {
   wire::SiteState& site = *line.mutable_site();
   const Version version = to_version(step.version());
@@ -130,8 +198,9 @@ void seal_site(wire::LineState& line, const wire::LineReport& own, wire::Step& s
     if (line.misses() > 0) name_missing(step, each.name());
     names_any = true;
   }
-  // Its lines have ended, but their last quotes have yet to come.
+  // Its lines have ended, but their last quotes have yet to come, or it cannot say so.
   if (line.misses() > 0 && !names_any) name_missing(step, line.name());
+  name_losses(site, step);
 
   for (const wire::SiteNote& note : site.notes()) {
     if (note.after() < step.version() && step.version() <= note.until()) {
@@ -145,6 +214,7 @@ void seal_site(wire::LineState& line, const wire::LineReport& own, wire::Step& s
       known->set_late_quotes(known->late_quotes() + note.late_quotes());
     }
   }
+  name_unquoted(site, step);
   auto& notes = *site.mutable_notes();
   const auto is_told = [&](const wire::SiteNote& note) { return note.until() <= step.version(); };
   notes.erase(std::remove_if(notes.begin(), notes.end(), is_told), notes.end());

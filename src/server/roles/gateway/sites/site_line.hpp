@@ -3,15 +3,27 @@
 // lines in its place.
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "comove/record.pb.h"
 #include "market/price_book.hpp"
+#include "roles/gateway/lines.hpp"
 
 namespace comove {
 
 /// Notes a record of the line that was stored when `sealed` was the newest sealed version.
 void take_from_site(wire::LineState& line, const wire::QuotesRecord& record, Version sealed);
+
+/// Ends the site's lines, and forgets which log it is. The site's next record revives it.
+void retire_site(wire::LineState& line);
+
+/// What the site has last said of its line of that name, or null.
+const wire::SiteLine* line_at_site(const wire::LineState& line, const std::string& name);
+
+/// For a step that lacks the site's word. Any line may have opened there since, so the step names
+/// the declared ones, and the site itself for all others.
+void name_unheard_site(const wire::LineState& line, const Lines& lines, wire::Step& step);
 
 /// Has the step name the site's missing, silent and late lines. `own` is the report that the line
 /// would get if it were a producer's.

@@ -93,8 +93,13 @@ void SiteService::attend() {
 void SiteService::acknowledge(Caller& caller) {
   if (leader_ == nullptr || !committed_.is_started()) return;
   const wire::LineState* line = committed_.find_line(caller.session.line);
-  const News news{line == nullptr ? 0 : line->site().number(), committed_.settings_serial(),
-                  leader_->beside(caller.session.line)};
+  const wire::SiteState& site =
+      line == nullptr ? wire::SiteState::default_instance() : line->site();
+  const News news{.number = site.number(),
+                  .settings_serial = committed_.settings_serial(),
+                  .others = leader_->beside(caller.session.line),
+                  .log = site.log(),
+                  .lost_lines = {site.lost_lines().begin(), site.lost_lines().end()}};
   if (std::exchange(caller.told, news) == news) return;
   wire::Message message;
   wire::SiteReceipt& receipt = *message.mutable_site()->mutable_receipt();
@@ -104,6 +109,9 @@ void SiteService::acknowledge(Caller& caller) {
   receipt.set_others_passed(count(news.others.passed));
   receipt.set_others_timely(news.others.is_timely);
   receipt.set_sealed(count(news.others.sealed));
+  receipt.set_log(news.log);
+  *receipt.mutable_lost_lines() = site.lost_lines();
+  receipt.set_spread_after(count(leader_->spread_after()));
   *receipt.mutable_settings() = committed_.settings();
   caller.link->send(message);
 }

@@ -6,10 +6,12 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/ledger.hpp"
 #include "runtime/env.hpp"
+#include "wire/log_identity.hpp"
 
 namespace comove {
 
@@ -39,6 +41,8 @@ class SiteService {
     std::int64_t number = 0;
     std::uint64_t settings_serial = 0;
     Sealer::Elsewhere others;
+    wire::LogIdentity log = 0;
+    std::vector<std::string> lost_lines;
     bool operator==(const News&) const = default;
   };
   struct Caller {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "cluster/site.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -44,11 +45,13 @@ SiteUplink::SiteUplink(Env& env, const Cluster& cluster, const NodeSpec& spec,
       level_at_(env.now()),
       gateways_(env, cluster.at_site({}).addresses(RoleKind::kGateway), site_hello(cluster, spec),
                 [this](std::size_t rank) { return add_gateway(rank); }),
-      ticker_(env.every(kPulsePeriod, [this] { tick(); })) {}
+      ticker_(env.after(kPulsePeriod, [this] { tick(); })) {}
 
 void SiteUplink::set_leader(Leader* leader) {
   leader_ = leader;
   inform_leader();
+  // A version may have been waiting for a pulse all through the election.
+  if (leader_ != nullptr) ticker_ = env_.after(0s, [this] { tick(); });
 }
 
 Dialer::Handlers SiteUplink::add_gateway(std::size_t rank) {
@@ -78,7 +81,11 @@ void SiteUplink::retarget() {
   const auto newest =
       std::ranges::max_element(claims_, {}, [](const auto& claim) { return claim.second.term(); });
   const std::optional<Target> before = std::exchange(target_, std::nullopt);
-  if (newest != claims_.end()) target_ = {newest->first, newest->second.term()};
+  if (newest != claims_.end()) {
+    known_as_ = newest->second.log();
+    passed_up_ = newest->second.number();
+    if (!is_refused()) target_ = {newest->first, newest->second.term()};
+  }
   if (target_ != before) {
     reading_.reset();
     sent_ = 0;
@@ -100,6 +107,7 @@ void SiteUplink::offer(wire::SitePrices prices) {
 }
 
 void SiteUplink::tick() {
+  ticker_ = env_.after(kPulsePeriod, [this] { tick(); });
   catch_up();
   env_.metrics().set("site_linked", target_ ? 1 : 0);
   if (acknowledged_ >= committed_.site().number()) level_at_ = env_.now();
@@ -107,8 +115,28 @@ void SiteUplink::tick() {
   if (!has_room()) return;
   wire::Message message;
   wire::SitePulse& pulse = *message.mutable_site()->mutable_pulse();
-  if (leader_ != nullptr) pulse = leader_->pulse().value_or(pulse);
+  if (auto said = leader_ == nullptr ? std::nullopt : leader_->pulse()) {
+    pulse = std::move(*said);
+    pulse.set_log(log_.identity());
+    // The main log may be waiting for the first pulse after a close.
+    const Duration until_close = 1s - Duration{pulse.at_ns()} % 1s;
+    if (until_close < kPulsePeriod) ticker_ = env_.after(until_close, [this] { tick(); });
+  }
   gateways_[target_->gateway].send(message);
+}
+
+std::string SiteUplink::obstacle() const {
+  if (is_refused()) {
+    return fmt::format(
+        "site {0} has the log {1}, but the main log knows it as {2}: its gateways started empty, "
+        "or on other disks. Give them back their data, or go on without it by `comove retire {3}`",
+        cluster_.site, wire::format_identity(log_.identity()), wire::format_identity(known_as_),
+        line_of_site(cluster_.site));
+  }
+  const auto has_opened = [](const auto& entry) { return entry.second.run() != 0; };
+  if (known_as_ != 0 || std::ranges::any_of(committed_.lines(), has_opened)) return {};
+  return fmt::format("site {} is new, and takes quotes once the main log knows of it ({})",
+                     cluster_.site, target_ ? "it has been told" : trouble_);
 }
 
 void SiteUplink::catch_up() {
@@ -130,7 +158,8 @@ void SiteUplink::take_page(const log::ReadResult& page) {
       if (!may_give_up_on_gap()) break;
       spdlog::warn("the main log lacks prices from before version {} that this site no longer has",
                    part.version());
-      part.clear_previous();
+      part.set_previous(sent_);
+      part.set_follows_loss(true);
     }
     send(std::move(*record.mutable_prices()));
   }
@@ -150,6 +179,7 @@ bool SiteUplink::may_give_up_on_gap() {
 void SiteUplink::send(wire::SitePrices prices) {
   sent_ = prices.part().number();
   gap_since_.reset();
+  prices.mutable_part()->set_log(log_.identity());
   wire::Message message;
   *message.mutable_site()->mutable_prices() = std::move(prices);
   wire::Frame frame = wire::encode(message);
@@ -159,18 +189,25 @@ void SiteUplink::send(wire::SitePrices prices) {
 
 void SiteUplink::inform_leader() {
   if (leader_ == nullptr) return;
+  if (passed_up_) leader_->note_passed_up(*passed_up_);
   if (!target_) return leader_->note_elsewhere({});
   const wire::SiteReceipt& receipt = claims_.at(target_->gateway);
   // The main log refuses the prices of a site with another step, and says why.
   const wire::Settings& own = committed_.is_started() ? committed_.settings() : cluster_.settings;
   if (receipt.settings().step_s() != own.step_s()) return;
-  leader_->propose(cluster_.own_settings(receipt.settings()));
+  leader_->propose(cluster_.own_settings(receipt.settings()), to_version(receipt.spread_after()));
+  for (const std::string& line : receipt.lost_lines()) leader_->restore_line(line);
   leader_->note_elsewhere(
       {to_version(receipt.others_passed()), receipt.others_timely(), to_version(receipt.sealed())});
 }
 
+bool SiteUplink::is_refused() const {
+  return known_as_ != 0 && log_.identity() != 0 && known_as_ != log_.identity();
+}
+
 bool SiteUplink::has_room() const {
-  return target_ && gateways_[target_->gateway].backlog_bytes() < kMaxBacklogBytes;
+  return target_ && log_.identity() != 0 && !is_refused() &&
+         gateways_[target_->gateway].backlog_bytes() < kMaxBacklogBytes;
 }
 
 std::string SiteUplink::describe() const {

@@ -12,6 +12,7 @@
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/ledger.hpp"
 #include "runtime/gateway_dialers.hpp"
+#include "wire/log_identity.hpp"
 
 namespace comove {
 
@@ -23,6 +24,7 @@ namespace comove {
 /// cut off or held back needs only its disk. It is in one of these states:
 ///
 ///     unlinked     no gateway of the main log has said that it leads
+///     refused      the main log knows another log of this site, and is sent nothing
 ///     catching up  the log has parts after `sent_`, and is read a page at a time
 ///     in step      each part is sent as it is committed
 ///
@@ -46,6 +48,9 @@ class SiteUplink {
   /// What retention must keep, since the main log may lack it.
   log::Mark keep_from() const { return {kPriceStream, acknowledged_}; }
 
+  /// Why no line may open, or empty text. The main log could not name a site that it does not know.
+  std::string obstacle() const;
+
   /// For the gateway's status.
   std::string describe() const;
 
@@ -66,6 +71,7 @@ class SiteUplink {
   void send(wire::SitePrices prices);
   void inform_leader();
   bool may_give_up_on_gap();
+  bool is_refused() const;
   bool has_room() const;
 
   Env& env_;
@@ -83,6 +89,9 @@ class SiteUplink {
   std::optional<Instant> gap_since_;
   Instant read_again_at_;
   Instant level_at_;  ///< When the main log last had all that the site had committed.
+  /// As the main log has last said: which log of this site it knows, and up to which part.
+  wire::LogIdentity known_as_ = 0;
+  std::optional<std::int64_t> passed_up_;
   std::string trouble_ = "no gateway has answered";
 
   GatewayDialers gateways_;

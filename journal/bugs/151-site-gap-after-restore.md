@@ -1,0 +1,17 @@
+# What a site no longer had after a restore went unnamed
+
+**Found by.** A model that tried the other testers' leads.
+
+**How it showed.** Windows after the gap differed from the quotes', and named nothing.
+
+**Cause.** The site hid the gap by clearing the next part's `previous`.
+
+**Fix.** That part says `follows_loss`, and steps name the site and its running lines while a window may reach
+the gap.
+
+**Test.** `WhatASiteCanNoLongerSendIsNamed` in `tests/sim/sites/distance_test.cpp`.
+
+**Cost.** None.
+
+**Also.** Still open: versions that only the lost prices had are sealed as a range, whose cause is `no
+quotes`.

@@ -1,0 +1,15 @@
+# Following a closed market's file stopped all results
+
+**Found by.** A model that tested the core while bugs were being fixed.
+
+**How it showed.** Beside a feed that was 3 s behind, no result came for as long as the file had no new row.
+
+**Cause.** The age of the last row became the line's lag, and with no timely line its `idle` was waited for.
+
+**Fix.** A line that opened with history and has never kept pace with the clock is waited for only until a
+step and 5 s after its last quote. Then it is named.
+
+**Test.** `TheAgeOfAClosedMarketsLastRowIsNoLag` in `tests/unit/gateway/waits_test.cpp`.
+
+**Cost.** The line is named as missing, not as silent, since it may be a delayed feed. One whose next bar
+takes longer than that can be late once.

@@ -1,0 +1,85 @@
+#include "roles/gateway/sites/site_losses.hpp"
+
+#include <algorithm>
+#include <string>
+
+#include "roles/gateway/twins/twin_book.hpp"
+#include "wire/settings.hpp"
+#include "wire/versions.hpp"
+
+namespace comove {
+namespace {
+
+/// The site's own name stands for further lines.
+constexpr int kMaxLosses = 4 * wire::kMaxLines;
+
+/// A site that has been restored may say that a running line has ended, or not list it at all.
+void note_lost_lines(wire::SiteState& site, const wire::SitePart& part) {
+  auto& lost = *site.mutable_lost_lines();
+  if (part.behind() > site.behind()) {
+    site.set_restored_until(site.version());
+    for (const wire::SiteLine& line : site.lines().lines()) {
+      if (!line.ended() && lost.size() < wire::kMaxLines &&
+          std::ranges::count(lost, line.name()) == 0) {
+        site.add_lost_lines(line.name());
+      }
+    }
+  }
+  site.set_behind(part.number() == 0 ? part.behind() : 0);
+  const auto is_found = [&](const std::string& name) {
+    return std::ranges::any_of(part.lines().lines(), [&](const wire::SiteLine& line) {
+      return line.name() == name && (!line.ended() || line.quotes() > 0);
+    });
+  };
+  lost.erase(std::remove_if(lost.begin(), lost.end(), is_found), lost.end());
+}
+
+/// The versions after `after`, up to `until`, lack prices of the site's line `name`.
+void add_loss(wire::LineState& line, const std::string& name, std::int64_t after,
+              std::int64_t until) {
+  auto& losses = *line.mutable_site()->mutable_losses();
+  const std::string& named = losses.size() < kMaxLosses ? name : line.name();
+  const std::int64_t from_ns = count(UnixNanos{to_version(after)});
+  const auto known = std::ranges::find(losses, named, &wire::LineHole::line);
+  const bool is_new = known == losses.end();
+  wire::LineHole& loss = is_new ? *losses.Add() : *known;
+  loss.set_line(named);
+  loss.set_from_ns(is_new ? from_ns : std::min(loss.from_ns(), from_ns));
+  loss.set_until_ns(std::max(loss.until_ns(), count(UnixNanos{to_version(until)})));
+}
+
+}  // namespace
+
+void note_losses(wire::LineState& line, const wire::SitePart& part) {
+  const wire::SiteState& site = line.site();
+  if (part.follows_loss()) {
+    // Any line may have come and gone in the lost parts, so the site stands for the unlisted ones.
+    add_loss(line, line.name(), site.version(), part.version());
+    for (const wire::SiteLines* lines : {&site.lines(), &part.lines()}) {
+      for (const wire::SiteLine& each : lines->lines()) {
+        if (!each.ended()) add_loss(line, each.name(), site.version(), part.version());
+      }
+    }
+  }
+  for (const wire::SiteLine& each : part.lines().lines()) {
+    if (part.differs() && each.quotes() > 0) {
+      add_loss(line, each.name(), part.version() - part.step_s(), part.version());
+    }
+  }
+  note_lost_lines(*line.mutable_site(), part);
+}
+
+void name_losses(wire::SiteState& site, wire::Step& step) {
+  for (const std::string& name : site.lost_lines()) name_for_hole(name, step);
+  // A price starts a return for up to `max_gap` steps.
+  const UnixNanos since =
+      wire::oldest_needed(step) - (step.settings().max_gap() + 1) * wire::step_of(step.settings());
+  auto& losses = *site.mutable_losses();
+  const auto is_past = [&](const wire::LineHole& loss) { return to_time(loss.until_ns()) < since; };
+  losses.erase(std::remove_if(losses.begin(), losses.end(), is_past), losses.end());
+  for (const wire::LineHole& loss : losses) {
+    if (to_time(loss.from_ns()) < to_version(step.version())) name_for_hole(loss.line(), step);
+  }
+}
+
+}  // namespace comove
