@@ -24,7 +24,8 @@ using screen::rounded;
 std::vector<Vertex> sample(const Symbols& symbols, std::vector<Vertex> shown, std::size_t limit,
                            std::string_view include, const std::set<std::string_view>& kept) {
   std::ranges::sort(shown, {}, [&](Vertex v) {
-    return std::tuple{symbols.names[v] != include, !kept.contains(symbols.names[v]), symbols.keys[v]};
+    return std::tuple{symbols.names[v] != include, !kept.contains(symbols.names[v]),
+                      symbols.keys[v]};
   });
   shown.resize(std::min(limit, shown.size()));
   std::ranges::sort(shown, {}, [&](Vertex v) -> std::string_view { return symbols.names[v]; });

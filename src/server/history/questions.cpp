@@ -15,7 +15,9 @@ void History::group(const Subject& subject, Version version, std::uint64_t id, s
                     const std::string& include, const std::vector<std::size_t>& keep, Reply reply) {
   ask(subject, version,
       {fmt::format("detail {} {} [{}] {}", id, limit, fmt::join(keep, ","), include),
-       [=](const Scene& scene) { return Answer{.text = detail_json(scene, id, limit, include, keep)}; },
+       [=](const Scene& scene) {
+         return Answer{.text = detail_json(scene, id, limit, include, keep)};
+       },
        std::move(reply), id});
 }
 

@@ -1,9 +1,9 @@
 #include "http/api.hpp"
 
 #include <algorithm>
-#include <ranges>
 #include <boost/beast/websocket/rfc6455.hpp>
 #include <limits>
+#include <ranges>
 
 #include "documents/documents.hpp"
 #include "history/detail.hpp"
@@ -150,7 +150,8 @@ std::vector<std::size_t> places_to_keep(const Target& target) {
       throw Error("keep lists more than {} members", history::kMaxShownMembers);
     }
     const std::string_view text(part.begin(), part.end());
-    places.push_back(static_cast<std::size_t>(parse_number("keep", text, 0, std::numeric_limits<int>::max())));
+    places.push_back(
+        static_cast<std::size_t>(parse_number("keep", text, 0, std::numeric_limits<int>::max())));
   }
   return places;
 }

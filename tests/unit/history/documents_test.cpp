@@ -101,7 +101,8 @@ TEST(Detail, TheSampleHasTheMemberThatIsAskedFor) {
   EXPECT_EQ(detail_json(scene, group.id(), 5, "no member"), detail_json(scene, group.id(), 5));
   const std::vector<std::size_t> keep{3, 11, 1000};
   const auto kept = boost::json::parse(detail_json(scene, group.id(), 2, {}, keep)).at("shown");
-  EXPECT_TRUE(std::ranges::is_permutation(kept.as_array(), boost::json::array{group.members(3), group.members(11)}));
+  EXPECT_TRUE(std::ranges::is_permutation(kept.as_array(),
+                                          boost::json::array{group.members(3), group.members(11)}));
 }
 
 TEST(Detail, IsBoundedForALargeGroupAndALongWindow) {
