@@ -86,6 +86,8 @@ class PriceBook {
 
   /// How many prices are held for unsealed versions. The caller bounds this.
   std::size_t open_prices() const { return open_.size(); }
+  /// The same for the versions that they are for.
+  std::size_t open_windows() const { return open_.windows(); }
   /// What they add to a checkpoint at most, with their windows and the numbers of twins.
   std::size_t open_bytes() const;
 
