@@ -369,6 +369,16 @@ TEST_F(Replacing, APeerWithTheSameLimitsIsNoCopyOfWhatItWasNeverGiven) {
   EXPECT_FALSE(cluster->seat(cluster->add_machine(0)));
 }
 
+TEST_F(Replacing, TheOnlyReplicaThatThinsStaysForTheResultsThatItHadRoomFor) {
+  start(3, [](Config& config) {
+    config.retention.all.max_bytes = 60'000;
+    if (config.rank == 0) thin(config);
+  });
+  const std::size_t newcomer = cluster->add_machine(0);
+  EXPECT_FALSE(cluster->seat(newcomer));
+  EXPECT_THAT(cluster->ask_to_seat(newcomer), HasSubstr("r0 keeps older results"));
+}
+
 TEST_F(Replacing, AReplicaStaysUntilTheOthersHaveCheckedAndRepairedTheirFiles) {
   start(3, [](Config& config) { config.scrub_bytes_per_s = 1; });
   rest();

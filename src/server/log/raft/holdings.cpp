@@ -40,8 +40,11 @@ wire::LogHoldings describe_holdings(const Store& store, const Config& config) {
 }
 
 bool covers_marks(const wire::LogHoldings& stayer, const wire::LogHoldings& leaver) {
+  // Within a size, the replica that thins sooner has room for older marked entries.
+  const bool has_as_much_room =
+      stayer.all().bytes() == 0 || is_no_tighter(leaver.unmarked(), stayer.unmarked());
   return stayer.first_marked() <= leaver.first_marked() ||
-         (is_set(stayer.all()) && is_no_tighter(stayer.all(), leaver.all()));
+         (is_set(stayer.all()) && is_no_tighter(stayer.all(), leaver.all()) && has_as_much_room);
 }
 
 bool covers_entries(const wire::LogHoldings& stayer, const wire::LogHoldings& leaver) {
