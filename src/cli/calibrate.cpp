@@ -102,8 +102,9 @@ void run(const Options& options) {
   WindowPtr last;
   std::uint64_t slots = 1;
   const auto take = [&](const WindowPtr& window) {
-    as_asked.take(window);
-    longer.take(window);
+    const bool is_wanted = window->version() >= to_version(options.from);
+    as_asked.take(window, is_wanted);
+    longer.take(window, is_wanted);
     last = window;
     slots = std::max<std::uint64_t>(slots, window->instruments());
   };
@@ -131,6 +132,7 @@ void add_calibrate(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "calibrate", "Recommend a threshold and a horizon for a file or a cluster's log");
   options->past.add_to(command);
+  options->past.include_all_returns(Calibrator::kLeadIn);
   // These two are what it finds.
   for (const char* flag : {"--threshold", "--horizon"})
     command.remove_option(command.get_option(flag));

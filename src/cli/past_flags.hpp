@@ -19,6 +19,12 @@ class PastFlags {
   /// Puts every instrument that has moved at all in the windows, whatever its edges would need.
   void include_every_mover() { selection_.min_moves = 1; }
 
+  /// For one who makes other windows out of these: see Selection::has_every_mover and lead_in.
+  void include_all_returns(std::uint32_t lead_in) {
+    selection_.has_every_mover = true;
+    selection_.lead_in = lead_in;
+  }
+
   /// As read_windows(). What was read from a file is reported on standard error.
   void read(Version from, Version to, LogReturns returns, const EachWindow& each) const;
 

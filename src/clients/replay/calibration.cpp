@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -20,7 +21,7 @@
 namespace comove {
 namespace {
 
-constexpr std::array<std::uint32_t, 7> kHorizons{1, 2, 5, 10, 20, 30, 60};
+constexpr std::array<std::uint32_t, 7> kHorizons{1, 2, 5, 10, 20, 30, Calibrator::kLeadIn};
 /// Thresholds are tried from the highest down, in these steps.
 constexpr std::uint32_t kHighestE4 = 9500;
 constexpr std::uint32_t kStrideE4 = 500;
@@ -52,6 +53,7 @@ struct Outcome {
 /// One window at one horizon. It stops at the first threshold that is far too dense.
 struct Ladder {
   std::uint32_t instruments = 0;
+  std::uint32_t min_size = 0;
   std::vector<Outcome> real;
   std::vector<Outcome> by_chance;
 };
@@ -60,24 +62,30 @@ double most_edges(double instruments) {
   return instruments * std::max(kFewNeighbours, kMostDensity * instruments) / 2;
 }
 
-/// The one-step returns of the last window's instruments over all of `windows`, by symbol.
+/// How many places decide a window of that length in the view of `like`, at any horizon.
+std::size_t places_for(const Window& like, std::uint32_t length) {
+  return (like.earlier() ? like.earlier()->length() : 0) + length + Calibrator::kLeadIn;
+}
+
+/// The one-step returns in those places, of every instrument that has moved there, by symbol.
 using Paths = std::map<std::string, std::vector<std::int32_t>>;
-Paths paths_of(std::span<const WindowPtr> windows) {
-  std::size_t length = 0;
-  for (const WindowPtr& window : windows) length += window->length();
+Paths paths_of(std::span<const WindowPtr> windows, std::uint32_t length) {
+  const auto size = static_cast<std::int64_t>(places_for(*windows.back(), length));
   Paths paths;
-  for (const std::string& name : windows.back()->symbols().names) {
-    if (!name.empty()) paths[name].resize(length);
-  }
-  std::size_t start = 0;
-  for (const WindowPtr& window : windows) {
-    for (Vertex v = 0; v < window->instruments(); ++v) {
-      const auto path = paths.find(window->symbols().names[v]);
-      if (path == paths.end()) continue;
-      std::ranges::transform(window->places(), path->second.begin() + start,
-                             [&](const Place& place) { return window->step_at(place, v); });
+  const auto copy = [&](const Window& window, std::int64_t end) {
+    const auto places = window.places().last(std::clamp<std::int64_t>(end, 0, window.length()));
+    for (Vertex v = 0; v < window.instruments(); ++v) {
+      const std::string& name = window.symbols().names[v];
+      const auto step = [&](const Place& place) { return window.step_at(place, v); };
+      if (name.empty() || std::ranges::none_of(places, step)) continue;
+      std::vector<std::int32_t>& path = paths.try_emplace(name, size).first->second;
+      std::ranges::transform(places, path.begin() + end - std::ssize(places), step);
     }
-    start += window->length();
+  };
+  for (const WindowPtr& window : windows) {
+    const auto age = static_cast<std::int64_t>(windows.back()->position() - window->position());
+    if (window->earlier()) copy(*window->earlier(), size - age - window->length());
+    copy(*window, size - age);
   }
   return paths;
 }
@@ -89,6 +97,8 @@ WindowPtr window_over(const Paths& paths, const Window& like, std::uint32_t leng
   wire::Step step;
   wire::Settings& settings = *step.mutable_settings() = like.settings();
   settings.set_trading_time(false);
+  // Chance must be measured also in groups that are too small to be listed.
+  settings.set_min_size(std::min(settings.min_size(), 3U));
   settings.clear_views();
   wire::View& view = *settings.add_views() = like.view();
   view.set_horizon(horizon);
@@ -136,10 +146,10 @@ void flip_signs(Paths& paths, std::uint64_t seed) {
 
 Ladder climb(std::span<const WindowPtr> sample, std::uint32_t length, std::uint32_t horizon,
              std::uint64_t seed) {
-  Paths paths = paths_of(sample);
+  Paths paths = paths_of(sample, length);
   const WindowPtr real = window_over(paths, *sample.back(), length, horizon);
   flip_signs(paths, seed);
-  Ladder ladder;
+  Ladder ladder{.min_size = sample.back()->settings().min_size()};
   for (Vertex v = 0; v < real->instruments(); ++v)
     ladder.instruments += real->moves_enough(v) ? 1 : 0;
   // Soundness is judged on the mean, so one window may be far denser than that allows.
@@ -164,7 +174,7 @@ std::uint32_t largest_by_chance(std::span<const std::vector<WindowPtr>> samples,
   std::vector<std::uint32_t> largest(std::clamp<std::size_t>(affordable, 1, kMostDraws));
   Crew(threads).for_each(largest.size(), [&](std::size_t draw) {
     const std::vector<WindowPtr>& sample = samples[draw % samples.size()];
-    Paths paths = paths_of(sample);
+    Paths paths = paths_of(sample, length);
     flip_signs(paths, samples.size() + draw);
     const WindowPtr window = window_over(paths, *sample.back(), length, trial.horizon);
     largest[draw] = largest_of(descend(*window, 0, 1, trial.threshold_e4).front());
@@ -188,7 +198,7 @@ std::optional<Trial> summarise(std::span<const Ladder> ladders, std::uint32_t ho
     trial.chance_edges += share * static_cast<double>(ladder.by_chance[rung].edges);
     trial.largest += share * largest_of(ladder.real[rung]);
     for (const std::uint32_t size : ladder.real[rung].sizes) {
-      if (size <= trial.chance_largest) break;
+      if (size <= trial.chance_largest || size < ladder.min_size) break;
       trial.groups += share;
       trial.members += share * size;
     }
@@ -208,14 +218,21 @@ std::optional<Trial> lowest_sound(std::span<const Ladder> ladders, std::uint32_t
 
 }  // namespace
 
-void Calibrator::take(const WindowPtr& window) {
-  last_ = window;
-  if (!recent_.empty() && window->position() - recent_.back()->position() < window->length())
-    return;
-  recent_.push_back(window);
-  const std::size_t needed =
-      reach(window->view(), window->settings()) + length() - window->length() + kHorizons.back();
-  while ((recent_.size() - 1) * window->length() >= needed) recent_.pop_front();
+void Calibrator::take(const WindowPtr& window, bool is_wanted) {
+  const WindowPtr before = std::exchange(last_, window);
+  const auto age = [&](const WindowPtr& old) { return window->position() - old->position(); };
+  // An empty version has no window, so the one that would follow without overlap may never come.
+  if (before && before != recent_.back() && age(recent_.back()) > window->length()) {
+    recent_.push_back(before);
+  }
+  const bool is_due =
+      is_wanted && (!considered_ || window->position() - *considered_ >= window->length());
+  if (is_due || recent_.empty()) recent_.push_back(window);
+  while (recent_.size() > 1 && age(recent_.front()) >= places_for(*window, length())) {
+    recent_.pop_front();
+  }
+  if (!is_due) return;
+  considered_ = window->position();
   full_ = window->warming_up() ? 0 : full_ + 1;
   if (full_ == 0 || full_ % stretch_ != 0 || offered_++ % stride_ != 0) return;
 
@@ -247,22 +264,25 @@ Calibration Calibrator::calibrate(unsigned threads) const {
   pool.join();
 
   Calibration calibration{length(), samples_.size()};
-  double most = 0;
   for (const auto& [horizon, ladders] : by_horizon) {
-    const std::optional<Trial> trial = lowest_sound(ladders, horizon);
-    if (!trial) continue;
-    calibration.trials.push_back(*trial);
-    most = std::max(most, trial->members);
+    if (const auto trial = lowest_sound(ladders, horizon)) calibration.trials.push_back(*trial);
   }
-  const auto chosen = std::ranges::find_if(calibration.trials, [&](const Trial& trial) {
-    return trial.members >= kNearlyAsMuch * most;
-  });
-  if (most == 0) return calibration;
-  *chosen = summarise(by_horizon[chosen->horizon], chosen->horizon,
-                      (kHighestE4 - chosen->threshold_e4) / kStrideE4,
-                      largest_by_chance(samples_, length(), *chosen, threads))
-                .value_or(*chosen);
-  if (chosen->members > 0) calibration.recommended = *chosen;
+  // Further draws may show that chance gives more at the chosen setting, which then loses.
+  for (std::set<std::uint32_t> drawn; !calibration.trials.empty();) {
+    const double most = std::ranges::max(calibration.trials, {}, &Trial::members).members;
+    if (most == 0) break;
+    Trial& chosen = *std::ranges::find_if(calibration.trials, [&](const Trial& trial) {
+      return trial.members >= kNearlyAsMuch * most;
+    });
+    if (!drawn.insert(chosen.horizon).second) {
+      calibration.recommended = chosen;
+      break;
+    }
+    chosen = summarise(by_horizon[chosen.horizon], chosen.horizon,
+                       (kHighestE4 - chosen.threshold_e4) / kStrideE4,
+                       largest_by_chance(samples_, length(), chosen, threads))
+                 .value_or(chosen);
+  }
   return calibration;
 }
 

@@ -52,21 +52,27 @@ class Calibrator {
   /// It tries windows that are `stretch` times as long as those that it is given.
   explicit Calibrator(std::uint32_t stretch = 1) : stretch_(stretch) {}
 
-  /// Takes every window of one view, in order, and keeps a few that lie far apart.
-  void take(const WindowPtr& window);
+  /// The longest horizon that is tried, and so how many steps before a window can count in it.
+  static constexpr std::uint32_t kLeadIn = 60;
+
+  /// Takes every window of one view, in order, and keeps a few that lie far apart. Each must have a
+  /// slot for every instrument that has moved. One that is not `wanted` only leads in to the
+  /// others.
+  void take(const WindowPtr& window, bool is_wanted = true);
 
   /// Call take() first. The same windows give the same answer, however many `threads` there are.
   Calibration calibrate(unsigned threads) const;
 
  private:
-  /// Windows that follow one another without overlap, and together hold all that the last needs.
+  /// Windows that together hold all the places that the last needs.
   using Sample = std::vector<WindowPtr>;
 
   std::uint32_t length() const;
 
   std::uint32_t stretch_;
   std::deque<WindowPtr> recent_;
-  /// How many of those in a row have been full.
+  /// The position of the last window that was considered, and how many in a row have been full.
+  std::optional<std::uint64_t> considered_;
   std::uint32_t full_ = 0;
   WindowPtr last_;
   std::vector<Sample> samples_;

@@ -17,6 +17,11 @@ struct Selection {
   /// Empty for the first.
   std::string view;
 
+  /// Gives a slot to every instrument that has moved, even if it has too few moves for an edge.
+  bool has_every_mover = false;
+  /// If not 0, windows before `from` are given too: at least those of this many places.
+  std::uint32_t lead_in = 0;
+
   /// Any that is set replaces the recorded setting.
   std::optional<std::uint32_t> threshold_e4;
   std::optional<bool> market_neutral;

@@ -21,49 +21,56 @@ namespace {
 class Selector {
  public:
   Selector(const Selection& selection, const EachWindow& each)
-      : selection_(selection), each_(each) {}
+      : selection_(selection), each_(each) {
+    if (selection.has_every_mover) reslot();
+  }
 
   /// For recorded steps, whose slots were given out under the recorded settings.
   void reslot() { reslotter_.emplace(); }
 
-  /// Whether later steps are wanted.
-  bool take(wire::Step& step) {
+  /// Returns whether later steps are wanted. `book` is the one that sealed it, if that is at hand.
+  bool take(wire::Step& step, const PriceBook* book = nullptr) {
     const Version version = to_version(step.version());
+    const Version previous = to_version(step.previous());
+    const bool is_first = tape_.version() == Version{};
+    if (!is_first && previous != tape_.version() && previous >= selection_.from) {
+      throw Error(
+          "the log no longer has the steps between versions {0} and {1}, which retention has "
+          "dropped or a gateway has lost; --from {1} replays what follows",
+          count(tape_.version()), count(version));
+    }
+    if (previous != Version{} && previous < selection_.from) before_ = previous;
     if (version > selection_.to) {
+      is_dropped_ = is_first && previous != Version{} && previous >= selection_.from;
       after_ = version;
       return false;
     }
-    const wire::Settings settings = selection_.applied_to(step.settings());
-    if (reslotter_) step = reslotter_->apply(step, settings);
-    *step.mutable_settings() = settings;
-    tape_.push(step);
-    const bool was_cut = std::exchange(cut_, !tape_.is_whole());
-    left_out_ += cut_ && version >= selection_.from ? 1 : 0;
-    if (cut_) return true;
-    if (was_cut && left_out_ > 0) {
-      spdlog::warn("{} versions before {} are left out: the log no longer has their whole windows",
-                   std::exchange(left_out_, 0), count(version));
-    }
-    if (version < selection_.from) {
-      before_ = version;
+    push(step, book);
+    const bool is_selected = version >= selection_.from;
+    if (!is_selected) before_ = version;
+    if (!tape_.is_whole()) {
+      is_cut_ |= is_selected;
       return true;
     }
-    in_range_ = true;
+    if (std::exchange(is_cut_, false)) {
+      spdlog::warn("the versions before {} are left out: the log no longer has their whole windows",
+                   count(version));
+    }
+    in_range_ |= is_selected;
     const std::string& view = selection_.view;
-    if (const WindowPtr window = view.empty() ? tape_.windows().front() : tape_.window(view)) {
-      found_ = true;
+    const WindowPtr window = view.empty() ? tape_.windows().front() : tape_.window(view);
+    if (window && (is_selected || selection_.lead_in != 0)) {
+      found_ |= is_selected;
       each_(window);
     }
     return version < selection_.to;
   }
 
   void require_found() const {
-    if (found_ && left_out_ > 0) {
-      throw Error("the last {} versions are left out: the log has lost part of their windows",
-                  left_out_);
-    }
     if (found_) return;
-    if (cut_) throw Error("retention has dropped part of the window of every version asked for");
+    if (is_cut_ || is_dropped_) {
+      throw Error("retention has dropped part of the window of every version asked for");
+    }
     if (in_range_) throw Error("there is no view named \"{}\" at that time", selection_.view);
     std::string hint;
     if (before_) hint += fmt::format("; the nearest earlier one is {}", count(*before_));
@@ -72,14 +79,25 @@ class Selector {
   }
 
  private:
+  void push(wire::Step& step, const PriceBook* book) {
+    const wire::Settings settings = selection_.applied_to(step.settings());
+    if (reslotter_) {
+      wire::Settings for_slots = settings;
+      if (selection_.has_every_mover) for_slots.set_min_moves(1);
+      step = reslotter_->apply(step, for_slots, book);
+    }
+    *step.mutable_settings() = settings;
+    tape_.push(step);
+  }
+
   const Selection& selection_;
   const EachWindow& each_;
   std::optional<Reslotter> reslotter_;
   Tape tape_;
-  /// Whether the latest window depends on steps that were not given.
-  bool cut_ = false;
-  /// How many selected versions that has been so for.
-  std::size_t left_out_ = 0;
+  /// Whether the selected windows so far depend on steps that were not given.
+  bool is_cut_ = false;
+  /// Whether the log starts after all the selected versions, and once had some of them.
+  bool is_dropped_ = false;
   bool in_range_ = false;
   bool found_ = false;
   std::optional<Version> before_;
@@ -129,7 +147,7 @@ class LogReader {
       if (dropped) return false;
       std::optional<wire::Step> step = recompute(stepper, record);
       if (step) reached = to_version(step->version());
-      is_wanted = !step || selector.take(*step);
+      is_wanted = !step || selector.take(*step, &stepper.book());
       return is_wanted;
     };
     await_query(env_, [&](const Archive::Done& done) {
@@ -156,12 +174,13 @@ class LogReader {
     std::optional<Version> start;
     read_steps(from, [&](const wire::Step& step) {
       const wire::Settings settings = selection.applied_to(step.settings());
-      if (step.reaches_from() != 0 && !selection.changes_reach()) {
+      if (step.reaches_from() != 0 && !selection.changes_reach() && selection.lead_in == 0) {
         start = to_version(step.reaches_from());
       } else {
         // In trading time, only the steps themselves can tell how many take a place.
-        start =
-            settings.trading_time() ? Version{} : std::max(Version{}, window_start(from, settings));
+        const Version first = from - selection.lead_in * wire::step_of(settings);
+        start = settings.trading_time() ? Version{}
+                                        : std::max(Version{}, window_start(first, settings));
       }
       return false;
     });
@@ -173,21 +192,13 @@ class LogReader {
   void read_rest(Version reached, Selector& selector) {
     spdlog::warn("retention has dropped quotes that were being read, so after version {} {}",
                  count(reached), "this replay uses the returns in the log's seals");
-    const auto take = [&](wire::Step& step) {
-      if (to_version(step.previous()) != std::exchange(reached, to_version(step.version()))) {
-        throw Error("retention has dropped the steps before version {} too; replay again",
-                    step.version());
-      }
-      return selector.take(step);
-    };
-    read_steps(reached + 1s, take, false);
+    read_steps(reached + 1s, [&](wire::Step& step) { return selector.take(step); });
   }
 
-  void read_steps(Version from, const std::function<bool(wire::Step&)>& wants_more,
-                  bool all_symbols = true) {
+  void read_steps(Version from, const std::function<bool(wire::Step&)>& wants_more) {
     await_query(env_, [&](Archive::Done done) {
       return archive_.steps(from, to_version(summary_.head().version()),
-                            until_false(env_, wants_more), std::move(done), all_symbols);
+                            until_false(env_, wants_more), std::move(done));
     });
   }
 

@@ -9,7 +9,7 @@
 
 /// Reads the past as windows. Each function calls `each` on the calling thread for every selected
 /// version that is not empty, in order, and reads nothing beyond the last. It throws Error if there
-/// is no such version, and passes on what `each` throws.
+/// is no such version or the log lacks steps between two of them, and passes on what `each` throws.
 namespace comove {
 
 using EachWindow = std::function<void(const WindowPtr& window)>;

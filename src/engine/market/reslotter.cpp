@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "base/error.hpp"
-#include "market/price_book.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -16,9 +15,18 @@ bool was_quiet(const wire::Step& stored, std::size_t slot) {
   return slot / 8 < bits.size() && (bits[slot / 8] >> slot % 8 & 1) != 0;
 }
 
+bool is_quiet_in(const PriceBook& book, const std::string& name) {
+  const std::optional<SymbolId> symbol = book.symbols().find(name);
+  const Listings& listings = book.listings();
+  return !symbol || !listings.has(*symbol) ||
+         listings.all()[listings.position(*symbol)].tick.time_ns <
+             recent_from_ns(book.sealed(), book.settings());
+}
+
 }  // namespace
 
-wire::Step Reslotter::apply(const wire::Step& stored, const wire::Settings& settings) {
+wire::Step Reslotter::apply(const wire::Step& stored, const wire::Settings& settings,
+                            const PriceBook* book) {
   const Version previous = to_version(stored.previous());
   if (last_ != previous) {
     *this = {};
@@ -43,7 +51,7 @@ wire::Step Reslotter::apply(const wire::Step& stored, const wire::Settings& sett
   }
   const std::vector<Move> moves = read_moves(stored);
   universe_.advance(step, moves, symbols_.names());
-  write_quiet(stored, step);
+  write_quiet(stored, book, step);
   if (stored.left_out() > 0 &&
       settings.SerializeAsString() == stored.settings().SerializeAsString()) {
     step = keep_slots(stored);
@@ -100,8 +108,9 @@ std::vector<Move> Reslotter::read_moves(const wire::Step& stored) {
   return moves;
 }
 
-/// Of an instrument that had no slot, a step holds only the moves, so those stand for its quotes.
-void Reslotter::write_quiet(const wire::Step& stored, wire::Step& step) {
+/// Of an instrument that had no slot, a step holds only the moves, so without the book those stand
+/// for its quotes.
+void Reslotter::write_quiet(const wire::Step& stored, const PriceBook* book, wire::Step& step) {
   const Version stale = *last_ - step.settings().max_gap() * wire::step_of(step.settings());
   std::vector<bool> is_quiet(symbols_.size());
   for (std::size_t i = 0; i < is_quiet.size(); ++i) is_quiet[i] = moved_at_[i] <= stale;
@@ -112,7 +121,11 @@ void Reslotter::write_quiet(const wire::Step& stored, wire::Step& step) {
   const std::span<const SymbolId> slots = universe_.slots();
   step.mutable_quiet()->assign((slots.size() + 7) / 8, '\0');
   for (std::uint32_t slot = 0; slot < slots.size(); ++slot) {
-    if (slots[slot] == kVacant || is_quiet[index(slots[slot])]) mark_quiet(step, slot);
+    const SymbolId holder = slots[slot];
+    if (holder == kVacant ||
+        (book != nullptr ? is_quiet_in(*book, symbols_.name(holder)) : is_quiet[index(holder)])) {
+      mark_quiet(step, slot);
+    }
   }
 }
 

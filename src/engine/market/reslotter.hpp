@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "comove/step.pb.h"
+#include "market/price_book.hpp"
 #include "market/symbol_table.hpp"
 #include "universe/universe.hpp"
 
@@ -19,14 +20,15 @@ class Reslotter {
   /// Takes the next step of a chain, and returns it as it would have been sealed under `settings`.
   /// The first step, and one after a break in the chain, must name every slot, and so does what is
   /// returned for it. reaches_from is left 0. Throws Error if the step does not fit those before
-  /// it.
-  wire::Step apply(const wire::Step& stored, const wire::Settings& settings);
+  /// it. `book` is the one that has just sealed the step, if that is at hand.
+  wire::Step apply(const wire::Step& stored, const wire::Settings& settings,
+                   const PriceBook* book = nullptr);
 
  private:
   wire::Step keep_slots(const wire::Step& stored);
   void follow_slots(const wire::Step& stored);
   std::vector<Move> read_moves(const wire::Step& stored);
-  void write_quiet(const wire::Step& stored, wire::Step& step);
+  void write_quiet(const wire::Step& stored, const PriceBook* book, wire::Step& step);
   void release_unneeded();
 
   SymbolTable symbols_;

@@ -45,6 +45,10 @@ std::array<std::int64_t, 2> shared_jumps(std::size_t bed) {
   return {kLife + delay, kWindow + delay};
 }
 
+/// Until a group forms, an earlier jump in the window keeps its members apart. The first bed's
+/// would be in second 0, which makes no return, so that bed sits out the first period.
+std::int64_t wait_of(std::size_t bed) { return bed == 0 ? kPeriod : 0; }
+
 }  // namespace
 
 FlatMarket::FlatMarket(const Profile& profile, Random random) : random_(random) {
@@ -114,7 +118,7 @@ void FlatMarket::jump(std::int64_t second, std::span<double> moves) const {
   for (std::size_t bed = 0; bed < beds_.size(); ++bed) {
     for (const std::int64_t first : shared_jumps(bed)) {
       if ((second - first) % kWindow != 0) continue;
-      const bool together = second >= first && (second - first) % kPeriod == 0;
+      const bool together = second >= first + wait_of(bed) && (second - first) % kPeriod == 0;
       for (std::size_t i = 0; i < beds_[bed].size(); ++i) {
         moves[beds_[bed][i]] += together || i % 2 == 0 ? height : -height;
       }
@@ -125,7 +129,7 @@ void FlatMarket::jump(std::int64_t second, std::span<double> moves) const {
 const Planting* FlatMarket::plant(std::int64_t second) {
   if (second < kLife || second % kGap != 0) return nullptr;
   const std::size_t bed = (second - kLife) % kPeriod / kGap;
-  if (bed >= beds_.size()) return nullptr;
+  if (bed >= beds_.size() || second < kLife + wait_of(bed)) return nullptr;
   const std::int64_t formed = second + kWindow - kLife + 1;
   planted_ = {.kind = "buried",
               .members = beds_[bed],

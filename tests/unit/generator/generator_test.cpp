@@ -167,6 +167,17 @@ TEST(Generator, ABuriedGroupFormsAndEndsInOneSecond) {
   EXPECT_LT(density(closes, group.members, group.to + 1s), 0.9);
 }
 
+TEST(Generator, TheFirstBuriedGroupIsNoCliqueBeforeItForms) {
+  Options options = options_for("hard", 300, 40s);
+  options.profile.rate = 0;
+  std::vector<PlantedGroup> groups;
+  options.on_planted = [&](const PlantedGroup& group) { groups.push_back(group); };
+  const Closes closes = closes_of(options);
+  const PlantedGroup& group = groups.at(0);
+  EXPECT_LT(density(closes, group.members, group.from - 1s), 0.9);
+  EXPECT_EQ(density(closes, group.members, group.from), 1);
+}
+
 TEST(Generator, ACrashMakesTheGraphDenseInOneSecondAndComesAgain) {
   Options options = options_for("shock", 200, 360s);
   options.profile.rate = 0;
