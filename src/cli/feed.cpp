@@ -1,5 +1,8 @@
+#include <fmt/chrono.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <memory>
 #include <optional>
@@ -46,7 +49,24 @@ feeding::Bookmarks bookmarks_for(const FeedFlags& flags) {
   return flags.from_start ? feeding::Bookmarks::kStore : feeding::Bookmarks::kResume;
 }
 
-void follow(const FeedFlags& flags, const Cluster& cluster) {
+/// Says once that a live line's quotes are from a step before the newest version's. A quote that is
+/// less late than that is an ordinary straggler.
+auto warn_if_behind(const wire::Head& head) {
+  return [sealed = to_version(head.version()), step = wire::step_of(head.settings()),
+          has_warned = false](std::span<const Quote> quotes) mutable {
+    if (has_warned || quotes.empty()) return;
+    const Version newest =
+        std::chrono::floor<std::chrono::seconds>(std::ranges::max(quotes, {}, &Quote::time).time);
+    if (newest >= sealed - step) return;
+    has_warned = true;
+    spdlog::warn(
+        "these quotes are older than the cluster's newest version, and change no past window: they "
+        "reach {:%F %T} UTC, and it has sealed {:%F %T} UTC. If their times are local, give --zone",
+        fmt::gmtime(count(newest)), fmt::gmtime(count(sealed)));
+  };
+}
+
+void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& head) {
   feeding::Ledger ledger;
   std::optional<feeding::Pacer> pacer;
   feeding::FollowedFile file{flags.file, flags.read, [&] { return pacer->keep_waiting(); },
@@ -55,6 +75,7 @@ void follow(const FeedFlags& flags, const Cluster& cluster) {
                              .bookmarks = bookmarks_for(flags),
                              .step = flags.read.step,
                              .twin = flags.send.twin};
+  schedule.on_send = warn_if_behind(head);
   if (flags.numbered) schedule.numbers = [&] { return file.numbers(); };
   pacer.emplace(cluster, flags.send.line_name(), file, schedule, ledger);
   const Sender sender{ledger, [&](const std::stop_token& stop) { pacer->run(stop); }};
@@ -66,8 +87,11 @@ void feed(FeedFlags& flags) {
   const Cluster cluster = load_cluster(flags.send.cluster);
   const wire::Head head = feeding::read_log_head(cluster, flags.send.line_name());
   fit_to(flags.read, head.settings());
-  if (flags.follow) return follow(flags, cluster);
+  if (flags.follow) return follow(flags, cluster, head);
   flags.read.may_be_unfinished = true;
+  if (head.version() != 0 && !flags.live_from) {
+    flags.read.earlier_prices = [&] { return feeding::read_last_prices(cluster); };
+  }
   const auto file = open_quote_file(flags.file, flags.read);
   const bool has_report = !flags.read.in_order;
   if (has_report) fmt::print(stderr, "{}", to_string(file->report()));

@@ -45,9 +45,10 @@ void add_column_flags(CLI::App& group, ReadOptions& options) {
   group.add_option("--venue-column", options.venue_column, "Whose quote a row is, or none");
   group
       .add_option("--ignore-column", options.ignored_columns,
-                  "A wide table's column that holds no prices")
+                  "A column that holds no prices, and does not tell series apart")
       ->allow_extra_args(false);
   group.add_option("--where", options.where, "Read only the rows that have this: SERIES=EQ")
+      ->allow_extra_args(false)
       ->check([](const std::string& text) {
         return text.find('=', 1) == std::string::npos || text.starts_with('=')
                    ? "write it as COLUMN=VALUE"
@@ -120,7 +121,8 @@ void add_read_flags(CLI::App& command, ReadOptions& options) {
                                               "Needed only where the file itself does not say");
   add_column_flags(group, options);
   add_value_flags(group, options);
-  group.add_flag("--skip-bad-rows", options.skip_bad_rows, "Count unreadable rows and go on");
+  group.add_flag("--skip-bad-rows", options.skip_bad_rows,
+                 "Count unreadable or unusable rows and go on");
   group.add_flag("--in-order", options.in_order,
                  "Start at once, and stop at any step back in time");
   group

@@ -50,6 +50,21 @@ def test_each_row_of_a_pipe_is_sent_as_it_comes_and_windows_close_in_between(clu
     await_bids(cluster, [10, 11, 12, 13])
 
 
+def test_a_pipe_that_is_behind_the_newest_version_says_so_while_it_runs(cluster, tmp_path):
+    (file := tmp_path / "live.csv").write_text(HEADER + row(10, lag_ms=60_000))
+    cluster.run("feed", file)
+    command = [BINARY, "feed", "-", "--follow", "--line", "w", "--cluster", cluster.file]
+    log = tmp_path / "log"
+    with log.open("w") as errors:
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=errors, bufsize=0) as feed:
+            feed.stdin.write((HEADER + row(11, lag_ms=4 * 3_600_000)).encode())
+            wait_for(lambda: "older than the cluster's newest version" in log.read_text())
+            feed.communicate(row(12, lag_ms=4 * 3_600_000).encode(), timeout=60)
+    assert feed.returncode == 0 and log.read_text().count("give --zone") == 1
+    timely = subprocess.run(command, input=HEADER + row(13), capture_output=True, text=True)
+    assert timely.returncode == 0 and "older" not in timely.stderr
+
+
 def test_a_growing_file_resumes_and_a_half_written_row_waits(cluster, tmp_path):
     (file := tmp_path / "live.csv").write_text(HEADER + row(10) + row(11, lag_ms=30))
     feed = cluster.spawn("feed", file, "--follow")

@@ -87,7 +87,7 @@ def test_jumps_rescale_undoes_a_split_over_a_night(tmp_path, factor):
     named = comove("read", path).stderr
     assert f'"{SECTOR[0]}" jumps from' in named and "--jumps rescale" in named
     read = pd.read_csv(io.StringIO(comove("read", path, "--jumps", "rescale").stdout))
-    assert np.allclose(read[read.symbol == SECTOR[0]].bid, prices[SECTOR[0]].dropna())
+    assert np.allclose(read[read.symbol == SECTOR[0]].bid, prices[SECTOR[0]].dropna() * factor)
 
 
 @pytest.mark.parametrize("factor", [0.5, 0.02, 10])

@@ -92,12 +92,14 @@ Dialer::Handlers Archive::handlers_for(std::size_t gateway) {
   return {.on_message = on_message, .on_close = on_close};
 }
 
-Handle Archive::summary(Each<wire::Summary> each, Done done) {
+Handle Archive::summary(Each<wire::Summary> each, Done done, bool last_prices) {
   const auto unpack = [each = std::move(each)](wire::Page& page, Request&) {
     *page.mutable_summary()->mutable_place() = page.place();
     each(*page.mutable_summary());
   };
-  return start(make_query(wire::Query::SUMMARY, {}, {}, {}), unpack, std::move(done));
+  wire::Query query = make_query(wire::Query::SUMMARY, {}, {}, {});
+  query.set_last_prices(last_prices);
+  return start(std::move(query), unpack, std::move(done));
 }
 
 Handle Archive::steps(Version from, Version to, Each<wire::Step> each, Done done,

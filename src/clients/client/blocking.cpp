@@ -19,10 +19,11 @@ void await_query(SystemEnv& env, const std::function<Handle(Archive::Done)>& sta
   if (failure) throw Error("{}", failure->what());
 }
 
-wire::Summary read_summary(SystemEnv& env, Archive& archive) {
+wire::Summary read_summary(SystemEnv& env, Archive& archive, bool last_prices) {
   wire::Summary summary;
   await_query(env, [&](Archive::Done done) {
-    return archive.summary([&](wire::Summary& answer) { summary.Swap(&answer); }, std::move(done));
+    return archive.summary([&](wire::Summary& answer) { summary.Swap(&answer); }, std::move(done),
+                           last_prices);
   });
   return summary;
 }

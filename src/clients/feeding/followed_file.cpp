@@ -48,8 +48,7 @@ void FollowedFile::take_number(std::string_view row, std::uint64_t line, std::si
   if (first_number_ > 1 && stream_.joins_rows()) {
     throw Error(
         "{}:{}: each quote depends on earlier rows, for other venues or the other side, so this "
-        "twin "
-        "must read from row 1, and its first is {}; give it all the rows, or whole quotes",
+        "twin must read from row 1, and its first is {}; give it all the rows, or whole quotes",
         input_.name(), line, first_number_);
   }
   if (end == digits || std::string_view{",;|\t\" "}.find(*end) == std::string_view::npos) {
@@ -57,8 +56,10 @@ void FollowedFile::take_number(std::string_view row, std::uint64_t line, std::si
                 line);
   }
   if (number <= last_number_) {
-    throw Error("{}:{}: the rows' numbers must rise from 1, but {} follows {}", input_.name(), line,
-                number, last_number_);
+    throw Error(
+        "{}:{}: the rows' numbers must rise from 1, but {} follows {}. If the source has started "
+        "its numbers again, send the rows from here on with a new --twin name",
+        input_.name(), line, number, last_number_);
   }
   numbers_.push_back(last_number_ = number);
 }

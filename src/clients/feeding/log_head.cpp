@@ -5,7 +5,10 @@
 #include <optional>
 
 #include "base/error.hpp"
+#include "base/quote.hpp"
+#include "client/blocking.hpp"
 #include "client/leader_link.hpp"
+#include "client/result_watch.hpp"
 #include "system/system_env.hpp"
 
 namespace comove::feeding {
@@ -45,6 +48,23 @@ wire::Head read_log_head(const Cluster& cluster, std::string_view line) {
     spdlog::warn("the main log does not answer, so the quotes wait at site {}", own.site);
     return head;
   }
+}
+
+std::map<std::string, EarlierPrice> read_last_prices(const Cluster& cluster) try {
+  if (!ResultWatch::is_allowed(cluster)) throw Error("that needs the view token");
+  SystemEnv env{cluster.credentials};
+  Archive archive{env, cluster, "feed"};
+  const wire::Summary summary = read_summary(env, archive, true);
+  std::map<std::string, EarlierPrice> prices;
+  for (const wire::Summary::LastPrice& last : summary.last_prices()) {
+    prices[last.symbol()] = {to_time(last.time_ns()),
+                             static_cast<double>(last.bid_plus_ask()) / (2 * Price::kOne)};
+  }
+  return prices;
+} catch (const Error& error) {
+  spdlog::warn("these bars are not checked for jumps from the cluster's last prices: {}",
+               error.what());
+  return {};
 }
 
 }  // namespace comove::feeding

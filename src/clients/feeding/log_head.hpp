@@ -1,7 +1,11 @@
 #pragma once
 
+#include <map>
+#include <string>
+
 #include "cluster/cluster.hpp"
 #include "comove/archive.pb.h"
+#include "files/read_options.hpp"
 
 namespace comove::feeding {
 
@@ -12,5 +16,9 @@ wire::Head read_log_head(const Cluster& cluster, Duration patience = 30s);
 /// The same for the producer of a line. If its site is cut off from the main log, that is the head
 /// of the site's log, since the site takes quotes all the same.
 wire::Head read_log_head(const Cluster& cluster, std::string_view line);
+
+/// The last price of each of the cluster's instruments. Empty, with a warning, if the log cannot be
+/// read: that takes the view token, and a site takes quotes while the main log is out of reach.
+std::map<std::string, EarlierPrice> read_last_prices(const Cluster& cluster);
 
 }  // namespace comove::feeding

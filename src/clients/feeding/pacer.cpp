@@ -295,6 +295,7 @@ void Pacer::hand_over(std::span<const Quote> quotes, std::span<const std::uint64
                       std::uint64_t place, std::optional<UnixNanos> due) {
   shifted_.assign(quotes.begin(), quotes.end());
   for (Quote& quote : shifted_) quote.time += schedule_.shift;
+  if (schedule_.on_send) schedule_.on_send(shifted_);
   ledger_.add_sent(quotes.size(), due);
   if (schedule_.bookmarks == Bookmarks::kNone) return feed_.send_numbered(shifted_, numbers);
 

@@ -50,6 +50,8 @@ struct Schedule {
   std::chrono::seconds step{1};
   /// Sees each block that is read, before any shift. May be empty.
   std::function<void(std::span<const Quote>)> on_read;
+  /// Sees the quotes of each send, shifted. May be empty.
+  std::function<void(std::span<const Quote>)> on_send;
   /// As FeedOptions::twin.
   std::string twin;
   /// A twin's numbers for the block that was just read. If empty, it counts the source's quotes.

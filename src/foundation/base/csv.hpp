@@ -9,4 +9,7 @@ namespace comove {
 /// gets an apostrophe in front.
 std::string csv_cell(std::string_view text);
 
+/// Takes off the apostrophe that csv_cell() has added, if any.
+std::string_view without_apostrophe(std::string_view text);
+
 }  // namespace comove

@@ -1,97 +1,89 @@
 #include "files/bar_check.hpp"
 
 #include <algorithm>
-#include <cmath>
-#include <numeric>
+#include <utility>
 
 #include "files/csv.hpp"
 
 namespace comove {
-namespace {
 
 using std::chrono::floor;
-
-/// The ratios of splits, and of one unit of money to another.
-constexpr auto kRoundFactors = std::to_array<double>(
-    {2, 3, 4, 5, 6, 7, 8, 10, 15, 20, 25, 30, 40, 50, 100, 200, 1e3, 1e4, 1e5, 1e6});
-
-bool is_jump(double from, double to, double factor) {
-  return from != 0 && (to >= from * factor || to * factor <= from);
-}
-
-}  // namespace
 
 void BarCheck::apply(std::vector<Quote>& rows, Census& census) {
   last_.resize(census.symbol_of().size());
   std::size_t kept = 0;
-  for (Quote bar : rows) {
-    if (const RowKind kind = census.kind_of(bar.symbol);
-        kind != RowKind::kQuote && bar.bid.nanos > 0 && bar.ask.nanos > 0) {
-      Last& last = last_[index(bar.symbol)];
-      const double price = std::midpoint<double>(bar.bid.nanos, bar.ask.nanos) / Price::kOne;
-      if (bar.time == last.time && price != last.price && options_.repeats != RepeatRule::kLast) {
-        if (options_.repeats == RepeatRule::kFirst) continue;
-        throw UnclearBar(
-            bar, census, true,
-            fmt::format("{} has two different bars at {}, {} and {}; give --repeats first or last "
-                        "if one of them is to count",
-                        shown(census.name_of(bar.symbol)), in_utc(bar.time), last.price, price));
-      }
-      if (is_jump(last.price, price, kLeastJump)) take_jump(last, bar, price, census);
-      if (kind == RowKind::kDailyBar && !options_.next_day_from) check_hour(bar, census);
-      last.time = bar.time;
-      last.price = price;
-      if (last.scale != 1) {
-        for (Price* side : {&bar.bid, &bar.ask}) {
-          side->nanos = std::llround(std::min(side->nanos * last.scale, 2e18));
-        }
-      }
+  for (const Quote& row : rows) {
+    if (row.bid.nanos > 0 && row.ask.nanos > 0) {
+      if (census.kind_of(row.symbol) != RowKind::kQuote && !take(row, census)) continue;
+      jumps_.take(row, middle_of(row), census);
     }
-    rows[kept++] = bar;
+    rows[kept++] = row;
   }
   rows.resize(kept);
 }
 
-void BarCheck::take_jump(Last& last, const Quote& bar, double price, Census& census) {
-  std::string what = fmt::format("{} jumps from {} to {} at {}", shown(census.name_of(bar.symbol)),
-                                 last.price, price, in_utc(bar.time));
-  // At a short step, returns are clamped and none spans a night, so few jumps can spoil a graph.
-  const bool is_return = bar.time - last.time <= options_.max_gap * options_.step;
-  if (options_.jumps == JumpRule::kAsk &&
-      (options_.step > 1h || (is_return && is_jump(last.price, price, 3)))) {
+bool BarCheck::take(const Quote& bar, Census& census) {
+  const RowKind kind = census.kind_of(bar.symbol);
+  Last& last = last_[index(bar.symbol)];
+  const double price = middle_of(bar);
+  const bool is_repeat = kind == RowKind::kDailyBar && options_.step >= 24h
+                             ? last.time >= floor<std::chrono::days>(bar.time)
+                             : last.time == bar.time;
+  const bool is_tick = kind == RowKind::kTickOrBar && options_.repeats == RepeatRule::kAsk &&
+                       !is_jump(last.price, price, 1.1);
+  if (is_repeat && !is_tick && price != last.price && options_.repeats != RepeatRule::kLast) {
+    if (options_.repeats == RepeatRule::kFirst) return false;
     throw UnclearBar(
-        bar, census, false,
-        what +
-            "; give --jumps rescale if such jumps are splits or changes of unit, --jumps "
-            "keep if they are true moves, or --price-column if these are not prices");
+        bar, census, last.time,
+        fmt::format("{} has two different bars at {}, {} and {}; give --repeats first or last "
+                    "if one of them is to count",
+                    shown(census.name_of(bar.symbol)), in_utc(bar.time), last.price, price));
   }
-  if (options_.jumps == JumpRule::kRescale) {
-    const double size = std::abs(std::log(price / last.price));
-    const double factor = std::ranges::min(
-        kRoundFactors, {}, [&](double round) { return std::abs(std::log(round) - size); });
-    last.scale *= price < last.price ? factor : 1 / factor;
-    what += fmt::format(", and was rescaled by {}", factor);
-  } else if (options_.jumps == JumpRule::kAsk) {
-    what += ", and counts as a move; give --jumps rescale if such jumps are splits";
-  }
-  const bool is_named = ++jumps_ <= ReadReport::Symbols::kMaxNamed;
-  census.report().note(is_named ? what : "and so do further bars");
+  if (kind == RowKind::kDailyBar) take_date(last, bar, census);
+  if (kind == RowKind::kBar && !options_.bar_seconds) shifts_.take(bar, price);
+  if (kind == RowKind::kDailyBar && !options_.next_day_from) check_hour(last, bar, census);
+  last = {bar.time, price};
+  return true;
 }
 
-/// A daily bar at a round hour late in the day may be the close of that date, or the start of the
+void BarCheck::finish(Census& census) const {
+  jumps_.finish(census);
+  shifts_.finish(census);
+  if (!pause_note_.empty()) census.report().note(pause_note_);
+}
+
+/// A holiday is no gap only if all instruments keep it. The rows cannot tell any other from a halt.
+void BarCheck::take_date(const Last& last, const Quote& bar, const Census& census) {
+  using std::chrono::days;
+  if (opening_.time < floor<days>(bar.time)) {
+    date_before_ = floor<days>(std::exchange(opening_, bar).time);
+  }
+  if (last.price == 0 || options_.step != 24h) return;
+  const std::int64_t pause = (date_before_ - floor<days>(last.time)) / 24h + 2;
+  if (pause <= std::max<std::int64_t>(options_.max_gap, longest_pause_)) return;
+  longest_pause_ = pause;
+  pause_note_ = fmt::format(
+      "{} has no bar from {} to {}, while others have, so that gap makes no return; if its market "
+      "was shut, give --max-gap {}",
+      shown(census.name_of(bar.symbol)), in_utc(last.time), in_utc(bar.time), pause);
+}
+
+/// A daily bar stamped late in the day may be the close of that date, or the start of the
 /// next. That moves all bars alike, unless others are stamped at another hour.
-void BarCheck::check_hour(const Quote& bar, const Census& census) {
+void BarCheck::check_hour(const Last& last, const Quote& bar, const Census& census) {
   const UnixNanos day = floor<std::chrono::days>(bar.time);
-  if (opening_.time < day) opening_ = bar;
   const Duration clock = bar.time - day;
-  if (bar.time == opening_.time || bar.symbol == opening_.symbol || clock < 9h ||
-      clock % 30min != 0s) {
+  // A download made during the day ends with one bar that has the time of the download.
+  const bool is_usual =
+      clock % 30min == 0s || (last.price != 0 && (bar.time - last.time + 15min) % 24h < 30min);
+  if (bar.time - opening_.time < 1h || bar.symbol == opening_.symbol || clock < 9h ||
+      clock >= 23h + 59min || !is_usual) {
     return;
   }
   // An hour earlier takes in the same stamps in summer time.
   const auto hour = floor<std::chrono::hours>(std::max(clock - 1h, opening_.time - day + 1h));
   throw UnclearBar(
-      bar, census, false,
+      bar, census, {},
       fmt::format("the daily bars of {} and {} are stamped differently, at {} and {}; give "
                   "--next-day-from {} if those from that hour on belong to the next date, or "
                   "--next-day-from 24 if none does",

@@ -4,21 +4,11 @@
 #include <vector>
 
 #include "files/census.hpp"
+#include "files/jump_check.hpp"
+#include "files/shift_check.hpp"
+#include "files/unclear_bar.hpp"
 
 namespace comove {
-
-/// The bar of `symbol` at `time` has two readings. A quote has no line, so the cause names none.
-struct UnclearBar : Error {
-  UnclearBar(const Quote& bar, const Census& census, bool repeats, const std::string& cause)
-      : Error("{}", cause),
-        symbol(census.name_of(bar.symbol)),
-        time(bar.time),
-        is_repeat(repeats) {}
-
-  std::string symbol;
-  UnixNanos time;
-  bool is_repeat;
-};
 
 /// Follows each symbol's bars in time order, and throws UnclearBar at what one instrument's bars
 /// would not do: differ at one time, jump several times over, or fall on other hours of the day
@@ -26,27 +16,38 @@ struct UnclearBar : Error {
 class BarCheck {
  public:
   /// `options` must outlive this.
-  explicit BarCheck(const ReadOptions& options) : options_(options) {}
+  explicit BarCheck(const ReadOptions& options) : options_(options), jumps_(options) {}
 
-  /// Does to the rows what the options have chosen, and notes each jump in the census's report.
+  /// Leaves out the repeats that do not count, and notes each jump in the census's report.
   void apply(std::vector<Quote>& rows, Census& census);
 
+  /// Makes the checks that need all the rows. Only then can rescale() be given them.
+  void finish(Census& census) const;
+  void rescale(std::vector<Quote>& rows) const { jumps_.rescale(rows); }
+
  private:
-  /// A listing's last bar, as it was written, and the factor by which its prices are changed.
+  /// A listing's last bar, as it was written.
   struct Last {
     UnixNanos time = UnixNanos::min();
     double price = 0;
-    double scale = 1;
   };
 
-  void take_jump(Last& last, const Quote& bar, double price, Census& census);
-  void check_hour(const Quote& bar, const Census& census);
+  /// Returns whether the bar counts.
+  bool take(const Quote& bar, Census& census);
+  void take_date(const Last& last, const Quote& bar, const Census& census);
+  void check_hour(const Last& last, const Quote& bar, const Census& census);
 
   const ReadOptions& options_;
   std::vector<Last> last_;
   /// The first daily bar of the latest date.
   Quote opening_;
-  std::size_t jumps_ = 0;
+  /// The last date before that one which has a bar.
+  UnixNanos date_before_;
+  /// The most days that a symbol had no bar while others had, if that is over max_gap.
+  std::int64_t longest_pause_ = 0;
+  std::string pause_note_;
+  JumpCheck jumps_;
+  ShiftCheck shifts_;
 };
 
 }  // namespace comove

@@ -64,10 +64,14 @@ void BarLength::add(UnixNanos time, std::optional<UnixNanos> neighbour) {
   if (grid_ns_ == 0 || count(time) % grid_ns_ != 0) {
     grid_ns_ = std::gcd(grid_ns_, count(time));
   }
-  if (const Duration gap = std::chrono::abs(time - neighbour.value_or(time)); gap != 0s) {
-    ++all_gaps_;
-    if (gap % 1s == 0s && gap <= 12h) ++gaps_[gap];
-  }
+  add_gap(time - neighbour.value_or(time));
+}
+
+void BarLength::add_gap(Duration gap) {
+  if (gap == 0s) return;
+  gap = std::chrono::abs(gap);
+  ++all_gaps_;
+  if (gap % 1s == 0s && gap <= 12h) ++gaps_[gap];
 }
 
 void BarLength::add(const BarLength& other) {

@@ -31,6 +31,8 @@ class DailyCalendar {
                                          const ReadOptions& options,
                                          std::optional<absl::TimeZone> zone);
 
+  void take_dates_as_written() { on_the_eve_ = false; }
+
   UnixNanos place(Stamp stamp) const;
 
  private:
@@ -40,6 +42,10 @@ class DailyCalendar {
   bool on_the_eve_ = false;
 };
 
+/// A wide table does not say what its prices are. Rows this far apart are nearly always closes,
+/// and if they are not, counting them late at least uses no price before it was known.
+inline constexpr Duration kWideBarGap = 15min;
+
 /// Measures the length of bars that are stamped with their start. One thinly traded symbol does
 /// not show it, so it is taken over the whole input.
 class BarLength {
@@ -47,6 +53,8 @@ class BarLength {
   /// Takes a bar, with the time of the same symbol's bar in the row before, if there was one.
   void add(UnixNanos time, std::optional<UnixNanos> neighbour);
   void add(const BarLength& other);
+  /// Takes the gap between two bars that were added apart.
+  void add_gap(Duration gap);
 
   std::uint64_t bars() const { return bars_; }
   /// 0 if the rows are too irregular to be bars within a day.

@@ -4,14 +4,14 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
-#include <charconv>
-#include <cmath>
 
+#include "base/csv.hpp"
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "files/best_quotes.hpp"
+#include "files/columns.hpp"
 #include "files/csv.hpp"
-#include "files/headings.hpp"
+#include "files/series_check.hpp"
 #include "market/prices.hpp"
 
 namespace comove {
@@ -35,57 +35,52 @@ constexpr std::uint64_t kMaxBadRows = 1'000;
 
 class BatchParser {
  public:
-  BatchParser(const Layout& layout, std::string_view text, const ReadOptions& options)
+  BatchParser(const Layout& layout, std::string_view text, const ReadOptions& options,
+              UnixNanos after)
       : layout_(layout),
+        text_(text),
         options_(options),
-        rows_(text, layout.separator),
-        times_(layout.time_style) {
+        rows_(text, layout.separator, layout.origin != Origin::kOther),
+        times_(layout.time_style, after) {
     constexpr std::size_t kShortRowBytes = 32;
     column_listings_.resize(layout.series.size());
     batch_.quotes.reserve(text.size() / kShortRowBytes);
   }
 
   Batch parse(BatchOrder order) && {
-    while (rows_.next() && (options_.skip_bad_rows || bad_rows() < kMaxBadRows)) {
+    for (; rows_.next() && (options_.skip_bad_rows || bad_rows() < kMaxBadRows);
+         row_start_ = rows_.bytes_read()) {
       try {
         parse_row(rows_.cells());
       } catch (const Error& error) {
         reject_row(rows_.cells(), error);
       }
-      if (batch_.unclear_date_line == 0 && !times_.dates().unclear.empty()) {
+      if (batch_.unclear_date_line == 0 && !times_.seen().dates.unclear.empty()) {
         batch_.unclear_date_line = rows_.line();
       }
     }
-    if (order == BatchOrder::kByTime) put_in_order();
+    if (order == BatchOrder::kByTime) {
+      if (!batch_.misread) batch_.misread = find_mixed_series(layout_, batch_, text_, starts_);
+      put_in_order();
+    }
     check_prices();
     batch_.lines = rows_.lines_read();
-    batch_.dates = times_.dates();
-    // A date is the same in every zone.
-    batch_.assumed_utc = times_.assumed_utc() && !layout_.calendar;
-    batch_.saw_absolute = times_.saw_absolute() && !layout_.calendar;
+    batch_.times = times_.seen();
     return std::move(batch_);
   }
 
  private:
   using Cells = std::span<const std::string_view>;
 
-  /// What the same listing's row before this one held.
-  struct Neighbour {
-    std::optional<UnixNanos> time;
-    Price price;
-    double split = 0;
-  };
-
   void parse_row(Cells cells) {
     check_width(cells);
-    if (layout_.wanted && cells[layout_.wanted->first] != layout_.wanted->second) {
-      return skip(Skip::kUnwanted);
-    }
+    if (!layout_.wants(cells)) return skip(Skip::kUnwanted);
     auto time = times_.parse(cells[layout_.time], layout_.date ? cells[*layout_.date] : "");
     if (!time) {
       return skip(Skip::kNoTime);
     }
-    if (*time < kEarliestRealTime && layout_.time_style.unit_ns % kSpreadsheetDayNs == 0) {
+    const bool has_unit = layout_.time_style.unit_ns % kSpreadsheetDayNs != 0;
+    if (has_unit ? times_.was_before_1970() : *time < kEarliestRealTime) {
       return skip(Skip::kDated1970);
     }
     if (layout_.is_stamped_at_end && options_.bar_seconds > 0) {
@@ -118,7 +113,7 @@ class BatchParser {
     const Layout::Series& series = layout_.series.front();
     PriceCell bid = price_in(cells, series.bid);
     PriceCell ask = series.ask == series.bid ? bid : price_in(cells, series.ask);
-    if ((bid.price.nanos == 0 || ask.price.nanos == 0) && !fill_sides(bid, ask)) {
+    if ((bid.price.nanos == 0 || ask.price.nanos == 0) && !fill_sides(cells, bid, ask)) {
       return skip(Skip::kNoPrice);
     }
     const std::string_view symbol = layout_.symbol ? symbol_of(cells, time) : series.symbol;
@@ -135,17 +130,43 @@ class BatchParser {
                          status == PriceStatus::kHuge ? PriceFault::kHuge : PriceFault::kTiny);
     }
     const Quote quote{time, listing, bid.price, ask.price};
-    if (layout_.split) {
-      check_split(quote, cells[*layout_.split]);
+    if (const double ratio = layout_.split ? split_ratio(cells[*layout_.split]) : 0; ratio != 0) {
+      batch_.splits.emplace_back(quote, ratio);
     }
-    if (layout_.holds_closes && !layout_.calendar) {
-      batch_.bars.add(time, std::exchange(neighbours_[index(listing)].time, time));
+    if (layout_.may_hold_closes() || !times_.seen().saw_absolute) {
+      Batch::Listing& own = batch_.listings[index(listing)];
+      const auto before = std::exchange(own.closing, time);
+      if (!before) own.opening = time;
+      if (layout_.may_hold_closes() && !layout_.calendar) batch_.bars.add(time, before);
+      if (before > time && !times_.seen().saw_absolute) check_step_back(*before - time, time);
     }
     add(quote);
   }
 
+  /// A symbol's clock that turns back leaves two stretches under one time, or in the wrong order.
+  void check_step_back(Duration back, UnixNanos time) {
+    if (layout_.newest_first || options_.row_order != RowOrder::kDetect) return;
+    const std::chrono::weekday day{std::chrono::floor<std::chrono::days>(time)};
+    std::string_view how;
+    if (times_.seen().took_day && back > 18h && back < 24h) {
+      how = "as at midnight, and the date stays; give each row its own calendar date";
+    } else if (!times_.seen().saw_24_hours && back >= 11h && back < 12h) {
+      how = "from 12 to 1, with no AM or PM; export the times with 24 hours";
+    } else if (back >= 30min && back <= 1h && day.iso_encoding() > 5) {
+      how = "an hour, as when summer time ends; give --zone a name such as America/New_York";
+    }
+    if (how.empty()) return;
+    refuse(fmt::format(
+        "the clock turns back {}, or --row-order oldest-first if the rows are only out of order",
+        how));
+  }
+
+  void refuse(std::string cause) {
+    if (!batch_.misread) batch_.misread = {rows_.line(), std::move(cause)};
+  }
+
   /// Marks what a side that is empty or 0 means. False if the row tells nothing.
-  bool fill_sides(PriceCell& bid, PriceCell& ask) {
+  bool fill_sides(Cells cells, PriceCell& bid, PriceCell& ask) {
     const auto is_empty = [](PriceCell cell) { return cell.status == PriceStatus::kMissing; };
     const auto lacks = [](PriceCell cell) {
       return cell.status <= PriceStatus::kMissing && cell.price.nanos == 0;
@@ -155,32 +176,14 @@ class BatchParser {
       if (lacks(bid)) bid = {.price = kUnchanged};
       if (lacks(ask)) ask = {.price = kUnchanged};
     } else if (layout_.venue) {
+      if (lacks(bid) && lacks(ask) && layout_.trade && rough_price(cells[*layout_.trade]) > 0)
+        return false;
       if (is_empty(bid)) bid = {.price = kWithdrawn};
       if (is_empty(ask)) ask = {.price = kWithdrawn};
     } else if (layout_.missing_side == MissingSide::kDetect && lacks(bid) != lacks(ask)) {
       ++(lacks(bid) ? batch_.lone_asks : batch_.lone_bids);
     }
     return !is_empty(bid) && !is_empty(ask);
-  }
-
-  /// Notes a price that falls by about the ratio of a split on the same row.
-  void check_split(const Quote& quote, std::string_view cell) {
-    Neighbour& other = neighbours_[index(quote.symbol)];
-    double own = 0;
-    std::from_chars(cell.begin(), cell.end(), own);
-    const double ratio = layout_.newest_first ? other.split : own;
-    if (ratio > 0 && other.price.nanos > 0 && quote.bid.nanos > 0 && !batch_.unadjusted) {
-      const double change = std::abs(
-          std::log(static_cast<double>(quote.bid.nanos) / static_cast<double>(other.price.nanos)));
-      const double expected = std::abs(std::log(ratio));
-      const bool is_rescaled =
-          options_.jumps == JumpRule::kRescale && change >= std::log(kLeastJump);
-      if (expected > std::log(1.2) && !is_rescaled && std::abs(change - expected) < expected / 2) {
-        batch_.unadjusted = {rows_.line(), quote.symbol};
-      }
-    }
-    other.price = quote.bid;
-    other.split = own;
   }
 
   void put_in_order() {
@@ -198,25 +201,16 @@ class BatchParser {
   /// Counts the quotes that will move no price. Parts are judged as the quotes that they make up.
   void check_prices() {
     std::vector<Quote> joined;
-    if (layout_.has_parts()) {
-      // Each symbol goes by its first listing.
-      std::map<std::string_view, SymbolId> firsts;
-      std::vector<SymbolId> first_of;
-      first_of.reserve(batch_.listings.size());
-      for (const Batch::Listing& listing : batch_.listings) {
-        first_of.push_back(
-            firsts.try_emplace(listing.symbol(), static_cast<SymbolId>(first_of.size()))
-                .first->second);
-      }
-      BestQuotes{}.apply(joined = batch_.quotes, first_of);
-    }
+    if (layout_.has_parts()) BestQuotes{}.apply(joined = batch_.quotes, batch_.first_listings());
     for (const Quote& quote : layout_.has_parts() ? joined : batch_.quotes) {
       if (is_usable(quote, options_.max_spread_e4)) {
         batch_.listings[index(quote.symbol)].has_price = true;
+        ++batch_.open;
       } else if (quote.bid.nanos <= 0 || quote.ask < quote.bid) {
         // A quote that moves one side at a time is often crossed half way.
-        if (layout_.missing_side != MissingSide::kUnchanged)
-          count_fault(quote.symbol, PriceFault::kNotPositive);
+        if (layout_.missing_side == MissingSide::kUnchanged) continue;
+        count_fault(quote.symbol, PriceFault::kNotPositive);
+        batch_.crossed += quote.bid.nanos > 0 && quote.ask.nanos > 0 ? 1 : 0;
       } else {
         const bool is_huge =
             !is_usable({.bid = quote.ask, .ask = quote.ask}, options_.max_spread_e4);
@@ -277,6 +271,7 @@ class BatchParser {
 
   std::string_view symbol_of(Cells cells, UnixNanos time) {
     const std::string_view symbol = cells[*layout_.symbol];
+    if (layout_.origin != Origin::kOther) return without_apostrophe(symbol);
     if (layout_.symbology) {
       return layout_.symbology->symbol(symbol, time);
     }
@@ -298,7 +293,6 @@ class BatchParser {
     check_symbol(symbol);
     const auto id = static_cast<SymbolId>(batch_.listings.size());
     batch_.listings.push_back({.key = std::string{key}, .symbol_size = symbol.size()});
-    neighbours_.emplace_back();
     return ids_[std::string{key}] = id;
   }
 
@@ -308,9 +302,14 @@ class BatchParser {
       batch_.opening_line = rows_.line();
     } else if (quote.time < batch_.closing) {
       tally(batch_.steps_back);
+      if (layout_.is_named_for_symbol && layout_.kind == RowKind::kQuote && !layout_.newest_first &&
+          quote.time - batch_.opening < batch_.closing - quote.time) {
+        batch_.restarts.push_back(batch_.quotes.size());
+      }
     }
     batch_.closing = quote.time;
     batch_.quotes.push_back(quote);
+    if (!layout_.unread.empty() || layout_.is_named_for_symbol) starts_.push_back(row_start_);
   }
 
   std::uint64_t bad_rows() const {
@@ -326,12 +325,14 @@ class BatchParser {
   }
 
   const Layout& layout_;
+  std::string_view text_;
   const ReadOptions& options_;
   CsvRows rows_;
+  /// Where this row starts in the text, and where each quote's does if they may be mixed.
+  std::size_t row_start_ = 0;
+  std::vector<std::size_t> starts_;
   TimeParser times_;
   absl::flat_hash_map<std::string, SymbolId> ids_;
-  /// By listing.
-  std::vector<Neighbour> neighbours_;
   /// In a wide table, the listing of each series that has had a price.
   std::vector<std::optional<SymbolId>> column_listings_;
   /// Storage that each row uses again.
@@ -343,9 +344,18 @@ class BatchParser {
 
 }  // namespace
 
+std::vector<SymbolId> Batch::first_listings() const {
+  absl::flat_hash_map<std::string_view, SymbolId> firsts;
+  std::vector<SymbolId> first_of(listings.size());
+  for (std::size_t i = 0; i < listings.size(); ++i) {
+    first_of[i] = firsts.try_emplace(listings[i].symbol(), static_cast<SymbolId>(i)).first->second;
+  }
+  return first_of;
+}
+
 Batch parse_batch(const Layout& layout, std::string_view text, const ReadOptions& options,
-                  BatchOrder order) {
-  return BatchParser{layout, text, options}.parse(order);
+                  BatchOrder order, UnixNanos after) {
+  return BatchParser{layout, text, options, after}.parse(order);
 }
 
 }  // namespace comove

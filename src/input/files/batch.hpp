@@ -13,6 +13,9 @@
 
 namespace comove {
 
+/// The line, and the cause and remedy, of what shows that rows are not as they were read.
+using Misreading = std::pair<std::uint64_t, std::string>;
+
 /// What one block of a file's rows holds. Blocks are parsed apart from each other, so its listings'
 /// numbers are its own and its lines count from 1.
 struct Batch {
@@ -28,6 +31,9 @@ struct Batch {
     std::size_t symbol_size = 0;
     bool has_price = false;
     std::array<std::uint32_t, kPriceFaults> faults{};
+    /// The times of its first and last rows, if they may be closes.
+    std::optional<UnixNanos> opening;
+    std::optional<UnixNanos> closing;
 
     std::string_view symbol() const { return {key.data(), symbol_size}; }
   };
@@ -43,27 +49,36 @@ struct Batch {
   UnixNanos closing;
   std::uint64_t opening_line = 0;
   Tally steps_back;
+  /// In a file that is named for its symbol: the quotes at which time starts again, as it does
+  /// where files were joined.
+  std::vector<std::size_t> restarts;
 
   /// Rows with one side alone, in a file that has not shown what it means by them.
   std::uint64_t lone_bids = 0;
   std::uint64_t lone_asks = 0;
-  /// The line and the listing of the first split that shows as a move.
-  std::optional<std::pair<std::uint64_t, SymbolId>> unadjusted;
+  /// Usable quotes, and those whose bid is over the ask.
+  std::uint64_t open = 0;
+  std::uint64_t crossed = 0;
   BarLength bars;
-  written::DateEvidence dates;
+  /// The rows that state a split, with its ratio.
+  std::vector<std::pair<Quote, double>> splits;
+  TimeEvidence times;
   std::uint64_t unclear_date_line = 0;
 
   std::array<Tally, kSkipKinds> skipped;
   /// What was wrong with the first bad row.
   std::string bad_row;
-  bool assumed_utc = false;
-  bool saw_absolute = false;
+  std::optional<Misreading> misread;
+
+  /// For each listing, the first that has its symbol.
+  std::vector<SymbolId> first_listings() const;
 };
 
 enum class BatchOrder { kByTime, kAsWritten };
 
 /// Parses whole rows. It throws nothing: whatever is wrong with them is told in the batch.
+/// `after` is the time of the row before, which only an hour that comes twice depends on.
 Batch parse_batch(const Layout& layout, std::string_view text, const ReadOptions& options,
-                  BatchOrder order = BatchOrder::kByTime);
+                  BatchOrder order = BatchOrder::kByTime, UnixNanos after = {});
 
 }  // namespace comove

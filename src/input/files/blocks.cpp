@@ -10,7 +10,10 @@ namespace comove {
 
 BlockReader::BlockReader(const std::filesystem::path& path, const ReadOptions& options,
                          ReadReport& report)
-    : path_(path), options_(options), report_(report), input_(path) {}
+    : path_(path),
+      options_(options),
+      report_(report),
+      input_(path, [&report](const std::string& what) { report.skip(Skip::kMember, 1, what); }) {}
 
 std::optional<Block> BlockReader::next(std::string buffer) {
   if (!file_ended_) {
@@ -41,12 +44,17 @@ std::optional<Block> BlockReader::open_file(std::string& buffer) {
   carried_.clear();
   file_ended_ = false;
   const auto book = lobster_book_name(name);
-  const ReadOptions options = book ? open_lobster(*book) : options_;
+  const auto lobster = book ? std::optional{open_lobster(*book)} : std::nullopt;
+  const ReadOptions& options = lobster ? *lobster : options_;
   read_rows(buffer, true);
   const std::string_view start = without_byte_order_mark(buffer);
   const auto header = find_header(name, start, options);
   if (!header) {
-    skip_file(why_no_header(start, options));
+    // A folder or an archive often holds a README, checksums or a list of names beside its data.
+    const std::string why = fmt::format("{}: {}", name, why_no_header(start, options));
+    if (!input_.is_member() || has_rows_of_prices(start, options)) throw Error("{}", why);
+    file_ended_ = true;
+    report_.skip(Skip::kFile, 1, why);
     return std::nullopt;
   }
   Layout layout = choose_layout(name, input_.is_member(), *header, options);
@@ -82,15 +90,6 @@ ReadOptions BlockReader::open_lobster(const std::string& book) {
           .zone = options_.zone.empty() ? "America/New_York" : options_.zone,
           .time_unit_ns = Duration{1s}.count(),
           .price_decimals = 4};
-}
-
-/// A folder or an archive often holds a README, checksums or a list of names beside its data.
-void BlockReader::skip_file(std::string_view why) {
-  if (!input_.is_member()) {
-    throw Error("{}: {}", input_.name(), why);
-  }
-  file_ended_ = true;
-  report_.skip(Skip::kFile, 1, fmt::format("{}: {}", input_.name(), why));
 }
 
 void BlockReader::read_rows(std::string& text, bool is_start) {

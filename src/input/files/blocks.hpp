@@ -38,7 +38,6 @@ class BlockReader {
  private:
   std::optional<Block> open_file(std::string& buffer);
   ReadOptions open_lobster(const std::string& book);
-  void skip_file(std::string_view why);
   std::shared_ptr<const Symbology> symbology_beside(const std::string& file);
   void read_rows(std::string& text, bool is_start);
   void judge_last_row(std::string& text);

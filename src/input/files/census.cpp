@@ -1,35 +1,23 @@
 #include "files/census.hpp"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 
 #include "files/csv.hpp"
+#include "files/lookalikes.hpp"
 
 namespace comove {
-namespace {
-
-/// Symbols are text, so "abc" and "ABC." are not "ABC". More often than not, that is a slip.
-void note_lookalikes(std::span<const std::string> symbols, ReadReport& report) {
-  absl::flat_hash_map<std::string, std::string_view> seen;
-  for (const std::string& symbol : symbols) {
-    const std::string key =
-        absl::AsciiStrToUpper(symbol.substr(0, symbol.find_last_not_of('.') + 1));
-    if (const auto [entry, added] = seen.try_emplace(key, symbol); !added) {
-      return report.note(fmt::format("some symbols look alike and were kept apart: {} and {}",
-                                     shown(entry->second), shown(symbol)));
-    }
-  }
-}
-
-}  // namespace
 
 void Census::start_file(const Layout& layout, std::uint64_t header_lines) {
+  check_file();
+  file_ = {layout.file, shown(layout.headings[layout.series[0].bid]),
+           shown(layout.headings[layout.series[0].ask])};
   lines_before_ = header_lines;
   has_parts_ |= layout.has_parts();
   if (layout.kind != RowKind::kQuote)
     (layout.is_stamped_at_end ? ended_file_ : started_file_) = layout.file;
+  may_split_ |= layout.split.has_value();
   ++report_.files;
+  named_files_.add_words(layout);
   for (const std::string& note : layout.notes) {
     report_.note(note);
   }
@@ -38,17 +26,15 @@ void Census::start_file(const Layout& layout, std::uint64_t header_lines) {
 void Census::take(const Layout& layout, Batch& batch) {
   if (batch.unclear_date_line != 0) {
     throw UnclearDate("{}: {}", place(layout, batch.unclear_date_line),
-                      ask_for_date_order(batch.dates.unclear));
+                      ask_for_date_order(batch.times.dates.unclear));
   }
   count_skips(layout, batch);
   check_zones(layout, batch);
-  if (batch.unadjusted) {
-    const auto [line, listing] = *batch.unadjusted;
-    throw Error(
-        "{}: {} splits here, and its prices are not adjusted for that; export the adjusted close "
-        "too, or give --jumps keep to count the split as a move",
-        place(layout, line), shown(batch.listings[index(listing)].symbol()));
-  }
+  if (batch.misread)
+    throw Error("{}: {}", place(layout, batch.misread->first), batch.misread->second);
+  file_.open += batch.open;
+  file_.crossed += batch.crossed;
+  file_.passes |= batch.times.passes;
   if (!batch.quotes.empty()) {
     count_times(layout, batch);
     check_daily_ids(layout, batch);
@@ -58,6 +44,26 @@ void Census::take(const Layout& layout, Batch& batch) {
   if (options_.in_order) check_sides();
   renumber(layout, batch);
   lines_before_ += batch.lines;
+}
+
+void Census::check_file() const {
+  if (file_.passes.count() == 1)
+    throw Error("{}: has times in an hour that comes twice, {}", file_.name, kUnclearHour);
+  check_crossed(0.25);
+}
+
+void Census::check_crossed(double share) const {
+  if (file_.crossed < 5 || file_.crossed < share * (file_.crossed + file_.open) ||
+      options_.skip_bad_rows) {
+    return;
+  }
+  throw Error(
+      "{}: the bid, {}, is above the ask, {}, in {} quotes and not in {}; give {}, or "
+      "--skip-bad-rows to take no price from those",
+      file_.name, file_.bid, file_.ask, file_.crossed, file_.open,
+      file_.open * 4 < file_.crossed
+          ? fmt::format("--bid-column {} --ask-column {} if they are swapped", file_.ask, file_.bid)
+          : "--bid-column and --ask-column if one is another price");
 }
 
 void Census::count_skips(const Layout& layout, const Batch& batch) {
@@ -81,8 +87,9 @@ void Census::count_skips(const Layout& layout, const Batch& batch) {
 }
 
 void Census::check_zones(const Layout& layout, const Batch& batch) {
-  assumed_utc_ |= batch.assumed_utc;
-  saw_absolute_ |= batch.saw_absolute;
+  if (layout.calendar) return;  // A date is the same in every zone.
+  assumed_utc_ |= batch.times.assumed_utc;
+  saw_absolute_ |= batch.times.saw_absolute;
   if (assumed_utc_ && saw_absolute_) {
     throw Error("{}: some times have a zone and some have none; give --zone for those without",
                 layout.file);
@@ -105,9 +112,9 @@ void Census::count_times(const Layout& layout, const Batch& batch) {
   report_.quotes += batch.quotes.size();
   report_.first = std::min(report_.first, first);
   report_.last = std::max(report_.last, last);
-  bars_.add(batch.bars);
-  if (layout.is_named_for_symbol) {
-    named_files_.add(layout.file, layout.series[0].symbol, first, last);
+  // Ticks under one heading in two files would show as no repeat.
+  if (layout.is_named_for_symbol || (layout.is_wide && layout.kind == RowKind::kTickOrBar)) {
+    named_files_.add(layout, !options_.symbol_pattern.empty(), first, last);
   }
 }
 
@@ -156,6 +163,29 @@ void Census::renumber(const Layout& layout, Batch& batch) {
     quote.symbol = ids[index(quote.symbol)];
   }
   report_.symbols = symbols_.size();
+  count_bars(layout, batch, ids);
+}
+
+/// Keeps what only rows in other batches can give a meaning to.
+void Census::count_bars(const Layout& layout, const Batch& batch, std::span<const SymbolId> ids) {
+  for (const auto& [row, ratio] : batch.splits) {
+    splits_[{ids[index(row.symbol)], count(row.time)}] = ratio;
+  }
+  if (batch.bars.bars() == 0) return;
+  BarLength& bars = layout.is_snapshot ? snapshots_ : bars_;
+  bars.add(batch.bars);
+  last_bars_.resize(symbol_of_.size());
+  for (std::size_t i = 0; i < ids.size(); ++i) {
+    const Batch::Listing& listing = batch.listings[i];
+    if (!listing.opening) continue;
+    const auto before = std::exchange(last_bars_[index(ids[i])], listing.closing);
+    if (before) bars.add_gap(*listing.opening - *before);
+  }
+}
+
+double Census::split_at(const Quote& row) const {
+  const auto found = splits_.find({row.symbol, count(row.time)});
+  return found == splits_.end() ? 0 : found->second;
 }
 
 SymbolId Census::enter(const Batch::Listing& listing) {
@@ -175,16 +205,19 @@ SymbolId Census::enter(const Batch::Listing& listing) {
 }
 
 Duration Census::bar_delay() const {
+  BarLength bars = bars_;
+  bars.add(snapshots_);
+  if (bars.usual_gap() < kWideBarGap) bars = bars_;
   if (!ended_file_.empty() && !started_file_.empty() && !options_.bar_seconds) {
     throw Error(
         "{} has bars that are stamped with their end, and {} may not; give --bar-seconds {} if "
         "those are that long and stamped with their start, or --bar-seconds 0 if with their end",
         ended_file_, started_file_,
-        (bars_.usual_gap() != 0s ? bars_.usual_gap() : options_.step) / 1s);
+        (bars.usual_gap() != 0s ? bars.usual_gap() : options_.step) / 1s);
   }
-  const Duration delay = bars_.delay(options_);
-  if (delay == 0s || bars_.bars() == 0) return 0s;
-  if (bars_.bars() != report_.quotes) {
+  const Duration delay = bars.delay(options_);
+  if (delay == 0s || bars.bars() == 0) return 0s;
+  if (bars.bars() != report_.quotes) {
     throw Error(
         "{}: holds bars, which count when they end, among other prices; read them apart, or "
         "give --bar-seconds 0 to take every time as it is written",
@@ -194,6 +227,7 @@ Duration Census::bar_delay() const {
 }
 
 void Census::finish() {
+  check_file();
   check_sides();
   named_files_.check();
   note_lookalikes(symbols_, report_);
@@ -207,14 +241,26 @@ void Census::finish() {
   for (std::size_t symbol = 0; symbol < symbols_.size(); ++symbol) {
     if (!health_[symbol].has_price) report_.unpriced.add(symbols_[symbol]);
   }
-  if (report_.unpriced.count != symbols_.size()) return;
+  std::uint64_t unusable = 0;
+  for (const auto& [fault, found] : report_.unusable) unusable += found.quotes;
+  // A report may write a symbol or a time only where it changes, which leaves out half the rows.
+  for (const auto& [why, found] : report_.skipped) {
+    if (why == Skip::kNoSymbol || why == Skip::kNoTime) unusable += found.count;
+  }
+  const bool has_none = report_.unpriced.count == symbols_.size();
+  if (!has_none && (unusable < 10 || unusable * 2 <= report_.quotes || options_.skip_bad_rows))
+    return;
   if (const auto files = report_.skipped.find(Skip::kFile);
       report_.files == 0 && files != report_.skipped.end()) {
     throw Error("{}", files->second.first);
   }
   std::string summary = to_string(report_);
   summary.pop_back();
-  throw Error("{}: holds no quotes that can be used: {}", input_, summary);
+  throw Error("{}: {}: {}", input_,
+              has_none ? "holds no quotes that can be used"
+                       : "most quotes cannot be used; check the columns, and that each row has its "
+                         "own time and symbol, or give --skip-bad-rows to go on with the rest",
+              summary);
 }
 
 std::string Census::place(const Layout& layout, std::uint64_t line) const {

@@ -36,6 +36,9 @@ class Census {
   /// Throws Error if so many rows have one side alone that the other may be meant as unchanged.
   void check_sides() const;
 
+  /// Throws Error if this share of the file's quotes so far have their bid above their ask.
+  void check_crossed(double share) const;
+
   /// Makes the checks that need the whole input.
   void finish();
 
@@ -44,11 +47,17 @@ class Census {
   /// By listing. While no file has_parts(), a listing's number is its symbol's.
   std::span<const SymbolId> symbol_of() const { return symbol_of_; }
   bool has_parts() const { return has_parts_; }
-  bool has_bars() const { return !ended_file_.empty() || !started_file_.empty(); }
+  /// Whether the rows need a BarCheck.
+  bool has_bars() const { return !ended_file_.empty() || !started_file_.empty() || may_split_; }
+  /// The ratio of the split that the row states, or 0.
+  double split_at(const Quote& row) const;
   RowKind kind_of(SymbolId listing) const { return kinds_[index(listing)]; }
   const std::string& name_of(SymbolId listing) const {
     return symbols_[index(symbol_of_[index(listing)])];
   }
+
+  /// Of the last row, or the epoch.
+  UnixNanos last_time() const { return previous_time_; }
 
   /// How far every time must move so that no bar counts before it ends.
   Duration bar_delay() const;
@@ -62,11 +71,23 @@ class Census {
     std::bitset<kPriceFaults> faults;
   };
 
+  /// What is judged when a file ends.
+  struct File {
+    std::string name;
+    std::string bid;
+    std::string ask;
+    std::uint64_t open = 0;
+    std::uint64_t crossed = 0;
+    std::bitset<2> passes;
+  };
+
+  void check_file() const;
   void count_skips(const Layout& layout, const Batch& batch);
   void check_zones(const Layout& layout, const Batch& batch);
   void count_times(const Layout& layout, const Batch& batch);
   void check_daily_ids(const Layout& layout, const Batch& batch);
   void renumber(const Layout& layout, Batch& batch);
+  void count_bars(const Layout& layout, const Batch& batch, std::span<const SymbolId> ids);
   SymbolId enter(const Batch::Listing& listing);
   std::string place(const Layout& layout, std::uint64_t line) const;
 
@@ -74,6 +95,7 @@ class Census {
   const ReadOptions& options_;
   ReadReport report_;
   std::uint64_t lines_before_ = 0;
+  File file_;
 
   std::vector<std::string> symbols_;
   std::vector<Health> health_;  ///< By symbol.
@@ -85,10 +107,15 @@ class Census {
   /// The day of the ids that are unique only within one.
   std::optional<std::chrono::sys_days> ids_day_;
 
-  UnixNanos previous_time_ = UnixNanos::min();
+  UnixNanos previous_time_;
   bool assumed_utc_ = false;
   bool saw_absolute_ = false;
   BarLength bars_;
+  BarLength snapshots_;
+  /// By listing: the time of its last row in a batch of bars.
+  std::vector<std::optional<UnixNanos>> last_bars_;
+  bool may_split_ = false;
+  absl::flat_hash_map<std::pair<SymbolId, std::int64_t>, double> splits_;
   /// A file of bars that are stamped with their end, and one of other bars, if there is any.
   std::string ended_file_;
   std::string started_file_;

@@ -1,10 +1,11 @@
 #include "files/columns.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <charconv>
+#include <cmath>
 
 #include "base/error.hpp"
 #include "files/csv.hpp"
@@ -46,10 +47,7 @@ FoundColumn find_column(const Header& header, std::string_view flag, const std::
       exact != header.headings.end()) {
     return exact - header.headings.begin();
   }
-  std::size_t number = 0;
-  if (std::from_chars(given.data(), given.data() + given.size(), number).ptr ==
-          given.data() + given.size() &&
-      number >= 1 && number <= header.keys.size()) {
+  if (std::size_t number = 0; absl::SimpleAtoi(given, &number) && number - 1 < header.keys.size()) {
     return number - 1;
   }
   const std::string key = heading_key(given);
@@ -70,11 +68,23 @@ FoundColumn find_only_column(const Header& header, std::string_view flag, const 
   return column;
 }
 
-double rough_price(std::string_view cell) try {
-  const Price price = parse_price(cell, {proven_decimal_mark(cell).value_or('.')}).price;
+double rough_price(std::string_view cell, char usual_mark) try {
+  const Price price = parse_price(cell, {proven_decimal_mark(cell).value_or(usual_mark)}).price;
   return static_cast<double>(price.nanos) / Price::kOne;
 } catch (const Error&) {
   return 0;
+}
+
+double split_ratio(std::string_view cell) {
+  const std::size_t mark = cell.find_first_of(":/");
+  const double shares = rough_price(cell.substr(0, mark));
+  const double per = mark == cell.npos ? 1 : rough_price(cell.substr(mark + 1));
+  if (shares <= 0 || per <= 0) return 0;
+  const double ratio = std::max(shares / per, per / shares);
+  if (ratio <= 1.2) return 0;
+  // One for twelve is written as 0.083333, and two for three as 0.6667.
+  const double halves = std::round(2 * ratio) / 2;
+  return std::abs(halves / ratio - 1) < 1e-3 ? halves : ratio;
 }
 
 }  // namespace comove

@@ -36,6 +36,10 @@ FoundColumn find_only_column(const Header& header, std::string_view flag, const 
                              Keys usual);
 
 /// A cell's price with either decimal mark, or 0. It serves to judge a sample, never for a quote.
-double rough_price(std::string_view cell);
+double rough_price(std::string_view cell, char usual_mark = '.');
+
+/// The ratio of the split that a cell states, as in 1.5, 0.1 or 3:2, turned to be over 1. It is 0
+/// if there is none, or one too small to tell from a day's move.
+double split_ratio(std::string_view cell);
 
 }  // namespace comove

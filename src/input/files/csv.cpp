@@ -104,10 +104,11 @@ bool CsvRows::read_row() {
       cell = read_quoted();
     }
     std::string_view text = cell ? *cell : read_plain();
-    while (!text.empty() && is_blank(text.back())) {
+    const bool trims = !cell || !is_exact_;
+    while (trims && !text.empty() && is_blank(text.back())) {
       text.remove_suffix(1);
     }
-    while (!text.empty() && is_blank(text.front())) {
+    while (trims && !text.empty() && is_blank(text.front())) {
       text.remove_prefix(1);
     }
     any |= !text.empty();
@@ -190,6 +191,12 @@ std::string heading_key(std::string_view heading) {
     }
   }
   return key;
+}
+
+Row keys_of(const Row& headings) {
+  Row keys;
+  std::ranges::transform(headings, std::back_inserter(keys), heading_key);
+  return keys;
 }
 
 std::optional<std::size_t> find_heading(std::span<const std::string> keys,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -17,17 +18,21 @@ inline constexpr std::string_view kSeparators = ",;\t|";
 /// A header is looked for among this many rows; those above it are titles.
 inline constexpr std::size_t kMaxTitleRows = 50;
 
+using Row = std::vector<std::string>;
+
 /// The rows of CSV text (RFC 4180, with any separator), trimmed, without the empty ones.
 class CsvRows {
  public:
-  /// `text` must outlive this.
-  CsvRows(std::string_view text, char separator) : text_(text), separator_(separator) {}
+  /// `text` must outlive this. With `is_exact`, quoted cells are not trimmed.
+  CsvRows(std::string_view text, char separator, bool is_exact = false)
+      : text_(text), separator_(separator), is_exact_(is_exact) {}
 
   /// False after the last row. A double quote that is never closed is an ordinary character.
   bool next();
 
   /// Valid until the next call of next().
   std::span<const std::string_view> cells() const { return cells_; }
+  Row row() const { return {cells_.begin(), cells_.end()}; }
 
   /// The line on which the row starts, from 1.
   std::uint64_t line() const { return line_; }
@@ -43,6 +48,7 @@ class CsvRows {
 
   std::string_view text_;
   char separator_;
+  bool is_exact_;
   std::size_t at_ = 0;
   std::uint64_t line_ = 0;
   std::uint64_t lines_read_ = 0;
@@ -73,6 +79,7 @@ inline constexpr std::string_view kNotText = "is not UTF-8 text; save or export 
 
 /// A heading's letters and digits in lower case, so that "Bid Price" and "bid_price" are equal.
 std::string heading_key(std::string_view heading);
+Row keys_of(const Row& headings);
 
 /// The place in `keys` of the first of `wanted` that is there.
 std::optional<std::size_t> find_heading(std::span<const std::string> keys,
@@ -81,9 +88,13 @@ std::optional<std::size_t> find_heading(std::span<const std::string> keys,
 /// Whether a cell says that it has no value: empty, NaN, null, N/A, kdb+'s 0n and the like.
 bool is_missing(std::string_view cell);
 
-inline bool has_digit(std::string_view cell) {
-  return cell.find_first_of("0123456789") != cell.npos;
+constexpr bool is_digit(char c) { return c >= '0' && c <= '9'; }
+
+inline std::size_t leading_digits(std::string_view text) {
+  return std::ranges::find_if_not(text, is_digit) - text.begin();
 }
+
+inline bool has_digit(std::string_view cell) { return std::ranges::any_of(cell, is_digit); }
 
 /// A cell as a message shows it: in quotes, cut short, with control characters escaped.
 std::string shown(std::string_view cell);

@@ -26,11 +26,17 @@ class Gunzip : public Decompressor {
  private:
   /// False if the source has ended.
   bool refill();
+  void join_header();
+  std::string_view pull();
+  void set_input(std::string_view bytes);
 
   std::string name_;
   std::function<std::string_view()> source_;
   std::unique_ptr<inflate_state> state_;
   std::vector<char> buffer_;
+  std::string joined_;
+  bool is_at_header_ = true;
+  bool has_source_ended_ = false;
 };
 
 }  // namespace comove

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/text.hpp"
 #include "files/csv.hpp"
 #include "files/file_name.hpp"
 #include "files/headings.hpp"
@@ -16,14 +17,6 @@ namespace {
 constexpr std::size_t kSampleCells = 5'000;
 constexpr std::size_t kTailBytes = 16 << 10;
 
-Row keys_of(const Row& row) {
-  Row keys;
-  std::ranges::transform(row, std::back_inserter(keys), heading_key);
-  return keys;
-}
-
-Row row_of(const CsvRows& rows) { return {rows.cells().begin(), rows.cells().end()}; }
-
 /// A number, a date or a clock time. A symbol can be all digits, so this settles nothing alone.
 bool starts_with_digit(std::string_view cell) { return has_digit(cell.substr(0, 1)); }
 
@@ -32,6 +25,11 @@ bool is_value(std::string_view cell) {
   return starts_with_digit(cell) && cell.find_first_not_of("0123456789-+:./ TZ") == cell.npos &&
          (cell.size() > 9 || cell.find_first_not_of("0123456789TZ.") != cell.npos ||
           (cell.find('.') != cell.npos && has_digit(cell.substr(cell.size() - 1))));
+}
+
+/// Cells of fixed width with no space between them, as in "2025020302AAA".
+bool is_run_together(std::string_view word) {
+  return word.size() > 9 && word.find_first_not_of("0123456789") >= 8 && !is_value(word);
 }
 
 bool names_time(const Row& row, const ReadOptions& options) {
@@ -106,7 +104,7 @@ Header make_header(std::string_view start, char separator, CsvRows rows, Row hea
   header.keys = keys_of(header.headings);
   CsvRows below{start.substr(header.bytes), separator};
   for (std::size_t cells = 0; cells < kSampleCells && below.next(); cells += header.keys.size()) {
-    header.sample.push_back(row_of(below));
+    header.sample.push_back(below.row());
     header.sample.back().resize(header.headings.size());
   }
   // The first rows of a large file may all have one time, or one symbol.
@@ -114,7 +112,7 @@ Header make_header(std::string_view start, char separator, CsvRows rows, Row hea
   const std::size_t from = std::max(header.bytes + below.bytes_read(), start.rfind('\n', tail) + 1);
   for (CsvRows last{start.substr(from), separator}; last.next();) {
     if (last.cells().size() == header.headings.size()) {
-      header.sample.push_back(row_of(last));
+      header.sample.push_back(last.row());
     }
   }
   return header;
@@ -127,9 +125,9 @@ std::optional<Header> find_with(std::string_view start, char separator,
     return make_header(start, separator, rows, absl::StrSplit(options.header, ','));
   }
   for (std::size_t tried = 0; tried < kMaxTitleRows && rows.next(); ++tried) {
-    Row row = row_of(rows);
+    Row row = rows.row();
     CsvRows ahead = rows;
-    const Row below = ahead.next() ? row_of(ahead) : Row{};
+    const Row below = ahead.next() ? ahead.row() : Row{};
     if (row.size() < 2) {
       continue;
     }
@@ -161,7 +159,7 @@ Row first_row(std::string_view start, const ReadOptions& options) {
   for (const char separator :
        options.separator ? std::string_view{&*options.separator, 1} : kSeparators) {
     if (CsvRows rows{start, separator}; rows.next() && rows.cells().size() > widest.size()) {
-      widest = row_of(rows);
+      widest = rows.row();
     }
   }
   return widest;
@@ -169,10 +167,16 @@ Row first_row(std::string_view start, const ReadOptions& options) {
 
 }  // namespace
 
+bool has_rows_of_prices(std::string_view start, const ReadOptions& options) {
+  const Row row = first_row(start.substr(start.find('\n') + 1), options);
+  return is_text(start) && row.size() > 1 && row[0].size() >= 8 && is_value(row[0]) &&
+         std::any_of(row.begin() + 1, row.end(), is_value);
+}
+
 std::string why_no_header(std::string_view start, const ReadOptions& options) {
   const Row row = first_row(start, options);
   if (row.empty()) return "is empty";
-  if (!is_text(start)) return std::string{kNotText};
+  if (!is_text(start) || !std::ranges::all_of(row, is_utf8)) return std::string{kNotText};
   if (start.find_first_of("{[<") == 0 && start.find_first_of("\"?") <= 3) {
     return "is JSON or XML; export it as CSV";
   }
@@ -180,7 +184,8 @@ std::string why_no_header(std::string_view start, const ReadOptions& options) {
   if (row.size() == 1) {
     CsvRows words{start, ' '};
     const std::size_t first = words.next() ? words.cells().size() : 0;
-    const bool is_even = first > 1 && words.next() && words.cells().size() == first;
+    const bool is_even = first > 1 && words.next() && words.cells().size() == first &&
+                         std::ranges::none_of(words.cells(), is_run_together);
     return fmt::format(
         "has no table at or below {}; {}", line,
         !options.separator && (is_even || find_with(start, ' ', options))
@@ -198,7 +203,9 @@ std::string why_no_header(std::string_view start, const ReadOptions& options) {
   if (!options.time_column.empty()) {
     return fmt::format("has no heading {} at or below {}", shown(options.time_column), line);
   }
-  return fmt::format("has no heading for the time at or below {}; give --time-column", line);
+  return fmt::format(
+      "has no heading for the time at or below {}; give --time-column its heading or its number",
+      line);
 }
 
 std::optional<Header> find_header(std::string_view file, std::string_view start,

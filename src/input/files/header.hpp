@@ -1,16 +1,16 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "files/csv.hpp"
 #include "files/read_options.hpp"
 
 namespace comove {
-
-using Row = std::vector<std::string>;
 
 /// A file's headings, with a sample of the rows below them.
 struct Header {
@@ -27,12 +27,20 @@ struct Header {
   Row fields;
   /// The first rows, and the last of the text that was given. Each is as long as the headings.
   std::vector<Row> sample;
+
+  /// Whether any of a column's cells in the sample passes the test.
+  bool any_in(std::size_t column, const auto& test) const {
+    return std::ranges::any_of(sample, [&](const Row& row) { return test(row[column]); });
+  }
 };
 
 /// Finds the separator and the headings at the start of a file: the first row that has a heading
 /// for the time and numbers below it. Nothing if there is none.
 std::optional<Header> find_header(std::string_view file, std::string_view start,
                                   const ReadOptions& options);
+
+/// Whether the second line is a time and prices, so that the file must not be passed over.
+bool has_rows_of_prices(std::string_view start, const ReadOptions& options);
 
 /// The cause and the remedy, for a file in which find_header() found nothing.
 std::string why_no_header(std::string_view start, const ReadOptions& options);

@@ -80,6 +80,10 @@ inline constexpr auto kVenue =
 inline constexpr auto kSideVenue = std::to_array<std::string_view>(
     {"bestbidexchange", "bestbidex", "bidexchange", "bidex", "bidvenue", "bidpb00", "bx"});
 
+/// Cells, not headings: how trades say which side began them.
+inline constexpr auto kAggressor =
+    std::to_array<std::string_view>({"buy", "sell", "b", "s", "a", "n", "true", "false"});
+
 /// Remarks and row numbers, which a wide table may have beside its prices.
 inline constexpr auto kRemark = std::to_array<std::string_view>(
     {"remark", "remarks", "note", "notes", "comment", "comments", "weekday", "id", "unnamed0"});

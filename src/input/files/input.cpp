@@ -2,11 +2,14 @@
 
 #include <archive.h>
 #include <archive_entry.h>
+#include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
 #include <exception>
+#include <set>
 #include <utility>
 
 #include "base/error.hpp"
@@ -24,18 +27,64 @@ constexpr std::size_t kMaxNesting = 8;
 
 bool is_hidden(const fs::path& path) { return path.filename().native().starts_with('.'); }
 
-std::vector<fs::path> files_below(const fs::path& folder) {
+std::vector<fs::path> files_below(const fs::path& top, const Input::LeftOut& left_out) {
   std::vector<fs::path> files;
-  for (fs::recursive_directory_iterator entry{folder}, end; entry != end; ++entry) {
-    if (is_hidden(entry->path())) {
-      entry.disable_recursion_pending();
-    } else if (entry->is_regular_file()) {
-      files.push_back(entry->path());
+  std::set<fs::path> entered;
+  // Linked folders come last, so that a folder which is also there by itself keeps its own name.
+  std::set<std::pair<bool, fs::path>> folders{{false, top}};
+  while (!folders.empty()) {
+    const auto [is_linked, folder] = folders.extract(folders.begin()).value();
+    if (!entered.insert(fs::canonical(folder)).second) {
+      left_out(folder.string() + ": leads to a folder that is read already");
+      continue;
+    }
+    for (const fs::path& path : std::set<fs::path>(fs::directory_iterator{folder}, {})) {
+      std::error_code failure;
+      const fs::file_status target = fs::status(path, failure);
+      if (is_hidden(path)) {
+        left_out(path.string() + ": is hidden");
+      } else if (fs::is_directory(target)) {
+        folders.emplace(is_linked || fs::is_symlink(path), path);
+      } else if (fs::is_regular_file(target)) {
+        files.push_back(path);
+      } else {
+        left_out(path.string() + ": " + (failure ? failure.message() : "is not a regular file"));
+      }
     }
   }
   std::ranges::sort(files);
   return files;
 }
+
+/// A file or standard input, a block at a time.
+class StoredFile {
+ public:
+  StoredFile(const fs::path& path, std::string name)
+      : name_(std::move(name)),
+        descriptor_(path == "-" ? fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0)
+                                : open(path.c_str(), O_RDONLY | O_CLOEXEC)) {
+    if (descriptor_ < 0) throw Error("{}: {}", name_, std::strerror(errno));
+  }
+  StoredFile(const StoredFile&) = delete;
+  StoredFile& operator=(const StoredFile&) = delete;
+  ~StoredFile() { close(descriptor_); }
+
+  std::string_view read() {
+    const ssize_t size = TEMP_FAILURE_RETRY(::read(descriptor_, buffer_.data(), buffer_.size()));
+    if (size < 0) throw Error("{}: {}", name_, std::strerror(errno));
+    return {buffer_.data(), static_cast<std::size_t>(size)};
+  }
+
+  /// Negative for a pipe.
+  std::int64_t seek(std::int64_t offset, int from) const {
+    return lseek(descriptor_, offset, from);
+  }
+
+ private:
+  std::string name_;
+  int descriptor_;
+  std::vector<char> buffer_ = std::vector<char>(kReadBytes);
+};
 
 }  // namespace
 
@@ -43,20 +92,20 @@ std::vector<fs::path> files_below(const fs::path& folder) {
 class Input::Layer {
  public:
   explicit Layer(const fs::path& path) : name_(path == "-" ? "standard input" : path.string()) {
-    configure();
-    const char* file = path == "-" ? nullptr : path.c_str();
-    check(archive_read_open_filename(archive_.get(), file, kReadBytes));
+    if (file_.emplace(path, name_).seek(0, SEEK_CUR) == 0) {
+      archive_read_set_seek_callback(archive_.get(), &seek_file);
+    }
+    open();
   }
 
   /// Opens the current entry of `outer`, which must outlive this.
   explicit Layer(Layer* outer)
       : name_(outer->is_plain() ? outer->name_ : outer->name_ + "/" + outer->entry_),
         outer_(outer) {
-    configure();
-    check(archive_read_open(archive_.get(), this, nullptr, &read_outer, nullptr));
+    open();
   }
 
-  bool next_entry() {
+  bool next_entry(const LeftOut& left_out) {
     if (decompressor_) {
       // A tar file ends before its gzip does, and the checksum comes last.
       while (!read().empty()) {
@@ -66,11 +115,20 @@ class Input::Layer {
     while (!is_plain() && check(archive_read_next_header(archive_.get(), &entry)) != ARCHIVE_EOF) {
       const char* path = archive_entry_pathname(entry);
       entry_ = path != nullptr ? path : "?";
-      if (archive_entry_filetype(entry) == AE_IFREG && !is_hidden(entry_)) {
+      has_entries_ = true;
+      if (archive_entry_filetype(entry) == AE_IFDIR) continue;
+      const bool is_file =
+          archive_entry_filetype(entry) == AE_IFREG && archive_entry_hardlink(entry) == nullptr;
+      if (is_file && !is_hidden(entry_)) {
         open_entry();
         return true;
       }
+      left_out(fmt::format("{}/{}: {}", name_, entry_,
+                           is_file ? "is hidden" : "is a link or the like; unpack the archive"));
     }
+    const int family = archive_format(archive_.get()) & ARCHIVE_FORMAT_BASE_MASK;
+    if (family == ARCHIVE_FORMAT_TAR || family == ARCHIVE_FORMAT_EMPTY) check_all_unpacked();
+    if (!has_entries_) left_out(name_ + ": is empty");
     return false;
   }
 
@@ -83,7 +141,7 @@ class Input::Layer {
   std::uint64_t bytes_read() const { return archive_filter_bytes(archive_.get(), -1); }
 
  private:
-  void configure() {
+  void open() {
     // Not the *_all calls: some of their formats claim plain text, and some run other programs.
     for (auto* support : {archive_read_support_filter_bzip2, archive_read_support_filter_xz,
                           archive_read_support_filter_lz4, archive_read_support_format_tar,
@@ -91,6 +149,9 @@ class Input::Layer {
                           archive_read_support_format_empty, archive_read_support_format_raw}) {
       check(support(archive_.get()));
     }
+    // Otherwise a block of zeros ends a tar file, whatever follows.
+    check(archive_read_set_format_option(archive_.get(), "tar", "read_concatenated_archives", "1"));
+    check(archive_read_open(archive_.get(), this, nullptr, &read_source, nullptr));
   }
 
   void open_entry() {
@@ -113,33 +174,60 @@ class Input::Layer {
       const int status = archive_read_data_block(archive_.get(), &data, &size, &offset);
       // A bad checksum is a mere warning to libarchive.
       entry_ended_ = check(status == ARCHIVE_WARN ? ARCHIVE_FATAL : status) == ARCHIVE_EOF;
+      if (entry_ended_ && plain_) check_all_unpacked();
     }
     return {static_cast<const char*>(data), size};
   }
 
+  /// libarchive takes for the end of bzip2 or lz4 data whatever does not start a part with bytes
+  /// in it. Only zeros may be left, with which writers to tape and to pipes pad the end.
+  void check_all_unpacked() {
+    if (archive_filter_count(archive_.get()) == 1) return;
+    const auto unpacked = static_cast<std::int64_t>(bytes_read());
+    while (filled_until_ <= unpacked && !next_block().empty()) {
+    }
+    if (filled_until_ <= unpacked) return;
+    throw Error(
+        "{}: the compressed data stops at byte {} and the file goes on, so it is damaged or has an "
+        "empty part; unpack it first with its own program",
+        name_, unpacked);
+  }
+
+  std::string_view next_block() {
+    const std::string_view block = file_ ? file_->read() : outer_->read();
+    if (const std::size_t last = block.find_last_not_of('\0'); last != block.npos) {
+      filled_until_ = position_ + static_cast<std::int64_t>(last) + 1;
+    }
+    position_ += std::ssize(block);
+    return block;
+  }
+
   /// An exception must not pass through libarchive, so check() throws it afterwards.
-  static la_ssize_t read_outer(archive* /*reader*/, void* self, const void** data) {
+  static la_ssize_t read_source(archive* /*reader*/, void* self, const void** data) {
     auto* layer = static_cast<Layer*>(self);
     try {
-      const std::string_view block = layer->outer_->read();
+      const std::string_view block = layer->next_block();
       *data = block.data();
-      return static_cast<la_ssize_t>(block.size());
+      return std::ssize(block);
     } catch (const std::exception&) {
-      layer->outer_failure_ = std::current_exception();
+      layer->source_failure_ = std::current_exception();
       return ARCHIVE_FATAL;
     }
   }
 
+  static la_int64_t seek_file(archive* /*reader*/, void* self, la_int64_t offset, int from) {
+    auto* layer = static_cast<Layer*>(self);
+    const std::int64_t reached = layer->file_->seek(offset, from);
+    return reached < 0 ? ARCHIVE_FATAL : layer->position_ = reached;
+  }
+
   int check(int status) const {
-    if (outer_failure_) {
-      std::rethrow_exception(outer_failure_);
+    if (source_failure_) {
+      std::rethrow_exception(source_failure_);
     }
-    if (status >= ARCHIVE_WARN) {
+    // To retry is to pass over a damaged part of a tar file.
+    if (status >= ARCHIVE_WARN && status != ARCHIVE_RETRY) {
       return status;
-    }
-    const int code = archive_errno(archive_.get());
-    if (code == ENOENT || code == EACCES) {
-      throw Error("{}: {}", name_, std::strerror(code));
     }
     const char* cause = archive_error_string(archive_.get());
     throw Error("{}: cannot be read, and may be damaged or cut short: {}", name_,
@@ -147,19 +235,27 @@ class Input::Layer {
   }
 
   std::string name_;
+  /// Its bytes come from one of these.
+  std::optional<StoredFile> file_;
   Layer* outer_ = nullptr;
-  std::exception_ptr outer_failure_;
+  /// How far they have been read, and where the last of them that is not 0 ends.
+  std::int64_t position_ = 0;
+  std::int64_t filled_until_ = 0;
+  std::exception_ptr source_failure_;
   std::unique_ptr<archive, decltype(&archive_read_free)> archive_{archive_read_new(),
                                                                   &archive_read_free};
   std::string entry_;
+  bool has_entries_ = false;
   bool plain_ = false;
   bool entry_ended_ = false;
   std::string_view peeked_;
   std::unique_ptr<Decompressor> decompressor_;
 };
 
-Input::Input(const fs::path& path) : is_folder_(fs::is_directory(path)) {
-  paths_ = is_folder_ ? files_below(path) : std::vector{path};
+Input::Input(const fs::path& path, LeftOut left_out)
+    : left_out_(left_out ? std::move(left_out) : [](const std::string&) {}),
+      is_folder_(fs::is_directory(path)) {
+  paths_ = is_folder_ ? files_below(path, left_out_) : std::vector{path};
   for (const fs::path& file : paths_) {
     bytes_total_ += fs::is_regular_file(file) ? fs::file_size(file) : 0;
   }
@@ -173,7 +269,7 @@ bool Input::next_file() {
       layers_.push_back(std::make_unique<Layer>(paths_[next_path_++]));
     }
     Layer& layer = *layers_.back();
-    if (!layer.next_entry()) {
+    if (!layer.next_entry(left_out_)) {
       bytes_finished_ += layers_.size() == 1 ? layer.bytes_read() : 0;
       layers_.pop_back();
     } else if (layer.is_innermost()) {

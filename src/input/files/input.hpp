@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -13,11 +14,14 @@ namespace comove {
 /// The bytes of a file, of each file in an archive (tar, zip, 7z) or of each file below a folder,
 /// decompressed (gzip, bzip2, xz, zstd, lz4) whatever their names. "-" is standard input.
 ///
-/// A folder's files come in name order, an archive's in stored order, and hidden ones not at all.
-/// Every failure is an Error that names the file.
+/// A folder's files come in name order, an archive's in stored order. Links in a folder are
+/// followed. Every failure is an Error that names the file.
 class Input {
  public:
-  explicit Input(const std::filesystem::path& path);
+  /// Is told of each member that gives no file, with its name and the cause. May be empty.
+  using LeftOut = std::function<void(const std::string& what)>;
+
+  explicit Input(const std::filesystem::path& path, LeftOut left_out = {});
   Input(const Input&) = delete;
   Input& operator=(const Input&) = delete;
   ~Input();
@@ -41,6 +45,7 @@ class Input {
  private:
   class Layer;
 
+  LeftOut left_out_;
   std::vector<std::filesystem::path> paths_;
   std::size_t next_path_ = 0;
   bool is_folder_ = false;

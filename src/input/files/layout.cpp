@@ -16,30 +16,25 @@
 namespace comove {
 namespace {
 
-/// In ticks that seem to have no symbols, a column of changing words may well hold them. So may
-/// one of codes such as 600001.SH, if they recur as references do not.
-FoundColumn find_changing_words(const Header& header) {
-  for (std::size_t column = 0; column < header.keys.size(); ++column) {
-    std::set<std::string_view> seen;
-    for (const Row& row : header.sample) {
-      const std::string& cell = row[column];
-      if (is_missing(cell) || is_known(header.keys[column])) continue;
-      const bool is_code = cell.find_first_not_of("0123456789 +-.,:/%eETZ") != std::string::npos;
-      const bool recurs = !seen.insert(cell).second;
-      if (seen.size() > 1 && (absl::ascii_isalpha(cell.front()) || (is_code && recurs))) {
-        return column;
-      }
-    }
-  }
-  return std::nullopt;
+Origin find_origin(const Header& header) {
+  const auto is_nanoseconds = [](std::string_view time) {
+    return time.size() >= 17 && leading_digits(time) == time.size();
+  };
+  if (header.sample.empty() || !is_nanoseconds(header.sample[0][0])) return Origin::kOther;
+  if (header.headings == Row{"ts", "symbol", "bid", "ask"}) return Origin::kQuoteFile;
+  return header.headings == Row{"ts", "symbol", "bid", "ask", "version"} ? Origin::kLog
+                                                                         : Origin::kOther;
 }
 
 Layout::Series choose_prices(const Header& header, const ReadOptions& options) {
   if (options.price_column.empty()) {
-    const FoundColumn bid =
-        find_only_column(header, "--bid-column", options.bid_column, headings::kBid);
-    const FoundColumn ask =
-        find_only_column(header, "--ask-column", options.ask_column, headings::kAsk);
+    FoundColumn bid = find_only_column(header, "--bid-column", options.bid_column, headings::kBid);
+    FoundColumn ask = find_only_column(header, "--ask-column", options.ask_column, headings::kAsk);
+    // Two letters can stand for anything, as "ap" does for an average price, unless they pair up.
+    if (bid && ask && (header.keys[*bid].size() == 2) != (header.keys[*ask].size() == 2)) {
+      if (options.bid_column.empty() && header.keys[*bid].size() == 2) bid.reset();
+      if (options.ask_column.empty() && header.keys[*ask].size() == 2) ask.reset();
+    }
     if (bid && ask) {
       return {*bid, *ask};
     }
@@ -50,8 +45,7 @@ Layout::Series choose_prices(const Header& header, const ReadOptions& options) {
   }
   FoundColumn price =
       find_only_column(header, "--price-column", options.price_column, headings::kAdjusted);
-  const auto lacks_it = [&](const Row& row) { return is_missing(row[*price]); };
-  if (!price || (options.price_column.empty() && std::ranges::all_of(header.sample, lacks_it))) {
+  if (!price || (options.price_column.empty() && !header.any_in(*price, has_digit))) {
     const FoundColumn plain = find_only_column(header, "--price-column", "", headings::kPrice);
     price = plain ? plain : price ? price : lettered_close(header);
   }
@@ -87,8 +81,8 @@ void choose_parts(Layout& layout, const Header& header, const ReadOptions& optio
   }
   layout.missing_side = options.missing_side;
   if (layout.missing_side == MissingSide::kDetect) {
-    if (is_taq(header) || is_national || has_key(header, "bidpx00") ||
-        has_key(header, "localtimestamp")) {
+    if (layout.origin != Origin::kOther || is_taq(header) || is_national ||
+        has_key(header, "bidpx00") || has_key(header, "localtimestamp")) {
       layout.missing_side = MissingSide::kWithdrawn;
     } else if (carries_sides(layout, header)) {
       layout.missing_side = MissingSide::kUnchanged;
@@ -101,19 +95,20 @@ void choose_parts(Layout& layout, const Header& header, const ReadOptions& optio
     if (options.venue_column.empty()) layout.venue.reset();
   }
   if (layout.venue) {
+    layout.trade = find_heading(header.keys, headings::kPrice);
     layout.notes.push_back(fmt::format("the best bid and offer over the venues in {}",
                                        shown(header.headings[*layout.venue])));
   }
 }
 
-void choose_symbol(Layout& layout, bool is_member, const Header& header,
-                   const ReadOptions& options) {
+void choose_symbol(Layout& layout, const Header& header, const ReadOptions& options) {
   if (!options.symbol.empty()) {
     layout.series[0].symbol = options.symbol;
     return;
   }
   if (!options.symbol_pattern.empty()) {
     layout.series[0].symbol = symbol_by_pattern(layout.file, options.symbol_pattern);
+    layout.is_named_for_symbol = true;
     return;
   }
   layout.symbol =
@@ -124,12 +119,6 @@ void choose_symbol(Layout& layout, bool is_member, const Header& header,
                            header.keys[*layout.symbol] == "instrumentid";
     return;
   }
-  // Bars need no such sign: those of several instruments show as two bars at one time.
-  if (const FoundColumn column =
-          is_member || layout.holds_closes ? std::nullopt : find_changing_words(header)) {
-    throw Error("found no symbol column; give --symbol-column {}, or --symbol for the whole file",
-                shown(header.headings[*column]));
-  }
   layout.series[0].symbol = symbol_in_name(layout.file);
   layout.is_named_for_symbol = true;
   if (layout.series[0].symbol.empty()) {
@@ -139,8 +128,61 @@ void choose_symbol(Layout& layout, bool is_member, const Header& header,
   }
 }
 
-void choose_long_columns(Layout& layout, bool is_member, const Header& header,
-                         const ReadOptions& options) {
+/// Words, and codes such as 600001.SH that recur as references do not.
+Layout::Words words_in(const Layout& layout, const Header& header, std::size_t column) {
+  constexpr std::size_t kFewWords = 16;
+  // A folder may have thousands of files, so each gets so many rows, and as many more with news.
+  const std::size_t enough = layout.is_member ? 64 : header.sample.size();
+  Layout::Words words{layout.name_of(column)};
+  std::set<std::string_view> cells;
+  std::set<std::string_view> times;
+  std::string_view last;
+  std::size_t rows = 0;
+  bool is_full = true;
+  for (const Row& row : header.sample) {
+    const std::string& cell = row[column];
+    const bool is_change = std::exchange(last, cell) != cell;
+    if (!is_change && rows >= enough && words.seen.contains(cell)) continue;
+    if (++rows > 2 * enough) break;
+    const bool is_word = absl::ascii_isalpha(cell[0]) ||
+                         cell.find_first_not_of("0123456789 +-.,:/%eETZ") != cell.npos;
+    is_full &= !is_missing(cell);
+    // The sides of trades are the one kind of word that is known to change within a symbol.
+    if (is_missing(cell) || !is_word ||
+        (cell.size() > 1 && is_among(heading_key(cell), {headings::kAggressor}))) {
+      continue;
+    }
+    const bool recurs = !cells.insert(cell).second;
+    const bool shares_time = !times.insert(row[layout.time]).second;
+    words.mingle |= is_change && cells.size() > 1 && (recurs || shares_time);
+    if ((recurs || absl::ascii_isalpha(cell[0])) && words.seen.size() < kFewWords) {
+      words.seen.insert(cell);
+    }
+  }
+  words.mingle &= is_full && cells.size() <= std::max<std::size_t>(rows / 4, 4);
+  return words;
+}
+
+void choose_unread(Layout& layout, const Header& header, const ReadOptions& options,
+                   std::set<FoundColumn> used) {
+  used.insert({layout.time, layout.date, layout.symbol, layout.suffix, layout.series[0].bid,
+               layout.series[0].ask});
+  for (const auto& [column, value] : layout.wanted) used.insert(column);
+  // Bars of several symbols show as two at one time.
+  const bool may_hide_symbols =
+      layout.is_named_for_symbol && options.symbol_pattern.empty() && !layout.holds_closes;
+  for (std::size_t column = 0; column < header.keys.size(); ++column) {
+    const std::string& key = header.keys[column];
+    const bool is_venue = is_among(key, {headings::kVenue}) || column == layout.venue;
+    if (used.contains(column) ||
+        (is_known(key) && !is_venue && !is_among(key, {headings::kSymbol})))
+      continue;
+    if (options.repeats == RepeatRule::kAsk) layout.unread.push_back(column);
+    if (may_hide_symbols && !is_venue) layout.words.push_back(words_in(layout, header, column));
+  }
+}
+
+void choose_long_columns(Layout& layout, const Header& header, const ReadOptions& options) {
   layout.time =
       find_only_column(header, "--time-column", options.time_column, headings::kTime).value_or(0);
   layout.date = find_column(header, "--date-column", options.date_column, headings::kDate);
@@ -152,7 +194,7 @@ void choose_long_columns(Layout& layout, bool is_member, const Header& header,
   const std::string& price = header.keys[series.bid];
   const bool is_adjusted = is_among(price, {headings::kAdjusted});
   layout.holds_closes = is_adjusted || price == "c" || price.find("close") != std::string::npos;
-  choose_symbol(layout, is_member, header, options);
+  choose_symbol(layout, header, options);
   if (series.bid == series.ask && !is_adjusted && options.price_column.empty() &&
       options.jumps != JumpRule::kKeep) {
     layout.split = find_heading(header.keys, headings::kSplit);
@@ -172,6 +214,19 @@ void choose_long_columns(Layout& layout, bool is_member, const Header& header,
     }
     choose_parts(layout, header, options);
   }
+}
+
+std::set<FoundColumn> find_ignored(const Header& header, bool is_member,
+                                   const ReadOptions& options) {
+  std::set<FoundColumn> columns;
+  for (const std::string& ignored : options.ignored_columns) {
+    // Only some of a folder's files may have the column.
+    if (!is_member || has_key(header, heading_key(ignored)) ||
+        ignored.find_first_not_of("0123456789") == std::string::npos) {
+      columns.insert(find_column(header, "--ignore-column", ignored, {}));
+    }
+  }
+  return columns;
 }
 
 std::vector<std::string_view> sample_prices(const Layout& layout, const Header& header) {
@@ -231,20 +286,37 @@ char choose_decimal_mark(std::span<const std::string_view> prices, char separato
 
 Layout choose_layout(std::string_view file, bool is_member, const Header& header,
                      const ReadOptions& options) try {
-  Layout layout{
-      .file = std::string{file}, .separator = header.separator, .headings = header.headings};
-  if (const std::size_t equals = options.where.find('='); equals != std::string::npos) {
-    layout.wanted = {find_column(header, "--where", options.where.substr(0, equals), {}).value(),
-                     options.where.substr(equals + 1)};
+  Layout layout{.file = std::string{file},
+                .is_member = is_member,
+                .separator = header.separator,
+                .headings = header.headings,
+                .origin = find_origin(header)};
+  for (const std::string& where : options.where) {
+    const std::size_t equals = where.find('=');
+    layout.wanted.emplace_back(find_column(header, "--where", where.substr(0, equals), {}).value(),
+                               where.substr(equals + 1));
   }
+  const auto is_next_time = [&](const Row& row) {
+    return row.size() > 1 && !row[0].empty() && row[0] == header.headings[0] &&
+           has_digit(header.headings[1]) && row[1] != header.headings[1];
+  };
+  if (std::ranges::any_of(header.sample, is_next_time)) {
+    throw Error("the times are on rows of their own, and each row of prices needs its time");
+  }
+  const std::set<FoundColumn> ignored = find_ignored(header, is_member, options);
   layout.is_wide = choose_shape(header, options) == Shape::kWide;
   if (layout.is_wide) {
-    choose_wide_columns(layout, is_member, header, options);
+    choose_wide_columns(layout, ignored, header, options);
   } else {
-    choose_long_columns(layout, is_member, header, options);
+    choose_long_columns(layout, header, options);
+    if (layout.origin == Origin::kOther) choose_unread(layout, header, options, ignored);
   }
   choose_times(layout, header, options);
   layout.price_style = choose_price_style(layout, header, options);
+  if (layout.is_wide && header.fields.empty() && options.shape == Shape::kDetect) {
+    pass_over_dates(layout, header);
+    refuse_fields(layout, header);
+  }
   if (layout.price_style.decimal_mark == ',') {
     layout.notes.emplace_back("prices have a decimal comma");
   }

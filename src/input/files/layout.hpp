@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -16,7 +18,12 @@
 
 namespace comove {
 
-enum class RowKind : std::uint8_t { kQuote, kBar, kDailyBar };
+/// Closes or a wide table's rows that are seconds apart may be ticks, several to a stamp.
+enum class RowKind : std::uint8_t { kQuote, kTickOrBar, kBar, kDailyBar };
+
+/// A file that comove wrote has its symbols and times in their final form, so nothing is guessed
+/// about them. The quotes of a log also mean just what they meant there, whatever they look like.
+enum class Origin : std::uint8_t { kOther, kQuoteFile, kLog };
 
 /// How one file's rows become quotes. Columns count from 0.
 struct Layout {
@@ -28,21 +35,36 @@ struct Layout {
     std::string symbol;
   };
 
+  /// What an unread column says in the sample of a file that is named for its symbol.
+  struct Words {
+    std::string heading;
+    /// The first few.
+    std::set<std::string> seen;
+    /// Every row has one of a few, and they share a time or take turns.
+    bool mingle = false;
+  };
+
   std::string file;
+  /// The file is one of a folder or an archive.
+  bool is_member = false;
   char separator = ',';
   Row headings;
+  Origin origin = Origin::kOther;
   std::size_t time = 0;
   std::optional<std::size_t> date;
   std::optional<std::size_t> symbol;
   std::optional<std::size_t> suffix;
   std::vector<Series> series;
   bool is_wide = false;
-  /// If it is set, only rows that have this text in this column are read.
-  std::optional<std::pair<std::size_t, std::string>> wanted;
+  /// Only rows that have these texts in these columns are read.
+  std::vector<std::pair<std::size_t, std::string>> wanted;
+  /// The columns that may tell series apart, though they were not taken to.
+  std::vector<std::size_t> unread;
+  std::vector<Words> words;
   TimeStyle time_style;
   PriceStyle price_style;
 
-  /// The symbol was taken from the file's name, by the usual rules.
+  /// The symbol was taken from the file's path.
   bool is_named_for_symbol = false;
   /// The symbol column holds ids that are unique only within a day. `symbology` may name them.
   bool has_daily_ids = false;
@@ -50,6 +72,8 @@ struct Layout {
 
   /// Rows are the quotes of the venue in this column.
   std::optional<std::size_t> venue;
+  /// The price of a trade. A row that has it and neither side says nothing of its venue's quote.
+  std::optional<std::size_t> trade;
   /// If it is still kDetect, a missing side is taken as withdrawn for as long as few are missing.
   MissingSide missing_side = MissingSide::kDetect;
   /// A column of split ratios, beside prices that may not have been adjusted for them.
@@ -58,6 +82,8 @@ struct Layout {
   RowKind kind = RowKind::kQuote;
   /// The prices are the closes of bars, and so were not known at the bars' start.
   bool holds_closes = false;
+  /// A wide table with one time. Only the gaps to the other files can show that it holds closes.
+  bool is_snapshot = false;
   bool is_stamped_at_end = false;
   /// Set for daily bars.
   std::optional<DailyCalendar> calendar;
@@ -65,6 +91,18 @@ struct Layout {
 
   /// For ReadReport::notes.
   std::vector<std::string> notes;
+
+  /// The column's heading, or else its number, as a flag takes it.
+  std::string name_of(std::size_t column) const {
+    return headings[column].empty() ? std::to_string(column + 1) : headings[column];
+  }
+
+  bool may_hold_closes() const { return holds_closes || is_snapshot; }
+
+  bool wants(std::span<const std::string_view> cells) const {
+    return std::ranges::all_of(wanted,
+                               [&](const auto& one) { return cells[one.first] == one.second; });
+  }
 
   /// Whether a row may be less than a symbol's whole quote.
   bool has_parts() const { return venue || missing_side == MissingSide::kUnchanged; }
@@ -84,7 +122,7 @@ struct SideCounts {
 /// Throws Error if no price proves the mark, and one has two readings.
 char choose_decimal_mark(std::span<const std::string_view> prices, char separator);
 
-/// Decides what the columns mean. `is_member` says that the file is one of a folder or an archive.
+/// Decides what the columns mean.
 /// Throws Error, naming the flag that would settle it, where there is more than one reading.
 Layout choose_layout(std::string_view file, bool is_member, const Header& header,
                      const ReadOptions& options);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -13,13 +14,17 @@ namespace comove {
 /// Turns an input's rows, in time order, into quotes.
 class MarketStages {
  public:
-  /// The length of bars is fixed now, from what the census has seen so far.
-  explicit MarketStages(const Census& census) : bar_delay_(census.bar_delay()) {}
+  /// Fixes the length of bars from what the census has seen, unless that has been done.
+  void measure_bars(const Census& census) {
+    if (!bar_delay_) bar_delay_ = census.bar_delay();
+  }
 
   /// It may leave fewer quotes than there were rows, or none.
   void apply(std::vector<Quote>& rows, const Census& census) {
+    if (rows.empty()) return;
+    measure_bars(census);
     if (bar_delay_ != 0s) {
-      for (Quote& row : rows) row.time += bar_delay_;
+      for (Quote& row : rows) row.time += *bar_delay_;
     }
     if (census.has_parts()) {
       best_.apply(rows, census.symbol_of());
@@ -31,7 +36,7 @@ class MarketStages {
   std::span<const std::string> symbols() const { return table_.symbols(); }
 
  private:
-  Duration bar_delay_;
+  std::optional<Duration> bar_delay_;
   BestQuotes best_;
   FirstUse table_;
 };

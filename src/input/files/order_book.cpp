@@ -13,9 +13,9 @@ using Words = std::initializer_list<std::string_view>;
 /// given.
 FoundColumn column_with(const Header& header, Words keys, Words values = {}) {
   for (std::size_t column = 0; column < header.keys.size(); ++column) {
-    const auto holds = [&](const Row& row) { return is_among(heading_key(row[column]), {values}); };
+    const auto holds = [&](std::string_view cell) { return is_among(heading_key(cell), {values}); };
     if (is_among(header.keys[column], {keys}) &&
-        (values.size() == 0 || std::ranges::any_of(header.sample, holds))) {
+        (values.size() == 0 || header.any_in(column, holds))) {
       return column;
     }
   }

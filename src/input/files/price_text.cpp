@@ -28,12 +28,6 @@ constexpr auto kPowers = [] {
   return powers;
 }();
 
-constexpr bool is_digit(char c) { return c >= '0' && c <= '9'; }
-
-std::size_t leading_digits(std::string_view text) {
-  return std::ranges::find_if_not(text, is_digit) - text.begin();
-}
-
 /// The usual case: up to nine digits either side of the mark, and nothing else.
 std::optional<Price> parse_simple(std::string_view text, char mark) {
   const char* at = text.begin();

@@ -19,7 +19,8 @@ class OrderedFile : public QuoteFile {
  public:
   OrderedFile(const fs::path& path, ReadOptions options) : options_(std::move(options)) {
     scan_.emplace(path, options_);
-    if (options_.in_order) return;
+    // A split changes the prices before it, so none can be handed out until all are known.
+    if (options_.in_order && options_.jumps != JumpRule::kRescale) return;
     if (!load(can_reread(path))) {
       // Too large to hold, and in order so far. If it stays so, it needs no sorting and no disk.
       sorter_.reset();
@@ -27,7 +28,7 @@ class OrderedFile : public QuoteFile {
       }
       if (needs_no_sorter()) {
         checked_ = scan_->report();
-        stages_.emplace(scan_->census());
+        stages_.measure_bars(scan_->census());
         options_.in_order = true;
         options_.on_progress = nullptr;
         scan_.emplace(path, options_);
@@ -44,15 +45,13 @@ class OrderedFile : public QuoteFile {
       block_ = sorter_ ? sorter_->next() : scan_->next();
       if (block_.empty()) break;
       if (!sorter_ && scan_->census().has_bars()) bar_check_.apply(block_, scan_->census());
-      if (!stages_) stages_.emplace(scan_->census());
-      stages_->apply(block_, scan_->census());
+      if (options_.jumps == JumpRule::kRescale) bar_check_.rescale(block_);
+      stages_.apply(block_, scan_->census());
     } while (block_.empty());
     return block_;
   }
 
-  std::span<const std::string> symbols() const override {
-    return stages_ ? stages_->symbols() : std::span<const std::string>{};
-  }
+  std::span<const std::string> symbols() const override { return stages_.symbols(); }
   const ReadReport& report() const override { return checked_ ? *checked_ : scan_->report(); }
 
  private:
@@ -78,6 +77,7 @@ class OrderedFile : public QuoteFile {
       bar_check_.apply(rows, scan_->census());
       sorter_->add(std::move(rows));
     }
+    bar_check_.finish(scan_->census());
   } catch (const UnclearBar& bar) {
     if (!can_reread(path)) throw;
     throw Error("{}", explain(bar, path, options_));
@@ -90,7 +90,7 @@ class OrderedFile : public QuoteFile {
   std::unique_ptr<Sorter> sorter_;
   /// The report of the first pass, if there are two.
   std::optional<ReadReport> checked_;
-  std::optional<MarketStages> stages_;
+  MarketStages stages_;
   std::vector<Quote> block_;
 };
 

@@ -17,9 +17,11 @@ namespace comove {
 ///     Input          unpacks archives and compression
 ///     BlockReader    cuts each file into blocks of rows, and chooses its Layout
 ///     parse_batch    reads a block's times and prices, and puts daily bars on their dates
+///     series_check   finds a column that splits a symbol's rows into steadier series
 ///     Census         numbers the symbols, writes the report, and refuses what is unclear
 ///     Sorter         orders the rows by time
-///     BarCheck       refuses bars that repeat, jump or are stamped unlike the rest
+///     BarCheck       refuses bars that repeat or are stamped unlike the rest
+///     JumpCheck      finds splits, and takes them out of the earlier prices
 ///     MarketStages   moves bars to their end, and joins sides and venues into one quote
 class QuoteFile : public QuoteSource {
  public:

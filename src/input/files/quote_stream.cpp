@@ -7,6 +7,7 @@
 #include "files/guesses.hpp"
 #include "files/input.hpp"
 #include "files/market_stages.hpp"
+#include "files/opening.hpp"
 
 namespace comove {
 namespace {
@@ -52,14 +53,18 @@ class QuoteStream::Reader {
   std::string_view unfinished() const { return text_; }
   bool joins_rows() const { return census_.has_parts(); }
 
-  std::span<const std::string> symbols() const {
-    return stages_ ? stages_->symbols() : std::span<const std::string>{};
-  }
+  std::span<const std::string> symbols() const { return stages_.symbols(); }
   const ReadReport& report() const { return census_.report(); }
 
  private:
   void read(bool is_end) {
-    if (layout_ || find_layout(is_end)) text_.erase(0, parse_whole_rows(is_end));
+    if (layout_ || find_layout(is_end)) {
+      text_.erase(0, parse_whole_rows(is_end));
+      // Rows that prove to be misread are not handed out.
+      std::vector<Quote> unproven = std::exchange(quotes_, {});
+      opening_->check(census_, is_end);
+      quotes_ = std::move(unproven);
+    }
     if (text_.size() > LineReader::kMaxLineBytes) {
       throw Error("{}: the row that starts {} has no end within {} bytes; is a quote left open?",
                   name_, shown(text_), LineReader::kMaxLineBytes);
@@ -103,6 +108,7 @@ class QuoteStream::Reader {
         layout_ = choose_layout(name_, false, *header, options_);
         guesses_.emplace(*layout_, *header, given_);
         census_.start_file(*layout_, header->lines);
+        opening_.emplace(*layout_, text.substr(0, header->bytes), options_);
         lines_ = header->lines;
         text_.erase(0, text_.size() - text.size() + header->bytes);
         return true;
@@ -125,8 +131,7 @@ class QuoteStream::Reader {
     const Batch::Tally& bad = batch.skipped[static_cast<std::size_t>(Skip::kBadRow)];
     std::uint64_t first = 0;
     for (const std::uint64_t line :
-         {options_.skip_bad_rows ? 0 : bad.first_line, batch.unclear_date_line,
-          batch.unadjusted ? batch.unadjusted->first : 0}) {
+         {options_.skip_bad_rows ? 0 : bad.first_line, batch.unclear_date_line}) {
       if (line != 0 && (first == 0 || line < first)) first = line;
     }
     return first;
@@ -140,31 +145,29 @@ class QuoteStream::Reader {
 
   void parse_up_to_fault(std::string_view rows) {
     if (rows.empty()) return;
-    Batch batch = parse_batch(*layout_, rows, options_, BatchOrder::kAsWritten);
+    Batch batch = parse_next(rows);
     if (const std::uint64_t fault = first_fault(batch); fault > 1) {
       // A pipe cannot be read again, so the rows before the fault are taken first.
       const std::string_view good = before_line(rows, fault);
-      Batch before = parse_batch(*layout_, good, options_, BatchOrder::kAsWritten);
+      Batch before = parse_next(good);
       take(good, before);
       rows.remove_prefix(good.size());
-      Batch rest = parse_batch(*layout_, rows, options_, BatchOrder::kAsWritten);
-      // A split shows only beside the row before it.
-      if (batch.unadjusted && batch.unadjusted->first == fault && !rest.quotes.empty()) {
-        rest.unadjusted = {1, rest.quotes.front().symbol};
-      }
-      batch = std::move(rest);
+      batch = parse_next(rows);
     }
     take(rows, batch);
   }
 
+  Batch parse_next(std::string_view rows) const {
+    return parse_batch(*layout_, rows, options_, BatchOrder::kAsWritten, census_.last_time());
+  }
+
   void take(std::string_view rows, Batch& batch) {
+    batch.splits.clear();  // Guesses has checked them, and a stream has no end.
     census_.take(*layout_, batch);
     census_.check_sides();
     const std::uint64_t line = std::exchange(lines_, lines_ + batch.lines) + 1;
-    if (!batch.quotes.empty()) {
-      if (!stages_) stages_.emplace(census_);
-      stages_->apply(batch.quotes, census_);
-    }
+    stages_.apply(batch.quotes, census_);
+    opening_->add(rows);
     if (check_row_) check_row_(rows, line, batch.quotes.size());
     quotes_.insert(quotes_.end(), batch.quotes.begin(), batch.quotes.end());
   }
@@ -176,7 +179,8 @@ class QuoteStream::Reader {
   Census census_;
   std::optional<Layout> layout_;
   std::optional<Guesses> guesses_;
-  std::optional<MarketStages> stages_;
+  std::optional<Opening> opening_;
+  MarketStages stages_;
   /// What has arrived and is not yet parsed.
   std::string text_;
   std::uint64_t lines_ = 0;  ///< How many came before that.

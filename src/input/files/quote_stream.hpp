@@ -18,6 +18,7 @@ namespace comove {
 /// Quotes come in the order of their rows, even where the time steps back, so the sequence does not
 /// depend on how the bytes were cut. For the same reason the layout is chosen from the headings and
 /// the first row alone: a later row that shows another reading is an Error that names its option.
+/// Its Opening is checked as a file is.
 class QuoteStream {
  public:
   /// Sees each row, and the line on which it starts. It may refuse it with an Error.

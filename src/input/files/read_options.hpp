@@ -3,9 +3,12 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
+
+#include "base/time.hpp"
 
 namespace comove {
 
@@ -25,6 +28,11 @@ inline constexpr double kLeastJump = 1.8;
 /// 11 February 2025.
 inline constexpr std::int64_t kSpreadsheetDayNs = 86'400'000'000'000;
 
+struct EarlierPrice {
+  UnixNanos time;
+  double price = 0;
+};
+
 /// How to read a quote file. Whatever is left empty is worked out from the file.
 struct ReadOptions {
   Shape shape = Shape::kDetect;
@@ -37,10 +45,10 @@ struct ReadOptions {
   std::string price_column;
   /// "none" reads each row as the whole market's quote.
   std::string venue_column;
-  /// Columns of a wide table that hold no prices.
+  /// Columns that hold no prices, and do not tell series apart.
   std::vector<std::string> ignored_columns;
-  /// COLUMN=VALUE: only such rows are read.
-  std::string where;
+  /// COLUMN=VALUE: only the rows that have all of these are read.
+  std::vector<std::string> where;
   /// The headings of a file that has none, separated by commas.
   std::string header;
 
@@ -73,6 +81,9 @@ struct ReadOptions {
   MissingSide missing_side = MissingSide::kDetect;
   RepeatRule repeats = RepeatRule::kAsk;
   JumpRule jumps = JumpRule::kAsk;
+  /// Gives the last price of each symbol that is already stored where these quotes are going. It is
+  /// called once, if there are bars to check. May be empty.
+  std::function<std::map<std::string, EarlierPrice>()> earlier_prices;
 
   /// The settings that the quotes are read for. The step decides whether a bar's time must move,
   /// the gap which jumps make a return, and the spread which quotes are reported as unusable.

@@ -19,6 +19,7 @@ constexpr std::array<std::string_view, kSkipKinds> kReasons = {
     "that --where leaves out",
     "that could not be read",
     "with no line end, which may be cut short",
+    "that could not be opened as data",
     "that held no table of quotes",
 };
 
@@ -85,9 +86,9 @@ std::string to_string(const ReadReport& report) {
     text += fmt::format("  no usable quote is left of {}\n", listed(report.unpriced));
   }
   for (const auto& [why, skipped] : report.skipped) {
-    const std::string_view noun = why == Skip::kFile      ? "file"
-                                  : why == Skip::kNoPrice ? "quote"
-                                                          : "row";
+    const std::string_view noun = why == Skip::kFile || why == Skip::kMember ? "file"
+                                  : why == Skip::kNoPrice                    ? "quote"
+                                                                             : "row";
     text += fmt::format("  skipped {} {}, the first at {}\n", counted(skipped.count, noun),
                         kReasons[static_cast<std::size_t>(why)], skipped.first);
   }

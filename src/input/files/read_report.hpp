@@ -20,6 +20,7 @@ enum class Skip {
   kUnwanted,
   kBadRow,
   kUnfinished,
+  kMember,
   kFile
 };
 inline constexpr std::size_t kSkipKinds = static_cast<std::size_t>(Skip::kFile) + 1;

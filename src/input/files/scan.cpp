@@ -5,6 +5,7 @@
 #include "base/cores.hpp"
 #include "files/columns.hpp"
 #include "files/csv.hpp"
+#include "files/series_check.hpp"
 
 namespace comove {
 namespace {
@@ -25,12 +26,8 @@ std::string tell_apart(const Layout& layout, const Row& first, const Row& second
   }
   if (!text && !number) return "";
   const std::size_t column = text ? *text : *number;
-  const std::string& heading = layout.headings[column];
-  return fmt::format(
-      "; the column {} tells them apart, so give {}", shown(heading),
-      layout.symbol ? fmt::format("--where {} to read only the rows of one kind",
-                                  shown(heading + '=' + first[column]))
-                    : fmt::format("--symbol-column {} if it holds the symbols", shown(heading)));
+  return fmt::format("; the column {} tells them apart, so give {}", shown(layout.headings[column]),
+                     advise_on_column(layout, column, first[column]));
 }
 
 }  // namespace
@@ -48,6 +45,10 @@ std::vector<Quote> Scan::next() {
   for (start_parsers(); !parsing_.empty(); start_parsers()) {
     auto [block, batch] = parsing_.front().get();
     parsing_.pop_front();
+    if (batch.times.passes.any() && !block.header_lines) {
+      batch = parse_batch(*block.layout, block.text, options_, BatchOrder::kByTime,
+                          census_.last_time());
+    }
     spare_buffer_ = std::move(block.text);
     if (block.header_lines) {
       census_.start_file(*block.layout, *block.header_lines);
@@ -74,7 +75,7 @@ void Scan::start_parsers() {
     }
     const auto parse = [this](Block work) {
       Batch batch = parse_batch(*work.layout, work.text, options_);
-      return Parsed{std::move(work), std::move(batch)};
+      return std::pair{std::move(work), std::move(batch)};
     };
     parsing_.push_back(std::async(std::launch::async, parse, std::move(*block)));
   }
@@ -113,7 +114,7 @@ DateOrder find_date_order(const std::filesystem::path& path, const ReadOptions& 
   while (const auto block = blocks.next({})) {
     DateOrder order = block->layout->time_style.date_order;
     if (order == DateOrder::kUnknown) {
-      order = parse_batch(*block->layout, block->text, options).dates.proven();
+      order = parse_batch(*block->layout, block->text, options).times.dates.proven();
     }
     if (order != DateOrder::kUnknown) return order;
   }
@@ -131,7 +132,8 @@ std::string explain(const UnclearBar& bar, const std::filesystem::path& path,
     const Layout& layout = *block->layout;
     const auto holds_bar = [&](const Batch& batch) {
       return std::ranges::any_of(batch.quotes, [&](const Quote& quote) {
-        return quote.time == bar.time && batch.listings[index(quote.symbol)].symbol() == bar.symbol;
+        return (quote.time == bar.time || quote.time == bar.other) &&
+               batch.listings[index(quote.symbol)].symbol() == bar.symbol;
       });
     };
     const std::string_view text = block->text;
@@ -139,12 +141,12 @@ std::string explain(const UnclearBar& bar, const std::filesystem::path& path,
     lines = block->header_lines.value_or(lines);
     CsvRows rows{holds_bar(batch) ? text : "", layout.separator};
     for (std::size_t from = 0; rows.next(); from = rows.bytes_read()) {
-      const Row row{rows.cells().begin(), rows.cells().end()};
+      const Row row = rows.row();
       if (row == first ||
           !holds_bar(parse_batch(layout, text.substr(from, rows.bytes_read() - from), options)))
         continue;
       const std::string place = fmt::format("{}:{}", layout.file, lines + rows.line());
-      if (!bar.is_repeat) return fmt::format("{}: {}", place, bar.what());
+      if (!bar.other) return fmt::format("{}: {}", place, bar.what());
       if (!first.empty()) {
         std::string cause = bar.what();
         cause.insert(cause.rfind(';'),

@@ -27,11 +27,6 @@ class Scan {
   const ReadReport& report() const { return census_.report(); }
 
  private:
-  struct Parsed {
-    Block block;
-    Batch batch;
-  };
-
   void start_parsers();
   void hold_back_ties(Batch& batch, bool ends_file);
   void show_progress(bool done) const;
@@ -39,7 +34,7 @@ class Scan {
   ReadOptions options_;
   Census census_;
   BlockReader blocks_;
-  std::deque<std::future<Parsed>> parsing_;
+  std::deque<std::future<std::pair<Block, Batch>>> parsing_;
   std::string spare_buffer_;
   /// In a file that has its newest row first: the last rows of the block before.
   std::vector<Quote> held_;

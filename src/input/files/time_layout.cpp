@@ -1,7 +1,5 @@
 #include "files/time_layout.hpp"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <map>
 
@@ -17,33 +15,35 @@ bool is_daily_taq(const Header& header) {
   return has_key(header, "offerprice") && has_key(header, "sequencenumber");
 }
 
-/// Whether the sample has times, and all of them pass the test.
-bool all_times(const Layout& layout, const Header& header, const auto& test) {
-  const auto has_time = [&](const Row& row) { return !is_missing(row[layout.time]); };
-  return std::ranges::any_of(header.sample, has_time) &&
-         std::ranges::all_of(header.sample, [&](const Row& row) {
-           return !has_time(row) || test(row[layout.time]);
-         });
-}
-
 /// Recognises the numbers that are neither epoch times nor dates.
 void choose_number_form(Layout& layout, const Header& header) {
   TimeStyle& style = layout.time_style;
   if (style.unit_ns != 0 || style.clock_digits != 0 || !style.format.empty()) return;
+  const auto all_times = [&](const auto& test) {
+    const auto fails = [&](std::string_view time) { return !is_missing(time) && !test(time); };
+    return header.any_in(layout.time, test) && !header.any_in(layout.time, fails);
+  };
   // A count from midnight starts with few digits and is never padded.
   const auto has_six_digits = [](std::string_view time) {
-    return time.size() == 6 && std::ranges::all_of(time, absl::ascii_isdigit);
+    return time.size() == 6 && leading_digits(time) == 6;
   };
   const auto is_day_number = [](std::string_view time) {
     return is_spreadsheet_day(time) && time >= "25934";  // 1971 began on this day.
   };
+  if (layout.headings[layout.time].empty() && !header.sample.empty() &&
+      header.sample[0][layout.time].size() < 4 && has_digit(header.sample[0][layout.time])) {
+    throw Error(
+        "the first column numbers the rows, and no time was found among the headings {}; give "
+        "--time-column",
+        listed(header));
+  }
   if (is_daily_taq(header)) {
     style.clock_digits = 6;
-  } else if (layout.date && all_times(layout, header, has_six_digits)) {
+  } else if (layout.date && all_times(has_six_digits)) {
     style.clock_digits = 6;
     layout.notes.emplace_back("times of day are HHMMSS");
   } else if (!layout.date && header.keys[layout.time].find("date") != std::string::npos &&
-             all_times(layout, header, is_day_number)) {
+             all_times(is_day_number)) {
     style.unit_ns = kSpreadsheetDayNs;
     layout.notes.emplace_back("dates are a spreadsheet's day numbers");
   }
@@ -66,9 +66,8 @@ std::optional<absl::TimeZone> choose_zone(Layout& layout, const Header& header,
 
 struct SampleTimes {
   std::vector<Stamp> stamps;
-  DateOrder proven_order = DateOrder::kUnknown;
-  bool are_absolute = false;
-  /// No symbol has prices at two times of one date.
+  TimeEvidence seen;
+  /// A symbol has one time a date. Its closes may also have a few more, or all in one hour.
   bool one_a_day = true;
 };
 
@@ -78,6 +77,8 @@ SampleTimes read_sample(const Layout& layout, const Header& header) {
   // A file whose every row is bad would otherwise pay for thousands of exceptions.
   int failures_left = 20;
   std::map<std::pair<std::string_view, std::chrono::sys_days>, UnixNanos> days;
+  std::size_t strays = 0;
+  const bool are_closes = layout.holds_closes || layout.is_wide;
   for (auto row = header.sample.begin(); row != header.sample.end() && failures_left > 0; ++row) {
     try {
       const auto time = parser.parse((*row)[layout.time],
@@ -88,24 +89,26 @@ SampleTimes read_sample(const Layout& layout, const Header& header) {
       for (const Layout::Series& series : layout.series) {
         if (!sample.one_a_day || !has_digit((*row)[series.bid])) continue;
         const std::string& symbol = layout.symbol ? (*row)[*layout.symbol] : series.symbol;
-        sample.one_a_day =
+        const UnixNanos first =
             days.try_emplace({symbol, std::chrono::floor<std::chrono::days>(local)}, local)
-                .first->second == local;
+                .first->second;
+        strays += std::chrono::abs(local - first) > (are_closes ? 59min : 0min) ? 1 : 0;
+        sample.one_a_day = strays <= (are_closes ? header.sample.size() / 10 : 0);
       }
     } catch (const Error&) {
       --failures_left;  // The row is reported when it is parsed for its quote.
     }
   }
-  sample.proven_order = parser.dates().proven();
-  sample.are_absolute = parser.saw_absolute();
+  sample.seen = parser.seen();
   return sample;
 }
 
-/// 0 if there are not two rows.
+/// 0 if there are not two times.
 Duration least_gap(std::span<const Stamp> stamps) {
-  Duration least = stamps.size() > 1 ? Duration::max() : 0s;
+  Duration least = 0s;
   for (std::size_t i = 1; i < stamps.size(); ++i) {
-    least = std::min(least, std::chrono::abs(stamps[i].time - stamps[i - 1].time));
+    const Duration gap = std::chrono::abs(stamps[i].time - stamps[i - 1].time);
+    if (gap != 0s && (least == 0s || gap < least)) least = gap;
   }
   return least;
 }
@@ -137,39 +140,48 @@ void choose_times(Layout& layout, const Header& header, const ReadOptions& optio
            .format = options.time_format,
            .unit_ns = options.time_unit_ns,
            .clock_digits = options.clock_digits};
+  if (layout.origin != Origin::kOther && style.unit_ns == 0) style.unit_ns = 1;
   choose_number_form(layout, header);
 
   // The sample is read with no zone, so that it shows the clock as it is written.
   SampleTimes sample = read_sample(layout, header);
-  if (sample.proven_order != DateOrder::kUnknown) {
-    style.date_order = sample.proven_order;
+  if (const DateOrder proven = sample.seen.dates.proven(); proven != DateOrder::kUnknown) {
+    style.date_order = proven;
     sample = read_sample(layout, header);
   }
   const auto zone = choose_zone(layout, header, options);
-  layout.calendar = DailyCalendar::of(sample.stamps, sample.one_a_day, options,
-                                      sample.are_absolute ? zone : std::nullopt);
+  if (layout.origin != Origin::kLog) {
+    layout.calendar = DailyCalendar::of(sample.stamps, sample.one_a_day, options,
+                                        sample.seen.saw_absolute ? zone : std::nullopt);
+  }
   if (layout.calendar) {
+    if (layout.origin != Origin::kOther) layout.calendar->take_dates_as_written();
     layout.notes.emplace_back("daily bars: each counts on its own calendar date");
   } else {
     style.zone = zone;
   }
 
-  // A wide table does not say what its prices are. Rows this far apart are nearly always closes,
-  // and if they are not, counting them late at least uses no price before it was known.
-  layout.holds_closes |= layout.series.size() > 1 && least_gap(sample.stamps) >= 15min;
+  const Duration gap = least_gap(sample.stamps);
+  layout.holds_closes |= layout.series.size() > 1 && gap >= kWideBarGap;
+  layout.is_snapshot =
+      layout.is_member && layout.series.size() > 1 && gap == 0s && !layout.holds_closes;
   if (!layout.has_parts() && (layout.calendar || layout.holds_closes || layout.is_wide)) {
-    layout.kind = layout.calendar ? RowKind::kDailyBar : RowKind::kBar;
+    layout.kind = layout.calendar          ? RowKind::kDailyBar
+                  : gap > 0s && gap < 1min ? RowKind::kTickOrBar
+                                           : RowKind::kBar;
   }
   // No bar starts in the last second of a minute.
   const auto ends_minute = [](Stamp stamp) { return stamp.time.time_since_epoch() % 1min >= 59s; };
   const std::string& key = header.keys[layout.time];
   layout.is_stamped_at_end = key.find("close") != std::string::npos || key.starts_with("end") ||
                              key.ends_with("end") ||
-                             (layout.holds_closes && !layout.calendar && sample.stamps.size() > 1 &&
+                             (layout.may_hold_closes() && !layout.calendar &&
+                              sample.stamps.size() > (layout.is_member ? 0 : 1) &&
                               std::ranges::all_of(sample.stamps, ends_minute));
+  layout.is_snapshot &= !layout.is_stamped_at_end && !options.bar_seconds;
   layout.holds_closes = options.bar_seconds || (layout.holds_closes && !layout.is_stamped_at_end);
   layout.newest_first = options.row_order == RowOrder::kDetect
-                            ? runs_backwards(sample.stamps)
+                            ? layout.origin != Origin::kLog && runs_backwards(sample.stamps)
                             : options.row_order == RowOrder::kNewestFirst;
   if (layout.newest_first) {
     layout.notes.emplace_back("the newest row comes first, also among equal times");

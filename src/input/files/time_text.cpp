@@ -37,7 +37,8 @@ UnixNanos midnight(sys_days day) {
   if (day >= kEndOfTime) {
     throw Error("the date is after the year 2099");
   }
-  return std::max(day, sys_days{});
+  // Two days leave room for any clock and offset.
+  return day < sys_days{} ? sys_days{} - std::chrono::days{2} : day;
 }
 
 /// A spreadsheet's fraction of a day is inexact, so it is rounded to the millisecond, or to the
@@ -98,6 +99,12 @@ sys_days parse_date(std::string_view text, DateOrder order) {
 }
 
 std::optional<UnixNanos> TimeParser::parse(std::string_view time, std::string_view date) {
+  const std::optional<UnixNanos> read = parse_any(time, date);
+  was_before_1970_ = read && *read < UnixNanos{};
+  return was_before_1970_ ? UnixNanos{} : read;
+}
+
+std::optional<UnixNanos> TimeParser::parse_any(std::string_view time, std::string_view date) {
   if (is_missing(time)) {
     return std::nullopt;
   }
@@ -152,7 +159,7 @@ std::optional<UnixNanos> TimeParser::parse_number(std::string_view text, std::st
   if (since <= kLargestClock) {
     refuse_small_number(UnixNanos{since}, text, date);
   }
-  saw_absolute_ |= since > 24h;
+  seen_.saw_absolute |= since > 24h;
   return UnixNanos{since};
 }
 
@@ -171,6 +178,14 @@ void TimeParser::refuse_small_number(UnixNanos time, std::string_view text, std:
         text.starts_with('0') && text.size() > 1
             ? ""
             : ", or --time-unit if it is a count from midnight");
+  }
+  // Prices of the 1970s are daily, so their times are whole minutes.
+  if (!may_be_clock && style_.unit_ns == 0 && time >= kEarliestRealTime &&
+      (text.starts_with('0') || time.time_since_epoch() % 1min != 0s)) {
+    throw Error(
+        "the time {} is too small for an epoch time; give --date with --clock-digits 9 if it is "
+        "HHMMSSmmm, or with --time-unit ms if it is a count from midnight",
+        shown(text));
   }
   if (!may_be_clock && style_.unit_ns == 0 && is_spreadsheet_day(text)) {
     throw Error(
@@ -205,7 +220,7 @@ UnixNanos TimeParser::parse_written(std::string_view text, std::string_view date
     clock = take_clock(cursor);
     day = clock ? std::optional{day_of(text, date)} : std::nullopt;
   } else {
-    day = take_date(cursor, style_.date_order, dates_);
+    day = take_date(cursor, style_.date_order, seen_.dates);
     cursor.skip_all("TtDd ,-_:");
     clock = cursor.rest().empty() ? Duration{} : take_clock(cursor, digits > 8);
   }
@@ -217,7 +232,7 @@ UnixNanos TimeParser::parse_written(std::string_view text, std::string_view date
     throw Error("{} is not a time; write one such as 2025-02-11 09:30:00.5, or give --time-format",
                 shown(text));
   }
-  saw_absolute_ = true;
+  seen_.saw_absolute = true;
   written_offset_ = *offset;
   return midnight(*day) + *clock - *offset;
 }
@@ -242,8 +257,9 @@ UnixNanos TimeParser::parse_formatted(std::string_view text, std::string_view da
 }
 
 sys_days TimeParser::day_of(std::string_view text, std::string_view date) {
+  seen_.took_day = true;
   if (!date.empty()) {
-    return read_date(date, style_.date_order, dates_);
+    return read_date(date, style_.date_order, seen_.dates);
   }
   if (!style_.day) {
     throw Error("the time {} has no date; give --date or --date-column", shown(text));
@@ -253,23 +269,31 @@ sys_days TimeParser::day_of(std::string_view text, std::string_view date) {
 
 UnixNanos TimeParser::from_local(sys_days day, Duration clock) {
   const UnixNanos local = midnight(day) + clock;
+  seen_.saw_24_hours |= clock < 1h || clock >= 13h;
   if (!style_.zone) {
-    assumed_utc_ = true;
+    seen_.assumed_utc = true;
     return local;
   }
   if (const auto minute = std::chrono::floor<minutes>(local); minute != minute_) {
     const absl::CivilMinute civil = absl::CivilMinute{1970} + minute.time_since_epoch().count();
     const absl::TimeZone::TimeInfo found = style_.zone->At(civil);
     if (found.kind != absl::TimeZone::TimeInfo::UNIQUE) {
-      throw Error("{} {} in {}, as the clocks change; give the offset itself to --zone",
-                  absl::FormatCivilTime(civil),
-                  found.kind == absl::TimeZone::TimeInfo::SKIPPED ? "never comes" : "comes twice",
-                  style_.zone->name());
+      // The hour is in its second pass once the first would be a long step back.
+      const UnixNanos first = to_version(absl::ToUnixSeconds(found.pre)) + (local - minute);
+      const UnixNanos second = to_version(absl::ToUnixSeconds(found.post)) + (local - minute);
+      const bool is_skipped = found.kind == absl::TimeZone::TimeInfo::SKIPPED;
+      const bool is_second = last_ - first > 10min;
+      seen_.passes.set(is_second ? 1 : 0);
+      if (is_skipped || last_ - second > 10min) {
+        throw Error("{} {} in {}, {}", absl::FormatCivilTime(civil),
+                    is_skipped ? "never comes" : "comes twice", style_.zone->name(), kUnclearHour);
+      }
+      return last_ = is_second ? second : first;
     }
     minute_ = minute;
     offset_ = minute - to_version(absl::ToUnixSeconds(found.pre));
   }
-  return local - offset_;
+  return last_ = local - offset_;
 }
 
 }  // namespace comove

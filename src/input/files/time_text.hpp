@@ -2,6 +2,7 @@
 
 #include <absl/time/time.h>
 
+#include <bitset>
 #include <chrono>
 #include <cstdint>
 #include <optional>
@@ -17,6 +18,10 @@ namespace comove {
 /// Recorders write the epoch, in their own zone, where they have no time.
 inline constexpr UnixNanos kEarliestRealTime =
     std::chrono::sys_days{std::chrono::year{1971} / 1 / 1};
+
+inline constexpr std::string_view kUnclearHour =
+    "as the clocks change, and the rows' order does not settle it; export the times in UTC, or "
+    "each with its offset";
 
 /// What a file's times leave unsaid.
 struct TimeStyle {
@@ -43,27 +48,41 @@ bool is_spreadsheet_day(std::string_view text);
 /// The message for a date that has two readings.
 std::string ask_for_date_order(std::string_view date);
 
+/// What a file's times have shown so far.
+struct TimeEvidence {
+  /// Whether any was taken for UTC for want of a zone, and whether any needed none.
+  bool assumed_utc = false;
+  bool saw_absolute = false;
+  /// Whether any was a time of day alone.
+  bool took_day = false;
+  /// Whether any hour was one that a clock of twelve hours lacks.
+  bool saw_24_hours = false;
+  /// Which passes of an hour that comes twice the times were put in, by their order.
+  std::bitset<2> passes;
+  /// If a date here is unclear, the times must not be used.
+  written::DateEvidence dates;
+};
+
 /// Reads the times of one file. Not for two threads at once.
 class TimeParser {
  public:
-  /// `style` must outlive this.
-  explicit TimeParser(const TimeStyle& style) : style_(style) {}
+  /// `style` must outlive this. `after` is the time of the row before the first.
+  explicit TimeParser(const TimeStyle& style, UnixNanos after = {}) : style_(style), last_(after) {}
 
   /// Nothing if the cell says that it has no time. `date` is the row's date cell, if it has one.
-  /// Times before 1970 come back as its first instant. Throws Error with the cause and remedy.
+  /// Times before 1970 come back as its first instant. Throws Error with the cause and
+  /// remedy.
   std::optional<UnixNanos> parse(std::string_view time, std::string_view date = {});
 
-  /// Whether any time so far was taken for UTC for want of a zone, and whether any needed none.
-  bool assumed_utc() const { return assumed_utc_; }
-  bool saw_absolute() const { return saw_absolute_; }
+  const TimeEvidence& seen() const { return seen_; }
+
+  bool was_before_1970() const { return was_before_1970_; }
 
   /// The offset from UTC that the last time was written with, or 0.
   Duration written_offset() const { return written_offset_; }
 
-  /// If a date here is unclear, the times so far must not be used.
-  const written::DateEvidence& dates() const { return dates_; }
-
  private:
+  std::optional<UnixNanos> parse_any(std::string_view time, std::string_view date);
   std::optional<UnixNanos> parse_number(std::string_view text, std::string_view date);
   void refuse_small_number(UnixNanos time, std::string_view text, std::string_view date);
   UnixNanos parse_packed(std::string_view text, std::string_view date);
@@ -73,10 +92,10 @@ class TimeParser {
   UnixNanos from_local(std::chrono::sys_days day, Duration clock);
 
   const TimeStyle& style_;
-  bool assumed_utc_ = false;
-  bool saw_absolute_ = false;
+  UnixNanos last_;
+  TimeEvidence seen_;
   Duration written_offset_{};
-  written::DateEvidence dates_;
+  bool was_before_1970_ = false;
   /// The zone's offset in the local minute that was last asked about.
   std::optional<std::chrono::sys_time<std::chrono::minutes>> minute_;
   Duration offset_{};

@@ -5,8 +5,9 @@
 namespace comove {
 
 bool Unzstd::recognises(std::string_view start) {
-  // The second is the frame of sizes with which pzstd starts.
-  return start.starts_with("\x28\xb5\x2f\xfd") || start.starts_with("\x50\x2a\x4d\x18");
+  // The second is any of the sixteen frames to skip, such as the one with which pzstd starts.
+  return start.starts_with("\x28\xb5\x2f\xfd") ||
+         (start.size() > 3 && (start[0] & 0xf0) == 0x50 && start.substr(1, 3) == "\x2a\x4d\x18");
 }
 
 Unzstd::Unzstd(std::string name, std::function<std::string_view()> source)

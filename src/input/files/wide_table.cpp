@@ -10,15 +10,13 @@
 #include "base/error.hpp"
 #include "files/columns.hpp"
 #include "files/csv.hpp"
+#include "files/series_check.hpp"
 
 namespace comove {
 namespace {
 
 /// No vendor's long file is wider, and among so many symbols some are spelled like headings.
 constexpr std::size_t kMaxLongColumns = 128;
-
-/// A table of so few columns may well be the fields of one instrument.
-constexpr std::size_t kFewColumns = 8;
 
 bool holds_clock(const Header& header, std::size_t column) {
   const std::string cell = header.sample.empty() ? "" : header.sample.front()[column];
@@ -76,65 +74,50 @@ bool are_named_like_fields(std::span<const Layout::Series> all) {
   return fields.size() > 1 && (surely * 4 >= all.size() || (named == all.size() && named > 2));
 }
 
-/// Whether four neighbouring columns are an open, a high, a low and a close, in any language: one
-/// is never under the others and one never over them, though all lie within a few moves.
-/// Four symbols that move as one can pass that, so with `must_turn` the other two must also change
-/// places as often as an open and a close do.
-bool hold_a_bar(std::span<const Layout::Series> four, const Header& header, bool must_turn) {
-  std::set<int> highs{0, 1, 2, 3};
-  std::set<int> lows = highs;
-  double ranges = 0;
-  double moves = 0;
-  std::size_t turns = 0;
-  std::optional<double> before;
-  std::array<int, 4> order{0, 1, 2, 3};
-  for (const Row& row : header.sample) {
-    std::array<double, 4> prices{};
-    std::ranges::transform(four, prices.begin(),
-                           [&](const auto& series) { return rough_price(row[series.bid]); });
-    const double low = std::ranges::min(prices);
-    const double high = std::ranges::max(prices);
-    if (low <= 0) continue;
-    std::erase_if(highs, [&](int i) { return prices[i] < high; });
-    std::erase_if(lows, [&](int i) { return prices[i] > low; });
-    if (highs.empty() || lows.empty()) return false;
-    const auto price_of = [&](int i) { return prices[i]; };
-    turns += before && !std::ranges::is_sorted(order, {}, price_of) ? 1 : 0;
-    std::ranges::sort(order, {}, price_of);
-    ranges += high - low;
-    moves += std::abs(low - std::exchange(before, low).value_or(low));
-  }
-  // Every bar has its high and its low side by side, as four symbols seldom would.
-  return header.sample.size() >= 5 && highs.size() == 1 && lows.size() == 1 &&
-         std::abs(*highs.begin() - *lows.begin()) == 1 && ranges < 10 * moves &&
-         (!must_turn || (turns > 2 && turns * 4 > header.sample.size()));
-}
-
 /// Whether a heading is more like a word than a ticker or a code.
-bool is_word(const Layout::Series& series) {
+bool is_word(const std::string& heading) {
   const auto is_small = [](char c) { return absl::ascii_islower(c) || !absl::ascii_isascii(c); };
-  return std::ranges::any_of(series.symbol, is_small) ||
-         (series.symbol.size() > 5 && !has_digit(series.symbol));
+  return std::ranges::any_of(heading, is_small) || (heading.size() > 5 && !has_digit(heading));
 }
 
-bool may_be_fields(std::span<const Layout::Series> all, const Header& header) {
-  for (std::size_t first = 0; first + 4 <= all.size() && all.size() <= kMaxLongColumns; ++first) {
-    const auto four = all.subspan(first, 4);
-    const auto words = std::ranges::count_if(four, is_word);
-    if (words > 0 && hold_a_bar(four, header, words < 4 || all.size() > kFewColumns)) return true;
+/// Whether the column goes up, or down, by one from row to row. The sample has one gap.
+bool counts_rows(const Header& header, std::size_t column) {
+  if (header.sample.size() < 10) return false;
+  const bool rises = rough_price(header.sample[1][column]) > rough_price(header.sample[0][column]);
+  std::size_t misses = 0;
+  for (std::size_t i = 1; i < header.sample.size() && misses < 2; ++i) {
+    const double next = rough_price(header.sample[i - 1][column]) + (rises ? 1 : -1);
+    misses += rough_price(header.sample[i][column]) != next ? 1 : 0;
   }
-  return are_named_like_fields(all);
+  return misses < 2;
+}
+
+/// Whether each row has its own year, month, day or other part of its time in the column.
+bool repeats_time(const Layout& layout, const Header& header, std::size_t column) try {
+  TimeParser times{layout.time_style};
+  const absl::TimeZone zone = layout.time_style.zone.value_or(absl::UTCTimeZone());
+  std::string parts = header.sample.size() < 10 ? "" : "YmdjVuwHM";
+  for (auto row = header.sample.begin(); row != header.sample.end() && !parts.empty(); ++row) {
+    const auto time = times.parse((*row)[layout.time], layout.date ? (*row)[*layout.date] : "");
+    const absl::Time local = absl::FromUnixNanos(count(time.value_or(UnixNanos{}))) +
+                             absl::FromChrono(times.written_offset());
+    std::erase_if(parts, [&](char part) {
+      return !has_digit((*row)[column]) ||
+             rough_price((*row)[column]) !=
+                 rough_price(absl::FormatTime(std::string{'%', part}, local, zone));
+    });
+  }
+  return !parts.empty();
+} catch (const Error&) {
+  return false;  // The row is reported when it is parsed for its quotes.
 }
 
 /// Whether the column has text, and no number.
 bool holds_text(const Header& header, std::size_t column) {
-  const auto is_text = [&](const Row& row) {
-    const std::string& cell = row[column];
-    return !is_missing(cell) && !cell.starts_with('#') && !is_number(cell);
+  const auto is_text = [](std::string_view cell) {
+    return !is_missing(cell) && !cell.starts_with('#');
   };
-  return std::ranges::any_of(header.sample, is_text) &&
-         std::ranges::none_of(header.sample,
-                              [&](const Row& row) { return is_number(row[column]); });
+  return !header.any_in(column, is_number) && header.any_in(column, is_text);
 }
 
 /// With two rows of headings: each symbol's column of the wanted field, or its best close.
@@ -143,10 +126,9 @@ void choose_fields(Layout& layout, const Header& header, const ReadOptions& opti
       options.price_column.empty() ? "close" : heading_key(options.price_column);
   std::map<std::string_view, std::size_t> adjusted;
   for (const Layout::Series& series : layout.series) {
-    const auto has_price = [&](const Row& row) { return has_digit(row[series.bid]); };
     if (options.price_column.empty() &&
         is_among(header.fields[series.bid], {headings::kAdjusted}) &&
-        std::ranges::any_of(header.sample, has_price)) {
+        header.any_in(series.bid, has_digit)) {
       adjusted[header.headings[series.bid]] = series.bid;
     }
   }
@@ -193,26 +175,20 @@ Shape choose_shape(const Header& header, const ReadOptions& options) {
   return has(headings::kPrice) ? Shape::kLong : Shape::kWide;
 }
 
-void choose_wide_columns(Layout& layout, bool is_member, const Header& header,
+void choose_wide_columns(Layout& layout, std::set<FoundColumn> passed_over, const Header& header,
                          const ReadOptions& options) {
   choose_wide_times(layout, header, options);
   layout.notes.push_back(
       fmt::format("a wide table: time from {}, and a symbol in each other column",
                   shown(header.headings[layout.time])));
-  std::set<FoundColumn> passed_over{layout.time, layout.date};
-  for (const std::string& ignored : options.ignored_columns) {
-    // Only some of a folder's files may have the column.
-    if (!is_member || has_key(header, heading_key(ignored)) ||
-        std::ranges::all_of(ignored, absl::ascii_isdigit)) {
-      passed_over.insert(find_column(header, "--ignore-column", ignored, {}));
-    }
-  }
+  passed_over.insert({layout.time, layout.date});
   for (std::size_t column = 0; column < header.headings.size(); ++column) {
     const std::string& symbol = header.headings[column];
     if (passed_over.contains(column) || symbol.empty()) continue;
     const bool is_text = header.fields.empty() && holds_text(header, column);
-    if (is_among(header.keys[column], {headings::kRemark}) &&
-        (is_text || (!could_be_ticker(symbol)))) {
+    if ((is_among(header.keys[column], {headings::kRemark}) &&
+         (is_text || !could_be_ticker(symbol))) ||
+        (options.shape == Shape::kDetect && counts_rows(header, column))) {
       layout.notes.push_back(fmt::format("the column {} was passed over", shown(symbol)));
     } else if (is_text && options.shape == Shape::kDetect) {
       throw Error(
@@ -224,14 +200,7 @@ void choose_wide_columns(Layout& layout, bool is_member, const Header& header,
       layout.series.push_back({column, column, symbol});
     }
   }
-  if (!header.fields.empty()) {
-    choose_fields(layout, header, options);
-  } else if (options.shape == Shape::kDetect && may_be_fields(layout.series, header)) {
-    throw Error(
-        "the headings {} may be fields and not symbols; give --price-column if the file "
-        "holds one instrument, or --layout wide if each column is one",
-        listed(header));
-  }
+  if (!header.fields.empty()) choose_fields(layout, header, options);
   if (layout.series.empty()) {
     throw Error("no column holds the wanted prices; see --price-column");
   }
@@ -241,6 +210,30 @@ void choose_wide_columns(Layout& layout, bool is_member, const Header& header,
       throw Error("two columns are headed {}; remove one", shown(series.symbol));
     }
   }
+}
+
+void pass_over_dates(Layout& layout, const Header& header) {
+  std::erase_if(layout.series, [&](const Layout::Series& series) {
+    if (!is_word(series.symbol) || !repeats_time(layout, header, series.bid)) return false;
+    layout.notes.push_back(fmt::format("the column {} was passed over", shown(series.symbol)));
+    return true;
+  });
+  if (layout.series.empty()) throw Error("no column holds prices; see --price-column");
+}
+
+void refuse_fields(const Layout& layout, const Header& header) {
+  const std::size_t all = layout.series.size();
+  const std::size_t words = std::ranges::count_if(layout.series, is_word, &Layout::Series::symbol);
+  std::vector<std::size_t> one;
+  if (words * 4 >= all && all <= kMaxLongColumns) one = find_one_series(layout, header);
+  if (one.empty() && !are_named_like_fields(layout.series)) return;
+  throw Error(
+      "the headings {} may be fields and not symbols; if the file holds one instrument, give {} "
+      "or --price-column, and if each column is one, --layout wide",
+      listed(header),
+      one.size() == 2 ? fmt::format("--bid-column {} --ask-column {}",
+                                    shown(header.headings[one[0]]), shown(header.headings[one[1]]))
+                      : "--bid-column and --ask-column");
 }
 
 }  // namespace comove

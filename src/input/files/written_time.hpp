@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/time.hpp"
+#include "files/csv.hpp"
 #include "files/read_options.hpp"
 
 /// The parts of a written time: its date, its clock and its offset.
@@ -20,10 +21,7 @@ class Cursor {
 
   std::string_view rest() const { return rest_; }
 
-  std::size_t digits_ahead() const {
-    const auto is_digit = [](char c) { return c >= '0' && c <= '9'; };
-    return std::ranges::find_if_not(rest_, is_digit) - rest_.begin();
-  }
+  std::size_t digits_ahead() const { return leading_digits(rest_); }
 
   /// The value of the next `count` characters, which must be digits.
   int take_number(std::size_t count) {

@@ -63,6 +63,11 @@ TEST_F(Forms, WhatHasTwoReadingsAsksForAFlag) {
            {"ts,symbol,bid,sell\n1739284200,A,1,2\n", "--ask-column"},
            {"ts,symbol,buy,sell\n1739284200,A,1,2\n", "--price-column"},
            {"ts,papier,bid,ask\n1739284200,A,1,2\n1739284200,B,1,2\n", "--symbol-column"},
+           {"ts,papier,bid,ask\n1739284200,A,100,101\n1739284200,B,50,51\n", "--symbol-column"},
+           {"ts,papier,price\n1739284200,A,100\n1739284201,B,100\n", "--symbol-column"},
+           {"ts,papier,price\n1739284200,A,100\n1739284200,B,50\n1739284201,A,101\n"
+            "1739284201,B,51\n1739284202,A,100\n1739284202,B,52\n",
+            "--symbol-column"},
            {"zeit,symbol,bid,ask\n1739284200,A,1,2\n", "--time-column"},
            {"1739284200,A,1,2\n1739284201,A,1,2\n", "--header"},
            {kHeader + "2025-02-11 10:00Z,A,1,2\n2025-02-11 10:01,A,1,2\n", "--zone"},

@@ -248,5 +248,30 @@ TEST_F(Market, AStreamGivesEachRowAtOnceHoweverItIsCut) {
   }
 }
 
+/// What stops a stream that is given one row at a time.
+std::string error_in_stream(const std::string& header, int rows, const auto& row) try {
+  QuoteStream stream{"pipe", {}};
+  stream.add(header + "\n");
+  for (int i = 0; i < rows; ++i) stream.add(fmt::format("{},{}\n", 1'739'284'200 + i, row(i)));
+  return "no error";
+} catch (const Error& error) {
+  return error.what();
+}
+
+TEST_F(Market, AStreamIsStoppedWhileItRunsIfItsFirstBlockMixesSeries) {
+  const auto mixed_from = [](int first) {
+    return [=](int i) {
+      const bool is_other = i >= first && i % 2 == 1;
+      return fmt::format("A,{}.0{},{}", is_other ? 103 : 100, i % 7, is_other ? "perp" : "spot");
+    };
+  };
+  const std::string header = "ts,symbol,price,market";
+  EXPECT_THAT(error_in_stream(header, 40, mixed_from(0)), HasSubstr("--where \"market=spot\""));
+  EXPECT_THAT(error_in_stream(header, 2'000, mixed_from(1'000)), HasSubstr("several series"));
+  EXPECT_EQ(error_in_stream(header, 200'000, mixed_from(150'000)), "no error");
+  EXPECT_THAT(error_in_stream("ts,AAA,No", 40, [](int i) { return fmt::format("7,{}", i + 1); }),
+              HasSubstr("--ignore-column \"No\""));
+}
+
 }  // namespace
 }  // namespace comove

@@ -47,11 +47,19 @@ Handle reply_now(wire::Page& page, const Reply& reply) {
   return nullptr;
 }
 
-Handle summary(const log::Status& status, const Ledger& ledger, const Reply& reply) {
+Handle summary(const wire::Query& query, const log::Status& status, const Ledger& ledger,
+               const Reply& reply) {
   wire::Page page;
   wire::Summary& summary = *page.mutable_summary();
   *summary.mutable_head() = ledger.head();
   for (const std::string& name : ledger.book().symbols().names()) summary.add_symbols(name);
+  for (const auto& [tick, seen] : ledger.book().listings().all()) {
+    if (!query.last_prices() || tick.price == 0) continue;
+    wire::Summary::LastPrice& last = *summary.add_last_prices();
+    last.set_symbol(ledger.book().symbols().name(tick.symbol));
+    last.set_time_ns(tick.time_ns);
+    last.set_bid_plus_ask(tick.price);
+  }
   summary.set_first_position(status.first);
   summary.set_last_position(status.applied);
   return reply_now(page, reply);
@@ -365,7 +373,7 @@ Handle read(const wire::Query& query, log::ReplicatedLog& log, const Ledger& led
     case wire::Query::RECORDS:
       return records(query, log, ledger, reply);
     default:
-      return summary(log.status(), ledger, reply);
+      return summary(query, log.status(), ledger, reply);
   }
 }
 

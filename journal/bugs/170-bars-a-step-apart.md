@@ -1,0 +1,13 @@
+# Bars a step apart, and one market's long holiday
+
+**Found by** a model that tried the list of suspects.
+
+**How it showed.** Bars stamped at their end beside bars stamped at their start gave -0.04 for 0.78. A market that was shut for 11 days beside an open one lost its reopening return.
+
+**Cause.** Only headings told of the stamps. A holiday is forgiven only if all instruments keep it.
+
+**Fix.** `ShiftCheck` stops where one symbol's hours are all a bar after another's, and its moves come a bar later too, beyond chance. Counting only the directions of moves was too weak for 35 bars, so it correlates capped moves.
+
+**Test.** Three in `tests/e2e/test_unlike_bars.py`, one of them of sound files.
+
+**Not fixed.** The rows cannot tell a holiday from a halt, after which a return is 0 by definition. The report names the longest such gap and the `--max-gap` that keeps it. Shifted bars of unrelated instruments, or of daily bars, still go unseen.

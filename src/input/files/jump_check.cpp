@@ -1,0 +1,169 @@
+#include "files/jump_check.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "files/csv.hpp"
+#include "files/unclear_bar.hpp"
+
+namespace comove {
+namespace {
+
+/// The ratios of splits, and of one unit of money to another.
+constexpr auto kRoundFactors = std::to_array<double>(
+    {2, 3, 4, 5, 6, 7, 8, 10, 15, 20, 25, 30, 40, 50, 100, 200, 1e3, 1e4, 1e5, 1e6});
+
+/// A rescaled price keeps five digits, and stays usable.
+constexpr double kLeastRescaled = 1e-5;
+constexpr double kMostRescaled = 1e9;
+
+double log_size(double ratio) { return std::abs(std::log(ratio)); }
+
+}  // namespace
+
+bool follows_split(double from, double to, double ratio) {
+  return from > 0 && to > 0 && ratio > 1 &&
+         std::abs(log_size(to / from) - std::log(ratio)) < std::log(ratio) / 2;
+}
+
+std::string describe_split(std::string_view symbol) {
+  return fmt::format(
+      "{} splits here, and its prices are not adjusted for that; export the adjusted close too, or "
+      "give --jumps keep to count the split as a move",
+      shown(symbol));
+}
+
+long double JumpCheck::Series::scale_at(UnixNanos time) const {
+  long double scale = 1;
+  for (auto stretch = stretches.rbegin(); stretch != stretches.rend() && time < stretch->from;
+       ++stretch) {
+    scale *= stretch->factor;
+  }
+  return scale;
+}
+
+void JumpCheck::take(const Quote& row, double price, Census& census) {
+  if (series_.empty() && options_.earlier_prices && options_.jumps != JumpRule::kKeep) {
+    earlier_ = options_.earlier_prices();
+  }
+  series_.resize(census.symbol_of().size());
+  Series& series = series_[index(row.symbol)];
+  if (series.stretches.empty()) {
+    series.stretches.push_back({.least = price});
+    const auto found = earlier_.find(census.name_of(row.symbol));
+    if (found != earlier_.end()) series.earlier = found->second;
+  }
+  take_jump(series, row, price, census);
+  series.last = {row.time, price};
+  Stretch& stretch = series.stretches.back();
+  stretch.least = std::min(stretch.least, price);
+  stretch.most = std::max(stretch.most, price);
+  if (series.earlier && !series.sequel && row.time > series.earlier->time) {
+    series.sequel = row;
+    if (options_.jumps == JumpRule::kAsk) check_sequel(series, census);
+  }
+}
+
+/// At a short step, returns are clamped and none spans a night, so few jumps can spoil a graph.
+bool JumpCheck::can_spoil(const EarlierPrice& from, const Quote& row, double price) const {
+  const bool is_return = row.time - from.time <= options_.max_gap * options_.step;
+  return options_.step > 1h || (is_return && is_jump(from.price, price, 3));
+}
+
+void JumpCheck::take_jump(Series& series, const Quote& row, double price, Census& census) {
+  const double before = series.last.price;
+  const double ratio = census.split_at(row);
+  const bool is_stated = follows_split(before, price, ratio);
+  const bool is_bar = census.kind_of(row.symbol) != RowKind::kQuote;
+  if (!is_stated && !(is_bar && is_jump(before, price, kLeastJump))) return;
+  const std::string& symbol = census.name_of(row.symbol);
+  std::string what =
+      fmt::format("{} jumps from {} to {} at {}", shown(symbol), before, price, in_utc(row.time));
+  if (options_.jumps == JumpRule::kRescale) {
+    const auto distance = [&](double round) {
+      return std::abs(std::log(round) - log_size(price / before));
+    };
+    const long double factor = is_stated ? ratio : std::ranges::min(kRoundFactors, {}, distance);
+    series.stretches.push_back({row.time, price < before ? 1 / factor : factor, price});
+    what += fmt::format(", and its earlier prices were rescaled by {:g}", factor);
+  } else if (is_stated) {
+    throw UnclearBar(row, census, {},
+                     describe_split(symbol) + ", or --jumps rescale to take it out");
+  } else if (options_.jumps == JumpRule::kAsk) {
+    if (can_spoil(series.last, row, price)) {
+      throw UnclearBar(row, census, {},
+                       what +
+                           "; give --jumps rescale if such jumps are splits or changes of unit, "
+                           "--jumps keep if they are true moves, or --price-column if these are "
+                           "not prices");
+    }
+    what += ", and counts as a move; give --jumps rescale if such jumps are splits";
+  }
+  const bool is_named = ++jumps_ <= ReadReport::Symbols::kMaxNamed;
+  census.report().note(is_named ? what : "and so do further bars");
+}
+
+void JumpCheck::finish(Census& census) const {
+  if (options_.jumps != JumpRule::kRescale) return;
+  for (std::size_t listing = 0; listing < series_.size(); ++listing) {
+    check_range(series_[listing], census.name_of(static_cast<SymbolId>(listing)));
+    if (series_[listing].sequel) check_sequel(series_[listing], census);
+  }
+}
+
+/// Prices that are already stored cannot be rescaled, so this input must go on from them.
+void JumpCheck::check_sequel(const Series& series, Census& census) const {
+  const Quote& row = *series.sequel;
+  const EarlierPrice& earlier = *series.earlier;
+  const auto scale = static_cast<double>(series.scale_at(row.time));
+  const double price = middle_of(row) * scale;
+  const bool is_split = follows_split(earlier.price, price, census.split_at(row)) ||
+                        follows_split(earlier.price, price, std::max(scale, 1 / scale));
+  const bool is_bar = census.kind_of(row.symbol) != RowKind::kQuote;
+  if (!is_split && !(is_bar && is_jump(earlier.price, price, kLeastJump))) return;
+  const std::string what =
+      fmt::format("{} jumps from {}, its last price in the cluster, to {:g}{} at {}",
+                  shown(census.name_of(row.symbol)), earlier.price, price,
+                  scale == 1 ? "" : ", as it is rescaled for a later split,", in_utc(row.time));
+  if (!can_spoil(earlier, row, price)) return census.report().note(what + ", and counts as a move");
+  throw UnclearBar(row, census, {},
+                   what +
+                       "; stored prices cannot be rescaled, so for a split feed the whole history "
+                       "to a new cluster with --jumps rescale, or give --jumps keep to count it "
+                       "as a move");
+}
+
+void JumpCheck::check_range(const Series& series, const std::string& symbol) const {
+  for (const Stretch& stretch : series.stretches) {
+    const auto scale = static_cast<double>(series.scale_at(stretch.from));
+    const bool is_huge = scale > 1 && stretch.most * scale >= kMostRescaled;
+    if (!is_huge && (scale >= 1 || stretch.least * scale >= kLeastRescaled)) continue;
+    // The remedy must also fit the stretches that are further out.
+    double least = kMostRescaled;
+    double most = 0;
+    for (const Stretch& other : series.stretches) {
+      const auto own = static_cast<double>(series.scale_at(other.from));
+      least = std::min(least, other.least * own);
+      most = std::max(most, other.most * own);
+    }
+    const double digits = is_huge ? std::floor(std::log10(most / kMostRescaled)) + 1
+                                  : std::floor(std::log10(least / kLeastRescaled));
+    throw Error(
+        "with its splits taken out, the prices of {} run from {:g} to {:g}, which is too {}; give "
+        "--price-decimals {} as well, which changes no return",
+        shown(symbol), least, most, is_huge ? "large" : "small",
+        options_.price_decimals.value_or(0) + static_cast<int>(digits));
+  }
+}
+
+void JumpCheck::rescale(std::vector<Quote>& rows) const {
+  for (Quote& row : rows) {
+    if (index(row.symbol) >= series_.size() || row.bid.nanos <= 0 || row.ask.nanos <= 0) continue;
+    const long double scale = series_[index(row.symbol)].scale_at(row.time);
+    for (Price* side : {&row.bid, &row.ask}) {
+      side->nanos = std::llround(std::min(side->nanos * scale, 2e18L));
+    }
+  }
+}
+
+}  // namespace comove

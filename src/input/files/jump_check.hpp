@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "files/census.hpp"
+
+namespace comove {
+
+/// Whether a price has changed by about `ratio`, which is over 1, in either direction.
+bool follows_split(double from, double to, double ratio);
+
+/// The cause and remedies for a price that follows the split which its row states.
+std::string describe_split(std::string_view symbol);
+
+/// Follows each symbol's prices in time order, and finds its splits: the jumps of bars, and the
+/// changes that a column of ratios explains. It throws UnclearBar unless the options say what to
+/// do.
+class JumpCheck {
+ public:
+  /// `options` must outlive this.
+  explicit JumpCheck(const ReadOptions& options) : options_(options) {}
+
+  /// Takes a row with its price, and notes any jump in the census's report.
+  void take(const Quote& row, double price, Census& census);
+
+  /// Comes after the last row, and before rescale().
+  void finish(Census& census) const;
+
+  /// Takes the splits out of the prices before them, so that the newest stay as they trade.
+  void rescale(std::vector<Quote>& rows) const;
+
+ private:
+  /// A listing's prices between two splits.
+  struct Stretch {
+    UnixNanos from = UnixNanos::min();
+    /// What the split at its start does to earlier prices.
+    long double factor = 1;
+    double least = 0;
+    double most = 0;
+  };
+
+  struct Series {
+    EarlierPrice last;
+    std::vector<Stretch> stretches;
+    /// The price from before this input, and the first row after it.
+    std::optional<EarlierPrice> earlier;
+    std::optional<Quote> sequel;
+
+    long double scale_at(UnixNanos time) const;
+  };
+
+  bool can_spoil(const EarlierPrice& from, const Quote& row, double price) const;
+  void take_jump(Series& series, const Quote& row, double price, Census& census);
+  void check_sequel(const Series& series, Census& census) const;
+  void check_range(const Series& series, const std::string& symbol) const;
+
+  const ReadOptions& options_;
+  std::map<std::string, EarlierPrice> earlier_;
+  /// By listing.
+  std::vector<Series> series_;
+  std::size_t jumps_ = 0;
+};
+
+}  // namespace comove

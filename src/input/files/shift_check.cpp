@@ -1,0 +1,93 @@
+#include "files/shift_check.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <optional>
+#include <utility>
+
+#include "files/csv.hpp"
+
+namespace comove {
+namespace {
+
+constexpr std::size_t kMostBars = 256;
+/// Of the symbols that begin at one time, and of such times.
+constexpr std::size_t kMostSymbols = 8;
+constexpr std::size_t kMostOpenings = 8;
+
+/// Caps the moves at a few usual ones, so that one great move proves nothing.
+void cap(std::vector<double>& moves) {
+  double usual = 0;
+  for (const double move : moves) usual += std::abs(move) / static_cast<double>(moves.size());
+  for (double& move : moves) move = std::clamp(move, -2 * usual, 2 * usual);
+}
+
+/// How two symbols move together over the bars that both have, with the second's `lag` later.
+struct Link {
+  Link(const auto& first, const auto& second, Duration lag) {
+    std::vector<double> a;
+    std::vector<double> b;
+    std::optional<std::pair<double, double>> before;
+    for (const auto& [time, price] : first) {
+      const auto other = second.find(time + lag);
+      if (other == second.end()) continue;
+      const auto from = std::exchange(before, std::pair{price, other->second});
+      if (!from || price == from->first || other->second == from->second) continue;
+      a.push_back(std::log(price / from->first));
+      b.push_back(std::log(other->second / from->second));
+    }
+    if (a.size() < 20) return;
+    cap(a);
+    cap(b);
+    const auto dot = [](const auto& x, const auto& y) {
+      return std::inner_product(x.begin(), x.end(), y.begin(), 0.0);
+    };
+    correlation = dot(a, b) / std::sqrt(dot(a, a) * dot(b, b));
+    // Chance gives this about three times in a million.
+    is_sure = correlation > std::tanh(4.5 / std::sqrt(a.size() - 3));
+  }
+
+  double correlation = 0;
+  bool is_sure = false;
+};
+
+}  // namespace
+
+void ShiftCheck::take(const Quote& bar, double price) {
+  if (index(bar.symbol) >= is_seen_.size()) is_seen_.resize(index(bar.symbol) + 1);
+  if (!is_seen_[index(bar.symbol)]) {
+    is_seen_[index(bar.symbol)] = true;
+    const bool has_room = openings_.size() < kMostOpenings || openings_.contains(bar.time);
+    if (has_room && ++openings_[bar.time] <= kMostSymbols) prices_[bar.symbol];
+  }
+  const auto kept = prices_.find(bar.symbol);
+  if (kept != prices_.end() && kept->second.size() < kMostBars) kept->second[bar.time] = price;
+}
+
+void ShiftCheck::finish(const Census& census) const {
+  for (const auto& [early, first] : prices_) {
+    for (const auto& [late, second] : prices_) {
+      const Duration lag = second.begin()->first - first.begin()->first;
+      if (lag <= 0s || first.size() < 2 ||
+          std::next(first.begin())->first != second.begin()->first) {
+        continue;
+      }
+      const Link later{first, second, lag};
+      const bool has_same_hours = std::ranges::all_of(first, [&](const auto& bar) {
+        return second.contains(bar.first + lag) || bar.first + lag > second.rbegin()->first;
+      });
+      if (!has_same_hours || !later.is_sure ||
+          Link(first, second, 0s).correlation > later.correlation / 2) {
+        continue;
+      }
+      throw Error(
+          "the bars of {0} are all {2} s after those of {1}, and so are its moves, so they may be "
+          "stamped with their end; if so, head their time close_time and give --bar-seconds {2}, "
+          "and if not, give --bar-seconds {2} alone",
+          shown(census.name_of(late)), shown(census.name_of(early)), lag / 1s);
+    }
+  }
+}
+
+}  // namespace comove
