@@ -2,6 +2,7 @@
 
 import pytest
 from selenium.webdriver.common.keys import Keys
+from selenium.webdriver.support.select import Select
 
 from support import LocalCluster, wait_for
 from support.small_market import BANKS, start_feed
@@ -136,6 +137,7 @@ def test_a_member_of_a_group_that_is_no_longer_listed_can_be_clicked(page):
     symbol = page.texts("#members .symbol")[1]
     page.element("#members li:nth-child(2)").click()
     page.await_text("#related .title", symbol)
+    Select(page.element("#turnover-steps")).select_by_index(0)
     page.await_versions(2)
     assert page.element("#members").is_displayed() and page.element("#paths").is_displayed()
     assert page.text("#group .warning") == "No longer listed."

@@ -79,6 +79,12 @@ def sign_in(page, cluster, address):
     page.await_text("#members", "XOM")
 
 
+def addresses_on_one_host(page):
+    publishers = page.run("return fetch('/v1/cluster').then((one) => one.json())")["publishers"]
+    host = statistics.mode(urlsplit(address).hostname for address in publishers)
+    return [address for address in publishers if urlsplit(address).hostname == host]
+
+
 def test_a_tab_stores_only_what_was_changed_in_it(market, page):
     page.open(market)
     load(page, 100)
@@ -192,9 +198,7 @@ def test_version_1_of_the_storage_opens_whole_and_is_replaced(market, page):
 
 def test_signing_out_ends_the_tabs_of_every_publisher_on_the_host(secured, page):
     sign_in(page, secured, f"https://{secured.HOSTS[1]}:{secured.port}/")
-    publishers = page.run("return fetch('/v1/cluster').then((one) => one.json())")["publishers"]
-    host = statistics.mode(urlsplit(address).hostname for address in publishers)
-    addresses = [address for address in publishers if urlsplit(address).hostname == host]
+    addresses = addresses_on_one_host(page)
     page.driver.delete_all_cookies()
     sign_in(page, secured, addresses[0])
     load(page, 100)
@@ -233,3 +237,83 @@ def test_a_sign_in_lasts_for_its_tab_with_site_data_blocked(secured, blocked):
     assert blocked.driver.get_cookies() == [] and blocked.texts("#sign-in[open]") == []
     blocked.element("#sign-out").click()
     wait_for(lambda: blocked.texts("#sign-in[open]"))
+
+
+def test_positions_that_were_cleared_or_replaced_never_return(market, page):
+    page.open(market)
+    load(page, 100)
+    toggle_remember(page)
+    reload(page)
+    page.element("#clear-positions").click()
+    reload(page)
+    assert page.texts(IN_ENERGY) == ["–", "–"]
+
+    load(page, 200)
+    reload(page)
+    rows = [f"{'S' * 5000}{number},{number}.5" for number in range(1200)]
+    page.offer_positions("\n".join(["Symbol,Value", *rows]))
+    page.use_positions()
+    page.await_text("#toast", "no room")
+    reload(page)
+    assert page.texts(".books li") == []
+
+
+def test_a_remembered_file_can_be_read_anew_and_keeps_its_time(market, page):
+    page.open(market)
+    page.offer_positions("Symbol,Value,Risk\nXOM,£100,7", "cp1252")
+    page.use_positions()
+    toggle_remember(page)
+    loaded = page.text("#positions .reading").split(". ")[0]
+    reload(page)
+    page.await_versions(2)
+    page.element("#change-columns").click()
+    wait_for(page.element("#columns").is_displayed)
+    page.choose("amount", "Risk")
+    page.use_positions()
+    reload(page)
+    assert page.texts(IN_ENERGY) == ["+7", "7"]
+    assert page.text("#positions .reading").startswith(loaded)
+
+
+def test_signing_out_forgets_what_the_hosts_other_publisher_remembers(secured, page):
+    sign_in(page, secured, f"https://{secured.HOSTS[1]}:{secured.port}/")
+    addresses = addresses_on_one_host(page)
+    page.driver.delete_all_cookies()
+    sign_in(page, secured, addresses[0])
+    load(page, 100)
+    toggle_remember(page)
+    page.driver.get(addresses[1])
+    page.await_text("#members", "XOM")
+    page.element("#sign-out").click()
+    wait_for(lambda: page.texts("#sign-in[open]"))
+    page.driver.get(addresses[0])
+    wait_for(lambda: page.texts("#sign-in[open]"))
+    assert page.run("return localStorage.length") == 0
+
+    sign_in(page, secured, addresses[0])
+    load(page, 200)
+    toggle_remember(page)
+    reload(page)
+    assert page.texts(IN_ENERGY) == ["+200", "200"]
+
+
+def test_a_sign_in_in_another_tab_closes_the_dialog(secured, page):
+    address = f"https://{secured.HOSTS[1]}:{secured.port}/"
+    page.driver.get(address)
+    wait_for(lambda: page.texts("#sign-in[open]"))
+    first, _ = page.new_tab()
+    sign_in(page, secured, address)
+    page.go_to_tab(first)
+    page.await_text("#members", "XOM")
+    wait_for(lambda: not page.texts("#sign-in[open]"), 20)
+
+
+def test_a_sign_in_that_gets_no_answer_says_so(secured, page):
+    page.driver.get(f"https://{secured.HOSTS[1]}:{secured.port}/")
+    wait_for(page.element("#token").is_displayed)
+    page.run(
+        "window.fetch = (url, { signal }) => new Promise((_, reject) =>"
+        "  signal?.addEventListener('abort', () => reject(signal.reason)))"
+    )
+    page.press(secured.credential("view.token"), Keys.ENTER)
+    page.await_text("#sign-in-error", "does not answer")

@@ -238,11 +238,13 @@ def test_a_new_cluster_at_the_same_address_is_not_mixed_with_the_old(cluster, pa
     link = page.copy_link()
     page.offer_positions("Symbol,Value\nJPM,5\n")
     page.use_positions()
+    page.element("#search").send_keys("XOM", Keys.ENTER)
     cluster.stop()
     shutil.rmtree(cluster.folder)
     cluster.start()
     page.await_text("#toast", "Another cluster now answers")
     assert page.texts("#group-rows tr, #events li, #lines li") == []
+    assert page.element("#search").get_property("value") == ""
     start_feed(cluster, [BANKS], history_s=30)
     wait_for(lambda: page.state() == "live" and page.texts("#group-rows .net") == ["+5"])
     assert page.element("#group-rows .spark-area").get_attribute("d").startswith("M0.0,1000")

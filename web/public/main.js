@@ -1,13 +1,13 @@
 // Signs in if need be, starts the screen, and keeps its ticket current. If another cluster takes
 // this one's address, it starts the screen again on that one.
 
-import { Api, OTHER_CLUSTER, SIGNED_OUT, reasonOf, signIn } from "./data/api.js";
+import { Api, OTHER_CLUSTER, SIGNED_OUT, originsOf, reasonOf, signIn } from "./data/api.js";
 import { Paced } from "./data/paced.js";
 import { Session } from "./data/session.js";
 import { Directory } from "./model/members.js";
 import { Screen } from "./screen.js";
 import { byId, setText } from "./ui/dom.js";
-import { forget } from "./ui/memory.js";
+import { forget, forgetOnHost, recall } from "./ui/memory.js";
 import { restoreTheme } from "./ui/theme.js";
 
 /** @import { Cluster } from "./data/types.js" */
@@ -32,13 +32,15 @@ async function refresh() {
   try {
     if (running && !isReplaced) running.cluster.ticket = (await running.api.cluster()).ticket;
     else await start();
+    // The user may have signed in in another tab.
+    signInDialog.close();
     running?.screen.setSignedOut(false);
     session.check(running?.cluster);
   } catch (error) {
     if (!running && !signInDialog.open) {
       setText(byId("facts"), `Cannot start: ${reasonOf(error)}. Trying again.`);
     }
-    if (!signInDialog.open) refreshing.soon();
+    refreshing.soon();
   }
 }
 
@@ -64,6 +66,8 @@ byId("sign-out").onclick = async () => {
   try {
     await session.signOut();
     forget();
+    const others = running ? originsOf(running.cluster).slice(1) : [];
+    if (others.some((other) => new URL(other).hostname === location.hostname)) forgetOnHost();
     location.reload();
   } catch {
     running?.screen.toast("You are still signed in: this page's publisher does not answer.");
@@ -98,5 +102,7 @@ byId("sign-in").onsubmit = async (event) => {
 signInDialog.onclose = () => refreshing.now();
 
 restoreTheme();
+// What a sign-out has ended must not wait for the next sign-in to be erased.
+recall();
 refreshing.now();
 setInterval(() => refreshing.soon(), REFRESH_MS);

@@ -8,8 +8,9 @@ import { FeedSymbols } from "./data/symbols.js";
 import { heirOf, recentRises } from "./model/crowds.js";
 import { holds, whereIs } from "./model/members.js";
 import { formatPlace } from "./model/place.js";
+import { anyCase } from "./model/spelling.js";
 import { AlertsPanel } from "./ui/alerts-panel.js";
-import { showCrowd } from "./ui/crowd-bell.js";
+import { showCrowds } from "./ui/crowd-bell.js";
 import { byId, onItem, setAttributes, setText } from "./ui/dom.js";
 import { EventList } from "./ui/event-list.js";
 import { showFooter } from "./ui/footer.js";
@@ -26,7 +27,7 @@ import { TimeControls } from "./ui/time-controls.js";
 import { WatchList } from "./ui/watch-list.js";
 
 /** @import { Api } from "./data/api.js" */
-/** @import { Cluster, Result } from "./data/types.js" */
+/** @import { Cluster, GroupEvent, Result } from "./data/types.js" */
 /** @import { Alert } from "./model/alerts.js" */
 /** @import { Directory } from "./model/members.js" */
 /** @import { Place } from "./model/place.js" */
@@ -45,10 +46,12 @@ export class Screen {
   #opensLargest = true;
   /**
    * If the open group was reached as a new crowd, the members that it last had. The panel goes
-   * wherever most of them go. It is empty until the crowd's view has a result.
+   * wherever most of them go. At first they are only the event's sample.
    * @type {string[] | null}
    */
   #crowd = null;
+  /** @type {Partial<Place> | null} That crowd as it was, until it has been found live. */
+  #crowdAsItWas = null;
   #isSignedOut = false;
   #positions;
   #alerts;
@@ -69,7 +72,11 @@ export class Screen {
     step: (steps) => this.#navigation.step(steps),
     jump: (at) => this.#navigation.go({ at }, "earlier"),
     goLive: () => this.#navigation.go({ at: undefined }),
-    rezoned: () => this.#learn({}),
+    rezoned: () => {
+      this.#alerts.redraw();
+      this.#memory.show();
+      this.#learn({});
+    },
   });
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #toastTimer;
@@ -94,6 +101,7 @@ export class Screen {
       { share: kept?.share ?? null, desktop: kept?.desktop ?? false },
       (change) => this.#memory.amend(() => change),
       (alert) => this.#visit(alert),
+      (text) => this.toast(text),
     );
     this.#memory = new Memory(
       () => ({
@@ -105,7 +113,15 @@ export class Screen {
     );
     const book = this.#positions.books[0] ?? null;
     const watched = kept?.watched ?? [];
-    this.#context = { directory, carried: null, book, symbol: "", asked: "", watched };
+    this.#context = {
+      directory,
+      carried: null,
+      keyOf: anyCase,
+      book,
+      symbol: "",
+      asked: "",
+      watched,
+    };
     this.#memory.show();
     this.#source = this.#connect(api, cluster);
     document.addEventListener("visibilitychange", () => this.draw());
@@ -130,7 +146,8 @@ export class Screen {
     this.#opensLargest = true;
     this.#crowd = null;
     this.#alerts.clear();
-    this.#learn({ directory });
+    this.#search.clear();
+    this.#learn({ directory, symbol: "", asked: "" });
     this.toast("Another cluster now answers at this address. The screen has started again on it.");
   }
 
@@ -142,6 +159,7 @@ export class Screen {
 
   /** @returns {void} */
   draw() {
+    if (this.#source.rewinds !== this.#navigation.rewinds) this.#forgetAnswers();
     const { cluster, study, symbols, inquiries } = this.#source;
     const { place, events, live } = this.#navigation;
     const scene = this.#scene;
@@ -151,6 +169,7 @@ export class Screen {
       return;
     }
     const heir = this.#followCrowd(result, place.group);
+    if (heir === null) return this.#goToGroup(this.#crowdAsItWas ?? {});
     if (heir !== place.group) return this.#open(heir);
     if (result) symbols.follow(result);
     if (result && live.range) {
@@ -159,6 +178,10 @@ export class Screen {
     }
     if (symbols.known !== this.#context.carried) {
       this.#context = { ...this.#context, carried: symbols.known };
+    }
+    if (symbols.keyOf !== this.#context.keyOf) {
+      const book = this.#positions.rematch(symbols.keyOf, this.#context.book);
+      this.#context = { ...this.#context, keyOf: symbols.keyOf, book };
     }
     const context = this.#context;
     setAttributes(document.body, { "data-sectors": context.directory.hasSectors });
@@ -177,9 +200,11 @@ export class Screen {
     this.#search.show(scene, context);
     inquiries.follow(live.scene, scene);
     this.#positions.show(inquiries.picture(scene), this.#table.order, context);
-    const { crowd, newest } = inquiries;
-    showCrowd(crowd, (chosen) => this.#visitCrowd(chosen));
-    const interests = { books: this.#positions.books, watched: context.watched };
+    const { crowds, newest } = inquiries;
+    showCrowds(crowds, (chosen) => this.#visitCrowd(chosen));
+    const { books } = this.#positions;
+    const interests = { books, watched: context.watched, keyOf: context.keyOf };
+    this.#alerts.hold(books);
     if (newest) this.#alerts.follow(newest.result, newest.circles, interests);
   }
 
@@ -203,7 +228,17 @@ export class Screen {
     const navigation = new Navigation(api, cluster, draw);
     const [study, symbols] = [new Study(api, draw), new FeedSymbols(api, draw)];
     const inquiries = new Inquiries(api, cluster, draw);
-    return { api, cluster, navigation, study, symbols, inquiries };
+    return { api, cluster, navigation, study, symbols, inquiries, rewinds: 0 };
+  }
+
+  /** What was read before the log lost versions may be of those. */
+  #forgetAnswers() {
+    const [source, draw] = [this.#source, () => this.draw()];
+    source.inquiries.close();
+    source.study.close();
+    source.inquiries = new Inquiries(source.api, source.cluster, draw);
+    source.study = new Study(source.api, draw);
+    source.rewinds = source.navigation.rewinds;
   }
 
   #bindButtons() {
@@ -248,12 +283,13 @@ export class Screen {
   /**
    * @param {Result | undefined} result
    * @param {number | undefined} id The open group.
-   * @returns {number | undefined} The one that should be open.
+   * @returns {number | undefined | null} The one that should be open. Null if the crowd is gone.
    */
   #followCrowd(result, id) {
     if (!this.#crowd || !result || id === undefined) return id;
     const heir = heirOf(this.#crowd, result.groups) ?? result.groups.find((one) => one.id === id);
-    this.#crowd = heir?.members ?? this.#crowd;
+    if (!heir && this.#crowdAsItWas) return null;
+    [this.#crowd, this.#crowdAsItWas] = [heir?.members ?? this.#crowd, null];
     return heir?.id ?? id;
   }
 
@@ -264,16 +300,16 @@ export class Screen {
    */
   #find(symbol) {
     if (!symbol) return this.#learn({ symbol, asked: "" });
-    const { watched, carried } = this.#context;
+    const { watched, carried, keyOf } = this.#context;
     // It goes first, where there is always room.
     const watching = (/** @type {string[]} */ some) => [
       symbol,
-      ...some.filter((other) => !holds([other], symbol)),
+      ...some.filter((other) => !holds([other], symbol, keyOf)),
     ];
     this.#memory.amend((kept) => ({ watched: watching(kept.watched) }));
     this.#crowd = null;
     this.#learn({ symbol, asked: symbol, watched: watching(watched) });
-    this.#open(whereIs(symbol, this.#scene, carried).id);
+    this.#open(whereIs(symbol, this.#scene, carried, keyOf).id);
   }
 
   /** @param {string} symbol */
@@ -295,17 +331,16 @@ export class Screen {
   }
 
   /**
-   * A young crowd changes its id as its pieces merge, but is its view's largest group. An older one
+   * A young crowd changes its id as its pieces merge, so it is sought by its members. An older one
    * may have left the view, and is shown as it was.
-   * @param {{view: string, id: number, listed_at: number, age: number}} crowd
+   * @param {GroupEvent & {view: string, age: number}} crowd
    */
-  #visitCrowd({ view, id, listed_at, age }) {
-    if (age > YOUNG_STEPS * this.#source.cluster.step) {
-      return this.#goToGroup({ view, at: listed_at, group: id });
-    }
-    this.#goToGroup({ view, at: undefined, group: undefined });
-    this.#opensLargest = true;
-    this.#crowd = [];
+  #visitCrowd({ view, id, listed_at, age, sample }) {
+    const asItWas = { view, at: listed_at, group: id };
+    this.#opensLargest = false;
+    if (age > YOUNG_STEPS * this.#source.cluster.step) return this.#goToGroup(asItWas);
+    this.#goToGroup({ ...asItWas, at: undefined });
+    [this.#crowd, this.#crowdAsItWas] = [sample, asItWas];
     this.draw();
   }
 

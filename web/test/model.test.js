@@ -115,7 +115,8 @@ test("a delayed feed is live, and history being fed is not", () => {
   assert.ok(!isOffLive({ result: aged(900_000) }));
   assert.ok(!isOffLive({ result: calm, stale: {} }));
   assert.ok(isOffLive({ stale: {} }));
-  assert.ok(isOffLive({ result: aged(900_000), joined: true }));
+  assert.ok(!isOffLive({ result: aged(900_000), joined: true }));
+  assert.ok(isOffLive({ result: aged(900_000), joined: true, stale: {} }));
   assert.ok(isOffLive({ result: aged(86_400_000) }));
 });
 

@@ -58,8 +58,9 @@ export function originsOf(cluster) {
 export async function signIn(token) {
   // A header holds bytes, one for each character.
   const headers = bearing(String.fromCharCode(...new TextEncoder().encode(token.trim())));
-  if (!(await fetch("/v1/session", { method: "POST", headers })).ok) return null;
-  const response = await fetch("/v1/cluster", { headers });
+  const signal = AbortSignal.timeout(PATIENCE_MS);
+  if (!(await fetch("/v1/session", { method: "POST", headers, signal })).ok) return null;
+  const response = await fetch("/v1/cluster", { headers, signal });
   if (!response.ok) throw new Refusal(response.status, {});
   return (await response.json()).ticket ?? "";
 }
@@ -166,13 +167,15 @@ export class Api {
    * @param {number} id
    * @param {number} limit
    * @param {string} include A member that must be shown, or "".
+   * @param {number[]} keep The places among the members of others that must.
    * @returns {Promise<GroupDetail>}
    */
-  group(view, version, id, limit, include) {
+  group(view, version, id, limit, include, keep = []) {
     return this.#json(`/v1/results/${version}/groups/${id}`, {
       view,
       limit,
       ...(include && { include }),
+      ...(keep.length > 0 && { keep: keep.join() }),
     });
   }
 

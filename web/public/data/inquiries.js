@@ -2,7 +2,7 @@
 // followers are read with or without a book, so that asking does not show that there is one.
 
 import { circlesOf } from "../model/circles.js";
-import { RECENT_STEPS, recentRises } from "../model/crowds.js";
+import { RECENT_STEPS, ofEachCrowd, recentRises } from "../model/crowds.js";
 import { followersRemark, isOffLive } from "../model/status.js";
 import { Inquiry } from "./inquiry.js";
 
@@ -18,7 +18,7 @@ const RELATED_LIMIT = 40;
 export class Inquiries {
   /** @type {Inquiry<Subject, Related>} */
   related;
-  /** @type {Inquiry<number, Followers[]>} Alerts need these also while history is on show. */
+  /** @type {Inquiry<null, Followers[]>} Alerts need these also while history is on show. */
   #liveFollowers;
   /** @type {Inquiry<null, Followers[]>} */
   #pastFollowers;
@@ -82,18 +82,17 @@ export class Inquiries {
     this.#live = isOffLive(live) ? undefined : live.result;
     if (!this.#shared || !this.#live || isShared(this.#live, this.#shared))
       this.#shared = this.#live;
-    // What was read before the log lost its tail is no base for what is read after.
-    this.#liveFollowers.follow(this.#shared, false, live.rewinds ?? 0);
+    this.#liveFollowers.follow(this.#shared, false, null);
     this.#pastFollowers.follow(history && pending === undefined ? result : undefined, true, null);
     const emerging = this.#cluster.views.filter((view) => view.emerging).map(({ name }) => name);
     const looksForCrowds = emerging.length > 0 && !live.stale && !document.hidden;
     this.#crowds.follow(looksForCrowds ? this.#live : undefined, false, emerging);
   }
 
-  /** The last time that a crowd formed or grew in an emerging view, if that was recent. */
-  get crowd() {
-    const [event] = recentRises(this.#crowds.outcome?.answer ?? [], this.#live);
-    return event && this.#live ? { ...event, age: this.#live.version - event.version } : undefined;
+  /** The last time that each crowd of an emerging view formed or grew, if that was recent. */
+  get crowds() {
+    const rises = ofEachCrowd(recentRises(this.#crowds.outcome?.answer ?? [], this.#live));
+    return rises.map((event) => ({ ...event, age: (this.#live?.version ?? 0) - event.version }));
   }
 
   /** The newest live result with the last followers that were read, as alerts must not wait. */

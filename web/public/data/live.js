@@ -28,13 +28,15 @@ export class Live {
   #backfill = new Paced(() => this.#loadSizes(), BACKFILL_PAUSE_MS);
   #ranging = new Paced(() => this.#loadRange(), RANGE_PAUSE_MS);
   #sizesHaveGap = true;
-  /** @type {{skip: Skipped, at: number}[]} */
+  /** @type {{skip: Skipped, at?: number}[]} Each with when it first stood beside a result. */
   #skips = [];
   /** The last version that came without the graph before it. */
   #graphless = -Infinity;
   #wasSearched = false;
   #unsearchedAt = -Infinity;
   #resettledAt = -Infinity;
+  /** @type {string | undefined} It changes whenever the log may have lost versions. */
+  #log;
 
   /**
    * @param {Api} api
@@ -67,9 +69,12 @@ export class Live {
       scene.joined = !scene.result;
       this.#noteHelp(message, now);
       scene.result = message;
+      this.#reach(message.version);
       scene.stale = undefined;
       scene.sizes.advance(message);
-      this.#skips = this.#skips.filter(({ at }) => now - at <= NOTICE_MS);
+      this.#skips = this.#skips
+        .map(({ skip, at = now }) => ({ skip, at }))
+        .filter(({ at }) => now - at <= NOTICE_MS);
       if (this.#sizesHaveGap) this.#backfill.soon();
     } else if (message.type === "graph") {
       scene.graph = message;
@@ -78,22 +83,31 @@ export class Live {
       const goesOn =
         last?.reason === message.reason && last.to + this.#cluster.step === message.from;
       if (goesOn) this.#skips.pop();
-      this.#skips.push({ skip: goesOn ? { ...message, from: last.from } : message, at: now });
+      this.#skips.push({ skip: goesOn ? { ...message, from: last.from } : message });
       this.#sizesHaveGap = true;
     } else if (message.type === "stale") {
       scene.stale = message;
     } else if (message.type === "settings") {
       this.#adopt(message, now);
     } else {
-      scene.rewinds = (scene.rewinds ?? 0) + 1;
-      scene.sizes = new Sizes();
-      this.#sizesHaveGap = true;
-      this.#ranging.now();
-      this.#rewound();
+      this.#rewind();
     }
     scene.skips = this.#skips.map(({ skip }) => skip);
     scene.resettled = now - this.#resettledAt <= NOTICE_MS;
     this.#changed();
+  }
+
+  /** @param {number} version Just brought by the stream, and so perhaps newer than the range. */
+  #reach(version) {
+    if (this.range?.last && version > this.range.last)
+      this.range = { ...this.range, last: version };
+  }
+
+  #rewind() {
+    this.scene.sizes = new Sizes();
+    this.#sizesHaveGap = true;
+    this.#ranging.now();
+    this.#rewound();
   }
 
   /**
@@ -117,7 +131,10 @@ export class Live {
    * @param {Settings} settings
    * @param {number} now
    */
-  #adopt({ window, views }, now) {
+  #adopt({ window, views, log }, now) {
+    // A publisher that has started again cannot know what this page has seen.
+    if (log && this.#log && log !== this.#log) this.#rewind();
+    this.#log = log || this.#log;
     const own = () => {
       const view = this.#cluster.views.find(({ name }) => name === this.view);
       return JSON.stringify([this.#cluster.window, view]);
@@ -143,8 +160,11 @@ export class Live {
   async #loadRange() {
     this.#ranging.soon();
     try {
+      const before = this.scene.result;
       this.range = await this.#api.range(this.view);
+      if (this.scene.result && this.scene.result !== before) this.#reach(this.scene.result.version);
       this.scene.problem = undefined;
+      if (this.scene.stale && this.#stream.resumes(this.range)) this.scene.stale = undefined;
     } catch (error) {
       if (!isRefusal(error, NOT_FOUND)) return;
       this.scene.problem = `This cluster has no view “${this.view}”. Choose one above.`;

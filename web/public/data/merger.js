@@ -137,6 +137,26 @@ export class Merger {
   }
 
   /**
+   * With a long step, an outage can end well before the next result would say so.
+   * @param {number} newest The newest version, as a publisher has just given it.
+   * @param {number} now
+   * @returns {boolean} Whether the stream was stale, and its last result is now current again.
+   */
+  resumes(newest, now) {
+    if (!this.#staleReason || newest !== this.#lastResult || now > this.#freshUntil) return false;
+    const serves = (/** @type {Link} */ { open, stale, dialed, heard }) =>
+      open && !stale && now - heard <= MAX_SILENCE_MS && heard - dialed > STALE_MARGIN_MS;
+    if (!this.#links.some(serves)) return false;
+    this.#staleReason = "";
+    return true;
+  }
+
+  /** @param {number} index */
+  saysStale(index) {
+    return this.#links[index].stale !== null;
+  }
+
+  /**
    * Whether to ask this link for the time. The caller must do so if it says yes.
    * @param {number} index
    * @param {number} now

@@ -33,6 +33,8 @@ export class Navigation {
   live;
   /** @type {Past | undefined} In the mode "past", and in "newest" if the stream lacks it. */
   #past;
+  /** How often the log has lost versions, in whichever view that was seen. */
+  rewinds = 0;
   #linkProblem = "";
   /** @type {number | undefined} */
   #group;
@@ -104,11 +106,15 @@ export class Navigation {
   /** @param {number} steps Negative for back. Empty stretches, such as nights, are jumped. */
   step(steps) {
     const from = this.#past?.version ?? this.live.scene.result?.version;
-    if (!from || (steps > 0 && this.#mode !== "past")) return;
+    if (from === undefined || (steps > 0 && this.#mode !== "past")) return;
     const at = Math.max(0, from + steps * this.#cluster.step);
     const side = steps > 0 ? "later" : "earlier";
-    if (this.#mode !== "past") return this.go({ at }, side, this.scene);
-    this.#seek(at, side, this.scene);
+    const { step } = this.#cluster;
+    const begun = this.#past?.walking;
+    if (this.#mode === "past") this.#seek(at, side, this.scene);
+    else this.go({ at }, side, this.scene);
+    if (begun) this.#past?.walk({ ...begun, count: begun.count + steps });
+    else if (Math.abs(steps) > 1) this.#past?.walk({ from, count: steps, step });
     this.#moved();
   }
 
@@ -166,7 +172,8 @@ export class Navigation {
    */
   #seek(at, side, meanwhile) {
     this.#past ??= new Past(this.#api, this.live.view, () => this.#moved());
-    this.#past.seek(at - (at % this.#cluster.step), side, meanwhile);
+    const beyond = at % this.#cluster.step;
+    this.#past.seek(at - beyond, side, meanwhile, beyond > 0 ? at : undefined);
   }
 
   /** @param {string} view */
@@ -176,6 +183,7 @@ export class Navigation {
       this.#changed();
     };
     return new Live(this.#api, this.#cluster, view, changed, () => {
+      this.rewinds += 1;
       this.events = this.#newEvents();
       this.#past?.seek(this.#past.version, undefined);
     });

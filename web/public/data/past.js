@@ -1,4 +1,5 @@
-import { Sizes } from "../model/sizes.js";
+import { MAX_VERSION } from "../model/place.js";
+import { SIZE_STEPS, Sizes } from "../model/sizes.js";
 import { reasonOf } from "./api.js";
 import { Paced } from "./paced.js";
 
@@ -6,6 +7,8 @@ import { Paced } from "./paced.js";
 /** @import { Scene } from "../model/status.js" */
 
 /** @typedef {"earlier" | "later" | undefined} Side Where to look if a version has no result. */
+
+/** @typedef {{from: number, count: number, step: number}} Walk Over so many results, or back. */
 
 const RETRY_MS = 2000;
 /** So that stepping does not blink, what is on show may stay this long while the next is read. */
@@ -17,7 +20,7 @@ export class Past {
   version = 0;
   /** @type {Scene} */
   scene = { history: true, sizes: new Sizes() };
-  /** @type {{version: number, side: Side}} */
+  /** @type {{version: number, side: Side, between?: number, walk?: Walk}} */
   #wanted = { version: 0, side: undefined };
   #api;
   #view;
@@ -46,10 +49,11 @@ export class Past {
    * @param {number} version
    * @param {Side} side Without one, no other version is shown in this one's place.
    * @param {Scene} [meanwhile] What may linger.
+   * @param {number} [between] The time that was asked for, if it is not the version's.
    */
-  seek(version, side, meanwhile) {
+  seek(version, side, meanwhile, between) {
     this.version = version;
-    this.#wanted = { version, side };
+    this.#wanted = { version, side, between };
     const blank = { history: true, pending: version, sizes: new Sizes() };
     clearTimeout(this.#lingering);
     this.scene = blank;
@@ -60,19 +64,32 @@ export class Past {
     this.#loading.now();
   }
 
+  /** The walk that is still under way, if any. */
+  get walking() {
+    return this.scene.pending === undefined ? undefined : this.#wanted.walk;
+  }
+
+  /** @param {Walk} walk It corrects the version being sought, which took no account of gaps. */
+  walk(walk) {
+    this.#wanted = { ...this.#wanted, walk };
+    this.#loading.now();
+  }
+
   async #load() {
     const wanted = this.#wanted;
     const sizes = new Sizes();
     /** @type {Scene} */
     let scene;
     try {
-      const { result, cause } = await this.#find(wanted.version, wanted.side);
+      const version = wanted.walk ? await this.#endOf(wanted.walk) : wanted.version;
+      const { result, cause } = await this.#find(version, wanted.side);
+      if (!result && cause === "not yet") this.#loading.soon();
       if (result) {
         sizes.advance(result);
         sizes.fill(await this.#api.sizes(this.#view, result.version));
       }
-      const missing = cause === undefined ? undefined : { version: wanted.version, cause };
-      scene = { history: true, result, missing, sizes };
+      const missing = cause === undefined ? undefined : { version, cause };
+      scene = { history: true, result, missing, sizes, between: wanted.between };
     } catch (error) {
       scene = { history: true, sizes, problem: `Not read: ${reasonOf(error)}. Trying again.` };
       this.#loading.soon();
@@ -80,6 +97,28 @@ export class Past {
     if (wanted !== this.#wanted) return;
     this.version = scene.result?.version ?? wanted.version;
     this.#show(scene);
+  }
+
+  /**
+   * @param {Walk} walk
+   * @returns {Promise<number>} If the results end sooner, the version just beyond them.
+   */
+  async #endOf({ from, count, step }) {
+    const way = Math.sign(count);
+    let [at, left] = [from, Math.abs(count)];
+    while (left > 0) {
+      const next = Math.min(Math.max(at + way * step, 0), MAX_VERSION);
+      const { result } = await this.#api.result(this.#view, next, way < 0 ? "earlier" : "later");
+      if (!result || result.version === at) return next;
+      const { version: first } = result;
+      const last = way < 0 ? first : Math.min(first + (SIZE_STEPS - 1) * step, MAX_VERSION);
+      const beyond = (await this.#api.sizes(this.#view, last))
+        .map(({ version }) => version)
+        .filter((version) => way * (version - first) > 0);
+      const passed = [first, ...beyond.sort((a, b) => way * (a - b))].slice(0, left);
+      [at, left] = [passed[passed.length - 1], left - passed.length];
+    }
+    return at;
   }
 
   /**

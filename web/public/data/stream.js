@@ -4,7 +4,7 @@ import { originsOf } from "./api.js";
 import { expand } from "./lean.js";
 import { Merger } from "./merger.js";
 
-/** @import { Cluster, Heartbeat, Result, StreamMessage } from "./types.js" */
+/** @import { Cluster, Heartbeat, Range, Result, StreamMessage } from "./types.js" */
 
 /**
  * @typedef {object} Connection
@@ -46,6 +46,18 @@ export class Stream {
   close() {
     clearInterval(this.#timer);
     this.#connections.forEach((_, link) => this.#hangUp(link));
+  }
+
+  /**
+   * @param {Range} range As a publisher has just given it.
+   * @returns {boolean} Whether the stream was stale, and its last result is now current again.
+   */
+  resumes({ last, live }) {
+    // A publisher takes back "stale" only with a result, but a new link gets its present state.
+    for (const link of this.#connections.keys()) {
+      if (live && this.#merger.saysStale(link)) this.#hangUp(link);
+    }
+    return this.#merger.resumes(last ?? 0, performance.now());
   }
 
   /**

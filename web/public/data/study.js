@@ -8,7 +8,7 @@ import { Paced } from "./paced.js";
 /**
  * @typedef {object} Options
  * @property {number} limit How many members to chart.
- * @property {string} include A member that must be among them, or "".
+ * @property {string[]} sought Members that must be among them.
  * @property {number} steps How far back to look for who joined and left.
  */
 
@@ -38,6 +38,8 @@ export class Study {
   #subject = "";
   /** Findings that were asked for under another key are no longer wanted. */
   #key = "";
+  /** Whether the sample on show is this screen's own, and not the one that all share. */
+  #hasOwnSample = false;
   #loading = new Paced(() => this.#load(), PAUSE_MS);
 
   /**
@@ -47,6 +49,10 @@ export class Study {
   constructor(api, changed) {
     this.#api = api;
     this.#changed = changed;
+  }
+
+  close() {
+    this.#loading.stop();
   }
 
   /**
@@ -78,13 +84,9 @@ export class Study {
     const key = this.#key;
     const { result, group, options } = this.#wanted;
     const before = Math.max(group.since, result.version - options.steps * result.step);
-    // Screens that ask alike share one answer, so the member is named only where it matters.
-    const include = group.members.length > options.limit ? options.include : "";
     try {
       const [detail, { result: earlier, cause }] = await Promise.all([
-        this.#api
-          .group(result.view, result.version, group.id, options.limit, include)
-          .catch(nullIfDeleted),
+        this.#sample(result, group, options).catch(nullIfDeleted),
         this.#api.result(result.view, before, "earlier"),
       ]);
       if (key !== this.#key) return;
@@ -99,6 +101,30 @@ export class Study {
       this.#loading.soon();
     }
     this.#changed();
+  }
+
+  /**
+   * Screens that ask alike share one answer, so members are named only where that answer would
+   * drop one that is charted or sought.
+   * @param {Result} result
+   * @param {Group} group
+   * @param {Options} options
+   */
+  async #sample({ view, version }, { id, members }, { limit, sought }) {
+    const before = this.findings?.detail?.shown ?? [];
+    const charted = before.length <= limit && members.length > limit ? before : [];
+    const places = new Map(members.map((member, place) => [member, place]));
+    const wanted = [...new Set([...sought, ...charted])]
+      .filter((one) => places.has(one))
+      .slice(0, limit);
+    if (!this.#hasOwnSample || charted.length === 0) {
+      const include = members.length > limit ? (sought[0] ?? "") : "";
+      const shared = await this.#api.group(view, version, id, limit, include);
+      this.#hasOwnSample = !wanted.every((one) => shared.shown.includes(one));
+      if (!this.#hasOwnSample) return shared;
+    }
+    const keep = wanted.flatMap((one) => places.get(one) ?? []);
+    return this.#api.group(view, version, id, limit, "", keep);
   }
 }
 

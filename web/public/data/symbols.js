@@ -1,3 +1,4 @@
+import { anyCase, clashesIn, exactIn } from "../model/spelling.js";
 import { Paced } from "./paced.js";
 
 /** @import { Api } from "./api.js" */
@@ -11,8 +12,11 @@ const MAX_AGE_MS = 60_000;
  * or looks for, so that asking tells the publisher nothing.
  */
 export class FeedSymbols {
-  /** @type {Map<string, string> | null} By their upper case. It is replaced, and never changed. */
+  /** @type {Map<string, string> | null} By their keys. It is replaced, and never changed. */
   known = null;
+  /** It is replaced only when other symbols come to differ in nothing but case. */
+  keyOf = anyCase;
+  #clashes = "";
   #api;
   #changed;
   #instruments = 0;
@@ -30,10 +34,11 @@ export class FeedSymbols {
 
   /** @param {Result} result The one on show. */
   follow({ instruments, groups }) {
-    const { known } = this;
+    const { known, keyOf } = this;
     const members = groups.flatMap((group) => group.members);
-    if (known && members.some((member) => !known.has(member.toUpperCase()))) {
-      this.known = byUpperCase([...known.values(), ...members]);
+    if (!known) this.#tellApart(new Set(members));
+    else if (members.some((member) => known.get(keyOf(member)) !== member)) {
+      this.#know([...known.values(), ...members]);
     }
     if (instruments === this.#instruments && performance.now() - this.#readAt < MAX_AGE_MS) return;
     [this.#instruments, this.#readAt] = [instruments, performance.now()];
@@ -42,15 +47,23 @@ export class FeedSymbols {
 
   async #load() {
     try {
-      this.known = byUpperCase(await this.#api.symbols());
+      this.#know(await this.#api.symbols());
       this.#changed();
     } catch {
       this.#readAt = -Infinity;
     }
   }
-}
 
-/** @param {string[]} symbols */
-function byUpperCase(symbols) {
-  return new Map(symbols.map((symbol) => [symbol.toUpperCase(), symbol]));
+  /** @param {string[]} symbols */
+  #know(symbols) {
+    this.#tellApart(new Set(symbols));
+    this.known = new Map(symbols.map((symbol) => [this.keyOf(symbol), symbol]));
+  }
+
+  /** @param {Set<string>} symbols */
+  #tellApart(symbols) {
+    const clashes = clashesIn(symbols);
+    if (clashes.join("\n") === this.#clashes) return;
+    [this.#clashes, this.keyOf] = [clashes.join("\n"), exactIn(clashes)];
+  }
 }

@@ -70,7 +70,7 @@
 /** @typedef {{type: "skipped", from: number, to: number, reason: string}} Skipped */
 /** @typedef {{type: "stale", last_version: number, reason: string}} Stale */
 /** @typedef {{type: "heartbeat", time_ms?: number}} Heartbeat */
-/** @typedef {{type: "settings", window: number, views: View[]}} Settings */
+/** @typedef {{type: "settings", window: number, views: View[], log?: string}} Settings */
 /** @typedef {Result | Graph | Skipped | Stale | Settings | {type: "rewound"}} StreamMessage */
 
 /**
@@ -79,6 +79,7 @@
  * @property {number | null} first_detail
  * @property {number | null} last
  * @property {boolean} deleted_before
+ * @property {boolean} [live]
  */
 
 /** @typedef {{from: number, to: number, cause: string}} Gap */

@@ -1,11 +1,12 @@
 // Decides when a live result is worth interrupting the user for.
 
-import { stakeIn } from "./circles.js";
-import { percent } from "./format.js";
+import { heldCircles, stakeIn } from "./circles.js";
+import { percentOver } from "./format.js";
 import { holds } from "./members.js";
 
 /** @import { Result } from "../data/types.js" */
 /** @import { Circle } from "./circles.js" */
+/** @import { KeyOf } from "./spelling.js" */
 /** @import { Book } from "../positions/book.js" */
 
 /**
@@ -20,7 +21,8 @@ import { holds } from "./members.js";
  * @property {boolean} [completes] It only adds the followers to an alert that lacked them.
  */
 
-/** @typedef {{books: Book[], share: number | null, watched: string[]}} Interests */
+/** @typedef {{books: Book[], share: number | null, watched: string[], keyOf?: KeyOf}} Interests */
+/** @typedef {Pick<Alert, "text" | "share" | "lacksFollowers">} Figures */
 
 /** A cause must be gone for this many results before it alerts again, as groups' edges flicker. */
 export const REARM_RESULTS = 30;
@@ -34,6 +36,10 @@ export const byGravity = (a, b) => (b.share ?? 0) - (a.share ?? 0) || b.version 
 
 /** Follows one view. */
 export class Alerts {
+  /** @type {Map<string, Figures>} By an alert's key, every breach of the limit that holds now. */
+  breaches = new Map();
+  /** @type {string[]} Those that were watched at the last result. */
+  #watched = [];
   /** @type {Map<string, number>} For each cause that is being followed, when it last held. */
   #lastHeld = new Map();
   /** @type {Set<string>} The causes whose alerts lack their followers. */
@@ -50,62 +56,92 @@ export class Alerts {
    * @param {Interests} interests
    * @returns {Alert[]}
    */
-  next({ view, version }, circles, { books, share, watched }) {
+  next({ view, version }, circles, { books, share, watched, keyOf }) {
     if (version !== this.#version) [this.#version, this.#results] = [version, this.#results + 1];
     if (books !== this.#about.books || share !== this.#about.share) {
       // A breach of a new limit, or by new positions, is news whatever held before.
       this.#about = { books, share };
       this.#lastHeld = new Map([...this.#lastHeld].filter(([key]) => !key.startsWith("book")));
     }
-    const now = this.#results;
-    const [before, held] = [this.#lastHeld, new Map()];
-    const isNews = (/** @type {string} */ key) =>
-      now - (before.get(key) ?? -Infinity) > REARM_RESULTS;
-    /** @type {Alert[]} */
-    const alerts = [];
     const sound = circles.filter((circle) => !circle.isDoubtful);
-    for (const symbol of watched) {
-      const key = `symbol ${symbol.toUpperCase()}`;
-      const group = sound.find(({ members }) => holds(members, symbol));
-      held.set(key, group ? now : (before.get(key) ?? -Infinity));
-      // One that is in a group when it is first watched was not seen to join.
-      if (!group || !before.has(key) || !isNews(key)) continue;
-      alerts.push({ key, view, version, id: group.id, text: `${symbol} joined #${group.id}` });
+    this.breaches = new Map();
+    const raised = [
+      ...watched.flatMap((symbol) => this.#joinings(symbol, sound, keyOf)),
+      ...heldCircles(share === null ? [] : books, sound).flatMap((held, at) =>
+        held.flatMap((circle) => this.#breach(view, books[at], circle, share ?? 1)),
+      ),
+    ];
+    this.#watched = watched;
+    for (const [cause, last] of this.#lastHeld) {
+      if (this.#results - last < REARM_RESULTS) continue;
+      this.#lastHeld.delete(cause);
+      this.#incomplete.delete(cause);
     }
-    for (const book of share === null ? [] : books) {
-      for (const circle of sound) {
-        const causes = crowding(book, circle, share ?? 1);
-        // The members alone are the graver cause, and alert even if the wider one already has.
-        const news = causes.find(({ key }) => isNews(key));
-        const known = circle.isKnown && causes.find(({ key }) => this.#incomplete.delete(key));
-        const cause = news || known;
-        const lacksFollowers = !circle.isKnown;
-        if (news && lacksFollowers) this.#incomplete.add(news.key);
-        const { id } = circle;
-        if (cause) alerts.push({ ...cause, view, version, id, lacksFollowers, completes: !news });
-        for (const { key } of causes) held.set(key, now);
-      }
-    }
-    const recent = [...before].filter(([key]) => key.startsWith("book") && !isNews(key));
-    this.#lastHeld = new Map([...recent, ...held]);
-    for (const key of this.#incomplete) if (!this.#lastHeld.has(key)) this.#incomplete.delete(key);
-    return alerts.map((alert) => ({ ...alert, key: `${view} ${alert.key}` }));
+    return raised.map((alert) => ({ ...alert, key: `${view} ${alert.key}`, view, version }));
+  }
+
+  /**
+   * Notes that the cause holds.
+   * @param {string} cause
+   * @returns {boolean} Whether that is news.
+   */
+  #begins(cause) {
+    const isNews = !this.#lastHeld.has(cause);
+    this.#lastHeld.set(cause, this.#results);
+    return isNews;
+  }
+
+  /**
+   * @param {string} symbol
+   * @param {Circle[]} circles
+   * @param {KeyOf} [keyOf]
+   */
+  #joinings(symbol, circles, keyOf) {
+    const joined = circles
+      .filter(({ members }) => holds(members, symbol, keyOf))
+      .map(({ id }) => ({ key: `symbol ${id} ${symbol}`, id, text: `${symbol} joined #${id}` }))
+      .filter(({ key }) => this.#begins(key));
+    // One that is in a group when it is first watched was not seen to join.
+    return this.#watched.includes(symbol) ? joined : [];
+  }
+
+  /**
+   * @param {string} view
+   * @param {Book} book
+   * @param {Circle} circle
+   * @param {number} limit
+   */
+  #breach(view, book, circle, limit) {
+    const { id, isKnown } = circle;
+    const stake = stakeIn(book, [circle]);
+    const [inner, share] = [stake.members.gross, stake.gross].map(
+      (some) => some / book.total.gross,
+    );
+    if (!(share > limit)) return [];
+    const wider = share > inner ? `, or ${percentOver(share, limit)} with its followers` : "";
+    const text = `#${id} holds ${percentOver(inner, limit)} of ${book.name || "the book"}${wider}`;
+    const [key, figures] = [`book ${id} ${book.name}`, { text, share, lacksFollowers: !isKnown }];
+    this.breaches.set(`${view} ${key}`, figures);
+    // The members alone are the graver cause, and alert even if the wider one already has.
+    const causes = inner > limit ? [key, `book members ${key}`] : [key];
+    const isNews = causes.filter((cause) => this.#begins(cause)).length > 0;
+    const isCompleted = isKnown && this.#incomplete.delete(key);
+    if (isNews && !isKnown) this.#incomplete.add(key);
+    return isNews || isCompleted ? [{ ...figures, key, id, completes: !isNews }] : [];
   }
 }
 
 /**
- * @param {Book} book
- * @param {Circle} circle
- * @param {number} share
- * @returns {{key: string, text: string, share: number}[]} The causes that hold, the gravest first.
+ * An alert that stays open gives the present figures, or says that they are past.
+ * @param {Alert} alert
+ * @param {Figures | undefined} figures Undefined if its breach is not known to hold.
+ * @returns {Alert} The same one if nothing has changed.
  */
-function crowding(book, circle, share) {
-  const stake = stakeIn(book, [circle]);
-  const [inner, whole] = [stake.members.gross / book.total.gross, stake.gross / book.total.gross];
-  const wider = whole > inner ? `, or ${percent(whole)} with its followers` : "";
-  const text = `#${circle.id} holds ${percent(inner)} of ${book.name || "the book"}${wider}`;
-  const causes = Object.entries({ members: inner, circle: whole });
-  return causes
-    .filter(([, part]) => part > share)
-    .map(([kind]) => ({ key: `book ${kind} ${circle.id} ${book.name}`, text, share: whole }));
+export function updated(alert, figures) {
+  if (alert.share === undefined) return alert;
+  const now = {
+    ...alert,
+    ...(figures ?? { text: alert.text.replace(/^(#\d+) holds/, "$1 held") }),
+  };
+  return now.text === alert.text && now.lacksFollowers === alert.lacksFollowers ? alert : now;
 }

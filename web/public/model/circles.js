@@ -1,5 +1,7 @@
 // A group's circle is its members and the names that follow or oppose it.
 
+import { groupBy } from "./group-by.js";
+
 /** @import { Followers, Group } from "../data/types.js" */
 /** @import { Book, Exposure } from "../positions/book.js" */
 
@@ -48,17 +50,41 @@ export function circlesOf(groups, followers) {
   });
 }
 
+const KINDS = /** @type {const} */ (["members", "following", "opposing"]);
+
+/**
+ * A file may have thousands of small books, so each looks up its own symbols, and not every name
+ * of every circle.
+ * @param {Book[]} books They match symbols alike.
+ * @param {Circle[]} circles
+ * @returns {Circle[][]} For each book, the circles that it has a stake in, cut down to its symbols.
+ */
+export function heldCircles(books, circles) {
+  if (books.length === 0) return [];
+  const names = circles.flatMap((circle) =>
+    KINDS.flatMap((kind) => circle[kind].map((symbol) => ({ circle, kind, symbol }))),
+  );
+  const places = groupBy(names, ({ symbol }) => books[0].keyOf(symbol));
+  return books.map(({ symbols }) => {
+    const held = symbols.flatMap((key) => places.get(key) ?? []);
+    return [...groupBy(held, ({ circle }) => circle)].map(([circle, some]) => {
+      /** @type {Circle} */
+      const cut = { ...circle, members: [], following: [], opposing: [] };
+      for (const { kind, symbol } of some) cut[kind].push(symbol);
+      return cut;
+    });
+  });
+}
+
 /**
  * @param {Book} book
  * @param {Circle[]} circles
  * @returns {Stake} In all of them together.
  */
 export function stakeIn(book, circles) {
-  const [members, following, opposing] = /** @type {const} */ ([
-    "members",
-    "following",
-    "opposing",
-  ]).map((kind) => book.exposure(circles.flatMap((circle) => circle[kind])));
+  const [members, following, opposing] = KINDS.map((kind) =>
+    book.exposure(circles.flatMap((circle) => circle[kind])),
+  );
   const gross = members.gross + following.gross + opposing.gross;
   return { members, following, opposing, gross, bet: members.net + following.net - opposing.net };
 }

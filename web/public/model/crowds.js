@@ -25,6 +25,17 @@ export function recentRises(events, result) {
   return rises.sort((a, b) => b.version - a.version || b.size - a.size);
 }
 
+/**
+ * @template {GroupEvent & {view: string}} Event
+ * @param {Event[]} rises Newest first.
+ * @returns {Event[]} The newest of each crowd, which may have had several ids.
+ */
+export function ofEachCrowd(rises) {
+  const isSame = (/** @type {Event} */ a, /** @type {Event} */ b) =>
+    a.view === b.view && (a.id === b.id || a.sample.some((one) => b.sample.includes(one)));
+  return rises.filter((rise, at) => rises.findIndex((other) => isSame(rise, other)) >= at);
+}
+
 /** With less of a crowd than this, a group has only picked up some strays. */
 const HEIR_SHARE = 0.25;
 

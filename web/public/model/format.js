@@ -89,6 +89,23 @@ export function duration(seconds) {
     : `${hours} h ${String(minutes % 60).padStart(2, "0")}`;
 }
 
+/**
+ * The length of a window or the like, which is never rounded as an age is.
+ * @param {number} seconds
+ */
+export function period(seconds) {
+  const unit = seconds >= 48 * 3600 ? 86_400 : seconds >= 10 * 3600 ? 3600 : 60;
+  if (seconds % unit === 0) return duration(seconds);
+  const parts = {
+    h: Math.floor(seconds / 3600),
+    min: Math.floor(seconds / 60) % 60,
+    s: seconds % 60,
+  };
+  return Object.entries(parts)
+    .flatMap(([name, count]) => (count > 0 ? `${count} ${name}` : []))
+    .join(" ");
+}
+
 /** @param {number} ms */
 export function lag(ms) {
   if (Math.abs(ms) < 1000) return `${ms} ms`;
@@ -106,6 +123,17 @@ export const counted = (value, noun) => `${whole(value)} ${noun}${value === 1 ? 
 
 /** @param {number} share */
 export const percent = (share) => `${Math.round(100 * share)}%`;
+
+/**
+ * With as many decimals as it takes to show that it is over the limit, or else over nothing.
+ * @param {number} share
+ * @param {number} limit
+ */
+export function percentOver(share, limit) {
+  const floor = share > limit ? limit : 0;
+  const shown = [0, 1, 2, 3, 4, 5, 6].map((decimals) => (100 * share).toFixed(decimals));
+  return `${shown.find((text) => Number(text) / 100 > floor + Number.EPSILON) ?? shown[0]}%`;
+}
 
 /** @param {number} value */
 export const money = (value) => (Math.abs(value) < 1000 ? WHOLE : COMPACT).format(value);

@@ -1,5 +1,7 @@
 // Names, sectors, and questions about who is in a group.
 
+import { anyCase } from "./spelling.js";
+
 /** @import { Group, Instrument } from "../data/types.js" */
 /** @import { Scene } from "./status.js" */
 
@@ -70,7 +72,9 @@ export class Directory {
       if (tier === named && !instrument.name.toUpperCase().includes(wanted)) continue;
       tier.push({ ...instrument, group: groupOf.get(symbol) });
     }
-    return [...exact, ...starting, ...named].slice(0, limit);
+    // Of symbols that differ only in case, the one that was typed is first, and then the plain one.
+    const rank = (/** @type {Match} */ { symbol }) => [wanted, text.trim()].lastIndexOf(symbol);
+    return [...exact.sort((a, b) => rank(b) - rank(a)), ...starting, ...named].slice(0, limit);
   }
 }
 
@@ -88,25 +92,25 @@ export function turnover(before, after) {
 
 /**
  * Where a symbol is, in words that claim no more than is known.
- * @param {string} symbol In any letter case.
+ * @param {string} symbol
  * @param {Scene} scene
- * @param {Map<string, string> | null} carried The feed's symbols by their upper case, if known.
+ * @param {Map<string, string> | null} carried The feed's symbols by their keys, if known.
  * @returns {{id?: number, text: string}}
  */
-export function whereIs(symbol, { result, stale, pending }, carried) {
+export function whereIs(symbol, { result, stale, pending }, carried, keyOf = anyCase) {
   if (!result || pending !== undefined) return { text: "no result to look in" };
-  const id = result.groups.find(({ members }) => holds(members, symbol))?.id;
+  const id = result.groups.find(({ members }) => holds(members, symbol, keyOf))?.id;
   const was = stale ? "was " : "";
   if (id !== undefined) return { id, text: `${was}in #${id}` };
-  const isAbsent = carried && !carried.has(symbol.toUpperCase());
+  const isAbsent = carried && !carried.has(keyOf(symbol));
   return { text: isAbsent ? "not seen in the feed" : `${was}in no group` };
 }
 
 /**
  * @param {string[]} members
- * @param {string} symbol In any letter case.
+ * @param {string} symbol
  */
-export function holds(members, symbol) {
-  const upper = symbol.toUpperCase();
-  return members.some((member) => member.toUpperCase() === upper);
+export function holds(members, symbol, keyOf = anyCase) {
+  const key = keyOf(symbol);
+  return members.some((member) => keyOf(member) === key);
 }

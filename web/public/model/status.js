@@ -17,11 +17,11 @@ import { causeText } from "./gaps.js";
  * @property {boolean} [graphless] The result was chosen while graphs were not coming.
  * @property {boolean} [unsearched] No searcher reported for this result or a recent one.
  * @property {boolean} [resettled] The view's settings have just changed.
- * @property {number} [rewinds] How often the log has lost versions since the stream began.
  * @property {boolean} [history]
  * @property {string} [offLive] Why the newest version is shown as history, though live was wanted.
  * @property {number} [pending] The version that is being read. Any result is of another.
  * @property {{version: number, cause: string}} [missing] A version that was asked for in vain.
+ * @property {number} [between] The time that was asked for, if no version closes at it.
  * @property {string} [problem] Why there is nothing to show.
  */
 
@@ -48,7 +48,8 @@ const HISTORY_AGE_MS = 3_600_000;
  */
 export function isOffLive({ result, stale, joined }) {
   if (!result) return stale !== undefined;
-  const wasOverdue = joined && result.late && result.age_ms > 2 * result.step * 1000;
+  // Until the stream goes stale, an overdue result is as likely that of a delayed feed.
+  const wasOverdue = joined && !!stale && result.late && result.age_ms > 2 * result.step * 1000;
   return wasOverdue || result.age_ms > HISTORY_AGE_MS;
 }
 
@@ -103,7 +104,7 @@ export function noticesOf(scene) {
     "No searchers": unsearched && !lacksGraph(scene) && "New groups may have been missed.",
     "Warming up": result.warming_up && "Much of the window has no price moves.",
     Settings: scene.resettled && "This view's settings have just changed.",
-    Skipped: skips.map((skip) => skippedText(skip, result)).join(" "),
+    Skipped: skippedText(skips, result),
     Note: result.notice,
   }).flatMap(([label, text]) => (text ? [{ label, text }] : []));
 }
@@ -146,9 +147,12 @@ const sentence = (start, items) => items.length > 0 && `${start} ${items.join(",
  * @param {Result} result
  * @param {Scene} scene
  */
-function historyText({ version }, { missing, offLive }) {
+function historyText({ version }, { missing, offLive, between }) {
   const time = fullTime(version);
   if (offLive) return `Not live. This is the newest version, ${time}. ${staleText(offLive)}.`;
+  if (!missing && between) {
+    return `Not live. This is ${time}; ${moment(between, version)} lies between versions.`;
+  }
   if (!missing) return `Not live. This is ${time}.`;
   const asked = `${moment(missing.version, version)}: ${causeText(missing.cause)}`;
   return `Not live. This is ${time}; there is no result for ${asked}.`;
@@ -165,10 +169,16 @@ function lateText({ age_ms, step, version }, joined) {
 }
 
 /**
- * @param {Skipped} skipped
+ * @param {Skipped[]} skips
  * @param {Result} result
  */
-function skippedText({ from, to, reason }, { step, version }) {
-  const versions = counted(Math.round((to - from) / step) + 1, "version");
-  return `${versions} from ${moment(from, version)}: ${reason}.`;
+function skippedText(skips, { step, version }) {
+  const counts = skips.map(({ from, to }) => Math.round((to - from) / step) + 1);
+  const each = skips.map(
+    ({ from, reason }, at) =>
+      `${counted(counts[at], "version")} from ${moment(from, version)}: ${reason}.`,
+  );
+  // The strip may have room only for the start.
+  if (skips.length > 1) each.unshift(`${whole(counts.reduce((a, b) => a + b))} in all.`);
+  return each.join(" ");
 }

@@ -1,6 +1,6 @@
 // What a view shows, in words that need no manual.
 
-import { duration } from "./format.js";
+import { period } from "./format.js";
 
 /** @import { Cluster, View } from "../data/types.js" */
 
@@ -10,7 +10,7 @@ import { duration } from "./format.js";
  * @param {number} [window] In steps, if a result has another than the view has now.
  */
 export function describeView(view, cluster, window = view.window) {
-  const span = (/** @type {number} */ steps) => duration(steps * cluster.step);
+  const span = (/** @type {number} */ steps) => period(steps * cluster.step);
   return [
     view.emerging ? "New crowds: names that moved together" : "Names that moved together",
     ` over ${span(window)}`,

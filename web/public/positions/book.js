@@ -1,7 +1,9 @@
 // Books of positions, and their exposure to a group. Nothing under positions/ can make a request.
 
 import { groupBy } from "../model/group-by.js";
+import { anyCase } from "../model/spelling.js";
 
+/** @import { KeyOf } from "../model/spelling.js" */
 /** @import { Position } from "./reading.js" */
 
 /** @typedef {{long: number, short: number, net: number, gross: number, held: number}} Exposure */
@@ -10,7 +12,7 @@ const ALL_BOOKS = "All books";
 
 /** The positions of one book, or of several side by side. */
 export class Book {
-  /** @type {Map<string, {long: number, short: number}>} By symbol in upper case. */
+  /** @type {Map<string, {long: number, short: number}>} By the symbol's key. */
   #holdings = new Map();
 
   /**
@@ -20,14 +22,15 @@ export class Book {
    * @param {boolean} isWhole It has all the positions in that currency.
    * @param {boolean} nets Whether they are within one.
    */
-  constructor(name, positions, isWhole, nets) {
+  constructor(name, positions, isWhole, nets, keyOf = anyCase) {
+    this.keyOf = keyOf;
     this.name = name;
     this.isWhole = isWhole;
-    for (const rows of nets ? holdingsOf(positions) : positions.map((one) => [one])) {
+    for (const rows of nets ? holdingsOf(positions, keyOf) : positions.map((one) => [one])) {
       const value = rows.reduce((sum, row) => sum + row.value, 0);
-      const holding = this.#holdings.get(rows[0].symbol) ?? { long: 0, short: 0 };
+      const holding = this.#holdings.get(keyOf(rows[0].symbol)) ?? { long: 0, short: 0 };
       holding[value < 0 ? "short" : "long"] += Math.abs(value);
-      this.#holdings.set(rows[0].symbol, holding);
+      this.#holdings.set(keyOf(rows[0].symbol), holding);
     }
     this.symbols = [...this.#holdings.keys()];
     this.total = this.exposure(this.symbols);
@@ -40,7 +43,7 @@ export class Book {
   exposure(members) {
     let [long, short, held] = [0, 0, 0];
     for (const member of members) {
-      const holding = this.#holdings.get(member.toUpperCase());
+      const holding = this.#holdings.get(this.keyOf(member));
       if (!holding || holding.long + holding.short === 0) continue;
       long += holding.long;
       short += holding.short;
@@ -50,7 +53,7 @@ export class Book {
   }
 
   /**
-   * @param {{has: (symbol: string) => boolean}} instruments In upper case.
+   * @param {{has: (symbol: string) => boolean}} instruments Their keys.
    * @returns {Exposure & {symbols: string[]}} What is held in anything else, largest first.
    */
   unmatched(instruments) {
@@ -67,12 +70,12 @@ export class Book {
  * @param {boolean} nets Whether a symbol's longs and shorts in one book offset each other.
  * @returns {Book[]} For each currency, its books side by side if it has several, and then each.
  */
-export function booksOf(positions, nets = true) {
+export function booksOf(positions, nets = true, keyOf = anyCase) {
   return [...groupBy(positions, ({ currency }) => currency)].flatMap(([currency, held]) => {
     const books = [...groupBy(held, ({ book }) => book)];
     if (books.length > 1) books.unshift([ALL_BOOKS, held]);
     return books.map(([book, rows], index) => {
-      return new Book([book, currency].filter(Boolean).join(" · "), rows, index === 0, nets);
+      return new Book([book, currency].filter(Boolean).join(" · "), rows, index === 0, nets, keyOf);
     });
   });
 }
@@ -81,16 +84,17 @@ export function booksOf(positions, nets = true) {
  * @param {Position[]} positions
  * @returns {Position[][]} The rows of each symbol that is long and short in one book.
  */
-export function opposed(positions) {
-  return holdingsOf(positions).filter(
+export function opposed(positions, keyOf = anyCase) {
+  return holdingsOf(positions, keyOf).filter(
     (rows) => rows.some(({ value }) => value > 0) && rows.some(({ value }) => value < 0),
   );
 }
 
 /**
  * @param {Position[]} positions
+ * @param {KeyOf} keyOf
  * @returns {Position[][]} The rows of each symbol in each book.
  */
-function holdingsOf(positions) {
-  return [...groupBy(positions, (p) => `${p.currency}\n${p.book}\n${p.symbol}`).values()];
+function holdingsOf(positions, keyOf) {
+  return [...groupBy(positions, (p) => `${p.currency}\n${p.book}\n${keyOf(p.symbol)}`).values()];
 }

@@ -1,6 +1,7 @@
 // Turns a sheet's rows into positions, under the choices that the user has seen.
 
 import { signed, whole } from "../model/format.js";
+import { anyCase } from "../model/spelling.js";
 import { Book, opposed } from "./book.js";
 import { BY_SECTIONS, BY_SIGNS, FACTORS, NONE, POINT } from "./choices.js";
 import { currencyIn, currencyNamed, dateIn, hundredthOf } from "./contents.js";
@@ -20,7 +21,7 @@ import { findTotals } from "./totals.js";
 /**
  * @typedef {object} Position
  * @property {number} line
- * @property {string} symbol In upper case.
+ * @property {string} symbol As the file spells it.
  * @property {number} value Negative for a short.
  * @property {string} book "" unless books are kept apart.
  * @property {string} currency "" unless currencies are kept apart.
@@ -77,6 +78,7 @@ class Reader {
   #choices;
   #answers;
   #ticks;
+  #keyOf;
   /** @type {(text: string) => number | null} The side that a cell of that column gives. */
   #sideOf = sideOf;
   /** @type {Map<Doubt, string>} Answered or not. */
@@ -96,12 +98,13 @@ class Reader {
    * @param {Answers} answers
    * @param {Ticks} ticks
    */
-  constructor(sheet, choices, answers = {}, ticks = {}) {
+  constructor(sheet, choices, answers = {}, ticks = {}, keyOf = anyCase) {
     if (choices.shorts !== NONE) checkShorts(sheet, choices);
     this.#layout = new Layout(sheet, choices);
     this.#choices = choices;
     this.#answers = answers;
     this.#ticks = ticks;
+    this.#keyOf = keyOf;
     this.#rows = this.#layout.rows;
   }
 
@@ -258,10 +261,12 @@ class Reader {
 
   /** @param {Position[]} positions */
   #nets(positions) {
-    const [first] = opposed(positions).flat();
+    const [first] = opposed(positions, this.#keyOf).flat();
     if (!first) return true;
     const held = positions.filter(({ currency }) => currency === first.currency);
-    const [netted, apart] = [true, false].map((nets) => new Book("", held, true, nets).total.gross);
+    const [netted, apart] = [true, false].map(
+      (nets) => new Book("", held, true, nets, this.#keyOf).total.gross,
+    );
     const question =
       `${first.symbol} is both long and short in one book. ` +
       `The gross is ${whole(netted)} if such rows are netted, and ${whole(apart)} if not.`;
@@ -304,7 +309,7 @@ class Reader {
     const value = times.reduce((product, one) => product * one, size * unit) * scale;
     return {
       line,
-      symbol: this.#cell(row, symbol).toUpperCase(),
+      symbol: this.#cell(row, symbol),
       value: this.#inHundredths.has(row) ? value / 100 : value,
       book: book === NONE ? "" : this.#cell(row, book) || "No book",
       currency: currency === NONE ? "" : currencyNamed(named) || "No currency",

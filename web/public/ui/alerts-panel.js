@@ -1,4 +1,4 @@
-import { Alerts, byGravity } from "../model/alerts.js";
+import { Alerts, byGravity, updated } from "../model/alerts.js";
 import { clock, counted } from "../model/format.js";
 import { byId, part, reconcile, setText, setTexts } from "./dom.js";
 
@@ -19,8 +19,10 @@ export class AlertsPanel {
   #dialog = /** @type {HTMLDialogElement} */ (byId("preferences"));
   #share = /** @type {HTMLInputElement} */ (byId("alert-share"));
   #desktop = /** @type {HTMLInputElement} */ (byId("alert-desktop"));
-  #alerts = new Alerts();
-  #view = "";
+  /** @type {Map<string, Alerts>} By view, so that a cause is no news on coming back to it. */
+  #alerts = new Map();
+  /** @type {Interests["books"] | undefined} Those that the figures on show are of. */
+  #books;
   /** @type {Preferences} As last entered, since a share that is half typed would alert too. */
   preferences;
   /** @type {Alert[]} The gravest first. */
@@ -31,22 +33,30 @@ export class AlertsPanel {
    * @param {Preferences} preferences
    * @param {(change: Partial<Preferences>) => void} changed
    * @param {(alert: Alert) => void} visit
+   * @param {(text: string) => void} tell
    */
-  constructor({ share, desktop }, changed, visit) {
+  constructor({ share, desktop }, changed, visit, tell) {
     const change = (/** @type {Partial<Preferences>} */ some) => {
       this.preferences = { ...this.preferences, ...some };
       changed(some);
     };
     this.preferences = { share, desktop };
     this.#visit = visit;
-    this.#share.value = share === null ? "" : String(Math.round(share * 1000) / 10);
+    this.#showLimit();
     this.#desktop.checked = desktop;
     byId("show-preferences").onclick = () => this.#dialog.showModal();
     byId("dismiss-all").onclick = () => this.#show([]);
     this.#root.onpointerleave = () => this.#show(this.#shown.toSorted(byGravity));
     this.#share.onchange = () => {
-      const isSet = this.#share.value !== "" && this.#share.validity.valid;
-      change({ share: isSet ? this.#share.valueAsNumber / 100 : null });
+      const { value, valueAsNumber } = this.#share;
+      const isValid = this.#share.validity.valid;
+      if (isValid) change({ share: value === "" ? null : valueAsNumber / 100 });
+      else this.#showLimit();
+      const stays = this.#share.value ? `It stays at ${this.#share.value}%.` : "None is set.";
+      const refusal = isValid ? "" : `A limit is from 0 to 100%. ${stays}`;
+      setText(part(this.#dialog, "error"), refusal);
+      // Esc ends the typing and closes the dialog at once.
+      if (refusal) tell(refusal);
     };
     this.#desktop.onchange = async () => {
       const refused = this.#desktop.checked && !(await mayNotify());
@@ -59,8 +69,25 @@ export class AlertsPanel {
 
   /** Forgets every alert, as they were of another cluster. */
   clear() {
-    this.#alerts = new Alerts();
+    this.#alerts.clear();
     this.#show([]);
+  }
+
+  /** For when the zone of their times has changed. */
+  redraw() {
+    this.#show(this.#shown);
+  }
+
+  /** @param {Interests["books"]} books Figures of any others are past, in whichever view. */
+  hold(books) {
+    if (books === this.#books) return;
+    this.#books = books;
+    this.#show(this.#shown.map((alert) => updated(alert, undefined)));
+  }
+
+  #showLimit() {
+    const { share } = this.preferences;
+    this.#share.value = share === null ? "" : String(Number((100 * share).toPrecision(12)));
   }
 
   /**
@@ -69,16 +96,20 @@ export class AlertsPanel {
    * @param {Omit<Interests, "share">} interests
    */
   follow(result, circles, interests) {
-    if (result.view !== this.#view) [this.#alerts, this.#view] = [new Alerts(), result.view];
+    const alerts = this.#alerts.get(result.view) ?? new Alerts();
+    this.#alerts.set(result.view, alerts);
     const { share, desktop } = this.preferences;
     const shown = new Map(this.#shown.map((alert) => [alert.key, alert]));
-    const raised = this.#alerts
+    const raised = alerts
       .next(result, circles, { ...interests, share })
       .filter(({ key, completes }) => !completes || shown.has(key))
       .sort(byGravity);
-    if (raised.length === 0) return;
+    const current = this.#shown.map((alert) =>
+      alert.view === result.view ? updated(alert, alerts.breaches.get(alert.key)) : alert,
+    );
+    if (raised.length === 0 && current.every((alert, at) => alert === this.#shown[at])) return;
     const keys = new Set(raised.map(({ key }) => key));
-    const older = this.#shown.filter(({ key }) => !keys.has(key));
+    const older = current.filter(({ key }) => !keys.has(key));
     this.#show(this.#steady([...raised, ...older].sort(byGravity).slice(0, MAX_KEPT)));
     const news = raised.filter(({ key, text, completes }) => {
       return !completes || shown.get(key)?.text !== text;

@@ -1,4 +1,4 @@
-import { clock, counted, duration, moment, signed, whole } from "../model/format.js";
+import { clock, counted, moment, period, signed, whole } from "../model/format.js";
 import { causeText } from "../model/gaps.js";
 import { byId, part, setAttributes, setText, setTexts } from "./dom.js";
 import { HeatMap } from "./heat-map.js";
@@ -41,7 +41,8 @@ export class GroupPanel {
     const [limit, steps] = [Number(this.#limit.value), Number(this.#steps.value)];
     const open = result?.groups.find((group) => group.id === id) ?? study.findings?.group;
     const members = open?.members ?? [];
-    const options = { limit, steps, include: soughtIn(members, context) };
+    const sought = [context.asked, context.symbol].filter((one) => members.includes(one));
+    const options = { limit, steps, sought };
     // What lingers while another version is read is not worth studying.
     const lingers = result && pending !== undefined;
     if (!document.hidden && !(lingers && id === study.findings?.group.id)) {
@@ -84,7 +85,7 @@ export class GroupPanel {
   #draw(findings, context, history) {
     const { result, group, detail } = findings;
     for (const option of this.#steps.options) {
-      setText(option, `last ${duration(Number(option.value) * result.step)}`);
+      setText(option, `last ${period(Number(option.value) * result.step)}`);
     }
     if (detail) {
       const [charted, size] = [detail.shown.length, group.members.length];

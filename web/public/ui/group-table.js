@@ -1,4 +1,4 @@
-import { duration, money, percent, signed, whole } from "../model/format.js";
+import { duration, money, percent, period, signed, whole } from "../model/format.js";
 import { holds } from "../model/members.js";
 import { area } from "../model/plot.js";
 import { SIZE_STEPS } from "../model/sizes.js";
@@ -66,7 +66,7 @@ export class GroupTable {
     const digits = String(Math.max(0, ...this.order)).length;
     this.#rows.closest("main")?.style.setProperty("--id-digits", String(digits));
     byId("no-groups").hidden = !result || groups.size > 0;
-    if (result) setText(byId("size-span"), `Last ${duration(SIZE_STEPS * result.step)}`);
+    if (result) setText(byId("size-span"), `Last ${period(SIZE_STEPS * result.step)}`);
   }
 
   /** @param {number} id */
@@ -94,7 +94,7 @@ export class GroupTable {
    * @param {Scene} scene
    * @param {Context} context
    */
-  #showMembers(row, { members }, { history }, { directory, watched }) {
+  #showMembers(row, { members }, { history }, { directory, watched, keyOf }) {
     const before = history ? undefined : this.#orders.get(row);
     const counts = directory.sectors(members);
     const sectors = steadyOrder(before?.sectors ?? [], counts);
@@ -102,7 +102,7 @@ export class GroupTable {
     this.#orders.set(row, { sectors, symbols });
 
     const share = (/** @type {string} */ sector) => (counts.get(sector) ?? 0) / members.length;
-    const found = members.filter((member) => holds(watched, member));
+    const found = members.filter((member) => holds(watched, member, keyOf));
     setTexts(row, {
       "sector-name": sectors[0] ?? "",
       "sector-share": sectors.length > 0 ? percent(share(sectors[0])) : "",

@@ -21,10 +21,14 @@ import { store, stored } from "./storage.js";
 /** The number is the version of the format. Holdings of version 1 lack `nets`, and were netted. */
 const [KEY, KEY_1] = ["comove-interests-2", "comove-interests-1"];
 
-/** @returns {Kept | null} */
+/** @returns {Kept | null} What was kept before a sign-out is erased instead. */
 export function recall() {
   try {
     const kept = JSON.parse(stored(KEY) ?? stored(KEY_1) ?? "null");
+    if (kept && lastSignOut() && kept.afterSignOut !== lastSignOut()) {
+      forget();
+      return null;
+    }
     return kept && { ...kept, holdings: kept.holdings && { nets: true, ...kept.holdings } };
   } catch {
     return null;
@@ -36,6 +40,16 @@ export function forget() {
 }
 
 /**
+ * The host's other publishers have storage of their own, which no page of this one can reach. They
+ * share only cookies, so one tells them to forget.
+ */
+export function forgetOnHost() {
+  document.cookie = `comove-signed-out=${Date.now()}; path=/; max-age=${400 * 86_400}; samesite=strict`;
+}
+
+const lastSignOut = () => /\bcomove-signed-out=(\d+)/.exec(document.cookie)?.[1];
+
+/**
  * @param {Kept} kept
  * @returns {boolean} False if the browser refuses. What was kept before then stays.
  */
@@ -43,7 +57,12 @@ function keep(kept) {
   // There may be no room for both versions.
   const old = stored(KEY_1);
   store(KEY_1, null);
-  const isKept = store(KEY, JSON.stringify(kept));
+  const write = (/** @type {Holdings | null} */ holdings) =>
+    store(KEY, JSON.stringify({ ...kept, holdings, afterSignOut: lastSignOut() }));
+  // The positions matter more than the file that they were read from.
+  const { holdings } = kept;
+  const isKept =
+    write(holdings) || (!!holdings?.source && write({ ...holdings, source: undefined }));
   if (!isKept) store(KEY_1, old);
   return isKept;
 }
@@ -52,6 +71,7 @@ function keep(kept) {
 const isSame = (a, b) =>
   a?.loaded === b?.loaded &&
   a?.name === b?.name &&
+  a?.nets === b?.nets &&
   JSON.stringify(a?.positions) === JSON.stringify(b?.positions);
 
 /** The box Remember, and what it keeps. */

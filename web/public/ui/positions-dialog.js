@@ -1,5 +1,6 @@
 import { counted, signed, whole } from "../model/format.js";
 import { groupBy } from "../model/group-by.js";
+import { anyCase } from "../model/spelling.js";
 import { booksOf } from "../positions/book.js";
 import { BY_SECTIONS, BY_SIGNS, COMMA, FACTORS, NONE, POINT, ROLES } from "../positions/choices.js";
 import { hasUnreadableSigns, propose } from "../positions/choices.js";
@@ -11,6 +12,7 @@ import { FileError } from "../positions/table.js";
 import { byId, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
 import { unmatchedText } from "./unmatched.js";
 
+/** @import { KeyOf } from "../model/spelling.js" */
 /** @import { Choices, Role } from "../positions/choices.js" */
 /** @import { Answers } from "../positions/doubts.js" */
 /** @import { Position, Reading, Ticks } from "../positions/reading.js" */
@@ -23,11 +25,16 @@ import { unmatchedText } from "./unmatched.js";
  * @property {string} meaning How the file was read.
  * @property {Position[]} positions
  * @property {boolean} nets Whether a symbol's longs and shorts in one book offset each other.
+ * @property {Source} [source] Without it, the file cannot be read anew after a reload.
  */
+
+/** @typedef {Omit<Draft, "file" | "loaded" | "sheets" | "western">} Source */
 
 /**
  * @typedef {object} Draft A file, and what the user has said of it. It is replaced, never changed.
  * @property {File} file
+ * @property {string} bytes The file, a character for each byte, or "" if it is too large to remember.
+ * @property {number} loaded When, in Unix seconds.
  * @property {string} encoding
  * @property {Sheet[]} sheets
  * @property {Sheet[]} western
@@ -38,6 +45,8 @@ import { unmatchedText } from "./unmatched.js";
  */
 
 const MAX_FILE_BYTES = 20_000_000;
+/** A browser stores about five million characters for an address. */
+const MAX_REMEMBERED_BYTES = 2_000_000;
 const PREVIEW_ROWS = 100;
 const LEFT_OUT_NAMED = 6;
 const SKIPPED_NAMED = 200;
@@ -104,10 +113,13 @@ export class PositionsDialog {
   #draft;
   /** @type {Draft | undefined} The one that gave the positions in use. */
   #accepted;
+  /** @type {Holdings | undefined} The positions in use, if they are from before a reload. */
+  #restored;
   /** @type {Holdings | undefined} What accepting would give. */
   #holdings;
   /** @type {Map<string, string> | null} */
   #carried = null;
+  #keyOf = anyCase;
 
   /** @param {(holdings: Holdings) => void} accepted */
   constructor(accepted) {
@@ -116,14 +128,19 @@ export class PositionsDialog {
     this.#fromLine.onkeydown = ({ key }) => key !== "Enter";
     this.#accept.onclick = () => {
       if (!this.#holdings) return;
-      this.#accepted = this.#draft;
+      [this.#accepted, this.#restored] = [this.#draft, undefined];
       accepted(this.#holdings);
     };
   }
 
   /** Whether there is a file to go back to. */
   get hasFile() {
-    return this.#accepted !== undefined;
+    return this.#accepted !== undefined || this.#restored?.source !== undefined;
+  }
+
+  /** @param {Holdings} remembered */
+  restore(remembered) {
+    this.#restored = remembered;
   }
 
   /**
@@ -134,24 +151,35 @@ export class PositionsDialog {
     this.#root.close();
     if (file.size > MAX_FILE_BYTES) throw new FileError(`It is over ${MAX_FILE_BYTES / 1e6} MB.`);
     // A copy, since a browser will not read a file again once it has been saved anew.
-    const copy = new File([await file.arrayBuffer()], file.name);
-    this.#open({ ...(await decode(copy, "utf-8")), picked: {}, answers: {}, ticks: {} });
+    const content = new Uint8Array(await file.arrayBuffer());
+    const kept = file.size > MAX_REMEMBERED_BYTES ? [] : content;
+    const bytes = Array.from(kept, (byte) => String.fromCharCode(byte)).join("");
+    const decoded = await decode(new File([content], file.name), "utf-8");
+    const loaded = Math.floor(Date.now() / 1000);
+    this.#open({ ...decoded, bytes, loaded, picked: {}, answers: {}, ticks: {} });
   }
 
   /** Shows how the positions in use were read. */
-  reopen() {
-    if (this.#accepted) this.#open(this.#accepted);
+  async reopen() {
+    if (this.#accepted) return this.#open(this.#accepted);
+    if (!this.#restored?.source) return;
+    const { name, loaded, source } = this.#restored;
+    const file = new File([Uint8Array.from(source.bytes, (byte) => byte.charCodeAt(0))], name);
+    this.#open({ ...source, ...(await decode(file, source.encoding)), loaded });
   }
 
   forget() {
     this.#root.close();
-    this.#draft = this.#accepted = this.#holdings = undefined;
+    this.#draft = this.#accepted = this.#restored = this.#holdings = undefined;
   }
 
-  /** @param {Map<string, string> | null} carried */
-  show(carried) {
-    if (carried === this.#carried) return;
-    this.#carried = carried;
+  /**
+   * @param {Map<string, string> | null} carried
+   * @param {KeyOf} keyOf
+   */
+  show(carried, keyOf) {
+    if (carried === this.#carried && keyOf === this.#keyOf) return;
+    [this.#carried, this.#keyOf] = [carried, keyOf];
     if (this.#root.open) this.#draw();
   }
 
@@ -228,12 +256,12 @@ export class PositionsDialog {
 
   #draw() {
     if (!this.#draft) return;
-    const { file, answers, ticks } = this.#draft;
+    const { file, loaded, bytes, encoding, table, picked, answers, ticks } = this.#draft;
     const { sheet, choices, isReady } = this.#showChoices(this.#draft);
     let [reading, error] = [/** @type {Reading | undefined} */ (undefined), ""];
     const settled = /** @type {Choices} */ (choices);
     try {
-      if (isReady) reading = readPositions(sheet, settled, answers, ticks);
+      if (isReady) reading = readPositions(sheet, settled, answers, ticks, this.#keyOf);
     } catch (thrown) {
       if (!(thrown instanceof FileError)) throw thrown;
       error = thrown.message;
@@ -259,10 +287,11 @@ export class PositionsDialog {
     if (!reading?.isSettled) reading = undefined;
     this.#holdings = reading && {
       name: file.name,
-      loaded: Math.floor(Date.now() / 1000),
+      loaded,
       meaning: meaningOf(sheet, settled, answers, reading),
       positions: reading.positions,
       nets: reading.nets,
+      source: bytes ? { bytes, encoding, table, picked, answers, ticks } : undefined,
     };
     this.#accept.disabled = !reading;
     setTexts(this.#root, { file: file.name, error });
@@ -296,7 +325,7 @@ export class PositionsDialog {
 
   /** @param {Reading | undefined} reading */
   #showTotals(reading) {
-    const books = booksOf(reading?.positions ?? [], reading?.nets);
+    const books = booksOf(reading?.positions ?? [], reading?.nets, this.#keyOf);
     const table = books.map(({ name, total: { held, long, short, net, gross } }) => {
       return [name, ...[held, long, short].map(whole), signed(net, whole), whole(gross)];
     });

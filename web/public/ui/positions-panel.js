@@ -1,5 +1,6 @@
-import { stakeIn } from "../model/circles.js";
+import { heldCircles, stakeIn } from "../model/circles.js";
 import { clock, counted, money, percent, signed, whole } from "../model/format.js";
+import { anyCase } from "../model/spelling.js";
 import { fullTime } from "../model/status.js";
 import { underPointer } from "../model/steady.js";
 import { booksOf } from "../positions/book.js";
@@ -19,6 +20,7 @@ import { PositionsDialog } from "./positions-dialog.js";
 import { unmatchedText } from "./unmatched.js";
 
 /** @import { Circle, Picture, Stake } from "../model/circles.js" */
+/** @import { KeyOf } from "../model/spelling.js" */
 /** @import { Book, Exposure } from "../positions/book.js" */
 /** @import { Context } from "./context.js" */
 /** @import { Holdings } from "./positions-dialog.js" */
@@ -32,6 +34,7 @@ export class PositionsPanel {
   #root = byId("positions");
   #picker = /** @type {HTMLInputElement} */ (byId("positions-file"));
   #dialog = new PositionsDialog((holdings) => this.#replace(holdings));
+  #keyOf = anyCase;
   #chosen;
   #replaced;
   /** @type {Context | undefined} */
@@ -46,6 +49,7 @@ export class PositionsPanel {
   constructor(remembered, chosen, open, replaced) {
     this.#chosen = chosen;
     this.#replaced = replaced;
+    if (remembered) this.#dialog.restore(remembered);
     this.#hold(remembered);
     byId("load-positions").onclick = () => this.#picker.click();
     byId("change-columns").onclick = () => this.#dialog.reopen();
@@ -67,6 +71,19 @@ export class PositionsPanel {
   }
 
   /**
+   * Matches the positions anew, as other symbols now differ only in case.
+   * @param {KeyOf} keyOf
+   * @param {Book | null} book
+   * @returns {Book | null} What has become of it.
+   */
+  rematch(keyOf, book) {
+    const at = this.books.findIndex((one) => one === book);
+    this.#keyOf = keyOf;
+    this.#hold(this.holdings);
+    return this.books[at] ?? null;
+  }
+
+  /**
    * @param {Picture | undefined} picture Undefined without a result.
    * @param {number[]} order The ids of the table's groups, from the top.
    * @param {Context} context
@@ -82,7 +99,7 @@ export class PositionsPanel {
       : listed;
     const circles = picture?.circles;
     const { book, carried } = context;
-    this.#dialog.show(carried);
+    this.#dialog.show(carried, this.#keyOf);
     if (context !== this.#drawn) {
       this.#drawn = context;
       setTexts(this.#root, {
@@ -94,14 +111,15 @@ export class PositionsPanel {
       note: book && picture ? `as of ${clock(picture.version)}` : "",
       "followers-remark": picture?.remark ?? "",
     });
+    const held = heldCircles(this.books, circles ?? []);
     const knowsFollowers = circles?.length === 0 || circles?.some(({ isKnown }) => isKnown);
     reconcile(
       part(this.#root, "books"),
       this.books,
       (_, index) => index,
-      (row, one) => {
+      (row, one, at) => {
         const { net, gross } = one.total;
-        const { members, following, opposing } = stakeIn(one, circles ?? []);
+        const { members, following, opposing } = stakeIn(one, held[at]);
         setTexts(row, {
           "book-name": one.name || "The book",
           "book-net": signed(net, money),
@@ -172,7 +190,7 @@ export class PositionsPanel {
   /** @param {Holdings | null} holdings */
   #hold(holdings) {
     this.holdings = holdings;
-    this.books = booksOf(holdings?.positions ?? [], holdings?.nets);
+    this.books = booksOf(holdings?.positions ?? [], holdings?.nets, this.#keyOf);
     setAttributes(document.body, { "data-positions": holdings !== null });
     byId("change-columns").hidden = !this.#dialog.hasFile;
     setText(part(this.#root, "error"), "");

@@ -39,7 +39,7 @@ export class RelatedPanel {
    * @param {Context} context
    */
   show(inquiry, { result, history = false, pending }, group, context) {
-    const symbol = context.carried?.get(context.asked.toUpperCase()) ?? context.asked;
+    const symbol = context.carried?.get(context.keyOf(context.asked)) ?? context.asked;
     const subject = symbol ? { symbol } : { group: group ?? 0 };
     const isListed = symbol || result?.groups.some(({ id }) => id === group);
     if (!document.hidden) {

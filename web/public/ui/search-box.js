@@ -31,6 +31,11 @@ export class SearchBox {
     onItem(this.#list, "click", (symbol) => this.#pick(symbol));
   }
 
+  clear() {
+    this.#input.value = "";
+    this.#matches = [];
+  }
+
   focus() {
     this.#input.focus();
     this.#input.select();
@@ -77,7 +82,7 @@ export class SearchBox {
   #draw() {
     if (!this.#shown) return;
     const { scene, context } = this.#shown;
-    const { directory, carried } = context;
+    const { directory, carried, keyOf } = context;
     const text = this.#input.value;
     const open = document.activeElement === this.#input && text.trim() !== "";
     if (open) {
@@ -93,7 +98,7 @@ export class SearchBox {
     });
     reconcile(this.#list, open ? this.#options() : [], String, (item, symbol, index) => {
       const name = index < this.#matches.length ? directory.get(symbol).name : "Watch for it";
-      setTexts(item, { symbol, name, where: whereIs(symbol, scene, carried).text });
+      setTexts(item, { symbol, name, where: whereIs(symbol, scene, carried, keyOf).text });
       setAttributes(item, { id: `match-${index}`, "aria-selected": index === this.#active });
     });
   }

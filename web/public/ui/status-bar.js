@@ -1,6 +1,6 @@
 // The header's state, clock and views, and the strip of notices below it.
 
-import { clock, counted, duration, whole, zone } from "../model/format.js";
+import { clock, counted, period, whole, zone } from "../model/format.js";
 import { lacksGraph, noticesOf, stateOf } from "../model/status.js";
 import { describeView } from "../model/views.js";
 import { byId, reconcile, setAttributes, setText, setTexts } from "./dom.js";
@@ -82,7 +82,7 @@ function facts(result, view, cluster, edges) {
   return [
     view ? describeView(view, cluster, result.window) : "A view that has been removed",
     `correlation ≥ ${result.threshold}`,
-    view && `${duration(view.horizon * result.step)} returns`,
+    view && `${period(view.horizon * result.step)} returns`,
     counted(result.searchers, "searcher"),
     `version ${result.version}`,
     edges,

@@ -7,7 +7,7 @@ const MAX_NAMED = 200;
 /**
  * Names and totals the positions that can be in no group, lest they look like no exposure.
  * @param {Book[]} books
- * @param {Map<string, string> | null} carried The feed's symbols by their upper case, if known.
+ * @param {Map<string, string> | null} carried The feed's symbols by their keys, if known.
  */
 export function unmatchedText(books, carried) {
   if (books.length === 0) return "";

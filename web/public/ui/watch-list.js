@@ -24,9 +24,9 @@ export class WatchList {
    * @param {Scene} scene
    * @param {Context} context
    */
-  show(scene, { watched, carried }) {
+  show(scene, { watched, carried, keyOf }) {
     reconcile(this.#list, watched, String, (item, symbol) => {
-      const { id, text } = whereIs(symbol, scene, carried);
+      const { id, text } = whereIs(symbol, scene, carried, keyOf);
       setTexts(item, { symbol, where: text });
       setAttributes(item, { "data-grouped": id !== undefined, title: symbol });
       setAttributes(part(item, "forget"), { "aria-label": `Stop watching ${symbol}` });
