@@ -2,7 +2,7 @@
 
 **Found by.** A model that tested positions.
 
-**How it showed.** With Remember on and after a reload, Clear left the positions stored. So did a new file that was too
+**How it showed.** With Remember on, Clear left the positions stored. So did a new file that was too
 large to store.
 
 **Cause.** A tab recognised its own stored positions by comparing JSON. Reading them moved the key `nets` to the front,

@@ -40,6 +40,8 @@ export class Study {
   #key = "";
   /** Whether the sample on show is this screen's own, and not the one that all share. */
   #hasOwnSample = false;
+  /** The last sample. It outlasts the findings, which go while another version is slow to come. */
+  #charted = { view: "", id: 0, shown: /** @type {string[]} */ ([]) };
   #loading = new Paced(() => this.#load(), PAUSE_MS);
 
   /**
@@ -94,6 +96,7 @@ export class Study {
       const changes = was ? turnover(was.members, group.members) : null;
       const compared = earlier?.version ?? before;
       this.findings = { result, group, detail, compared, turnover: changes, uncompared: cause };
+      if (detail) this.#charted = { view: result.view, id: group.id, shown: detail.shown };
       this.problem = "";
     } catch (error) {
       if (key !== this.#key) return;
@@ -111,7 +114,8 @@ export class Study {
    * @param {Options} options
    */
   async #sample({ view, version }, { id, members }, { limit, sought }) {
-    const before = this.findings?.detail?.shown ?? [];
+    const before =
+      this.#charted.view === view && this.#charted.id === id ? this.#charted.shown : [];
     const charted = before.length <= limit && members.length > limit ? before : [];
     const places = new Map(members.map((member, place) => [member, place]));
     const wanted = [...new Set([...sought, ...charted])]
