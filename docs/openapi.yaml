@@ -523,6 +523,7 @@ components:
       properties:
         type: { const: settings }
         cluster: { type: string }
+        log: { type: string, description: Changes whenever the log may have lost versions. }
         view: { type: string, description: The stream's own. }
     SettingsInForce:
       type: object

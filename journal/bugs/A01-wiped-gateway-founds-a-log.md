@@ -20,3 +20,7 @@ restarted after all gateways' folders are emptied.
 A surge that began late in a second counted as the usual load, and a follower gave up forwarding to a leader that had yet
 to commit its first entry. Both are fixed. `GroupsFirst.AreCommittedBefore...` assumed that no graph reaches a judge before
 its step, so its correlators are now 5 ms away.
+
+A later sweep found a hang. One founder passed its gate and was wiped, the other two founded the log again, and a backup of
+the first then held "another log" with no entry. Any disk without an entry now forgets the identity at a start, and callers
+are told it only once an entry is committed.

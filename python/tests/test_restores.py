@@ -57,6 +57,28 @@ def put_back(cluster, copy, name, *emptied):
     cluster.wait_for_gateways()
 
 
+def await_checkpoints(cluster):
+    """A folder says that its entries are committed only once a checkpoint covers them."""
+    began = time.time()
+
+    def are_new():
+        with Feed(cluster.file, line="idle") as feed:
+            feed.flush()
+        files = [cluster.folder / name / "checkpoint" for name in GATEWAYS]
+        return all(file.exists() and file.stat().st_mtime > began + 1 for file in files)
+
+    wait_for(are_new)
+
+
+def replace(cluster, name, port):
+    command = cluster.spawn("gateways", "replace", name, "127.0.0.1", "--port", port, "--wait", 60)
+    assert "now lists" in command.stdout.readline()
+    cluster.stop_nodes(name)
+    cluster.start_nodes(name)
+    assert command.wait(60) == 0
+    cluster.wait_for_gateways()
+
+
 def rows(numbers):
     return "".join(f"{n},{START_NS + n * 10**7},S{n % 7},{n}\n" for n in numbers)
 
@@ -71,9 +93,7 @@ def test_a_backup_of_the_abandoned_history_is_set_aside_and_refilled(cluster):
     back_up(cluster, "first")
     for _ in range(10):
         store(cluster, "TUE")
-    stored_at = time.time()
-    checkpoints = [cluster.folder / name / "checkpoint" for name in GATEWAYS]
-    wait_for(lambda: all(c.exists() and c.stat().st_mtime > stored_at for c in checkpoints))
+    await_checkpoints(cluster)
     back_up(cluster, "second")
     put_back(cluster, "first", *GATEWAYS)
     store(cluster, "WED")
@@ -83,6 +103,20 @@ def test_a_backup_of_the_abandoned_history_is_set_aside_and_refilled(cluster):
     for name in GATEWAYS:
         restart(cluster, name)
         assert symbols(cluster) == ["MON", "WED"]
+
+
+def test_such_a_backup_does_not_bring_back_its_change_of_gateways(cluster):
+    first_file = cluster.file.read_text()
+    back_up(cluster, "first")
+    replace(cluster, "gateway-2", cluster.port + 6)
+    await_checkpoints(cluster)
+    back_up(cluster, "second")
+    cluster.file.write_text(first_file)
+    put_back(cluster, "first", *GATEWAYS)
+    store(cluster, "WED")
+    await_checkpoints(cluster)
+    put_back(cluster, "second", "gateway-1")
+    assert symbols(cluster) == ["WED"]
 
 
 def test_producers_notice_though_the_abandoned_history_had_more_elections(cluster):
@@ -190,13 +224,7 @@ def test_producers_find_gateways_that_a_restore_has_moved_back(cluster):
     feed = Feed(cluster.file, line="python")
     back_up(cluster, "backup")
     for rank, name in enumerate(GATEWAYS):
-        flags = "--port", cluster.port + 6 + rank, "--wait", 60
-        command = cluster.spawn("gateways", "replace", name, "127.0.0.1", *flags)
-        assert "now lists" in command.stdout.readline()
-        cluster.stop_nodes(name)
-        cluster.start_nodes(name)
-        assert command.wait(60) == 0
-        cluster.wait_for_gateways()
+        replace(cluster, name, cluster.port + 6 + rank)
     write(piped, f"{time.time_ns()},PIPED,1\n")
     feed.send("PYTHON", 1)
     feed.flush()

@@ -155,9 +155,11 @@ void GatewayChange::announce(const std::vector<NodeSpec>& newcomers) {
 void GatewayChange::found() {
   const NodeSpec& gateway = *cluster_.with_role(RoleKind::kGateway).front();
   wire::Roster roster;
+  bool is_waiting = false;
   const auto silence = [&](const SeatSurvey& found) -> std::string {
     if (found.reports.contains(gateway.address)) {
       roster = found.reports.at(gateway.address).roster();
+      is_waiting = roster.seats_size() == 1 && !found.reports.at(gateway.address).has_rejoined();
       return {};
     }
     if (!found.refusal.empty()) throw Error("{}", found.refusal);
@@ -165,7 +167,7 @@ void GatewayChange::found() {
   };
   const auto log = [&] { return wire::format_identity(roster.lineage().identity()); };
   await({}, silence);
-  if (roster.has_lineage())
+  if (roster.has_lineage() && !is_waiting)
     return say(fmt::format("{} already keeps log {}.", gateway.name, log()));
   if (roster.seats_size() > 1) {
     throw Error("{} runs with a cluster file of {} gateways, which found their log together",

@@ -137,9 +137,21 @@ def test_what_such_a_folder_acknowledged_is_saved_as_its_status_says(grown, is_c
     aside = cluster.folder / "aside.toml"
     aside.write_text(f"{port.string[:port.start(1)]}{int(port[1]) + 2}{port.string[port.end(1):]}")
     grown.start(1, aside, "early")
+    found(aside)
     await_state(aside, "ready")
     rows = comove("export", "quotes", "--cluster", aside).stdout.splitlines()[1:]
     assert [row.split(",")[1] for row in rows] == ["ALONE", "FORKED"]
+
+
+def test_one_of_three_does_not_lead_alone_with_a_file_from_before_it_moved(grown):
+    port = re.search(r'role = "gateway".*?\bport = (\d+)', grown.old.read_text(), re.DOTALL)
+    before, after = port.string[:port.start(1)], port.string[port.end(1):]
+    grown.old.write_text(f"{before}{int(port[1]) + 2}{after}")
+    grown.start(1, grown.old)
+    assert await_state(grown.old, "no log", "ready")["state"] == "no log"
+    grown.kill("gateway-1")
+    start_three(grown)
+    assert stored(grown.cluster) == ["ALONE", "GROWN"]
 
 
 def test_a_producer_with_the_old_file_that_has_met_the_three_refuses_such_a_folder(grown):

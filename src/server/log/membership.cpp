@@ -63,7 +63,9 @@ Membership::Membership(const Config& config, MembersRecord record)
 
 void Membership::resume(bool has_entries, std::uint64_t lot) {
   if (seats() == 1) {
-    if (has_entries || holds_log()) found_alone(lot);
+    // The others may be running, and its cluster file may be from before it had any.
+    const bool had_peers = record_.roster && record_.roster->seats_size() > 1;
+    if (!had_peers && (has_entries || holds_log())) found_alone(lot);
   } else if (has_entries && record_.predates_lineage && !holds_log()) {
     hold(inherited_lineage(config_));
   }
@@ -99,7 +101,8 @@ std::string Membership::objection(const wire::Lineage& theirs, std::string_view 
     return fmt::format(
         "{} and {} have different copies of log {}, one of which ran on alone after the log had "
         "grown. What that one acknowledged meanwhile is only in its folder: start it alone on "
-        "another port, `comove export quotes`, and feed those before you empty it",
+        "another port, `comove gateways found`, `comove export quotes`, and feed those before you "
+        "empty it",
         self, peer, ours);
   }
   return fmt::format(

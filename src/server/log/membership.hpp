@@ -51,11 +51,11 @@ class Membership {
   /// `record` is what the disk says. Throws Error if that is malformed.
   explicit Membership(const Config& config, MembersRecord record = {});
 
-  /// Follows the reading of the disk. A single replica whose disk holds a log goes on with it.
+  /// Follows the reading of the disk. A single replica goes on with a log that it kept alone.
   /// Entries whose record is lost altogether are taken for those of the log that the peers have.
   void resume(bool has_entries, std::uint64_t lot);
 
-  /// For a disk with no entry and no vote. If it says that the log is founded, it may be the only
+  /// For a disk with no entry. If it says that the log is founded, it may be the only
   /// one that ever knew, and the others may have founded it again since. So it keeps the list as a
   /// promise, and learns the identity anew.
   void unlearn_founding();
@@ -66,6 +66,8 @@ class Membership {
   /// The log that the disk holds, in any stage. Its identity is 0 if there is none.
   const wire::Lineage& lineage() const { return roster_->lineage(); }
   bool holds_log() const { return lineage().identity() != 0; }
+  /// It is a single replica whose disk is empty, or is that of one of several.
+  bool awaits_founding() const { return seats() == 1 && stage_ == Stage::kProposed; }
   /// Whether this process has kept the log as a single replica.
   bool has_run_alone() const { return has_run_alone_; }
 

@@ -131,7 +131,10 @@ class Log final : public ReplicatedLog {
   }
 
   wire::LogIdentity identity() const override {
-    return member_.is_gated() ? 0 : store_.members().lineage().identity();
+    // Founders that have no entry may found the log again.
+    return member_.is_gated() || store_.settled() == kOrigin.index
+               ? 0
+               : store_.members().lineage().identity();
   }
 
   wire::LogPlace place() const override {
@@ -168,7 +171,7 @@ class Log final : public ReplicatedLog {
   void stand_in(const wire::Roster& roster) override { learn(roster); }
 
   Status status() const override {
-    return {.awaits_founding = store_.members().seats() == 1 && !store_.members().holds_log(),
+    return {.awaits_founding = store_.members().awaits_founding(),
             .alone = store_.members().has_run_alone(),
             .seated = store_.members().is_seated(),
             .roster_is_durable = store_.members().agreed() && store_.has_stored_members(),

@@ -106,7 +106,8 @@ struct Config {
 };
 
 struct Status {
-  /// This is a single replica with an empty disk, which does nothing until found() or a peer calls.
+  /// This is a single replica whose disk is empty, or was one of several. It does nothing until
+  /// found(), or until a peer calls.
   bool awaits_founding = false;
   /// It has kept the log as a single replica since it started.
   bool alone = false;
@@ -235,8 +236,8 @@ class ReplicatedLog {
   /// If leading, passes leadership to the replica that is furthest ahead.
   virtual void hand_over() = 0;
 
-  /// 0 until this replica has passed the rejoin gate. It is on disk by then and never changes, so
-  /// a leader always has it.
+  /// 0 until this replica has passed the rejoin gate, and an entry is committed. It is on disk by
+  /// then and never changes, so a leader always has it.
   virtual wire::LogIdentity identity() const = 0;
 
   /// The last entry that was applied. Only past the gate, as is fate_of().
@@ -247,8 +248,8 @@ class ReplicatedLog {
   enum class Fate { kKept, kLost, kUnknown };
   virtual Fate fate_of(const wire::LogPlace& place) const = 0;
 
-  /// Starts a new log if Status::awaits_founding. Only a person's word is ground for this, since a
-  /// new disk looks like one that was wiped.
+  /// If Status::awaits_founding, starts a new log, or goes on alone with that of the disk. Only a
+  /// person's word is ground for this, since a new disk looks like one that was wiped.
   virtual void found() = 0;
 
   /// Who keeps the log: the newest agreed roster, or until there is one the would-be founders.

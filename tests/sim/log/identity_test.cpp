@@ -121,7 +121,7 @@ TEST(Founding, FoundersThatKeepCrashingAndLosingTheirDisksAgreeOnOneIdentity) {
     }
     const wire::LogIdentity identity = cluster.log(cluster.settle()).identity();
     for (std::size_t rank = 0; rank < cluster.size(); ++rank) {
-      ASSERT_EQ(cluster.log(rank).identity(), identity) << "seed " << seed;
+      ASSERT_EQ(cluster.log(rank).roster().lineage().identity(), identity) << "seed " << seed;
     }
     ASSERT_EQ(cluster.violation(), "") << "seed " << seed;
   }
@@ -139,6 +139,13 @@ TEST(Founding, ABackupOfAFoundingThatAllHaveForgottenJoinsTheNextOne) {
     };
     cluster.world().run_for(2s);
     ASSERT_TRUE(founder) << "seed " << seed;
+    if (seed % 2 == 0) {  // It has also passed its gate, and so has a vote.
+      const Folder folder(cluster.disk(*founder), "test");
+      wire::StoredVote vote;
+      ASSERT_TRUE(folder.load("vote", vote));
+      vote.set_voted_for(*founder + 1);
+      folder.save("vote", vote);
+    }
     const sim::DiskImage backup = cluster.disk(*founder).durable_image();
     // Whatever the others have concluded, their disks have only the promise.
     for (std::size_t rank = 0; rank < 3; ++rank) {
@@ -160,7 +167,7 @@ TEST(Founding, ABackupOfAFoundingThatAllHaveForgottenJoinsTheNextOne) {
     cluster.machine(*founder).reboot();
     ASSERT_TRUE(cluster.world().run_until([&] { return !cluster.status(*founder).gated; }, 3s))
         << "seed " << seed << ": " << cluster.status(*founder).dispute;
-    EXPECT_EQ(cluster.log(*founder).identity(), identity) << "seed " << seed;
+    EXPECT_EQ(cluster.log(*founder).roster().lineage().identity(), identity) << "seed " << seed;
     EXPECT_EQ(cluster.violation(), "") << "seed " << seed;
   }
 }

@@ -157,6 +157,32 @@ TEST(Backups, OfAReplicaThatHadNoVoteRestoreTheLog) {
   }
 }
 
+TEST(Backups, ThatHaveLostTheirFirstEntryStillRestoreTheLog) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    LogCluster cluster(seed, 3, Config{});
+    run(cluster, 0s);
+    Backup backup = cluster.back_up(seed % 3);
+    const auto open = backup.image.lower_bound("segment-");
+    open->second[Folder(cluster.disk(0), "test").header().size() + 1] ^= 1;
+    cluster.restore(backup, seed % 3);
+    const std::size_t leader = cluster.settle();
+    EXPECT_GE(cluster.status(leader).applied, backup.truth.rbegin()->first) << "seed " << seed;
+    // All three disks have lost data, so the checkers' count of copies does not apply.
+    EXPECT_EQ(leader, seed % 3) << "seed " << seed;
+  }
+}
+
+TEST(Backups, AreLedWithinAFewElectionTimeouts) {
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    LogCluster cluster(seed, seed % 2 == 0 ? 3 : 5);
+    run(cluster, 0s);
+    cluster.restore(cluster.back_up(0), 0);
+    const auto is_led = [&] { return cluster.status(0).leader.has_value(); };
+    EXPECT_TRUE(cluster.world().run_until(is_led, 5 * Config{}.election_timeout))
+        << "seed " << seed;
+  }
+}
+
 class RandomRestores : public testing::TestWithParam<std::uint64_t> {};
 
 /// Any backup that was ever taken restores the log, or is put on one replica, at any clock.

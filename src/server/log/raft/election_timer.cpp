@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "wire/era.hpp"
+
 namespace comove::log {
 namespace {
 
@@ -74,6 +76,8 @@ void ElectionTimer::wait_for_election(Term term) {
     leader_is_gone_ = true;
     patience_ = config_.election_timeout;
   }
+  // The step to another era is no count of elections.
+  if (wire::era_of(term) != wire::era_of(*led_term_)) led_term_ = term;
   const Term failed = std::max<Term>(term - *led_term_, 1) - 1;
   const Duration half = config_.election_timeout / 2 * (1 << std::min(failed, kMaxDoublings));
   deadline_ = env_.now() + half + Duration(random_.below(half.count()));

@@ -115,7 +115,11 @@ void Member::tick(bool can_apply) {
 }
 
 void Member::learn(const wire::Roster& roster) {
-  if (!members_.objection(roster, {}).empty()) yield_to(roster);
+  if (!members_.objection(roster, {}).empty()) {
+    yield_to(roster);
+  } else if (vetting_.is_undone(roster)) {
+    return;
+  }
   members_.learn(roster);
   settle();
 }
@@ -127,7 +131,7 @@ void Member::yield_to(const wire::Roster& foreign) {
 }
 
 void Member::found() {
-  if (members_.seats() > 1 || members_.holds_log()) return;
+  if (!members_.awaits_founding()) return;
   members_.found_alone(boot_);
   spdlog::info("log: {} founded by this gateway alone",
                wire::format_identity(members_.lineage().identity()));
@@ -154,7 +158,11 @@ void Member::ring(Duration lateness) {
   settle();
 }
 
-bool Member::may_stand() const { return has_vote() && store_.vote() == store_.stored_vote(); }
+bool Member::may_stand() const {
+  // A damaged backup may have a checkpoint and no entry, and so look no better than an empty disk.
+  if (store_.is_blank() && claimants_.any()) return false;
+  return has_vote() && store_.vote() == store_.stored_vote();
+}
 
 void Member::stand() {
   core_->stand();
@@ -194,7 +202,8 @@ void Member::answer(std::size_t peer, const wire::LogPoll& poll) {
   answer.set_roster_serial(store_.stored_vote().roster_serial());
   answer.set_voteless(!members_.votes(config_.rank));
   founding_.describe(answer);
-  if (poll.gated()) vetting_.describe(answer);
+  answer.set_settled(store_.settled());
+  if (poll.gated()) *answer.mutable_eras() = store_.eras();
   answer.set_fit(is_fit());
   answer.set_sent_ns(poll.sent_ns());
   answer.set_round_trip_ns(health_.round_trip().count());
@@ -208,6 +217,7 @@ void Member::hear(std::size_t peer, const wire::LogAnswer& answer) {
     return;
   }
   health_.hear(peer, answer);
+  claimants_[peer] = answer.settled() > kOrigin.index && !answer.voteless();
   if (members_.stage() != Membership::Stage::kFounded) return founding_.hear(peer, answer);
   if (is_gated()) {
     vetting_.hear(peer, answer);

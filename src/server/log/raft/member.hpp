@@ -196,6 +196,8 @@ class Member {
   HandoverBrake brake_;
   Founding founding_;
   Vetting vetting_{store_};
+  /// The voters whose last answer said that some entry is committed.
+  Voters claimants_;
   Gate gate_;
   Standing standing_ = Standing::kAsking;
   bool has_rejoined_ = false;

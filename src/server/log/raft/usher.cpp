@@ -138,6 +138,8 @@ void Usher::submit(wire::Roster roster) {
   invariant(voters_of(roster)[config_.rank], "a leader keeps its own vote");
   lap_.reset();
   roster.set_serial(roster.serial() + 1);
+  roster.mutable_changed_at()->set_era(wire::era_of(store_.term()));
+  roster.mutable_changed_at()->set_index(store_.last().index + 1);
   core_.submit_change(std::move(roster));
 }
 

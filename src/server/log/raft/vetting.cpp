@@ -4,11 +4,6 @@
 
 namespace comove::log {
 
-void Vetting::describe(wire::LogAnswer& answer) const {
-  *answer.mutable_eras() = store_.eras();
-  answer.set_settled(store_.settled());
-}
-
 void Vetting::hear(std::size_t peer, const wire::LogAnswer& answer) {
   // Raft overwrites entries that are not committed, unless they would win it an election.
   const bool would_win = store_.last() > from_wire(answer.stored());
@@ -18,6 +13,11 @@ void Vetting::hear(std::size_t peer, const wire::LogAnswer& answer) {
   const Voters voters = store_.members().voters();
   is_abandoned_ = is_abandoned_ || (opponents_[peer] && !answer.gated()) ||
                   (opponents_ & voters).count() > voters.count() / 2;
+}
+
+bool Vetting::is_undone(const wire::Roster& roster) const {
+  const wire::LogPlace& change = roster.changed_at();
+  return era_at(store_.eras(), std::min(change.index(), store_.settled())) > change.era();
 }
 
 void Vetting::hear(const wire::LogAppend& append) {

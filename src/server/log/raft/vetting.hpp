@@ -17,12 +17,12 @@ class Vetting {
   /// `store` outlives this.
   explicit Vetting(const Store& store) : store_(store) {}
 
-  /// Adds this replica's history to its answer to a gated one.
-  void describe(wire::LogAnswer& answer) const;
-
   /// Only while this replica is gated.
   void hear(std::size_t peer, const wire::LogAnswer& answer);
   void hear(const wire::LogAppend& append);
+
+  /// Whether the change that made this roster was lost in a restore.
+  bool is_undone(const wire::Roster& roster) const;
 
   /// The peer may have restarted with another disk.
   void forget(std::size_t peer) { opponents_.reset(peer); }

@@ -116,9 +116,9 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
   env.disk().sync_names();
   if (checkpoints_.stored() < base().index) checkpoints_.save(spare_.latest());
   recover_tail(names);
-  const bool has_entries = last() != kOrigin || checkpoints_.latest()->index() != 0;
+  const bool has_entries = !is_blank();
   members_.resume(has_entries, env.entropy());
-  if (!has_entries && term_ == kOrigin.term && voted_for_ == 0) members_.unlearn_founding();
+  if (!has_entries) members_.unlearn_founding();
   vote_damaged_ = stored_vote_.members.roster && !is_vote_whole(folder_);
   if (term_ < last().term) {
     set_vote(last().term, 0);

@@ -53,6 +53,9 @@ class Store {
   /// The same, or as far as the checkpoint goes.
   Index settled() const { return std::max(committed_, checkpoints_.latest()->index()); }
 
+  /// It has no entry and no checkpoint.
+  bool is_blank() const { return last() == kOrigin && settled() == kOrigin.index; }
+
   /// Those of the checkpoint, and of the entries after it.
   Eras eras() const;
 
