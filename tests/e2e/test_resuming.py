@@ -95,7 +95,9 @@ def test_a_file_is_known_by_its_quotes(cluster, tmp_path):
     assert len(stored(cluster)) == 20_000
 
     assert feed(cluster, file, "--from-start")["acked"] == 19_999
-    assert feed(cluster, file, "--line", "other")["acked"] == 19_999
+    other = cluster.run("feed", file, "--json", "--line", "other", check=False)
+    assert json_lines(other.stdout)[0]["acked"] == 19_999
+    assert other.returncode == 1 and "after their versions were sealed" in other.stderr
     file.write_text(HEADER + rows(20_000, 45_000))
     assert feed(cluster, file)["acked"] == 25_000
 

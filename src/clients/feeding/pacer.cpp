@@ -69,6 +69,8 @@ void Pacer::run(const std::stop_token& stop) {
   if (schedule_.market) not_before_ = schedule_.market->earliest(feed_);
   const bool has_bookmarks = !peek().empty() && schedule_.bookmarks != Bookmarks::kNone;
   const std::uint64_t lost = has_bookmarks ? resume() : 0;
+  const bool is_backfill =
+      schedule_.pace == Pace::kResults && next_time().value_or(now()) < now() - 1min;
   switch (schedule_.pace) {
     case Pace::kClock:
       catch_up();
@@ -93,7 +95,15 @@ void Pacer::run(const std::stop_token& stop) {
   if (has_bookmarks && schedule_.pace == Pace::kClock) {
     feed_.send(std::span<const Quote>{}, to_cursor({}, earlier_));
   }
-  feed_.end();
+  const std::uint64_t late = feed_.end().late;
+  // A line that goes on may be correcting what it sent, and quotes of the present race the seals.
+  // Those have been warned of.
+  if (late != 0 && is_backfill && feed_.stored_cursor().empty()) {
+    throw Error(
+        "{} quotes came after their versions were sealed, so those results lack them. They are "
+        "stored, and count for the next version",
+        fmt::group_digits(late));
+  }
   if (lost != 0) {
     throw Error(
         "{} quotes that an earlier run sent may not be stored, and cannot be sent again by "

@@ -77,6 +77,30 @@ TEST_F(Waits, TheAgeOfAClosedMarketsLastRowIsNoLag) {
   EXPECT_THAT(step(24).missing_lines(), ElementsAre("closed"));
 }
 
+TEST_F(Waits, ALineThatWasMissingDoesNotHoldAFullBookAfterAnOutage) {
+  play({.line = "busy", .until = 10s, .alive_until = 10s});
+  play({.line = "delayed",
+        .lag = 15min,
+        .from = 2s - 15min,
+        .until = 80s - 15min,
+        .alive_until = 80s});
+  run_until(60s);
+  ASSERT_LE(ledger.sealed(), kT + 10s);
+  // The backlog is read until the book is full.
+  std::vector<Quote> quotes;
+  quotes.reserve(50'000);
+  for (int i = 0; i < 50'000; ++i)
+    quotes.push_back({{}, ledger.intern(std::to_string(i)), {1}, {1}});
+  for (Duration time = 10s; time < 40s && !Sealer::is_full(ledger); time += 1s) {
+    for (Quote& quote : quotes) quote.time = kT + time;
+    wire::QuotesRecord record = batch("busy");
+    record.set_reached_ns(count(kT + time));
+    store(record, quotes);
+  }
+  EXPECT_FALSE(Sealer::is_full(ledger));
+  EXPECT_THAT(steps.back().missing_lines(), ElementsAre("delayed"));
+}
+
 TEST_F(Waits, ASourceStaysSilentWhenItsProducerReconnects) {
   play({.line = "live", .until = 60s, .alive_until = 60s});
   play({.line = "dead", .until = 3s, .alive_until = 60s});

@@ -205,9 +205,13 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
   const bool is_live =
       ledger.lines().is_live() && clock < book.sealed() + wire::step_of(settings) + kLongMemory;
   bool any_timely = false;
+  starves_a_line_ = false;
   for (const auto& [name, line] : ledger.lines()) {
     LineWatch& seen = watch(line, settings, now);
-    if (is_full && seen.passed() >= *book.first_open()) seen.excuse(now);
+    if (is_full && seen.passed() >= *book.first_open()) {
+      seen.excuse(now);
+      starves_a_line_ |= !line.ended() && !is_backfilling(line);
+    }
     backlog_since_ = std::max(backlog_since_, to_time(line.timing().backlog_ns()));
     // A site that has neither a running line nor a price to seal stands still.
     if (line.run() != 0 && (!line.ended() || book.first_open())) {
@@ -299,6 +303,8 @@ Instant Sealer::wait_for_progress(const wire::LineState& line, const Ledger& led
   const LineWatch& watch = watches_.at(line.name());
   const Duration limit = lag_limit(ledger.settings());
   const bool was_missing = line.misses() > 0;
+  // That line cannot become timely again, and so end this wait, while it is not read.
+  if (starves_a_line_ && was_missing && reached_time(line) < ledger.sealed()) return kNoWait;
   // A line is not blamed for a silence that it shared with every other line, or with the gateway.
   Instant heard_at = watch.heard_at();
   if (!was_missing) heard_at = std::max(heard_at, window.is_old ? window.passed_at : window.afresh);

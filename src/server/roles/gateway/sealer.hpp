@@ -185,6 +185,8 @@ class Sealer {
   std::optional<Instant> timely_since_;
   /// When such a line was last heard from.
   Instant timely_heard_at_ = Instant::min();
+  /// The book is full, so a line that is not history is not being read.
+  bool starves_a_line_ = false;
   /// When a run last began to send from the past.
   UnixNanos backlog_since_;
   std::optional<Gathering> gathering_;
