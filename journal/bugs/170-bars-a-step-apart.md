@@ -6,7 +6,7 @@
 
 **Cause.** Only headings told of the stamps. A holiday is forgiven only if all instruments keep it.
 
-**Fix.** `ShiftCheck` stops where one symbol's hours are all a bar after another's, and its moves come a bar later too, beyond chance. Counting only the directions of moves was too weak for 35 bars, so it correlates capped moves.
+**Fix.** `ShiftCheck` stops where one symbol's hours are all a bar after another's, and its moves come a bar later too, beyond chance. Counting only the directions of moves was too weak for 35 bars, so it correlates capped moves. Moves over a night hid the first case, as they agree at either lag, and are left out.
 
 **Test.** Three in `tests/e2e/test_unlike_bars.py`, one of them of sound files.
 

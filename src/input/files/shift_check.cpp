@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include <optional>
-#include <utility>
 
 #include "files/csv.hpp"
 
@@ -24,18 +22,22 @@ void cap(std::vector<double>& moves) {
 }
 
 /// How two symbols move together over the bars that both have, with the second's `lag` later.
+/// A move over a night spans bars that both have at either lag, so only those of one `length`
+/// count.
 struct Link {
-  Link(const auto& first, const auto& second, Duration lag) {
+  Link(const auto& first, const auto& second, Duration length, Duration lag) {
     std::vector<double> a;
     std::vector<double> b;
-    std::optional<std::pair<double, double>> before;
+    const auto move_at = [length](const auto& prices, UnixNanos time) {
+      const bool has_both = prices.contains(time) && prices.contains(time - length);
+      return has_both ? std::log(prices.at(time) / prices.at(time - length)) : 0;
+    };
     for (const auto& [time, price] : first) {
-      const auto other = second.find(time + lag);
-      if (other == second.end()) continue;
-      const auto from = std::exchange(before, std::pair{price, other->second});
-      if (!from || price == from->first || other->second == from->second) continue;
-      a.push_back(std::log(price / from->first));
-      b.push_back(std::log(other->second / from->second));
+      const double own = move_at(first, time);
+      const double other = move_at(second, time + lag);
+      if (own == 0 || other == 0) continue;
+      a.push_back(own);
+      b.push_back(other);
     }
     if (a.size() < 20) return;
     cap(a);
@@ -73,12 +75,12 @@ void ShiftCheck::finish(const Census& census) const {
           std::next(first.begin())->first != second.begin()->first) {
         continue;
       }
-      const Link later{first, second, lag};
+      const Link later{first, second, lag, lag};
       const bool has_same_hours = std::ranges::all_of(first, [&](const auto& bar) {
         return second.contains(bar.first + lag) || bar.first + lag > second.rbegin()->first;
       });
       if (!has_same_hours || !later.is_sure ||
-          Link(first, second, 0s).correlation > later.correlation / 2) {
+          Link(first, second, lag, 0s).correlation > later.correlation / 2) {
         continue;
       }
       throw Error(
