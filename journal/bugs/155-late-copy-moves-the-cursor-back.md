@@ -6,7 +6,7 @@
 
 **Cause.** Any batch that reached the run's last quote set the cursor.
 
-**Fix.** A copy does not replace a cursor that has come with no quote since.
+**Fix.** A copy does not replace a cursor that has come with no quote since. Both clients also count their cursors, in `Batch.cursor_serial`, which orders two that came with no quote.
 
 **Test.** `tests/sim/gateway/protocol_test.cpp`, `ALateCopyDoesNotMoveTheCursorBack`.
 

@@ -13,3 +13,5 @@
 **Cost.** None in ordinary use.
 
 The unreleased work kept 16 MiB, by a new encoding of trails and by releasing fewer symbols in a full seal. That changes what replicas compute. Nothing in the log depends on the 16 MiB, so the smaller change was taken.
+
+Gaps beyond their 4 MiB are still left out of a step, which takes 59,000 symbols of 64 bytes that resume at once. The step now counts them, and results say that moves may be wrong.

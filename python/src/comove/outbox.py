@@ -32,6 +32,7 @@ class Marks(NamedTuple):
 
     heartbeat_ns: int = 0
     cursor: bytes = b""
+    cursor_serial: int = 0
     ends: bool = False
     live: bool = False
 
@@ -56,6 +57,7 @@ class _Pending(NamedTuple):
     symbols: int
     """How many of `table` the batch may name."""
     cursor: bytes
+    cursor_serial: int
     quotes: bytes
 
 
@@ -102,7 +104,7 @@ class Outbox:
         self._filling += self._places[symbol], time_ns, bid, ask
         self.sent += 1
         if cursor:
-            self.marks = self.marks._replace(cursor=cursor)
+            self._move_cursor(cursor)
         return len(self._filling) == 4
 
     def check_symbols(self, symbols: Iterable[str]) -> None:
@@ -128,7 +130,7 @@ class Outbox:
         self._filling += numbers
         self.sent += len(symbols)
         if cursor:
-            self.marks = self.marks._replace(cursor=cursor)
+            self._move_cursor(cursor)
 
     def take_receipt(self, receipt: Receipt) -> None:
         assert self.receipt.through <= receipt.through <= self.sent
@@ -150,7 +152,7 @@ class Outbox:
                 return _define_symbols(position, pending)
             quotes = QuoteColumns.FromString(pending.quotes)
             batch = Batch(first=pending.first, quotes=quotes)
-            batch.cursor = pending.cursor
+            batch.cursor, batch.cursor_serial = pending.cursor, pending.cursor_serial
             position.through = pending.last
         elif position.marks != self.marks:
             batch = Batch(first=self.next_number())
@@ -160,9 +162,12 @@ class Outbox:
             if self.marks.heartbeat_ns != position.marks.heartbeat_ns:
                 batch.heartbeat_ns = self.marks.heartbeat_ns
             batch.cursor, batch.ends = self.marks.cursor, self.marks.ends
-            batch.live = self.marks.live
+            batch.live, batch.cursor_serial = self.marks.live, self.marks.cursor_serial
             position.marks = self.marks
         return batch
+
+    def _move_cursor(self, cursor: bytes) -> None:
+        self.marks = self.marks._replace(cursor=cursor, cursor_serial=self.marks.cursor_serial + 1)
 
     def _place(self, distinct: list[str]) -> None:
         """Makes sure that these symbols are all in the table at once."""
@@ -195,8 +200,9 @@ class Outbox:
             price_unit=1,
             number_step=steps,
         ).SerializeToString()
-        table, cursor = self._table, self.marks.cursor
-        self._pending.append(_Pending(first, self.sent, table, len(table), cursor, quotes))
+        table, marks = self._table, self.marks
+        self._pending.append(_Pending(first, self.sent, table, len(table), marks.cursor,
+                                      marks.cursor_serial, quotes))
         self._filling = []
 
 

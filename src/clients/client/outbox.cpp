@@ -37,6 +37,7 @@ void Outbox::add(std::span<const Quote> quotes, std::string_view cursor) {
   if (filling_.size() + quotes.size() > kMaxBatchQuotes) cut();
   add_to_one_batch(quotes);
   marks_.cursor = cursor;
+  ++marks_.cursor_serial;
   if (filling_.size() >= kBatchQuotes) cut();
 }
 
@@ -131,7 +132,8 @@ wire::Frame Outbox::define_symbols(Position& position, const Batch& batch) {
 
 void Outbox::write_changes(const Marks& before, const Marks& after, wire::Batch& batch) {
   if (after.heartbeat != before.heartbeat) batch.set_heartbeat_ns(count(after.heartbeat));
-  if (after.cursor != before.cursor) batch.set_cursor(after.cursor);
+  if (after.cursor_serial != before.cursor_serial) batch.set_cursor(after.cursor);
+  batch.set_cursor_serial(after.cursor_serial);
   batch.set_live(after.live);
   batch.set_ends(after.ends);
 }

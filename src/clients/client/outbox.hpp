@@ -29,6 +29,7 @@ class Outbox {
   struct Marks {
     UnixNanos heartbeat;
     std::string cursor;
+    std::uint64_t cursor_serial = 0;
     bool live = false;
     bool ends = false;
     bool operator==(const Marks&) const = default;

@@ -207,7 +207,11 @@ void PriceBook::write_gaps(wire::Step& step, std::span<const Listings::Resumptio
     const std::string& name = symbols_.name(symbol);
     const std::int64_t from = price_before != 0 ? price_before : past_prices_.take(name);
     const std::int32_t gap = from != 0 ? step_return(from, to) : 0;
-    if (gap == 0 || bytes >= kMaxGapBytes) continue;
+    if (gap == 0) continue;
+    if (bytes >= kMaxGapBytes) {
+      step.set_gaps_left_out(step.gaps_left_out() + 1);
+      continue;
+    }
     step.add_gap_symbols(name);
     step.add_gap_returns(gap);
     bytes += name.size() + kBytesPerGap;

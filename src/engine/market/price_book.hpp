@@ -34,7 +34,7 @@ class PriceBook {
  public:
   /// A seal's trail names what it releases, so it releases about this much, and the next goes on.
   static constexpr std::size_t kMaxReleasedBytes = 2 << 20;
-  /// Gaps beyond this are left out, so that a flood of long symbols cannot burst a log record.
+  /// Gaps beyond this are only counted, so that a flood of long symbols cannot burst a record.
   static constexpr std::size_t kMaxGapBytes = 4 << 20;
 
   explicit PriceBook(wire::Settings settings);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 #include <utility>
 
 #include "base/error.hpp"
@@ -109,7 +110,11 @@ WindowPtr Tape::open(int view_index) {
     window.earlier_ = std::make_shared<Window>(make_window(*view.earlier, view_index));
   }
   window.spacing_ = spacing();
-  window.lines_ = lines_over(reach(definition, step_->settings()));
+  const std::size_t places = reach(definition, step_->settings());
+  window.lines_ = lines_over(places);
+  for (const TapeEntry& entry : entries_ | std::views::reverse | std::views::take(places)) {
+    window.gaps_left_out_ += entry.gaps_left_out;
+  }
   window.id_ = identify(window);
   return std::make_shared<Window>(std::move(window));
 }
@@ -221,6 +226,7 @@ void Tape::take_places(const wire::Step& step, SlicePtr slice) {
   } else {
     append({version, std::move(slice), add_jumps({}, gaps_of(step))});
   }
+  entries_.back().gaps_left_out += step.gaps_left_out();
   // Late quotes in a step that takes no place belong to an earlier one, so they go with the last.
   for (const wire::LineReport& line : step.lines()) {
     if (line.late_quotes() > 0) entries_.back().late_quotes[line.name()] += line.late_quotes();

@@ -24,6 +24,7 @@ struct TapeEntry {
   Jumps passed_over;
   /// By line.
   std::map<std::string, std::uint64_t> late_quotes;
+  std::uint32_t gaps_left_out = 0;
 };
 
 /// Keeps one window's series and sums up to date as its Tape moves on.

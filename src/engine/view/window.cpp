@@ -56,6 +56,11 @@ std::uint64_t Window::clamped() const {
 std::string Window::notice(std::string more) const {
   std::vector<std::string> parts{wire::crowding_notice(*step_), standstill_notice(),
                                  std::move(more)};
+  if (gaps_left_out_ > 0) {
+    parts.push_back(
+        fmt::format("moves may be wrong: {} changes of price across a pause did not fit the log",
+                    gaps_left_out_));
+  }
   std::erase(parts, "");
   return fmt::format("{}", fmt::join(parts, "; "));
 }

@@ -180,6 +180,7 @@ class Window {
   /// The least time between recent arrivals of prices, or 0 if too few have been seen.
   std::chrono::seconds spacing_{};
   std::vector<wire::LineReport> lines_;
+  std::uint64_t gaps_left_out_ = 0;
 };
 
 }  // namespace comove

@@ -77,6 +77,7 @@ TEST_F(LastWord, ARunThatIsFencedAsItWaitsGetsItsReceiptAndIsTold) {
   open("new", "a");
   run_for(1s);
   EXPECT_THAT(old.outcome, HasSubstr("fences"));
+  EXPECT_EQ(old.client.acked(), 1U);
 }
 
 TEST_F(LastWord, SoIsOneThatIsFencedBeforeItsFirstReceipt) {

@@ -82,6 +82,19 @@ TEST_F(ProtocolTest, ALateCopyDoesNotMoveTheCursorBack) {
   EXPECT_EQ(cursor, "2");
 }
 
+TEST_F(ProtocolTest, NorDoesALateCursorThatCameWithNoQuote) {
+  open();
+  for (const std::uint64_t serial : {2, 1}) {
+    send(1, 0, [&](wire::Batch& batch) {
+      batch.set_cursor(std::to_string(serial));
+      batch.set_cursor_serial(serial);
+    });
+  }
+  open(8);
+  rig.world.run_for(100ms);
+  EXPECT_EQ(cursor, "2");
+}
+
 TEST_F(ProtocolTest, ABatchWithEveryOtherQuoteRefusedMakesASmallRecord) {
   open();
   send(1, 60'000, [](wire::Batch& batch) {

@@ -139,12 +139,14 @@ TEST(SealBudget, HoldsWhenAllLoseTheirSlotsAsOthersResume) {
     }
     wire::Record record;
     *record.mutable_seal() = book.seal(version += 1s, 0, record.mutable_trail());
-    return record.ByteSizeLong();
+    return record;
   };
   for (const char* kinds : {"R", "H", "H", "H", "H"}) seal(kinds);
   settings.set_min_moves(50);
   book.set_settings(settings);
-  const std::size_t bytes = seal("HR");
+  const wire::Record record = seal("HR");
+  EXPECT_GT(record.seal().gaps_left_out(), 38'000U);
+  const std::size_t bytes = record.ByteSizeLong();
   EXPECT_GT(bytes, 19'000'000U);
   EXPECT_LT(bytes, budget::kSealBytes - budget::kLineReportsBytes);
 }

@@ -102,6 +102,19 @@ TEST(Tape, WarmsUpUntilNineTenthsOfTheStepsHoldAMove) {
   EXPECT_TRUE(tape.windows().front()->warming_up());
 }
 
+TEST(Tape, CountsTheGapsThatWereLeftOutWhileAWindowReachesThem) {
+  Steps steps{settings_for({}, 5, 5000)};
+  Tape tape;
+  for (int turn = 0; turn < 20; ++turn) {
+    wire::Step step = steps.next({0, 5});
+    step.set_gaps_left_out(turn == 8 ? 7 : 0);
+    tape.push(step);
+    const bool reaches = turn >= 8 && turn < 13;
+    EXPECT_EQ(tape.windows().front()->notice().find("may be wrong: 7 ") != std::string::npos,
+              reaches);
+  }
+}
+
 TEST(Tape, SaysWhenPricesAreTooSparseForTheStep) {
   Steps steps{wire::default_settings()};
   Tape tape;

@@ -1,39 +1,45 @@
 #include "roles/gateway/cursor_shelf.hpp"
 
+#include <utility>
+
 namespace comove {
 namespace {
 
-std::size_t bytes_of(std::string_view line, std::string_view cursor) {
-  return line.size() + cursor.size() + 96;
+std::size_t bytes_of(std::string_view line, const StoredCursor& cursor) {
+  return line.size() + cursor.bytes.size() + 104;
 }
 
 }  // namespace
 
 CursorShelf::CursorShelf(const wire::ShelfState& state) {
-  for (int i = 0; i < state.lines_size(); ++i) put(state.lines(i), state.cursors(i));
+  for (int i = 0; i < state.lines_size(); ++i) {
+    put(state.lines(i), {state.cursors(i), i < state.cursor_ns_size() ? state.cursor_ns(i) : 0});
+  }
 }
 
 void CursorShelf::save(wire::ShelfState& state) const {
   for (const auto& [line, cursor] : cursors_) {
     state.add_lines(line);
-    state.add_cursors(cursor);
+    state.add_cursors(cursor.bytes);
+    state.add_cursor_ns(cursor.at_ns);
   }
 }
 
-void CursorShelf::put(const std::string& line, const std::string& cursor) {
-  if (!cursor.empty() && cursors_.emplace(line, cursor).second) bytes_ += bytes_of(line, cursor);
+void CursorShelf::put(const std::string& line, StoredCursor cursor) {
+  const std::size_t bytes = bytes_of(line, cursor);
+  if (!cursor.bytes.empty() && cursors_.emplace(line, std::move(cursor)).second) bytes_ += bytes;
 }
 
-std::string CursorShelf::take(std::string_view line) {
+StoredCursor CursorShelf::take(std::string_view line) {
   const auto found = cursors_.find(line);
   if (found == cursors_.end()) return {};
   bytes_ -= bytes_of(line, found->second);
   return cursors_.extract(found).mapped();
 }
 
-std::string_view CursorShelf::find(std::string_view line) const {
+StoredCursor CursorShelf::find(std::string_view line) const {
   const auto found = cursors_.find(line);
-  return found == cursors_.end() ? std::string_view() : found->second;
+  return found == cursors_.end() ? StoredCursor{} : found->second;
 }
 
 }  // namespace comove

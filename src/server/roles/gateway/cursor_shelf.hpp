@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <map>
 #include <string>
@@ -9,6 +10,11 @@
 #include "comove/record.pb.h"
 
 namespace comove {
+
+struct StoredCursor {
+  std::string bytes;  ///< Empty for none.
+  std::int64_t at_ns = 0;
+};
 
 /// The cursors of lines of which nothing else is remembered. None is ever dropped, since its line
 /// would look new, and its producer would store everything again.
@@ -19,17 +25,16 @@ class CursorShelf {
   void save(wire::ShelfState& state) const;
 
   /// The line must have none here.
-  void put(const std::string& line, const std::string& cursor);
-  /// Removes the line's cursor and returns it, or empty text.
-  std::string take(std::string_view line);
-  /// Empty text if it has none.
-  std::string_view find(std::string_view line) const;
+  void put(const std::string& line, StoredCursor cursor);
+  /// Removes the line's cursor and returns it.
+  StoredCursor take(std::string_view line);
+  StoredCursor find(std::string_view line) const;
 
   /// About the memory that it takes, which is more than it adds to a checkpoint.
   std::size_t bytes() const { return bytes_; }
 
  private:
-  std::map<std::string, std::string, std::less<>> cursors_;
+  std::map<std::string, StoredCursor, std::less<>> cursors_;
   std::size_t bytes_ = 0;
 };
 

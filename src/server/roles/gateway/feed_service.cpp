@@ -115,13 +115,20 @@ void FeedService::open(Producer& producer) {
       producer.link->send(notice(obstacle, false));
     return;
   }
+  const std::optional<wire::LineMark> elsewhere = handover_.admit(*producer.waiting);
+  if (!elsewhere) return;
+  if (elsewhere->partial()) {
+    producer.link->send(notice(
+        "another log does not answer, so the line's cursor lacks whatever it has stored there",
+        false));
+  }
   const wire::OpenLine request = *std::exchange(producer.waiting, std::nullopt);
   if (log_.fate_of(request.seen()) == log::ReplicatedLog::Fate::kLost) {
     throw Error(
         "the log has lost its end, as by a restore, and with it quotes that were acknowledged "
         "to this twin");
   }
-  producer.session = leader_->open(request);
+  producer.session = leader_->open(request, *elsewhere);
   producer.receipt.reset();
   producer.timed.reset();
   producer.offered = 0;

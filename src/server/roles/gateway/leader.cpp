@@ -62,7 +62,7 @@ Leader::Leader(Env& env, log::ReplicatedLog& log, const ClusterClock& clock, Led
   for (const Site& site : cluster.sites) listed_sites_.push_back(line_of_site(site.name));
 }
 
-Leader::Session Leader::open(const wire::OpenLine& request) {
+Leader::Session Leader::open(const wire::OpenLine& request, const wire::LineMark& elsewhere) {
   if (!wire::is_name(request.line())) {
     throw Error("a line's name must be 1 to 64 letters, digits, dots, dashes or underscores");
   }
@@ -82,7 +82,7 @@ Leader::Session Leader::open(const wire::OpenLine& request) {
   }
   const bool is_known = is_twin ? line != nullptr && line->run() == run
                                 : ledger_.lines().find_run(request.line(), run) != nullptr;
-  if (!is_known) start_run(request, run);
+  if (!is_known) start_run(request, run, elsewhere);
   sealer_.note_open(request.line());
   Session session{request.line(), run};
   if (is_twin) session.twin = join_twins(request, run);
@@ -91,7 +91,8 @@ Leader::Session Leader::open(const wire::OpenLine& request) {
 }
 
 /// Twins that come back to a line go on with the numbers that their run had.
-void Leader::start_run(const wire::OpenLine& request, std::uint64_t run) {
+void Leader::start_run(const wire::OpenLine& request, std::uint64_t run,
+                       const wire::LineMark& elsewhere) {
   const wire::LineState* line = ledger_.find_line(request.line());
   const TwinRun* earlier = ledger_.twins().find(request.line(), run);
   const bool is_held = line != nullptr && line->run() != 0;
@@ -104,6 +105,12 @@ void Leader::start_run(const wire::OpenLine& request, std::uint64_t run) {
     throw Error(
         "another producer has replaced these twins on line \"{}\": give them a new name, "
         "or retire the line first",
+        request.line());
+  }
+  if (elsewhere.has_run()) {
+    throw Error(
+        "these twins have stored quotes of line \"{}\" in another log, and only that one knows "
+        "their numbers. Go on there, or give the twins a new name and only quotes that are new",
         request.line());
   }
   if (earlier == nullptr && was_fenced) {
@@ -119,12 +126,13 @@ void Leader::start_run(const wire::OpenLine& request, std::uint64_t run) {
                 budget::kCursorsBytes >> 20);
   }
   spdlog::info("line {} starts a new run", request.line());
-  log_run(request, run, earlier != nullptr ? earlier->through() : 0);
+  log_run(request, run, earlier != nullptr ? earlier->through() : 0, elsewhere);
   sealer_.note_new_run(request.line());
   poll();
 }
 
-void Leader::log_run(const wire::OpenLine& request, std::uint64_t run, std::uint64_t through) {
+void Leader::log_run(const wire::OpenLine& request, std::uint64_t run, std::uint64_t through,
+                     const wire::LineMark& elsewhere) {
   wire::Record record;
   wire::RunRecord& logged = *record.mutable_run();
   logged.set_line(request.line());
@@ -133,12 +141,32 @@ void Leader::log_run(const wire::OpenLine& request, std::uint64_t run, std::uint
   logged.set_every_version(request.every_version());
   logged.set_twin(!request.twin().empty());
   logged.set_through(through);
+  const StoredCursor own = ledger_.lines().cursor_of(request.line());
+  if (own.bytes.empty() || own.at_ns < elsewhere.at_ns()) {
+    logged.set_cursor(elsewhere.cursor());
+    logged.set_cursor_ns(elsewhere.at_ns());
+  }
   apply_and_append(record);
   const auto is_over = [&](const auto& entry) {
     return entry.first == request.line() || ledger_.find_line(entry.first) == nullptr;
   };
   std::erase_if(twins_, is_over);
-  std::erase_if(lone_cursors_, is_over);
+  std::erase_if(cursor_orders_, is_over);
+}
+
+void Leader::give_up(const std::string& name) {
+  const wire::LineState* line = ledger_.find_line(name);
+  if (line == nullptr || line->run() == 0 || line->ended() || !clock_.latest()) return;
+  spdlog::info("line {} moves to another log", name);
+  wire::OpenLine request;
+  request.set_line(name);
+  request.set_run(env_.entropy() | 1);
+  request.set_history(true);
+  Session session = open(request);
+  wire::Batch end;
+  end.set_first(1);
+  end.set_ends(true);
+  take(session, end);
 }
 
 TwinWay Leader::join_twins(const wire::OpenLine& request, std::uint64_t run) {
@@ -305,13 +333,14 @@ std::optional<std::string> Leader::store(Session& session, const wire::LineState
 
 /// A cursor may move with no quote, and a late copy by the other way must not take it back.
 bool Leader::is_cursor_current(const wire::LineState& line, const wire::Batch& batch) {
-  if (!quotes_.empty() || batch.ends() || batch.cursor().empty()) return true;
-  if (batch.quotes().symbol().empty()) {
-    lone_cursors_[line.name()] = line.through();
-    return true;
-  }
-  const auto lone = lone_cursors_.find(line.name());
-  return lone == lone_cursors_.end() || lone->second != line.through();
+  if (batch.cursor().empty()) return true;
+  CursorOrder& order = cursor_orders_[line.name()];
+  order.serial = std::max(order.serial, batch.cursor_serial());
+  if (!quotes_.empty() || batch.ends()) return true;
+  if (batch.cursor_serial() != 0) return batch.cursor_serial() == order.serial;
+  if (!batch.quotes().symbol().empty()) return order.alone_at != line.through();
+  order.alone_at = line.through();
+  return true;
 }
 
 void Leader::close(const Session& session) {

@@ -46,8 +46,15 @@ class Leader {
   Leader(Env& env, log::ReplicatedLog& log, const ClusterClock& clock, Ledger committed,
          const Cluster& cluster, std::function<void()> on_room);
 
-  /// Throws Error if the run is fenced or the request is invalid.
-  Session open(const wire::OpenLine& request);
+  /// Throws Error if the run is fenced or the request is invalid. A new run goes on from what the
+  /// line has stored `elsewhere`, if that is newer.
+  Session open(const wire::OpenLine& request, const wire::LineMark& elsewhere = {});
+
+  /// Ends the line's run as `retire` does, since the line goes on in another log.
+  void give_up(const std::string& name);
+
+  /// These run ahead of what is committed.
+  const Lines& lines() const { return ledger_.lines(); }
 
   /// Logs what is new in the batch. Returns the reason if its heartbeat was refused. Throws Error
   /// if the run is fenced or the batch is malformed. The clock must be known.
@@ -113,8 +120,15 @@ class Leader {
   void poll();
 
  private:
-  void start_run(const wire::OpenLine& request, std::uint64_t run);
-  void log_run(const wire::OpenLine& request, std::uint64_t run, std::uint64_t through);
+  struct CursorOrder {
+    std::uint64_t serial = 0;  ///< The greatest that has come.
+    /// For a producer that gives none: `through` when a batch without quotes last had a cursor.
+    std::optional<std::uint64_t> alone_at;
+  };
+
+  void start_run(const wire::OpenLine& request, std::uint64_t run, const wire::LineMark& elsewhere);
+  void log_run(const wire::OpenLine& request, std::uint64_t run, std::uint64_t through,
+               const wire::LineMark& elsewhere = {});
   TwinWay join_twins(const wire::OpenLine& request, std::uint64_t run);
   Instant wait_for_twins(const wire::LineState& line, Version version, Instant passed_at);
   void name_doubted_twins(wire::Step& step) const;
@@ -147,8 +161,7 @@ class Leader {
   Sealer sealer_;
   std::map<std::string, std::shared_ptr<TwinGroup>> twins_;  ///< By line, for its present run.
   bool awaits_twin_ = false;
-  /// By line, for its present run: `through` when a batch without quotes last brought a cursor.
-  std::map<std::string, std::uint64_t> lone_cursors_;
+  std::map<std::string, CursorOrder> cursor_orders_;  ///< By line, for its present run.
   /// The lines of the cluster file's sites, until the log knows of each.
   std::vector<std::string> listed_sites_;
   std::optional<std::int64_t> passed_up_;

@@ -21,6 +21,14 @@ constexpr std::uint32_t kMissesWhenDead = 60;
 /// Stands for a run whose number is no longer known.
 constexpr std::uint64_t kLostRun = 1;
 
+StoredCursor cursor_in(const wire::LineState& line) { return {line.cursor(), line.cursor_ns()}; }
+
+void set_cursor(wire::LineState& line, const StoredCursor& cursor) {
+  if (cursor.bytes.empty()) return;
+  line.set_cursor(cursor.bytes);
+  line.set_cursor_ns(cursor.at_ns);
+}
+
 bool is_dead(const wire::LineState& line) {
   return line.ended() || line.misses() >= kMissesWhenDead;
 }
@@ -132,7 +140,7 @@ void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes
     return await_declared(settings);
   }
   if (line.has_site() && record.ends()) retire_site(line);
-  if (!record.cursor().empty()) line.set_cursor(record.cursor());
+  set_cursor(line, {record.cursor(), record.arrived_ns()});
   learn(line, record, fills ? without_stragglers(line, quotes) : quotes);
   if (record.reached_ns() != 0) live_ = lag_of(line) <= kMaxLag;
 
@@ -211,6 +219,7 @@ void Lines::start_run(const wire::RunRecord& record, const wire::Settings& setti
   wire::LineState line = last != nullptr ? retire_run(*last, settings) : wire::LineState{};
   recall(record.line(), line);
   if (last == nullptr) make_room_for(record, settings);
+  set_cursor(line, {record.cursor(), record.cursor_ns()});
   line.set_run(record.run());
   line.set_through(record.through());
   line.set_history(record.history());
@@ -232,7 +241,7 @@ wire::LineState Lines::retire_run(const wire::LineState& line, const wire::Setti
   } else {
     *rest.mutable_timing() = legacy_of(line);
   }
-  rest.set_cursor(line.cursor());
+  set_cursor(rest, cursor_in(line));
   rest.set_quoted_ns(line.quoted_ns());
   rest.set_late_quotes(line.late_quotes());
   rest.set_unreported_late_quotes(line.unreported_late_quotes());
@@ -253,8 +262,8 @@ void Lines::recall(const std::string& name, wire::LineState& line) {
     line.clear_refused();
     line.clear_too_late();
     line.clear_refusals();
-  } else if (!shelf_.find(name).empty()) {
-    line.set_cursor(shelf_.take(name));
+  } else {
+    set_cursor(line, shelf_.take(name));
   }
   line.set_name(name);
 }
@@ -299,10 +308,18 @@ void Lines::evict(const wire::LineState& line, const wire::Settings& settings, b
   if (evicted_.size() == kMaxEvicted) {
     auto oldest = std::ranges::find(evicted_, 0U, &wire::LineState::unreported_late_quotes);
     if (!keeps_cursors || oldest == evicted_.end()) oldest = evicted_.begin();
-    if (keeps_cursors) shelf_.put(oldest->name(), oldest->cursor());
+    if (keeps_cursors) shelf_.put(oldest->name(), cursor_in(*oldest));
     evicted_.erase(oldest);
   }
   evicted_.push_back(std::move(rest));
+}
+
+StoredCursor Lines::cursor_of(std::string_view name) const {
+  if (const wire::LineState* line = find(name); line != nullptr && line->run() != 0) {
+    return cursor_in(*line);
+  }
+  const auto old = std::ranges::find(evicted_, name, &wire::LineState::name);
+  return old != evicted_.end() ? cursor_in(*old) : shelf_.find(name);
 }
 
 const wire::LineState* Lines::find_run(std::string_view name, std::uint64_t run) const {
@@ -328,7 +345,7 @@ bool Lines::has_room_for_site(std::string_view line) const {
 
 bool Lines::has_room_for_cursor(std::string_view line) const {
   return shelf_.bytes() < budget::kCursorsBytes || lines_.contains(line) ||
-         !shelf_.find(line).empty() ||
+         !shelf_.find(line).bytes.empty() ||
          std::ranges::count(evicted_, line, &wire::LineState::name) > 0;
 }
 

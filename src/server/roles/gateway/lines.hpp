@@ -56,6 +56,9 @@ class Lines {
   const wire::LineState* find_run(std::string_view name, std::uint64_t run) const;
   /// Whether a cursor of the line would be kept whatever other lines come.
   bool has_room_for_cursor(std::string_view line) const;
+  /// Whether or not the line has a place.
+  StoredCursor cursor_of(std::string_view name) const;
+  const std::deque<wire::LineState>& evicted() const { return evicted_; }
   const CursorShelf& shelf() const { return shelf_; }
   bool has_room_for_site(std::string_view line) const;
   /// Whether the line is known, or there is room for it, if need be in place of a dead one.

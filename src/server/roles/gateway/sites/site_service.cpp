@@ -12,6 +12,8 @@ namespace {
 /// A site none of whose gateways is heard for this long is waited for as a line whose connection
 /// has closed. The first version without it is then sealed before the next one closes.
 constexpr Duration kLongestSilence = 150ms;
+/// How often the lines that a site is told of are compared with the ledger.
+constexpr Duration kLinesPeriod = 50ms;
 
 }  // namespace
 
@@ -32,8 +34,11 @@ void SiteService::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello)
 }
 
 void SiteService::receive(Caller& caller, const wire::SiteMessage& message) {
+  if (message.has_question() || message.has_answer()) {
+    return handover_.take(caller.session.line, message);
+  }
   if (!message.has_prices() && !message.has_pulse()) {
-    throw Error("a site may send only prices and pulses");
+    throw Error("a site may send only prices, pulses, questions and answers");
   }
   caller.heard_at = env_.now();
   if (leader_ == nullptr) return;
@@ -46,6 +51,16 @@ void SiteService::receive(Caller& caller, const wire::SiteMessage& message) {
   } else if (message.pulse().at_ns() > 0) {
     leader_->take(caller.session.line, message.pulse());
   }
+}
+
+bool SiteService::send(const std::string& site_line, const wire::Message& message) {
+  bool is_sent = false;
+  for (const Caller& caller : callers_) {
+    if (caller.session.line != site_line || is_silent(caller)) continue;
+    caller.link->send(message);
+    is_sent = true;
+  }
+  return is_sent;
 }
 
 void SiteService::drop(std::list<Caller>::iterator caller) {
@@ -72,6 +87,7 @@ void SiteService::set_leader(Leader* leader, std::uint64_t term) {
   resignation.mutable_site()->mutable_receipt()->set_term(term);
   for (Caller& caller : callers_) {
     caller.heard_at = env_.now();
+    caller.told_lines.reset();
     if (std::exchange(caller.told, std::nullopt)) caller.link->send(resignation);
   }
   attend();
@@ -90,8 +106,18 @@ void SiteService::attend() {
   }
 }
 
+void SiteService::tell_lines(Caller& caller) {
+  if (env_.now() < caller.lines_due_at) return;
+  caller.lines_due_at = env_.now() + kLinesPeriod;
+  wire::Message message;
+  *message.mutable_site()->mutable_known() = handover_.known_beside(caller.session.line);
+  const std::string encoded = message.site().SerializeAsString();
+  if (std::exchange(caller.told_lines, encoded) != encoded) caller.link->send(message);
+}
+
 void SiteService::acknowledge(Caller& caller) {
   if (leader_ == nullptr || !committed_.is_started()) return;
+  tell_lines(caller);
   const wire::LineState* line = committed_.find_line(caller.session.line);
   const wire::SiteState& site =
       line == nullptr ? wire::SiteState::default_instance() : line->site();

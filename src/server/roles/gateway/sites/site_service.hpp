@@ -10,6 +10,7 @@
 
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/ledger.hpp"
+#include "roles/gateway/sites/handover.hpp"
 #include "runtime/env.hpp"
 #include "wire/log_identity.hpp"
 
@@ -24,7 +25,8 @@ class SiteService {
   /// Further connections are refused. A gateway that dials again may briefly have two.
   static constexpr std::size_t kMaxCallers = 256;
 
-  SiteService(Env& env, const Ledger& committed) : env_(env), committed_(committed) {}
+  SiteService(Env& env, const Ledger& committed, Handover& handover)
+      : env_(env), committed_(committed), handover_(handover) {}
 
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello);
 
@@ -35,6 +37,9 @@ class SiteService {
   /// Tells the leader of sites that are out of reach. Call it at least every few hundredths of a
   /// second.
   void attend();
+
+  /// To each gateway of that site that is heard. Returns whether there is one.
+  bool send(const std::string& site_line, const wire::Message& message);
 
  private:
   struct News {
@@ -47,8 +52,10 @@ class SiteService {
   };
   struct Caller {
     std::unique_ptr<Link> link;
-    Leader::Session session;   ///< Only its line is set.
-    std::optional<News> told;  ///< In its last receipt of this leadership.
+    Leader::Session session;                ///< Only its line is set.
+    std::optional<News> told;               ///< In its last receipt of this leadership.
+    std::optional<std::string> told_lines;  ///< Its last KnownLines of this leadership, encoded.
+    Instant lines_due_at;
     bool paused = false;
     Instant heard_at;
     /// Set from a part to the next turn of the loop, so that a backlog does not hold up the log.
@@ -56,6 +63,7 @@ class SiteService {
   };
 
   void receive(Caller& caller, const wire::SiteMessage& message);
+  void tell_lines(Caller& caller);
   void drop(std::list<Caller>::iterator caller);
   bool is_silent(const Caller& caller) const;
   void check_reach(const std::string& line);
@@ -63,6 +71,7 @@ class SiteService {
 
   Env& env_;
   const Ledger& committed_;
+  Handover& handover_;
   Leader* leader_ = nullptr;
   std::uint64_t term_ = 0;
   std::list<Caller> callers_;

@@ -31,17 +31,19 @@ wire::Hello site_hello(const Cluster& cluster, const NodeSpec& spec) {
 }  // namespace
 
 std::unique_ptr<SiteUplink> SiteUplink::of(Env& env, const Cluster& cluster, const NodeSpec& spec,
-                                           log::ReplicatedLog& log, const Ledger& committed) {
+                                           log::ReplicatedLog& log, const Ledger& committed,
+                                           Handover& handover) {
   if (cluster.site.empty()) return nullptr;
-  return std::make_unique<SiteUplink>(env, cluster, spec, log, committed);
+  return std::make_unique<SiteUplink>(env, cluster, spec, log, committed, handover);
 }
 
 SiteUplink::SiteUplink(Env& env, const Cluster& cluster, const NodeSpec& spec,
-                       log::ReplicatedLog& log, const Ledger& committed)
+                       log::ReplicatedLog& log, const Ledger& committed, Handover& handover)
     : env_(env),
       cluster_(cluster),
       log_(log),
       committed_(committed),
+      handover_(handover),
       level_at_(env.now()),
       gateways_(env, cluster.at_site({}).addresses(RoleKind::kGateway), site_hello(cluster, spec),
                 [this](std::size_t rank) { return add_gateway(rank); }),
@@ -62,6 +64,8 @@ Dialer::Handlers SiteUplink::add_gateway(std::size_t rank) {
   };
   const auto on_message = [this, rank](wire::Message& message) {
     if (message.site().has_receipt()) take_receipt(rank, message.site().receipt());
+    if (message.site().has_question() || message.site().has_answer() || message.site().has_known())
+      handover_.take({}, message.site());
   };
   return {.on_message = on_message, .on_close = on_close};
 }
@@ -137,6 +141,11 @@ std::string SiteUplink::obstacle() const {
   if (known_as_ != 0 || std::ranges::any_of(committed_.lines(), has_opened)) return {};
   return fmt::format("site {} is new, and takes quotes once the main log knows of it ({})",
                      cluster_.site, target_ ? "it has been told" : trouble_);
+}
+
+bool SiteUplink::send_to_main(const wire::Message& message) {
+  if (has_room()) gateways_[target_->gateway].send(message);
+  return target_.has_value();
 }
 
 void SiteUplink::catch_up() {

@@ -11,6 +11,7 @@
 #include "log/replicated_log.hpp"
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/ledger.hpp"
+#include "roles/gateway/sites/handover.hpp"
 #include "runtime/gateway_dialers.hpp"
 #include "wire/log_identity.hpp"
 
@@ -34,10 +35,11 @@ class SiteUplink {
  public:
   /// Null unless the cluster is seen from a site.
   static std::unique_ptr<SiteUplink> of(Env& env, const Cluster& cluster, const NodeSpec& spec,
-                                        log::ReplicatedLog& log, const Ledger& committed);
+                                        log::ReplicatedLog& log, const Ledger& committed,
+                                        Handover& handover);
 
   SiteUplink(Env& env, const Cluster& cluster, const NodeSpec& spec, log::ReplicatedLog& log,
-             const Ledger& committed);
+             const Ledger& committed, Handover& handover);
 
   /// Null unless this gateway leads the site.
   void set_leader(Leader* leader);
@@ -50,6 +52,9 @@ class SiteUplink {
 
   /// Why no line may open, or empty text. The main log could not name a site that it does not know.
   std::string obstacle() const;
+
+  /// Returns whether the main log is in reach.
+  bool send_to_main(const wire::Message& message);
 
   /// For the gateway's status.
   std::string describe() const;
@@ -78,6 +83,7 @@ class SiteUplink {
   const Cluster& cluster_;
   log::ReplicatedLog& log_;
   const Ledger& committed_;
+  Handover& handover_;
   Leader* leader_ = nullptr;
 
   /// The last receipt of each gateway that says that it leads.

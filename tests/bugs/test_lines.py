@@ -1,0 +1,50 @@
+"""What a line's log cannot yet know of what was stored before."""
+
+import subprocess
+
+from e2e.test_moving_lines import add_site, stored_prices, write_rows
+from support import BINARY, LocalCluster, comove
+from support.bugs import known_bug, promised
+from support.cluster import frozen
+from support.nodes import NodeCluster
+
+START = 1_700_000_000
+
+
+@known_bug(75)
+def test_a_later_leader_notices_a_twin_that_differs_in_one_price(tmp_path):
+    def send(cluster, wrong):
+        rows = "".join(f"{n},{START}.{n:03},A,{999 if n == wrong else n}\n" for n in range(1, 201))
+        flags = ["--follow", "--numbered", "--twin", "day", "--cluster", cluster.file]
+        return subprocess.run([BINARY, "feed", "-", *flags], input="seq,time,symbol,price\n" + rows,
+                              text=True, capture_output=True, timeout=120).returncode
+
+    with NodeCluster(tmp_path, gateway=1) as cluster:
+        assert send(cluster, wrong=None) == 0
+        # The first quote of a batch may be kept exactly, and two batches rarely begin side by side.
+        codes = []
+        for wrong in (150, 151, 152):
+            cluster.stop_nodes("gateway-1")
+            cluster.start_nodes("gateway-1")
+            cluster.wait_for_gateways()
+            codes.append(send(cluster, wrong))
+        with promised():
+            assert 0 not in codes
+
+
+@known_bug("A8")
+def test_a_line_that_leaves_a_site_which_does_not_answer_is_stored_once(tmp_path):
+    file = tmp_path / "quotes.csv"
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        without_site = cluster.file.with_name("without-site.toml")
+        without_site.write_text(cluster.file.read_text())
+        add_site(cluster)
+        write_rows(file, 5)
+        cluster.run("feed", file, "--line", "tokyo")
+        write_rows(file, 10)
+        with frozen([node for node in cluster.nodes("gateway") if node["site"] == "tokyo"]):
+            comove("feed", file, "--line", "tokyo", "--cluster", without_site)
+        cluster.run("status", "--wait", 60)
+        prices = stored_prices(cluster)
+        with promised():
+            assert prices == list(range(1, 11))

@@ -1,0 +1,87 @@
+// A line that moves to another log goes on from its cursor, and leaves nothing behind.
+#include "sim/sites/expectations.hpp"
+
+namespace comove::sim {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class MovingLine : public testing::Test {
+ protected:
+  struct Run {
+    Run(Env& env, Cluster file, const std::string& twin)
+        : cluster(std::move(file)),
+          client(env, cluster, {.line = "nyse", .history = true, .twin = twin}, {}) {}
+    Cluster cluster;
+    FeedClient client;
+  };
+
+  MovingLine() { sites.produce("home"); }
+  ~MovingLine() override {
+    for (; runs > 0; --runs) sites.world.machine(std::to_string(runs)).kill();
+  }
+
+  /// Stores a quote at that log, with the count of runs as its cursor.
+  FeedClient& run_at(const std::string& log, const std::string& twin = {}) {
+    Cluster file = sites.cluster;
+    for (Site& site : file.sites) site.lines = {site.name == log ? "*" : "none"};
+    FeedClient* client = nullptr;
+    sites.world.machine(std::to_string(++runs)).boot([&](Env& env) {
+      auto run = std::make_shared<Run>(env, file, twin);
+      client = &run->client;
+      return run;
+    });
+    const Quote quote{sites.world.true_time(), client->symbol("A"), {1}, {1}};
+    const std::uint64_t number = 1;
+    client->send_numbered({&quote, 1}, {&number, twin.empty() ? 0U : 1U}, std::to_string(runs));
+    sites.world.run_for(8s);
+    return *client;
+  }
+
+  void end(FeedClient& client) {
+    client.end();
+    sites.world.run_for(8s);
+  }
+
+  SiteWorld sites{1};
+  int runs = 0;
+};
+
+TEST_F(MovingLine, ItsCursorFollowsItToEveryLogAndBack) {
+  for (const char* log : {"", "east", "west", "east", "", "west", ""}) {
+    FeedClient& client = run_at(log);
+    EXPECT_EQ(client.stored_cursor(), runs == 1 ? "" : std::to_string(runs - 1)) << log;
+    end(client);
+  }
+}
+
+TEST_F(MovingLine, ItsNewProducerFencesTheOldOneInAnyLog) {
+  FeedClient* old = &run_at("");
+  for (const char* log : {"east", "west", ""}) {
+    FeedClient& fresh = run_at(log);
+    EXPECT_EQ(fresh.stored_cursor(), std::to_string(runs - 1)) << log;
+    EXPECT_THAT(std::exchange(old, &fresh)->trouble(), HasSubstr("a newer run")) << log;
+  }
+  end(*old);
+  EXPECT_THAT(missing(sites.steps().rbegin()->second), IsEmpty());
+}
+
+TEST_F(MovingLine, ASiteThatIsCutOffGoesOnFromItsOwnCursor) {
+  end(run_at("east"));
+  sites.cut_off("east");
+  const FeedClient& again = run_at("east");
+  EXPECT_EQ(again.stored_cursor(), "1");
+  EXPECT_EQ(again.acked(), 1U);
+}
+
+TEST_F(MovingLine, TwinsAreNotStoredAgainInAnotherLog) {
+  const FeedClient& first = run_at("", "monday");
+  const FeedClient& second = run_at("east", "monday");
+  EXPECT_EQ(second.acked(), 0U);
+  EXPECT_THAT(second.trouble(), HasSubstr("in another log"));
+  EXPECT_TRUE(first.is_open());
+}
+
+}  // namespace
+}  // namespace comove::sim
