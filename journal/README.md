@@ -13,6 +13,8 @@ options that lost.
 | [line-time](line-time.md) | Sealing by each line's own measured time, and telling a quiet line from a stalled one |
 | [lasting-time](lasting-time.md) | Keeping a line's time across runs and outliers, with fewer rules; sealing on a heartbeat at once |
 | [twins](twins.md) | Two producers on one line: sharing numbers, joining ahead, and comparing copies |
+| [twin-holes](twin-holes.md) | Letting twins fill each other's lost quotes, and naming a line while a hole stays |
+| [twin-doubts](twin-doubts.md) | Losses that a twin does not notice: when a gap is doubted, and what cannot be known |
 | [cursors](cursors.md) | What a producer may vouch for, and how a killed one resumes |
 | [quote-encoding](quote-encoding.md) | The two forms of a quote, on the wire and in the log |
 | [python-columns](python-columns.md) | Sending quotes from Python at a desk's rate |
@@ -24,6 +26,7 @@ options that lost.
 |---|---|
 | [reading-files](reading-files.md) | Unsorted files, times with no zone, and what the reader may guess |
 | [market-files](market-files.md) | What a row means: venues, one-sided quotes, bars and splits |
+| [mixed-series](mixed-series.md) | Finding the column that splits a symbol's rows into steadier series, without false alarms |
 | [unclear-bars](unclear-bars.md) | One check for bars that repeat, jump or lie a step apart; and holidays |
 | [one-reader](one-reader.md) | Reading DataFrames with the reader of files, and the two examples |
 | [generator](generator.md) | How the synthetic market is made, and made hard to search |
@@ -43,6 +46,7 @@ options that lost.
 | [moves](moves.md) | Counting nights and halts in a move, and figures that lost their digits |
 | [market-hours](market-hours.md) | Whose window is warming up, and when a few instruments are no market |
 | [true-events](true-events.md) | Events that the prices bear out, the opening bell, and chance in calibration |
+| [newest-steps](newest-steps.md) | Raising only the events that the newest steps bear out |
 | [end-to-end](end-to-end.md) | Why parts that each met their share missed the targets together; the runs that were not kept |
 | [baseline-0.2.0](baseline-0.2.0.md) | Release 0.2.0 against the first complete version, on one machine |
 | [baseline-0.3.0](baseline-0.3.0.md) | Release 0.3.0 against 0.2.0 and the first complete version |
@@ -150,3 +154,240 @@ Speed work that followed 0.4.0 and was left out, so that its bugs could be fixed
 | [real-machines-0.5.0](real-machines-0.5.0.md) | Every run of 0.5.0 on separate machines, beside 0.4.0 and the floor |
 | [audit-0.5.0](audit-0.5.0.md) | The outside check: states that no test reached, and what they showed |
 | [manual](manual.md) | Halving the manual, and leading with a day at the desk |
+
+## Bugs
+
+Each entry says who found the bug, how it showed, its cause, its fix and its test. Testers and reviewers are models.
+Those that are still open are in the README's known issues.
+
+| Entry | About |
+|---|---|
+| [001-abandoned-backup-taken-for-the-log](bugs/001-abandoned-backup-taken-for-the-log.md) | A backup of an abandoned history was taken for the log |
+| [002-producer-misses-a-restore](bugs/002-producer-misses-a-restore.md) | A producer that ran through a restore never noticed |
+| [003-twin-misses-a-restore](bugs/003-twin-misses-a-restore.md) | A twin ended with all acknowledged after a restore had dropped some |
+| [004-backup-claims-more-than-it-holds](bugs/004-backup-claims-more-than-it-holds.md) | A follower's backup had cursors beyond its log |
+| [005-replaced-gateways-found-a-second-log](bugs/005-replaced-gateways-found-a-second-log.md) | Replaced gateways, wiped, founded a second log |
+| [006-no-rewound-after-a-restore](bugs/006-no-rewound-after-a-restore.md) | No `rewound` came after a restore |
+| [006-page-keeps-a-lost-log](bugs/006-page-keeps-a-lost-log.md) | An open page kept a lost log's events and charts |
+| [007-outage-empties-the-archive](bugs/007-outage-empties-the-archive.md) | An outage emptied the gateway that keeps every quote |
+| [008-missing-segment-takes-the-open-one](bugs/008-missing-segment-takes-the-open-one.md) | A missing segment took the open one with it |
+| [009-site-retention-drops-the-window](bugs/009-site-retention-drops-the-window.md) | A site's retention dropped the newest window |
+| [010-replace-takes-the-only-history](bugs/010-replace-takes-the-only-history.md) | `replace` gave up the only copy of the history |
+| [011-ready-without-history](bugs/011-ready-without-history.md) | Gateways were ready without the history while its holder was away |
+| [012-removed-open-segment](bugs/012-removed-open-segment.md) | Quotes were acknowledged into a removed file |
+| [013-scrub-starts-at-the-oldest](bugs/013-scrub-starts-at-the-oldest.md) | The scrub began at the oldest segment at every start |
+| [014-leader-and-replicas-differ](bugs/014-leader-and-replicas-differ.md) | The leader's state differed from its replicas', and all stopped |
+| [015-early-results-burst-the-checkpoint](bugs/015-early-results-burst-the-checkpoint.md) | Results that waited for their graphs burst the checkpoint |
+| [016-backfill-bursts-the-checkpoint](bugs/016-backfill-bursts-the-checkpoint.md) | A backfill within all bounds burst the checkpoint |
+| [017-unsealable-segment](bugs/017-unsealable-segment.md) | A leader that could not seal kept the lead |
+| [018-slow-disk-leader](bugs/018-slow-disk-leader.md) | A leader with a slow disk stopped the log again and again |
+| [019-one-bad-bit-stops-a-restore](bugs/019-one-bad-bit-stops-a-restore.md) | One bad bit stopped a grown or restored cluster |
+| [020-damaged-leader-never-refills](bugs/020-damaged-leader-never-refills.md) | A leader with lasting damage never refilled a wiped gateway |
+| [021-lone-checkpoint](bugs/021-lone-checkpoint.md) | One bad bit in a lone gateway's checkpoint locked its log away |
+| [022-thin-file-circles-the-lead](bugs/022-thin-file-circles-the-lead.md) | A long, thin file made the lead go round |
+| [023-silent-name-server](bugs/023-silent-name-server.md) | A silent name server held up dials of numeric addresses |
+| [024-replace-back-never-ends](bugs/024-replace-back-never-ends.md) | Moving a gateway back to its old process never ended |
+| [025-who-answers](bugs/025-who-answers.md) | The commands took any process at an address for the gateway that was meant |
+| [027-authority-expires](bugs/027-authority-expires.md) | Nodes stayed `ready` when the authority expired |
+| [028-unknown-file](bugs/028-unknown-file.md) | An unreadable stranger in the folder stopped a gateway |
+| [029-up-port-undoes-edits](bugs/029-up-port-undoes-edits.md) | `up --port` undid edits of the nodes |
+| [030-two-plans](bugs/030-two-plans.md) | Two `plan`s at once mixed their credentials |
+| [031-wide-fan-out](bugs/031-wide-fan-out.md) | A wide fan-out gave relays more children than they took |
+| [032-feed-through-a-site-skips-versions](bugs/032-feed-through-a-site-skips-versions.md) | A file fed through a site got 10 results of 4,000 |
+| [033-new-view-makes-feed-skip-versions](bugs/033-new-view-makes-feed-skip-versions.md) | After a view was added, a file got 8 results of 2,000 |
+| [034-history-that-reaches-now-skips-versions](bugs/034-history-that-reaches-now-skips-versions.md) | History that reached the present lost its results |
+| [035-paused-judge-skips-versions](bugs/035-paused-judge-skips-versions.md) | A judge that had paused jumped over versions of history |
+| [036-feed-exits-0-with-skipped-versions](bugs/036-feed-exits-0-with-skipped-versions.md) | Judges that paused for 12 s cost 559 results of 600 |
+| [037-cpp-finish-does-not-wait](bugs/037-cpp-finish-does-not-wait.md) | The C++ `finish()` did not wait for results |
+| [038-site-ahead-hides-a-line](bugs/038-site-ahead-hides-a-line.md) | A site that had sealed ahead hid a whole line |
+| [039-site-with-slow-clock-is-dropped](bugs/039-site-with-slow-clock-is-dropped.md) | A restored site with a slow clock had its prices dropped |
+| [040-site-restart-in-main-outage](bugs/040-site-restart-in-main-outage.md) | A site's producer that restarted during the main log's outage was left out |
+| [041-max-spread-by-arrival](bugs/041-max-spread-by-arrival.md) | A new `max_spread` went by a quote's arrival |
+| [042-old-quote-replaces-forgotten-price](bugs/042-old-quote-replaces-forgotten-price.md) | An old quote replaced a forgotten instrument's price |
+| [043-refused-site-prices-unnamed](bugs/043-refused-site-prices-unnamed.md) | The main log refused a site's prices, and no result said so |
+| [044-paused-log-makes-site-late](bugs/044-paused-log-makes-site-late.md) | A leader that had stood still sealed before it read its links |
+| [045-returned-site-is-left-out-again](bugs/045-returned-site-is-left-out-again.md) | A site that was back was left out of the next long step too |
+| [046-two-outliers-move-a-line-of-bars](bugs/046-two-outliers-move-a-line-of-bars.md) | Two outliers moved a delayed line of bars to the present |
+| [047-late-backfill-is-not-told](bugs/047-late-backfill-is-not-told.md) | A second backfill of the same minutes never counted, and nobody was told |
+| [048-dead-source-at-a-site](bugs/048-dead-source-at-a-site.md) | A site's source that had never quoted was never silent |
+| [049-site-export-wrong-version](bugs/049-site-export-wrong-version.md) | A thinned main log gave a site's late quotes false versions |
+| [050-forgotten-cursor](bugs/050-forgotten-cursor.md) | A cursor was forgotten, and its file stored twice |
+| [051-history-line-holds-live-results](bugs/051-history-line-holds-live-results.md) | History for sealed windows held every live result |
+| [052-dead-line-under-push-back](bugs/052-dead-line-under-push-back.md) | Under push-back one dead line held all windows |
+| [053-many-lines-cut-a-site-off](bugs/053-many-lines-cut-a-site-off.md) | Over 1,024 lines in one version cut a site off for good |
+| [054-declared-lines-shut-out-a-site](bugs/054-declared-lines-shut-out-a-site.md) | Declared lines shut out a site |
+| [055-dead-history-line-at-a-site](bugs/055-dead-history-line-at-a-site.md) | A dead line of history made its whole site a backfill |
+| [056-finished-line-loses-its-receipt](bugs/056-finished-line-loses-its-receipt.md) | A line that had just ended lost its receipt |
+| [057-retire-of-a-shared-site](bugs/057-retire-of-a-shared-site.md) | `retire site.NAME` went to a site |
+| [058-stripes-false-groups](bugs/058-stripes-false-groups.md) | Raising `stripes` publishes groups that are no cliques |
+| [059-queries-keep-their-places](bugs/059-queries-keep-their-places.md) | 24 lookups end a publisher's history |
+| [060-leads-outlive-their-slots](bugs/060-leads-outlive-their-slots.md) | Every judge crashes when the slots shrink |
+| [061-greeting-without-end](bugs/061-greeting-without-end.md) | A restarted publisher is greeted without end |
+| [062-snapshots-without-end](bugs/062-snapshots-without-end.md) | A restarted judge is sent snapshots without end |
+| [063-free-turns](bugs/063-free-turns.md) | A judge stalls when one group is the whole market |
+| [064-judge-ready-without-window](bugs/064-judge-ready-without-window.md) | A judge says `ready` before it has its window |
+| [065-closed-market-notice](bugs/065-closed-market-notice.md) | A market in which nothing moves has no notice |
+| [066-events-across-renumbering](bugs/066-events-across-renumbering.md) | False and missed events after another market closes |
+| [067-nights-use-up-events](bugs/067-nights-use-up-events.md) | In trading time, nights use up the events' memory |
+| [068-unlisted-break-up](bugs/068-unlisted-break-up.md) | A group that is pushed off the list never breaks up |
+| [069-prompt-screen-called-slow](bugs/069-prompt-screen-called-slow.md) | A screen that reads at once is called a slow reader |
+| [070-empty-versions-false-reason](bugs/070-empty-versions-false-reason.md) | Versions with no quotes are said to have had some |
+| [071-left-out-too-few-moves](bugs/071-left-out-too-few-moves.md) | Instruments with no room count as `too_few_moves` |
+| [072-idle-time-cuts-answer](bugs/072-idle-time-cuts-answer.md) | A request on an idle connection is cut off |
+| [073-sign-out-open](bugs/073-sign-out-open.md) | A cookie works after its sign-out (open) |
+| [074-note-gap-stops-a-twin](bugs/074-note-gap-stops-a-twin.md) | `note_gap()` stopped a healthy twin |
+| [075-twin-of-another-day](bugs/075-twin-of-another-day.md) | Another day's quotes were taken for copies |
+| [076-decimal-context](bugs/076-decimal-context.md) | Python rounded prices to the caller's decimal context |
+| [077-torn-last-row](bugs/077-torn-last-row.md) | A torn last row was stored as a quote |
+| [078-stray-double-quote](bugs/078-stray-double-quote.md) | A stray double quote silenced `feed --follow` |
+| [079-followed-file-overwritten](bugs/079-followed-file-overwritten.md) | `feed --follow` skipped rows of a file that was overwritten or preallocated |
+| [080-refused-quotes-skipped](bugs/080-refused-quotes-skipped.md) | A second `feed` called refused quotes stored |
+| [081-stop-seals-part-of-a-window](bugs/081-stop-seals-part-of-a-window.md) | SIGTERM on `feed` sealed a window with part of its quotes |
+| [082-ctrl-c-in-python](bugs/082-ctrl-c-in-python.md) | Ctrl-C parted a quote from its cursor, or hung the producer |
+| [083-float-prices](bugs/083-float-prices.md) | Python rounded floats where a file's price is cut |
+| [084-rows-before-a-bad-row](bugs/084-rows-before-a-bad-row.md) | A bad row in a pipe dropped the good rows of the same read |
+| [085-file-fed-again](bugs/085-file-fed-again.md) | Feeding A, B and A stored A twice |
+| [086-symbol-as-float](bugs/086-symbol-as-float.md) | `feed_frames` turned 7203 into 7203.0 |
+| [087-pieces-in-another-order](bugs/087-pieces-in-another-order.md) | `feed_frames` stored a table again if its pieces came in another order |
+| [088-feed-after-fork](bugs/088-feed-after-fork.md) | A Python `Feed` took quotes after a fork and sent none |
+| [089-refused-token](bugs/089-refused-token.md) | A running producer outlived its token |
+| [090-kafka-null](bugs/090-kafka-null.md) | The Kafka example made up a null ask or time |
+| [091-twin-miscounts-refused](bugs/091-twin-miscounts-refused.md) | A twin's totals called stored quotes refused |
+| [092-frame-error-after-storing](bugs/092-frame-error-after-storing.md) | `FrameError` came after quotes were stored |
+| [093-generator-new-start](bugs/093-generator-new-start.md) | `gen` with a new `--start` made a false return |
+| [094-empty-authority](bugs/094-empty-authority.md) | Python sent its token without TLS if the authority was empty |
+| [095-open-token-file](bugs/095-open-token-file.md) | Python used a token that every user could read |
+| [096-subscribe-hangs](bugs/096-subscribe-hangs.md) | Leaving a `subscribe` loop could hang |
+| [097-float-seconds](bugs/097-float-seconds.md) | A fetch by float seconds was empty |
+| [098-fetch-is-silent](bugs/098-fetch-is-silent.md) | `fetch_groups` did not warn of versions with no graph, or still to be computed |
+| [099-slow-turn-stale](bugs/099-slow-turn-stale.md) | A slow caller was told `no publisher` by a healthy cluster |
+| [100-groups-without-graph](bugs/100-groups-without-graph.md) | `Groups` could be left without a `Graph` |
+| [101-output-lost](bugs/101-output-lost.md) | Commands exited with 0 when their output was lost |
+| [102-replay-jumps-over-steps](bugs/102-replay-jumps-over-steps.md) | A replay that retention overtakes goes on with wrong symbols |
+| [103-rescaled-history](bugs/103-rescaled-history.md) | Rescaled history makes a false split at the next file |
+| [104-stated-split-unseen](bugs/104-stated-split-unseen.md) | A stated split is missed if the row before is in another file or block |
+| [105-rescale-precision](bugs/105-rescale-precision.md) | Rescaling rounds prices away, and ignores a stated ratio |
+| [106-calibrate-thin-names](bugs/106-calibrate-thin-names.md) | `calibrate` leaves out names that move enough only in its longer window |
+| [107-members-left-out](bugs/107-members-left-out.md) | Members of a folder or a tar are left out and not counted |
+| [108-parts-of-a-file](bugs/108-parts-of-a-file.md) | Compressed files of several parts are read in part |
+| [109-export-replays-otherwise](bugs/109-export-replays-otherwise.md) | An export does not replay as its log does |
+| [110-calibrate-min-size](bugs/110-calibrate-min-size.md) | `calibrate --min-size` understates chance |
+| [111-quoted-names-quiet](bugs/111-quoted-names-quiet.md) | A replay with a longer window calls quoted names quiet |
+| [112-export-blames-retention](bugs/112-export-blames-retention.md) | `export graph` blames retention for an empty version |
+| [113-valid-files-refused](bugs/113-valid-files-refused.md) | Valid gzip and zstd files are refused |
+| [114-currencies-added](bugs/114-currencies-added.md) | Yen were added to dollars, and pence counted as pounds |
+| [115-dates-added](bugs/115-dates-added.md) | The positions of two dates were added |
+| [116-unit-missed](bugs/116-unit-missed.md) | A unit in a title or heading was missed |
+| [117-one-factor-applied](bugs/117-one-factor-applied.md) | Of a multiplier and an exchange rate, only one was applied |
+| [118-symbols-in-two-cases](bugs/118-symbols-in-two-cases.md) | TPC and TpC were one instrument on the screen |
+| [119-cleared-positions-return](bugs/119-cleared-positions-return.md) | Positions that were cleared or replaced came back on reload |
+| [120-remembered-at-the-other-publisher](bugs/120-remembered-at-the-other-publisher.md) | Signing out left positions at the host's other publisher |
+| [121-ticker-as-heading-and-columns](bugs/121-ticker-as-heading-and-columns.md) | A ticker spelled like its heading was dropped, and Columns did not outlast a reload |
+| [122-change-of-group-raises-no-alert](bugs/122-change-of-group-raises-no-alert.md) | A watched symbol that changed groups raised no alert |
+| [123-alert-with-an-old-figure](bugs/123-alert-with-an-old-figure.md) | An open alert kept its first figure |
+| [124-limit-erased](bugs/124-limit-erased.md) | A bad limit erased the limit, and small shares were rounded away |
+| [125-dismissed-alerts-return](bugs/125-dismissed-alerts-return.md) | Dismissed alerts returned after a change of view |
+| [126-a-thousand-accounts](bugs/126-a-thousand-accounts.md) | A thousand accounts froze the page |
+| [127-outage-lasts-a-step](bugs/127-outage-lasts-a-step.md) | A short outage was shown until the next version |
+| [128-graph-missing-unsaid](bugs/128-graph-missing-unsaid.md) | The page never said that the graph was missing |
+| [129-skips-overwritten](bugs/129-skips-overwritten.md) | Each skip's notice overwrote the last |
+| [130-live-over-still-prices](bugs/130-live-over-still-prices.md) | LIVE over prices that stood still |
+| [131-two-crowds](bugs/131-two-crowds.md) | With two crowds, the button announced one and opened the other |
+| [132-delayed-feed-and-window](bugs/132-delayed-feed-and-window.md) | A delayed feed was called "No live feed", and 90 s "1 min" |
+| [133-panel-wiped-and-sample](bugs/133-panel-wiped-and-sample.md) | A click wiped the panel of a group that had left, and the chart dropped members |
+| [134-signing-in](bugs/134-signing-in.md) | Signing in could hang, or stay on show after it was done |
+| [135-links-and-long-steps](bugs/135-links-and-long-steps.md) | Links and long steps went astray |
+| [136-export-joins-two-histories](bugs/136-export-joins-two-histories.md) | An export that spanned a restore joined two histories |
+| [138-two-gone](bugs/138-two-gone.md) | Two `--gone`s of three split the log |
+| [139-wrong-clock-deletes-the-log](bugs/139-wrong-clock-deletes-the-log.md) | A clock that jumped by a year deleted the log |
+| [140-bad-bit-in-a-lone-open-segment](bugs/140-bad-bit-in-a-lone-open-segment.md) | One bad bit discarded every later entry of a lone gateway |
+| [141-replace-loses-the-archive](bugs/141-replace-loses-the-archive.md) | Replacing the gateway without a limit lost its quotes |
+| [142-failed-history-write](bugs/142-failed-history-write.md) | One failed write made a refilling gateway ready |
+| [143-replace-gives-up-a-sound-copy](bugs/143-replace-gives-up-a-sound-copy.md) | `replace` gave up a sound copy unchecked |
+| [144-reopened-twin-line-aborts](bugs/144-reopened-twin-line-aborts.md) | A twins' line that came back under push-back aborted the leader |
+| [145-result-over-8-mib](bugs/145-result-over-8-mib.md) | A result of over 8 MiB was never taken |
+| [146-a-gateways-double](bugs/146-a-gateways-double.md) | An old gateway on the new file acted as the newcomer's double |
+| [147-replace-port-under-one-up](bugs/147-replace-port-under-one-up.md) | `replace --port` on one machine left the log down |
+| [148-exits-at-every-start](bugs/148-exits-at-every-start.md) | A gateway exited at every start on a full disk or a bad sector |
+| [149-metrics-foreign-host](bugs/149-metrics-foreign-host.md) | `/metrics` answered a foreign Host and Origin |
+| [150-feed-token-on-a-sites-line](bugs/150-feed-token-on-a-sites-line.md) | The feed token could write on a site's own line, and retire it |
+| [151-site-gap-after-restore](bugs/151-site-gap-after-restore.md) | What a site no longer had after a restore went unnamed |
+| [152-restored-site](bugs/152-restored-site.md) | A restored site dropped a live line's name, and brought back an earlier price |
+| [153-dead-line-hurries-a-site](bugs/153-dead-line-hurries-a-site.md) | A dead timely line made a site seal without its delayed one |
+| [155-late-copy-moves-the-cursor-back](bugs/155-late-copy-moves-the-cursor-back.md) | A late copy moved a line's cursor back |
+| [156-fenced-run-not-told](bugs/156-fenced-run-not-told.md) | A run that was fenced while it waited was never told |
+| [157-half-refused-batch](bugs/157-half-refused-batch.md) | A batch with every other quote refused moved the lead |
+| [158-cut-off-judge-wins](bugs/158-cut-off-judge-wins.md) | A judge that is cut off from the correlators wins versions |
+| [159-rests-on-quieter-step](bugs/159-rests-on-quieter-step.md) | `rests_on` names the step before the loudest |
+| [160-index-of-dates](bugs/160-index-of-dates.md) | A frame with an index of dates was stored at midnight |
+| [161-frame-limits](bugs/161-frame-limits.md) | `send_frame` ignored the cluster's limits |
+| [162-lone-twins-waits-add-up](bugs/162-lone-twins-waits-add-up.md) | A lone twin's waits at its gaps added up |
+| [163-unlimited-patience](bugs/163-unlimited-patience.md) | An unlimited patience failed at once |
+| [164-disputed-dropped](bugs/164-disputed-dropped.md) | Python results dropped `disputed` |
+| [165-step-of-the-stream](bugs/165-step-of-the-stream.md) | Subscribers went by the cluster file's step |
+| [166-bar-in-its-own-file](bugs/166-bar-in-its-own-file.md) | Bars with one file each count early |
+| [167-zst-without-checksum](bugs/167-zst-without-checksum.md) | `gen` writes `.zst` with no checksum |
+| [168-bars-before-1970](bugs/168-bars-before-1970.md) | Daily bars from before 1970 land on one day |
+| [169-unicode-forms](bugs/169-unicode-forms.md) | Two Unicode forms of a symbol get no note |
+| [170-bars-a-step-apart](bugs/170-bars-a-step-apart.md) | Bars a step apart, and one market's long holiday |
+| [A01-wiped-gateway-founds-a-log](bugs/A01-wiped-gateway-founds-a-log.md) | A wiped gateway founded a second log |
+| [A02-twin-acknowledged-not-stored](bugs/A02-twin-acknowledged-not-stored.md) | A twin's quote was acknowledged and not stored |
+| [A03-twin-backlog-refused](bugs/A03-twin-backlog-refused.md) | A cut-off twin's backlog was refused for good |
+| [A04-twin-hole-unnamed](bugs/A04-twin-hole-unnamed.md) | Results lacked a paused twin's quotes, and named no line |
+| [A05-twin-stored-twice](bugs/A05-twin-stored-twice.md) | Twins that returned to a retired line stored everything again |
+| [A06-cut-off-site-hides-a-line](bugs/A06-cut-off-site-hides-a-line.md) | A line that restarted behind a cut was named by no result |
+| [A07-empty-site-hides-a-line](bugs/A07-empty-site-hides-a-line.md) | A site that started empty dropped its declared line from `missing_lines` |
+| [A08-moved-line-stored-again](bugs/A08-moved-line-stored-again.md) | A line that moved to a site was stored again |
+| [A09-seal-over-a-record](bugs/A09-seal-over-a-record.md) | A seal could be larger than a record |
+| [A10-slots-ignore-memory](bugs/A10-slots-ignore-memory.md) | The limit on slots ignored memory |
+| [A11-removed-view-not-kept](bugs/A11-removed-view-not-kept.md) | A removed view's versions with no graph are called `not kept` |
+| [A12-libraft-null-batch](bugs/A12-libraft-null-batch.md) | Entries were submitted to libraft without their batch |
+| [B01-split-sets-the-move](bugs/B01-split-sets-the-move.md) | One member's split sets its group's move |
+| [B02-move-under-all](bugs/B02-move-under-all.md) | A move of under -100% |
+| [B03-events-not-borne-out](bugs/B03-events-not-borne-out.md) | Events from ties, old steps and opening bells (B3 to B5) |
+| [C01-groups-as-parquet](bugs/C01-groups-as-parquet.md) | A frame of groups could not be saved as Parquet |
+| [C02-kdb-frames](bugs/C02-kdb-frames.md) | A frame with a date and a time of day was refused |
+| [C03-kafka-null-time](bugs/C03-kafka-null-time.md) | The Kafka example stamped a null time as now |
+| [D-brokers-files](bugs/D-brokers-files.md) | Brokers' files gave wrong money with no question |
+| [E-quote-files](bugs/E-quote-files.md) | What is read as one series is several |
+| [J09-three-digits](bugs/J09-three-digits.md) | Amounts with three digits after the mark were taken for thousands |
+| [connectors-1-twin-joins-venues](bugs/connectors-1-twin-joins-venues.md) | A twin that joined a pipe of venues' rows stored wrong prices |
+| [connectors-2-finish-in-a-handler](bugs/connectors-2-finish-in-a-handler.md) | `finish()` in a signal handler hung for good |
+| [connectors-3-kafka-relay](bugs/connectors-3-kafka-relay.md) | The Kafka relay misjudged its source |
+| [connectors-8-cpp-feed](bugs/connectors-8-cpp-feed.md) | The C++ `Feed` failed on unlimited patience, and took quotes after a fork |
+| [connectors-9-parquet-nulls](bugs/connectors-9-parquet-nulls.md) | The Parquet example refused a file with one null time |
+| [connectors-10-night-not-kept](bugs/connectors-10-night-not-kept.md) | A quiet night is called `not kept` |
+| [connectors-11-removed-view-range](bugs/connectors-11-removed-view-range.md) | A removed view's range ends at a version with no graph |
+| [connectors-12-readers](bugs/connectors-12-readers.md) | A secured gateway takes 1,024 readers of the stated 4,096 |
+| [connectors-14-main-thread-returned](bugs/connectors-14-main-thread-returned.md) | Python clients died at a redial once the main thread had returned |
+| [connectors-15-site-results](bugs/connectors-15-site-results.md) | At a site, Python's `finish()` did not wait for results |
+| [connectors-16-follower-guesses](bugs/connectors-16-follower-guesses.md) | `feed --follow` stored other prices than the same file gives |
+| [connectors-17-slow-follower](bugs/connectors-17-slow-follower.md) | A slow `LogFollower` lost results with no notice |
+| [connectors-18-first-buried-group](bugs/connectors-18-first-buried-group.md) | The first buried group is a clique before it forms |
+| [connectors-19-notices](bugs/connectors-19-notices.md) | One notice replaces another |
+| [connectors-20-calibrate-from](bugs/connectors-20-calibrate-from.md) | `calibrate --emerging --from` takes the earlier window to be empty |
+| [connectors-21-deleted-while-the-keeper-is-away](bugs/connectors-21-deleted-while-the-keeper-is-away.md) | Lookups said "deleted" while the gateway that kept the most was paused |
+| [core-1-crash-loop-stops-results](bugs/core-1-crash-loop-stops-results.md) | A producer in a crash loop stopped all results |
+| [core-2-reconnecting-hides-silence](bugs/core-2-reconnecting-hides-silence.md) | A producer that reconnected hid its dead source |
+| [core-4-dead-backfill-at-each-election](bugs/core-4-dead-backfill-at-each-election.md) | A dead backfill held results for 5 s at each change of leader |
+| [core-8-slow-site-with-ended-lines](bugs/core-8-slow-site-with-ended-lines.md) | A site with a slow clock lost the last quotes of its ended lines |
+| [core-9-site-resumes-from-its-cursor](bugs/core-9-site-resumes-from-its-cursor.md) | The main log sealed a site's outage as empty while its producer resumed |
+| [core-12-closed-market-holds-results](bugs/core-12-closed-market-holds-results.md) | Following a closed market's file stopped all results |
+| [core-13-full-book-after-an-outage](bugs/core-13-full-book-after-an-outage.md) | After an outage, one delayed line stopped the log |
+| [fixesA-1-one-sided-start](bugs/fixesA-1-one-sided-start.md) | A follower stopped at a sound file whose first rows were one-sided |
+| [fixesA-2-slow-clock](bugs/fixesA-2-slow-clock.md) | A killed follower with a slow clock stored quotes twice |
+| [fixesA-4-masks-and-load-times](bugs/fixesA-4-masks-and-load-times.md) | Two of this round's Python fixes stored wrong quotes |
+| [fixesA-5-whole-row-sent-again](bugs/fixesA-5-whole-row-sent-again.md) | A whole last row was taken for a torn one, and stored twice |
+| [fixesA-8-delayed-follower](bugs/fixesA-8-delayed-follower.md) | A stopped follower of a delayed source still closed a window on part of its quotes |
+| [fixesB-1-damaged-backup-looks-empty](bugs/fixesB-1-damaged-backup-looks-empty.md) | A bad bit in a backup's first entry restored an empty cluster |
+| [fixesB-4-era-counts-as-failed-elections](bugs/fixesB-4-era-counts-as-failed-elections.md) | A restore waited up to 16 election timeouts for a leader |
+| [fixesB-6-only-the-leaver-thins](bugs/fixesB-6-only-the-leaver-thins.md) | `replace` gave up the oldest results when only the leaver thinned |
+| [operator-1-backup-without-a-vote](bugs/operator-1-backup-without-a-vote.md) | Restoring the folder of a replaced gateway gave an empty cluster |
+| [operator-2-site-run-apart](bugs/operator-2-site-run-apart.md) | A plain `up` also claimed a site that `up --only` ran |
+| [operator-4-retention-drops-the-open-window](bugs/operator-4-retention-drops-the-open-window.md) | Retention dropped the quotes of the open window |
+| [operator-7-no-history-without-thinning](bugs/operator-7-no-history-without-thinning.md) | A gateway with only a limit on the whole log fetched no history |
+| [operator-8-slow-clock-dates-the-history](bugs/operator-8-slow-clock-dates-the-history.md) | One slow clock made the sound gateways delete the history |
+| [operator-9-main-log-on-one-machine](bugs/operator-9-main-log-on-one-machine.md) | `plan` put the main log on one machine of five, with no warning |
+| [operator-10-removed-views](bugs/operator-10-removed-views.md) | Gateways keep the results of removed views |
+| [operator-11-correlator-removed](bugs/operator-11-correlator-removed.md) | Removing a correlator from the file stops whole results |
+| [operator-12-one-of-three-leads-alone](bugs/operator-12-one-of-three-leads-alone.md) | A sound gateway of three led alone with an earlier cluster file |
