@@ -3,7 +3,7 @@
 import subprocess
 
 from e2e.test_moving_lines import add_site, stored_prices, write_rows
-from support import BINARY, LocalCluster, comove
+from support import BINARY, LocalCluster, comove, wait_for
 from support.bugs import known_bug, promised
 from support.cluster import frozen
 from support.nodes import NodeCluster
@@ -48,3 +48,18 @@ def test_a_line_that_leaves_a_site_which_does_not_answer_is_stored_once(tmp_path
         prices = stored_prices(cluster)
         with promised():
             assert prices == list(range(1, 11))
+
+
+@known_bug("fixesC-2")
+def test_a_twin_that_resumes_with_its_next_sparse_number_is_not_named(tmp_path):
+    with NodeCluster(tmp_path, "window = 30", gateway=1) as cluster:
+        for seconds in (range(1, 6), range(6, 11)):
+            rows = "".join(f"{n * 1000},{START + n},A,{n}\n" for n in seconds)
+            twin = cluster.pipe("--numbered", "--twin", "day")
+            twin.communicate(f"seq,time,symbol,price\n{rows}", timeout=120)
+            assert twin.returncode == 0
+        path = f"/v1/results/{START + 10}"
+        wait_for(lambda: cluster.get(path)[0] == 200)
+        missing = cluster.json(path)["missing_lines"]
+        with promised():
+            assert missing == []

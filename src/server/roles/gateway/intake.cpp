@@ -25,13 +25,18 @@ std::string no_room() {
       kRoomForUnusable);
 }
 
-/// Extends the last range if `number` adjoins it. `reason` is called only for a new range.
-void refuse(wire::QuotesRecord& record, std::uint64_t number, const auto& reason) {
+/// Extends the last range if `number` adjoins it, or if there are many and they need not be exact.
+/// `reason` is called only for a new range.
+void refuse(wire::QuotesRecord& record, std::uint64_t number, bool exactly, const auto& reason) {
   auto& ranges = *record.mutable_refusals();
-  if (ranges.empty() || ranges.rbegin()->last() + 1 != number) {
+  const bool are_many = ranges.size() >= kExplainedRanges;
+  if (are_many && !exactly) {
+    wire::RefusedQuotes& last = *ranges.rbegin();
+    last.set_stored(last.stored() + number - last.last() - 1);
+  } else if (ranges.empty() || ranges.rbegin()->last() + 1 != number) {
     wire::RefusedQuotes& range = *ranges.Add();
     range.set_first(number);
-    range.set_reason(ranges.size() <= kExplainedRanges ? reason() : "one of many refusals");
+    range.set_reason(are_many ? "one of many" : reason());
   }
   ranges.rbegin()->set_last(number);
 }
@@ -61,6 +66,9 @@ void Intake::sift(Symbols& symbols, std::uint64_t first, UnixNanos clock,
                   std::vector<Quote>& quotes, wire::QuotesRecord& record) {
   symbols.logged_as.refresh(symbols.names, ledger_.book().symbols());
   const std::uint32_t max_spread_e4 = ledger_.settings().max_spread_e4();
+  // A twin's run must know each number that it has not stored.
+  const bool is_twin =
+      ledger_.twins().find(record.line(), ledger_.find_line(record.line())->run()) != nullptr;
   UnixNanos reached;
   std::size_t kept = 0;
   std::size_t unusable = 0;
@@ -70,13 +78,13 @@ void Intake::sift(Symbols& symbols, std::uint64_t first, UnixNanos clock,
     }
     const Quote& quote = quotes[i];
     if (!is_plausible(quote.time, clock)) [[unlikely]] {
-      refuse(record, first + i, [&] { return why_implausible(quote.time, clock); });
+      refuse(record, first + i, is_twin, [&] { return why_implausible(quote.time, clock); });
       continue;
     }
     const bool usable = is_usable(quote, max_spread_e4);
     const std::optional<SymbolId>& logged_as = symbols.logged_as[quote.symbol];
     if (!logged_as && !define(symbols, quote.symbol, usable, record)) [[unlikely]] {
-      refuse(record, first + i, no_room);
+      refuse(record, first + i, is_twin, no_room);
       continue;
     }
     reached = std::max(reached, quote.time);
