@@ -115,7 +115,6 @@ const CLEAR = [
   ["Symbol,Value,Currency,Multiplier", "AC,80000,USD,100", "AD,-65000,usd,1"],
   ["Symbol,Dir,Value", "AC,1,80000", "AD,-1,65000"],
   [...PLAIN, "Subtotal: Equities,15000", "TOTAL LONG,80000", "Net Position,15000"],
-  ["Book,Symbol,Value", "A,AC,40000", "B,AC,40000", "A,AD,-65000"],
   ["Symbol,Position", "AC,80000", "AD,-65000"],
   ["Symbol,Value ($000)", "AC,80", "AD,-65"],
   ["Symbol,Value USD '000s", "AC,80", "AD,-65"],
@@ -140,8 +139,16 @@ const CLEAR = [
 ];
 for (const lines of CLEAR) {
   test(`${lines.join(" / ")} needs no question`, () =>
-    assert.deepEqual(totals(sheet(...lines))[0].slice(1), RIGHT[0].slice(1)));
+    assert.deepEqual(totals(sheet(...lines)), RIGHT));
 }
+
+test("two books that hold the same amount of a symbol need no question", () => {
+  assert.deepEqual(totals(sheet("Book,Symbol,Value", "A,AC,40000", "B,AC,40000", "A,AD,-65000")), [
+    ["All books", 15_000, 145_000],
+    ["A", -25_000, 105_000],
+    ["B", 40_000, 40_000],
+  ]);
+});
 
 const UNCLEAR = [
   [
@@ -336,6 +343,80 @@ function totalsOnceAsked(picked, answers, ...lines) {
   }
   return totals(sheet(...lines), picked, answers);
 }
+
+for (const [headings, long, other] of [
+  ["Holding", "Exxon Mobil", "Vanguard Short-Term Bond ETF"],
+  ["Holding,Quantity", "Long-term,10", "Short-term,5"],
+  ["Position", "Exxon Mobil", "ProShares UltraPro Short QQQ"],
+  ["Direction", "Long-term", "Short-term"],
+  ["Size", "XL", "S"],
+  ["Size", "L", "S"],
+  ["Position,Buy/Sell", "Long,Buy", "Long,Sell"],
+  ["Quantity,Pending Quantity", "1000,0", "500,-100"],
+  ["Shares,Shares Traded", "1000,50", "500,-100"],
+  ["Shares,Units", "1000,50", "500,-100"],
+  ["Quantity (Pending)", "50", "-100"],
+  ["Net", "12", "-30"],
+]) {
+  test(`${other} under ${headings} makes no short unasked`, () => {
+    const lines = [`Symbol,${headings},Value`, `AC,${long},1000`, `AD,${other},500`];
+    assert.deepEqual(totalsOnceAsked({ side: NONE }, {}, ...lines), [["", 1500, 1500]]);
+  });
+}
+
+test("an unknown word among longs and shorts is not taken for a long", () => {
+  const text = sheet("Symbol,Position,Value", "AC,Long,1000", "AD,Short,500", "AE,Written,70");
+  assert.deepEqual(asked(text), ["side"]);
+  assert.throws(() => read(text, { side: 1 }), /“Written” is neither/);
+});
+
+const HEADINGS = "Symbol,Quantity,Value";
+for (const above of [
+  (says) => [`Statement:,${says}`, HEADINGS],
+  (says) => [`Statement,${says}`, HEADINGS],
+  (says) => [`Statement ${says}`, "All positions held overnight", HEADINGS],
+  (says) => [`Statement ${says}`, HEADINGS, "Equities,,"],
+]) {
+  const two = (a, b) => [...above(a), "AC,1,1000", "AD,1,500", ...above(b), "AC,1,1100", "AD,1,70"];
+  test(`statements under ${above("...").join(" / ")} are not added unasked`, () => {
+    const [days, day] = [two("2027-01-04", "2027-01-05"), "2027-01-04"];
+    const [dated, headed] = [{ date: BY_SECTIONS }, { currency: BY_SECTIONS }];
+    assert.deepEqual(totalsOnceAsked(dated, { day }, ...days), [["", 1500, 1500]]);
+    assert.deepEqual(totalsOnceAsked(headed, {}, ...two("USD", "JPY")), [
+      ["USD", 1500, 1500],
+      ["JPY", 1170, 1170],
+    ]);
+  });
+}
+
+test("a side may head its rows in two cells", () => {
+  const lines = [HEADINGS, "Side:,Long", "AC,8,80000", "Side:,Short", "AD,6,65000"];
+  assert.deepEqual(totalsOnceAsked({ side: BY_SECTIONS }, {}, ...lines), RIGHT);
+});
+
+test("a side may be the first of two titles", () => {
+  const lines = ["Shorts", "Overnight", HEADINGS, "AD,6,65000", "Longs", HEADINGS, "AC,8,80000"];
+  assert.deepEqual(totalsOnceAsked({ side: BY_SECTIONS }, {}, ...lines), RIGHT);
+});
+
+test("a currency or date that only some rows have is asked about", () => {
+  for (const [currency, answers, name, ...lines] of [
+    [BY_SECTIONS, {}, "JPY", "Symbol,Value", "AC,80", "Holdings in JPY", "AD,9000"],
+    [2, { "empty-currency": "none" }, "JPY", "Symbol,Value,Currency", "AC,80,", "AD,9000,JPY"],
+    [BY_SIGNS, {}, "¥", "Symbol,Value", "AC,80", "AD,¥9000"],
+  ]) {
+    assert.deepEqual(totalsOnceAsked({ currency }, answers, ...lines), [
+      ["No currency", 80, 80],
+      [name, 9000, 9000],
+    ]);
+  }
+  const lines = ["Symbol,Value", "AC,7", "As of 5 Jan", ...PLAIN];
+  assert.deepEqual(totalsOnceAsked({ date: BY_SECTIONS }, { day: "5 Jan" }, ...lines), RIGHT);
+});
+
+test("a foreign sign on the first amount alone is asked about", { todo: true }, () => {
+  assert.deepEqual(asked(sheet("Symbol,Value", "AD,¥9000", "AC,80")), ["currency"]);
+});
 
 test("currencies are found by their cells, under any heading or between the rows", () => {
   for (const names of ["USD JPY", "usd krw", "$ ¥", "Euro Yen", "PLN ZAR"]) {

@@ -1,11 +1,18 @@
 // Proposes how to read a sheet. Where two readings would give different money, it asks instead.
 
 import { opposed } from "./book.js";
-import { currencyIn, currencyNamed, dateIn, isCurrency, speaksOfUnit } from "./contents.js";
+import {
+  currencyIn,
+  currencyNamed,
+  dateIn,
+  hundredthOf,
+  isCurrency,
+  speaksOfUnit,
+} from "./contents.js";
 import { AMOUNTS, PRICES, SYMBOLS, readHeading } from "./headings.js";
 import { Layout } from "./layouts.js";
 import { UNREADABLE, currencyOf, isAmbiguous, isNumber, markOf, signOf } from "./numbers.js";
-import { sideIn, sideOf } from "./sides.js";
+import { isSideWord, sideIn, sideOf } from "./sides.js";
 
 /** @import { Heading, Kind } from "./headings.js" */
 /** @import { Sheet } from "./sheet.js" */
@@ -117,6 +124,11 @@ function viewOf(sheet, { symbol = NONE, amount = NONE, shorts }) {
       const labels = by === BY_SECTIONS ? layout.sections() : layout.filledDown(by);
       return rows.map((row) => labels.get(row) ?? "");
     },
+    /** @param {Parameters<Layout["stated"]>} what Sections differ too if only some state it. */
+    variesBySection(...what) {
+      const stated = layout.stated(...what);
+      return new Set(rows.map((row) => stated.get(row))).size > 1;
+    },
   };
 }
 
@@ -204,7 +216,14 @@ const ADVISERS = {
     if (readings.length > 1) return `${names(readings)} disagree on the side. Which gives it?`;
     const [column] = readings;
     if (column) {
-      if (sure.includes(column) && (column.cells.some(sideIn) || !isSigned)) return column.at;
+      const plain = sure.filter(isPlainSide);
+      const giver = plain.find((one) => sides.includes(one));
+      const inWords = giver?.cells.some(sideIn);
+      const saysSide = (/** @type {Column} */ one) => one.kind === "side" || one.cells.some(sideIn);
+      // A quantity with no minus gainsays another quantity, but not a column of sides.
+      const heard = giver && saysSide(giver) ? plain.filter(saysSide) : plain;
+      const isAgreed = distinct(heard, (one) => sidedBy(signs, one)).length === 1;
+      if (giver && (inWords || !isSigned) && isAgreed) return giver.at;
       if (agrees(column)) return NONE;
       const short = column.cells.find((cell) => sideIn(cell) < 0);
       const says = short ? `A row says “${short}”. ` : "";
@@ -225,18 +244,28 @@ const ADVISERS = {
     const { text, local, oneCurrency, cells } = view.columns[price] ?? view.amount;
     const signs = new Set(cells.map(currencyOf).filter(Boolean));
     if (signs.size > 1) return `“${text}” mixes ${[...signs].join(" and ")}. Is it one currency?`;
+    // Accounts put the sign on the first amount alone.
+    const [first, ...rest] = cells.filter(signOf).map(currencyOf);
+    if (rest.some(Boolean) && [first, ...rest].includes("")) {
+      return `Only some of “${text}” are marked ${[...signs]}. Is it one currency?`;
+    }
     const named = unused(view, choices).filter(
       (one) => one.kind === "currency" || mostly(one, isCurrency),
     );
     const currenciesOf = (/** @type {Column} */ one) => one.cells.map(currencyNamed);
-    const mixed = distinct(named, currenciesOf).filter((one) => differ(currenciesOf(one)));
+    // An empty cell may be the home currency. Hundredths get a question of their own.
+    const isPartial = (/** @type {Column} */ one) =>
+      one.cells.includes("") && one.cells.some((cell) => cell && !hundredthOf(cell));
+    const mixed = distinct(named, currenciesOf).filter(
+      (one) => differ(currenciesOf(one)) || isPartial(one),
+    );
     if (local && mixed.length === 1 && mixed[0].kind === "currency" && factor === NONE)
       return mixed[0].at;
     if (local && named.length === 0) {
       return `“${text}” may be in several currencies. If it is, choose another value.`;
     }
     if (oneCurrency && !local) return NONE;
-    const where = whereVaries(view, mixed, currencyIn);
+    const where = whereVaries(mixed, view.variesBySection(currencyIn));
     return where
       ? `There are several currencies in ${where}. Is “${text}” converted to one?`
       : NONE;
@@ -246,7 +275,7 @@ const ADVISERS = {
     const isDates = (/** @type {Column} */ one) =>
       one.kind === "date" || /^date|date$|^asof/.test(one.name) || mostly(one, dateIn);
     const dated = unused(view, choices).filter((one) => isDates(one) && differ(one.cells));
-    const where = whereVaries(view, dated, dateIn);
+    const where = whereVaries(dated, view.variesBySection(dateIn, true));
     return where ? `There are several dates in ${where}. Does only one of them count?` : NONE;
   },
 
@@ -314,13 +343,24 @@ const differ = (texts) => new Set(texts.filter(Boolean)).size > 1;
 
 /**
  * Names the columns, or else the headings between the rows if what is found in them differs.
- * @type {(view: View, columns: Column[], findIn: (text: string) => string) => string}
+ * @type {(columns: Column[], bySection: boolean) => string}
  */
-function whereVaries({ labels }, columns, findIn) {
+function whereVaries(columns, bySection) {
   if (columns.length > 0) return names(columns);
-  return differ([...new Set(labels(BY_SECTIONS))].map(findIn))
-    ? "the headings between the rows"
-    : "";
+  return bySection ? "the headings between the rows" : "";
+}
+
+/** @type {(column: Column) => boolean} Its heading and all its cells can only be read as sides. */
+function isPlainSide({ kind, name, scale, cells: all }) {
+  const cells = all.filter(Boolean);
+  if (cells.length === 0) return false;
+  // Under such a heading an unknown word is asked about with its row.
+  if (kind === "side") return cells.filter(sideIn).every(isSideWord);
+  // A size may be L or S.
+  if (cells.every(isSideWord)) return name !== "size";
+  // Shares that are pending or traded, or a day's net, are not what is held.
+  const isHeld = /^(net)?(quantity|qty|shares|units|position|pos|holdings?)(held)?$/.test(name);
+  return isHeld && scale !== undefined && !cells.some(sideIn);
 }
 
 /** @type {(column: Column, amount: Column, isSigned: boolean) => boolean} */

@@ -1,8 +1,10 @@
 // A sheet once its symbols and amounts are chosen. A row may not stand alone: its book is named
 // further up, or its value is in one of two columns. This gives what a plain sheet would have held.
 
+import { dateIn, isCurrency } from "./contents.js";
 import { CURRENCY_CODES } from "./headings.js";
 import { isNumber, signOf } from "./numbers.js";
+import { isSideWord } from "./sides.js";
 
 /** @import { Sheet } from "./sheet.js" */
 /** @import { Row } from "./table.js" */
@@ -60,7 +62,14 @@ export class Layout {
   headsSection(row) {
     const label = row.cells[this.symbol] ?? "";
     if (this.#repeatsHeadings(row)) return false;
-    if (!row.cells[this.amount]) return !label || row.cells.filter(Boolean).length === 1;
+    const texts = row.cells.filter(Boolean);
+    // A label and its date or currency, such as "As of" and "5 Jan", need no colon.
+    const isPair = texts.length === 2 && /\p{Ll}/u.test(texts[0]);
+    const states = isPair && (dateIn(texts[1]) || isCurrency(texts[1]));
+    if (states && !isNumber(row.cells[this.amount] ?? "")) return true;
+    if (!row.cells[this.amount]) {
+      return !label || texts.length === 1 || (texts[0].endsWith(":") && !TOTAL.test(texts[0]));
+    }
     if (label ? !label.endsWith(":") : this.kindOf(row) !== "unnamed") return false;
     const words = row.cells.filter((cell) => cell && !isNumber(cell));
     return words.length > 0 && !words.some((word) => /total|\bnet\b|gross/i.test(word));
@@ -68,18 +77,40 @@ export class Layout {
 
   /** The name of each row's section. The first may stand above the headings. */
   sections() {
-    const textOf = (/** @type {Row} */ { cells }) => {
-      const hasSum = !cells[this.symbol] && cells[this.amount];
-      return cells.filter((cell) => cell && !(hasSum && isNumber(cell))).join(" ");
-    };
+    const textOf = (/** @type {Row} */ row) => this.#textOf(row);
+    const titles = this.sheet.titles.map(textOf);
     let isInHeading = false;
-    return handDown(this.rows, this.sheet.titles.map(textOf).at(-1) ?? "", (row, above) => {
+    return handDown(this.rows, titles.findLast(isSideWord) ?? titles.at(-1) ?? "", (row, above) => {
       const heads = this.headsSection(row);
       // A heading of several rows is all kept, as any of them may be what tells two books apart.
       const name = !heads ? above : isInHeading ? `${above}, ${textOf(row)}` : textOf(row);
       isInHeading = heads && !/total:?$/i.test(name);
       return name;
     });
+  }
+
+  /**
+   * All that is found in the lines that head each row's section. The titles head the first.
+   * @param {(text: string) => string} findIn
+   * @param {boolean} lasts Whether it holds on under later headings in which nothing is found.
+   */
+  stated(findIn, lasts = false) {
+    let found = new Set(this.sheet.titles.map((row) => findIn(this.#textOf(row))));
+    const all = () => [...found].filter(Boolean).join(", ");
+    return handDown(this.rows, all(), (row, above) => {
+      if (this.headsSection(row)) {
+        found.add(findIn(this.#textOf(row)));
+        return all() || (lasts ? above : "");
+      }
+      if (this.kindOf(row) !== "aside") found = new Set();
+      return above;
+    });
+  }
+
+  /** @param {Row} row A heading, which is given without its sum. */
+  #textOf({ cells }) {
+    const hasSum = !cells[this.symbol] && cells[this.amount];
+    return cells.filter((cell) => cell && !(hasSum && isNumber(cell))).join(" ");
   }
 
   /**

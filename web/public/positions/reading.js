@@ -8,7 +8,7 @@ import { currencyIn, currencyNamed, dateIn, hundredthOf } from "./contents.js";
 import { nameRows } from "./doubts.js";
 import { Layout } from "./layouts.js";
 import { currencyOf, markOf, parseNumber, signOf } from "./numbers.js";
-import { sideIn, sideOf } from "./sides.js";
+import { isSideWord, sideIn, sideOf } from "./sides.js";
 import { FileError } from "./table.js";
 import { findTotals } from "./totals.js";
 
@@ -91,6 +91,8 @@ class Reader {
   #inherited = new Map();
   /** @type {Set<Row>} Those whose money is in pence or cents. */
   #inHundredths = new Set();
+  /** By row, those that its section's headings name. */
+  #currencies;
 
   /**
    * @param {Sheet} sheet
@@ -106,6 +108,7 @@ class Reader {
     this.#ticks = ticks;
     this.#keyOf = keyOf;
     this.#rows = this.#layout.rows;
+    this.#currencies = this.#layout.stated(currencyIn);
   }
 
   /** @returns {Reading} */
@@ -140,9 +143,10 @@ class Reader {
     const undated = new Set(this.#fillDown("date", layout.positions));
     // A total is of the date above it.
     const above = date === BY_SECTIONS ? layout.sections() : layout.filledDown(date);
+    const stated = date === BY_SECTIONS ? layout.stated(dateIn, true) : undefined;
     const dayOf = (/** @type {Row} */ row) => {
-      const text = undated.has(row) ? "" : (above.get(row) ?? "");
-      return date === BY_SECTIONS ? dateIn(text) || text : text;
+      if (stated) return stated.get(row) || above.get(row) || "No date";
+      return undated.has(row) ? "" : (above.get(row) ?? "");
     };
     const days = [...new Set(layout.positions.map(dayOf))].filter(Boolean);
     if (days.length < 2) return days;
@@ -164,12 +168,10 @@ class Reader {
           at !== symbol && this.#layout.rows.some(({ cells }) => hundredthOf(cells[at] ?? "")),
       )
       .map((at) => this.#layout.filledDown(at));
-    const sections = this.#layout.sections();
     const rows = this.#rows.filter((row) => {
       const named = currency < 0 ? columns.map((one) => one.get(row)) : [this.#cell(row, currency)];
-      return [...named, currencyIn(sections.get(row) ?? "")].some((text) =>
-        hundredthOf(text ?? ""),
-      );
+      const headed = this.#currencies.get(row)?.split(", ") ?? [];
+      return [...named, ...headed].some((text) => hundredthOf(text ?? ""));
     });
     const remark = `“${headings[price === NONE ? amount : price].text}” may be in pence or cents`;
     if (this.#askAbout("hundredths", rows, remark) === "divide") this.#inHundredths = new Set(rows);
@@ -178,9 +180,11 @@ class Reader {
   #learnSides() {
     const [{ side, amount }, { sheet, positions }] = [this.#choices, this.#layout];
     const words = [...new Set(positions.flatMap(({ cells }) => cells[side] || []))];
-    // In a column of types or buckets, only the shorts need say what they are.
+    // In a column of types or buckets, only the shorts need say what they are. One that also
+    // names its longs leaves any other word in doubt.
+    const saysLong = words.some((word) => isSideWord(word) && sideIn(word) > 0);
     const saysShort = sheet.rows.some(({ cells }) => sideIn(cells[side] ?? "") < 0);
-    const isBucket = saysShort && sheet.headings[side].kind !== "side";
+    const isBucket = saysShort && !saysLong && sheet.headings[side].kind !== "side";
     if (isBucket || side === BY_SECTIONS) this.#sideOf = (text) => sideOf(text) ?? 0;
     else if (words.length === 2 && words.every((word) => sideOf(word) === null)) {
       this.#questions.set("words", `Which marks a short, “${words[0]}” or “${words[1]}”?`);
@@ -305,7 +309,7 @@ class Reader {
     if (unit < 0) throw new FileError("the price is negative; put the sign on the shares.", line);
     const money = cells[price === NONE ? amount : price];
     const label = currency === BY_SIGNS ? currencyOf(money) : this.#cell(row, currency);
-    const named = (currency === BY_SECTIONS && currencyIn(label)) || label;
+    const named = (currency === BY_SECTIONS && this.#currencies.get(row)) || label;
     const value = times.reduce((product, one) => product * one, size * unit) * scale;
     return {
       line,

@@ -1,0 +1,19 @@
+# Days were still summed, and yen added to dollars
+
+**Found by.** A model tester of this round's fixes.
+
+**It showed.** Two statements, each under `As of:,DATE` or a title of two lines, gave 3,150 for 1,650 with no question.
+Rows marked JPY were added to unmarked ones.
+
+**Cause.** A label and its value in two cells headed no section, only the last title was read, and an empty mark was
+dropped before marks were compared.
+
+**Fix.** `Layout.stated` gathers dates or currencies from every line that heads a section, for both the question and the
+reading. No mark differs from a mark.
+
+**Test.** `web/test/positions.test.js`, "statements under" and "a currency or date that only some rows have".
+
+**Cost.** A file whose title names a currency, and whose later sections do not, gets a question.
+
+**Open.** Accounts put a sign on the first amount alone, so that is taken for all rows, wrongly if only the first row is
+foreign. Its test is marked `todo`.
