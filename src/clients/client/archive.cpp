@@ -1,6 +1,7 @@
 #include "client/archive.hpp"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <utility>
 
@@ -45,6 +46,8 @@ struct Archive::Request : std::enable_shared_from_this<Request> {
   wire::Page best;
   /// Those, and the ones that have declined the page because they lack it.
   std::set<std::size_t> answered;
+  /// By gateway, why it last declined the page.
+  std::map<std::size_t, std::string> reasons;
   /// Whether a gateway has declined this page because retention has dropped its start.
   bool is_overtaken = false;
   /// Whether steps must have their slots named after a gap, and the last that was given.
@@ -206,6 +209,7 @@ void Archive::ask_for_page(Request& request) {
   request.waited = {};
   request.late.clear();
   request.answered.clear();
+  request.reasons.clear();
   request.is_overtaken = false;
   ask(request);
 }
@@ -239,8 +243,11 @@ void Archive::move_on(Request& request) {
       if (unheard == keepers.end() || !waits_for_keepers_) {
         return take(request, std::move(request.best));
       }
-      last_failure_ = fmt::format("the one at {} keeps an older part of it, and does not answer",
-                                  to_string(gateways_[*unheard].address()));
+      const auto reason = request.reasons.find(*unheard);
+      last_failure_ = fmt::format(
+          "the one at {} keeps an older part of it, and {}",
+          to_string(gateways_[*unheard].address()),
+          reason == request.reasons.end() ? "does not answer" : "says: " + reason->second);
     }
     if (request.waited < patience_) return ask(request);
     if (request.is_overtaken && request.on_overtaken) request.done = request.on_overtaken;
@@ -256,7 +263,7 @@ void Archive::receive(std::size_t gateway, wire::Page& page) {
   if (page.is_lost()) return finish(*request, Error("{}", page.error()));
   if (page.starts_late_at() != 0) request->answered.insert(gateway);
   if (!page.error().empty()) {
-    last_failure_ = page.error();
+    last_failure_ = request->reasons[gateway] = page.error();
     if (page.starts_late_at() != 0) request->is_overtaken = true;
     return move_on(*request);
   }

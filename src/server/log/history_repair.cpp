@@ -16,13 +16,18 @@ constexpr Duration kRetryDelay = 1s;
 }  // namespace
 
 HistoryRepairer::HistoryRepairer(Env& env, const Config& config, Store& store, Reader& reader,
-                                 Peers& peers)
+                                 Peers& peers, std::function<Index()> latest_start)
     : env_(env),
       config_(config),
       store_(store),
       reader_(reader),
       peers_(peers),
-      timer_(env.every(kCheckPeriod, [this] { check(); })) {}
+      latest_start_(std::move(latest_start)),
+      timer_(env.every(kCheckPeriod, [this] { check(); })) {
+  for (const Range range : missing()) {
+    if (range.last + 1 == store.history().denied_before()) in_vain_.insert(range);
+  }
+}
 
 void HistoryRepairer::receive(std::size_t peer, const wire::LogHistoryFetch& fetch) {
   if (!serving_.insert(peer).second) return;
@@ -90,12 +95,28 @@ bool HistoryRepairer::is_copying() const {
 
 std::size_t HistoryRepairer::count_damage() const {
   return store_.history().damaged().size() + std::ranges::count_if(missing(), [this](Range range) {
-           return !is_before_oldest(range) && in_vain_.contains(range);
+           return !is_before_oldest(range) && in_vain_.contains(range) &&
+                  !store_.history().gaps().contains(range);
          });
 }
 
 void HistoryRepairer::check() {
   if (!job_ && env_.now() >= retry_at_) start_next();
+  find_gaps();
+}
+
+/// A hole that nobody can fill was deleted during an outage if a peer starts after it. Damage that
+/// every replica shares leaves them all with the entries on both sides.
+void HistoryRepairer::find_gaps() {
+  History& history = store_.history();
+  std::set<Range> gaps;
+  for (const Range range : missing()) {
+    if (!is_before_oldest(range) && in_vain_.contains(range) &&
+        (history.gaps().contains(range) || range.last < latest_start_())) {
+      gaps.insert(range);
+    }
+  }
+  history.set_gaps(std::move(gaps));
 }
 
 void HistoryRepairer::start_next() {
@@ -164,6 +185,8 @@ void HistoryRepairer::pass_over_peer() {
 
 void HistoryRepairer::add(SegmentRead read, UnixNanos sealed) {
   in_vain_.erase(job_->wanted);
+  if (is_before_oldest(job_->wanted)) store_.history().note_denied_before(0);
+  find_gaps();
   store_.history().add(job_->draft, std::move(read), sealed, [this] {
     const History::Draft& draft = *job_->draft;
     const bool is_full = draft.bytes >= config_.history_file_bytes ||
@@ -192,7 +215,13 @@ void HistoryRepairer::store_draft() {
 }
 
 void HistoryRepairer::give_up(Index next, bool in_vain) {
-  if (in_vain && next > job_->wanted.last) in_vain_.insert(job_->wanted);
+  const Range wanted = job_->wanted;
+  if (in_vain && next > wanted.last) {
+    in_vain_.insert(wanted);
+    if (wanted.last + 1 == store_.first_marked())
+      store_.history().note_denied_before(wanted.last + 1);
+    find_gaps();
+  }
   cursor_ = next;
   start_next();
 }

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <set>
@@ -20,7 +21,9 @@ namespace comove::log {
 /// It goes through the wanted ranges in passes, from the oldest, one file at a time.
 class HistoryRepairer {
  public:
-  HistoryRepairer(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers);
+  /// `latest_start` gives the latest entry at which any peer's marked entries are known to start.
+  HistoryRepairer(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers,
+                  std::function<Index()> latest_start);
 
   /// Serves a peer.
   void receive(std::size_t peer, const wire::LogHistoryFetch& fetch);
@@ -28,7 +31,7 @@ class HistoryRepairer {
 
   /// Whether entries are missing that peers may have. They have not been asked in vain.
   bool is_copying() const;
-  /// The damaged files, and the holes that no peer could fill.
+  /// The damaged files, and the holes that no peer could fill and that retention does not explain.
   std::size_t count_damage() const;
 
  private:
@@ -50,6 +53,7 @@ class HistoryRepairer {
   std::vector<Range> missing() const;
   bool is_before_oldest(Range range) const { return range.last < store_.first_marked(); }
   void check();
+  void find_gaps();
   void start_next();
   void read_own();
   void ask();
@@ -65,6 +69,7 @@ class HistoryRepairer {
   Store& store_;
   Reader& reader_;
   Peers& peers_;
+  std::function<Index()> latest_start_;
   std::optional<Job> job_;
   /// How far the present pass has come, or 0 between passes.
   Index cursor_ = 0;

@@ -13,6 +13,7 @@
 #include "log/repair.hpp"
 #include "log/retainer.hpp"
 #include "log/scrubber.hpp"
+#include "log/start_record.hpp"
 #include "log/storage/abandoned.hpp"
 
 namespace comove::log {
@@ -31,13 +32,14 @@ class Log final : public ReplicatedLog {
         config_(std::move(config)),
         listener_(listener),
         store_(env, config_, [this] { flushed(); }),
+        start_record_(env, config_, store_),
         reader_(env, store_),
         peers_(env, config_, store_.members(), peer_handlers()),
         member_(env, config_, store_, reader_, peers_, [this] { return holdings(); }),
         applier_(store_, reader_, listener, [this] { wake(); }),
         scrubber_(env, config_, store_),
         repairer_(env, config_, store_, reader_, peers_),
-        history_repairer_(env, config_, store_, reader_, peers_),
+        history_repairer_(env, config_, store_, reader_, peers_, [this] { return latest_start(); }),
         retainer_(env, config_, store_),
         ticker_(env.every(config_.election_timeout / Member::kTicksPerTimeout, [this] { tick(); })),
         checkpoint_asker_(env.every(kCheckpointAskPeriod, [this] { ask_for_checkpoint(); })) {
@@ -216,6 +218,14 @@ class Log final : public ReplicatedLog {
     return store_.archive().damaged().size() + history_repairer_.count_damage();
   }
 
+  Index latest_start() const {
+    Index latest = 0;
+    for (const std::size_t peer : peers_.ranks()) {
+      latest = std::max(latest, member_.last_answer(peer).holdings().first_marked());
+    }
+    return latest;
+  }
+
   wire::LogHoldings holdings() const {
     wire::LogHoldings held = describe_holdings(store_, config_);
     held.set_is_copying(history_repairer_.is_copying());
@@ -307,6 +317,7 @@ class Log final : public ReplicatedLog {
     }
     store_.flush();
     retainer_.poll();
+    start_record_.poll();
     member_.pump();
     if (told_reign_ && told_reign_ != member_.reign()) {
       told_reign_.reset();
@@ -410,6 +421,7 @@ class Log final : public ReplicatedLog {
   Config config_;
   Listener& listener_;
   Store store_;
+  StartRecord start_record_;
   Reader reader_;
   Peers peers_;
   Member member_;

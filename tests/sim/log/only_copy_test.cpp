@@ -97,6 +97,69 @@ TEST_F(OnlyCopy, WhatItHadGoesUnderItsOwnLimits) {
   }
 }
 
+TEST_F(OnlyCopy, WhatTheOthersDeletedDuringAnOutageIsAGapAndNoDamage) {
+  start(3, [](Config& config) {
+    if (config.rank > 0) config.retention.all.max_bytes = 10'000;
+  });
+  rest();
+  const Index had = cluster->status(0).applied;
+  fall_behind(0);
+  for (int starts = 0; starts < 2; ++starts) {
+    starts == 0 ? cluster->machine(0).reboot() : restart(0);
+    ASSERT_TRUE(await([&] { return is_ready(0); }));
+    run_for(1s);
+    EXPECT_EQ(cluster->status(0).damaged_segments, 0U);
+    const auto read_from = [&](std::int64_t key) {
+      std::optional<ReadResult> result;
+      const Handle read = cluster->log(0).read_marked("even", key, 1 << 30, 1 << 20,
+                                                      [&](ReadResult r) { result = std::move(r); });
+      await([&] { return result.has_value(); });
+      return result.value();
+    };
+    const ReadResult before = read_from(0);
+    ASSERT_TRUE(before.more);
+    EXPECT_GE(before.records.back().index + 3, had);
+    const ReadResult after = read_from(before.records.back().key + 1);
+    ASSERT_EQ(after.error, "");
+    EXPECT_FALSE(after.more);
+    EXPECT_LE(after.records.at(0).index, cluster->status(0).first + 1);
+  }
+}
+
+TEST_F(OnlyCopy, ARestartDoesNotWaitForWhatALimitHasDeleted) {
+  start(5, [](Config& config) { config.retention.all.max_bytes = 10'000; });
+  rest();
+  wipe(0);  // It has deleted nothing itself, but has heard that nobody has more.
+  ASSERT_TRUE(await([&] { return is_ready(0); }));
+  run_for(1s);
+  cluster->machine(4).kill();
+  for (const std::size_t rank : {0, 1, 2, 3}) {
+    restart(rank);
+    EXPECT_TRUE(await([&] { return is_ready(rank); })) << rank;
+  }
+}
+
+TEST_F(OnlyCopy, WhatALimitHasDeletedIsFetchedAgainOnlyOnceItIsLoosened) {
+  std::uint64_t limit = 10'000;
+  start(3, [&](Config& config) {
+    if (config.rank > 0) return thin(config);
+    config.retention.all.max_bytes = limit;
+  });
+  rest();
+  int fetches = 0;
+  cluster->tamper = [&](std::size_t from, std::size_t, wire::LogMessage& message) {
+    fetches += from == 0 && message.has_history_fetch() ? 1 : 0;
+    return true;
+  };
+  restart(0);
+  ASSERT_TRUE(await([&] { return is_ready(0); }));
+  EXPECT_EQ(fetches, 0);
+  limit = 1 << 30;
+  restart(0);
+  ASSERT_TRUE(await([&] { return is_ready(0); }));
+  EXPECT_TRUE(cluster->reads_every_mark(0));
+}
+
 TEST_F(OnlyCopy, WhatItHadIsNotKeptTwiceOnceAPeerHasFilledTheGap) {
   start(3, [](Config& config) {
     if (config.rank == 2) thin(config);
@@ -183,6 +246,25 @@ TEST_F(OnlyCopy, ABadBitInTheOpenSegmentOfABackupCostsOneEntry) {
   }
 }
 
+TEST_F(OnlyCopy, TheSoundEndOfADamagedBackupOutlastsRestartsBeforeTheFirstElection) {
+  start(3);
+  fill_the_open_segment(0);
+  const std::map<Index, std::string> had = exported(0);
+  cluster->disk(0).flip_bit(open_segment(0), 8000);
+  for (const std::size_t rank : {0, 1, 2}) cluster->machine(rank).lose_power();
+  for (const std::size_t rank : {1, 2}) cluster->disk(rank).restore({});
+  for (int starts = 0; starts < 2; ++starts) {
+    cluster->machine(0).reboot();
+    run_for(1s);
+    cluster->machine(0).lose_power();
+  }
+  for (const std::size_t rank : {0, 1, 2}) cluster->machine(rank).reboot();
+  run_for(3s);
+  const std::map<Index, std::string> kept = exported(1);
+  EXPECT_EQ(std::ranges::count_if(had, [&](auto& it) { return kept.at(it.first) != it.second; }),
+            1);
+}
+
 TEST_F(OnlyCopy, AnOpenSegmentThatIsRemovedOrCutShortIsWrittenAgain) {
   for (const bool is_idle : {false, true}) {
     for (const bool removes : {true, false}) {
@@ -245,17 +327,19 @@ TEST_F(OnlyCopy, ASegmentWithAStampFromTheFutureDoesNotStopRetention) {
 }
 
 TEST_F(OnlyCopy, RetentionKeepsEachMarkThatACheckpointNames) {
-  for (const bool comes_first : {true, false}) {
+  const Mark early{"even", 0};
+  const Mark late{"other", 1};
+  for (const std::vector<Mark>& marks :
+       std::vector<std::vector<Mark>>{{early, late}, {late, early}, {late}}) {
     start(1, [](Config& config) { config.retention.all.max_bytes = 200'000; });
     rest();
-    cluster->append(0);
+    const Index marked = cluster->log(0).append("<other>", late);
     ASSERT_TRUE(cluster->commits(1, 1s));
-    std::vector<Mark> marks{{"even", 0}, {"", 0}};
-    if (!comes_first) std::ranges::reverse(marks);
     cluster->log(0).save_checkpoint(cluster->status(0).applied, "", marks);
     cluster->load_period = 5ms;
     ASSERT_TRUE(cluster->commits(2000, 20s));
-    EXPECT_TRUE(cluster->status(0).whole);
+    EXPECT_EQ(cluster->status(0).whole, marks.size() == 2);
+    EXPECT_LE(cluster->status(0).first, marked);
   }
 }
 

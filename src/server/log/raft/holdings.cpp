@@ -12,12 +12,12 @@ void set_limit(Limit& limit, const Retention::Bound& bound) {
 
 bool is_set(const Limit& limit) { return limit.bytes() != 0 || limit.age_ns() != 0; }
 
+}  // namespace
+
 bool is_no_tighter(const Limit& a, const Limit& b) {
   const auto allows = [](std::uint64_t x, std::uint64_t y) { return x == 0 || (y != 0 && x >= y); };
   return allows(a.bytes(), b.bytes()) && allows(a.age_ns(), b.age_ns());
 }
-
-}  // namespace
 
 wire::LogHoldings describe_holdings(const Store& store, const Config& config) {
   const Retention& retention = config.retention;

@@ -12,4 +12,7 @@ wire::LogHoldings describe_holdings(const Store& store, const Config& config);
 bool covers_marks(const wire::LogHoldings& stayer, const wire::LogHoldings& leaver);
 bool covers_entries(const wire::LogHoldings& stayer, const wire::LogHoldings& leaver);
 
+/// Whether `a` keeps at least what `b` does.
+bool is_no_tighter(const wire::LogHoldings::Limit& a, const wire::LogHoldings::Limit& b);
+
 }  // namespace comove::log

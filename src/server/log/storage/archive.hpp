@@ -56,8 +56,9 @@ class Archive {
 
   /// Starts to remove the oldest segment. There must be one, and is_removing() must be false.
   void drop_oldest();
-  /// Whether that is how base() came about, as far as this process knows.
+  /// Whether that is how base() came about.
   bool starts_by_retention() const { return dropped_to_ == base_; }
+  void note_start_by_retention() { dropped_to_ = base_; }
   bool is_removing() const { return remover_.is_busy(); }
 
   /// Forgets every segment, and calls `done` once no earlier work can touch their files.

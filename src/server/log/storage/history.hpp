@@ -7,6 +7,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "log/storage/history_file.hpp"
@@ -79,9 +80,17 @@ class History {
   /// Removes the oldest file. There must be one, and is_busy() must be false.
   void drop_oldest();
 
-  /// Retention has deleted everything up to this entry since start-up, so it is not wanted back.
+  /// Retention has deleted everything up to this entry, so it is not wanted back.
   Index dropped() const { return dropped_; }
   void note_dropped(Index last) { dropped_ = std::max(dropped_, last); }
+
+  /// Every voter has denied having marked entries before this one, or 0.
+  Index denied_before() const { return denied_before_; }
+  void note_denied_before(Index first) { denied_before_ = first; }
+
+  /// The holes whose entries every replica that had them has deleted. They are no damage.
+  const std::set<Range>& gaps() const { return gaps_; }
+  void set_gaps(std::set<Range> gaps) { gaps_ = std::move(gaps); }
 
  private:
   struct Stock {
@@ -117,6 +126,8 @@ class History {
   KeyIndex keys_;
   std::uint64_t bytes_ = 0;
   Index dropped_ = kOrigin.index;
+  Index denied_before_ = 0;
+  std::set<Range> gaps_;
   /// Changes to the folder are made one at a time. The first is in progress.
   std::deque<std::function<void()>> changes_;
   std::string error_;

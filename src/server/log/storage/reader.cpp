@@ -144,7 +144,14 @@ void Reader::advance(const std::shared_ptr<Query>& query) {
   }
   if (const std::optional<Index> thinned = seek_history(rest)) {
     rest.first = *thinned;
-    return rest.max_bytes == 0 ? query->finish(true) : read_file(query);
+    if (rest.max_bytes == 0) return query->finish(true);
+    const std::set<Range>& gaps = store_.history().gaps();
+    const auto gap = std::ranges::find_if(
+        gaps, [&](Range range) { return range.first <= rest.first && rest.first <= range.last; });
+    if (gap == gaps.end()) return read_file(query);
+    if (!query->found.entries.empty()) return query->finish(true);
+    rest.first = gap->last + 1;
+    return advance(query);
   }
   rest.first = std::max(rest.first, store_.base().index + 1);
   if (!rest.stream.empty() && rest.first <= store_.cache_base()) {

@@ -72,6 +72,25 @@ Entries find_entries(std::string_view bytes, Position after) {
   return found;
 }
 
+void keep_up_to(Entries& entries, Position last) {
+  while (!entries.empty() && position_of(*entries.back()) != last) entries.pop_back();
+}
+
+Entries find_set_aside(Disk& disk, Position after, Position last) {
+  Entries most;
+  for (const std::string& name : disk.list()) {
+    if (!name.starts_with("aside-") || !name.ends_with("-open")) continue;
+    try {
+      Entries found = find_entries(read_around_bad_sectors(*disk.open(name)), after);
+      keep_up_to(found, last);
+      if (found.size() > most.size()) most = std::move(found);
+    } catch (const Error& error) {
+      spdlog::warn("log: cannot read {}: {}", name, error.what());
+    }
+  }
+  return most;
+}
+
 void add_losses(Entries& entries, Position after, Position last, Index checkpoint) {
   if (last.index <= after.index) return;
   spdlog::error("log: entries {} to {} are lost; those that follow are kept", after.index + 1,

@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "log/storage/abandoned.hpp"
+#include "log/storage/salvage.hpp"
 
 namespace comove::log {
 namespace {
@@ -155,7 +156,10 @@ void Store::recover_tail(std::vector<SegmentName> names) {
   // Those that lead up to the checkpoint's own entry were committed.
   stranded_ = tail_.take_stranded();
   const Position covered{checkpoint.term(), checkpoint.index()};
-  while (!stranded_.empty() && position_of(*stranded_.back()) != covered) stranded_.pop_back();
+  keep_up_to(stranded_, covered);
+  if (stranded_.empty() && last().index < covered.index) {
+    stranded_ = find_set_aside(folder_.disk(), last(), covered);  // By an earlier start.
+  }
   tail_bytes_ = tail_.bytes();
   stored_ = last().index;
   checkpoints_.cover(stored_);

@@ -177,7 +177,8 @@ Handle newest_final_result(const wire::Query& query, log::ReplicatedLog& log, co
       [&](const Reply& next) { return read_result(query, query.to() + 1, last, log, next); },
       [query, &log, reply](wire::Page& page) {
         if (page.results().empty()) return reply_now(page, reply);
-        const std::int64_t version = page.results(0).follows();
+        // It names a later one if those between have been deleted.
+        const std::int64_t version = std::min(page.results(0).follows(), query.to());
         return read_result(query, version, version, log, reply);
       });
 }
