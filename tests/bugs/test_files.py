@@ -37,3 +37,31 @@ def test_a_replay_from_the_seals_does_not_call_quoted_names_quiet(tmp_path):
     groups = [result["groups"][0] for result in json_lines(done.stdout)]
     with promised():
         assert not any(group.get("quiet") for group in groups)
+
+
+@known_bug("fixesD-5")
+def test_a_late_print_in_an_autumn_weekends_night_is_no_change_of_clocks(tmp_path):
+    rows = [f"2024-10-13 01:{minute},A,7" for minute in (50, 51, 52, 12, 53, 54)]
+    path = save(tmp_path, {"q.csv": text("time,symbol,price", rows)})
+    with promised():
+        assert comove("read", path, check=False).returncode == 0
+
+
+@known_bug("fixesD-5")
+def test_trades_may_bounce_under_any_heading(tmp_path):
+    draw, price, rows = random.Random(1), 100, []
+    for second in range(600):
+        price, buys = price + draw.gauss(0, 0.02), draw.randrange(2)
+        rows.append(f"{START + second},A,{price + 0.2 * buys:.2f},{buys}")
+    path = save(tmp_path, {"q.csv": text("time,symbol,price,flag", rows)})
+    with promised():
+        assert comove("read", path, check=False).returncode == 0
+
+
+@known_bug("fixesD-6")
+def test_a_plain_file_with_some_sides_of_zero_is_asked_about(tmp_path):
+    sides = ["50.1,50.2", "50.1,50.3", "50.1,50.2", "50,0", "0,50.2"] * 50
+    rows = [f"{START + i}000000000,A,{quote}" for i, quote in enumerate(sides)]
+    path = save(tmp_path, {"q.csv": text("ts,symbol,bid,ask", rows)})
+    with promised():
+        assert "--missing-side" in comove("read", path, check=False).stderr

@@ -33,6 +33,18 @@ constexpr char kVenueMark = '\n';
 /// Enough to tell a few bad rows from a file that is being read wrongly.
 constexpr std::uint64_t kMaxBadRows = 1'000;
 
+/// Summer time ends in the night at a weekend, in the autumn of either half of the world. A zone
+/// with a name knows its own changes.
+bool may_end_summer(UnixNanos time, const TimeStyle& style) {
+  if (style.zone && !style.zone->name().starts_with("Fixed/")) return false;
+  const absl::CivilSecond clock =
+      absl::ToCivilSecond(absl::FromUnixNanos(count(time)), style.zone.value_or(absl::TimeZone{}));
+  const int month = clock.month();
+  return (month == 3 || month == 4 || (month >= 9 && month <= 11)) &&
+         absl::GetWeekday(clock) >= absl::Weekday::saturday &&
+         (clock.hour() >= 22 || clock.hour() < 4);
+}
+
 class BatchParser {
  public:
   BatchParser(const Layout& layout, std::string_view text, const ReadOptions& options,
@@ -146,13 +158,13 @@ class BatchParser {
   /// A symbol's clock that turns back leaves two stretches under one time, or in the wrong order.
   void check_step_back(Duration back, UnixNanos time) {
     if (layout_.newest_first || options_.row_order != RowOrder::kDetect) return;
-    const std::chrono::weekday day{std::chrono::floor<std::chrono::days>(time)};
+    is_unsorted_ |= back > 1h;
     std::string_view how;
     if (times_.seen().took_day && back > 18h && back < 24h) {
       how = "as at midnight, and the date stays; give each row its own calendar date";
     } else if (!times_.seen().saw_24_hours && back >= 11h && back < 12h) {
       how = "from 12 to 1, with no AM or PM; export the times with 24 hours";
-    } else if (back >= 30min && back <= 1h && day.iso_encoding() > 5) {
+    } else if (back >= 30min && !is_unsorted_ && may_end_summer(time, layout_.time_style)) {
       how = "an hour, as when summer time ends; give --zone a name such as America/New_York";
     }
     if (how.empty()) return;
@@ -181,7 +193,9 @@ class BatchParser {
       if (is_empty(bid)) bid = {.price = kWithdrawn};
       if (is_empty(ask)) ask = {.price = kWithdrawn};
     } else if (layout_.missing_side == MissingSide::kDetect && lacks(bid) != lacks(ask)) {
-      ++(lacks(bid) ? batch_.lone_asks : batch_.lone_bids);
+      // In what comove wrote, 0 is an empty side of the book.
+      if (layout_.origin == Origin::kOther || is_empty(bid) || is_empty(ask))
+        ++(lacks(bid) ? batch_.lone_asks : batch_.lone_bids);
     }
     return !is_empty(bid) && !is_empty(ask);
   }
@@ -332,6 +346,8 @@ class BatchParser {
   std::size_t row_start_ = 0;
   std::vector<std::size_t> starts_;
   TimeParser times_;
+  /// Whether a symbol's time has stepped back further than a change of clocks takes it.
+  bool is_unsorted_ = false;
   absl::flat_hash_map<std::string, SymbolId> ids_;
   /// In a wide table, the listing of each series that has had a price.
   std::vector<std::optional<SymbolId>> column_listings_;

@@ -13,6 +13,7 @@ void Census::start_file(const Layout& layout, std::uint64_t header_lines) {
            shown(layout.headings[layout.series[0].ask])};
   lines_before_ = header_lines;
   has_parts_ |= layout.has_parts();
+  are_exports_ &= layout.origin == Origin::kLog;
   if (layout.kind != RowKind::kQuote)
     (layout.is_stamped_at_end ? ended_file_ : started_file_) = layout.file;
   may_split_ |= layout.split.has_value();
@@ -33,7 +34,7 @@ void Census::take(const Layout& layout, Batch& batch) {
   if (batch.misread)
     throw Error("{}: {}", place(layout, batch.misread->first), batch.misread->second);
   file_.open += batch.open;
-  file_.crossed += batch.crossed;
+  if (layout.origin != Origin::kLog) file_.crossed += batch.crossed;
   file_.passes |= batch.times.passes;
   if (!batch.quotes.empty()) {
     count_times(layout, batch);
@@ -248,8 +249,8 @@ void Census::finish() {
     if (why == Skip::kNoSymbol || why == Skip::kNoTime) unusable += found.count;
   }
   const bool has_none = report_.unpriced.count == symbols_.size();
-  if (!has_none && (unusable < 10 || unusable * 2 <= report_.quotes || options_.skip_bad_rows))
-    return;
+  const bool are_few = unusable < 10 || unusable * 2 <= report_.quotes;
+  if (!has_none && (are_few || are_exports_ || options_.skip_bad_rows)) return;
   if (const auto files = report_.skipped.find(Skip::kFile);
       report_.files == 0 && files != report_.skipped.end()) {
     throw Error("{}", files->second.first);

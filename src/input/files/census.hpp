@@ -120,6 +120,8 @@ class Census {
   std::string ended_file_;
   std::string started_file_;
   bool has_parts_ = false;
+  /// Whether every file is a log's export, whose columns are right however few quotes are usable.
+  bool are_exports_ = true;
   std::uint64_t lone_bids_ = 0;
   std::uint64_t lone_asks_ = 0;
 };

@@ -81,8 +81,11 @@ inline constexpr auto kSideVenue = std::to_array<std::string_view>(
     {"bestbidexchange", "bestbidex", "bidexchange", "bidex", "bidvenue", "bidpb00", "bx"});
 
 /// Cells, not headings: how trades say which side began them.
-inline constexpr auto kAggressor =
-    std::to_array<std::string_view>({"buy", "sell", "b", "s", "a", "n", "true", "false"});
+inline constexpr auto kAggressor = std::to_array<std::string_view>(
+    {"buy", "sell", "b", "s", "a", "n", "true", "false", "atbid", "atask", "买", "卖"});
+/// Parts of the headings under which any cell says so.
+inline constexpr auto kAggressorParts =
+    std::to_array<std::string_view>({"aggress", "initiat", "takerside", "buyermaker", "buysell"});
 
 /// Remarks and row numbers, which a wide table may have beside its prices.
 inline constexpr auto kRemark = std::to_array<std::string_view>(

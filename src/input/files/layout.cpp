@@ -17,13 +17,22 @@ namespace comove {
 namespace {
 
 Origin find_origin(const Header& header) {
-  const auto is_nanoseconds = [](std::string_view time) {
-    return time.size() >= 17 && leading_digits(time) == time.size();
+  // 1971 began at this count. Smaller ones are more often YYYYMMDDHHMMSSmmm, or in another unit.
+  constexpr std::string_view kLeast = "31536000000000000";
+  const auto is_nanoseconds = [&](std::string_view time) {
+    return leading_digits(time) == time.size() &&
+           std::pair{time.size(), time} >= std::pair{kLeast.size(), kLeast};
   };
   if (header.sample.empty() || !is_nanoseconds(header.sample[0][0])) return Origin::kOther;
-  if (header.headings == Row{"ts", "symbol", "bid", "ask"}) return Origin::kQuoteFile;
-  return header.headings == Row{"ts", "symbol", "bid", "ask", "version"} ? Origin::kLog
-                                                                         : Origin::kOther;
+  const bool is_log = header.headings == Row{"ts", "symbol", "bid", "ask", "version"};
+  if (!is_log && header.headings != Row{"ts", "symbol", "bid", "ask"}) return Origin::kOther;
+  // comove writes 0 for a side that is missing, and pads no price. Users also write these four
+  // headings, so they need the second proof.
+  const auto is_foreign = [&](std::string_view price) {
+    return is_missing(price) || (!is_log && price.ends_with('0') && price.find('.') != price.npos);
+  };
+  if (header.any_in(2, is_foreign) || header.any_in(3, is_foreign)) return Origin::kOther;
+  return is_log ? Origin::kLog : Origin::kQuoteFile;
 }
 
 Layout::Series choose_prices(const Header& header, const ReadOptions& options) {
@@ -81,7 +90,7 @@ void choose_parts(Layout& layout, const Header& header, const ReadOptions& optio
   }
   layout.missing_side = options.missing_side;
   if (layout.missing_side == MissingSide::kDetect) {
-    if (layout.origin != Origin::kOther || is_taq(header) || is_national ||
+    if (layout.origin == Origin::kLog || is_taq(header) || is_national ||
         has_key(header, "bidpx00") || has_key(header, "localtimestamp")) {
       layout.missing_side = MissingSide::kWithdrawn;
     } else if (carries_sides(layout, header)) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/error.hpp"
 #include "files/columns.hpp"
@@ -64,10 +65,46 @@ std::optional<absl::TimeZone> choose_zone(Layout& layout, const Header& header,
   return given;
 }
 
+/// Judges whether a sample's symbols have one time a date. Closes may have a few more.
+class DailyTimes {
+ public:
+  explicit DailyTimes(const Layout& layout)
+      : are_closes_(layout.holds_closes || layout.is_wide),
+        may_hide_symbols_(layout.holds_closes && !layout.symbol && !layout.unread.empty()) {}
+
+  void add(std::string_view symbol, UnixNanos local) {
+    const auto date = std::chrono::floor<std::chrono::days>(local);
+    dates_.insert(date);
+    std::vector<UnixNanos>& times = times_[{symbol, date}];
+    if (std::ranges::count(times, local) != 0) return;
+    // Symbols in a column that was not read may each close at a time of their own.
+    constexpr std::size_t kFewTimes = 4;
+    if (times.empty() || (may_hide_symbols_ && times.size() < kFewTimes &&
+                          std::chrono::abs(local - times.front()) < 1h)) {
+      times.push_back(local);
+    } else {
+      ++strays_;
+    }
+  }
+
+  bool may_be_daily(std::size_t rows) const { return strays_ <= (are_closes_ ? rows / 10 : 0); }
+
+  /// Two dates may be just the first and the last minutes of a large file.
+  bool are_daily(std::size_t rows) const {
+    return dates_.size() > 2 ? may_be_daily(rows) : strays_ == 0;
+  }
+
+ private:
+  bool are_closes_;
+  bool may_hide_symbols_;
+  std::set<std::chrono::sys_days> dates_;
+  std::map<std::pair<std::string_view, std::chrono::sys_days>, std::vector<UnixNanos>> times_;
+  std::size_t strays_ = 0;
+};
+
 struct SampleTimes {
   std::vector<Stamp> stamps;
   TimeEvidence seen;
-  /// A symbol has one time a date. Its closes may also have a few more, or all in one hour.
   bool one_a_day = true;
 };
 
@@ -76,9 +113,7 @@ SampleTimes read_sample(const Layout& layout, const Header& header) {
   TimeParser parser{layout.time_style};
   // A file whose every row is bad would otherwise pay for thousands of exceptions.
   int failures_left = 20;
-  std::map<std::pair<std::string_view, std::chrono::sys_days>, UnixNanos> days;
-  std::size_t strays = 0;
-  const bool are_closes = layout.holds_closes || layout.is_wide;
+  DailyTimes days{layout};
   for (auto row = header.sample.begin(); row != header.sample.end() && failures_left > 0; ++row) {
     try {
       const auto time = parser.parse((*row)[layout.time],
@@ -87,19 +122,15 @@ SampleTimes read_sample(const Layout& layout, const Header& header) {
       const UnixNanos local =
           sample.stamps.emplace_back(Stamp{*time, parser.written_offset()}).local();
       for (const Layout::Series& series : layout.series) {
-        if (!sample.one_a_day || !has_digit((*row)[series.bid])) continue;
-        const std::string& symbol = layout.symbol ? (*row)[*layout.symbol] : series.symbol;
-        const UnixNanos first =
-            days.try_emplace({symbol, std::chrono::floor<std::chrono::days>(local)}, local)
-                .first->second;
-        strays += std::chrono::abs(local - first) > (are_closes ? 59min : 0min) ? 1 : 0;
-        sample.one_a_day = strays <= (are_closes ? header.sample.size() / 10 : 0);
+        if (!days.may_be_daily(header.sample.size()) || !has_digit((*row)[series.bid])) continue;
+        days.add(layout.symbol ? (*row)[*layout.symbol] : series.symbol, local);
       }
     } catch (const Error&) {
       --failures_left;  // The row is reported when it is parsed for its quote.
     }
   }
   sample.seen = parser.seen();
+  sample.one_a_day = days.are_daily(header.sample.size());
   return sample;
 }
 
