@@ -232,7 +232,7 @@ class Recorder:
         self._crowd.communicate(timeout=60)
         self.note("run", load=totals, lines=self.load.lines, lag_ms=self.load.lag_ms,
                   has_disorder=self.load.has_disorder, crowd=self._crowd_size,
-                  site_lines=list(self.target.sites_by_line),
+                  site_lines=dict(self.target.sites_by_line),
                   **{"from": self._from, "to": until})
         evidence.collect(
             self.target, self.folder, self.note, self._first_settings, self.views, self.load

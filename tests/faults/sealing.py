@@ -151,11 +151,10 @@ class Sealing:
         for run in self._runs.values():
             if run.opened < seal.known_at:
                 lines[run.line].append(run)
-        unknown = seal.missing - {*lines, *self._record.run["lines"]}
-        if not seal.missing.isdisjoint(self._record.run.get("site_lines", ())):
-            # A site that is not heard is named beside its lines.
-            unknown = {line for line in unknown if not line.startswith("site.")}
-        for line in unknown:
+        # A site that is not heard is named beside a line of its own.
+        sites = {f"site.{site}" for line, site in self._record.run.get("site_lines", {}).items()
+                 if line in seal.missing}
+        for line in seal.missing - {*lines, *self._record.run["lines"], *sites}:
             yield f"{version} names {line}, which had never opened"
         for line, runs in lines.items():
             if line in seal.missing and self._had_passed(runs[-1], version, seal):

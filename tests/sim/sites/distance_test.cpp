@@ -345,6 +345,23 @@ TEST(SiteDistance, ALaggingLineThatRestartsInALullIsStillWaitedFor) {
   expect_same_as_file(sites);
 }
 
+TEST(SiteDistance, ASiteThatRestartsBehindACutTakesAnyNumberOfVersions) {
+  SiteWorld sites(20);
+  SiteProducer& first = open_history(sites, "east");
+  first.end();
+  sites.world.run_for(2s);
+  sites.cut_off("east");
+  for (const std::string& host : sites.hosts("east")) sites.world.machine(host).kill();
+  for (const std::string& host : sites.hosts("east")) sites.world.machine(host).reboot();
+  SiteProducer& file = open_history(sites, "east");
+  for (int part = 0; part < 34; ++part) {
+    send_seconds(file, sites.now() - 24h + part * 1000s, 1000, "A");
+    sites.world.run_for(200ms);
+  }
+  file.end();
+  EXPECT_TRUE(sites.world.run_until([&] { return file.has_ended(); }, 10s));
+}
+
 TEST(SiteDistance, NoProducerStoresQuotesOnASitesOwnLine) {
   SiteWorld sites(15);
   start_lines(sites);

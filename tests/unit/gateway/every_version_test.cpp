@@ -64,6 +64,24 @@ TEST_F(Paced, ALiveLineGoesOnOnceTheLastResultIsIn) {
   EXPECT_FALSE(steps.back().in_turn());
 }
 
+TEST_F(Paced, ALiveLineGoesOnWithoutResultsThatDoNotCome) {
+  send_file();
+  play({.line = "live", .every = 100ms, .until = 60s, .alive_until = 60s});
+  run_until(Sealer::kOwedPatience - 1s);
+  EXPECT_EQ(steps.size(), wire::kMaxInTurnAhead);
+  run_until(Sealer::kOwedPatience + 5500ms);
+  EXPECT_EQ(ledger.sealed(), kT + Sealer::kOwedPatience + 5s);
+  EXPECT_EQ(ledger.turns().most_owed(), 0);
+}
+
+TEST_F(Paced, NoResultIsGivenUpWhileItsProducerIsSending) {
+  open("file", true, true);
+  send(-199, -100);
+  play({.line = "live", .every = 100ms, .until = 60s, .alive_until = 60s});
+  run_until(59s);
+  EXPECT_EQ(steps.size(), wire::kMaxInTurnAhead);
+}
+
 TEST_F(Paced, HistoryThatReachesThePresentStaysInTurnUntilItsResultsHaveToo) {
   open("file", true, true);
   send(-100, -1);

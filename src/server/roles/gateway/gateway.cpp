@@ -238,7 +238,10 @@ void Gateway::on_apply(log::Index index, std::string_view payload) {
     env_.metrics().set("no_quotes", step.no_quotes() ? 1 : 0);
     env_.metrics().set("slots", step.returns_size());
     env_.metrics().set("instruments_left_out", step.left_out());
-    const Version start = wire::oldest_needed(step) - kSpareSteps * wire::step_of(step.settings());
+    // The windows of results that are owed reach further back than the newest does.
+    const Version oldest =
+        step.in_turn() ? to_version(committed_.head().history_from()) : wire::oldest_needed(step);
+    const Version start = oldest - kSpareSteps * wire::step_of(step.settings());
     keep_from_ = {kStepStream, count(start)};
   } else if (!record.has_early_result()) {
     readers_.publish(record, env_.now());

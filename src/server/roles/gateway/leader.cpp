@@ -352,9 +352,7 @@ bool Leader::may_send(const Session& session) const {
   if (is_congested() || !clock_.latest() || Sealer::is_bursting(ledger_)) return false;
   const PriceBook& book = ledger_.book();
   const wire::LineState* line = ledger_.find_line(session.line);
-  // Each checkpoint copies the book on this loop, and a window costs far more there than a price.
-  constexpr std::size_t kMaxOpenWindows = 1 << 15;
-  const bool is_full = Sealer::is_full(ledger_) || book.open_windows() > kMaxOpenWindows;
+  const bool is_full = Sealer::is_full(ledger_) || book.open_windows() > Sealer::kMaxOpenWindows;
   if (line == nullptr || !(is_full || has_many_notes(*line, book))) return true;
   // Only its first batch shows whether a run is ahead. There is room for one from each line.
   if (line->reached_ns() == 0) {

@@ -59,6 +59,7 @@ void LineWatch::note_idle(Instant now, UnixNanos clock) {
 
 void LineWatch::note_closed(Instant now) {
   closed_at_ = closed_at_.value_or(now);
+  is_opened_ = false;
   holds_ = std::numeric_limits<std::size_t>::max();
 }
 

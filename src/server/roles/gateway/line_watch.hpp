@@ -45,7 +45,12 @@ class LineWatch {
   /// The run's last connection has closed.
   void note_closed(Instant now);
   /// It has a connection again.
-  void note_open() { holds_ = 0; }
+  void note_open() {
+    holds_ = 0;
+    is_opened_ = true;
+  }
+  /// Unlike closed_at(), this knows of a connection that has yet to be read from.
+  bool is_connected() const { return is_opened_ || !closed_at_; }
 
   /// The gateway did not read from its links until `now`. That excuses the line, unless it has no
   /// link, or has let `turns` such chances to be read go by.
@@ -109,6 +114,7 @@ class LineWatch {
   Instant held_until_ = Instant::min();
   std::size_t holds_ =
       0;  ///< Since it was last heard, or the greatest number while it has no link.
+  bool is_opened_ = false;
   bool is_said_timely_ = false;  ///< Since the last move.
   Mark mark_;
   bool is_gaining_;

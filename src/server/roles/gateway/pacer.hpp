@@ -1,5 +1,5 @@
 // Slows the sealing of history to the pace of its results, for lines that ask for a result at every
-// version. It goes by the ledger alone, so no wait and no change of leader ends it.
+// version. It goes by the ledger alone, so no change of leader ends it.
 #pragma once
 
 #include <cstdint>

@@ -1,6 +1,7 @@
 #include "roles/gateway/sealer.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.hpp"
 #include "market/quote_codec.hpp"
@@ -99,14 +100,36 @@ Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clo
   if (due > now && !is_overfull(ledger)) return {.wait = due - now};
 
   // A site has no results to wait for. The main log paces its history.
-  if (settings.site().empty()) {
+  if (settings.site().empty() && *version > given_up_until_) {
     const bool is_fresh = timely_since_ && *version >= overdue_;
     const Turn turn = turn_of(ledger, *version, is_fresh);
-    if (turn == Turn::kWait) return {};
+    if (turn == Turn::kWait && !gives_up_on_results(ledger, *version, now)) return {};
+    owed_since_.reset();
     seal.in_turn = turn == Turn::kInTurn;
   }
   while (!passages_.empty() && passages_.front().version <= *version) passages_.pop_front();
   return {.seal = std::move(seal)};
+}
+
+/// Results can be recomputed and quotes cannot, so a line is not held up for good by results that
+/// it did not ask for. The step that is then sealed out of turn ends the debt.
+bool Sealer::gives_up_on_results(const Ledger& ledger, Version version, Instant now) {
+  const int owed = ledger.turns().most_owed();
+  if (std::exchange(owed_, owed) != owed || !owed_since_) owed_since_ = now;
+  bool holds_up_a_line = false;
+  for (const auto& [name, line] : ledger.lines()) {
+    const LineWatch& watch = watches_.at(name);
+    if (line.ended() || !watch.is_connected()) continue;
+    const bool asks = line.every_version() || to_version(line.site().paced_until()) >= version;
+    if (asks && watch.state() == State::kBackfilling) {
+      owed_since_ = now;
+    } else if (watch.passed() >= version) {
+      holds_up_a_line = true;
+    }
+  }
+  if (!holds_up_a_line || now < *owed_since_ + kOwedPatience) return false;
+  given_up_until_ = ledger.book().last_open();
+  return true;
 }
 
 /// Finds the lines that the window would lack, and puts `due` off for those that it waits for.

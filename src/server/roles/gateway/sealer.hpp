@@ -35,6 +35,12 @@ class Sealer {
   static constexpr Duration kLiveEmptyAge = 2s;
   /// A book with more prices than this is full, and lines that are ahead are held back.
   static constexpr std::size_t kMaxOpenPrices = 1 << 20;
+  /// The same goes for more windows than this. Each checkpoint copies the book on the gateway's
+  /// loop, and a window costs far more there than a price.
+  static constexpr std::size_t kMaxOpenWindows = 1 << 15;
+  /// Other lines wait this long for owed results that do not come. It is longer than a producer
+  /// waits, so whoever asked for those has failed by then, and has named them.
+  static constexpr Duration kOwedPatience = 35s;
   static bool is_full(const Ledger& ledger);
   /// Beyond even that, no line is read from until seals have made room.
   static bool is_bursting(const Ledger& ledger);
@@ -167,6 +173,7 @@ class Sealer {
   Instant first_passed(Version version, Version frontier, Instant now);
   Seal review_lines(const Ledger& ledger, const Window& window, Instant now, Instant& due);
 
+  bool gives_up_on_results(const Ledger& ledger, Version version, Instant now);
   Instant wait_for_newcomers(const Ledger& ledger, const Window& window) const;
   Instant wait_for_declared(const wire::LineState& line, const Window& window) const;
   bool lacks_word(const wire::LineState& line, const Window& window);
@@ -187,6 +194,11 @@ class Sealer {
   Instant timely_heard_at_ = Instant::min();
   /// The book is full, so a line that is not history is not being read.
   bool starves_a_line_ = false;
+  /// Since when no owed result has come, and no producer that asks for them has been sending.
+  std::optional<Instant> owed_since_;
+  int owed_ = 0;
+  /// The versions up to this one are not paced, whoever asked for them.
+  Version given_up_until_;
   /// When a run last began to send from the past.
   UnixNanos backlog_since_;
   std::optional<Gathering> gathering_;

@@ -131,7 +131,8 @@ bool is_other_log(const wire::SiteState& site, wire::LogIdentity log) {
 /// A site that was restored may have a clock that is behind the numbers of the parts that it has
 /// forgotten. So it seals once it has heard how far those went, or else when it must make room.
 bool Leader::awaits_numbers() const {
-  return !ledger_.settings().site().empty() && !passed_up_ && !Sealer::is_full(ledger_);
+  return !ledger_.settings().site().empty() && !passed_up_ && !Sealer::is_full(ledger_) &&
+         ledger_.book().open_windows() <= Sealer::kMaxOpenWindows;
 }
 
 /// Tells the log of each site before anything is sealed, so that steps name it until it is heard.
