@@ -4,6 +4,7 @@
 #include "client/feed_client.hpp"
 #include "node/reception.hpp"
 #include "roles/factory/make_role.hpp"
+#include "roles/gateway/gateway.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::fuzz {
@@ -60,6 +61,7 @@ SmallCluster::SmallCluster() : cluster(make_cluster()) {
     machine.conditions.slice = spec.role == RoleKind::kSearcher ? 20ms : 100us;
     machine.boot([this, &spec](Env& env) {
       auto node = std::make_shared<Node>(env, cluster, spec);
+      if (auto* gateway = dynamic_cast<Gateway*>(node->role.get())) gateway->found();
       nodes_[spec.role] = node;
       return node;
     });
