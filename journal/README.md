@@ -380,8 +380,18 @@ Those that are still open are in the README's known issues.
 | [fixesA-5-whole-row-sent-again](bugs/fixesA-5-whole-row-sent-again.md) | A whole last row was taken for a torn one, and stored twice |
 | [fixesA-8-delayed-follower](bugs/fixesA-8-delayed-follower.md) | A stopped follower of a delayed source still closed a window on part of its quotes |
 | [fixesB-1-damaged-backup-looks-empty](bugs/fixesB-1-damaged-backup-looks-empty.md) | A bad bit in a backup's first entry restored an empty cluster |
+| [fixesB-2-restart-loses-a-backups-end](bugs/fixesB-2-restart-loses-a-backups-end.md) | A restart before the first election lost the sound end of a damaged backup |
+| [fixesB-3-restart-forgets-what-was-deleted](bugs/fixesB-3-restart-forgets-what-was-deleted.md) | A restarted gateway stayed `copying history` while another was down |
 | [fixesB-4-era-counts-as-failed-elections](bugs/fixesB-4-era-counts-as-failed-elections.md) | A restore waited up to 16 election timeouts for a leader |
+| [fixesB-5-a-gap-is-no-damage](bugs/fixesB-5-a-gap-is-no-damage.md) | A gap that nobody could fill was taken for damage |
 | [fixesB-6-only-the-leaver-thins](bugs/fixesB-6-only-the-leaver-thins.md) | `replace` gave up the oldest results when only the leaver thinned |
+| [fixesC-1-owed-results-without-an-exit](bugs/fixesC-1-owed-results-without-an-exit.md) | Results that were owed and could not come stopped the log |
+| [fixesD-1-a-name-taken-for-a-side](bugs/fixesD-1-a-name-taken-for-a-side.md) | A long whose name holds "Short" was booked as a short |
+| [fixesD-2-days-and-currencies-added](bugs/fixesD-2-days-and-currencies-added.md) | Days were still summed, and yen added to dollars |
+| [fixesD-3-pending-shares-gave-the-side](bugs/fixesD-3-pending-shares-gave-the-side.md) | Pending shares turned a long into a short |
+| [fixesD-4-minutes-taken-for-days](bugs/fixesD-4-minutes-taken-for-days.md) | Minute bars are taken for daily bars |
+| [fixesD-5-sound-files-refused](bugs/fixesD-5-sound-files-refused.md) | Three kinds of sound file are refused |
+| [fixesD-6-plain-file-taken-for-ours](bugs/fixesD-6-plain-file-taken-for-ours.md) | A user's plain file is taken for comove's own |
 | [operator-1-backup-without-a-vote](bugs/operator-1-backup-without-a-vote.md) | Restoring the folder of a replaced gateway gave an empty cluster |
 | [operator-2-site-run-apart](bugs/operator-2-site-run-apart.md) | A plain `up` also claimed a site that `up --only` ran |
 | [operator-4-retention-drops-the-open-window](bugs/operator-4-retention-drops-the-open-window.md) | Retention dropped the quotes of the open window |

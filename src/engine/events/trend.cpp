@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "events/detector.hpp"
 #include "events/outline.hpp"
@@ -103,8 +104,9 @@ class NewestSteps {
 
 /// Fills in the correlations of a trend whose sample has been gathered.
 void measure(wire::Trend& trend, const Clique& sample, const Window& window,
-             const Hindsight& hindsight) {
+             const Hindsight& hindsight, std::size_t oldest_age = Hindsight::kMostPlaces) {
   for (const std::size_t age : ages_for(window.length())) {
+    if (age > oldest_age) return;
     const auto mean = hindsight.mean_correlation(sample, {age, window.length()});
     if (!mean) return;
     if (age == 0) {
@@ -126,7 +128,8 @@ void measure_if_fallen(wire::WatchedGroup& group, const Clique& sample, const Wi
                        const Hindsight& hindsight) {
   if (sample.size() < 2 || !NewestSteps(window, hindsight, sample).show_fall(group.correlation()))
     return;
-  measure(*group.mutable_trend(), sample, window, hindsight);
+  // A break-up comes as soon as the fall is clear, so a part of a window is not exact enough.
+  measure(*group.mutable_trend(), sample, window, hindsight, hindsight.remembered());
   group.mutable_trend()->set_is_clique(hindsight.is_clique(window, sample));
 }
 
@@ -250,8 +253,11 @@ bool has_fallen(const wire::WatchedGroup& group, std::uint32_t window) {
   const wire::Trend& trend = group.trend();
   if (trend.earlier().empty() || trend.is_clique()) return false;
   const float height = std::ranges::max(trend.earlier());
+  // The listed correlation is of all members, and a sample's may differ from it by itself.
+  const bool is_part = !trend.keys().empty() && std::cmp_less(trend.keys_size(), group.size());
   return trend.now() <= std::min(height, group.correlation()) - slight_change(window) &&
-         trend.now() <= std::max(height, group.correlation()) - clear_change(window);
+         trend.now() <=
+             std::max(height, is_part ? height : group.correlation()) - clear_change(window);
 }
 
 }  // namespace comove::events

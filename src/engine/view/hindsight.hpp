@@ -42,6 +42,9 @@ class Hindsight {
   std::optional<double> mean_correlation(std::span<const Vertex> members, Stretch stretch,
                                          Steps steps = Steps::kAsTheyAre) const;
 
+  /// How many places before the window it has.
+  std::size_t remembered() const { return places_.size(); }
+
   /// Whether all their pairs reach the threshold in `window`, in floating point.
   bool is_clique(const Window& window, std::span<const Vertex> members) const;
 
