@@ -11,4 +11,4 @@
 gateway runs. `status` also asks the gateways that the roster has beyond the file's. A gateway that has stored its list of
 founders now names that list in its advice.
 
-**Tests.** Three in `tests/operations/test_mistakes.py`. The advice has none.
+**Tests.** Three in `tests/operations/test_operators_slips.py`. The advice has none.

@@ -12,4 +12,4 @@
 
 **Cost.** A server's clock that turns back by day goes unseen, as in 0.4.0.
 
-**Left.** A late print in such a night needs `--zone`. Digits under a heading that says nothing need `--ignore-column`: they cannot be told from two venues. Both are in `tests/bugs/test_files.py`.
+**Left.** A late print in such a night needs `--zone`. Digits under a heading that says nothing need `--ignore-column`: they cannot be told from two venues. Both are in `tests/bugs/test_reading.py`.

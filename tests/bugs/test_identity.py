@@ -3,7 +3,7 @@
 import shutil
 
 from operations.test_founding import is_acknowledged, plan
-from operations.test_mistakes import GATEWAYS, Movable
+from operations.test_operators_slips import GATEWAYS, Movable
 from operations.test_procedures import await_gateways, send
 from support.bugs import known_bug, promised
 

@@ -43,7 +43,7 @@ def test_a_line_that_leaves_a_site_which_does_not_answer_is_stored_once(tmp_path
         cluster.run("feed", file, "--line", "tokyo")
         write_rows(file, 10)
         with frozen([node for node in cluster.nodes("gateway") if node["site"] == "tokyo"]):
-            comove("feed", file, "--line", "tokyo", "--cluster", without_site)
+            comove("feed", file, "--line", "tokyo", "--cluster", without_site, check=False)
         cluster.run("status", "--wait", 60)
         prices = stored_prices(cluster)
         with promised():
