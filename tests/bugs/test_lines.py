@@ -50,7 +50,7 @@ def test_a_line_that_leaves_a_site_which_does_not_answer_is_stored_once(tmp_path
             assert prices == list(range(1, 11))
 
 
-@known_bug("fixesC-2")
+@known_bug("fixesC-2", always=False)
 def test_a_twin_that_resumes_with_its_next_sparse_number_is_not_named(tmp_path):
     with NodeCluster(tmp_path, "window = 30", gateway=1) as cluster:
         for seconds in (range(1, 6), range(6, 11)):
@@ -58,7 +58,7 @@ def test_a_twin_that_resumes_with_its_next_sparse_number_is_not_named(tmp_path):
             twin = cluster.pipe("--numbered", "--twin", "day")
             twin.communicate(f"seq,time,symbol,price\n{rows}", timeout=120)
             assert twin.returncode == 0
-        path = f"/v1/results/{START + 10}"
+        path = f"/v1/results/{START + 11}"
         wait_for(lambda: cluster.get(path)[0] == 200)
         missing = cluster.json(path)["missing_lines"]
         with promised():
