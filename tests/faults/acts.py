@@ -359,12 +359,12 @@ def stop_reading(_, recorder):
     publishers = recorder.target.publishers[:1]
     screen = recorder.open_screen("deaf", recorder.views[0], publishers, buffer_bytes=16384)
     time.sleep(1)
-    screen.deaf = True
+    screen.set_deaf(True)
     time.sleep(HOLD_S)
 
 
 def read_again(_, recorder):
-    recorder.screens["deaf"].deaf = False
+    recorder.screens["deaf"].set_deaf(False)
     time.sleep(HOLD_S)
 
 

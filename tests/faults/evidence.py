@@ -25,6 +25,7 @@ from reference.returns import read_closing_quotes
 
 BLOCK_BYTES = 16 << 20
 HISTORY_PAGE_STEPS = 100
+RANGES_AT_ONCE = 8  # A publisher's limit, in docs/api.md.
 WORKERS = min(8, len(os.sched_getaffinity(0)))
 VERSION_CELL = re.compile(rb",\d*\n")
 
@@ -37,11 +38,11 @@ def workers():
 def collect(target, folder, note, settings, views, load):
     # A later version may be sealed after the export has been read.
     span = load.live_from, target.json_lines("settings")[0]["after_version"]
-    with ThreadPoolExecutor() as threads:
+    with ThreadPoolExecutor() as threads, ThreadPoolExecutor(RANGES_AT_ONCE) as askers:
         jobs = [threads.submit(_export, target, folder, note, rules_of(settings), load)]
         for view in views:
             jobs.append(threads.submit(_replay, target, note, view, span))
-            jobs.append(threads.submit(_history, target, note, view, span, settings))
+            jobs.append(askers.submit(_history, target, note, view, span, settings))
         for job in jobs:
             job.result()
 

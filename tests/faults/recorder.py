@@ -18,6 +18,7 @@ from pathlib import Path
 from faults import evidence, screens
 from faults.line import Line
 from faults.record import Journal
+from faults.screen_process import ScreenProcess
 from faults.target import label
 from support import wait_for
 from support.python_client import install_python_client
@@ -35,7 +36,6 @@ class Recorder:
         self._cleanup = contextlib.ExitStack()
         self._stop_polling = threading.Event()
         self._stop_listening = threading.Event()
-        self._readers = []
         self._listeners = {}  # The future of each client process's reader.
         self.screens = {}  # By name.
         self.lines = {}  # Each running Line's future.
@@ -195,10 +195,10 @@ class Recorder:
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop)
 
     def open_screen(self, name, view, publishers, **options):
-        screen = self.screens[name] = screens.Screen(
+        screen = self.screens[name] = ScreenProcess(
             self.target, name, view, publishers, self.note, **options
         )
-        self._readers.append(self.run(screen.run()))
+        self._cleanup.callback(screen.close)
         return screen
 
     def open_line(self, name, target=None):
@@ -220,9 +220,8 @@ class Recorder:
         self._stop_polling.set()
         for line in list(self.lines):
             self.end_line(line)
-        for client in self._readers:
-            if not client.cancel() and not client.cancelled():
-                client.result()
+        for screen in self.screens.values():
+            screen.finish()
         self._stop_listening.set()
         for process, listener in self._listeners.items():
             process.kill()

@@ -26,7 +26,7 @@ class Screen:
         self, target, name, view, publishers, note, stay_s=None, buffer_bytes=None, after=None,
         lean=False, groups_first=False,
     ):
-        self.deaf = False  # Any thread may set it, to stop the screen from reading.
+        self.deaf = False  # While it is set, the screen does not read.
         self._target, self._view, self._publishers, self._stay_s = target, view, publishers, stay_s
         self._note = lambda kind, **fields: note(kind, screen=name, view=view, **fields)
         self._buffer_bytes, self._after, self._lean = buffer_bytes, after, lean
@@ -34,8 +34,6 @@ class Screen:
 
     async def run(self):
         for address in itertools.cycle(self._publishers):
-            if _is_cancelled():
-                return
             try:
                 await self._visit(address)
             except (OSError, EOFError, websockets.WebSocketException):
@@ -72,7 +70,7 @@ class Screen:
         leave_at = time.monotonic() + (self._stay_s or float("inf"))
         was_deaf = False
         try:
-            while time.monotonic() < leave_at and not _is_cancelled():
+            while time.monotonic() < leave_at:
                 if self.deaf:
                     was_deaf = True
                     socket.transport.pause_reading()
@@ -96,11 +94,6 @@ class Screen:
         if "graph_pending" in message:
             self._awaited.append(message["version"])
         self._after = message.get("version") or message.get("to") or self._after
-
-
-def _is_cancelled():
-    """A cancellation is not raised if it meets a timeout, or the end of a handshake."""
-    return asyncio.current_task().cancelling()
 
 
 def _made_whole(result, previous):

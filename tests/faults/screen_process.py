@@ -1,0 +1,68 @@
+"""Runs a bare screen in a process of its own, so that its times are those of its socket.
+
+Screens that shared an event loop would read only after each other's handshakes.
+"""
+
+import asyncio
+import contextlib
+import multiprocessing
+import threading
+import time
+
+from faults.screens import Screen
+from faults.target import Target
+
+# A screen of a new view must be there for the view's first result, so it has no time for imports.
+CONTEXT = multiprocessing.get_context("forkserver")
+CONTEXT.set_forkserver_preload(["faults.recorder"])
+
+
+class ScreenProcess:
+    """Takes the arguments of `Screen`."""
+
+    def __init__(self, target, name, view, publishers, note, **options):
+        self._name = name
+        self._pipe, far_end = CONTEXT.Pipe()
+        arguments = far_end, target.file, name, view, publishers, options
+        self._process = CONTEXT.Process(target=_run, args=arguments, daemon=True)
+        with far_end:
+            self._process.start()
+        self._relay = threading.Thread(target=self._pass_on, args=[note])
+        self._relay.start()
+
+    def _pass_on(self, note):
+        with contextlib.suppress(EOFError, ConnectionResetError):
+            while True:
+                kind, fields = self._pipe.recv()
+                note(kind, **fields)
+
+    def set_deaf(self, deaf):
+        self._pipe.send(deaf)
+
+    def finish(self):
+        """Fails if the screen has ended by itself."""
+        assert self._process.is_alive(), f"the screen {self._name} has failed"
+        self.close()
+
+    def close(self):
+        """Nothing is noted once this returns."""
+        self._process.kill()
+        self._process.join()
+        self._relay.join()
+        self._pipe.close()
+
+
+def _run(pipe, file, name, view, publishers, options):
+    def note(kind, **fields):
+        pipe.send((kind, {"at": time.time(), **fields}))
+
+    screen = Screen(Target(file), name, view, publishers, note, **options)
+
+    def obey():
+        screen.deaf = pipe.recv()
+
+    async def run():
+        asyncio.get_running_loop().add_reader(pipe, obey)
+        await screen.run()
+
+    asyncio.run(run())
