@@ -22,13 +22,3 @@ def test_a_price_that_is_cut_in_its_decimals_is_not_stored(tmp_path):
         assert prices(cluster)[-1] == "412.25"
         with promised():
             assert prices(cluster) == ["412.1", "412.25"]
-
-
-@known_bug(85)
-def test_a_file_is_stored_once_however_many_came_after_it(tmp_path):
-    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
-        for number in [*range(100), 0]:
-            (tmp_path / "quotes.csv").write_text(f"{HEADER}{START + number},A,{number + 1}\n")
-            cluster.run("feed", tmp_path / "quotes.csv")
-        with promised():
-            assert prices(cluster).count("1") == 1

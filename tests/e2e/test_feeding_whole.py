@@ -230,6 +230,27 @@ def test_a_line_remembers_its_earlier_files(cluster, tmp_path):
     assert stored(cluster) == prices(0, 50)
 
 
+@pytest.mark.parametrize("files, flags", [(100, []), (5, ["--follow"])])
+def test_a_file_is_stored_once_however_many_came_after_it(cluster, tmp_path, files, flags):
+    file = tmp_path / "quotes.csv"
+    for number in range(files):
+        file.write_text(HEADER + rows(number, number + 1))
+        cluster.run("feed", file)
+    file.write_text(HEADER + rows(files, files + 1))
+    with subprocess.Popen([BINARY, "feed", file, *flags, "--cluster", cluster.file]) as feed:
+        try:
+            await_stored(cluster, prices(0, files + 1))
+        finally:
+            feed.terminate()
+    file.write_text(HEADER + rows(0, 1))
+    done = cluster.run("feed", file, check=False)
+    assert done.returncode == 1 and "Nothing was sent" in done.stderr
+    assert stored(cluster) == prices(0, files + 1)
+    file.write_text(HEADER + rows(0, 1, "B"))
+    cluster.run("feed", file)
+    assert stored(cluster) == [*prices(0, files + 1), 100]
+
+
 def test_a_file_is_known_again_with_each_times_quotes_in_another_order(cluster, tmp_path):
     for symbols in ("ABC", "CBA"):
         text = HEADER + "".join(rows(0, 20, symbol) for symbol in symbols)

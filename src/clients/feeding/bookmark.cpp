@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <sstream>
 #include <utility>
 
@@ -19,8 +20,20 @@ constexpr std::uint64_t fold(std::uint64_t hash, std::uint64_t number) {
   return mix(hash + number + 0x9e3779b97f4a7c15);
 }
 
-/// So that one bookmark always fits in a cursor.
-constexpr std::size_t kMaxStretches = 100;
+/// Ends the bookmarks. Forgotten::until_s follows, then a space and the filter's bytes.
+constexpr std::string_view kForgottenMark = "\nforgotten ";
+constexpr std::size_t kForgottenBytes = kForgottenMark.size() + 21 + Forgotten::kFilterBytes;
+constexpr std::uint64_t kFilterProbes = 6;
+
+/// So that one bookmark always fits in a cursor, beside what is forgotten.
+constexpr std::size_t kMaxStretches = 80;
+
+/// The byte and the bit of a filter that one probe for a source meets.
+std::pair<std::size_t, char> probe(const Bookmark& bookmark, std::uint64_t turn,
+                                   std::size_t bytes) {
+  const std::uint64_t hash = fold(bookmark.opening, turn);
+  return {hash / 8 % bytes, static_cast<char>(1U << hash % 8)};
+}
 
 std::string to_text(const Bookmark& bookmark) {
   std::string stretches;
@@ -33,10 +46,10 @@ std::string to_text(const Bookmark& bookmark) {
       untraced += end - first;
     }
   }
-  return fmt::format("{} {} {:x} {:x} {:x} {:x} {:x} {:x}{}", bookmark.quotes,
+  return fmt::format("{} {} {:x} {:x} {:x} {:x} {:x} {:x} {:x}{}", bookmark.quotes,
                      bookmark.shift.count(), bookmark.opening, bookmark.digest,
-                     bookmark.loose_opening, bookmark.loose_digest, bookmark.open_digest, untraced,
-                     stretches);
+                     bookmark.loose_opening, bookmark.loose_digest, bookmark.open_digest,
+                     bookmark.opened_s, untraced, stretches);
 }
 
 std::optional<Bookmark> parse_bookmark(const std::string& text) {
@@ -48,7 +61,7 @@ std::optional<Bookmark> parse_bookmark(const std::string& text) {
   bookmark.shift = std::chrono::seconds{shift_s};
   // Releases before 0.5 wrote no more.
   words >> bookmark.loose_opening >> bookmark.loose_digest >> bookmark.open_digest >>
-      bookmark.unstored.untraced;
+      bookmark.opened_s >> bookmark.unstored.untraced;
   for (std::uint64_t first = 0, size = 0; words >> first >> size;) {
     bookmark.unstored.add(first, first + size);
   }
@@ -89,18 +102,49 @@ bool Bookmark::covers_the_same(const Bookmark& other) const {
          (digest == other.digest || (is_loose && loose_digest == other.loose_digest));
 }
 
-std::string to_cursor(const Bookmark& bookmark, std::span<const Bookmark> earlier) {
+void Forgotten::add(const Bookmark& bookmark) {
+  if (filter.empty()) filter.resize(kFilterBytes);
+  until_s = std::max(until_s, bookmark.opened_s);
+  for (std::uint64_t turn = 0; turn < kFilterProbes; ++turn) {
+    const auto [byte, bit] = probe(bookmark, turn, filter.size());
+    filter[byte] = static_cast<char>(filter[byte] | bit);
+  }
+}
+
+bool Forgotten::may_hold(const Bookmark& bookmark) const {
+  if (filter.empty() || bookmark.opened_s > until_s) return false;
+  for (std::uint64_t turn = 0; turn < kFilterProbes; ++turn) {
+    const auto [byte, bit] = probe(bookmark, turn, filter.size());
+    if ((filter[byte] & bit) == 0) return false;
+  }
+  return true;
+}
+
+void Forgotten::resize(std::size_t bytes) {
+  if (filter.empty()) return;
+  const std::string before = std::exchange(filter, std::string(bytes, '\0'));
+  for (std::size_t i = 0; i < std::max(bytes, before.size()); ++i) {
+    filter[i % bytes] = static_cast<char>(filter[i % bytes] | before[i % before.size()]);
+  }
+}
+
+std::string to_cursor(const Bookmark& bookmark, std::span<const Bookmark> earlier,
+                      Forgotten forgotten) {
   std::string cursor = fmt::format("{} {}", kFormat, to_text(bookmark));
   for (const Bookmark& other : earlier) {
     const std::string text = '\n' + to_text(other);
-    if (cursor.size() + text.size() > kMaxCursorBytes) break;
-    cursor += text;
+    if (cursor.size() + text.size() + kForgottenBytes > kMaxCursorBytes) {
+      forgotten.add(other);
+    } else {
+      cursor += text;
+    }
   }
-  return cursor;
+  if (forgotten.filter.empty()) return cursor;
+  return fmt::format("{}{}{} {}", cursor, kForgottenMark, forgotten.until_s, forgotten.filter);
 }
 
 std::vector<Bookmark> parse_bookmarks(std::string_view cursor) {
-  std::istringstream lines{std::string{cursor}};
+  std::istringstream lines{std::string{cursor.substr(0, cursor.find(kForgottenMark))}};
   std::vector<Bookmark> bookmarks;
   std::string text;
   if (!(lines >> text) || text != kFormat) return bookmarks;
@@ -111,9 +155,19 @@ std::vector<Bookmark> parse_bookmarks(std::string_view cursor) {
   return bookmarks;
 }
 
+Forgotten parse_forgotten(std::string_view cursor) {
+  const std::size_t mark = cursor.find(kForgottenMark);
+  if (!cursor.starts_with(kFormat) || mark == std::string_view::npos) return {};
+  cursor.remove_prefix(mark + kForgottenMark.size());
+  Forgotten forgotten{.filter = std::string{cursor.substr(cursor.find(' ') + 1)}};
+  std::from_chars(cursor.begin(), cursor.end(), forgotten.until_s);
+  return forgotten;
+}
+
 void BookmarkKeeper::open(std::span<const Quote> first, std::span<const std::string> symbols,
                           bool is_sorted) {
   bookmark_.opening = fold(hash(first.front(), symbols), playing_);
+  bookmark_.opened_s = count(std::chrono::floor<std::chrono::seconds>(first.front().time));
   if (!is_sorted) return;
   std::uint64_t sum = 0;
   for (const Quote& quote : first) {

@@ -30,6 +30,8 @@ struct Unstored {
 struct Bookmark {
   /// Identifies the source by its first quote, and by how it is played.
   std::uint64_t opening = 0;
+  /// The second of that quote, or 0 if it is not known.
+  std::int64_t opened_s = 0;
   std::uint64_t quotes = 0;
   /// Identifies all those quotes, in their order.
   std::uint64_t digest = 0;
@@ -47,11 +49,30 @@ struct Bookmark {
   bool covers_the_same(const Bookmark& other) const;
 };
 
-/// A line's cursor holds the bookmark of its source, and then as many of `earlier` as fit.
-std::string to_cursor(const Bookmark& bookmark, std::span<const Bookmark> earlier = {});
+/// What is left of the bookmarks that a cursor had no room for. It takes a fixed room however many
+/// they are, so it may take a new source for one of them, but never the reverse.
+struct Forgotten {
+  static constexpr std::size_t kFilterBytes = 1024;
+
+  /// None of their sources began in a later second.
+  std::int64_t until_s = 0;
+  /// A Bloom filter of their openings, whose size is a power of two. Empty if there are none.
+  std::string filter;
+
+  void add(const Bookmark& bookmark);
+  bool may_hold(const Bookmark& bookmark) const;
+  /// A smaller filter errs more often, even once it is large again.
+  void resize(std::size_t bytes);
+};
+
+/// A line's cursor holds the bookmark of its source, and then as many of `earlier` as fit. The rest
+/// join `forgotten`.
+std::string to_cursor(const Bookmark& bookmark, std::span<const Bookmark> earlier = {},
+                      Forgotten forgotten = {});
 
 /// The newest first. None if the cursor is another program's.
 std::vector<Bookmark> parse_bookmarks(std::string_view cursor);
+Forgotten parse_forgotten(std::string_view cursor);
 
 /// Moves a bookmark through a source. `symbols` is always the source's whole table.
 class BookmarkKeeper {

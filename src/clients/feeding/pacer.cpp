@@ -16,6 +16,7 @@ namespace {
 constexpr std::size_t kSendQuotes = 8192;
 /// A live line stores its cursor every millisecond, so that remembers only a few other sources.
 constexpr std::size_t kEarlierWhileLive = 3;
+constexpr std::size_t kFilterBytesWhileLive = 128;
 /// The gateways refuse a quote that is further ahead of their clock.
 constexpr Duration kMostAhead = 1s;
 /// A followed source that has been quiet for a step and this long is not in the middle of a window.
@@ -93,7 +94,7 @@ void Pacer::run(const std::stop_token& stop) {
   }
   // To play a source again once it is over is to play it anew, with another shift.
   if (has_bookmarks && schedule_.pace == Pace::kClock) {
-    feed_.send(std::span<const Quote>{}, to_cursor({}, earlier_));
+    feed_.send(std::span<const Quote>{}, to_cursor({}, earlier_, forgotten_));
   }
   const std::uint64_t late = feed_.end().late;
   // A line that goes on may be correcting what it sent, and quotes of the present race the seals.
@@ -190,14 +191,34 @@ void Pacer::take(std::span<const Quote> quotes) {
   if (schedule_.bookmarks != Bookmarks::kNone) keeper_.advance(quotes, source_.symbols());
 }
 
-std::uint64_t Pacer::resume() {
+std::optional<Bookmark> Pacer::recall() {
   keeper_.open(block_, source_.symbols(), schedule_.pace != Pace::kArrival);
-  earlier_ = parse_bookmarks(feed_.stored_cursor());
-  const std::optional<Bookmark> stored = keeper_.pick_from(earlier_);
-  std::erase_if(earlier_, [](const Bookmark& other) { return other.shift != 0s; });
-  if (schedule_.pace != Pace::kResults && earlier_.size() > kEarlierWhileLive) {
-    earlier_.resize(kEarlierWhileLive);
+  const std::string cursor = feed_.stored_cursor();
+  earlier_ = parse_bookmarks(cursor);
+  forgotten_ = parse_forgotten(cursor);
+  std::optional<Bookmark> stored = keeper_.pick_from(earlier_);
+  if (!stored && schedule_.bookmarks == Bookmarks::kResume && schedule_.shift == 0s &&
+      forgotten_.may_hold(keeper_.bookmark())) {
+    feed_.end();
+    throw Error(
+        "the line seems to have carried this file, but has had too many others since to know how "
+        "much of it is stored. Nothing was sent; --from-start sends it all");
   }
+  std::erase_if(earlier_, [](const Bookmark& other) { return other.shift != 0s; });
+  for (Bookmark& other : earlier_) {
+    // Releases before 0.5 stored no such time, and files mostly come in order.
+    if (other.opened_s == 0) other.opened_s = keeper_.bookmark().opened_s;
+  }
+  const bool is_live = schedule_.pace != Pace::kResults;
+  for (; is_live && earlier_.size() > kEarlierWhileLive; earlier_.pop_back()) {
+    forgotten_.add(earlier_.back());
+  }
+  forgotten_.resize(is_live ? kFilterBytesWhileLive : Forgotten::kFilterBytes);
+  return stored;
+}
+
+std::uint64_t Pacer::resume() {
+  const std::optional<Bookmark> stored = recall();
   if (schedule_.bookmarks != Bookmarks::kResume) return 0;
   if (!stored) {
     if (earlier_.empty()) return 0;
@@ -277,7 +298,7 @@ std::string Pacer::cursor(Unstored unstored) const {
   Bookmark bookmark = keeper_.bookmark();
   bookmark.unstored = std::move(unstored);
   if (!schedule_.has_open_row || !schedule_.has_open_row()) bookmark.open_digest = 0;
-  return to_cursor(bookmark, earlier_);
+  return to_cursor(bookmark, earlier_, forgotten_);
 }
 
 void Pacer::store_refusals() {

@@ -71,7 +71,7 @@ class Pacer {
   /// Returns when the source has ended or a stop is requested, and all that was sent is settled.
   /// The line has then ended cleanly, unless a later run is to bring the rest of a window.
   /// Throws Error as Feed does, and if the source starts as the bookmarked one did but then
-  /// differs.
+  /// differs, or may be one whose bookmark is forgotten.
   void run(const std::stop_token& stop);
 
   /// With Pace::kArrival, the source calls this from next() for as long as it has nothing to give.
@@ -88,6 +88,8 @@ class Pacer {
   void number(std::size_t quotes);
   void take(std::span<const Quote> quotes);
 
+  /// Reads the line's cursor, and returns this source's bookmark if it is there.
+  std::optional<Bookmark> recall();
   /// Returns how many quotes of earlier runs are not stored and cannot be sent again.
   std::uint64_t resume();
   /// Returns those that it passes and that are not stored.
@@ -116,6 +118,7 @@ class Pacer {
   std::stop_token stop_;
   BookmarkKeeper keeper_;
   std::vector<Bookmark> earlier_;  ///< Of the line's other sources.
+  Forgotten forgotten_;
   Refusals refusals_;
   std::uint64_t refusals_stored_ = 0;
   UnixNanos newest_;  ///< Of the quotes taken, before any shift.

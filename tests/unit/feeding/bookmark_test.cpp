@@ -5,6 +5,7 @@
 #include <random>
 #include <set>
 
+#include "base/random.hpp"
 #include "feeding/refusals.hpp"
 #include "market/quote_codec.hpp"
 
@@ -44,6 +45,30 @@ TEST(Bookmark, WhatACursorHasNoRoomForIsStillCounted) {
   const std::string cursor = to_cursor(bookmark, std::vector(100, Bookmark{.quotes = 1}));
   EXPECT_LE(cursor.size(), kMaxCursorBytes);
   EXPECT_EQ(parse_bookmarks(cursor).at(0).unstored.size(), bookmark.unstored.size());
+}
+
+TEST(Bookmark, NoSourceThatALineHasCarriedLooksNew) {
+  const auto source = [](std::uint64_t number, std::int64_t second) {
+    return Bookmark{.opening = mix(number), .opened_s = second, .quotes = 1};
+  };
+  std::string cursor;
+  for (int number = 1; number <= 500; ++number) {
+    cursor = to_cursor(source(number, number), parse_bookmarks(cursor), parse_forgotten(cursor));
+    ASSERT_LE(cursor.size(), kMaxCursorBytes);
+  }
+  const int remembered = static_cast<int>(parse_bookmarks(cursor).size());
+  Forgotten forgotten = parse_forgotten(cursor);
+  int mistaken = 0;
+  for (int number = 1000; number < 2000; ++number) {
+    mistaken += forgotten.may_hold(source(number, 1)) ? 1 : 0;
+  }
+  EXPECT_LE(mistaken, 3);
+  for (const std::size_t bytes : {1024, 8, 1024}) {
+    forgotten.resize(bytes);
+    for (int number = 1; number <= 500; ++number) {
+      ASSERT_EQ(forgotten.may_hold(source(number, number)), number <= 500 - remembered);
+    }
+  }
 }
 
 TEST(Bookmark, AnEarlierReleasesCursorIsUnderstood) {
