@@ -350,7 +350,7 @@ Those that are still open are in the README's known issues.
 | [C03-kafka-null-time](bugs/C03-kafka-null-time.md) | The Kafka example stamped a null time as now |
 | [D-brokers-files](bugs/D-brokers-files.md) | Brokers' files gave wrong money with no question |
 | [E-quote-files](bugs/E-quote-files.md) | What is read as one series is several |
-| [H12-recorder-reads-late-open](bugs/H12-recorder-reads-late.md) | The fault campaign `views` finds results over 2 s old and unmarked |
+| [H12-recorder-reads-late](bugs/H12-recorder-reads-late.md) | The fault campaign `views` finds results over 2 s old and unmarked |
 | [J09-three-digits](bugs/J09-three-digits.md) | Amounts with three digits after the mark were taken for thousands |
 | [connectors-1-twin-joins-venues](bugs/connectors-1-twin-joins-venues.md) | A twin that joined a pipe of venues' rows stored wrong prices |
 | [connectors-2-finish-in-a-handler](bugs/connectors-2-finish-in-a-handler.md) | `finish()` in a signal handler hung for good |
