@@ -23,3 +23,6 @@ so a page that is refused fails the run.
 
 **Test.** `test_a_stall_of_the_recorder_does_not_delay_a_screens_times`, and the campaign. The test that a cancelled screen
 notes nothing more became `test_a_finished_screen_adds_nothing_to_the_record`, since screens are now killed.
+
+**Checked by** a model that did not write it. With a mock publisher, results held for 2.15 and 2.5 s were still caught. It found
+one way in which the new test was looser: an error while taking a note ended only that screen's thread. That now fails the run.

@@ -4,10 +4,9 @@ Screens that shared an event loop would read only after each other's handshakes.
 """
 
 import asyncio
-import contextlib
 import multiprocessing
-import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from faults.screens import Screen
 from faults.target import Target
@@ -27,28 +26,31 @@ class ScreenProcess:
         self._process = CONTEXT.Process(target=_run, args=arguments, daemon=True)
         with far_end:
             self._process.start()
-        self._relay = threading.Thread(target=self._pass_on, args=[note])
-        self._relay.start()
+        self._thread = ThreadPoolExecutor(1)
+        self._relay = self._thread.submit(self._pass_on, note)
 
     def _pass_on(self, note):
-        with contextlib.suppress(EOFError, ConnectionResetError):
-            while True:
+        while True:
+            try:
                 kind, fields = self._pipe.recv()
-                note(kind, **fields)
+            except (EOFError, OSError):  # A screen can be killed in the middle of a note.
+                return
+            note(kind, **fields)
 
     def set_deaf(self, deaf):
         self._pipe.send(deaf)
 
     def finish(self):
-        """Fails if the screen has ended by itself."""
+        """Fails if the screen has ended by itself, or a note could not be taken."""
         assert self._process.is_alive(), f"the screen {self._name} has failed"
         self.close()
+        self._relay.result()
 
     def close(self):
         """Nothing is noted once this returns."""
         self._process.kill()
         self._process.join()
-        self._relay.join()
+        self._thread.shutdown()
         self._pipe.close()
 
 
