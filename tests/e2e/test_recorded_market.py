@@ -1,6 +1,7 @@
 """One-minute closes of US stocks, for which the graphs and largest cliques are known."""
 
 import json
+import time
 from itertools import permutations
 
 import pandas as pd
@@ -37,8 +38,10 @@ def test_replay_gives_the_known_values(closes, version, threshold, edges, larges
 def test_the_file_runs_through_a_cluster_as_history(closes, tmp_path):
     version, threshold, edges, largest = KNOWN[2]
     with LocalCluster(tmp_path, "--step", 60, "--threshold", threshold) as cluster:
-        cluster.spawn("feed", closes, "--live-from", version + 1)
         digest = replay_at(closes, version, threshold)["digest"]
+        # The feed moves that version to this minute's start, and it is the latest until the next.
+        wait_for(lambda: time.time() % 60 < 30)
+        cluster.spawn("feed", closes, "--live-from", version + 1)
         live = wait_for(lambda: (r := cluster.latest()) and r["digest"] == digest and r, 120)
         assert (live["edges"], len(live["groups"][0]["members"])) == (edges, largest)
 

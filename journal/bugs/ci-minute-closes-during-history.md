@@ -1,0 +1,13 @@
+# The test of a recorded market's history fails when a minute closes as it starts
+
+**Found by** the full CI, at commit `184e04d`.
+
+**How it showed.** `test_the_file_runs_through_a_cluster_as_history` never saw the known version as the latest.
+
+**Cause.** The test was wrong, and has been since before 0.4.0. `--live-from` moves that version to the start of the present
+minute. The logs show that it went to 11:43:00, and that the history was sent by 11:44:03. The next version had closed by then,
+so it was rightly the latest.
+
+**Fix.** The feed starts in the first half of a minute. The assertions and the limit are as they were.
+
+**Test.** The same.
