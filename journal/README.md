@@ -402,3 +402,5 @@ Those that are still open are in the README's known issues.
 | [operator-10-removed-views](bugs/operator-10-removed-views.md) | Gateways keep the results of removed views |
 | [operator-11-correlator-removed](bugs/operator-11-correlator-removed.md) | Removing a correlator from the file stops whole results |
 | [operator-12-one-of-three-leads-alone](bugs/operator-12-one-of-three-leads-alone.md) | A sound gateway of three led alone with an earlier cluster file |
+| [ci-minute-closes-during-history](bugs/ci-minute-closes-during-history.md) | The test of a recorded market's history fails when a minute closes as it starts |
+| [clients2-5-events-beyond-the-newest-result](bugs/clients2-5-events-beyond-the-newest-result.md) | A request for events that ends after the newest result killed a publisher |

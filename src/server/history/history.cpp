@@ -267,7 +267,8 @@ void History::events(const Range& range, Reply reply) {
   read_outlines(query, longer, [=, this] { read_recalled(query, range, answer); });
 }
 
-/// In trading time the results that a range's events depend on may lie any way back.
+/// In trading time the results that a range's events depend on may lie any way back. They are read
+/// from the log, since the publisher's outlines of that age have lost their members.
 void History::read_recalled(QueryRef query, const Range& range, const std::function<void()>& next) {
   std::vector<OutlinePtr>& outlines = query->outlines;
   const auto first = std::ranges::lower_bound(outlines, range.from, {}, &events::Outline::version);
@@ -278,11 +279,19 @@ void History::read_recalled(QueryRef query, const Range& range, const std::funct
   const Version needed = events::recalled_from(std::span(outlines.begin(), first + 1), range.step);
   if (earlier.to < std::max(needed, Version{1s})) return next();
   const std::vector<OutlinePtr> later = std::exchange(outlines, {});
-  read_outlines(query, earlier, [=, this] {
+  outline_results(query, earlier, [=, this] {
     const bool is_kept = !query->outlines.empty();
+    extend_recent(*query, range.view);
     query->outlines.insert(query->outlines.end(), later.begin(), later.end());
     is_kept ? read_recalled(query, range, next) : next();
   });
+}
+
+void History::extend_recent(const Query& query, const std::string& view) {
+  events::Recent* recent = publisher_.recent(view);
+  if (recent != nullptr && query.rewinds == publisher_.rewinds()) {
+    recent->extend_back(query.outlines);
+  }
 }
 
 void History::explain(QueryRef query, const Subject& subject, Version version) {
@@ -356,10 +365,7 @@ void History::read_outlines(QueryRef query, const Range& range, const std::funct
   Range unknown = range;
   unknown.to = unknown_to;
   outline_results(query, unknown, [=, this] {
-    events::Recent* recent = publisher_.recent(range.view);
-    if (recent != nullptr && query->rewinds == publisher_.rewinds()) {
-      recent->extend_back(query->outlines);
-    }
+    extend_recent(*query, range.view);
     query->outlines.insert(query->outlines.end(), known.begin(), known.end());
     next();
   });

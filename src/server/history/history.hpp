@@ -140,8 +140,10 @@ class History {
   void read_results(QueryRef query, const Range& range, std::function<void()> next);
   void read_outlines(QueryRef query, const Range& range, const std::function<void()>& next);
 
-  /// Adds the outlines of the log's results in the range to the query's, a stretch at a time.
   void read_recalled(QueryRef query, const Range& range, const std::function<void()>& next);
+  /// Gives the publisher the outlines that the query has read from the log.
+  void extend_recent(const Query& query, const std::string& view);
+  /// Adds the outlines of the log's results in the range to the query's, a stretch at a time.
   void outline_results(QueryRef query, const Range& range, const std::function<void()>& next);
 
   void ask(const Subject& subject, Version version, Question question);
