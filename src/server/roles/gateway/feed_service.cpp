@@ -77,7 +77,9 @@ void FeedService::announce(Producer& producer) const {
   message.mutable_feed()->mutable_leadership()->set_term(term_);
   message.mutable_feed()->mutable_leadership()->set_leads(leader_ != nullptr);
   if (leader_ != nullptr && committed_.is_started()) {
-    *message.mutable_feed()->mutable_leadership()->mutable_head() = committed_.head();
+    wire::Head& head = *message.mutable_feed()->mutable_leadership()->mutable_head();
+    head = committed_.head();
+    head.set_clock_ns(count(leader_->clock().value_or(UnixNanos{})));
   }
   producer.link->send(message);
 }
@@ -110,13 +112,13 @@ void FeedService::receive(Producer& producer, const wire::Message& outer) {
 /// A run that resumes sends batches at once, so it cannot be made to wait.
 void FeedService::open(Producer& producer) {
   const std::string obstacle = obstacle_ && !producer.waiting->resumes() ? obstacle_() : "";
-  if (!obstacle.empty()) {
-    if (std::exchange(producer.told_obstacle, obstacle) != obstacle)
-      producer.link->send(notice(obstacle, false));
-    return;
-  }
+  const auto tell = [&](const std::string& reason) {
+    if (!reason.empty() && std::exchange(producer.told_obstacle, reason) != reason)
+      producer.link->send(notice(reason, false));
+  };
+  if (!obstacle.empty()) return tell(obstacle);
   const std::optional<wire::LineMark> elsewhere = handover_.admit(*producer.waiting);
-  if (!elsewhere) return;
+  if (!elsewhere) return tell(handover_.obstacle(*producer.waiting));
   if (elsewhere->partial()) {
     producer.link->send(notice(
         "another log does not answer, so the line's cursor lacks whatever it has stored there",

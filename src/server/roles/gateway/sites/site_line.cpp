@@ -46,11 +46,11 @@ void note_late_part(wire::SiteState& site, const wire::SitePart& part) {
 /// Keeps what the site said of a version until the main log seals that.
 void note_version(wire::SiteState& site, const wire::SitePart& part) {
   for (const wire::SiteLine& line : part.lines().lines()) {
-    if (!line.missing() && !line.silent() && line.late_quotes() == 0) continue;
+    if (!line.missing() && !line.silent() && !line.overdue() && line.late_quotes() == 0) continue;
     wire::SiteNote* note = last_note(site, line.name());
     const bool goes_on = note != nullptr && note->until() == part.follows() &&
                          note->missing() == line.missing() && note->silent() == line.silent() &&
-                         note->late_quotes() == 0;
+                         note->overdue() == line.overdue() && note->late_quotes() == 0;
     if (!goes_on) {
       note = site.add_notes();
       note->set_line(line.name());
@@ -58,6 +58,7 @@ void note_version(wire::SiteState& site, const wire::SitePart& part) {
       note->set_after(part.follows() != 0 ? part.follows() : part.version() - 1);
       note->set_missing(line.missing());
       note->set_silent(line.silent());
+      note->set_overdue(line.overdue());
     }
     note->set_until(part.version());
     note->set_late_quotes(line.late_quotes());
@@ -206,6 +207,7 @@ void seal_site(wire::LineState& line, const wire::LineReport& own, wire::Step& s
     if (note.after() < step.version() && step.version() <= note.until()) {
       if (note.missing()) name_missing(step, note.line());
       if (note.silent()) report_for(step, note.line()).set_silent(true);
+      if (note.overdue()) report_for(step, note.line()).set_overdue(true);
     }
     if (note.until() > step.version() || note.late_quotes() == 0) continue;
     wire::LineReport& report = report_for(step, note.line());

@@ -77,7 +77,7 @@ void TwinRun::take(const wire::QuotesRecord& record) {
   if (holes_.size() > kMaxHoles) give_up_oldest_hole();
   stored_.add(stored);
   if (!stored.empty()) {
-    stretches_.take(numbers.stretch(), {stored.front().first, stored.back().last}, through_);
+    stretches_.take(numbers, {stored.front().first, stored.back().last}, through_);
   }
   through_ = record.through();
 }

@@ -15,8 +15,8 @@
 
 namespace comove {
 
-/// A twin has another quote under this number than the run has stored.
-[[noreturn]] void throw_differ(std::uint64_t number);
+/// A twin has another quote under one of these numbers than the run has stored.
+[[noreturn]] void throw_differ(NumberRange numbers);
 
 /// What one leader knows of the twins of one run, beyond what the log holds: who is there, whether
 /// a gap is worth waiting for, and what the newest quotes were. No acknowledgement rests on it.
