@@ -12,6 +12,7 @@ Lineage Lineage::of(const wire::Result& result) {
   for (const wire::Gap& gap : result.gaps()) {
     (gap.absent_view().empty() ? lineage.silences : lineage.absences)
         .push_back({to_version(gap.after()), to_version(gap.until())});
+    if (gap.lost()) lineage.losses.push_back({to_version(gap.after()), to_version(gap.until())});
   }
   if (lineage.silences.empty() && result.empty_until() != 0) {
     lineage.silences.push_back(
@@ -29,8 +30,9 @@ Gap Lineage::gap_from(Version from, std::chrono::seconds step) const {
   const bool is_earlier = start <= follows;
   Version to = is_earlier ? follows : std::max(from, version - step);
   // An absence is looked for first, because it holds whether or not there were quotes.
-  for (const auto& [runs, cause] :
-       {std::pair{&absences, Gap::Cause::kViewAbsent}, {&silences, Gap::Cause::kNoQuotes}}) {
+  for (const auto& [runs, cause] : {std::pair{&absences, Gap::Cause::kViewAbsent},
+                                    {&losses, Gap::Cause::kNotKept},
+                                    {&silences, Gap::Cause::kNoQuotes}}) {
     for (const Run& run : *runs) {
       if (run.after < start && start <= run.until) return {from, std::min(to, run.until), cause};
       if (start <= run.after) to = std::min(to, run.after);
@@ -43,6 +45,7 @@ void Lineage::absorb(const Lineage& silent, std::chrono::seconds step) {
   invariant(follows == silent.version, "only the result just before can be absorbed");
   follows = silent.follows;
   absences.insert(absences.begin(), silent.absences.begin(), silent.absences.end());
+  losses.insert(losses.begin(), silent.losses.begin(), silent.losses.end());
   const std::vector<Run> later = std::exchange(silences, silent.silences);
   const auto append = [this](const Run& run) {
     if (!silences.empty() && silences.back().until >= run.after) {

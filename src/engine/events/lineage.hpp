@@ -45,6 +45,8 @@ struct Lineage {
   std::vector<Run> absences;
   /// As in a result whose graph is missing, and in a view's ending.
   Version whole_before;
+  /// Those of the silences in which a site may have had quotes that no log has any more.
+  std::vector<Run> losses;
 
   static Lineage of(const wire::Result& result);
 

@@ -54,6 +54,7 @@ class PriceBook {
 
   const Listings& listings() const { return listings_; }
   const Universe& universe() const { return universe_; }
+  const MarketHours& hours() const { return hours_; }
 
   /// The symbol of each slot of the last step, with empty text for a vacant one.
   std::vector<std::string> slot_names() const;

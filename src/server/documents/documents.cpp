@@ -40,15 +40,18 @@ void add_lines(const wire::Result& result, json::object& fields) {
   json::object late_quotes;
   json::array lines;
   json::array silent;
+  json::array overdue;
   for (const wire::LineReport& line : result.lines()) {
     lines.emplace_back(json::object{{"name", line.name()}, {"lag_ms", line.lag_ms()}});
     if (line.late_quotes() != 0) late_quotes[line.name()] = line.late_quotes();
     if (line.silent()) silent.emplace_back(line.name());
+    if (line.overdue()) overdue.emplace_back(line.name());
   }
   fields["missing_lines"] = array_of(result.missing_lines());
   fields["late_quotes"] = std::move(late_quotes);
   fields["lines"] = std::move(lines);
   fields["silent_lines"] = std::move(silent);
+  if (!overdue.empty()) fields["overdue_lines"] = std::move(overdue);
   if (result.no_quotes()) fields["no_quotes"] = true;
 }
 

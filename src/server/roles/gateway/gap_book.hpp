@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <span>
 #include <string>
 #include <utility>
 
@@ -21,8 +22,8 @@ class GapBook {
   explicit GapBook(wire::GapBookState state) : state_(std::move(state)) {}
   const wire::GapBookState& state() const { return state_; }
 
-  /// Takes every step, in order.
-  void add(const wire::Step& step);
+  /// Takes every step, in order. `losses` are where sites' prices are known to be lost.
+  void add(const wire::Step& step, std::span<const wire::LineHole> losses = {});
 
   /// Takes every change of the settings. `sealed` is the version of the last step.
   void add(const wire::Settings& settings, std::int64_t sealed);
