@@ -126,6 +126,29 @@ bool is_other_log(const wire::SiteState& site, wire::LogIdentity log) {
   return site.log() != 0 && log != 0 && log != site.log();
 }
 
+/// Before a site had an identity, the main log knew only that it had passed up parts.
+bool has_started_empty(const wire::SiteState& site, const wire::SitePulse& pulse) {
+  return site.log() == 0 && !site.retired() && site.number() != 0 && pulse.after() == 0;
+}
+
+/// Parts that are sealed unheard count on from a random number, so that one which the main log has
+/// lies among theirs only if it is theirs.
+void number_part(wire::SitePart& part, const SiteBook& site, std::optional<std::int64_t> passed_up,
+                 std::int64_t clock_ns, Env& env) {
+  constexpr std::uint64_t kLots = 1 << 28;
+  part.set_unheard(!passed_up);
+  part.set_shift(site.shift_past(passed_up.value_or(0)));
+  part.set_previous(site.number() + part.shift());
+  const std::int64_t next = part.previous() + 1;
+  if (passed_up) {
+    part.set_number(std::max({next, *passed_up + 1, clock_ns}));
+  } else if (site.ends_unheard()) {
+    part.set_number(next);
+  } else {
+    part.set_number(std::max(next, clock_ns) + static_cast<std::int64_t>(env.entropy() % kLots));
+  }
+}
+
 }  // namespace
 
 /// A site that was restored may have a clock that is behind the numbers of the parts that it has
@@ -180,9 +203,7 @@ void Leader::pass_up(std::vector<PricePart> parts, const wire::Step& step) {
   *head.mutable_lines() = describe_lines(ledger_, sealer_.watches(), version - 1s);
   add_reports(*head.mutable_lines(), step, ledger_.site().counts(version));
   for (PricePart& part : parts) {
-    head.set_previous(ledger_.site().number());
-    head.set_number(
-        std::max({head.previous() + 1, passed_up_.value_or(0) + 1, step.sealed_at_ns()}));
+    number_part(head, ledger_.site(), passed_up_, step.sealed_at_ns(), env_);
     head.set_closes(&part == &parts.back());
     wire::Record record;
     record.set_format(kRecordFormat);
@@ -285,7 +306,7 @@ void Leader::take(const std::string& site_line, const wire::SitePulse& pulse) {
   if (!clock) return;
   const wire::LineState* line = ledger_.find_line(site_line);
   const wire::SiteState& site = state_of(line);
-  if (is_other_log(site, pulse.log())) return;
+  if (is_other_log(site, pulse.log()) || has_started_empty(site, pulse)) return;
   // What a pulse says of the site's lines holds only once all that came before it is here.
   const bool is_current = pulse.after() == site.number() ||
                           (pulse.after() < site.number() &&
