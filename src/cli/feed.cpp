@@ -87,22 +87,24 @@ void feed(FeedFlags& flags) {
   const Cluster cluster = load_cluster(flags.send.cluster);
   const wire::Head head = feeding::read_log_head(cluster, flags.send.line_name());
   fit_to(flags.read, head.settings());
-  if (flags.follow) return follow(flags, cluster, head);
-  flags.read.may_be_unfinished = true;
   if (head.version() != 0 && !flags.live_from) {
     flags.read.earlier_prices = [&] { return feeding::read_last_prices(cluster); };
   }
+  if (flags.follow) return follow(flags, cluster, head);
+  flags.read.may_be_unfinished = true;
   const auto file = open_quote_file(flags.file, flags.read);
   const bool has_report = !flags.read.in_order;
   if (has_report) fmt::print(stderr, "{}", to_string(file->report()));
 
   feeding::Schedule schedule{.bookmarks = bookmarks_for(flags),
                              .has_open_row = [&] { return file->report().has_open_row; }};
+  schedule.as_written = [&] { return file->as_written(); };
   if (flags.live_from) {
     schedule.shift = shift_to_now(to_version(*flags.live_from), wire::step_of(head.settings()));
     schedule.playing = *flags.live_from + 1;
   }
   if (has_report && file->report().first + schedule.shift < to_version(head.version())) {
+    schedule.was_read_otherwise = file->report().has_counter;
     fmt::print(stderr,
                "  the cluster has sealed version {}; earlier quotes change no past window\n",
                head.version());

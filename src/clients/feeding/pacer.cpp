@@ -188,17 +188,31 @@ void Pacer::take(std::span<const Quote> quotes) {
   invariant(quotes.data() == block_.data() + taken_, "quotes are taken in the source's order");
   taken_ += quotes.size();
   if (!quotes.empty()) newest_ = std::max(newest_, quotes.back().time);
-  if (schedule_.bookmarks != Bookmarks::kNone) keeper_.advance(quotes, source_.symbols());
+  if (schedule_.bookmarks != Bookmarks::kNone)
+    keeper_.advance(as_written(quotes), source_.symbols());
+}
+
+std::span<const Quote> Pacer::as_written(std::span<const Quote> quotes) const {
+  const auto written = schedule_.as_written ? schedule_.as_written() : std::span<const Quote>{};
+  return written.empty() ? quotes : written.subspan(quotes.data() - block_.data(), quotes.size());
 }
 
 std::optional<Bookmark> Pacer::recall() {
-  keeper_.open(block_, source_.symbols(), schedule_.pace != Pace::kArrival);
+  keeper_.open(as_written(block_), source_.symbols(), schedule_.pace != Pace::kArrival);
   const std::string cursor = feed_.stored_cursor();
   earlier_ = parse_bookmarks(cursor);
   forgotten_ = parse_forgotten(cursor);
   std::optional<Bookmark> stored = keeper_.pick_from(earlier_);
-  if (!stored && schedule_.bookmarks == Bookmarks::kResume && schedule_.shift == 0s &&
-      forgotten_.may_hold(keeper_.bookmark())) {
+  const bool seems_new =
+      !stored && schedule_.bookmarks == Bookmarks::kResume && schedule_.shift == 0s;
+  if (seems_new && schedule_.was_read_otherwise && !earlier_.empty() && earlier_[0].opened_s == 0) {
+    feed_.end();
+    throw Error(
+        "an earlier release may have sent this table, with a column of row numbers or dates as an "
+        "instrument. Nothing was sent; --layout wide goes on as it did, and --from-start sends it "
+        "all, as another file");
+  }
+  if (seems_new && forgotten_.may_hold(keeper_.bookmark())) {
     feed_.end();
     throw Error(
         "the line seems to have carried this file, but has had too many others since to know how "
@@ -261,7 +275,7 @@ std::vector<Quote> Pacer::skip_to(const Bookmark& stored) {
   bool was_torn = false;
   if (stored.open_digest != 0 && !peek().empty()) {
     BookmarkKeeper ahead = keeper_;
-    ahead.advance(peek().first(1), source_.symbols());
+    ahead.advance(as_written(peek().first(1)), source_.symbols());
     was_torn = ahead.bookmark().open_digest == stored.open_digest &&
                ahead.bookmark().digest != stored.digest;
   }

@@ -46,6 +46,10 @@ struct Schedule {
   std::uint64_t playing = 0;
   /// Whether the source's last quote may be from a row that is not whole. May be empty.
   std::function<bool()> has_open_row;
+  /// As QuoteFile::as_written(), for the bookmarks. May be empty.
+  std::function<std::span<const Quote>()> as_written;
+  /// Releases before 0.5 may have sent this source, with other quotes and so another bookmark.
+  bool was_read_otherwise = false;
   /// The cluster's.
   std::chrono::seconds step{1};
   /// Sees each block that is read, before any shift. May be empty.
@@ -87,6 +91,8 @@ class Pacer {
   std::optional<UnixNanos> next_time();
   void number(std::size_t quotes);
   void take(std::span<const Quote> quotes);
+  /// What a bookmark takes these quotes of the block for.
+  std::span<const Quote> as_written(std::span<const Quote> quotes) const;
 
   /// Reads the line's cursor, and returns this source's bookmark if it is there.
   std::optional<Bookmark> recall();
