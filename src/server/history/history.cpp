@@ -19,6 +19,7 @@ using events::OutlinePtr;
 using screen::array_of;
 
 constexpr Duration kTidyPeriod = 10s;
+constexpr Duration kRecallPeriod = 1s;
 constexpr Duration kTurnPatience = 10s;
 /// Outlines are made from this many results at a time.
 constexpr int kStretchSteps = 64;
@@ -69,6 +70,7 @@ History::History(Env& env, const Cluster& cluster, std::string_view name, Publis
       builder_(env, archive_),
       turnstile_(env, kMaxBulkReads),
       idle_timer_(env.every(kTidyPeriod, [this] { tidy_up(); })),
+      recall_timer_(env.every(kRecallPeriod, [this] { recall_for_streams(); })),
       lane_(env.make_lane("history")),
       question_lane_(env.make_lane("questions")) {}
 
@@ -267,22 +269,51 @@ void History::events(const Range& range, Reply reply) {
   read_outlines(query, longer, [=, this] { read_recalled(query, range, answer); });
 }
 
-/// In trading time the results that a range's events depend on may lie any way back.
+/// In trading time the results that a range's events depend on may lie any way back. They are read
+/// from the log, since the publisher's outlines of that age have lost their members.
 void History::read_recalled(QueryRef query, const Range& range, const std::function<void()>& next) {
   std::vector<OutlinePtr>& outlines = query->outlines;
   const auto first = std::ranges::lower_bound(outlines, range.from, {}, &events::Outline::version);
   if (first == outlines.end()) return next();
   Range earlier = range;
-  earlier.to = outlines.front()->follows;
+  earlier.to = outlines.front()->recalls;
   earlier.from = std::max(Version{}, earlier.to - events::kEventLookbackSteps * range.step);
   const Version needed = events::recalled_from(std::span(outlines.begin(), first + 1), range.step);
   if (earlier.to < std::max(needed, Version{1s})) return next();
   const std::vector<OutlinePtr> later = std::exchange(outlines, {});
-  read_outlines(query, earlier, [=, this] {
+  outline_results(query, earlier, [=, this] {
     const bool is_kept = !query->outlines.empty();
+    extend_recent(*query, range.view);
+    const OutlinePtr oldest = is_kept ? query->outlines.front() : nullptr;
+    std::erase_if(query->outlines, [&](const OutlinePtr& outline) {
+      return outline->mere_repeat && outline != oldest;
+    });
     query->outlines.insert(query->outlines.end(), later.begin(), later.end());
     is_kept ? read_recalled(query, range, next) : next();
   });
+}
+
+void History::extend_recent(const Query& query, const std::string& view) {
+  events::Recent* recent = publisher_.recent(view);
+  if (recent != nullptr && query.rewinds == publisher_.rewinds()) {
+    recent->extend_back(query.outlines);
+  }
+}
+
+/// A publisher starts with a few minutes of results, which in trading time may all be of a night.
+/// A query for the newest events reads what the stream's next ones will depend on.
+void History::recall_for_streams() {
+  const std::optional<wire::Settings>& settings = publisher_.settings();
+  if (!settings || !settings->trading_time() || recalling_ > 0) return;
+  const std::chrono::seconds step = wire::step_of(*settings);
+  for (const wire::View& view : settings->views()) {
+    const events::Recent* recent = publisher_.recent(view.name());
+    if (recent == nullptr || recent->recalls_enough(step)) continue;
+    const Version newest = publisher_.newest(view.name());
+    ++recalling_;
+    events({{view.name(), step, true, newest}, newest, newest},
+           [this](const Answer&) { --recalling_; });
+  }
 }
 
 void History::explain(QueryRef query, const Subject& subject, Version version) {
@@ -356,10 +387,7 @@ void History::read_outlines(QueryRef query, const Range& range, const std::funct
   Range unknown = range;
   unknown.to = unknown_to;
   outline_results(query, unknown, [=, this] {
-    events::Recent* recent = publisher_.recent(range.view);
-    if (recent != nullptr && query->rewinds == publisher_.rewinds()) {
-      recent->extend_back(query->outlines);
-    }
+    extend_recent(*query, range.view);
     query->outlines.insert(query->outlines.end(), known.begin(), known.end());
     next();
   });

@@ -139,10 +139,12 @@ class History {
                    Instant patient_until, const std::function<void()>& next);
   void read_results(QueryRef query, const Range& range, std::function<void()> next);
   void read_outlines(QueryRef query, const Range& range, const std::function<void()>& next);
-
-  /// Adds the outlines of the log's results in the range to the query's, a stretch at a time.
   void read_recalled(QueryRef query, const Range& range, const std::function<void()>& next);
+  /// Adds the outlines of the log's results in the range to the query's, a stretch at a time.
   void outline_results(QueryRef query, const Range& range, const std::function<void()>& next);
+  /// Gives the publisher the outlines that the query has read from the log.
+  void extend_recent(const Query& query, const std::string& view);
+  void recall_for_streams();
 
   void ask(const Subject& subject, Version version, Question question);
   /// Builds the stage's scene, and answers or fails those who wait for it.
@@ -175,6 +177,9 @@ class History {
   /// Whether a query has begun since freed memory was last given back.
   bool has_worked_ = false;
   Handle idle_timer_;
+  /// The queries of recall_for_streams() that are under way.
+  std::size_t recalling_ = 0;
+  Handle recall_timer_;
   /// Only the question lane touches this, and the scenes once they are built.
   Followers followers_;
   std::unique_ptr<Lane> lane_;
