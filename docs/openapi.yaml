@@ -466,8 +466,10 @@ components:
       oneOf:
         - required: [edges, digest]
         - required: [graph_missing]
+        - required: [not_kept]
       properties:
         type: { const: graph }
+        not_kept: { const: true, description: No graph up to this version will come. }
         version: { $ref: "#/components/schemas/Version" }
         edges: { type: integer }
         digest: { type: string, pattern: "^[0-9a-f]{16}$" }

@@ -66,7 +66,7 @@
  * @property {Group[]} groups
  */
 
-/** @typedef {{type: "graph", version: number, edges?: number}} Graph */
+/** @typedef {{type: "graph", version: number, edges?: number, not_kept?: boolean}} Graph */
 /** @typedef {{type: "skipped", from: number, to: number, reason: string}} Skipped */
 /** @typedef {{type: "stale", last_version: number, reason: string}} Stale */
 /** @typedef {{type: "heartbeat", time_ms?: number}} Heartbeat */
