@@ -9,23 +9,7 @@ import websockets
 
 from support import LocalCluster, wait_for
 from support.bugs import known_bug, promised
-from support.made_market import START
-from support.nodes import NodeCluster
 from support.planned import PlannedCluster
-
-
-@known_bug(70, always=False)
-def test_the_oldest_of_very_many_silences_is_not_said_to_have_had_quotes(tmp_path):
-    with NodeCluster(tmp_path) as cluster:
-        cluster.stop_nodes("judge-1")
-        rows = "".join(f"{START + 3 * i}.5,A,{100 + i % 2}\n" for i in range(4500))
-        cluster.pipe().communicate("ts,symbol,price\n" + rows, timeout=120)
-        cluster.start_nodes("judge-1")
-        wait_for(lambda: json.loads(cluster.get("/v1/range")[1]).get("last"))
-        status, body = cluster.get(f"/v1/results/{START + 32}")
-        assert status == 404
-        with promised():
-            assert json.loads(body)["cause"] != "never computed"
 
 
 @known_bug(73)

@@ -19,6 +19,7 @@ Lineage Lineage::of(const wire::Result& result) {
         {to_version(result.empty_after()), to_version(result.empty_until())});
   }
   lineage.whole_before = to_version(result.whole_before());
+  lineage.forgotten_until = to_version(result.forgotten_until());
   return lineage;
 }
 
@@ -38,12 +39,16 @@ Gap Lineage::gap_from(Version from, std::chrono::seconds step) const {
       if (start <= run.after) to = std::min(to, run.after);
     }
   }
+  if (!is_earlier && start <= forgotten_until) {
+    return {from, std::min(to, forgotten_until), Gap::Cause::kForgotten};
+  }
   return {from, to, is_earlier ? Gap::Cause::kNotKept : Gap::Cause::kJumpedOver};
 }
 
 void Lineage::absorb(const Lineage& silent, std::chrono::seconds step) {
   invariant(follows == silent.version, "only the result just before can be absorbed");
   follows = silent.follows;
+  forgotten_until = std::max(forgotten_until, silent.forgotten_until);
   absences.insert(absences.begin(), silent.absences.begin(), silent.absences.end());
   losses.insert(losses.begin(), silent.losses.begin(), silent.losses.end());
   const std::vector<Run> later = std::exchange(silences, silent.silences);

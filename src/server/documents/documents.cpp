@@ -220,6 +220,7 @@ std::string_view history_cause(Gap::Cause cause) {
     case Gap::Cause::kJumpedOver:
       return "never computed";
     case Gap::Cause::kNotKept:
+    case Gap::Cause::kForgotten:
       return "deleted";
     case Gap::Cause::kNoGraph:
       return "no graph";
@@ -233,7 +234,8 @@ std::string_view history_cause(Gap::Cause cause) {
 
 std::string_view skip_reason(Gap::Cause cause) {
   if (cause == Gap::Cause::kJumpedOver) return "pipeline behind";
-  return cause == Gap::Cause::kNotKept ? "not kept" : history_cause(cause);
+  if (cause == Gap::Cause::kNotKept || cause == Gap::Cause::kForgotten) return "not kept";
+  return history_cause(cause);
 }
 
 }  // namespace comove::documents

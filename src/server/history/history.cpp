@@ -349,9 +349,9 @@ void History::read_gaps(QueryRef query, const Range& range, const std::function<
   for (const OutlinePtr& outline : query->outlines) {
     lineages->push_back(*outline);
   }
-  const auto find = [=] {
+  const auto find = [=, this] {
     query->gaps = find_gaps(range, *lineages);
-    next();
+    read_forgotten(query, range, next);
   };
   if (range.to >= range.last ||
       (!lineages->empty() && lineages->back().version == range.floor(range.to))) {
@@ -359,6 +359,25 @@ void History::read_gaps(QueryRef query, const Range& range, const std::function<
   }
   const auto take = [=](wire::Result& result) { lineages->push_back(events::Lineage::of(result)); };
   query->reading = archive_.first_result(range.view, range.to + 1s, take, then(query, find));
+}
+
+void History::read_forgotten(QueryRef query, const Range& range,
+                             const std::function<void()>& next) {
+  using events::Gap;
+  const auto found = std::ranges::find(query->gaps, Gap::Cause::kForgotten, &Gap::cause);
+  if (found == query->gaps.end()) return next();
+  const auto rest = std::make_shared<Gap>(Gap{found->from, found->to, Gap::Cause::kNotKept});
+  query->gaps.erase(found);
+  const auto take = [=](wire::Step& step) { explain_by_step(step, range, *rest, query->gaps); };
+  const auto go_on = [=, this] {
+    if (rest->from <= rest->to) query->gaps.push_back(*rest);
+    query->gaps = join_gaps(std::move(query->gaps), range.step);
+    read_forgotten(query, range, next);
+  };
+  const auto read_next_step = [=, this] {
+    query->reading = archive_.first_step(rest->to + 1s, take, then(query, go_on));
+  };
+  query->reading = archive_.steps(rest->from, rest->to, take, then(query, read_next_step), false);
 }
 
 void History::read_results(QueryRef query, const Range& range, std::function<void()> next) {

@@ -134,6 +134,8 @@ class History {
   void read_extent(QueryRef query, const std::string& view, std::function<void()> next);
   /// Finds the gaps between the results or outlines that the query has read for the range.
   void read_gaps(QueryRef query, const Range& range, const std::function<void()>& next);
+  /// Replaces the query's forgotten gaps by what the log's steps say of them.
+  void read_forgotten(QueryRef query, const Range& range, const std::function<void()>& next);
   /// Reads one result. If that is to be whole and its graph is pending, it waits for a while.
   void read_result(QueryRef query, const Subject& subject, Version version, Fallback fallback,
                    Instant patient_until, const std::function<void()>& next);

@@ -79,6 +79,10 @@ wire::Gap& GapBook::open(std::int64_t after, const std::string& absent_view) {
 
 void GapBook::explain(wire::Result& result) const {
   result.clear_gaps();
+  const auto oldest = std::ranges::find(state_.gaps(), std::string{}, &wire::Gap::absent_view);
+  const bool may_have_forgotten = state_.gaps_size() == kMaxGaps && oldest != state_.gaps().end() &&
+                                  result.follows() < oldest->after();
+  result.set_forgotten_until(may_have_forgotten ? oldest->after() : 0);
   for (const wire::Gap& gap : state_.gaps()) {
     // A silence may go on beyond a result that says `no_quotes`.
     const bool concerns = gap.absent_view().empty() ||

@@ -15,7 +15,7 @@ namespace comove {
 /// restarted or fallen behind knows no more than its window.
 class GapBook {
  public:
-  /// Beyond this the oldest is forgotten, and its versions then count as jumped over.
+  /// Beyond this the oldest is forgotten, and a result that reaches back so far says so.
   static constexpr int kMaxGaps = 4096;
 
   GapBook() = default;
