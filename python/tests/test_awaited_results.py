@@ -1,10 +1,11 @@
 """A line that asks for every version's result ends well only if it gets them."""
 
+import dataclasses
 import time
 
 import pytest
 
-from comove import Error, Feed, publishers
+from comove import Cluster, Error, Feed, publishers
 from support import LocalCluster, wait_for
 from support.cluster import frozen
 from support.nodes import NodeCluster
@@ -63,3 +64,11 @@ def test_finish_does_not_wait_for_a_view_that_was_added_after_its_versions(tmp_p
                 feed.send("A", 1, time_ns=START * 10**9)
             cluster.write("window = 30", '[[views]]\nname = "default"\n[[views]]\nname = "later"')
             cluster.run("settings", "--apply")
+
+
+def test_finish_goes_by_the_step_of_the_log(tmp_path):
+    with LocalCluster(tmp_path, "--searchers", 1, "--step", 3600) as cluster:
+        by_addresses = dataclasses.replace(Cluster.load(cluster.file), step_s=1)
+        with Feed(by_addresses, every_version=True) as feed:
+            times = [time.time_ns() - back * 10**9 for back in (7200, 3600, 2)]
+            feed.send_many(["A"] * 3, [1, 2, 3], times_ns=times)

@@ -38,6 +38,17 @@ def test_the_column_with_the_times_is_named(tmp_path, headings, write, days):
     assert comove("read", path, *advice).stdout == right
 
 
+@pytest.mark.parametrize("added, days", [("2025-03-11", 2), ("2026-01-07", 1), ("2000-01-01", 1)])
+def test_a_date_that_was_added_to_times_of_day_overrules_no_other(tmp_path, added, days):
+    path = ticks(tmp_path, "date,time", f"{{0:%F}},{added} {{0:%T}}".format, days)
+    assert '"time" all have one date' in comove("read", path, check=False).stderr
+    comove("read", path, "--time-column", "time", "--ignore-column", "date", "--repeats", "last")
+
+
+def test_whole_times_may_precede_their_trading_date(tmp_path):
+    comove("read", ticks(tmp_path, "trade_date,time", "2025-03-13,{0:%F %T}".format, 1))
+
+
 def test_daily_bars_may_say_when_they_were_taken(tmp_path):
     rows = [f"2025-03-1{day},16:0{day}:00,{symbol},10{day}" for day in range(5) for symbol in "AB"]
     path = save(tmp_path, {"q.csv": text("date,updated,symbol,close", rows)})

@@ -229,7 +229,7 @@ class Feed:
         finally:
             self.close()
         if self._awaited:
-            self._awaited.wait(self._line.head or Head())
+            self._awaited.wait(self._line.head or Head(), self._outbox.receipt.step_s)
         return self.totals()
 
     def close(self) -> None:
@@ -357,7 +357,7 @@ class Feed:
             self._outbox.twin.add(numbers)
         self._line.pulse.note_quotes(time.monotonic(), Basis.SOURCE if given_ns else Basis.CLOCK)
         if self._awaited and given_ns:
-            self._awaited.note(given_ns, is_history=not self._outbox.marks.live)
+            self._awaited.note(given_ns, not self._outbox.marks.live, self._outbox.receipt.step_s)
 
     def _take_heartbeat(self, time_ns: int) -> None:
         self._outbox.marks = self._outbox.marks._replace(heartbeat_ns=time_ns)

@@ -65,25 +65,40 @@ class AwaitedResults:
 
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
-        self._step_ns = cluster.step_s * 10**9
+        self._step_s = 0  # The log's, since a Cluster that is given by its addresses has none.
+        self._unplaced: list[tuple[list[int], bool, int]] = []  # Sent before that was known.
         self._span_ns: list[int] = []
         self._history_ns = 0  # The newest time before the line went live.
         self._pages: set[int] = set()  # Those that hold its history, counted from 1970.
 
-    def note(self, times_ns: list[int], is_history: bool) -> None:
+    def note(self, times_ns: list[int], is_history: bool, step_s: int) -> None:
+        """`step_s` is 0 until the line is open."""
+        self._unplaced.append((times_ns, is_history, time.time_ns()))
+        if step_s:
+            self._place_all(step_s)
+
+    def _place_all(self, step_s: int) -> None:
+        self._step_s = step_s
+        for sent in self._unplaced:
+            self._place(*sent)
+        self._unplaced.clear()
+
+    def _place(self, times_ns: list[int], is_history: bool, sent_ns: int) -> None:
         """A window that has yet to close is left out, since that may take a whole step."""
-        open_from = time.time_ns() // self._step_ns * self._step_ns
+        step_ns = self._step_s * 10**9
+        open_from = sent_ns // step_ns * step_ns
         if not (times := list(filter(open_from.__gt__, times_ns))):
             return
         self._span_ns = [min(self._span_ns + times), max(self._span_ns + times)]
         if is_history:
             self._history_ns = self._span_ns[1]
-            self._pages.update(map((PAGE_STEPS * self._step_ns).__rfloordiv__, times))
+            self._pages.update(map((PAGE_STEPS * step_ns).__rfloordiv__, times))
 
-    def wait(self, head: Head) -> None:
+    def wait(self, head: Head, step_s: int) -> None:
         """Until every view has a result after the newest quote. Raises Error if they stand still
         or have jumped over a version of the history, or if no publisher answers. `head` is where
         the line's log stood at some time."""
+        self._place_all(step_s)
         cluster = self._cluster
         may_see = cluster.publishers and (cluster.view_token or not cluster.authority)
         if not self._span_ns or not may_see:
@@ -99,10 +114,10 @@ class AwaitedResults:
             raise Error(f"the quotes are stored, but not all results are in: {error}") from None
 
     def _version(self, time_ns: int) -> int:
-        return (time_ns // self._step_ns + 1) * self._cluster.step_s
+        return (time_ns // (self._step_s * 10**9) + 1) * self._step_s
 
     def _require_no_jump(self, publishers: Publishers, view: str) -> None:
-        step = self._cluster.step_s
+        step = self._step_s
         first, last = self._version(self._span_ns[0]), self._version(self._history_ns)
         jumps: list[Document] = []
         for page in sorted(self._pages):
@@ -117,7 +132,7 @@ class AwaitedResults:
                         f"{jumps[0]['from']} to {jumps[-1]['to']} in view {view}")
 
     def _wait_for(self, publishers: Publishers, view: str) -> None:
-        step = self._cluster.step_s
+        step = self._step_s
         first, last = map(self._version, self._span_ns)
         reached, moved_at = 0, time.monotonic()
         while (extent := publishers.get("range", {"view": view}))["in_force"]:

@@ -173,6 +173,32 @@ void refuse_bare_dates(const Layout& layout, const Header& header, std::span<con
   }
 }
 
+/// A program that parses times of day gives them all a date of its own, such as today's. A true
+/// time may precede its trading date by a long weekend.
+void refuse_added_date(const Layout& layout, const Header& header, const SampleTimes& sample) {
+  if (!layout.date || sample.stamps.empty() || sample.seen.took_day || sample.seen.saw_absolute)
+    return;
+  const auto day_of = [](Stamp stamp) { return std::chrono::floor<std::chrono::days>(stamp.time); };
+  const auto [first, last] = std::ranges::minmax(sample.stamps, {}, &Stamp::time);
+  if (day_of(first) != day_of(last)) return;
+  std::map<std::string_view, std::size_t> dates;
+  for (const Row& row : header.sample) ++dates[row[*layout.date]];
+  std::size_t others = 0;
+  for (const auto& [date, rows] : dates) {
+    try {
+      const auto ahead = parse_date(date, layout.time_style.date_order) - day_of(first);
+      others += ahead < 0s || ahead > std::chrono::weeks{1} ? rows : 0;
+    } catch (const Error&) {
+      return;  // The column is not used, and may hold anything.
+    }
+  }
+  if (others * 4 < header.sample.size()) return;
+  throw Error(
+      "the times under {0} all have one date, and {1} has others; write them as times of day, or "
+      "give --time-column {0} if their own date is right",
+      shown(layout.name_of(layout.time)), shown(layout.name_of(*layout.date)));
+}
+
 /// 0 if there are not two times.
 Duration least_gap(std::span<const Stamp> stamps) {
   Duration least = 0s;
@@ -222,6 +248,7 @@ void choose_times(Layout& layout, const Header& header, const ReadOptions& optio
   if (options.time_column.empty() && options.repeats == RepeatRule::kAsk) {
     refuse_bare_dates(layout, header, sample.stamps);
   }
+  if (options.time_column.empty()) refuse_added_date(layout, header, sample);
   const auto zone = choose_zone(layout, header, options);
   if (layout.origin != Origin::kLog) {
     layout.calendar = DailyCalendar::of(sample.stamps, sample.one_a_day, options,
