@@ -91,7 +91,7 @@ Lines::Lines(const wire::LedgerState& state)
   for (const wire::LineState& saved : state.lines()) {
     wire::LineState& line = lines_[saved.name()] = saved;
     // Formats 1 and 2 counted no moves, and believed every quote.
-    if (line.moves() == 0 && line.reached_ns() != 0) {
+    if (state.format() < 3 && line.moves() == 0 && line.reached_ns() != 0) {
       line.set_moves(1);
       if (reached_time(line) == UnixNanos{})
         line.mutable_timing()->set_newest_ns(line.reached_ns());
