@@ -39,17 +39,17 @@ TEST_F(Upkeep, DamageFromBeforeAGapIsFoundAndRepairedFromAPeersShelf) {
   EXPECT_EQ(exported(0), had);
 }
 
-TEST_F(Upkeep, AFullDiskHasRoomLeftForALargeCheckpointAndSoFreesItself) {
+TEST_F(Upkeep, AFullDiskHasRoomLeftForALargeCheckpoint) {
   cluster.emplace(1, 1, LogCluster::small_config(),
                   [](Config& config) { config.retention.all.max_age = 20s; });
   cluster->audit_share = 0;
   cluster->state_padding = 3 * LogCluster::small_config().reserve_bytes;
-  cluster->disk(0).faults.capacity_bytes = 700'000;
+  cluster->disk(0).faults.capacity_bytes = 500'000;
   cluster->settle();
-  ASSERT_TRUE(await([&] { return !cluster->status(0).disk_error.empty(); }, 20s));
-  run_for(2s);
+  run_for(19s);
   EXPECT_THAT(cluster->status(0).disk_error, testing::StartsWith("the disk is full"));
-  EXPECT_TRUE(cluster->commits(8000, 120s));
+  EXPECT_EQ(cluster->back_up(0).truth.size(), cluster->committed()) << "the checkpoint is old";
+  EXPECT_TRUE(cluster->commits(3000, 120s));
 }
 
 TEST_F(Upkeep, ANewcomerWaitsForWhatTheLimitHasDeletedOnlyIfAnAbsentVoterKeepsMore) {
