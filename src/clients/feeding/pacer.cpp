@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "market/prices.hpp"
 
 namespace comove::feeding {
 namespace {
@@ -70,6 +71,8 @@ void Pacer::run(const std::stop_token& stop) {
   if (schedule_.market) not_before_ = schedule_.market->earliest(feed_);
   const bool has_bookmarks = !peek().empty() && schedule_.bookmarks != Bookmarks::kNone;
   const std::uint64_t lost = has_bookmarks ? resume() : 0;
+  before_first_close_ = feed_.totals().sent;
+  if (const auto next = next_time()) first_close_ = first_version(*next, {}, schedule_.step);
   const bool is_backfill =
       schedule_.pace == Pace::kResults && next_time().value_or(now()) < now() - 1min;
   switch (schedule_.pace) {
@@ -97,9 +100,8 @@ void Pacer::run(const std::stop_token& stop) {
     feed_.send(std::span<const Quote>{}, to_cursor({}, earlier_, forgotten_));
   }
   const std::uint64_t late = feed_.end().late;
-  // A line that goes on may be correcting what it sent, and quotes of the present race the seals.
-  // Those have been warned of.
-  if (late != 0 && is_backfill && feed_.stored_cursor().empty()) {
+  // Quotes of the present race the seals, and have been warned of.
+  if (is_backfill && late > excused_late_quotes()) {
     throw Error(
         "{} quotes came after their versions were sealed, so those results lack them. They are "
         "stored, and count for the next version",
@@ -111,6 +113,12 @@ void Pacer::run(const std::stop_token& stop) {
         "themselves",
         fmt::group_digits(lost));
   }
+}
+
+/// A line that goes on may be correcting what it sent, or completing its last window.
+std::uint64_t Pacer::excused_late_quotes() {
+  if (feed_.stored_cursor().empty()) return 0;
+  return schedule_.bookmarks == Bookmarks::kResume ? before_first_close_ : feed_.totals().sent;
 }
 
 /// The end of a line would close a window whose other quotes the next run brings.
@@ -331,6 +339,10 @@ void Pacer::send(std::span<const Quote> quotes, std::optional<UnixNanos> due) {
   std::span<const std::uint64_t> numbers = numbers_;
   if (!numbers.empty()) numbers = numbers.subspan(taken_, quotes.size());
   const std::uint64_t place = keeper_.bookmark().quotes;
+  if (!quotes.empty() && quotes.front().time < first_close_) {
+    before_first_close_ += std::ranges::count_if(
+        quotes, [&](const Quote& quote) { return quote.time < first_close_; });
+  }
   take(quotes);
   hand_over(quotes, numbers, place, due);
   if (schedule_.market) schedule_.market->note_sent(feed_);

@@ -52,6 +52,8 @@ struct Schedule {
   bool was_read_otherwise = false;
   /// The cluster's.
   std::chrono::seconds step{1};
+  /// How far the cluster's clock is ahead of ours. It is negative if ours is fast.
+  Duration lead{};
   /// Sees each block that is read, before any shift. May be empty.
   std::function<void(std::span<const Quote>)> on_read;
   /// Sees the quotes of each send, shifted. May be empty.
@@ -102,6 +104,7 @@ class Pacer {
   std::vector<Quote> skip_to(const Bookmark& stored);
   void send_again(std::span<const Quote> quotes);
   bool is_cut_off() const;
+  std::uint64_t excused_late_quotes();
   std::string cursor(Unstored unstored) const;
   void store_refusals();
   void set_shift(std::chrono::seconds shift);
@@ -129,7 +132,12 @@ class Pacer {
   std::uint64_t refusals_stored_ = 0;
   UnixNanos newest_;  ///< Of the quotes taken, before any shift.
   UnixNanos read_at_;
-  Duration lead_{};  ///< The most that a quote was ahead of our clock, and yet was stored.
+  /// It rises to the most that a quote was ahead of our clock, and yet was stored.
+  Duration lead_ = schedule_.lead;
+  /// The end of the first window that this run sends, and how many quotes it has sent before that.
+  /// The end of the line's last run may have closed that window.
+  UnixNanos first_close_;
+  std::uint64_t before_first_close_ = 0;
   UnixNanos not_before_ = UnixNanos::min();
   std::vector<Quote> block_;
   std::vector<std::uint64_t> numbers_;  ///< A twin has one for each quote of the block.
