@@ -38,3 +38,5 @@ it. To close that, a site that is cut off would have to refuse every new line.
 | operator2-2 | A line that moved back after the upgrade took the older cursor | Checkpoints of 0.4.0 do not date a cursor, nor list runs of twins | The line's last arrival dates it, and the run's own number shows twins |
 
 Their tests are in `tests/sim/sites/moving_test.cpp` and `tests/unit/gateway/lines_test.cpp`.
+
+A site that was retired is no longer asked, which had cost each new run half a second and a false warning (operator2-8, core2-9).

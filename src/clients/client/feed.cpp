@@ -168,6 +168,7 @@ class Feed::Worker {
     std::uint64_t through = 0;
     std::uint64_t refused = 0;
     std::uint64_t late = 0;
+    std::uint64_t holds = 0;
     bool open = false;
     bool ended = false;
     std::optional<std::string> error;
@@ -196,8 +197,9 @@ class Feed::Worker {
 
   void wait(std::unique_lock<std::mutex>& lock, const auto& is_ready) {
     while (!state_.error && !is_ready()) {
-      const std::uint64_t through = state_.through;
-      const auto has_moved = [&] { return state_.error || is_ready() || state_.through > through; };
+      const auto progress = [&] { return state_.through + state_.holds; };
+      const std::uint64_t before = progress();
+      const auto has_moved = [&] { return state_.error || is_ready() || progress() > before; };
       is_caller_waiting_ = has_caller_waited_ = true;
       const bool moved = changed_.wait_for(lock, patience_, has_moved);
       is_caller_waiting_ = false;
@@ -267,6 +269,7 @@ class Feed::Worker {
     state_.through = client_.acked();
     state_.refused = client_.refused();
     state_.late = client_.late();
+    state_.holds = client_.holds();
     state_.open = client_.is_open();
     state_.trouble = client_.trouble();
     state_.stored_cursor = client_.stored_cursor();

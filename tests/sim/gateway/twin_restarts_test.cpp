@@ -77,5 +77,28 @@ TEST_F(Restarts, OneThatSkipsAMessageIsNamed) { EXPECT_TRUE(is_named_after_going
 
 TEST_F(Restarts, OneThatSkipsAQuoteIsNamed) { EXPECT_TRUE(is_named_after_going_on_at(1001)); }
 
+TEST(TwinBacklogs, ADeclaredLineOfTwinsIsGivenTimeToComeBackToo) {
+  Rig rig(1, [](Cluster& cluster) {
+    cluster.settings.add_lines("nyse");
+    cluster.settings.add_lines("arca");
+  });
+  const Exchange exchange{rig.world.true_time()};
+  const auto start = [&](const std::string& line) {
+    rig.world.machine(line).boot([&](Env& env) {
+      return std::make_shared<Twin>(rig.world, env, rig.cluster, exchange, "today", line, true);
+    });
+  };
+  for (const char* line : {"nyse", "arca"}) start(line);
+  rig.world.run_for(5500ms);
+  for (const char* line : {"nyse", "arca"}) rig.world.machine(line).kill();
+  rig.world.run_for(12s);
+  start("nyse");
+  rig.world.run_for(3s);
+  start("arca");
+  rig.world.run_for(5s);
+  for (const char* line : {"nyse", "arca"}) rig.world.machine(line).kill();
+  EXPECT_EQ(rig.read_log().late, 0);
+}
+
 }  // namespace
 }  // namespace comove

@@ -37,7 +37,7 @@ class MovingLine : public testing::Test {
     const std::uint64_t number = 1;
     client->send_numbered({&quote, 1}, {&number, twin.empty() ? 0U : 1U},
                           has_cursors ? std::to_string(runs) : "");
-    sites.world.run_for(8s);
+    sites.world.run_for(stay);
     return *client;
   }
 
@@ -49,6 +49,7 @@ class MovingLine : public testing::Test {
   SiteWorld sites{1};
   std::string line = "nyse";
   bool has_cursors = true;
+  Duration stay = 8s;
   int runs = 0;
 };
 
@@ -96,6 +97,21 @@ TEST_F(MovingLine, ASiteThatIsCutOffGoesOnFromItsOwnCursor) {
   EXPECT_EQ(again.acked(), 1U);
 }
 
+TEST_F(MovingLine, ItWaitsForTheLogThatHasItsCursor) {
+  end(run_at(""));
+  for (const auto& [cut, log] :
+       {std::pair{"east", "east"}, {"east", "west"}, {"west", ""}, {"east", "east"}}) {
+    sites.cut_off(cut);
+    FeedClient& moved = run_at(log);
+    EXPECT_EQ(moved.stored_cursor(), std::nullopt) << runs;
+    EXPECT_THAT(moved.trouble(), HasSubstr("only another log knows")) << runs;
+    sites.world.network().heal();
+    sites.world.run_for(8s);
+    EXPECT_EQ(moved.stored_cursor(), std::to_string(runs - 1));
+    end(moved);
+  }
+}
+
 TEST_F(MovingLine, OnceItHasMovedItsOldLogIsNotWaitedFor) {
   end(run_at(""));
   end(run_at("east"));
@@ -107,6 +123,18 @@ TEST_F(MovingLine, OnceItHasMovedItsOldLogIsNotWaitedFor) {
   end(run_at(""));
   sites.cut_off("east");
   EXPECT_EQ(run_at("").stored_cursor(), "4");
+}
+
+TEST_F(MovingLine, ItsCursorFollowsItAfterItHasLostItsPlace) {
+  end(run_at("east"));
+  stay = 200ms;
+  for (int i = 0; i < wire::kMaxLines; ++i) {
+    line = "other-" + std::to_string(i);
+    run_at("east").end();
+  }
+  line = "nyse";
+  stay = 8s;
+  EXPECT_EQ(run_at("").stored_cursor(), "1");
 }
 
 TEST_F(MovingLine, TwinsAreNotStoredAgainInAnotherLog) {

@@ -162,9 +162,11 @@ void learn_from_move(wire::LineState& line, const wire::QuotesRecord& record,
     }
   }
   // A short history may reach the present within its first batch.
-  const bool has_history = line.history() && !quotes.empty();
+  // Twins that come back keep their run, and may bring a backlog as a new run does.
+  const bool has_history = (line.history() || record.twin().starts()) && !quotes.empty();
   const UnixNanos from = has_history ? quotes.front().time : to_time(record.reached_ns());
-  if (line.moves() == 0 && arrived - from > kMaxLag) timing.set_backlog_ns(record.arrived_ns());
+  const bool starts = line.moves() == 0 || record.twin().starts();
+  if (starts && arrived - from > kMaxLag) timing.set_backlog_ns(record.arrived_ns());
   if (!span.is_empty()) learn_clearance(line, delay_before, arrived);
   line.set_moves(line.moves() + 1);
   line.clear_refused_until_ns();
@@ -207,6 +209,11 @@ void learn(wire::LineState& line, const wire::QuotesRecord& record, std::span<co
   if (record.arrived_ns() == 0) {
     // Records of format 1 do not say when they arrived.
     return timing.set_newest_ns(std::max(timing.newest_ns(), record.reached_ns()));
+  }
+  // A run of twins that began with history may come back with more.
+  if (record.twin().starts() && line.history()) {
+    timing.clear_caught_up();
+    timing.clear_live();
   }
   if (record.live()) timing.set_live(true);
   if (!quotes.empty() || record.heartbeat_ns() != 0) {

@@ -129,11 +129,12 @@ bool Sealer::gives_up_on_results(const Ledger& ledger, Version version, Instant 
     if (line.ended() || !watch.is_connected()) continue;
     const bool asks = line.every_version() || to_version(line.site().paced_until()) >= version;
     // A site stays connected after the line that asked has ended.
-    const bool goes_on = line.site().paced_until() >= line.site().version();
-    if (asks &&
-        (watch.state() == State::kBackfilling || (goes_on && !has_no_room_for(ledger, line)))) {
+    const bool backfills = watch.state() == State::kBackfilling;
+    const bool goes_on = asks && (backfills || line.site().paced_until() >= line.site().version());
+    // What a site has said is out of date once it is not read, and its own lines are not held up.
+    if (goes_on && (!has_no_room_for(ledger, line) || (backfills && !line.has_site()))) {
       owed_since_ = now;
-    } else if (watch.passed() >= version) {
+    } else if (watch.passed() >= version && !(goes_on && line.has_site())) {
       holds_up_a_line = true;
     }
   }
@@ -238,6 +239,7 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
       ledger.lines().is_live() && clock < book.sealed() + wire::step_of(settings) + kLongMemory;
   bool any_timely = false;
   starves_a_line_ = false;
+  backlog_since_ = std::max(backlog_since_, elsewhere_.backlog_since);
   for (const auto& [name, line] : ledger.lines()) {
     LineWatch& seen = watch(line, settings, now);
     if (has_no_room_for(ledger, line) && seen.passed() >= *book.first_open()) {

@@ -66,7 +66,8 @@ class Sealer {
   struct Elsewhere {
     Version passed;
     bool is_timely = false;
-    Version sealed;  ///< By the main log.
+    Version sealed;           ///< By the main log.
+    UnixNanos backlog_since;  ///< When one last began to send from the past.
     bool operator==(const Elsewhere&) const = default;
   };
 

@@ -9,6 +9,7 @@
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/line_timing.hpp"
 #include "roles/gateway/pacer.hpp"
+#include "roles/gateway/sites/handover.hpp"
 #include "roles/gateway/stamps.hpp"
 #include "wire/log_identity.hpp"
 #include "wire/settings.hpp"
@@ -36,11 +37,15 @@ wire::SiteLine& entry_of(wire::SiteLines& lines, const std::string& name) {
 wire::SiteLines describe_lines(const Ledger& ledger, const Watches& watches, Version sealed) {
   wire::SiteLines lines;
   lines.set_active(ledger.book().first_open().has_value());
+  lines.set_has_more(!ledger.lines().evicted().empty() || ledger.lines().shelf().bytes() > 0);
+  lines.set_holes_since_ns(count(ledger.affected_since()));
   for (const auto& [name, line] : ledger.lines()) {
     if (line.run() == 0) continue;
     wire::SiteLine& each = *lines.add_lines();
     each.set_name(name);
     each.set_ended(line.ended());
+    describe_claim(ledger, line, each);
+    lines.set_backlog_ns(std::max(lines.backlog_ns(), line.timing().backlog_ns()));
     each.set_unquoted(!line.ended() && (line.through() == 0 || line.reached_ns() == 0));
     if (each.unquoted()) each.set_quoted_ns(line.quoted_ns());
     if (!line.ended()) lines.set_active(true);
@@ -109,9 +114,11 @@ void validate(const wire::SiteLines& lines) {
 bool stand_alike(const wire::SiteLines& a, const wire::SiteLines& b) {
   const auto alike = [](const wire::SiteLine& x, const wire::SiteLine& y) {
     return x.name() == y.name() && x.ended() == y.ended() && x.unquoted() == y.unquoted() &&
-           x.late_from() == y.late_from();
+           x.late_from() == y.late_from() && x.has_cursor() == y.has_cursor() &&
+           x.twin_run() == y.twin_run();
   };
   return a.active() == b.active() && a.backfilling() == b.backfilling() &&
+         a.has_more() == b.has_more() && a.backlog_ns() == b.backlog_ns() &&
          std::ranges::equal(a.lines(), b.lines(), alike) &&
          std::ranges::equal(a.holes(), b.holes(), {}, &wire::LineHole::until_ns,
                             &wire::LineHole::until_ns);
@@ -265,7 +272,9 @@ Sealer::Elsewhere Leader::beside(const std::string& site_line) const {
   Sealer::Elsewhere others{.passed = ledger_.sealed(), .sealed = ledger_.sealed()};
   for (const auto& [name, watch] : sealer_.watches()) {
     const wire::LineState* line = ledger_.find_line(name);
-    if (name == site_line || line == nullptr || line->reached_ns() == 0) continue;
+    if (name == site_line || line == nullptr) continue;
+    others.backlog_since = std::max(others.backlog_since, to_time(line->timing().backlog_ns()));
+    if (line->reached_ns() == 0) continue;
     others.passed = std::max(others.passed, watch.passed());
     others.is_timely |= sealer_.is_timely(watch);
   }

@@ -141,6 +141,8 @@ void take_from_site(wire::LineState& line, const wire::QuotesRecord& record, Ver
   note_losses(line, part);
   note_late_at_site(site, part, sealed);
   replace_lines(site, part);
+  wire::LineTiming& timing = *line.mutable_timing();
+  timing.set_backlog_ns(std::max(timing.backlog_ns(), part.lines().backlog_ns()));
   if (part.number() == 0) return;
 
   site.set_number(part.number());
@@ -151,11 +153,11 @@ void take_from_site(wire::LineState& line, const wire::QuotesRecord& record, Ver
   }
 
   const UnixNanos version = to_version(part.version());
-  wire::LineTiming& timing = *line.mutable_timing();
   timing.set_vouched_ns(line.reached_ns());
   timing.set_lag_ns(std::max<std::int64_t>(record.arrived_ns() - count(version), 0));
   if (lag_of(line) <= kMaxLag) timing.set_caught_up(true);
-  if (line.moves() == 0 && !timing.caught_up()) timing.set_backlog_ns(record.arrived_ns());
+  // A first part may be as old as the site's own wait for a line makes it, and is no backlog then.
+  if (line.moves() == 0 && lag_of(line) > 2 * kMaxLag) timing.set_backlog_ns(record.arrived_ns());
   line.set_moves(line.moves() + 1);
 
   if (version <= sealed) {

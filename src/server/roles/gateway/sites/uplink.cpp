@@ -219,8 +219,8 @@ void SiteUplink::inform_leader() {
   if (receipt.settings().step_s() != own.step_s()) return;
   leader_->propose(cluster_.own_settings(receipt.settings()), to_version(receipt.spread_after()));
   for (const std::string& line : receipt.lost_lines()) leader_->restore_line(line);
-  leader_->note_elsewhere(
-      {to_version(receipt.others_passed()), receipt.others_timely(), to_version(receipt.sealed())});
+  leader_->note_elsewhere({to_version(receipt.others_passed()), receipt.others_timely(),
+                           to_version(receipt.sealed()), to_time(receipt.others_backlog_ns())});
 }
 
 bool SiteUplink::is_refused() const {

@@ -31,6 +31,7 @@ class TwinGroup {
     Instant joined_at;
     Instant heard_at;  ///< When its last batch came.
     bool has_left = false;
+    bool is_new = false;         ///< It has just started, and has yet to take the run further.
     std::uint64_t offered = 0;   ///< The last number that it has spoken for.
     UnixNanos reached;           ///< The time of its last quote or heartbeat, if it has sent any.
     std::uint64_t waits_at = 0;  ///< Its next number, while that is beyond the run's.

@@ -63,6 +63,7 @@ TwinWay::TwinWay(std::shared_ptr<TwinGroup> group, std::uint64_t producer,
       offered_(acknowledged),
       settled_(acknowledged) {
   member_->offered = std::max(member_->offered, acknowledged);
+  if (member_->offered == 0) member_->is_new = true;
 }
 
 std::optional<wire::Batch> TwinWay::admit(const wire::LineState& line, const TwinRun& run,
@@ -343,6 +344,11 @@ void TwinWay::renumber(const wire::LineState& line, const TwinRun& run,
     const auto [oldest, newest] = std::ranges::minmax(quotes, {}, &Quote::time);
     numbers.mutable_stretch()->set_oldest_ns(count(oldest.time));
     numbers.mutable_stretch()->set_newest_ns(count(newest.time));
+  }
+  if (!stored.empty() && stored.back().last > run.through()) {
+    const auto is_running = [](const Member& other) { return !other.is_new; };
+    numbers.set_starts(member_->is_new && !group_->has_other(*member_, is_running));
+    member_->is_new = false;
   }
   numbers.set_twin(member_->id);
   numbers.set_first(first_);
