@@ -446,6 +446,7 @@ components:
               name: { type: string }
               lag_ms: { type: integer }
         silent_lines: { $ref: "#/components/schemas/Names" }
+        overdue_lines: { $ref: "#/components/schemas/Names" }
         no_quotes: { const: true }
         events: { type: array, items: { $ref: "#/components/schemas/Event" } }
         notice: { type: string }

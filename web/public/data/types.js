@@ -60,6 +60,7 @@
  * @property {Record<string, number>} late_quotes By line.
  * @property {{name: string, lag_ms: number}[]} lines
  * @property {string[]} silent_lines
+ * @property {string[]} [overdue_lines]
  * @property {boolean} [no_quotes]
  * @property {string} [notice]
  * @property {GroupEvent[]} [events] Those of this version, on the stream.
