@@ -604,6 +604,11 @@ test("longs alone need no question about their kinds, profits or lots", () => {
   assert.deepEqual(values(text), { AC: 90, AD: 41 });
 });
 
+test("unknown sides in a file of two rows are asked about", { todo: true }, () => {
+  const text = sheet("Symbol,Art,Value", "AC,Bestand,80000", "AD,Leerverkauf,65000");
+  assert.deepEqual(asked(text), ["side"]);
+});
+
 test("two days' lists are asked about although each row has its own time", () => {
   const rows = ["4 Jan 16:01,AC,70", "4 Jan 16:02,AD,41", "5 Jan 16:01,AC,71", "5 Jan 16:02,AD,40"];
   assert.ok(asked(sheet("Taken,Symbol,Value", ...rows)).includes("date"));
