@@ -76,6 +76,7 @@ void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& he
                              .step = flags.read.step,
                              .lead = lead,
                              .twin = flags.send.twin};
+  schedule.losses = head.losses();
   schedule.on_send = warn_if_behind(head);
   if (flags.numbered) schedule.numbers = [&] { return file.numbers(); };
   pacer.emplace(cluster, flags.send.line_name(), file, schedule, ledger);
@@ -103,6 +104,7 @@ void feed(FeedFlags& flags) {
                              .has_open_row = [&] { return file->report().has_open_row; },
                              .step = flags.read.step,
                              .lead = lead};
+  schedule.losses = head.losses();
   schedule.as_written = [&] { return file->as_written(); };
   if (flags.live_from) {
     schedule.shift = shift_to_now(to_version(*flags.live_from), wire::step_of(head.settings()));

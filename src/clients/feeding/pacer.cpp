@@ -252,6 +252,10 @@ std::uint64_t Pacer::resume() {
   if (stop_.stop_requested()) return 0;
   Unstored owed = stored->unstored;
   owed.remove(keeper_.bookmark().quotes, stored->quotes);
+  if (stored->losses != schedule_.losses) {
+    spdlog::warn("the log has since lost entries; `comove export quotes` shows what is left");
+    owed.untraced += keeper_.bookmark().quotes - std::min(keeper_.bookmark().quotes, owed.size());
+  }
   refusals_.inherit(owed);
   const std::uint64_t done =
       keeper_.bookmark().quotes - std::min(keeper_.bookmark().quotes, owed.size());
@@ -318,6 +322,7 @@ void Pacer::send_again(std::span<const Quote> quotes) {
 std::string Pacer::cursor(Unstored unstored) const {
   if (schedule_.bookmarks == Bookmarks::kNone) return "";
   Bookmark bookmark = keeper_.bookmark();
+  bookmark.losses = schedule_.losses;
   bookmark.unstored = std::move(unstored);
   if (!schedule_.has_open_row || !schedule_.has_open_row()) bookmark.open_digest = 0;
   return to_cursor(bookmark, earlier_, forgotten_);

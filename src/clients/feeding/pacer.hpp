@@ -50,6 +50,8 @@ struct Schedule {
   std::function<std::span<const Quote>()> as_written;
   /// Releases before 0.5 may have sent this source, with other quotes and so another bookmark.
   bool was_read_otherwise = false;
+  /// As in the head of the line's log.
+  std::uint32_t losses = 0;
   /// The cluster's.
   std::chrono::seconds step{1};
   /// How far the cluster's clock is ahead of ours. It is negative if ours is fast.

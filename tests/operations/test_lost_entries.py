@@ -1,15 +1,13 @@
-"""Open bugs of the gateways' files."""
+"""What a single gateway has lost is not called stored."""
 
 import time
 
 from faults.acts import flip_bit, segments
 from support import wait_for
-from support.bugs import known_bug, promised
 from support.nodes import NodeCluster
 
 
-@known_bug(140)
-def test_feed_makes_good_an_entry_that_a_lone_gateway_has_lost(tmp_path):
+def test_feed_does_not_vouch_for_an_entry_that_a_lone_gateway_has_lost(tmp_path):
     start = int(time.time()) - 600
     file = tmp_path / "quotes.csv"
     file.write_text("ts,symbol,bid,ask\n" + "".join(
@@ -28,6 +26,9 @@ def test_feed_makes_good_an_entry_that_a_lone_gateway_has_lost(tmp_path):
         cluster.wait_for_gateways()
 
         again = cluster.run("feed", file, check=False)
-        stored = cluster.run("export", "quotes", check=False).stdout.count(",PRECIOUS,")
-        with promised():
-            assert again.returncode != 0 or stored == 20
+        assert again.returncode == 1 and "20 quotes that an earlier run sent may" in again.stderr
+
+        # What is stored after the loss is known to be there.
+        cluster.run("feed", file, "--from-start", check=False)  # They are late by now.
+        cluster.run("feed", file)
+        assert cluster.run("export", "quotes", check=False).stdout.count(",PRECIOUS,") == 20
