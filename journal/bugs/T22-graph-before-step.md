@@ -1,11 +1,14 @@
-# The test of early groups no longer met a graph that came before its step
+# The test of early groups no longer met a graph that came before its groups
 
 **Found by.** A model that checked the changed tests.
 
-**Cause.** A judge that has a version's graph before its step may propose the whole result at once, which failed the test at 40 of 256 seeds. Its first
-repair put the correlators 5 ms away, so that order never arose.
+**Cause.** The test wanted every result to be early, and failed at 40 of 256 seeds. A judge chooses one view's groups at a time, and makes a whole result at once if
+a view's graph comes before its turn. No promise forbids that, so the assertion cannot hold with the correlators near. The first repair put them 5 ms away, and that
+order then never arose.
 
-**Fix.** The correlators are back where they were. The test watches what reaches each judge, and excuses a result from being early only if a judge had all
-its stripes first. A second test forces that order for every version.
+**Fix.** There are three tests. With the correlators away, every result is early. With them where they were, a result is early or is decided within 10 ms of its seal.
+The third holds each step back until its graph has come.
 
 **Test.** `tests/sim/cluster/groups_first_test.cpp`.
+
+**A wrong guess.** Excusing only versions whose graph reached a judge before the step passed the fixed seeds, and failed at 7 or more of 64 others.

@@ -70,27 +70,40 @@ class Arrivals {
 
 class GroupsFirst : public Seeded {};
 
-TEST_P(GroupsFirst, AreCommittedBeforeTheirGraphsWhichDisputeNone) {
-  Scenario scenario(GetParam());
+/// Eight results, all whole and undisputed, with the correlators that much further away.
+std::vector<wire::Result> results_with(std::uint64_t seed, Duration distance) {
+  Scenario scenario(seed);
+  for (const NodeSpec* spec : scenario.deployment.cluster().with_role(RoleKind::kCorrelator)) {
+    scenario.world.network().conditions.extra_delay[spec->name] = distance;
+  }
   restart_judges_with(scenario, {kTinyArenas});
   const Version from = scenario.now();
-  Arrivals arrivals;
-  scenario.world.network().inspector = [&](auto&, const std::string& to, wire::Message& message) {
-    arrivals.note(to, message);
-    return true;
-  };
   scenario.world.run_for(10s);
-  scenario.world.network().inspector = nullptr;
   expect_promises(scenario);
-  const std::vector<wire::Result> results = results_of(scenario, from, from + 8s);
+  std::vector<wire::Result> results = results_of(scenario, from, from + 8s);
   EXPECT_EQ(results.size(), 8);
   for (const wire::Result& result : results) {
     EXPECT_TRUE(wire::is_whole(result));
-    // A judge that has the graph before its step may make the whole result at once.
-    if (result.whole_at_ns() != 0 || !arrivals.had_graph_first(result.version())) {
-      EXPECT_GT(result.whole_at_ns(), result.decided_at_ns());
-    }
     EXPECT_EQ(result.disputed_size(), 0);
+  }
+  return results;
+}
+
+TEST_P(GroupsFirst, AreCommittedBeforeTheirGraphsWhichDisputeNone) {
+  for (const wire::Result& result : results_with(GetParam(), 5ms)) {
+    EXPECT_GT(result.whole_at_ns(), result.decided_at_ns());
+  }
+}
+
+/// A judge that gets a graph before it can start on the view's groups makes the whole result at
+/// once, as when it is busy with another view.
+TEST_P(GroupsFirst, AreCommittedWithTheirGraphsOnlyIfThoseComeAtOnce) {
+  for (const wire::Result& result : results_with(GetParam(), 0ms)) {
+    if (result.whole_at_ns() != 0) {
+      EXPECT_GT(result.whole_at_ns(), result.decided_at_ns());
+    } else {
+      EXPECT_LT(to_time(result.decided_at_ns()) - to_time(result.sealed_at_ns()), 10ms);
+    }
   }
 }
 
