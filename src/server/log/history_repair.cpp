@@ -219,7 +219,11 @@ void HistoryRepairer::add(SegmentRead read, UnixNanos sealed) {
 }
 
 void HistoryRepairer::store_draft() {
-  store_.history().store(job_->draft, store_.reserve_bytes(), [this](const std::string& error) {
+  // Thinning the shelf may use the disk's reserve, since it is what makes room.
+  const bool makes_room =
+      config_.retention.thins() && store_.shelf().find(job_->draft->range.first) != nullptr;
+  const std::uint64_t reserve = makes_room ? 0 : store_.reserve_bytes();
+  store_.history().store(job_->draft, reserve, [this](const std::string& error) {
     const Range range = job_->draft->range;
     if (!error.empty()) {
       spdlog::warn("log: cannot store {} yet: {}", history_name(range), error);

@@ -1,4 +1,6 @@
 // The scrub reaches every file, and the disk's reserve holds what has to be written.
+#include <set>
+
 #include "sim/log/keeping.hpp"
 
 namespace comove::log {
@@ -50,6 +52,24 @@ TEST_F(Upkeep, AFullDiskHasRoomLeftForALargeCheckpoint) {
   EXPECT_THAT(cluster->status(0).disk_error, testing::StartsWith("the disk is full"));
   EXPECT_EQ(cluster->back_up(0).truth.size(), cluster->committed()) << "the checkpoint is old";
   EXPECT_TRUE(cluster->commits(3000, 120s));
+}
+
+TEST_F(Upkeep, AFullDiskIsFreedByALimitThatThePeersWereGivenFirst) {
+  std::set<std::size_t> limited{1, 2};
+  start(3, [&](Config& config) {
+    config.history_file_bytes = 3'000;
+    if (limited.contains(config.rank)) thin(config);
+  });
+  ASSERT_TRUE(cluster->commits(1000, 20s));
+  give_the_lead_to(1);
+  sim::Disk& disk = cluster->disk(0);
+  disk.faults.capacity_bytes -= disk.free_bytes() - LogCluster::small_config().reserve_bytes;
+  ASSERT_TRUE(cluster->commits(500, 10s));
+  restart(0);
+  ASSERT_TRUE(await([&] { return !files(0, "earlier-").empty(); }));
+  limited.insert(0);
+  restart(0);
+  EXPECT_TRUE(await([&] { return is_ready(0) && files(0, "earlier-").empty(); }, 30s));
 }
 
 TEST_F(Upkeep, ANewcomerWaitsForWhatTheLimitHasDeletedOnlyIfAnAbsentVoterKeepsMore) {
