@@ -11,3 +11,7 @@ so it was rightly the latest.
 **Fix.** The feed starts in the first half of a minute. The assertions and the limit are as they were.
 
 **Test.** The same.
+
+**A failed attempt.** The first fix also let the feed start in second 0, which is where any wait for it ended. There
+`--live-from` goes back a whole minute, so the test would have failed in up to half of its runs. A model that checked the
+change showed this. The feed now starts from second 2.

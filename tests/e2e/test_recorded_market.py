@@ -40,7 +40,7 @@ def test_the_file_runs_through_a_cluster_as_history(closes, tmp_path):
     with LocalCluster(tmp_path, "--step", 60, "--threshold", threshold) as cluster:
         digest = replay_at(closes, version, threshold)["digest"]
         # The feed moves that version to this minute's start, and it is the latest until the next.
-        wait_for(lambda: time.time() % 60 < 30)
+        wait_for(lambda: 2 <= time.time() % 60 < 30)
         cluster.spawn("feed", closes, "--live-from", version + 1)
         live = wait_for(lambda: (r := cluster.latest()) and r["digest"] == digest and r, 120)
         assert (live["edges"], len(live["groups"][0]["members"])) == (edges, largest)
