@@ -446,6 +446,7 @@ components:
               name: { type: string }
               lag_ms: { type: integer }
         silent_lines: { $ref: "#/components/schemas/Names" }
+        overdue_lines: { $ref: "#/components/schemas/Names" }
         no_quotes: { const: true }
         events: { type: array, items: { $ref: "#/components/schemas/Event" } }
         notice: { type: string }
@@ -466,8 +467,10 @@ components:
       oneOf:
         - required: [edges, digest]
         - required: [graph_missing]
+        - required: [not_kept]
       properties:
         type: { const: graph }
+        not_kept: { const: true, description: No graph up to this version will come. }
         version: { $ref: "#/components/schemas/Version" }
         edges: { type: integer }
         digest: { type: string, pattern: "^[0-9a-f]{16}$" }

@@ -85,7 +85,7 @@ The model wrote 23 more reports before it read the code, all model-labelled. The
 | A section of "Securities sold, not yet purchased" | `sold` counts inside a phrase, as `short` did |
 
 Asking about two words in every file would cost each long-only book with Cash and Margin a question. So "foreign" means an unknown heading for the value, or letters beyond ASCII.
-Still not seen: foreign sides under English headings with no total, and duplicates that a file's own total counts too.
+Foreign sides under English headings, and duplicates that a total counts too, [came later](bugs/clients2-3-sides-in-codes.md).
 
 With these checks `positions/` has 1,456 lines, against 1,560 before them and 1,464 in 0.4.0. Four places had each filtered the rows for positions, and every question dug its cells out of the rows.
 Now one `Layout` tells the rows' kinds, and each choice is a function of one view whose columns hold their cells. We ran the old and new readers on 154 sheets with 40 sets of random answers each.

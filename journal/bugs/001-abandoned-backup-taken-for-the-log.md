@@ -31,4 +31,4 @@ that is set aside keeps its room until somebody deletes it.
 long terms overflowed it. It is now started with small ones, and given the true ones afterwards.
 
 **Not done.** Histories that parted under 0.4.0 or before have the same era, and are told apart only if the abandoned one is
-the longer. A roster says which entry made it, and is ignored if that is lost, but a `--gone` of the abandoned history is still learnt from its folder.
+the longer. Changes of gateways in the abandoned history have [a file of their own](operator2-3-undone-change-of-gateways.md).

@@ -13,5 +13,21 @@ number since it started, unless its book is full. A site that starts empty is an
 
 **Cost.** A site that restarts while cut off holds its open windows in memory, up to the usual bound.
 
-**Also.** Still open: a restored site with a slow clock that fills its book with a million prices before it
-first hears the main log.
+## If it filled its book before it heard the main log
+
+It then sealed under numbers that the main log had passed, and those parts were never sent.
+
+**Fix.** Such parts are marked `unheard`, and count on by one from a random number, so the main log's number lies among them only
+if it is one of theirs. If it is beyond them, the next part carries a `shift`, and every replica sends them with that added. The site's
+own log decides this, so a deposed leader cannot, and the main log needs no new rule.
+
+| Option | Against |
+|---|---|
+| Push back until the main log is heard | A site that loses power while it is cut off would stop taking quotes within minutes. |
+| Add a year to those numbers | It fails at the second time, and the main log reads numbers as times to notice a restore. |
+| Have the main log go back | A late message could make it go back again. |
+
+**Test.** `tests/sim/sites/unheard_test.cpp`.
+
+**Cost.** Two fields in a part, and four in a site's checkpoint. Only the last shift is kept: if the main log is restored into
+the middle of an earlier one, the rest of those parts is named as lost.

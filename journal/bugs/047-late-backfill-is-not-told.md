@@ -16,3 +16,13 @@ broke `--from-start`, the repair of a torn row and ordinary next files, so those
 
 **Also.** Sealed results never change, so those of the first backfill still name nothing. The finder's script
 asks for that, and still fails. Declaring both lines avoids it.
+
+## Second attempt
+
+A later file of a line still exited 0 with every quote late. `feed` now excuses only what those earlier failures were about: the quotes of the first window
+that it sends, which the line's own end may have closed, refused quotes that it sends again, and `--from-start`. So a file that overlaps its line's last by
+more than a step now exits 1. The test is `test_a_later_file_fails_too_unless_only_its_first_window_was_sealed`.
+
+**No fix is possible for the results themselves.** They are committed before the log has heard of the second line, and up to then it has had exactly what it
+has if that line never comes. Naming the line afterwards would give one version two answers. Refusing the quotes would keep the results faithful to what is stored,
+but would lose quotes that cannot be replaced in order to spare results that can be recomputed from `export quotes`.

@@ -9,3 +9,7 @@
 **Fix.** Steps that say `no_quotes` join the silence before them, so a night is one gap.
 
 **Test.** `GapBookTest.CountsStepsWithNoQuotesAsOneSilence`.
+
+**Second fix.** The book holds 4,096 gaps, and what it had dropped counted as jumped over. No bound is large enough, so a result now says how far the book may have forgotten. History reads the steps of those versions, and the stream says only that it has not kept them. `tests/e2e/test_many_silences.py` shows it.
+
+**Cost.** Such a request reads up to 3,600 steps.

@@ -18,3 +18,11 @@ keeps the digest without it, so that a later run sends the right quote and goes 
 **Cost.** A pipe's last row needs its line end. A whole last row that looks cut needs one too. A row that is cut within
 its decimals, by a writer that has gone or is on another machine, in a file with varying decimals, is still stored until
 the file grows: nothing in the bytes tells it from a finished file.
+
+**Second attempt.** The lease cannot see another user's or machine's writer, which is the usual one. So a file with an unended
+last row that changed in the last 2 s is now watched until it has been still for that long. That costs such a file up to 2 s.
+Test: `test_a_row_that_grows_with_no_writer_in_sight_waits_for_the_next_run`.
+
+**Why the rest has no fix.** Cut after `412.2` of `412.25`, a file has the bytes of a finished one whose last price is 412.2, and
+once its writer has gone nothing else differs either. One must be read whole and the other not, so any rule is wrong for one.
+Holding back every unended last row would fail each file that an editor or a spreadsheet saves that way. The test stays in `tests/bugs/test_clients.py`.

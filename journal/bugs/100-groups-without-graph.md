@@ -12,3 +12,7 @@
 **Test.** `python/tests/test_subscriber_turns.py`; `tests/unit/screen/merger_test.cpp`.
 
 **Cost.** None.
+
+**Second fix.** A publisher passed over such graphs in silence, so a bare client never heard of them, and ours only
+with a later graph. It now sends one `not_kept` for all of them. The page's merger dropped them, and now does as the others do.
+`tests/traces/graphs_not_kept.json` and `tests/e2e/test_returning_screen.py` show it.

@@ -18,3 +18,22 @@ the file is rewritten.
 **Also.** A backup with such a bit lost as much when it was restored to three gateways, which cannot know at
 start-up that no peer has the entries. Their leader now appends the sound ones again, where it put barriers. The damaged entry itself is lost, and its line's cursor still counts it. `export quotes` warns of
 it.
+
+## `feed` still called a lost entry's quotes stored
+
+**Cause.** The cursor is in the checkpoint, which outlives the entry.
+
+**Fix.** The log counts its losses: entries that became barriers, and sealed segments that a single gateway cannot repair. A
+bookmark holds the count at which it was written. If that has changed, `feed` sends the rest of the file, says that the earlier quotes
+may not be stored, and exits with 1.
+
+| Option | Against |
+|---|---|
+| Take the cursor back | Nobody knows whose entry it was, so every line would store its quotes twice. |
+| Try each bit against the checksum | It mends one bit and no sector, in time that grows with the entry's square. |
+| Have `feed` look for its quotes in the log | That needs the view token and a read of the whole log, and retention looks the same. |
+
+**Tests.** `tests/operations/test_lost_entries.py`, and `ALoneReplicaCountsEachLossOnceAndForGood` in `tests/sim/log/upkeep_test.cpp`.
+
+**Cost.** Every file from before the loss gets that answer, for good, whether or not it was hit. The quotes themselves are gone with
+their only copy. Other producers' cursors still count them.

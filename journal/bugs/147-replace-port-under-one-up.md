@@ -8,4 +8,7 @@
 
 **Test.** `test_a_gateway_of_one_up_moves_to_another_port`.
 
-**Not done.** A planned cluster with most gateways on one machine still needs `--gone`, since the command cannot see its `up`.
+**In a planned cluster** the command could not see that `up`, and the log stopped all the same. Each node's status now says
+whether an `up` runs it, and the seat passes first if that host has most of the gateways. Doing so for any such host was
+dropped: gateways that run as `comove node` may restart with either file while the command waits.
+`test_a_gateway_of_one_planned_machine_moves_to_another_port` shows it.

@@ -13,5 +13,6 @@ the gap.
 
 **Cost.** None.
 
-**Also.** Still open: versions that only the lost prices had are sealed as a range, whose cause is `no
-quotes`.
+**Second fix.** Versions that only the lost prices had were sealed as a range, whose cause was `no quotes`. A silence that overlaps such a
+loss is now `lost`, and is told as `deleted`, or `not kept` on the stream. Some of its versions may really have been empty, which nobody
+can know any more. The test is `ASilenceInWhichASitesPricesAreLostIsSaidToBe` in `tests/unit/gateway/gap_book_test.cpp`.

@@ -10,4 +10,6 @@
 
 **Test.** Three in `tests/e2e/test_unlike_bars.py`, one of them of sound files.
 
-**Not fixed.** The rows cannot tell a holiday from a halt, after which a return is 0 by definition. The report names the longest such gap and the `--max-gap` that keeps it. Shifted bars of unrelated instruments, or of daily bars, still go unseen.
+**The holiday.** The rows cannot tell one from a halt, after which a return is 0 by definition. A first attempt only named the `--max-gap` that keeps it. But the default was wrong: at a step of a day, 10 steps are about seven trading days, and a lunar new year can be longer. It is now 15 at that step, which spans bars 14 days apart. Forgiving names that stop and resume together was passed over, as it fails for one index in a table of others. Test: `test_one_markets_long_holiday_is_no_gap`. A halt of 9 to 13 days now makes a return, in new logs and in replays of files.
+
+**Not fixed.** Shifted bars of unrelated instruments, or of daily bars, still go unseen.

@@ -13,3 +13,6 @@
 **Cost.** New optional keys, which 0.4.0's programs refuse. Files of earlier releases keep the limit of their stripes until the keys are added.
 
 Taking `--instruments` as the limit would leave the 4,001st without edges on an empty machine. A limit from the nodes' free memory would make digests depend on who leads. Instruments without a slot are still not counted.
+
+`sites add` and `gateways add` put further gateways on a host without looking at its declared memory. They now refuse if the newest
+step's slots would no longer fit (`tests/operations/test_added_gateways.py`). `gateways replace` does not, since the log may depend on it.

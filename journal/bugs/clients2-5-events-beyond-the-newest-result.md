@@ -8,4 +8,4 @@
 
 **Fix.** Those are read from the log too.
 
-**Test.** `test_events_may_be_asked_for_beyond_the_newest_result`.
+**Test.** `test_a_closed_market_that_is_still_quoted_changes_no_event`.

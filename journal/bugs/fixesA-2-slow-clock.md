@@ -13,3 +13,6 @@ from the first that are stored how slow its clock is.
 **Test.** `tests/e2e/test_feeding_whole.py`, `test_a_follower_with_a_slow_clock_that_is_killed_stores_no_quote_twice`.
 
 **Cost.** After a kill within that round trip, later runs of the file go on, and end with an error that gives the count.
+
+**Also.** A fast clock had the opposite fault (a fixer's reading): quotes that the cluster refuses were not in doubt, so a kill before their receipt left
+them counted as stored. `feed` now starts from the cluster's clock, which the leader tells it. The test is `tests/e2e/test_fast_clock.py`.

@@ -15,5 +15,6 @@ reading. No mark differs from a mark.
 
 **Cost.** A file whose title names a currency, and whose later sections do not, gets a question.
 
-**Open.** Accounts put a sign on the first amount alone, so that is taken for all rows, wrongly if only the first row is
-foreign. Its test is marked `todo`.
+**Second attempt.** A sign on the first amount alone was taken for all rows, as accounts write it, so one foreign first row
+was added to the rest. Accounts repeat the sign on the total, so it is now a question unless a total or the heading bears it out.
+The test file "spaces in thousands" had such a sign, and now has it on every row. Its old form is tested with the answer.

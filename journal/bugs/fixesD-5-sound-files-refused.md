@@ -12,4 +12,9 @@
 
 **Cost.** A server's clock that turns back by day goes unseen, as in 0.4.0.
 
-**Left.** A late print in such a night needs `--zone`. Digits under a heading that says nothing need `--ignore-column`: they cannot be told from two venues. Both are in `tests/bugs/test_reading.py`.
+**Second attempt.** Both of these were still refused.
+
+- A late print in such a night. The step back alone was judged. Now what follows is: after late prints a symbol's time leaps back to where it was, and a clock that was turned back walks there.
+- Digits under a heading that says nothing. They are now taken for the aggressor, within the same bound of 1% a move, unless nine rows in ten have one of them. Without that exception a block trade of kind 7 went unseen, which an existing test showed.
+
+Two venues' trades under codes and a heading that is no venue's have the same bytes as a bounce, and are read as one series, as in 0.4.0.

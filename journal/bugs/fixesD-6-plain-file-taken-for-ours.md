@@ -10,6 +10,6 @@
 
 **Test.** The first four in `tests/e2e/test_sound_files.py`.
 
-**Cost.** Output of `read` that is mostly one-sided has its sides carried when it is read again, as in 0.4.0.
+**Second attempt.** Sides of 0 in a minority of rows were still withdrawn with no question, since comove wrote the same bytes. It now writes an empty side as `0.000000000`, and only that is withdrawn unasked. Tests: `test_a_plain_file_with_some_sides_of_zero_is_asked_about`, and the one after it.
 
-**Left.** In a file that is written just as comove writes, sides of 0 in a minority of rows are taken as withdrawn and counted, where other headings get a question.
+**Cost.** Such a side looks different in the output of `read` and `gen`. Their files from earlier releases get the question, as they did then.

@@ -1,9 +1,13 @@
 """A line that asks for every version's result ends well only if it gets them."""
 
+import dataclasses
+import time
+
 import pytest
 
-from comove import Error, Feed, publishers
-from support import wait_for
+from comove import Cluster, Error, Feed, publishers
+from support import LocalCluster, wait_for
+from support.cluster import frozen
 from support.nodes import NodeCluster
 
 START = 1_700_000_000
@@ -20,3 +24,51 @@ def test_finish_names_the_versions_that_have_no_result(tmp_path, monkeypatch):
         monkeypatch.setattr(publishers, "PATIENCE_S", 6)
         with pytest.raises(Error, match=f"versions {START + 1} to {START + 100} have none"):
             feed.finish()
+
+
+def test_finish_names_the_versions_that_were_jumped_over(tmp_path):
+    times = [(START + n) * 10**9 for n in range(100)]
+    with NodeCluster(tmp_path, "window = 30") as cluster:
+        cluster.stop_nodes("judge-1")
+        with Feed(cluster.file, "unpaced", history=True) as feed:
+            feed.send_many(["A"] * 100, range(1, 101), times_ns=times)
+        wait_for(lambda: cluster.node(cluster.leader())["version"] == START + 100)
+        cluster.start_nodes("judge-1")
+        feed = Feed(cluster.file, every_version=True)
+        feed.send_many(["B"] * 100, range(1, 101), times_ns=times)
+        with pytest.raises(Error, match=f"jumped over 99 of the versions {START + 1} to "):
+            feed.finish()
+
+
+def test_finish_names_the_versions_that_were_given_up_behind_its_site(tmp_path):
+    def sealed():
+        return max(node["version"] or 0 for node in cluster.nodes("gateway") if not node["site"])
+
+    with LocalCluster(tmp_path, "--window", 30, "--site", "east") as cluster:
+        with frozen(cluster.nodes("judge")):
+            feed = Feed(cluster.file, "east", every_version=True)
+            times = [(START + n) * 10**9 for n in range(100)]
+            feed.send_many(["A"] * 100, range(1, 101), times_ns=times)
+            wait_for(sealed)
+            cluster.spawn("gen", "--instruments", 20, "--history", 0, "--line", "live")
+            wait_for(lambda: sealed() > time.time() - 5, seconds=120)
+        wait_for(cluster.latest)
+        with pytest.raises(Error, match="jumped over"):
+            feed.finish()
+
+
+def test_finish_does_not_wait_for_a_view_that_was_added_after_its_versions(tmp_path):
+    with NodeCluster(tmp_path, "window = 30") as cluster:
+        for line in "ab":
+            with Feed(cluster.file, line, every_version=True) as feed:
+                feed.send("A", 1, time_ns=START * 10**9)
+            cluster.write("window = 30", '[[views]]\nname = "default"\n[[views]]\nname = "later"')
+            cluster.run("settings", "--apply")
+
+
+def test_finish_goes_by_the_step_of_the_log(tmp_path):
+    with LocalCluster(tmp_path, "--searchers", 1, "--step", 3600) as cluster:
+        by_addresses = dataclasses.replace(Cluster.load(cluster.file), step_s=1)
+        with Feed(by_addresses, every_version=True) as feed:
+            times = [time.time_ns() - back * 10**9 for back in (7200, 3600, 2)]
+            feed.send_many(["A"] * 3, [1, 2, 3], times_ns=times)

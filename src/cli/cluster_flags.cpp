@@ -98,6 +98,9 @@ void ClusterFlags::apply_to(Cluster& cluster) const {
   }
   if (horizon) settings.mutable_views(0)->set_horizon(*horizon);
   if (step_s && *step_s != settings.step_s()) {
+    if (settings.max_gap() == wire::default_max_gap(settings.step_s())) {
+      settings.set_max_gap(wire::default_max_gap(*step_s));
+    }
     settings.set_step_s(*step_s);
     settings.set_trading_time(*step_s == wire::kDailyStepS);
   }

@@ -66,7 +66,7 @@ auto warn_if_behind(const wire::Head& head) {
   };
 }
 
-void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& head) {
+void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& head, Duration lead) {
   feeding::Ledger ledger;
   std::optional<feeding::Pacer> pacer;
   feeding::FollowedFile file{flags.file, flags.read, [&] { return pacer->keep_waiting(); },
@@ -74,7 +74,9 @@ void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& he
   feeding::Schedule schedule{.pace = feeding::Pace::kArrival,
                              .bookmarks = bookmarks_for(flags),
                              .step = flags.read.step,
+                             .lead = lead,
                              .twin = flags.send.twin};
+  schedule.losses = head.losses();
   schedule.on_send = warn_if_behind(head);
   if (flags.numbered) schedule.numbers = [&] { return file.numbers(); };
   pacer.emplace(cluster, flags.send.line_name(), file, schedule, ledger);
@@ -86,23 +88,30 @@ void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& he
 void feed(FeedFlags& flags) {
   const Cluster cluster = load_cluster(flags.send.cluster);
   const wire::Head head = feeding::read_log_head(cluster, flags.send.line_name());
+  const Duration lead =
+      head.clock_ns() == 0 ? 0s : to_time(head.clock_ns()) - std::chrono::system_clock::now();
   fit_to(flags.read, head.settings());
-  if (flags.follow) return follow(flags, cluster, head);
-  flags.read.may_be_unfinished = true;
   if (head.version() != 0 && !flags.live_from) {
     flags.read.earlier_prices = [&] { return feeding::read_last_prices(cluster); };
   }
+  if (flags.follow) return follow(flags, cluster, head, lead);
+  flags.read.may_be_unfinished = true;
   const auto file = open_quote_file(flags.file, flags.read);
   const bool has_report = !flags.read.in_order;
   if (has_report) fmt::print(stderr, "{}", to_string(file->report()));
 
   feeding::Schedule schedule{.bookmarks = bookmarks_for(flags),
-                             .has_open_row = [&] { return file->report().has_open_row; }};
+                             .has_open_row = [&] { return file->report().has_open_row; },
+                             .step = flags.read.step,
+                             .lead = lead};
+  schedule.losses = head.losses();
+  schedule.as_written = [&] { return file->as_written(); };
   if (flags.live_from) {
     schedule.shift = shift_to_now(to_version(*flags.live_from), wire::step_of(head.settings()));
     schedule.playing = *flags.live_from + 1;
   }
   if (has_report && file->report().first + schedule.shift < to_version(head.version())) {
+    schedule.was_read_otherwise = file->report().has_counter;
     fmt::print(stderr,
                "  the cluster has sealed version {}; earlier quotes change no past window\n",
                head.version());

@@ -8,7 +8,10 @@
 #include <map>
 #include <mutex>
 #include <ranges>
+#include <string>
+#include <vector>
 
+#include "client/lacking_results.hpp"
 #include "client/result_watch.hpp"
 #include "market/price_book.hpp"
 #include "wire/settings.hpp"
@@ -111,13 +114,17 @@ void feed_history(const SendFlags& flags, const Cluster& cluster, const wire::He
   const auto run = [&](const std::stop_token& stop) {
     ProgressLine progress{milestones, quotes};
     Version last_result;
+    std::vector<std::string> views;
     {
       ResultWatch results{cluster, [&](Version reached) { progress.show(reached); }};
       pacer.run(stop);
       last_result = results.wait_for(milestones.first(), milestones.last(), stop);
+      views = results.views_at(milestones.last());
     }
     progress.clear();
     if (last_result == Version{}) return;
+    if (!stop.stop_requested())
+      require_no_jump(cluster, views, milestones.first(), milestones.last());
     fmt::print(stderr, "the newest result is of {}\n", to_text(last_result));
   };
   const Sender sender{ledger, run};

@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "cluster/cluster_file.hpp"
 #include "cluster/gateway_tables.hpp"
+#include "monitoring/survey.hpp"
 #include "wire/log_identity.hpp"
 #include "wire/roster.hpp"
 
@@ -114,6 +115,18 @@ SeatSurvey GatewayChange::survey_with_leader() {
   return found;
 }
 
+bool GatewayChange::is_under_up(const wire::Seat& seat) {
+  Cluster holder = cluster_;
+  holder.nodes = {{.name = seat.name(), .address = address_of(seat), .site = cluster_.site}};
+  bool answer = false;
+  const Survey asking(env_, holder, kElectionPatience, [&](const std::vector<NodeReport>& reports) {
+    answer = reports.front().status.under_up();
+    env_.stop();
+  });
+  env_.run();
+  return answer;
+}
+
 std::vector<NodeSpec> GatewayChange::list_gateways(const wire::Roster& roster) const {
   std::vector<NodeSpec> gateways;
   for (const NodeSpec* listed : cluster_.with_role(RoleKind::kGateway)) gateways.push_back(*listed);
@@ -159,7 +172,7 @@ void GatewayChange::found() {
   const auto silence = [&](const SeatSurvey& found) -> std::string {
     if (found.reports.contains(gateway.address)) {
       roster = found.reports.at(gateway.address).roster();
-      is_waiting = roster.seats_size() == 1 && !found.reports.at(gateway.address).has_rejoined();
+      is_waiting = !found.reports.at(gateway.address).has_rejoined();
       return {};
     }
     if (!found.refusal.empty()) throw Error("{}", found.refusal);
@@ -167,6 +180,13 @@ void GatewayChange::found() {
   };
   const auto log = [&] { return wire::format_identity(roster.lineage().identity()); };
   await({}, silence);
+  if (roster.has_lineage() && is_waiting && roster.seats_size() > 1) {
+    throw Error("{} keeps log {} with {} other gateways. {}", gateway.name, log(),
+                roster.seats_size() - 1,
+                wire::was_changed(roster)
+                    ? "They have been changed, so its folder can be restored only to as many"
+                    : "To go on alone with its folder, start it at another address or port");
+  }
   if (roster.has_lineage() && !is_waiting)
     return say(fmt::format("{} already keeps log {}.", gateway.name, log()));
   if (roster.seats_size() > 1) {

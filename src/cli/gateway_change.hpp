@@ -33,6 +33,9 @@ class GatewayChange {
   /// The same, but gives an election time to end.
   SeatSurvey survey_with_leader();
 
+  /// Whether the holder of the seat answers, and says that `comove up` runs it.
+  bool is_under_up(const wire::Seat& seat);
+
   /// The file's gateways, followed by any that only `roster` has.
   std::vector<NodeSpec> list_gateways(const wire::Roster& roster) const;
 

@@ -4,10 +4,10 @@
 #include <memory>
 
 #include "base/error.hpp"
+#include "cli/added_gateways.hpp"
 #include "cli/commands.hpp"
 #include "cli/gateway_change.hpp"
 #include "cluster/cluster_file.hpp"
-#include "supervisor/host_share.hpp"
 #include "wire/roster.hpp"
 
 namespace comove::cli {
@@ -127,6 +127,7 @@ void add(const Options& options) {
                 to_string(address_of(seat)), wire::kMaxSeats,
                 "`comove gateways replace` moves one");
   }
+  require_memory_for(change.cluster(), gateways);
   for (std::size_t rank = first; rank < gateways.size(); ++rank) change.expect(gateways[rank]);
   change.rewrite_file(gateways);
   change.announce({gateways.begin() + first, gateways.end()});
@@ -204,13 +205,12 @@ void replace(const Options& options) {
   if (options.gone) require_most_disks(survey, roster, rank);
   change.expect(newcomer);
   // A gateway that restarts waits for every seat's holder. So the old one gives way at once if it
-  // is down, or if the newcomer can start only by a restart of the `up` that runs them all.
-  const bool restarts_all = is_share_locked(std::filesystem::path(options.cluster).parent_path(),
-                                            newcomer.address.host) &&
-                            old.host == newcomer.address.host;
+  // is down, or if its `up` runs most of them: with the new file that restarts all but this one.
+  const auto beside = std::ranges::count(roster.seats(), old.host, &wire::Seat::host);
+  const bool gives_way = !survey.reports.contains(old) ||
+                         (beside > roster.seats_size() / 2 && change.is_under_up(*seat));
   change.rewrite_file(gateways);
-  if (!options.gone && (restarts_all || !survey.reports.contains(old)))
-    change.reserve_seat(rank, newcomer);
+  if (!options.gone && gives_way) change.reserve_seat(rank, newcomer);
   change.announce({newcomer});
   if (options.gone) return change.stand_in(roster, rank, newcomer);
   change.seat(rank, newcomer);

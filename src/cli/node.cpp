@@ -24,6 +24,7 @@
 #include "roles/factory/make_role.hpp"
 #include "roles/publisher/publisher.hpp"
 #include "supervisor/hangup.hpp"
+#include "supervisor/host_share.hpp"
 #include "system/open_files.hpp"
 #include "system/system_env.hpp"
 #include "system/tcp_listener.hpp"
@@ -145,6 +146,9 @@ void run(const Options& options, const Cluster& whole, bool& is_double) {
   identity.set_pid(::getpid());
   identity.set_boot(env.entropy());
   identity.set_data(std::filesystem::absolute(options.data));
+  const std::filesystem::path share = std::filesystem::path(identity.data()).parent_path();
+  identity.set_under_up(is_share_locked(share, spec.address.host) ||
+                        is_share_locked(share, spec.address.host + "-" + spec.site));
   Reception reception(env, cluster, spec, *role, identity);
   const Handle monitor =
       serve_monitor(env, cluster, spec, metrics, [&] { return reception.status(); });

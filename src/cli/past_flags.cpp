@@ -50,7 +50,8 @@ void PastFlags::add_to(CLI::App& command) {
   setting("--min-size", selection_.min_size, "The fewest members in a group [3]");
   // These decide where a log was sealed, or the returns that its seals hold.
   setting("--step", step_s_, "Seconds between versions [1]")->excludes(cluster);
-  setting("--max-gap", max_gap_, "Steps after which a price is too old [10]")->excludes(cluster);
+  setting("--max-gap", max_gap_, "Steps after which a price is too old [10; 15 if daily]")
+      ->excludes(cluster);
   setting("--max-spread", max_spread_, "The widest usable spread, of the mid [0.1]")
       ->type_name("X")
       ->excludes(cluster);
@@ -80,7 +81,7 @@ wire::Settings PastFlags::file_settings() const {
   wire::Settings settings = wire::default_settings();
   if (step_s_) settings.set_step_s(*step_s_);
   settings.set_trading_time(settings.step_s() == wire::kDailyStepS);
-  if (max_gap_) settings.set_max_gap(*max_gap_);
+  settings.set_max_gap(max_gap_.value_or(wire::default_max_gap(settings.step_s())));
   if (max_spread_) settings.set_max_spread_e4(wire::parse_fraction("--max-spread", *max_spread_));
   return settings;
 }

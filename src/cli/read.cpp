@@ -49,7 +49,7 @@ void write_packed(QuoteSource& source) {
 void read(Options& options) {
   wire::Settings settings = wire::default_settings();
   settings.set_step_s(options.step_s);
-  if (options.max_gap) settings.set_max_gap(*options.max_gap);
+  settings.set_max_gap(options.max_gap.value_or(wire::default_max_gap(options.step_s)));
   if (options.max_spread) settings.set_max_spread_e4(std::lround(*options.max_spread * 1e4));
   wire::validate(settings);
   fit_to(options.read, settings);

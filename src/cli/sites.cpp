@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "cli/added_gateways.hpp"
 #include "cli/commands.hpp"
 #include "cluster/cluster_file.hpp"
 #include "cluster/gateway_tables.hpp"
@@ -54,8 +55,9 @@ void add(const Options& options) {
   std::vector<Site> sites = cluster.sites;
   sites.push_back(site);
   validate(sites);
-  add_site(options.cluster, site,
-           make_site_gateways(cluster, site.name, options.hosts, options.port));
+  const auto gateways = make_site_gateways(cluster, site.name, options.hosts, options.port);
+  require_memory_for(cluster, gateways);
+  add_site(options.cluster, site, gateways);
 
   fmt::print("{} now has site {}, which stores the lines {}.\n", options.cluster, site.name,
              fmt::join(site.lines, ", "));

@@ -87,7 +87,7 @@ def test_shorts_beside_longs_go_to_their_own_symbols_or_are_refused(page):
 
 
 def test_a_total_that_disagrees_shows_both_figures(page):
-    offer(page, "total-betrays-the-side", {})
+    offer(page, "total-betrays-the-side", {"side": "The value's sign"})
     question = page.text("[data-asked=true] .question")
     assert "+117,840" in question and "line 5 (Total 62640)" in question
     assert not page.element("#use-positions").is_enabled()

@@ -1,9 +1,12 @@
 """What a line's log cannot yet know of what was stored before."""
 
+import os
+import signal
 import subprocess
+import time
 
-from e2e.test_moving_lines import add_site, stored_prices, write_rows
-from support import BINARY, LocalCluster, comove, wait_for
+from e2e.test_moving_lines import add_site, write_rows
+from support import BINARY, LocalCluster, wait_for
 from support.bugs import known_bug, promised
 from support.cluster import frozen
 from support.nodes import NodeCluster
@@ -12,9 +15,10 @@ START = 1_700_000_000
 
 
 @known_bug(75)
-def test_a_later_leader_notices_a_twin_that_differs_in_one_price(tmp_path):
-    def send(cluster, wrong):
-        rows = "".join(f"{n},{START}.{n:03},A,{999 if n == wrong else n}\n" for n in range(1, 201))
+def test_a_later_leader_notices_one_price_of_a_twin_that_sends_only_a_part(tmp_path):
+    def send(cluster, wrong, first=1):
+        rows = "".join(f"{n},{START}.{n:03},A,{999 if n == wrong else n}\n"
+                       for n in range(first, 201))
         flags = ["--follow", "--numbered", "--twin", "day", "--cluster", cluster.file]
         return subprocess.run([BINARY, "feed", "-", *flags], input="seq,time,symbol,price\n" + rows,
                               text=True, capture_output=True, timeout=120).returncode
@@ -27,34 +31,39 @@ def test_a_later_leader_notices_a_twin_that_differs_in_one_price(tmp_path):
             cluster.stop_nodes("gateway-1")
             cluster.start_nodes("gateway-1")
             cluster.wait_for_gateways()
-            codes.append(send(cluster, wrong))
+            codes.append(send(cluster, wrong, first=149))
         with promised():
             assert 0 not in codes
 
 
 @known_bug("A8")
-def test_a_line_that_leaves_a_site_which_does_not_answer_is_stored_once(tmp_path):
+def test_a_line_that_moves_to_a_site_which_restarted_behind_a_cut_is_stored_once(tmp_path):
     file = tmp_path / "quotes.csv"
     with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
-        without_site = cluster.file.with_name("without-site.toml")
-        without_site.write_text(cluster.file.read_text())
-        add_site(cluster)
         write_rows(file, 5)
         cluster.run("feed", file, "--line", "tokyo")
+        add_site(cluster)
+        cluster.run("gen", "--instruments", 20, "--history", 0, "--seconds", 1, "--line", "tokyo-2")
         write_rows(file, 10)
-        with frozen([node for node in cluster.nodes("gateway") if node["site"] == "tokyo"]):
-            comove("feed", file, "--line", "tokyo", "--cluster", without_site, check=False)
+        gateways = cluster.nodes("gateway")
+        with frozen([node for node in gateways if not node["site"]]):
+            for node in gateways:
+                if node["site"]:
+                    os.kill(node["pid"], signal.SIGKILL)
+            cluster.spawn("feed", file, "--line", "tokyo", "--follow")
+            time.sleep(15)
         cluster.run("status", "--wait", 60)
-        prices = stored_prices(cluster)
+        wait_for(lambda: ",A,10," in cluster.run("export", "quotes").stdout)
+        stored = cluster.run("export", "quotes").stdout.count(",A,")
         with promised():
-            assert prices == list(range(1, 11))
+            assert stored == 10
 
 
 @known_bug("fixesC-2", always=False)
-def test_a_twin_that_resumes_with_its_next_sparse_number_is_not_named(tmp_path):
+def test_a_twin_that_resumes_with_its_next_irregular_number_is_not_named(tmp_path):
     with NodeCluster(tmp_path, "window = 30", gateway=1) as cluster:
         for seconds in (range(1, 6), range(6, 11)):
-            rows = "".join(f"{n * 1000},{START + n},A,{n}\n" for n in seconds)
+            rows = "".join(f"{n * n},{START + n},A,{n}\n" for n in seconds)
             twin = cluster.pipe("--numbered", "--twin", "day")
             twin.communicate(f"seq,time,symbol,price\n{rows}", timeout=120)
             assert twin.returncode == 0

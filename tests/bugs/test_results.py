@@ -7,55 +7,9 @@ import urllib.request
 
 import websockets
 
-from support import LocalCluster, comove, json_lines, wait_for
+from support import LocalCluster, wait_for
 from support.bugs import known_bug, promised
-from support.made_market import START, link, noise, prices_of, write_quotes
-from support.nodes import NodeCluster
 from support.planned import PlannedCluster
-
-
-@known_bug(67)
-def test_a_closed_market_that_is_still_quoted_does_not_use_up_the_memory_of_events(tmp_path):
-    returns = noise(330, 60)
-    link(returns, slice(0, 20), 0.95, since=200)
-    prices = prices_of(returns)
-    # Each day has ten steps, and the source repeats its closing prices for forty more.
-    days = [[*range(day, day + 10), *[day + 9] * 40] for day in range(0, len(prices), 10)]
-    repeated = prices.iloc[sum(days, [])]
-    repeated.index = range(START, START + len(repeated))
-    path = write_quotes(tmp_path / "q.csv", repeated)
-    flags = "--json --events --trading-time --window 60 --min-moves 10".split()
-    kinds = [event["kind"] for event in json_lines(comove("replay", path, *flags).stdout)]
-    with promised():
-        assert "formed" in kinds
-
-
-@known_bug(68)
-def test_a_group_that_dissolves_long_after_it_was_pushed_off_the_list_breaks_up(tmp_path):
-    returns = noise(700, 120)
-    link(returns, slice(0, 12), 0.95, until=500)
-    link(returns, slice(20, 60), 0.95, since=250)
-    link(returns, slice(60, 110), 0.95, since=250)
-    path = write_quotes(tmp_path / "q.csv", prices_of(returns))
-    flags = "--json --events --groups 2 --window 60 --min-moves 10".split()
-    kinds = [event["kind"] for event in json_lines(comove("replay", path, *flags).stdout)]
-    assert "formed" in kinds
-    with promised():
-        assert "broke_up" in kinds
-
-
-@known_bug(70, always=False)
-def test_the_oldest_of_very_many_silences_is_not_said_to_have_had_quotes(tmp_path):
-    with NodeCluster(tmp_path) as cluster:
-        cluster.stop_nodes("judge-1")
-        rows = "".join(f"{START + 3 * i}.5,A,{100 + i % 2}\n" for i in range(4500))
-        cluster.pipe().communicate("ts,symbol,price\n" + rows, timeout=120)
-        cluster.start_nodes("judge-1")
-        wait_for(lambda: json.loads(cluster.get("/v1/range")[1]).get("last"))
-        status, body = cluster.get(f"/v1/results/{START + 32}")
-        assert status == 404
-        with promised():
-            assert json.loads(body)["cause"] != "never computed"
 
 
 @known_bug(73)
@@ -80,28 +34,6 @@ def test_a_cookie_is_refused_after_its_sign_out(tmp_path):
         assert ask("DELETE", "/v1/session", Cookie=cookie).status == 204
         with promised():
             assert ask("GET", "/v1/cluster", Cookie=cookie).status == 401
-
-
-@known_bug("of graphs that are no longer kept")
-def test_a_screen_that_returns_late_hears_of_the_graph_that_it_was_waiting_for(tmp_path):
-    path = write_quotes(tmp_path / "q.csv", prices_of(noise(200, 5)))
-
-    async def types_until_a_result(url):
-        types = []
-        async with websockets.connect(url) as stream:
-            while "result" not in types and "stale" not in types:
-                types.append(json.loads(await stream.recv())["type"])
-        return types
-
-    with LocalCluster(tmp_path / "data", "--searchers", 1) as cluster:
-        cluster.run("feed", path)
-        cluster.spawn("gen", "--profile", "small", "--history", 0)
-        wait_for(lambda: (result := cluster.latest()) and not result["late"])
-        query = f"groups_first=true&after={START + 50}&graphs_after={START + 49}"
-        url = f"ws://127.0.0.1:{cluster.port}/v1/stream?{query}"
-        types = asyncio.run(types_until_a_result(url))
-        with promised():
-            assert "graph" in types
 
 
 @known_bug("of bare clients that stall", always=False)

@@ -175,6 +175,21 @@ def test_a_row_that_is_still_being_written_waits_for_the_next_run(cluster, tmp_p
     assert stored(cluster) == [*prices(0, 4), 104.5]
 
 
+def test_a_row_that_grows_with_no_writer_in_sight_waits_for_the_next_run(cluster, tmp_path):
+    """As when the writer is another user's, or on another machine."""
+    (file := tmp_path / "quotes.csv").write_text(HEADER + rows(0, 5).rstrip() + ".")
+    written = [time.monotonic()]
+    with subprocess.Popen([BINARY, "feed", file, "--cluster", cluster.file]) as feed:
+        while feed.poll() is None:
+            time.sleep(0.3)
+            with file.open("a") as text:
+                text.write("0")
+            written.append(time.monotonic())
+    if max(b - a for a, b in zip(written, written[1:])) > 1.5:
+        pytest.skip("the writer was held up for so long that it seemed to have finished")
+    assert feed.returncode == 1 and stored(cluster) == prices(0, 4)
+
+
 def test_a_last_row_that_seemed_whole_is_put_right_when_the_file_grows(cluster, tmp_path):
     (file := tmp_path / "quotes.csv").write_text(HEADER + rows(0, 5).rstrip())
     for _ in range(2):

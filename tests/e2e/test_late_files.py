@@ -19,3 +19,19 @@ def test_a_second_file_for_the_same_minute_fails(tmp_path, line):
                              check=False)
     assert second.returncode == 1
     assert "60 quotes came after their versions were sealed" in second.stderr
+
+
+def test_a_later_file_fails_too_unless_only_its_first_window_was_sealed(tmp_path):
+    def feed(line, symbol, first, last):
+        rows = "".join(f"{START + n / 2:.1f},{symbol},{100 + n}\n" for n in range(first, last))
+        (tmp_path / "quotes.csv").write_text("ts,symbol,price\n" + rows)
+        return cluster.run("feed", tmp_path / "quotes.csv", "--line", line, "--jumps", "keep",
+                           check=False)
+
+    with LocalCluster(tmp_path / "cluster", *SHORT_WINDOW) as cluster:
+        assert feed("b", "B", 0, 21).returncode == 0
+        assert feed("b", "B", 21, 40).returncode == 0
+        assert feed("a", "A", 40, 80).returncode == 0
+        second = feed("b", "B", 40, 80)
+    assert second.returncode == 1
+    assert "40 quotes came after their versions were sealed" in second.stderr

@@ -1,6 +1,9 @@
 """A line that `sites add` takes over goes on from where it was."""
 
-from support import LocalCluster
+import subprocess
+
+from support import BINARY, LocalCluster
+from support.cluster import frozen
 
 START = 1_700_000_000
 
@@ -29,3 +32,23 @@ def test_a_growing_file_is_stored_once_though_its_line_moves_to_a_site(tmp_path)
         write_rows(file, 10)
         cluster.run("feed", file, "--line", "tokyo")
         assert stored_prices(cluster) == list(range(1, 11))
+
+
+def test_a_line_that_leaves_a_site_which_does_not_answer_is_stored_once(tmp_path):
+    file = tmp_path / "quotes.csv"
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        without_site = cluster.file.with_name("without-site.toml")
+        without_site.write_text(cluster.file.read_text())
+        add_site(cluster)
+        write_rows(file, 5)
+        cluster.run("feed", file, "--line", "tokyo")
+        write_rows(file, 10)
+        with frozen([node for node in cluster.nodes("gateway") if node["site"] == "tokyo"]):
+            feed = subprocess.Popen(
+                [BINARY, "feed", file, "--line", "tokyo", "--cluster", without_site],
+                stderr=subprocess.PIPE, text=True)
+            is_told = any("comove retire site.tokyo" in line for line in feed.stderr)
+        feed.communicate(timeout=120)
+        cluster.run("status", "--wait", 60)
+        assert stored_prices(cluster) == list(range(1, 11))
+        assert is_told and feed.returncode == 0

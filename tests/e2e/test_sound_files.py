@@ -49,6 +49,22 @@ def test_sides_of_zero_among_padded_prices_are_asked_about(tmp_path):
     assert "--missing-side unchanged" in read(tmp_path, PLAIN, rows).stderr
 
 
+def test_a_plain_file_with_some_sides_of_zero_is_asked_about(tmp_path):
+    sides = ["50.1,50.2", "50.1,50.3", "50.1,50.2", "50,0", "0,50.2"] * 50
+    rows = [f"{(START + i) * NS},A,{quote}" for i, quote in enumerate(sides)]
+    assert "--missing-side" in read(tmp_path, PLAIN, rows).stderr
+
+
+@pytest.mark.parametrize("whole", [1, 3])
+def test_withdrawn_sides_that_comove_wrote_are_read_again_as_they_are(tmp_path, whole):
+    sides = (["50.1,50.2"] * whole + ["50,0", "0,50.2"]) * 50
+    rows = [f"{(START + i) * NS},A,{quote}" for i, quote in enumerate(sides)]
+    written = read(tmp_path, PLAIN, rows, "--missing-side", "withdrawn", "--skip-bad-rows").stdout
+    again = read(tmp_path, PLAIN, written.splitlines()[1:], *["--skip-bad-rows"] * (whole == 1))
+    assert_whole(again, len(rows))
+    assert again.stdout == written
+
+
 @pytest.mark.parametrize("first", [20250314150000123, START * 10**7])
 def test_other_times_of_17_digits_are_no_nanoseconds(tmp_path, first):
     done = read(tmp_path, PLAIN, [f"{first + 1000 * i},A,50,51" for i in range(9)])
@@ -103,13 +119,27 @@ def test_a_late_print_at_a_weekend_is_no_change_of_clocks(tmp_path, start, flags
     assert_whole(read(tmp_path, "time,symbol,price", rows, *flags), len(rows))
 
 
+@pytest.mark.parametrize("seconds", [
+    [0, 60, 120, -2280, 180, 240], [0, 1, -2400, -2399, -2300, -2200, 1, 2], [0, 1, 2, -2400]])
+def test_late_prints_in_an_autumn_weekends_night_are_no_change_of_clocks(tmp_path, seconds):
+    rows = from_clock("2024-10-13 01:50", seconds)
+    assert_whole(read(tmp_path, "time,symbol,price", rows), len(rows))
+
+
+@pytest.mark.parametrize("gap, after", [(1, 5), (60, 100), (900, 6), (1800, 3)])
+def test_a_clock_that_walks_through_an_hour_again_is_refused(tmp_path, gap, after):
+    seconds = [*range(-3 * gap, 0, gap), *range(-3600, after * gap - 3600, gap)]
+    done = read(tmp_path, "time,symbol,price", from_clock("2024-11-03 02:00", seconds))
+    assert done.returncode == 1 and "q.csv:5: the clock turns back an hour" in done.stderr
+
+
 def test_an_unsorted_weekend_is_no_change_of_clocks(tmp_path):
     rows = from_clock("2024-11-03 01:50", [0, 9000, -9000, 60, -2400, 9060, 9120, 9180])
     assert_whole(read(tmp_path, "time,symbol,price", rows), len(rows))
 
 
 @pytest.mark.parametrize("heading, labels", [
-    ("aggressor", "01"), ("AggressorSide", "VK"), ("side", "12"),
+    ("aggressor", "01"), ("AggressorSide", "VK"), ("side", "12"), ("flag", "01"),
     ("type", ("At Bid", "At Ask")), ("type", "卖买"),
 ])
 def test_trades_may_bounce_however_their_aggressor_is_written(tmp_path, heading, labels):

@@ -3,10 +3,11 @@
 import datetime
 import random
 import re
+import subprocess
 
 import pytest
 
-from support import LocalCluster, comove
+from support import BINARY, LocalCluster, comove
 from support.vendor_files import DAILY, START, save, text
 
 
@@ -70,6 +71,52 @@ def test_a_split_after_stored_prices_is_seen_wherever_the_feeds_are_cut(cluster,
     cluster.run("feed", closes(tmp_path / "b.csv", range(20, 30), 20, ratio), "--jumps", "keep")
 
 
+@pytest.mark.parametrize("ratio", [2, 1.5])
+@pytest.mark.parametrize("split_on", [20, 25])
+def test_a_follower_stops_at_a_split(cluster, tmp_path, split_on, ratio):
+    def follow(days, *flags):
+        command = [BINARY, "feed", "-", "--follow", "--cluster", cluster.file, *flags]
+        rows = closes(tmp_path / "b.csv", days, split_on, ratio).read_text()
+        return subprocess.run(command, input=rows, text=True, capture_output=True, timeout=120)
+
+    def stored():
+        return cluster.run("export", "quotes").stdout.count("\n") - 1
+
+    cluster.run("feed", closes(tmp_path / "a.csv", range(20), 50, ratio))
+    done = follow(range(20, 30))
+    assert done.returncode == 1 and "--jumps keep" in done.stderr
+    assert f"standard input:{2 * (split_on - 20) + 2}:" in done.stderr
+    assert stored() == 2 * split_on
+    assert follow(range(split_on, 30), "--jumps", "keep").returncode == 0
+    assert stored() == 60
+
+
+@pytest.mark.parametrize("gap, is_daily", [(86_400, True), (60, False)])
+def test_a_follower_dates_daily_bars_as_a_file_does_or_stops(cluster, tmp_path, gap, is_daily):
+    rows = [f"{1_741_705_200 + gap * i},A,{100 + i}" for i in range(4)]
+    path = save(tmp_path, {"q.csv": text("timestamp,symbol,close", rows)})
+    zone = ["--zone", "Asia/Tokyo"]
+    command = [BINARY, "feed", "-", "--follow", "--cluster", cluster.file, *zone]
+    done = subprocess.run(command, input=path.read_text(), text=True, capture_output=True)
+    assert done.returncode == 0 if is_daily else "--bar-seconds" in done.stderr
+    stored = cluster.run("export", "quotes").stdout.splitlines()[1:]
+    right = comove("read", path, *DAILY, *zone).stdout.splitlines()[1:]
+    assert [row.rsplit(",", 1)[0] for row in stored] == right * is_daily
+
+
+@pytest.mark.parametrize("splitter", "AB")
+def test_a_folder_that_gains_a_split_is_stored_once(tmp_path, splitter):
+    (folder := tmp_path / "bars").mkdir()
+    with LocalCluster(tmp_path / "data", "--searchers", 1, "--step", 60) as cluster:
+        for day in range(4):
+            rows = [f"{START + 86_400 * day + 60 * minute},{symbol},"
+                    f"{(100 + minute % 3) / (4 if symbol == splitter and day > 1 else 1)}"
+                    for minute in range(20) for symbol in "AB"]
+            (folder / f"{day}.csv").write_text(text("time,symbol,close", rows))
+            cluster.run("feed", folder, "--jumps", "rescale")
+        assert cluster.run("export", "quotes").stdout.count("\n") - 1 == 160
+
+
 def hourly(pairs, later, heading="time"):
     """Seven bars a day. B's rows are stamped an hour later than A's, and begin at pairs[later]."""
     def rows(symbol, first, hour):
@@ -98,9 +145,20 @@ def test_the_advice_for_one_markets_long_holiday_keeps_its_reopening(tmp_path):
             for day, (a, b) in enumerate(walks(50))]
     path = save(tmp_path, {"q.csv": text("date,AAA,BBB,CCC", rows)})
     export = ["export", "correlations", path, *DAILY, *on_day(50)]
-    gap = int(re.search(r"give --max-gap (\d+)", comove(*export).stderr)[1])
+    gap = int(re.search(r"give --max-gap (\d+)", comove(*export, "--max-gap", 10).stderr)[1])
     advised, short, endless = (comove(*export, "--max-gap", one) for one in (gap, gap - 1, 99))
     assert advised.stdout == endless.stdout != short.stdout and "--max-gap" not in advised.stderr
+
+
+def test_one_markets_long_holiday_is_no_gap(cluster, tmp_path):
+    rows = [f"{date(day)},,,7" if 25 <= day < 38 else f"{date(day)},{a:.4f},{b:.4f},7"
+            for day, (a, b) in enumerate(walks(50))]
+    path = save(tmp_path, {"q.csv": text("date,AAA,BBB,CCC", rows)})
+    export = ["export", "correlations", *on_day(50)]
+    plain, endless = (comove(*export, path, *DAILY, "--window", 50, *more)
+                      for more in ([], ["--max-gap", 99]))
+    cluster.run("feed", path)
+    assert plain.stdout == endless.stdout == cluster.run(*export).stdout
 
 
 @pytest.mark.parametrize("forms", [("NESTL\u00c9", "NESTLE\u0301"), ("\u30ac", "\u30ab\u3099"),

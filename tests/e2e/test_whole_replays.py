@@ -109,7 +109,8 @@ def test_an_empty_version_is_not_blamed_on_retention(stepwise):
     assert f"earlier one is {START + 100}; the nearest later one is {START + 106}" in said
 
 
-def test_a_longer_window_does_not_call_quoted_names_quiet(stepwise):
-    done = stepwise.run("replay", "--json", "--window", 300, "--from", START + 350)
+@pytest.mark.parametrize("flags", [[], ["--stored-returns"]])
+def test_a_longer_window_does_not_call_quoted_names_quiet(stepwise, flags):
+    done = stepwise.run("replay", "--json", "--window", 300, "--from", START + 350, *flags)
     groups = [result["groups"][0] for result in json_lines(done.stdout)]
     assert len(groups) == 51 and not any(group.get("quiet") for group in groups)

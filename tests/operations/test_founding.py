@@ -154,6 +154,13 @@ def test_one_of_three_does_not_lead_alone_with_a_file_from_before_it_moved(grown
     assert stored(grown.cluster) == ["ALONE", "GROWN"]
 
 
+def test_found_says_what_keeps_one_of_three_from_going_on_alone(grown):
+    grown.start(1, grown.old)
+    await_state(grown.old, "no quorum")
+    refused = comove("gateways", "found", "--cluster", grown.old, "--wait", 60, check=False)
+    assert refused.returncode == 1 and "start it at another address or port" in refused.stderr
+
+
 def test_a_producer_with_the_old_file_that_has_met_the_three_refuses_such_a_folder(grown):
     start_three(grown)
     flags = "--profile", "small", "--history", 0, "--cluster", grown.old

@@ -267,6 +267,7 @@ def test_the_gateways_of_a_released_cluster_are_all_replaced(release, tmp_path):
         adopt_folders(cluster, tmp_path / "new")
         cluster.start()
         await_gateways(cluster)
+        cluster.run("status", "--wait", 60, "--expect", "up")
         assert like(expected, observe(cluster, release)) == expected
 
 

@@ -8,6 +8,7 @@ import urllib.request
 
 import pytest
 
+from operations.test_founding import plan
 from operations.test_procedures import await_gateways, send, stored
 from support import BINARY, LocalCluster, comove, json_lines, wait_for
 from support.nodes import NodeCluster
@@ -127,6 +128,25 @@ def test_a_gateway_of_one_up_moves_to_another_port(tmp_path):
         cluster.spawn("up", "--host", "127.0.0.1", "--data", tmp_path)
         assert command.wait(100) == 0
         assert stored(cluster) == ["BEFORE"]
+
+
+def test_a_gateway_of_one_planned_machine_moves_to_another_port(tmp_path):
+    cluster, _ = plan(tmp_path)
+    share = "up", "--host", "127.0.0.1", "--data", tmp_path / "data"
+    try:
+        up = cluster.spawn(*share)
+        await_gateways(cluster)
+        send(cluster, "BEFORE")
+        flags = "127.0.0.1", "--port", cluster.port + 60, "--wait", 90
+        command = cluster.spawn("gateways", "replace", "gateway-2", *flags)
+        assert "now lists" in command.stdout.readline()
+        up.terminate()
+        up.wait(30)
+        cluster.spawn(*share)
+        assert command.wait(100) == 0
+        assert stored(cluster) == ["BEFORE"]
+    finally:
+        cluster.__exit__()
 
 
 def test_another_port_does_not_undo_an_edit(tmp_path):

@@ -115,15 +115,14 @@ class Series:
         width, mean = self.view.horizon + 1, self.mean_correlation(members)
         loudness = self.units[:, members].sum(1) ** 2
         market = self.market * self.view.market_neutral
-        tried = [(width, 0.1, 2 / 3)] if 2 * width < self.size else []
-        tried += [(width + 3, 0.5, 1 / 3)] if 4 * (width + 3) <= self.size else []
-        for width, least_share, kept_share in tried:
-            sums = np.convolve(loudness, np.ones(width))[:self.size]
-            last = int(sums.argmax())
-            out = range(max(0, last - width + 1), last + 1)
+        tried = [(width, 0.1, 2 / 3, after) for after in (0, 1)] if 2 * width < self.size else []
+        tried += [(width + 3, 0.5, 1 / 3, 0)] if 4 * (width + 3) <= self.size else []
+        for width, least_share, kept_share, after in tried:
+            last = int(np.convolve(loudness, np.ones(width - after))[:self.size].argmax()) + after
+            out = range(max(0, last - width + 1), min(last + 1, self.size))
             units = _units(np.delete(self.x[:, members], out, 0), np.delete(market, out))
             bound = min(self.view.threshold, kept_share * mean)
-            is_loud = sums[last] >= (least_share - slack) * loudness.sum()
+            is_loud = loudness[out].sum() >= (least_share - slack) * loudness.sum()
             if is_loud and _mean_over_pairs(units) < bound + slack:
                 return [self.places[t] for t in out]
         return []

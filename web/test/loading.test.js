@@ -91,6 +91,18 @@ test("the event log ends at the first result, and forgets what retention deletes
   assert.deepEqual(log.gaps, [{ from: 1000, to: 1100, cause: "deleted" }]);
 });
 
+test("a break-up whose old listing is deleted takes no other event with it", async () => {
+  const log = new EventLog(eventsEvery(100), "a", 1, () => {});
+  log.follow(1300, { first: 1000 });
+  await settle();
+  log.events[0].listed_at = 1000;
+  log.follow(1300, { first: 1050, first_detail: 1090, deleted_before: true });
+  assert.deepEqual(
+    log.events.map(({ version }) => version),
+    [1200],
+  );
+});
+
 const LOGGED = [100, 101, 900];
 const archive = {
   sizes: async () => [],

@@ -58,7 +58,8 @@ const SAME_AS_CLEAN = {
     "Symbol;Value\nXOM;\ufffd1\ufffd250\ufffd000.5\nBRK.B;-\ufffd3000\nNA;\ufffd40",
   "semicolons and decimal commas": "Ticker;Value\nXOM;1.250.000,50\nBRK.B;-3.000\nNA;40,00",
   "quoted decimal commas": 'Ticker,Value\nXOM,"1250000,50"\nBRK.B,"-3.000"\nNA,40',
-  "spaces in thousands": "sep=;\nCode;Exposure\nXOM;1\u202f250\u00a0000,5 €\nBRK.B;−3 000\nNA;40",
+  "spaces in thousands":
+    "sep=;\nCode;Exposure\nXOM;1\u202f250\u00a0000,5 €\nBRK.B;−3 000 €\nNA;40 €",
   apostrophes: "Symbol;Value CHF\nXOM;1'250'000.50\nBRK.B;3'000-\nNA;40",
   "brackets and currency": 'Symbol,MV\nXOM,"$1,250,000.50"\nBRK.B,"($3,000)"\nNA," $40 "',
   "letter case and spaces": ' SYMBOL , Market Value (USD)\n xom ,1250000.5\nbrk.b,-3e3\n="na",+40',
@@ -135,7 +136,9 @@ const CLEAR = [
   ["Symbol,Value", "AC,50000", "AE,30000", ",80001", "AD,-65000", ",65000", ",15000"],
   ["Symbol,Qty,Price", "AC,800,100", "AD,-650,100", ",150"],
   ["Symbol,Value", "AC,50000", "NET,30000", "AD,-65000"],
-  ["Symbol,Value", "AC,40000", "AC,40000", "AD,-65000", "Total,15000"],
+  ["Symbol,Value", "AC,$80000", "AD,-65000", "Total,$15000"],
+  ["Symbol,Value (USD)", "AC,$80000", "AD,-65000"],
+  ["Symbol,Value", "AC,50000", "AD,-60000", "Symbol,Value", "AD,-5000", "AE,30000"],
 ];
 for (const lines of CLEAR) {
   test(`${lines.join(" / ")} needs no question`, () =>
@@ -298,6 +301,27 @@ const DOUBTFUL = [
   [{}, { disagreeing: "in" }, "Symbol,Value", "Total SA,50000", "NET,30000", "AD,-65000"],
   [{}, { disagreeing: "out" }, ...PLAIN, "Grand Total,1"],
   [{}, { totals: "in" }, "Symbol,Value", "AC,40000", "AC,40000", "AD,-65000"],
+  [{}, { totals: "in" }, "Symbol,Value", "AC,40000", "AC,40000", "AD,-65000", "Total,15000"],
+  [{}, { totals: "out" }, ...PLAIN, ...PLAIN.slice(1), "Total,30000"],
+  [{}, { totals: "out" }, ...PLAIN, "AC,50000", "AC,30000", "Total,95000"],
+  [{}, { lists: "out" }, "Symbol,Value", "AC,79000", "AD,-64000", ...PLAIN],
+  [{}, { words: "second" }, "Symbol,Side,Value", "AC,1,80000", "AD,2,65000"],
+  [{}, { words: "second" }, "Symbol,Direction,Value", "AC,1,80000", "AD,0,65000"],
+  [{}, { words: "first" }, "Symbol,Side,Value", "AD,-,65000", "AC,,80000"],
+  [{}, { words: "second" }, "Symbol,Side,Value", "AD,,65000", "AC,1,80000"],
+  ...[
+    ["Bestand", "Leerverkauf"],
+    ["LNG", "SHT"],
+    ["+", "-"],
+  ].map(([long, short]) => [
+    { side: 1 },
+    { words: "second" },
+    "Symbol,Type,Value",
+    `AC,${long},50000`,
+    `AD,${short},65000`,
+    `AE,${long},30000`,
+  ]),
+  [{ factor: 3 }, {}, "Symbol,Qty,Price,Conversion", "AC,800,100,1", "AD,-650,400,0.25"],
   [{}, { totals: "in" }, "Symbol,Value", "AC,40000", "Total SA,40000", "AD,-65000"],
   [{}, { totals: "in" }, "Book,Symbol,Value", "A,AC,80000", "Total,AD,-65000"],
   [{}, { totals: "out" }, "Book,Symbol,Value", "A,AC,80000", "B,AD,-65000", "Firm Total,AC,80000"],
@@ -414,8 +438,10 @@ test("a currency or date that only some rows have is asked about", () => {
   assert.deepEqual(totalsOnceAsked({ date: BY_SECTIONS }, { day: "5 Jan" }, ...lines), RIGHT);
 });
 
-test("a foreign sign on the first amount alone is asked about", { todo: true }, () => {
+test("a foreign sign on the first amount alone is asked about", () => {
   assert.deepEqual(asked(sheet("Symbol,Value", "AD,¥9000", "AC,80")), ["currency"]);
+  const text = "sep=;\nCode;Exposure\nXOM;1\u202f250\u00a0000,5 €\nBRK.B;−3 000\nNA;40";
+  assert.deepEqual(values(text, { currency: NONE }), values(CLEAN));
 });
 
 test("currencies are found by their cells, under any heading or between the rows", () => {
@@ -560,7 +586,8 @@ test("a total or a flag of shorts beside unsigned values is not passed over", ()
 test("a total in another language that equals no sum betrays the sides", () => {
   const rows = ["AC;Bestand;50000", "AD;Leerverkauf;65000", "AE;Bestand;30000", "Summe;;15000"];
   const text = sheet("Symbol;Art;Value", ...rows);
-  assert.throws(() => read(text), /They net \+145,000.*line 5 \(Summe 15000\)/);
+  assert.deepEqual(asked(text), ["side"]);
+  assert.throws(() => read(text, { side: NONE }), /They net \+145,000.*line 5 \(Summe 15000\)/);
   assert.deepEqual(totals(text, { side: 1 }, { words: "second", totals: "out" }), RIGHT);
 });
 
@@ -572,9 +599,19 @@ test("two lists of the same symbols are not added, under any heading", () => {
 });
 
 test("longs alone need no question about their kinds, profits or lots", () => {
-  const rows = ["AC,Cash,-5,70", "AC,Margin,7,20", "AD,Cash,9,41"];
-  const text = sheet("Symbol,Type,Gain,Value", ...rows);
+  const rows = ["AC,Cash,-5,3 Jan,70", "AC,Margin,7,4 Jan,20", "AD,Cash,9,5 Jan,41"];
+  const text = sheet("Symbol,Type,Gain,Acquired,Value", ...rows);
   assert.deepEqual(values(text), { AC: 90, AD: 41 });
+});
+
+test("unknown sides in a file of two rows are asked about", { todo: true }, () => {
+  const text = sheet("Symbol,Art,Value", "AC,Bestand,80000", "AD,Leerverkauf,65000");
+  assert.deepEqual(asked(text), ["side"]);
+});
+
+test("two days' lists are asked about although each row has its own time", () => {
+  const rows = ["4 Jan 16:01,AC,70", "4 Jan 16:02,AD,41", "5 Jan 16:01,AC,71", "5 Jan 16:02,AD,40"];
+  assert.ok(asked(sheet("Taken,Symbol,Value", ...rows)).includes("date"));
 });
 
 test("books are never netted against each other", () => {
@@ -630,6 +667,7 @@ const REFUSED = [
   ["Symbol;Value\nXOM;1,5\nCVX;2.5", /^Line 3: “2.5” does not use “,”/],
   ["Symbol,Side,Value\nXOM,Long,-5", /^Line 2: the side “Long” does not fit -5/],
   ["Symbol,Side,Value\nXOM,Kauf,5", /^Line 2: the side “Kauf” is neither/],
+  ["Symbol,Side,Value\nXOM,1,5\nCVX,2,7\nBP,5,9", /^Line 2: the side “1” is neither/],
   ["Symbol,Qty,Price\nXOM,-1,-5", /^Line 2: the price is negative/],
   ["PK\x03\x04", /workbook/],
 ];

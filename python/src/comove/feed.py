@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Iterable, Sized
 from types import TracebackType
 
+from comove.archive_pb2 import Head
 from comove.cluster import Cluster, as_cluster
 from comove.error import Error
 from comove.line import Line, Phase
@@ -104,7 +105,8 @@ class Feed:
     def reading_flags(self) -> dict[str, object]:
         """The cluster's settings that decide how quotes are read, as the program's flags."""
         flags: dict[str, object] = {"step": self.step_s()}
-        if known := self._line.settings:
+        if head := self._line.head:
+            known = head.settings
             flags |= {"max_gap": known.max_gap, "max_spread": known.max_spread_e4 / 10_000}
         return flags
 
@@ -227,7 +229,7 @@ class Feed:
         finally:
             self.close()
         if self._awaited:
-            self._awaited.wait()
+            self._awaited.wait(self._line.head or Head(), self._outbox.receipt.step_s)
         return self.totals()
 
     def close(self) -> None:
@@ -355,7 +357,7 @@ class Feed:
             self._outbox.twin.add(numbers)
         self._line.pulse.note_quotes(time.monotonic(), Basis.SOURCE if given_ns else Basis.CLOCK)
         if self._awaited and given_ns:
-            self._awaited.note(given_ns)
+            self._awaited.note(given_ns, not self._outbox.marks.live, self._outbox.receipt.step_s)
 
     def _take_heartbeat(self, time_ns: int) -> None:
         self._outbox.marks = self._outbox.marks._replace(heartbeat_ns=time_ns)

@@ -9,6 +9,7 @@ import time
 from dataclasses import dataclass, field
 from weakref import WeakKeyDictionary
 
+from comove.archive_pb2 import Head
 from comove.cluster import Cluster
 from comove.error import Error
 from comove.feed_pb2 import Batch, FeedMessage, Leadership, OpenLine, Receipt
@@ -19,7 +20,6 @@ from comove.link import Link
 from comove.message_pb2 import Message
 from comove.outbox import Outbox, Position
 from comove.pulse import Pulse
-from comove.settings_pb2 import Settings
 
 LINGER_S = 0.002
 """How long a quote waits for others to share its batch."""
@@ -78,8 +78,8 @@ class Line:
         self.stored_cursor: bytes | None = None
         """What earlier runs left. It is known once any leader has confirmed this one."""
         self.stored_number = 0
-        self.settings: Settings | None = None
-        """The cluster's, if a leader has told them."""
+        self.head: Head | None = None
+        """Where the log stood when a leader last told of it, with the cluster's settings."""
         self.vouched_ns = 0
         """The last time that the line has vouched for by its own clock."""
         self.trouble = "no gateway has answered"
@@ -105,7 +105,7 @@ class Line:
 
     def on_way(self, link: Link, leadership: Leadership) -> None:
         if leadership.HasField("head"):
-            self.settings = leadership.head.settings
+            self.head = leadership.head
         self._routes.pop(link, None)
         if not self._routes:
             self._enter(Status.OPENING, "the leader has not confirmed it")

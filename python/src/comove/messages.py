@@ -62,6 +62,7 @@ class Groups:
     unaided: bool = False
     disputed: list[int] = field(default_factory=list)
     unmoved_steps: int = 0
+    overdue_lines: list[str] = field(default_factory=list)
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -9,11 +9,14 @@ import time
 from typing import Any
 from urllib.parse import urlencode
 
+from comove.archive_pb2 import Head
 from comove.cluster import Cluster
 from comove.error import Error
 
 Document = dict[str, Any]
 PATIENCE_S = 30
+PAGE_STEPS = 3600
+"""The longest range of sizes that a publisher gives in one answer."""
 
 
 class Publishers:
@@ -62,18 +65,40 @@ class AwaitedResults:
 
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
-        self._step_ns = cluster.step_s * 10**9
+        self._step_s = 0  # The log's, since a Cluster that is given by its addresses has none.
+        self._unplaced: list[tuple[list[int], bool, int]] = []  # Sent before that was known.
         self._span_ns: list[int] = []
+        self._history_ns = 0  # The newest time before the line went live.
+        self._pages: set[int] = set()  # Those that hold its history, counted from 1970.
 
-    def note(self, times_ns: list[int]) -> None:
+    def note(self, times_ns: list[int], is_history: bool, step_s: int) -> None:
+        """`step_s` is 0 until the line is open."""
+        self._unplaced.append((times_ns, is_history, time.time_ns()))
+        if step_s:
+            self._place_all(step_s)
+
+    def _place_all(self, step_s: int) -> None:
+        self._step_s = step_s
+        for sent in self._unplaced:
+            self._place(*sent)
+        self._unplaced.clear()
+
+    def _place(self, times_ns: list[int], is_history: bool, sent_ns: int) -> None:
         """A window that has yet to close is left out, since that may take a whole step."""
-        open_from = time.time_ns() // self._step_ns * self._step_ns
-        if times := [*self._span_ns, *filter(open_from.__gt__, times_ns)]:
-            self._span_ns = [min(times), max(times)]
+        step_ns = self._step_s * 10**9
+        open_from = sent_ns // step_ns * step_ns
+        if not (times := list(filter(open_from.__gt__, times_ns))):
+            return
+        self._span_ns = [min(self._span_ns + times), max(self._span_ns + times)]
+        if is_history:
+            self._history_ns = self._span_ns[1]
+            self._pages.update(map((PAGE_STEPS * step_ns).__rfloordiv__, times))
 
-    def wait(self) -> None:
-        """Until every view has a result after the newest quote. Raises Error if they stand still,
-        or no publisher answers."""
+    def wait(self, head: Head, step_s: int) -> None:
+        """Until every view has a result after the newest quote. Raises Error if they stand still
+        or have jumped over a version of the history, or if no publisher answers. `head` is where
+        the line's log stood at some time."""
+        self._place_all(step_s)
         cluster = self._cluster
         may_see = cluster.publishers and (cluster.view_token or not cluster.authority)
         if not self._span_ns or not may_see:
@@ -81,13 +106,34 @@ class AwaitedResults:
         try:
             with contextlib.closing(Publishers(cluster)) as publishers:
                 for view in publishers.get("cluster", {})["views"]:
-                    self._wait_for(publishers, view["name"])
+                    name, last = view["name"], self._version(self._span_ns[1])
+                    if name not in head.new_views or head.version < last:
+                        self._wait_for(publishers, name)
+                        self._require_no_jump(publishers, name)
         except Error as error:
             raise Error(f"the quotes are stored, but not all results are in: {error}") from None
 
+    def _version(self, time_ns: int) -> int:
+        return (time_ns // (self._step_s * 10**9) + 1) * self._step_s
+
+    def _require_no_jump(self, publishers: Publishers, view: str) -> None:
+        step = self._step_s
+        first, last = self._version(self._span_ns[0]), self._version(self._history_ns)
+        jumps: list[Document] = []
+        for page in sorted(self._pages):
+            start = (page * PAGE_STEPS + 1) * step
+            span = {"from": max(first, start), "to": min(last, start + (PAGE_STEPS - 1) * step)}
+            if span["from"] > 0:
+                gaps = publishers.get("sizes", {"view": view} | span)["gaps"]
+                jumps += [gap for gap in gaps if gap["cause"] == "never computed"]
+        if jumps:
+            versions = sum((gap["to"] - gap["from"]) // step + 1 for gap in jumps)
+            raise Error(f"the cluster has jumped over {versions} of the versions "
+                        f"{jumps[0]['from']} to {jumps[-1]['to']} in view {view}")
+
     def _wait_for(self, publishers: Publishers, view: str) -> None:
-        step = self._cluster.step_s
-        first, last = ((time_ns // self._step_ns + 1) * step for time_ns in self._span_ns)
+        step = self._step_s
+        first, last = map(self._version, self._span_ns)
         reached, moved_at = 0, time.monotonic()
         while (extent := publishers.get("range", {"view": view}))["in_force"]:
             if (newest := extent["last"] or 0) >= last:

@@ -64,6 +64,8 @@ def groups_frame(results: Iterable[Document], zone: str = "UTC") -> "DataFrame":
             shared = {key: result[key] for key in GROUP_COLUMNS if key in result}
             # Parquet has no type for a column of empty dicts.
             shared["late_quotes"] = result.get("late_quotes") or None
+            if overdue := result.get("overdue_lines"):
+                shared["overdue_lines"] = overdue
             for rank, group in enumerate(result["groups"], 1):
                 mark = {"disputed": True} if group["id"] in result.get("disputed", ()) else {}
                 yield shared | group | mark | {"rank": rank, "size": len(group["members"])}

@@ -149,10 +149,11 @@ class Tracker:
         """Gives up on the earlier graphs that every publisher has passed over."""
         passed = min(link.graphed for link in self._links.values()
                      if not link.astray and now - link.heard <= MAX_SILENCE_S)
+        passed = min(passed, graph.version if graph.not_kept else graph.version - 1)
         shown: Shown = []
-        while self._awaited and self._awaited[0] < min(passed + 1, graph.version):
+        while self._awaited and self._awaited[0] <= passed:
             shown.append(Graph(self._awaited.popleft(), not_kept=True))
-        if graph.version in self._awaited:
+        if not graph.not_kept and graph.version in self._awaited:
             self._awaited.remove(graph.version)
             shown.append(graph)
         return shown

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "client/lacking_results.hpp"
 #include "client/result_watch.hpp"
 #include "market/prices.hpp"
 #include "market/quote_codec.hpp"
@@ -119,8 +120,17 @@ class Feed::Worker {
   void wait_for_results() {
     if (oldest_ > newest_ || !ResultWatch::is_allowed(cluster_)) return;
     const std::chrono::seconds step = wire::step_of(cluster_.settings);
-    ResultWatch(cluster_).wait_for(first_version(oldest_, {}, step),
-                                   first_version(newest_, {}, step));
+    const Version first = first_version(oldest_, {}, step);
+    const Version last = first_version(newest_, {}, step);
+    ResultWatch results(cluster_);
+    results.wait_for(first, last);
+    require_no_jump(cluster_, results.views_at(last), first,
+                    first_version(history_until_.value_or(newest_), {}, step));
+  }
+
+  void go_live() {
+    if (!history_until_) history_until_ = newest_;
+    then(&FeedClient::go_live);
   }
 
   bool has_ended() {
@@ -158,6 +168,7 @@ class Feed::Worker {
     std::uint64_t through = 0;
     std::uint64_t refused = 0;
     std::uint64_t late = 0;
+    std::uint64_t holds = 0;
     bool open = false;
     bool ended = false;
     std::optional<std::string> error;
@@ -186,8 +197,9 @@ class Feed::Worker {
 
   void wait(std::unique_lock<std::mutex>& lock, const auto& is_ready) {
     while (!state_.error && !is_ready()) {
-      const std::uint64_t through = state_.through;
-      const auto has_moved = [&] { return state_.error || is_ready() || state_.through > through; };
+      const auto progress = [&] { return state_.through + state_.holds; };
+      const std::uint64_t before = progress();
+      const auto has_moved = [&] { return state_.error || is_ready() || progress() > before; };
       is_caller_waiting_ = has_caller_waited_ = true;
       const bool moved = changed_.wait_for(lock, patience_, has_moved);
       is_caller_waiting_ = false;
@@ -257,6 +269,7 @@ class Feed::Worker {
     state_.through = client_.acked();
     state_.refused = client_.refused();
     state_.late = client_.late();
+    state_.holds = client_.holds();
     state_.open = client_.is_open();
     state_.trouble = client_.trouble();
     state_.stored_cursor = client_.stored_cursor();
@@ -300,6 +313,8 @@ class Feed::Worker {
   /// Of the quotes whose results finish() waits for.
   UnixNanos oldest_ = UnixNanos::max();
   UnixNanos newest_;
+  /// The newest when the line went live. Later versions may be skipped as on any live line.
+  std::optional<UnixNanos> history_until_;
 
   std::mutex mutex_;
   std::condition_variable changed_;
@@ -365,7 +380,7 @@ void Feed::expect(UnixNanos time) {
   worker().then([time](FeedClient& client) { client.expect(time); });
 }
 
-void Feed::go_live() { worker().then(&FeedClient::go_live); }
+void Feed::go_live() { worker().go_live(); }
 
 Feed::Totals Feed::flush() { return worker().wait_until_acked(false); }
 

@@ -241,6 +241,10 @@ void FeedClient::receive(LeaderLink::Way way, const wire::FeedMessage& message) 
 
 void FeedClient::take_receipt(LeaderLink::Way way, const wire::Receipt& receipt) {
   invariant(status_ != Status::kSeeking, "receipts come only from the leader");
+  if (receipt.held_back()) {
+    ++holds_;
+    return;
+  }
   if (receipt.through() < floors_.at(way) || receipt.through() > outbox_.last_number() ||
       receipt.step_s() == 0) {
     return finish(

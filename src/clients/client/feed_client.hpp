@@ -100,6 +100,8 @@ class FeedClient {
   std::uint64_t refused() const { return refused_; }
   /// How many of the acknowledged quotes came after their versions were sealed. Twins are not told.
   std::uint64_t late() const { return late_; }
+  /// How often the leader has said that the line waits only for slower ones, which are moving.
+  std::uint64_t holds() const { return holds_; }
   /// Why the line is not open or not moving, for a message to the user.
   const std::string& trouble() const { return trouble_; }
 
@@ -147,6 +149,7 @@ class FeedClient {
   std::uint64_t stored_number_ = 0;
   std::uint64_t refused_ = 0;
   std::uint64_t late_ = 0;
+  std::uint64_t holds_ = 0;
   /// For a twin: what was acknowledged is in the log up to here. Its numbers cannot show a loss,
   /// since another twin may have gone past them.
   wire::LogPlace seen_;

@@ -33,6 +33,9 @@ LogFollower::LogFollower(Env& env, const Cluster& cluster, std::string_view name
                cluster.hello(name, purpose_for(cluster)),
                [this](std::size_t rank) { return add_gateway(rank); }) {
   archive_.do_without_absent_gateways();  // The present must not wait for the past.
+  if (handlers_.on_result && handlers_.judges_age) {
+    freshness_.emplace(env, cluster, name, handlers_.on_stale);
+  }
   start_afresh();
 }
 
@@ -168,7 +171,8 @@ void LogFollower::take_result(const wire::Result& result) {
   });
   // A report that came before its result was ignored.
   offer_reports(result.view());
-  handlers_.on_result(result);
+  if (!freshness_) return handlers_.on_result(result);
+  handlers_.on_result(freshness_->mark(result, wire::step_of(settings_.value())));
 }
 
 void LogFollower::propose(const wire::Result& result) {

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "client/archive.hpp"
+#include "client/freshness.hpp"
 #include "client/log_witness.hpp"
 #include "client/result_chain.hpp"
 #include "client/step_chain.hpp"
@@ -47,6 +48,7 @@ class LogFollower {
     /// step. What a slow program or a loss of all gateways has missed is made up for, if the log
     /// can be read: `follows` shows what is left out. Results are whole
     /// unless there is an on_graph. Then one may be `graph_pending`, or already `graph_missing`.
+    /// It is `late` unless its window is known to have closed within the last 2 s.
     std::function<void(const wire::Result& result)> on_result;
     /// For each result that was delivered as `graph_pending`, in rising order: what its graph adds,
     /// or that it is `missing` for good. Left out only if the log cannot be read.
@@ -56,6 +58,11 @@ class LogFollower {
     /// The log has lost some of what was delivered. Drop everything: settings, steps and results
     /// all start again, and versions may repeat with other contents.
     std::function<void()> on_rewind;
+    /// The view's last result is no longer current: none has followed it for a step and a second,
+    /// or it says `no_quotes`. The next result with quotes ends this state.
+    std::function<void(const std::string& view)> on_stale;
+    /// False for a node, which needs neither `late` nor on_stale, and so no links for the time.
+    bool judges_age = true;
   };
 
   /// Starts with each view's latest result. With `recent_results` (1 to 64), it starts with up to
@@ -128,6 +135,7 @@ class LogFollower {
   Env& env_;
   Handlers handlers_;
   std::optional<std::uint32_t> recent_results_;
+  std::optional<Freshness> freshness_;
   Archive archive_;
   LogWitness witness_{archive_};
   std::optional<wire::Settings> settings_;

@@ -9,6 +9,16 @@
 #include "wire/settings.hpp"
 
 namespace comove {
+namespace {
+
+/// A view gets no result for what was sealed before it was added.
+Version closed_until(const wire::Head& head, const std::string& view) {
+  if (std::ranges::count(head.new_views(), view) > 0) return to_version(head.version());
+  const auto removal = std::ranges::find(head.removals(), view, &wire::Removal::view);
+  return to_version(removal == head.removals().end() ? 0 : removal->version());
+}
+
+}  // namespace
 
 ResultWatch::ResultWatch(const Cluster& cluster, std::function<void(Version)> on_progress)
     : on_progress_(std::move(on_progress)),
@@ -51,18 +61,31 @@ void ResultWatch::receive(const wire::ArchiveMessage& message) {
     // A later Head means that the views have changed, or that results were left out.
     if (std::exchange(has_head_, true)) return ask_to_follow();
     newest_.clear();
-    for (const wire::View& view : message.head().settings().views()) newest_[view.name()] = {};
-    return;
+    const wire::Head& head = message.head();
+    for (const wire::View& view : head.settings().views()) {
+      newest_[view.name()] = closed_until(head, view.name());
+    }
+    const std::lock_guard lock(mutex_);
+    head_ = head;
+  } else if (const auto view = newest_.find(message.result().view()); view != newest_.end()) {
+    view->second = std::max(view->second, to_version(message.result().version()));
   }
-  const auto view = newest_.find(message.result().view());
-  if (view == newest_.end()) return;
-  view->second = to_version(message.result().version());
+  if (newest_.empty()) return;
   const Version reached = std::ranges::min(std::views::values(newest_));
   const std::lock_guard lock(mutex_);
   if (reached <= reached_) return;
   reached_ = reached;
   if (on_progress_) on_progress_(reached);
   changed_.notify_all();
+}
+
+std::vector<std::string> ResultWatch::views_at(Version version) {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> views;
+  for (const wire::View& view : head_.settings().views()) {
+    if (closed_until(head_, view.name()) < version) views.push_back(view.name());
+  }
+  return views;
 }
 
 Version ResultWatch::wait_for(Version first, Version last, const std::stop_token& stop,

@@ -7,6 +7,7 @@
 #include <stop_token>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include "cluster/cluster.hpp"
 #include "runtime/dialer.hpp"
@@ -14,7 +15,8 @@
 
 namespace comove {
 
-/// Follows, on a thread of its own, the newest version for which every view has a result.
+/// Follows, on a thread of its own, the newest version that every view's results have reached. They
+/// may have jumped over some: see require_no_jump().
 class ResultWatch {
  public:
   /// `on_progress` is called on that thread, whenever the version has risen.
@@ -30,6 +32,9 @@ class ResultWatch {
   Version wait_for(Version first, Version last, const std::stop_token& stop = {},
                    Duration patience = 30s);
 
+  /// The views in force, but for those that were added after the version.
+  std::vector<std::string> views_at(Version version);
+
  private:
   void ask_to_follow();
   void follow(const wire::Roster& roster);
@@ -42,6 +47,7 @@ class ResultWatch {
   std::mutex mutex_;
   std::condition_variable_any changed_;
   Version reached_;
+  wire::Head head_;
 
   SystemEnv env_;
   std::map<std::string, Version> newest_;  ///< For each view in force.

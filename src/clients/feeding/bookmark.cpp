@@ -46,10 +46,10 @@ std::string to_text(const Bookmark& bookmark) {
       untraced += end - first;
     }
   }
-  return fmt::format("{} {} {:x} {:x} {:x} {:x} {:x} {:x} {:x}{}", bookmark.quotes,
+  return fmt::format("{} {} {:x} {:x} {:x} {:x} {:x} {:x} {:x} {:x}{}", bookmark.quotes,
                      bookmark.shift.count(), bookmark.opening, bookmark.digest,
                      bookmark.loose_opening, bookmark.loose_digest, bookmark.open_digest,
-                     bookmark.opened_s, untraced, stretches);
+                     bookmark.opened_s, bookmark.losses, untraced, stretches);
 }
 
 std::optional<Bookmark> parse_bookmark(const std::string& text) {
@@ -61,7 +61,7 @@ std::optional<Bookmark> parse_bookmark(const std::string& text) {
   bookmark.shift = std::chrono::seconds{shift_s};
   // Releases before 0.5 wrote no more.
   words >> bookmark.loose_opening >> bookmark.loose_digest >> bookmark.open_digest >>
-      bookmark.opened_s >> bookmark.unstored.untraced;
+      bookmark.opened_s >> bookmark.losses >> bookmark.unstored.untraced;
   for (std::uint64_t first = 0, size = 0; words >> first >> size;) {
     bookmark.unstored.add(first, first + size);
   }

@@ -44,6 +44,8 @@ struct Bookmark {
   /// If not 0, the last quote may be from a row that was not whole, and this is `digest` without
   /// its prices.
   std::uint64_t open_digest = 0;
+  /// How often the log had lost entries when `unstored` was reckoned.
+  std::uint32_t losses = 0;
   Unstored unstored;
 
   bool covers_the_same(const Bookmark& other) const;

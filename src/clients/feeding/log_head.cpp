@@ -43,7 +43,9 @@ wire::Head read_log_head(const Cluster& cluster, std::string_view line) {
   wire::Head head = read_log_head(own);
   if (own.site.empty()) return head;
   try {
-    return read_log_head(cluster, kQuietWait - 100ms);
+    wire::Head main = read_log_head(cluster, kQuietWait - 100ms);
+    main.set_losses(head.losses());
+    return main;
   } catch (const Error&) {
     spdlog::warn("the main log does not answer, so the quotes wait at site {}", own.site);
     return head;

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "market/prices.hpp"
 
 namespace comove::feeding {
 namespace {
@@ -70,6 +71,8 @@ void Pacer::run(const std::stop_token& stop) {
   if (schedule_.market) not_before_ = schedule_.market->earliest(feed_);
   const bool has_bookmarks = !peek().empty() && schedule_.bookmarks != Bookmarks::kNone;
   const std::uint64_t lost = has_bookmarks ? resume() : 0;
+  before_first_close_ = feed_.totals().sent;
+  if (const auto next = next_time()) first_close_ = first_version(*next, {}, schedule_.step);
   const bool is_backfill =
       schedule_.pace == Pace::kResults && next_time().value_or(now()) < now() - 1min;
   switch (schedule_.pace) {
@@ -97,9 +100,8 @@ void Pacer::run(const std::stop_token& stop) {
     feed_.send(std::span<const Quote>{}, to_cursor({}, earlier_, forgotten_));
   }
   const std::uint64_t late = feed_.end().late;
-  // A line that goes on may be correcting what it sent, and quotes of the present race the seals.
-  // Those have been warned of.
-  if (late != 0 && is_backfill && feed_.stored_cursor().empty()) {
+  // Quotes of the present race the seals, and have been warned of.
+  if (is_backfill && late > excused_late_quotes()) {
     throw Error(
         "{} quotes came after their versions were sealed, so those results lack them. They are "
         "stored, and count for the next version",
@@ -111,6 +113,12 @@ void Pacer::run(const std::stop_token& stop) {
         "themselves",
         fmt::group_digits(lost));
   }
+}
+
+/// A line that goes on may be correcting what it sent, or completing its last window.
+std::uint64_t Pacer::excused_late_quotes() {
+  if (feed_.stored_cursor().empty()) return 0;
+  return schedule_.bookmarks == Bookmarks::kResume ? before_first_close_ : feed_.totals().sent;
 }
 
 /// The end of a line would close a window whose other quotes the next run brings.
@@ -188,17 +196,31 @@ void Pacer::take(std::span<const Quote> quotes) {
   invariant(quotes.data() == block_.data() + taken_, "quotes are taken in the source's order");
   taken_ += quotes.size();
   if (!quotes.empty()) newest_ = std::max(newest_, quotes.back().time);
-  if (schedule_.bookmarks != Bookmarks::kNone) keeper_.advance(quotes, source_.symbols());
+  if (schedule_.bookmarks != Bookmarks::kNone)
+    keeper_.advance(as_written(quotes), source_.symbols());
+}
+
+std::span<const Quote> Pacer::as_written(std::span<const Quote> quotes) const {
+  const auto written = schedule_.as_written ? schedule_.as_written() : std::span<const Quote>{};
+  return written.empty() ? quotes : written.subspan(quotes.data() - block_.data(), quotes.size());
 }
 
 std::optional<Bookmark> Pacer::recall() {
-  keeper_.open(block_, source_.symbols(), schedule_.pace != Pace::kArrival);
+  keeper_.open(as_written(block_), source_.symbols(), schedule_.pace != Pace::kArrival);
   const std::string cursor = feed_.stored_cursor();
   earlier_ = parse_bookmarks(cursor);
   forgotten_ = parse_forgotten(cursor);
   std::optional<Bookmark> stored = keeper_.pick_from(earlier_);
-  if (!stored && schedule_.bookmarks == Bookmarks::kResume && schedule_.shift == 0s &&
-      forgotten_.may_hold(keeper_.bookmark())) {
+  const bool seems_new =
+      !stored && schedule_.bookmarks == Bookmarks::kResume && schedule_.shift == 0s;
+  if (seems_new && schedule_.was_read_otherwise && !earlier_.empty() && earlier_[0].opened_s == 0) {
+    feed_.end();
+    throw Error(
+        "an earlier release may have sent this table, with a column of row numbers or dates as an "
+        "instrument. Nothing was sent; --layout wide goes on as it did, and --from-start sends it "
+        "all, as another file");
+  }
+  if (seems_new && forgotten_.may_hold(keeper_.bookmark())) {
     feed_.end();
     throw Error(
         "the line seems to have carried this file, but has had too many others since to know how "
@@ -230,6 +252,10 @@ std::uint64_t Pacer::resume() {
   if (stop_.stop_requested()) return 0;
   Unstored owed = stored->unstored;
   owed.remove(keeper_.bookmark().quotes, stored->quotes);
+  if (stored->losses != schedule_.losses) {
+    spdlog::warn("the log has since lost entries; `comove export quotes` shows what is left");
+    owed.untraced += keeper_.bookmark().quotes - std::min(keeper_.bookmark().quotes, owed.size());
+  }
   refusals_.inherit(owed);
   const std::uint64_t done =
       keeper_.bookmark().quotes - std::min(keeper_.bookmark().quotes, owed.size());
@@ -261,7 +287,7 @@ std::vector<Quote> Pacer::skip_to(const Bookmark& stored) {
   bool was_torn = false;
   if (stored.open_digest != 0 && !peek().empty()) {
     BookmarkKeeper ahead = keeper_;
-    ahead.advance(peek().first(1), source_.symbols());
+    ahead.advance(as_written(peek().first(1)), source_.symbols());
     was_torn = ahead.bookmark().open_digest == stored.open_digest &&
                ahead.bookmark().digest != stored.digest;
   }
@@ -296,6 +322,7 @@ void Pacer::send_again(std::span<const Quote> quotes) {
 std::string Pacer::cursor(Unstored unstored) const {
   if (schedule_.bookmarks == Bookmarks::kNone) return "";
   Bookmark bookmark = keeper_.bookmark();
+  bookmark.losses = schedule_.losses;
   bookmark.unstored = std::move(unstored);
   if (!schedule_.has_open_row || !schedule_.has_open_row()) bookmark.open_digest = 0;
   return to_cursor(bookmark, earlier_, forgotten_);
@@ -317,6 +344,10 @@ void Pacer::send(std::span<const Quote> quotes, std::optional<UnixNanos> due) {
   std::span<const std::uint64_t> numbers = numbers_;
   if (!numbers.empty()) numbers = numbers.subspan(taken_, quotes.size());
   const std::uint64_t place = keeper_.bookmark().quotes;
+  if (!quotes.empty() && quotes.front().time < first_close_) {
+    before_first_close_ += std::ranges::count_if(
+        quotes, [&](const Quote& quote) { return quote.time < first_close_; });
+  }
   take(quotes);
   hand_over(quotes, numbers, place, due);
   if (schedule_.market) schedule_.market->note_sent(feed_);

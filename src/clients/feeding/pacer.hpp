@@ -46,8 +46,16 @@ struct Schedule {
   std::uint64_t playing = 0;
   /// Whether the source's last quote may be from a row that is not whole. May be empty.
   std::function<bool()> has_open_row;
+  /// As QuoteFile::as_written(), for the bookmarks. May be empty.
+  std::function<std::span<const Quote>()> as_written;
+  /// Releases before 0.5 may have sent this source, with other quotes and so another bookmark.
+  bool was_read_otherwise = false;
+  /// As in the head of the line's log.
+  std::uint32_t losses = 0;
   /// The cluster's.
   std::chrono::seconds step{1};
+  /// How far the cluster's clock is ahead of ours. It is negative if ours is fast.
+  Duration lead{};
   /// Sees each block that is read, before any shift. May be empty.
   std::function<void(std::span<const Quote>)> on_read;
   /// Sees the quotes of each send, shifted. May be empty.
@@ -87,6 +95,8 @@ class Pacer {
   std::optional<UnixNanos> next_time();
   void number(std::size_t quotes);
   void take(std::span<const Quote> quotes);
+  /// What a bookmark takes these quotes of the block for.
+  std::span<const Quote> as_written(std::span<const Quote> quotes) const;
 
   /// Reads the line's cursor, and returns this source's bookmark if it is there.
   std::optional<Bookmark> recall();
@@ -96,6 +106,7 @@ class Pacer {
   std::vector<Quote> skip_to(const Bookmark& stored);
   void send_again(std::span<const Quote> quotes);
   bool is_cut_off() const;
+  std::uint64_t excused_late_quotes();
   std::string cursor(Unstored unstored) const;
   void store_refusals();
   void set_shift(std::chrono::seconds shift);
@@ -123,7 +134,12 @@ class Pacer {
   std::uint64_t refusals_stored_ = 0;
   UnixNanos newest_;  ///< Of the quotes taken, before any shift.
   UnixNanos read_at_;
-  Duration lead_{};  ///< The most that a quote was ahead of our clock, and yet was stored.
+  /// It rises to the most that a quote was ahead of our clock, and yet was stored.
+  Duration lead_ = schedule_.lead;
+  /// The end of the first window that this run sends, and how many quotes it has sent before that.
+  /// The end of the line's last run may have closed that window.
+  UnixNanos first_close_;
+  std::uint64_t before_first_close_ = 0;
   UnixNanos not_before_ = UnixNanos::min();
   std::vector<Quote> block_;
   std::vector<std::uint64_t> numbers_;  ///< A twin has one for each quote of the block.

@@ -2,6 +2,7 @@
 
 #include <boost/asio/post.hpp>
 
+#include "events/trend.hpp"
 #include "groups/naming.hpp"
 
 namespace comove {
@@ -40,6 +41,7 @@ wire::Result Pipeline::choose(const WindowPtr& window, const wire::GraphUpdate& 
   wire::Result result = round_.decide(Round::work_alone(*window, budget_), statistics_);
   result.set_searchers(1);
   name_groups(result, previous_);
+  events::link_to_past(result, previous_);
   return previous_ = std::move(result);
 }
 

@@ -21,6 +21,10 @@ std::string skipped_json(Version from, Version to, std::string_view reason) {
       {{"type", "skipped"}, {"from", count(from)}, {"to", count(to)}, {"reason", reason}});
 }
 
+std::string graphs_not_kept_json(Version until) {
+  return compact({{"type", "graph"}, {"version", count(until)}, {"not_kept", true}});
+}
+
 std::string stale_json(Version last, std::string_view reason) {
   return compact({{"type", "stale"}, {"last_version", count(last)}, {"reason", reason}});
 }

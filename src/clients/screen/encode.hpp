@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "base/time.hpp"
+#include "wire/timeliness.hpp"
 
 /// What publishers and screens share: the stream's limits, and the messages that either may make.
 /// Each message is one JSON object on one line, without the newline.
@@ -13,11 +14,8 @@ namespace comove::screen {
 /// still fits in 64 bits of nanoseconds.
 inline constexpr std::int64_t kMaxVersion = 4'102'444'800;
 
-/// A result older than this is late.
-inline constexpr Duration kLateAfter = 2s;
-
-/// With no new version for a step and this long, a publisher or a screen is stale.
-inline constexpr Duration kStaleMargin = 1s;
+using wire::kLateAfter;
+using wire::kStaleMargin;
 
 /// A publisher that has sent a screen nothing for this long sends a heartbeat. It is longer than
 /// the usual step, so that heartbeats do not get in the way of results.
@@ -30,6 +28,9 @@ std::string result_head(Version version, Duration age);
 
 /// Both ends are included.
 std::string skipped_json(Version from, Version to, std::string_view reason);
+
+/// The graphs that a screen awaits, up to and including this version's, will not come.
+std::string graphs_not_kept_json(Version until);
 
 /// `last` is 0 if there has been no version.
 std::string stale_json(Version last, std::string_view reason);

@@ -101,13 +101,13 @@ std::vector<Message> Merger::receive(std::size_t link, Message message, Instant 
 
 /// Gives up on the earlier graphs that every publisher has passed over.
 std::vector<Message> Merger::take_graph(Message graph, Instant now) {
-  Version passed = graph.to - 1s;
+  Version passed = graph.not_kept ? graph.to : graph.to - 1s;
   for (const LinkState& state : links_) {
     if (state.open && now - state.heard <= kMaxSilence) passed = std::min(passed, state.graphed);
   }
   std::vector<Message> shown;
   while (!awaited_.empty() && awaited_.front() <= passed) shown.push_back(give_up_oldest_graph());
-  if (std::erase(awaited_, graph.to) > 0) shown.push_back(std::move(graph));
+  if (!graph.not_kept && std::erase(awaited_, graph.to) > 0) shown.push_back(std::move(graph));
   return shown;
 }
 

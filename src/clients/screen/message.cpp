@@ -127,7 +127,8 @@ Message decode_notice(const json::object& fields, std::string_view text) {
   } else if (type == "graph") {
     message.type = Message::Type::kGraph;
     message.from = message.to = version_in(fields, "version");
-    message.graph_missing = fields.contains("graph_missing");
+    message.not_kept = fields.contains("not_kept");
+    message.graph_missing = message.not_kept || fields.contains("graph_missing");
     message.head = text;
   } else if (type == "settings") {
     message.view = fields.at("view").as_string();
@@ -171,9 +172,7 @@ Message decode(std::string_view text) try {
 }
 
 json::object head_of(const Message& message) {
-  if (message.not_kept)
-    return {{"type", "graph"}, {"version", count(message.to)}, {"not_kept", true}};
-  if (message.type == Message::Type::kGraph) return json::parse(message.head).as_object();
+  if (message.type == Message::Type::kGraph) return json::parse(encode(message)).as_object();
   json::object fields = std::move(parse_head(message.head).as_object());
   fields.stable_erase("base");
   return fields;
@@ -194,7 +193,7 @@ std::string encode(const Message& message) {
     case Message::Type::kStale:
       return stale_json(message.to, message.reason);
     case Message::Type::kGraph:
-      return message.not_kept ? compact(head_of(message)) : std::string{message.head};
+      return message.not_kept ? graphs_not_kept_json(message.to) : std::string{message.head};
     case Message::Type::kHeartbeat:
       break;
   }

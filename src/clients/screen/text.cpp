@@ -62,6 +62,9 @@ std::string warnings(const Message& message, const json::object& result) {
   if (const json::value* silent = result.if_contains("silent_lines")) {
     out += silent->as_array().empty() ? "" : "  SILENT LINES:" + list_names(silent->as_array());
   }
+  if (const json::value* overdue = result.if_contains("overdue_lines")) {
+    out += "  OVERDUE LINES:" + list_names(overdue->as_array());
+  }
   if (const json::value* late = result.if_contains("late_quotes")) {
     out += late->as_object().empty() ? "" : "  LATE QUOTES:";
     for (const auto& line : late->as_object()) {

@@ -199,6 +199,28 @@ void add_break_ups(std::span<const OutlinePtr> past, std::vector<Event>& events)
   }
 }
 
+/// The break-ups of groups that may have left the list before the results that are looked back on.
+void add_late_break_ups(const Outline& now, std::vector<Event>& events) {
+  for (const wire::WatchedGroup& fallen : now.fallen) {
+    const wire::GroupLabel& label = fallen.label();
+    const auto is_repeat = [&](const Event& other) {
+      return other.kind == Event::Kind::kBrokeUp && other.version == now.version &&
+             is_same_sample(other.group.members->trend, fallen.trend());
+    };
+    if (!is_long_unlisted(fallen) || label.id() == 0 || std::ranges::any_of(events, is_repeat)) {
+      continue;
+    }
+    const GroupOutline::Members members{
+        .sample = {label.first_members().begin(), label.first_members().end()},
+        .trend = fallen.trend()};
+    const GroupOutline group{.id = label.id(),
+                             .size = label.size(),
+                             .members = std::make_shared<const GroupOutline::Members>(members)};
+    events.push_back(
+        {Event::Kind::kBrokeUp, now.version, to_version(label.listed_at()), group, group.size, 0});
+  }
+}
+
 bool are_kin(const GroupOutline& a, const GroupOutline& b) {
   const std::vector<std::uint32_t>& sketch = a.members->sketch;
   return a.id == b.id || std::ranges::find_first_of(sketch, b.members->sketch) != sketch.end();
@@ -250,9 +272,6 @@ void add_crowd_events(std::span<const OutlinePtr> past, std::vector<Event>& even
   }
 }
 
-/// A closed market's results only repeat the last, so they neither make a spell nor end one.
-bool is_night(const Outline& outline) { return outline.closed && !outline.warming_up; }
-
 /// Appends the events of the last result in `past`.
 void add_events(std::span<const OutlinePtr> past, std::vector<Event>& events) {
   const Outline& now = *past.back();
@@ -271,6 +290,7 @@ void add_events(std::span<const OutlinePtr> past, std::vector<Event>& events) {
     }
   }
   add_break_ups(past, events);
+  add_late_break_ups(now, events);
 }
 
 }  // namespace
@@ -284,7 +304,7 @@ std::vector<Event> find_events(std::span<const OutlinePtr> outlines, Version fro
     if (!now.absences.empty()) {
       first = last;  // A view that is added again may have nothing but its name in common.
     }
-    if (is_night(now)) continue;
+    if (now.night) continue;
     if (now.warming_up || now.no_quotes) {
       first = last + 1;
     } else if (now.version >= from && now.events) {
@@ -294,7 +314,7 @@ std::vector<Event> find_events(std::span<const OutlinePtr> outlines, Version fro
       std::vector past(
           std::ranges::lower_bound(known, recalled_from(known, step), {}, &Outline::version),
           known.end());
-      std::erase_if(past, [](const OutlinePtr& outline) { return is_night(*outline); });
+      std::erase_if(past, [](const OutlinePtr& outline) { return outline->night; });
       if (past.size() > (now.emerging ? 1 : kHoldResults)) add_events(past, events);
     }
   }

@@ -18,7 +18,7 @@ inline constexpr std::uint32_t kCrowdSize = 10;
 
 /// The events of a version depend on the results of this many steps before it and on no others,
 /// so every publisher finds the same ones, whenever it started and whatever range is asked for.
-/// In trading time it is this many results, so that nights do not use the memory up.
+/// In trading time it is this many results of an open market, so that nights do not use it up.
 inline constexpr int kEventLookbackSteps = 120;
 
 /// The oldest version that the events of the last of `outlines` depend on. 0 if that may lie
@@ -28,13 +28,14 @@ Version recalled_from(const auto& outlines, std::chrono::seconds step) {
   for (int age = 0; const OutlinePtr& outline : std::views::reverse(outlines)) {
     if (!outline->trading_time) return from;
     from = std::min(from, outline->version);
-    if (age++ == kEventLookbackSteps) return from;
+    if (!outline->mere_repeat && age++ == kEventLookbackSteps) return from;
   }
   return {};
 }
 
 /// The events from version `from` on. `outlines` are in order, and reach back as far as
-/// recalled_from(). Those that hold their events already are not worked out again.
+/// recalled_from(), though mere repeats may be left out. Those that hold their events already are
+/// not worked out again.
 ///
 /// A group has formed when it has been firm and rising for kHoldResults, for the first time since
 /// a spell of absence. It has broken up when a spell of absence follows a firm one. Its result says

@@ -12,12 +12,14 @@ Lineage Lineage::of(const wire::Result& result) {
   for (const wire::Gap& gap : result.gaps()) {
     (gap.absent_view().empty() ? lineage.silences : lineage.absences)
         .push_back({to_version(gap.after()), to_version(gap.until())});
+    if (gap.lost()) lineage.losses.push_back({to_version(gap.after()), to_version(gap.until())});
   }
   if (lineage.silences.empty() && result.empty_until() != 0) {
     lineage.silences.push_back(
         {to_version(result.empty_after()), to_version(result.empty_until())});
   }
   lineage.whole_before = to_version(result.whole_before());
+  lineage.forgotten_until = to_version(result.forgotten_until());
   return lineage;
 }
 
@@ -29,12 +31,16 @@ Gap Lineage::gap_from(Version from, std::chrono::seconds step) const {
   const bool is_earlier = start <= follows;
   Version to = is_earlier ? follows : std::max(from, version - step);
   // An absence is looked for first, because it holds whether or not there were quotes.
-  for (const auto& [runs, cause] :
-       {std::pair{&absences, Gap::Cause::kViewAbsent}, {&silences, Gap::Cause::kNoQuotes}}) {
+  for (const auto& [runs, cause] : {std::pair{&absences, Gap::Cause::kViewAbsent},
+                                    {&losses, Gap::Cause::kNotKept},
+                                    {&silences, Gap::Cause::kNoQuotes}}) {
     for (const Run& run : *runs) {
       if (run.after < start && start <= run.until) return {from, std::min(to, run.until), cause};
       if (start <= run.after) to = std::min(to, run.after);
     }
+  }
+  if (!is_earlier && start <= forgotten_until) {
+    return {from, std::min(to, forgotten_until), Gap::Cause::kForgotten};
   }
   return {from, to, is_earlier ? Gap::Cause::kNotKept : Gap::Cause::kJumpedOver};
 }
@@ -42,7 +48,9 @@ Gap Lineage::gap_from(Version from, std::chrono::seconds step) const {
 void Lineage::absorb(const Lineage& silent, std::chrono::seconds step) {
   invariant(follows == silent.version, "only the result just before can be absorbed");
   follows = silent.follows;
+  forgotten_until = std::max(forgotten_until, silent.forgotten_until);
   absences.insert(absences.begin(), silent.absences.begin(), silent.absences.end());
+  losses.insert(losses.begin(), silent.losses.begin(), silent.losses.end());
   const std::vector<Run> later = std::exchange(silences, silent.silences);
   const auto append = [this](const Run& run) {
     if (!silences.empty() && silences.back().until >= run.after) {

@@ -17,6 +17,8 @@ struct Gap {
     kJumpedOver,
     /// There were results, but whoever is asked no longer has them.
     kNotKept,
+    /// One of the first three, but only the log's steps can still tell which.
+    kForgotten,
     /// They have groups, but no whole result.
     kNoGraph,
     kNotYet,
@@ -45,6 +47,10 @@ struct Lineage {
   std::vector<Run> absences;
   /// As in a result whose graph is missing, and in a view's ending.
   Version whole_before;
+  /// Those of the silences in which a site may have had quotes that no log has any more.
+  std::vector<Run> losses;
+  /// Up to here the runs may be incomplete.
+  Version forgotten_until;
 
   static Lineage of(const wire::Result& result);
 

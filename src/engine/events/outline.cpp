@@ -50,16 +50,25 @@ void mark_firm_by_size(const wire::Result& result, const wire::Settings& setting
 
 }  // namespace
 
+bool is_filling(const wire::Result& result) {
+  return result.warming_up() && (!result.states_trends() ||
+                                 std::ranges::all_of(result.groups(), &wire::Group::warming_up));
+}
+
+bool is_mere_repeat(const wire::Result& result) {
+  return is_night(result) && Lineage::of(result).absences.empty();
+}
+
 OutlinePtr outline_of(const wire::Result& result, const wire::Settings& settings) {
-  const bool has_warm_group =
-      result.states_trends() && !std::ranges::all_of(result.groups(), &wire::Group::warming_up);
-  Outline outline{Lineage::of(result), result.warming_up() && !has_warm_group, result.no_quotes()};
+  Outline outline{Lineage::of(result), is_filling(result), result.no_quotes()};
   if (result.states_trends()) outline.trend_window = result.window();
   for (const wire::WatchedGroup& group : result.watched()) {
     if (has_fallen(group, result.window())) outline.fallen.push_back(group);
   }
   outline.emerging = result.emerging();
-  outline.closed = result.closed();
+  outline.night = is_night(result);
+  outline.mere_repeat = is_mere_repeat(result);
+  outline.recalls = last_recalled(result);
   outline.trading_time = result.trading_time();
   std::ranges::transform(result.groups(), std::back_inserter(outline.groups), group_outline);
   if (!result.states_trends()) mark_firm_by_size(result, settings, outline.groups);

@@ -60,10 +60,13 @@ struct Outline : Lineage {
   /// for reasons that say nothing about the market.
   bool warming_up = false;
   bool no_quotes = false;
-  bool has_members = true;
   bool emerging = false;
   bool trading_time = false;
-  bool closed = false;
+  /// As is_night() and is_mere_repeat().
+  bool night = false;
+  bool mere_repeat = false;
+  /// As last_recalled().
+  Version recalls;
   /// The view's window, if the result states trends.
   std::optional<std::uint32_t> trend_window;
   std::vector<GroupOutline> groups;
@@ -78,6 +81,20 @@ using OutlinePtr = std::shared_ptr<const Outline>;
 /// clique, but it is no news and leads nobody.
 inline bool is_doubtful(const wire::Group& group) {
   return group.rests_on() != 0 || group.warming_up();
+}
+
+/// Whether the result's window is filling for every group.
+bool is_filling(const wire::Result& result);
+
+/// A closed market's results only repeat the last, so they neither make a spell nor end one.
+inline bool is_night(const wire::Result& result) { return result.closed() && !is_filling(result); }
+
+/// Whether no event depends on the result. A night's does count if the view was absent before it.
+bool is_mere_repeat(const wire::Result& result);
+
+/// The newest earlier result that events may depend on, or 0.
+inline Version last_recalled(const wire::Result& result) {
+  return to_version(result.before_night() != 0 ? result.before_night() : result.follows());
 }
 
 /// Whether a size is so far above `least` that noise cannot take it there.

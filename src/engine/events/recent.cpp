@@ -9,48 +9,50 @@
 namespace comove::events {
 namespace {
 
-OutlinePtr changed(const OutlinePtr& outline, const auto& change) {
-  auto copy = std::make_shared<Outline>(*outline);
-  change(*copy);
-  return copy;
-}
+constexpr std::size_t kMostRecalled = kEventLookbackSteps + 1;
 
-void drop_members(Outline& outline) {
-  outline.has_members = false;
+/// The outline with its events in place of its members.
+OutlinePtr settled(Outline outline, std::vector<Event> events) {
+  outline.events = std::move(events);
   outline.fallen = {};
   for (GroupOutline& group : outline.groups) {
     group.members.reset();
   }
+  return std::make_shared<const Outline>(std::move(outline));
 }
 
 }  // namespace
 
 const Outline& Recent::add(const wire::Result& result, const wire::Settings& settings) {
-  if (!outlines_.empty() && count(outlines_.back()->version) != result.follows()) {
+  OutlinePtr outline = outline_of(result, settings);
+  if (outlines_.empty() || outlines_.back()->version != outline->follows) {
     outlines_.clear();
+    recalled_.clear();
+    unrecalled_ = outline->recalls;
   }
-  outlines_.push_back(outline_of(result, settings));
-  if (outlines_.size() > capacity_) {
-    outlines_.pop_front();
+  if (!outline->mere_repeat) recalled_.push_back(outline);
+  if (recalled_.size() > kMostRecalled) {
+    unrecalled_ = recalled_.front()->version;
+    recalled_.pop_front();
   }
 
-  const Version version = outlines_.back()->version;
+  // Whoever finds the events that we could not needs the members of all outlines until then.
   const std::chrono::seconds step = wire::step_of(settings);
-  const Version start = recalled_from(outlines_, step);
-  const Outline& oldest = *outlines_.front();
-  if (oldest.follows >= std::max(start, Version{1s}) && oldest.absences.empty()) {
-    return *outlines_.back();
+  if (outline->night) {
+    outline = settled(*outline, {});
+  } else if (recalls_enough(step)) {
+    const std::vector past(recalled_.begin(), recalled_.end());
+    outline = settled(*outline, find_events(past, outline->version, step));
   }
-  const auto past = std::ranges::lower_bound(outlines_, start, {}, &Outline::version);
-  outlines_.back() = changed(outlines_.back(), [&](Outline& outline) {
-    outline.events = find_events(std::vector(past, outlines_.end()), version, step);
-  });
-  // One that has its events is followed only by others that have.
-  for (auto old = std::reverse_iterator(past);
-       old != outlines_.rend() && (*old)->events && (*old)->has_members; ++old) {
-    *old = changed(*old, drop_members);
-  }
+  outlines_.push_back(std::move(outline));
+  if (outlines_.size() > capacity_) outlines_.pop_front();
   return *outlines_.back();
+}
+
+bool Recent::recalls_enough(std::chrono::seconds step) const {
+  if (unrecalled_ == Version{}) return true;
+  return !recalled_.empty() &&
+         (unrecalled_ < recalled_from(recalled_, step) || !recalled_.front()->absences.empty());
 }
 
 void Recent::extend_back(std::span<const OutlinePtr> older) {
@@ -58,6 +60,10 @@ void Recent::extend_back(std::span<const OutlinePtr> older) {
     if (!outlines_.empty() && outlines_.size() < capacity_ &&
         outlines_.front()->follows == outline->version) {
       outlines_.push_front(outline);
+    }
+    if (outline->version == unrecalled_ && recalled_.size() < kMostRecalled) {
+      if (!outline->mere_repeat) recalled_.push_front(outline);
+      unrecalled_ = outline->recalls;
     }
   }
 }

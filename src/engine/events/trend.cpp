@@ -133,6 +133,23 @@ void measure_if_fallen(wire::WatchedGroup& group, const Clique& sample, const Wi
   group.mutable_trend()->set_is_clique(hindsight.is_clique(window, sample));
 }
 
+/// A group that others have pushed off the list stays watched for as long as it holds together. One
+/// whose members are in listed groups lives on in those.
+void watch_if_intact(wire::WatchedGroup& group, const Clique& sample,
+                     const std::vector<bool>& is_listed, const Window& window,
+                     const Hindsight& hindsight) {
+  const auto listed = std::ranges::count_if(sample, [&](Vertex v) { return is_listed[v]; });
+  if (3 * listed > std::ssize(sample)) return group.clear_holds_for();
+  const auto holds_over = [&](std::size_t places) {
+    return hindsight.mean_correlation(sample, {0, places}) >= window.threshold_e4() / 1e4;
+  };
+  const bool is_due = group.holds_for() + kHoldResults <= kEventLookbackSteps;
+  if (is_due && group.firm_results() >= kHoldResults && sample.size() >= 2 &&
+      holds_over(kHoldResults) && holds_over(window.length())) {
+    group.set_holds_for(kEventLookbackSteps);
+  }
+}
+
 void gather(std::span<const Clique> samples, const Window& window, Hindsight& hindsight,
             Crew& crew) {
   std::vector<Vertex> slots;
@@ -165,10 +182,53 @@ bool is_outdated(const wire::WatchedGroup& kept, std::uint32_t size) {
   return size >= kept.size() || (spells >= 2 && 4 * size >= 3 * kept.size()) || spells >= 3;
 }
 
+/// Those of the result's watched groups that have yet to break up.
+Watched unbroken(const wire::Result& result) {
+  Watched watched;
+  for (const wire::WatchedGroup& group : result.watched()) {
+    const bool has_ended = !result.closed() && has_fallen(group, result.window());
+    if (has_ended && is_long_unlisted(group)) continue;
+    wire::WatchedGroup& kept = watched.emplace_back(group);
+    if (has_ended || is_filling(result)) {
+      kept.clear_firm_results();
+      kept.clear_holds_for();
+    }
+  }
+  return watched;
+}
+
+void grow_older(wire::WatchedGroup& group) {
+  if (group.firm_age() > 0 && group.firm_results() < kHoldResults) group.clear_firm_results();
+  group.set_listed_age(group.listed_age() + 1);
+  group.set_firm_age(group.firm_age() + 1);
+  group.set_holds_for(group.holds_for() - std::min(group.holds_for(), 1U));
+}
+
+/// As `previous` lists the group, or else as it labels it. Empty if it does neither, as when
+/// another judge made it.
+wire::GroupLabel label_of(const wire::WatchedGroup& watched, const wire::Result& previous) {
+  const auto is_same = [&](const auto& other) {
+    return is_same_sample(other.trend(), watched.trend());
+  };
+  const auto group = std::ranges::find_if(previous.groups(), is_same);
+  const auto earlier = std::ranges::find_if(previous.watched(), is_same);
+  wire::GroupLabel label;
+  if (earlier != previous.watched().end()) label = earlier->label();
+  const bool is_due = label.id() == 0 || watched.listed_at() == previous.version();
+  if (!is_due || group == previous.groups().end()) return label;
+  label.set_listed_at(previous.version());
+  label.set_id(group->id());
+  label.set_size(group->members_size());
+  const auto first = group->members().begin();
+  label.mutable_first_members()->Assign(
+      first, first + std::min(group->members_size(), GroupOutline::kSampleMembers));
+  return label;
+}
+
 }  // namespace
 
 Watched still_watched(const wire::Result& previous) {
-  Watched watched(previous.watched().begin(), previous.watched().end());
+  Watched watched = unbroken(previous);
   for (const wire::Group& group : previous.groups()) {
     if (!group.has_trend() || previous.closed()) continue;
     auto kept = std::ranges::find_if(watched, [&](const wire::WatchedGroup& other) {
@@ -183,22 +243,32 @@ Watched still_watched(const wire::Result& previous) {
       *kept->mutable_trend()->mutable_keys() = group.trend().keys();
     }
     kept->set_firm_age(0);
+    kept->set_firm_results(std::min<std::uint32_t>(kept->firm_results() + 1, kHoldResults));
+    kept->clear_holds_for();
   }
   const std::int64_t oldest =
       previous.version() - std::int64_t{kEventLookbackSteps} * previous.step_s();
   std::erase_if(watched, [&](const wire::WatchedGroup& group) {
     const bool is_old = previous.trading_time() ? group.listed_age() > kEventLookbackSteps
                                                 : group.listed_at() < oldest;
-    return is_old || group.trend().keys().empty();
+    return (is_old && group.holds_for() == 0) || group.trend().keys().empty();
   });
-  for (wire::WatchedGroup& group : watched) {
-    group.set_listed_age(group.listed_age() + 1);
-    group.set_firm_age(group.firm_age() + (previous.closed() ? 0 : 1));
-  }
+  if (!previous.closed()) std::ranges::for_each(watched, grow_older);
   // Where groups come and go quickly, those that have been gone longest make room.
   std::ranges::stable_sort(watched, {}, &wire::WatchedGroup::firm_age);
   watched.resize(std::min<std::size_t>(watched.size(), std::size_t{2} * previous.max_groups() + 4));
   return watched;
+}
+
+bool is_long_unlisted(const wire::WatchedGroup& group) {
+  return group.holds_for() > 0 && group.firm_age() >= 4 * kHoldResults;
+}
+
+void link_to_past(wire::Result& result, const wire::Result& previous) {
+  result.set_before_night(is_mere_repeat(previous) ? count(last_recalled(previous)) : 0);
+  for (wire::WatchedGroup& group : *result.mutable_watched()) {
+    *group.mutable_label() = label_of(group, previous);
+  }
 }
 
 void add_trends(wire::Result& result, std::span<const Listing> listings, const Watched& watched,
@@ -231,9 +301,16 @@ void add_trends(wire::Result& result, std::span<const Listing> listings, const W
     firm.push_back(&group);
   }
   gather(samples, window, hindsight, crew);
+  std::vector<bool> is_listed(window.instruments());
+  for (const Listing& listing : listings) {
+    for (const Vertex v : listing.members) is_listed[v] = true;
+  }
   crew.for_each(samples.size(), [&](std::size_t i) {
-    if (i < gone.size()) return measure_if_fallen(*gone[i], samples[i], window, hindsight);
-    measure_if_risen(*firm[i - gone.size()], samples[i], window, hindsight);
+    if (i >= gone.size()) {
+      return measure_if_risen(*firm[i - gone.size()], samples[i], window, hindsight);
+    }
+    measure_if_fallen(*gone[i], samples[i], window, hindsight);
+    watch_if_intact(*gone[i], samples[i], is_listed, window, hindsight);
   });
 }
 

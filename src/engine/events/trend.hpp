@@ -20,6 +20,14 @@ using Watched = std::vector<wire::WatchedGroup>;
 /// `previous` need not have been named.
 Watched still_watched(const wire::Result& previous);
 
+/// Whether the group was pushed off the list whole, so long ago that its label must stand for it.
+/// Such a group is watched until the first result in which it has fallen.
+bool is_long_unlisted(const wire::WatchedGroup& group);
+
+/// Adds what a result's events need of the results before it. `previous` is the one that it follows
+/// in the log.
+void link_to_past(wire::Result& result, const wire::Result& previous);
+
 /// One of a result's groups, in the statistics' window.
 struct Listing {
   Clique members;

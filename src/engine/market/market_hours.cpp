@@ -45,7 +45,6 @@ bool MarketHours::is_after_hours(Version version, std::span<const Move> moves,
   return false;
 }
 
-/// The most instruments that do not make a market.
 std::uint32_t MarketHours::few() const {
   // The top tenth, and not the median, or data that begins at night would make the night usual.
   const std::size_t rank = std::max(kLeastBroad, open_.size() / 10);

@@ -28,13 +28,14 @@ class MarketHours {
   bool is_after_hours(Version version, std::span<const Move> moves,
                       std::span<const std::string> names);
 
+  /// The most instruments that do not make a market.
+  std::uint32_t few() const;
+
  private:
   struct Open {
     Version version;
     std::uint32_t movers = 0;
   };
-
-  std::uint32_t few() const;
 
   /// The last versions in which the market was open, oldest first.
   std::deque<Open> open_;

@@ -13,6 +13,20 @@ namespace {
 /// A quote's place is seldom in the cache, so it is fetched this many quotes early.
 constexpr std::size_t kLookAhead = 64;
 
+/// Leaves each symbol one tick, in the turn of its first. How many it had depends on when the book
+/// was last loaded, and replicas must save the same. `rows` is all 0 before and after.
+void merge_repeats(std::vector<Tick>& ticks, std::vector<std::uint32_t>& rows) {
+  std::uint32_t size = 0;
+  for (const Tick& tick : ticks) {
+    std::uint32_t& row = rows[index(tick.symbol)];
+    const bool is_first = row == 0;
+    if (is_first) row = ++size;
+    if (is_first || tick.time_ns >= ticks[row - 1].time_ns) ticks[row - 1] = tick;
+  }
+  ticks.resize(size);
+  for (const Tick& tick : ticks) rows[index(tick.symbol)] = 0;
+}
+
 }  // namespace
 
 Tick read_tick(const wire::PriceColumns& columns, int row) {
@@ -43,7 +57,9 @@ void OpenWindows::save(wire::BookState& state) const {
     const Place& place = places_[i];
     if (place.version != kEmpty) in_turn.at(place.version)[place.turn] = place.tick(SymbolId{i});
   }
-  for (const auto& [version, ticks] : in_turn) {
+  std::vector<std::uint32_t> rows(places_.size());
+  for (auto& [version, ticks] : in_turn) {
+    merge_repeats(ticks, rows);
     wire::PriceColumns& columns = *state.add_open();
     columns.set_version(count(version));
     write_ticks(ticks, columns);

@@ -14,6 +14,7 @@ constexpr std::size_t kTrailBytesPerSymbol = 5;
 constexpr std::size_t kBytesPerGap = 7;
 
 constexpr std::uint32_t kFirstFormatWithPastTimes = 4;
+constexpr std::uint32_t kFirstFormatWithQuietTurns = 4;
 
 /// Whatever the settings were, an instrument whose price is older has no move within reach.
 constexpr std::int64_t kLongestMemorySteps = wire::kMaxWindow + wire::kMaxHorizon + wire::kMaxGap;
@@ -110,6 +111,29 @@ bool PriceBook::write_quiet(wire::Step& step, const auto& slot_of) const {
   return quiet == listings_.all().size();
 }
 
+void PriceBook::write_quiet_turns(wire::Step& step,
+                                  std::span<const Listings::Resumption> resumed) const {
+  const std::int64_t recent_ns = recent_from_ns(sealed_, settings_);
+  const std::int64_t was_recent_ns = recent_from_ns(to_version(step.previous()), settings_);
+  wire::Step::QuietTurns& turns = *step.mutable_quiet_turns();
+  std::size_t bytes = 0;
+  const auto note = [&](SymbolId symbol, auto& names) {
+    if (bytes > kMaxQuietTurnBytes || universe_.has_slot(symbol)) return;
+    bytes += (*names.Add() = symbols_.name(symbol)).size() + 2;
+  };
+  for (const auto& [tick, seen] : listings_.all()) {
+    if (was_recent_ns <= tick.time_ns && tick.time_ns < recent_ns) {
+      note(tick.symbol, *turns.mutable_fell());
+    }
+  }
+  for (const Listings::Resumption& each : resumed) {
+    if (listings_.all()[listings_.position(each.symbol)].tick.time_ns >= recent_ns) {
+      note(each.symbol, *turns.mutable_woke());
+    }
+  }
+  if (bytes > kMaxQuietTurnBytes) step.clear_quiet_turns();
+}
+
 wire::Step PriceBook::seal(Version version, std::uint32_t slot_limit, wire::Trail* trail) {
   return seal(version, slot_limit, trail, kFirstFormatWithPastTimes);
 }
@@ -149,6 +173,7 @@ wire::Step PriceBook::seal(Version version, std::uint32_t slot_limit, wire::Trai
   for (std::uint32_t slot = 0; slot < after.size(); ++slot) {
     if (after[slot] == kVacant) mark_quiet(step, slot);
   }
+  if (format >= kFirstFormatWithQuietTurns) write_quiet_turns(step, resumed);
 
   std::vector<SymbolId> gone;
   for (const Tick& last : listings_.delist(version, settings_, universe_, symbols_)) {

@@ -36,6 +36,7 @@ class PriceBook {
   static constexpr std::size_t kMaxReleasedBytes = 2 << 20;
   /// Gaps beyond this are only counted, so that a flood of long symbols cannot burst a record.
   static constexpr std::size_t kMaxGapBytes = 4 << 20;
+  static constexpr std::size_t kMaxQuietTurnBytes = 64 << 10;
 
   explicit PriceBook(wire::Settings settings);
   explicit PriceBook(const wire::BookState& state);
@@ -54,6 +55,7 @@ class PriceBook {
 
   const Listings& listings() const { return listings_; }
   const Universe& universe() const { return universe_; }
+  const MarketHours& hours() const { return hours_; }
 
   /// The symbol of each slot of the last step, with empty text for a vacant one.
   std::vector<std::string> slot_names() const;
@@ -122,6 +124,7 @@ class PriceBook {
                   std::uint32_t format);
   std::vector<Tick> take_ticks(Version version);
   void write_gaps(wire::Step& step, std::span<const Listings::Resumption> resumed);
+  void write_quiet_turns(wire::Step& step, std::span<const Listings::Resumption> resumed) const;
   wire::Step begin_step(Version version) const;
   std::vector<SymbolId> holders() const;
   void leave_format_1();

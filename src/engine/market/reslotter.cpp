@@ -42,6 +42,7 @@ wire::Step Reslotter::apply(const wire::Step& stored, const wire::Settings& sett
   step.clear_reassigned();
   step.clear_unslotted_symbols();
   step.clear_unslotted_returns();
+  step.clear_quiet_turns();
   step.clear_left_out();
   step.clear_slot_limit();
   if (!stored.has_instruments()) {
@@ -51,7 +52,8 @@ wire::Step Reslotter::apply(const wire::Step& stored, const wire::Settings& sett
   }
   const std::vector<Move> moves = read_moves(stored);
   universe_.advance(step, moves, symbols_.names());
-  write_quiet(stored, book, step);
+  follow_quiet(stored);
+  write_quiet(book, step);
   if (stored.left_out() > 0 &&
       settings.SerializeAsString() == stored.settings().SerializeAsString()) {
     step = keep_slots(stored);
@@ -108,22 +110,35 @@ std::vector<Move> Reslotter::read_moves(const wire::Step& stored) {
   return moves;
 }
 
-/// Of an instrument that had no slot, a step holds only the moves, so without the book those stand
-/// for its quotes.
-void Reslotter::write_quiet(const wire::Step& stored, const PriceBook* book, wire::Step& step) {
-  const Version stale = *last_ - step.settings().max_gap() * wire::step_of(step.settings());
-  std::vector<bool> is_quiet(symbols_.size());
-  for (std::size_t i = 0; i < is_quiet.size(); ++i) is_quiet[i] = moved_at_[i] <= stale;
+/// Where a step does not say which instruments without a slot are quiet, their moves stand for
+/// their quotes.
+void Reslotter::follow_quiet(const wire::Step& stored) {
+  const Version stale = *last_ - stored.settings().max_gap() * wire::step_of(stored.settings());
+  is_quiet_.resize(symbols_.size());
+  for (std::size_t i = 0; i < is_quiet_.size(); ++i) {
+    is_quiet_[i] =
+        stored.has_quiet_turns() ? is_quiet_[i] && moved_at_[i] != *last_ : moved_at_[i] <= stale;
+  }
+  const auto mark = [this](const auto& names, bool is_quiet) {
+    for (const std::string& name : names) {
+      if (const auto symbol = symbols_.find(name)) is_quiet_[index(*symbol)] = is_quiet;
+    }
+  };
+  mark(stored.quiet_turns().woke(), false);
+  mark(stored.quiet_turns().fell(), true);
   for (std::size_t slot = 0; slot < stored_slots_.size(); ++slot) {
     if (stored_slots_[slot] == kVacant) continue;
-    is_quiet[index(stored_slots_[slot])] = was_quiet(stored, slot);
+    is_quiet_[index(stored_slots_[slot])] = was_quiet(stored, slot);
   }
+}
+
+void Reslotter::write_quiet(const PriceBook* book, wire::Step& step) {
   const std::span<const SymbolId> slots = universe_.slots();
   step.mutable_quiet()->assign((slots.size() + 7) / 8, '\0');
   for (std::uint32_t slot = 0; slot < slots.size(); ++slot) {
     const SymbolId holder = slots[slot];
     if (holder == kVacant ||
-        (book != nullptr ? is_quiet_in(*book, symbols_.name(holder)) : is_quiet[index(holder)])) {
+        (book != nullptr ? is_quiet_in(*book, symbols_.name(holder)) : is_quiet_[index(holder)])) {
       mark_quiet(step, slot);
     }
   }

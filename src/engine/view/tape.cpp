@@ -231,6 +231,10 @@ void Tape::take_places(const wire::Step& step, SlicePtr slice) {
   for (const wire::LineReport& line : step.lines()) {
     if (line.late_quotes() > 0) entries_.back().late_quotes[line.name()] += line.late_quotes();
   }
+  for (const wire::LineReport& line : step.lingering()) {
+    std::uint64_t& quotes = entries_.back().lingering[line.name()];
+    quotes = std::max(quotes, line.late_quotes());
+  }
 }
 
 /// Keeps the changes of price of a step that takes no place, with the last one that did.
@@ -336,6 +340,14 @@ std::vector<wire::LineReport> Tape::lines_over(std::size_t places) const {
       wire::LineReport& line = by_name[name];
       line.set_name(name);
       line.set_late_quotes(line.late_quotes() + late);
+    }
+  }
+  // The step that took these in may be in the window too, and they must not count twice.
+  for (auto entry = entries_.end() - places; entry != entries_.end(); ++entry) {
+    for (const auto& [name, late] : entry->lingering) {
+      wire::LineReport& line = by_name[name];
+      line.set_name(name);
+      line.set_late_quotes(std::max(line.late_quotes(), late));
     }
   }
   std::vector<wire::LineReport> lines;

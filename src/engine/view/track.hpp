@@ -24,6 +24,8 @@ struct TapeEntry {
   Jumps passed_over;
   /// By line.
   std::map<std::string, std::uint64_t> late_quotes;
+  /// The same for earlier ones that may have changed this version.
+  std::map<std::string, std::uint64_t> lingering;
   std::uint32_t gaps_left_out = 0;
 };
 

@@ -37,6 +37,9 @@ void read_settings(TomlSection section, wire::Settings& settings) {
     (settings.*setting.set)(value.value_or((defaults.*setting.get)()));
     section.checking(setting.key, [&] { wire::validate(settings); });
   }
+  if (!section.integer("max_gap", 0, UINT32_MAX)) {
+    settings.set_max_gap(wire::default_max_gap(settings.step_s()));
+  }
   settings.set_max_spread_e4(read_fraction(section, "max_spread", settings.max_spread_e4()));
   settings.set_trading_time(section.boolean("trading_time").value_or(false));
   for (const std::string& line : section.texts("lines")) settings.add_lines(line);

@@ -68,6 +68,8 @@ Roster merge(const Roster& ours, const Roster& theirs) {
   const bool theirs_is_newer = theirs.serial() > ours.serial();
   Roster merged = theirs_is_newer ? theirs : ours;
   const Roster& other = theirs_is_newer ? ours : theirs;
+  merged.clear_term_era();
+  merged.clear_settled_era();
   if (!merged.has_lineage() && other.has_lineage()) *merged.mutable_lineage() = other.lineage();
   for (int rank = 0; rank < std::min(merged.seats_size(), other.seats_size()); ++rank) {
     Seat& seat = *merged.mutable_seats(rank);
@@ -78,6 +80,14 @@ Roster merge(const Roster& ours, const Roster& theirs) {
     seat.set_votes(votes);
   }
   return merged;
+}
+
+bool lacks(const Roster& ours, const Roster& theirs) {
+  const auto changes = [](Roster roster) {
+    roster.clear_lineage();
+    return roster.SerializeAsString();
+  };
+  return changes(merge(ours, theirs)) != changes(merge(ours, ours));
 }
 
 Roster with_holder(Roster roster, std::size_t rank, const Seat& holder) {

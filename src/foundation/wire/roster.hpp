@@ -34,6 +34,9 @@ std::vector<Seat> former_holders(const Roster& roster);
 /// which of them vote, and each seat's higher generation decides its address.
 Roster merge(const Roster& ours, const Roster& theirs);
 
+/// Whether `theirs` has a change that `ours` has not.
+bool lacks(const Roster& ours, const Roster& theirs);
+
 /// `roster` with the name and address of `holder` in the seat of `rank`, which keeps its vote. The
 /// next new seat has none. Throws Error if there can be no such roster.
 Roster with_holder(Roster roster, std::size_t rank, const Seat& holder);

@@ -27,12 +27,14 @@ void require_name(std::string_view what, std::string_view name) {
 
 }  // namespace
 
+std::uint32_t default_max_gap(std::uint32_t step_s) { return step_s == kDailyStepS ? 15 : 10; }
+
 Settings default_settings() {
   Settings settings;
   settings.set_step_s(1);
   settings.set_window(300);
   settings.set_min_moves(20);
-  settings.set_max_gap(10);
+  settings.set_max_gap(default_max_gap(1));
   settings.set_max_spread_e4(1000);
   settings.set_groups(10);
   settings.set_min_size(3);

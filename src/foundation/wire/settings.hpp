@@ -25,6 +25,9 @@ inline constexpr int kMaxInTurnAhead = 24;
 /// The documented defaults, with one view named "default".
 Settings default_settings();
 
+/// At a step of a day it spans an exchange's longest holidays, through which other markets trade.
+std::uint32_t default_max_gap(std::uint32_t step_s);
+
 /// Throws Error, naming the setting and its range, unless every setting is valid.
 void validate(const Settings& settings);
 

@@ -4,6 +4,8 @@
 #include <numeric>
 #include <set>
 
+#include "base/error.hpp"
+
 namespace comove {
 namespace {
 
@@ -47,6 +49,29 @@ std::optional<DailyCalendar> DailyCalendar::of(std::span<const Stamp> sample, bo
     return hour.second.contains(7) && !hour.second.contains(6);
   });
   return calendar;
+}
+
+std::optional<DailyCalendar> DailyCalendar::of_one_date(std::span<const Stamp> sample,
+                                                        bool are_closes, bool is_absolute,
+                                                        const ReadOptions& options,
+                                                        std::optional<absl::TimeZone> zone) {
+  const bool are_shorter = options.bar_seconds > 0 && options.bar_seconds < 86'400;
+  if (sample.empty() || options.step != days{1} || are_shorter) return std::nullopt;
+  DailyCalendar calendar;
+  calendar.zone_ = is_absolute ? zone : std::nullopt;
+  calendar.next_day_from_ = std::chrono::hours{options.next_day_from.value_or(24)};
+  calendar.is_of_one_date_ = true;
+  const auto is_midnight = [&](Stamp stamp) { return clock_of(calendar.place(stamp)) == 0s; };
+  if (!are_closes && !std::ranges::all_of(sample, is_midnight)) return std::nullopt;
+  if (calendar.zone_ || options.next_day_from || sample.front().offset != 0s) return calendar;
+  // Only a whole week can show whether it starts on Sunday evening.
+  const std::chrono::weekday weekday{std::chrono::floor<days>(sample.front().time)};
+  if (weekday == std::chrono::Sunday && std::ranges::all_of(sample, may_be_eve)) {
+    throw Error(
+        "bars of a Sunday evening may be Monday's; give --zone if they are an eastern midnight "
+        "written in UTC, or --next-day-from HOUR, with 24 if no bar belongs to the next date");
+  }
+  return zone ? std::optional{calendar} : std::nullopt;
 }
 
 UnixNanos DailyCalendar::place(Stamp stamp) const {

@@ -31,6 +31,14 @@ class DailyCalendar {
                                          const ReadOptions& options,
                                          std::optional<absl::TimeZone> zone);
 
+  /// For a sample that of() passes over, with one date on which no symbol has two times. Nothing
+  /// unless it may be of daily bars, and their date depends on that. `are_closes` says that its
+  /// prices may be. `zone` is the one that was given. Throws Error if the date has two readings.
+  static std::optional<DailyCalendar> of_one_date(std::span<const Stamp> sample, bool are_closes,
+                                                  bool is_absolute, const ReadOptions& options,
+                                                  std::optional<absl::TimeZone> zone);
+
+  bool is_of_one_date() const { return is_of_one_date_; }
   void take_dates_as_written() { on_the_eve_ = false; }
 
   UnixNanos place(Stamp stamp) const;
@@ -40,6 +48,7 @@ class DailyCalendar {
   Duration next_day_from_{};
   /// The times are an eastern midnight written in UTC, and so fall on the day before their date.
   bool on_the_eve_ = false;
+  bool is_of_one_date_ = false;
 };
 
 /// A wide table does not say what its prices are. Rows this far apart are nearly always closes,

@@ -45,6 +45,19 @@ bool may_end_summer(UnixNanos time, const TimeStyle& style) {
          (clock.hour() >= 22 || clock.hour() < 4);
 }
 
+constexpr std::string_view kSummerEnds =
+    "an hour, as when summer time ends; give --zone a name such as America/New_York";
+
+/// A symbol's rows since its time stepped back `from` there, as it would at the end of summer time.
+struct Setback {
+  UnixNanos from;
+  std::uint64_t line = 0;
+  std::uint64_t rows = 1;
+};
+
+/// Where a block ends before the time is back, more rows than this are no late prints.
+constexpr std::uint64_t kFewLatePrints = 2;
+
 class BatchParser {
  public:
   BatchParser(const Layout& layout, std::string_view text, const ReadOptions& options,
@@ -70,6 +83,9 @@ class BatchParser {
       if (batch_.unclear_date_line == 0 && !times_.seen().dates.unclear.empty()) {
         batch_.unclear_date_line = rows_.line();
       }
+    }
+    for (const auto& [listing, setback] : setbacks_) {
+      if (setback.rows > kFewLatePrints) refuse_step_back(kSummerEnds, setback.line);
     }
     if (order == BatchOrder::kByTime) {
       if (!batch_.misread) batch_.misread = find_mixed_series(layout_, batch_, text_, starts_);
@@ -150,31 +166,44 @@ class BatchParser {
       const auto before = std::exchange(own.closing, time);
       if (!before) own.opening = time;
       if (layout_.may_hold_closes() && !layout_.calendar) batch_.bars.add(time, before);
-      if (before > time && !times_.seen().saw_absolute) check_step_back(*before - time, time);
+      if (!setbacks_.empty() && before) follow_setback(listing, *before, time);
+      if (before > time && !times_.seen().saw_absolute) check_step_back(listing, *before, time);
     }
     add(quote);
   }
 
   /// A symbol's clock that turns back leaves two stretches under one time, or in the wrong order.
-  void check_step_back(Duration back, UnixNanos time) {
+  void check_step_back(SymbolId listing, UnixNanos before, UnixNanos time) {
     if (layout_.newest_first || options_.row_order != RowOrder::kDetect) return;
+    const Duration back = before - time;
     is_unsorted_ |= back > 1h;
-    std::string_view how;
     if (times_.seen().took_day && back > 18h && back < 24h) {
-      how = "as at midnight, and the date stays; give each row its own calendar date";
+      refuse_step_back("as at midnight, and the date stays; give each row its own calendar date",
+                       rows_.line());
     } else if (!times_.seen().saw_24_hours && back >= 11h && back < 12h) {
-      how = "from 12 to 1, with no AM or PM; export the times with 24 hours";
+      refuse_step_back("from 12 to 1, with no AM or PM; export the times with 24 hours",
+                       rows_.line());
     } else if (back >= 30min && !is_unsorted_ && may_end_summer(time, layout_.time_style)) {
-      how = "an hour, as when summer time ends; give --zone a name such as America/New_York";
+      setbacks_.try_emplace(listing, Setback{before, rows_.line()});
     }
-    if (how.empty()) return;
-    refuse(fmt::format(
-        "the clock turns back {}, or --row-order oldest-first if the rows are only out of order",
-        how));
   }
 
-  void refuse(std::string cause) {
-    if (!batch_.misread) batch_.misread = {rows_.line(), std::move(cause)};
+  /// After late prints the time leaps back to where it was. A clock that was turned back walks.
+  void follow_setback(SymbolId listing, UnixNanos before, UnixNanos time) {
+    const auto found = setbacks_.find(listing);
+    if (found == setbacks_.end()) return;
+    Setback& setback = found->second;
+    ++setback.rows;
+    if (time < setback.from) return;
+    if (time - before <= 30min) refuse_step_back(kSummerEnds, setback.line);
+    setbacks_.erase(found);
+  }
+
+  void refuse_step_back(std::string_view how, std::uint64_t line) {
+    if (batch_.misread && batch_.misread->first <= line) return;
+    batch_.misread = {line, fmt::format("the clock turns back {}, or --row-order oldest-first if "
+                                        "the rows are only out of order",
+                                        how)};
   }
 
   /// Marks what a side that is empty or 0 means. False if the row tells nothing.
@@ -193,8 +222,8 @@ class BatchParser {
       if (is_empty(bid)) bid = {.price = kWithdrawn};
       if (is_empty(ask)) ask = {.price = kWithdrawn};
     } else if (layout_.missing_side == MissingSide::kDetect && lacks(bid) != lacks(ask)) {
-      // In what comove wrote, 0 is an empty side of the book.
-      if (layout_.origin == Origin::kOther || is_empty(bid) || is_empty(ask))
+      const Layout::Series& series = layout_.series.front();
+      if (!layout_.withdraws(cells[series.bid], cells[series.ask]))
         ++(lacks(bid) ? batch_.lone_asks : batch_.lone_bids);
     }
     return !is_empty(bid) && !is_empty(ask);
@@ -348,6 +377,7 @@ class BatchParser {
   TimeParser times_;
   /// Whether a symbol's time has stepped back further than a change of clocks takes it.
   bool is_unsorted_ = false;
+  absl::flat_hash_map<SymbolId, Setback> setbacks_;
   absl::flat_hash_map<std::string, SymbolId> ids_;
   /// In a wide table, the listing of each series that has had a price.
   std::vector<std::optional<SymbolId>> column_listings_;

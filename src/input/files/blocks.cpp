@@ -126,9 +126,12 @@ void BlockReader::judge_last_row(std::string& text) {
   const std::size_t whole = text.rfind('\n') + 1;
   const std::string_view before = std::string_view{text}.substr(0, whole);
   const std::string_view row = std::string_view{text}.substr(whole);
-  const bool has_grown = std::filesystem::is_regular_file(path_) &&
-                         std::filesystem::file_size(path_) != input_.bytes_total();
-  if (has_grown || is_being_written(input_.name()) || looks_cut(*layout_, before, row, options_)) {
+  const auto has_grown = [this] {
+    return std::filesystem::is_regular_file(path_) &&
+           std::filesystem::file_size(path_) != input_.bytes_total();
+  };
+  if (looks_cut(*layout_, before, row, options_) || is_being_written(input_.name()) ||
+      has_grown()) {
     report_.skip(Skip::kUnfinished, 1, fmt::format("{}: {}", input_.name(), shown(row)));
     text.resize(whole);
   } else {

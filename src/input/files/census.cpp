@@ -18,6 +18,7 @@ void Census::start_file(const Layout& layout, std::uint64_t header_lines) {
     (layout.is_stamped_at_end ? ended_file_ : started_file_) = layout.file;
   may_split_ |= layout.split.has_value();
   ++report_.files;
+  report_.has_counter |= layout.has_counter;
   named_files_.add_words(layout);
   for (const std::string& note : layout.notes) {
     report_.note(note);

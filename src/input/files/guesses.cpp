@@ -96,7 +96,7 @@ void Guesses::check_sides(Cells cells) {
   const Layout::Series& series = layout_.series.front();
   if (series.bid == series.ask || layout_.missing_side != MissingSide::kDetect) return;
   const SideCounts before = sides_;
-  sides_.add(cells[series.bid], cells[series.ask]);
+  sides_.add(layout_, cells[series.bid], cells[series.ask]);
   const bool is_bid = sides_.bids > before.bids;
   if (!is_bid && sides_.asks == before.asks) return;
   const std::string listing = fmt::format("{}\n{}", layout_.symbol ? cells[*layout_.symbol] : "",

@@ -42,7 +42,7 @@ long double JumpCheck::Series::scale_at(UnixNanos time) const {
   return scale;
 }
 
-void JumpCheck::take(const Quote& row, double price, Census& census) {
+JumpCheck::Series& JumpCheck::series_of(const Quote& row, double price, const Census& census) {
   if (series_.empty() && options_.earlier_prices && options_.jumps != JumpRule::kKeep) {
     earlier_ = options_.earlier_prices();
   }
@@ -53,6 +53,11 @@ void JumpCheck::take(const Quote& row, double price, Census& census) {
     const auto found = earlier_.find(census.name_of(row.symbol));
     if (found != earlier_.end()) series.earlier = found->second;
   }
+  return series;
+}
+
+void JumpCheck::take(const Quote& row, double price, Census& census) {
+  Series& series = series_of(row, price, census);
   take_jump(series, row, price, census);
   series.last = {row.time, price};
   Stretch& stretch = series.stretches.back();
@@ -62,6 +67,15 @@ void JumpCheck::take(const Quote& row, double price, Census& census) {
     series.sequel = row;
     if (options_.jumps == JumpRule::kAsk) check_sequel(series, census);
   }
+}
+
+void JumpCheck::take_next(const Quote& row, Census& census) {
+  if (row.bid.nanos <= 0 || row.ask.nanos <= 0) return;
+  Series& series = series_of(row, middle_of(row), census);
+  if (series.earlier && row.time <= series.earlier->time) return;
+  series.sequel = row;
+  if (series.earlier) check_sequel(series, census);
+  series.earlier = {row.time, middle_of(row)};
 }
 
 /// At a short step, returns are clamped and none spans a night, so few jumps can spoil a graph.

@@ -27,6 +27,9 @@ class JumpCheck {
   /// Takes a row with its price, and notes any jump in the census's report.
   void take(const Quote& row, double price, Census& census);
 
+  /// For a stream, in place of take(). Its earlier rows are as good as stored.
+  void take_next(const Quote& row, Census& census);
+
   /// Comes after the last row, and before rescale().
   void finish(Census& census) const;
 
@@ -53,6 +56,7 @@ class JumpCheck {
     long double scale_at(UnixNanos time) const;
   };
 
+  Series& series_of(const Quote& row, double price, const Census& census);
   bool can_spoil(const EarlierPrice& from, const Quote& row, double price) const;
   void take_jump(Series& series, const Quote& row, double price, Census& census);
   void check_sequel(const Series& series, Census& census) const;

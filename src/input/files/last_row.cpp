@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <csignal>
 #include <ranges>
+#include <thread>
 
 #include "files/batch.hpp"
 #include "files/csv.hpp"
@@ -39,6 +40,17 @@ bool lacks_digits(Price now, Price before) {
   return 0 <= now.nanos && now.nanos < before.nanos / 5;
 }
 
+bool goes_on_changing(const std::filesystem::path& path) {
+  constexpr Duration kAtRest = 2s;
+  std::error_code error;
+  const auto changed = std::filesystem::last_write_time(path, error);
+  if (error) return false;
+  const Duration age = std::chrono::file_clock::now() - changed;
+  if (std::chrono::abs(age) >= kAtRest) return false;
+  std::this_thread::sleep_for(kAtRest - age);
+  return std::filesystem::last_write_time(path, error) != changed;
+}
+
 }  // namespace
 
 bool is_being_written(const std::filesystem::path& path) {
@@ -49,7 +61,7 @@ bool is_being_written(const std::filesystem::path& path) {
   const bool is_refused = fcntl(descriptor, F_SETSIG, SIGURG) == 0 &&
                           fcntl(descriptor, F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
   close(descriptor);
-  return is_refused;
+  return is_refused || goes_on_changing(path);
 }
 
 bool looks_cut(const Layout& layout, std::string_view before, std::string_view row,

@@ -9,8 +9,8 @@
 /// A file's last row may lack its line end because the file is finished, or because it is not.
 namespace comove {
 
-/// Whether a process of this machine has the file open for writing. False if that cannot be told,
-/// as of another user's file.
+/// Whether a process of this machine has the file open for writing. That cannot be told of another
+/// user's or machine's, so a file that has just changed is watched for a moment.
 bool is_being_written(const std::filesystem::path& path);
 
 /// Whether the last cell of `row` has lost its end, to judge by the rows `before` it: a price lacks

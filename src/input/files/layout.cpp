@@ -26,10 +26,11 @@ Origin find_origin(const Header& header) {
   if (header.sample.empty() || !is_nanoseconds(header.sample[0][0])) return Origin::kOther;
   const bool is_log = header.headings == Row{"ts", "symbol", "bid", "ask", "version"};
   if (!is_log && header.headings != Row{"ts", "symbol", "bid", "ask"}) return Origin::kOther;
-  // comove writes 0 for a side that is missing, and pads no price. Users also write these four
+  // comove leaves no side blank, and pads no price. Users also write these four
   // headings, so they need the second proof.
   const auto is_foreign = [&](std::string_view price) {
-    return is_missing(price) || (!is_log && price.ends_with('0') && price.find('.') != price.npos);
+    const bool is_padded = price.ends_with('0') && price.find('.') != price.npos;
+    return is_missing(price) || (!is_log && is_padded && price != kEmptySide);
   };
   if (header.any_in(2, is_foreign) || header.any_in(3, is_foreign)) return Origin::kOther;
   return is_log ? Origin::kLog : Origin::kQuoteFile;
@@ -75,7 +76,7 @@ bool carries_sides(const Layout& layout, const Header& header) {
   }
   SideCounts sides;
   for (const Row& row : header.sample)
-    sides.add(row[layout.series[0].bid], row[layout.series[0].ask]);
+    sides.add(layout, row[layout.series[0].bid], row[layout.series[0].ask]);
   return sides.are_carried(layout);
 }
 
@@ -263,7 +264,8 @@ PriceStyle choose_price_style(const Layout& layout, const Header& header,
 
 }  // namespace
 
-void SideCounts::add(std::string_view bid, std::string_view ask) {
+void SideCounts::add(const Layout& layout, std::string_view bid, std::string_view ask) {
+  if (layout.withdraws(bid, ask)) return;
   const bool has_bid = bid.find_first_of("123456789") != std::string_view::npos;
   const bool has_ask = ask.find_first_of("123456789") != std::string_view::npos;
   both += has_bid && has_ask ? 1 : 0;

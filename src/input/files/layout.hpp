@@ -56,6 +56,8 @@ struct Layout {
   std::optional<std::size_t> suffix;
   std::vector<Series> series;
   bool is_wide = false;
+  /// A wide table has a column of row numbers, or of parts of the date.
+  bool has_counter = false;
   /// Only rows that have these texts in these columns are read.
   std::vector<std::pair<std::size_t, std::string>> wanted;
   /// The columns that may tell series apart, though they were not taken to.
@@ -104,6 +106,11 @@ struct Layout {
                                [&](const auto& one) { return cells[one.first] == one.second; });
   }
 
+  /// Whether comove wrote these cells for a book with an empty side.
+  bool withdraws(std::string_view bid, std::string_view ask) const {
+    return origin != Origin::kOther && (bid == kEmptySide || ask == kEmptySide);
+  }
+
   /// Whether a row may be less than a symbol's whole quote.
   bool has_parts() const { return venue || missing_side == MissingSide::kUnchanged; }
 };
@@ -114,7 +121,7 @@ struct SideCounts {
   std::size_t asks = 0;
   std::size_t both = 0;
 
-  void add(std::string_view bid, std::string_view ask);
+  void add(const Layout& layout, std::string_view bid, std::string_view ask);
   /// Whether they show that a side which a row lacks is meant as unchanged.
   bool are_carried(const Layout& layout) const;
 };

@@ -35,6 +35,10 @@ bool is_number(std::string_view text);
 /// The decimal mark that a number proves: "1,5" and "1.234,567" prove a comma, "1,234" nothing.
 std::optional<char> proven_decimal_mark(std::string_view text);
 
+/// How a plain quote file writes the empty side of a book. Users write that header too, and may
+/// mean by a bare 0 that the side is unchanged.
+inline constexpr std::string_view kEmptySide = "0.000000000";
+
 /// Appends the shortest decimal that reads back as `price`.
 void append_price(std::string& text, Price price);
 

@@ -29,6 +29,7 @@ class OrderedFile : public QuoteFile {
       if (needs_no_sorter()) {
         checked_ = scan_->report();
         stages_.measure_bars(scan_->census());
+        written_stages_.measure_bars(scan_->census());
         options_.in_order = true;
         options_.on_progress = nullptr;
         scan_.emplace(path, options_);
@@ -45,10 +46,18 @@ class OrderedFile : public QuoteFile {
       block_ = sorter_ ? sorter_->next() : scan_->next();
       if (block_.empty()) break;
       if (!sorter_ && scan_->census().has_bars()) bar_check_.apply(block_, scan_->census());
-      if (options_.jumps == JumpRule::kRescale) bar_check_.rescale(block_);
+      if (options_.jumps == JumpRule::kRescale) {
+        written_ = block_;
+        written_stages_.apply(written_, scan_->census());
+        bar_check_.rescale(block_);
+      }
       stages_.apply(block_, scan_->census());
     } while (block_.empty());
     return block_;
+  }
+
+  std::span<const Quote> as_written() const override {
+    return written_.size() == block_.size() ? written_ : std::span<const Quote>{};
   }
 
   std::span<const std::string> symbols() const override { return stages_.symbols(); }
@@ -92,6 +101,8 @@ class OrderedFile : public QuoteFile {
   std::optional<ReadReport> checked_;
   MarketStages stages_;
   std::vector<Quote> block_;
+  MarketStages written_stages_;
+  std::vector<Quote> written_;
 };
 
 }  // namespace

@@ -27,6 +27,10 @@ class QuoteFile : public QuoteSource {
  public:
   /// Complete from the start, or with ReadOptions::in_order once next() has reached the end.
   virtual const ReadReport& report() const = 0;
+
+  /// The last block with the prices that its rows have, if those may have been rescaled, or else
+  /// nothing. A later split changes all rescaled prices, so only these identify a growing input.
+  virtual std::span<const Quote> as_written() const = 0;
 };
 
 /// Opens a file, an archive or a folder of quotes. Unless `options.in_order` is set, it reads the

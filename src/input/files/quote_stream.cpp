@@ -6,6 +6,7 @@
 #include "files/csv.hpp"
 #include "files/guesses.hpp"
 #include "files/input.hpp"
+#include "files/jump_check.hpp"
 #include "files/market_stages.hpp"
 #include "files/opening.hpp"
 
@@ -90,7 +91,7 @@ class QuoteStream::Reader {
       std::size_t row = first_row_size(text.substr(whole), {&layout_->separator, 1}, is_row);
       if (row == 0 && is_end) row = text.substr(whole).find('\n') + 1;
       whole += row;
-      if (row == 0 || check_row_ || std::exchange(has_stray_quote, false)) {
+      if (row == 0 || check_row_ || jumps_ || std::exchange(has_stray_quote, false)) {
         parse(text.substr(parsed, whole - parsed));
         parsed = whole;
       }
@@ -108,6 +109,10 @@ class QuoteStream::Reader {
         layout_ = choose_layout(name_, false, *header, options_);
         guesses_.emplace(*layout_, *header, given_);
         census_.start_file(*layout_, header->lines);
+        // At a shorter step a split lies in a night, which makes no return.
+        if (census_.has_bars() && options_.step > 1h && options_.jumps != JumpRule::kKeep) {
+          jumps_.emplace(options_);
+        }
         opening_.emplace(*layout_, text.substr(0, header->bytes), options_);
         lines_ = header->lines;
         text_.erase(0, text_.size() - text.size() + header->bytes);
@@ -162,14 +167,21 @@ class QuoteStream::Reader {
   }
 
   void take(std::string_view rows, Batch& batch) {
-    batch.splits.clear();  // Guesses has checked them, and a stream has no end.
+    if (!jumps_) batch.splits.clear();  // Guesses has checked them, and a stream has no end.
     census_.take(*layout_, batch);
     census_.check_sides();
     const std::uint64_t line = std::exchange(lines_, lines_ + batch.lines) + 1;
+    if (jumps_) check_jumps(batch.quotes, line);
     stages_.apply(batch.quotes, census_);
     opening_->add(rows);
     if (check_row_) check_row_(rows, line, batch.quotes.size());
     quotes_.insert(quotes_.end(), batch.quotes.begin(), batch.quotes.end());
+  }
+
+  void check_jumps(std::span<const Quote> row, std::uint64_t line) try {
+    for (const Quote& bar : row) jumps_->take_next(bar, census_);
+  } catch (const Error& error) {
+    throw Error("{}:{}: {}", name_, line, error.what());
   }
 
   std::string name_;
@@ -180,6 +192,7 @@ class QuoteStream::Reader {
   std::optional<Layout> layout_;
   std::optional<Guesses> guesses_;
   std::optional<Opening> opening_;
+  std::optional<JumpCheck> jumps_;
   MarketStages stages_;
   /// What has arrived and is not yet parsed.
   std::string text_;

@@ -77,6 +77,14 @@ class Output {
   std::string packed_;
 };
 
+void append_side(std::string& text, Price side, Price other) {
+  if (side.nanos == 0 && other.nanos != 0) {
+    text += kEmptySide;
+  } else {
+    append_price(text, side);
+  }
+}
+
 }  // namespace
 
 std::uint64_t write_quote_file(const std::filesystem::path& path, QuoteSource& source) {
@@ -93,9 +101,9 @@ std::uint64_t write_quote_file(const std::filesystem::path& path, QuoteSource& s
     for (const Quote& quote : quotes) {
       fmt::format_to(std::back_inserter(text), FMT_COMPILE("{},{},"), count(quote.time),
                      cells[index(quote.symbol)]);
-      append_price(text, quote.bid);
+      append_side(text, quote.bid, quote.ask);
       text += ',';
-      append_price(text, quote.ask);
+      append_side(text, quote.ask, quote.bid);
       text += '\n';
     }
     output.write(text);

@@ -134,6 +134,71 @@ SampleTimes read_sample(const Layout& layout, const Header& header) {
   return sample;
 }
 
+/// Whether the cell is a time on about the day that the row's own time cell gives.
+bool is_time_on(TimeStyle style, std::string_view cell, std::string_view date) try {
+  if (cell.find(':') == cell.npos && leading_digits(cell) < 10) return false;
+  const UnixNanos midnight = TimeParser{style}.parse(date).value_or(UnixNanos{});
+  style.day = std::chrono::floor<std::chrono::days>(midnight);
+  const auto time = TimeParser{style}.parse(cell);
+  return time && std::chrono::abs(*time - midnight) < 48h;
+} catch (const Error&) {
+  return false;
+}
+
+/// Ticks whose time was taken from a column of dates would all fall on midnight.
+void refuse_bare_dates(const Layout& layout, const Header& header, std::span<const Stamp> stamps) {
+  const auto is_midnight = [](Stamp stamp) { return stamp.local().time_since_epoch() % 24h == 0s; };
+  if (stamps.empty() || layout.date || !std::ranges::all_of(stamps, is_midnight)) return;
+  // Each row that has the symbol and date of an earlier one, with that one.
+  std::vector<std::pair<const Row*, const Row*>> repeats;
+  std::map<std::pair<std::string_view, std::string_view>, const Row*> firsts;
+  for (const Row& row : header.sample) {
+    const std::string_view symbol = layout.symbol ? std::string_view{row[*layout.symbol]} : "";
+    const auto [first, is_new] = firsts.try_emplace({symbol, row[layout.time]}, &row);
+    if (!is_new) repeats.emplace_back(&row, first->second);
+  }
+  if (repeats.size() * 2 <= header.sample.size()) return;
+  for (std::size_t column = 0; column < layout.headings.size(); ++column) {
+    const auto differs = [&](const auto& rows) {
+      return (*rows.first)[column] != (*rows.second)[column];
+    };
+    const auto found = std::ranges::find_if(repeats, differs);
+    if (found == repeats.end() ||
+        !is_time_on(layout.time_style, (*found->first)[column], (*found->first)[layout.time]))
+      continue;
+    throw Error(
+        "{0} holds only dates, and {1} holds times that tell a symbol's rows apart; give "
+        "--time-column {1} --date-column {0}",
+        shown(layout.name_of(layout.time)), shown(layout.name_of(column)));
+  }
+}
+
+/// A program that parses times of day gives them all a date of its own, such as today's. A true
+/// time may precede its trading date by a long weekend.
+void refuse_added_date(const Layout& layout, const Header& header, const SampleTimes& sample) {
+  if (!layout.date || sample.stamps.empty() || sample.seen.took_day || sample.seen.saw_absolute)
+    return;
+  const auto day_of = [](Stamp stamp) { return std::chrono::floor<std::chrono::days>(stamp.time); };
+  const auto [first, last] = std::ranges::minmax(sample.stamps, {}, &Stamp::time);
+  if (day_of(first) != day_of(last)) return;
+  std::map<std::string_view, std::size_t> dates;
+  for (const Row& row : header.sample) ++dates[row[*layout.date]];
+  std::size_t others = 0;
+  for (const auto& [date, rows] : dates) {
+    try {
+      const auto ahead = parse_date(date, layout.time_style.date_order) - day_of(first);
+      others += ahead < 0s || ahead > std::chrono::weeks{1} ? rows : 0;
+    } catch (const Error&) {
+      return;  // The column is not used, and may hold anything.
+    }
+  }
+  if (others * 4 < header.sample.size()) return;
+  throw Error(
+      "the times under {0} all have one date, and {1} has others; write them as times of day, or "
+      "give --time-column {0} if their own date is right",
+      shown(layout.name_of(layout.time)), shown(layout.name_of(*layout.date)));
+}
+
 /// 0 if there are not two times.
 Duration least_gap(std::span<const Stamp> stamps) {
   Duration least = 0s;
@@ -180,10 +245,19 @@ void choose_times(Layout& layout, const Header& header, const ReadOptions& optio
     style.date_order = proven;
     sample = read_sample(layout, header);
   }
+  if (options.time_column.empty() && options.repeats == RepeatRule::kAsk) {
+    refuse_bare_dates(layout, header, sample.stamps);
+  }
+  if (options.time_column.empty()) refuse_added_date(layout, header, sample);
   const auto zone = choose_zone(layout, header, options);
   if (layout.origin != Origin::kLog) {
     layout.calendar = DailyCalendar::of(sample.stamps, sample.one_a_day, options,
                                         sample.seen.saw_absolute ? zone : std::nullopt);
+  }
+  if (layout.origin == Origin::kOther && !layout.calendar && sample.one_a_day) {
+    layout.calendar =
+        DailyCalendar::of_one_date(sample.stamps, layout.holds_closes || layout.is_wide,
+                                   sample.seen.saw_absolute, options, zone);
   }
   if (layout.calendar) {
     if (layout.origin != Origin::kOther) layout.calendar->take_dates_as_written();

@@ -54,12 +54,13 @@ sys_days spreadsheet_day(std::uint64_t number) {
   return kDayZero + std::chrono::days{std::min<std::uint64_t>(number, 100'000)};
 }
 
-/// The cell is a date and nothing else.
+/// The cell is a date and nothing else, but for the midnight that many programs write after one.
 sys_days read_date(std::string_view text, DateOrder order, written::DateEvidence& evidence) {
   Cursor cursor{text};
   const auto day = is_spreadsheet_day(text) ? spreadsheet_day(cursor.take_number(5))
                                             : take_date(cursor, order, evidence);
-  if (!day || !cursor.rest().empty()) {
+  const bool has_clock = cursor.skip_one_of("T ") != 0;
+  if (!day || (has_clock && take_clock(cursor) != Duration{}) || !cursor.rest().empty()) {
     throw Error("{} is not a date; write one such as 2025-02-11", shown(text));
   }
   return *day;

@@ -40,15 +40,18 @@ void add_lines(const wire::Result& result, json::object& fields) {
   json::object late_quotes;
   json::array lines;
   json::array silent;
+  json::array overdue;
   for (const wire::LineReport& line : result.lines()) {
     lines.emplace_back(json::object{{"name", line.name()}, {"lag_ms", line.lag_ms()}});
     if (line.late_quotes() != 0) late_quotes[line.name()] = line.late_quotes();
     if (line.silent()) silent.emplace_back(line.name());
+    if (line.overdue()) overdue.emplace_back(line.name());
   }
   fields["missing_lines"] = array_of(result.missing_lines());
   fields["late_quotes"] = std::move(late_quotes);
   fields["lines"] = std::move(lines);
   fields["silent_lines"] = std::move(silent);
+  if (!overdue.empty()) fields["overdue_lines"] = std::move(overdue);
   if (result.no_quotes()) fields["no_quotes"] = true;
 }
 
@@ -217,6 +220,7 @@ std::string_view history_cause(Gap::Cause cause) {
     case Gap::Cause::kJumpedOver:
       return "never computed";
     case Gap::Cause::kNotKept:
+    case Gap::Cause::kForgotten:
       return "deleted";
     case Gap::Cause::kNoGraph:
       return "no graph";
@@ -230,7 +234,8 @@ std::string_view history_cause(Gap::Cause cause) {
 
 std::string_view skip_reason(Gap::Cause cause) {
   if (cause == Gap::Cause::kJumpedOver) return "pipeline behind";
-  return cause == Gap::Cause::kNotKept ? "not kept" : history_cause(cause);
+  if (cause == Gap::Cause::kNotKept || cause == Gap::Cause::kForgotten) return "not kept";
+  return history_cause(cause);
 }
 
 }  // namespace comove::documents

@@ -13,6 +13,11 @@ namespace {
 using events::Event;
 using events::Gap;
 
+/// Whether its listing is older than the steps that other events depend on.
+bool reaches_far_back(const Event& event, std::chrono::seconds step) {
+  return event.listed_at < event.version - events::kEventLookbackSteps * step;
+}
+
 /// The last version whose events lack results to be found from, or steps to be shown with.
 Version spoiled_until(const Range& range, std::span<const events::OutlinePtr> outlines,
                       std::span<const Event> found, const Extent& extent) {
@@ -28,7 +33,9 @@ Version spoiled_until(const Range& range, std::span<const events::OutlinePtr> ou
     }
   }
   for (const Event& event : found) {
-    if (event.listed_at < *extent.whole_from) until = std::max(until, event.version);
+    if (event.listed_at < *extent.whole_from && !reaches_far_back(event, range.step)) {
+      until = std::max(until, event.version);
+    }
   }
   return std::min(until, range.last);
 }
@@ -42,6 +49,13 @@ std::string events_json(const Range& range, std::span<const events::OutlinePtr> 
     if (outline->version >= range.from && (outline->no_quotes || outline->warming_up)) {
       gaps.push_back({outline->version, outline->version,
                       outline->no_quotes ? Gap::Cause::kNoQuotes : Gap::Cause::kWarmingUp});
+    }
+  }
+  for (const Event& event : std::vector(found)) {
+    if (event.listed_at < extent.whole_from && reaches_far_back(event, range.step) &&
+        std::erase_if(found, [&](const Event& each) { return each.version == event.version; }) >
+            0) {
+      gaps.push_back({event.version, event.version, Gap::Cause::kNotKept});
     }
   }
   const Version first = range.floor(range.from + range.step - 1s);

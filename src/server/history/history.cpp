@@ -19,6 +19,7 @@ using events::OutlinePtr;
 using screen::array_of;
 
 constexpr Duration kTidyPeriod = 10s;
+constexpr Duration kRecallPeriod = 1s;
 constexpr Duration kTurnPatience = 10s;
 /// Outlines are made from this many results at a time.
 constexpr int kStretchSteps = 64;
@@ -69,6 +70,7 @@ History::History(Env& env, const Cluster& cluster, std::string_view name, Publis
       builder_(env, archive_),
       turnstile_(env, kMaxBulkReads),
       idle_timer_(env.every(kTidyPeriod, [this] { tidy_up(); })),
+      recall_timer_(env.every(kRecallPeriod, [this] { recall_for_streams(); })),
       lane_(env.make_lane("history")),
       question_lane_(env.make_lane("questions")) {}
 
@@ -274,7 +276,7 @@ void History::read_recalled(QueryRef query, const Range& range, const std::funct
   const auto first = std::ranges::lower_bound(outlines, range.from, {}, &events::Outline::version);
   if (first == outlines.end()) return next();
   Range earlier = range;
-  earlier.to = outlines.front()->follows;
+  earlier.to = outlines.front()->recalls;
   earlier.from = std::max(Version{}, earlier.to - events::kEventLookbackSteps * range.step);
   const Version needed = events::recalled_from(std::span(outlines.begin(), first + 1), range.step);
   if (earlier.to < std::max(needed, Version{1s})) return next();
@@ -282,6 +284,10 @@ void History::read_recalled(QueryRef query, const Range& range, const std::funct
   outline_results(query, earlier, [=, this] {
     const bool is_kept = !query->outlines.empty();
     extend_recent(*query, range.view);
+    const OutlinePtr oldest = is_kept ? query->outlines.front() : nullptr;
+    std::erase_if(query->outlines, [&](const OutlinePtr& outline) {
+      return outline->mere_repeat && outline != oldest;
+    });
     query->outlines.insert(query->outlines.end(), later.begin(), later.end());
     is_kept ? read_recalled(query, range, next) : next();
   });
@@ -291,6 +297,22 @@ void History::extend_recent(const Query& query, const std::string& view) {
   events::Recent* recent = publisher_.recent(view);
   if (recent != nullptr && query.rewinds == publisher_.rewinds()) {
     recent->extend_back(query.outlines);
+  }
+}
+
+/// A publisher starts with a few minutes of results, which in trading time may all be of a night.
+/// A query for the newest events reads what the stream's next ones will depend on.
+void History::recall_for_streams() {
+  const std::optional<wire::Settings>& settings = publisher_.settings();
+  if (!settings || !settings->trading_time() || recalling_ > 0) return;
+  const std::chrono::seconds step = wire::step_of(*settings);
+  for (const wire::View& view : settings->views()) {
+    const events::Recent* recent = publisher_.recent(view.name());
+    if (recent == nullptr || recent->recalls_enough(step)) continue;
+    const Version newest = publisher_.newest(view.name());
+    ++recalling_;
+    events({{view.name(), step, true, newest}, newest, newest},
+           [this](const Answer&) { --recalling_; });
   }
 }
 
@@ -327,9 +349,9 @@ void History::read_gaps(QueryRef query, const Range& range, const std::function<
   for (const OutlinePtr& outline : query->outlines) {
     lineages->push_back(*outline);
   }
-  const auto find = [=] {
+  const auto find = [=, this] {
     query->gaps = find_gaps(range, *lineages);
-    next();
+    read_forgotten(query, range, next);
   };
   if (range.to >= range.last ||
       (!lineages->empty() && lineages->back().version == range.floor(range.to))) {
@@ -337,6 +359,25 @@ void History::read_gaps(QueryRef query, const Range& range, const std::function<
   }
   const auto take = [=](wire::Result& result) { lineages->push_back(events::Lineage::of(result)); };
   query->reading = archive_.first_result(range.view, range.to + 1s, take, then(query, find));
+}
+
+void History::read_forgotten(QueryRef query, const Range& range,
+                             const std::function<void()>& next) {
+  using events::Gap;
+  const auto found = std::ranges::find(query->gaps, Gap::Cause::kForgotten, &Gap::cause);
+  if (found == query->gaps.end()) return next();
+  const auto rest = std::make_shared<Gap>(Gap{found->from, found->to, Gap::Cause::kNotKept});
+  query->gaps.erase(found);
+  const auto take = [=](wire::Step& step) { explain_by_step(step, range, *rest, query->gaps); };
+  const auto go_on = [=, this] {
+    if (rest->from <= rest->to) query->gaps.push_back(*rest);
+    query->gaps = join_gaps(std::move(query->gaps), range.step);
+    read_forgotten(query, range, next);
+  };
+  const auto read_next_step = [=, this] {
+    query->reading = archive_.first_step(rest->to + 1s, take, then(query, go_on));
+  };
+  query->reading = archive_.steps(rest->from, rest->to, take, then(query, read_next_step), false);
 }
 
 void History::read_results(QueryRef query, const Range& range, std::function<void()> next) {

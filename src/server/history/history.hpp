@@ -134,17 +134,19 @@ class History {
   void read_extent(QueryRef query, const std::string& view, std::function<void()> next);
   /// Finds the gaps between the results or outlines that the query has read for the range.
   void read_gaps(QueryRef query, const Range& range, const std::function<void()>& next);
+  /// Replaces the query's forgotten gaps by what the log's steps say of them.
+  void read_forgotten(QueryRef query, const Range& range, const std::function<void()>& next);
   /// Reads one result. If that is to be whole and its graph is pending, it waits for a while.
   void read_result(QueryRef query, const Subject& subject, Version version, Fallback fallback,
                    Instant patient_until, const std::function<void()>& next);
   void read_results(QueryRef query, const Range& range, std::function<void()> next);
   void read_outlines(QueryRef query, const Range& range, const std::function<void()>& next);
-
   void read_recalled(QueryRef query, const Range& range, const std::function<void()>& next);
-  /// Gives the publisher the outlines that the query has read from the log.
-  void extend_recent(const Query& query, const std::string& view);
   /// Adds the outlines of the log's results in the range to the query's, a stretch at a time.
   void outline_results(QueryRef query, const Range& range, const std::function<void()>& next);
+  /// Gives the publisher the outlines that the query has read from the log.
+  void extend_recent(const Query& query, const std::string& view);
+  void recall_for_streams();
 
   void ask(const Subject& subject, Version version, Question question);
   /// Builds the stage's scene, and answers or fails those who wait for it.
@@ -177,6 +179,9 @@ class History {
   /// Whether a query has begun since freed memory was last given back.
   bool has_worked_ = false;
   Handle idle_timer_;
+  /// The queries of recall_for_streams() that are under way.
+  std::size_t recalling_ = 0;
+  Handle recall_timer_;
   /// Only the question lane touches this, and the scenes once they are built.
   Followers followers_;
   std::unique_ptr<Lane> lane_;

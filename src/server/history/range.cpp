@@ -38,6 +38,21 @@ std::vector<Gap> find_gaps(const Range& range, std::span<const events::Lineage> 
   return gaps;
 }
 
+void explain_by_step(const wire::Step& step, const Subject& subject, Gap& forgotten,
+                     std::vector<Gap>& gaps) {
+  const auto cover = [&](std::int64_t until, Gap::Cause cause) {
+    const Version to = std::min(to_version(until), forgotten.to);
+    if (forgotten.from > to) return;
+    gaps.push_back({std::exchange(forgotten.from, to + subject.step), to, cause});
+  };
+  if (step.previous() != 0) cover(step.previous(), Gap::Cause::kNotKept);
+  if (wire::find_view(step.settings(), subject.view) == nullptr) {
+    cover(step.version(), Gap::Cause::kViewAbsent);
+  }
+  cover(step.version() - subject.step.count(), Gap::Cause::kNoQuotes);
+  cover(step.version(), step.no_quotes() ? Gap::Cause::kNoQuotes : Gap::Cause::kJumpedOver);
+}
+
 std::vector<Gap> join_gaps(std::vector<Gap> gaps, std::chrono::seconds step) {
   std::ranges::sort(gaps, {}, &Gap::from);
   std::vector<Gap> joined;

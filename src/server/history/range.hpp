@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "comove/step.pb.h"
 #include "events/lineage.hpp"
 #include "wire/versions.hpp"
 
@@ -39,6 +40,11 @@ struct Range : Subject {
 /// The versions of the range that have no result, in order. `results` are in order, and hold all
 /// that are kept of the range and, if the range ends in a gap, the first after it.
 std::vector<events::Gap> find_gaps(const Range& range, std::span<const events::Lineage> results);
+
+/// Moves to `gaps` as much of the start of a forgotten gap as `step` explains. That is the log's
+/// first step from there on.
+void explain_by_step(const wire::Step& step, const Subject& subject, events::Gap& forgotten,
+                     std::vector<events::Gap>& gaps);
 
 /// Sorts gaps that do not overlap, and joins neighbours that have one cause.
 std::vector<events::Gap> join_gaps(std::vector<events::Gap> gaps, std::chrono::seconds step);

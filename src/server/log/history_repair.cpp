@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "log/raft/holdings.hpp"
+
 namespace comove::log {
 namespace {
 
@@ -16,13 +18,13 @@ constexpr Duration kRetryDelay = 1s;
 }  // namespace
 
 HistoryRepairer::HistoryRepairer(Env& env, const Config& config, Store& store, Reader& reader,
-                                 Peers& peers, std::function<Index()> latest_start)
+                                 Peers& peers, LastWord last_word)
     : env_(env),
       config_(config),
       store_(store),
       reader_(reader),
       peers_(peers),
-      latest_start_(std::move(latest_start)),
+      last_word_(std::move(last_word)),
       timer_(env.every(kCheckPeriod, [this] { check(); })) {
   for (const Range range : missing()) {
     if (range.last + 1 == store.history().denied_before()) in_vain_.insert(range);
@@ -43,6 +45,7 @@ void HistoryRepairer::receive(std::size_t peer, const wire::LogHistoryFetch& fet
     for (const Entry& entry : read.entries) *fetched.add_entries() = *entry;
     if (read.next == fetch.first()) fetched.set_offer(reader_.next_marked(fetch.first()));
     fetched.set_is_whole(is_whole && store_.archive().damaged().empty());
+    fetched.set_is_expired(is_expired(fetch.last()));
     peers_.send(peer, std::move(message));
   };
   // Nobody can copy a segment whole whose damage lasts.
@@ -62,6 +65,7 @@ void HistoryRepairer::receive(std::size_t peer, wire::LogHistoryFetched& fetched
     }
     const bool comes_whole = fetched.is_whole() && config_.retention.keeps_all();
     job_->is_refused = job_->is_refused.value_or(true) && !comes_whole;
+    job_->is_expired |= fetched.is_expired();
     return pass_over_peer();
   }
   answer_timeout_.reset();
@@ -100,6 +104,23 @@ std::size_t HistoryRepairer::count_damage() const {
          });
 }
 
+bool HistoryRepairer::is_expired(Index last) const {
+  const History& history = store_.history();
+  if (last > history.dropped() && last >= history.denied_before()) return false;
+  const wire::LogHoldings own = describe_holdings(store_, config_);
+  return std::ranges::all_of(peers_.ranks(), [&](std::size_t peer) {
+    return last_word_(peer) != nullptr && covers_marks(own, *last_word_(peer));
+  });
+}
+
+Index HistoryRepairer::latest_start() const {
+  Index latest = 0;
+  for (const std::size_t peer : peers_.ranks()) {
+    if (const auto* held = last_word_(peer)) latest = std::max(latest, held->first_marked());
+  }
+  return latest;
+}
+
 void HistoryRepairer::check() {
   if (!job_ && env_.now() >= retry_at_) start_next();
   find_gaps();
@@ -112,7 +133,7 @@ void HistoryRepairer::find_gaps() {
   std::set<Range> gaps;
   for (const Range range : missing()) {
     if (!is_before_oldest(range) && in_vain_.contains(range) &&
-        (history.gaps().contains(range) || range.last < latest_start_())) {
+        (history.gaps().contains(range) || range.last < latest_start())) {
       gaps.insert(range);
     }
   }
@@ -144,6 +165,7 @@ void HistoryRepairer::read_own() {
     if (read.next > first) return add(std::move(read), reader_.sealed_at(first));
     job_->offer.reset();
     job_->is_refused.reset();
+    job_->is_expired = false;
     job_->peers.clear();
     for (const std::size_t peer : peers_.ranks()) {
       if (!peers_.is_open(peer)) {
@@ -163,7 +185,7 @@ void HistoryRepairer::ask() {
     if (job_->repairs) return give_up(wanted.last + 1, true);
     if (!job_->draft->pieces.empty()) return store_draft();
     return give_up(std::min(job_->offer.value_or(wanted.last + 1), wanted.last + 1),
-                   job_->is_refused.value_or(peers_.ranks().empty()));
+                   job_->is_expired || job_->is_refused.value_or(peers_.ranks().empty()));
   }
   wire::LogMessage message;
   wire::LogHistoryFetch& fetch = *message.mutable_history_fetch();
@@ -197,7 +219,11 @@ void HistoryRepairer::add(SegmentRead read, UnixNanos sealed) {
 }
 
 void HistoryRepairer::store_draft() {
-  store_.history().store(job_->draft, config_.reserve_bytes, [this](const std::string& error) {
+  // Thinning the shelf may use the disk's reserve, since it is what makes room.
+  const bool makes_room =
+      config_.retention.thins() && store_.shelf().find(job_->draft->range.first) != nullptr;
+  const std::uint64_t reserve = makes_room ? 0 : store_.reserve_bytes();
+  store_.history().store(job_->draft, reserve, [this](const std::string& error) {
     const Range range = job_->draft->range;
     if (!error.empty()) {
       spdlog::warn("log: cannot store {} yet: {}", history_name(range), error);

@@ -21,9 +21,11 @@ namespace comove::log {
 /// It goes through the wanted ranges in passes, from the oldest, one file at a time.
 class HistoryRepairer {
  public:
-  /// `latest_start` gives the latest entry at which any peer's marked entries are known to start.
+  /// Gives what a peer last said that it holds, or null.
+  using LastWord = std::function<const wire::LogHoldings*(std::size_t peer)>;
+
   HistoryRepairer(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers,
-                  std::function<Index()> latest_start);
+                  LastWord last_word);
 
   /// Serves a peer.
   void receive(std::size_t peer, const wire::LogHistoryFetch& fetch);
@@ -48,10 +50,16 @@ class HistoryRepairer {
     /// Set by a refusal. Cleared for good by a voter that is silent or cannot be asked, or if a
     /// peer has whole segments, which the Repairer is fetching.
     std::optional<bool> is_refused;
+    /// A peer has answered for the voters that are silent.
+    bool is_expired = false;
   };
 
   std::vector<Range> missing() const;
   bool is_before_oldest(Range range) const { return range.last < store_.first_marked(); }
+  /// As LogHistoryFetched's, for the entries up to `last`.
+  bool is_expired(Index last) const;
+  /// The latest entry at which any peer's marked entries are known to start.
+  Index latest_start() const;
   void check();
   void find_gaps();
   void start_next();
@@ -69,7 +77,7 @@ class HistoryRepairer {
   Store& store_;
   Reader& reader_;
   Peers& peers_;
-  std::function<Index()> latest_start_;
+  LastWord last_word_;
   std::optional<Job> job_;
   /// How far the present pass has come, or 0 between passes.
   Index cursor_ = 0;

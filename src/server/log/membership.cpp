@@ -1,5 +1,7 @@
 #include "log/membership.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -30,9 +32,10 @@ bool has_moved(const wire::Roster& stored, const wire::Roster& listed) {
 }
 
 /// That of a log which was stored without one. Every replica works it out alone, so they can be
-/// upgraded one at a time.
-wire::Lineage inherited_lineage(const Config& config) {
-  wire::LogIdentity identity = 0;
+/// upgraded one at a time, and a backup gets the same. A single replica's may be a second log that
+/// an earlier release founded beside that of several.
+wire::Lineage inherited_lineage(const Config& config, bool is_alone = false) {
+  wire::LogIdentity identity = is_alone ? 1 : 0;
   for (const unsigned char byte : config.cluster_id) identity = mix(identity ^ byte);
   return wire::new_lineage(identity);
 }
@@ -65,6 +68,9 @@ void Membership::resume(bool has_entries, std::uint64_t lot) {
   if (seats() == 1) {
     // The others may be running, and its cluster file may be from before it had any.
     const bool had_peers = record_.roster && record_.roster->seats_size() > 1;
+    if (has_entries && record_.predates_lineage && !holds_log()) {
+      hold(inherited_lineage(config_, true));
+    }
     if (!had_peers && (has_entries || holds_log())) found_alone(lot);
   } else if (has_entries && record_.predates_lineage && !holds_log()) {
     hold(inherited_lineage(config_));
@@ -161,12 +167,37 @@ void Membership::yield_to(const wire::Roster& foreign) {
 }
 
 void Membership::adopt(const wire::Roster& roster) {
-  wire::Roster merged = agreed() ? wire::merge(*roster_, roster) : roster;
+  wire::Roster merged = wire::merge(agreed() ? *roster_ : roster, roster);
   *merged.mutable_lineage() = holds_log() ? lineage() : lineage_of(roster);
   if (agreed() && merged.SerializeAsString() == roster_->SerializeAsString()) return;
   stage_ = Stage::kFounded;
   roster_ = std::make_shared<const wire::Roster>(std::move(merged));
   record_ = {.roster = roster_};
+}
+
+SharedRoster Membership::dated() const {
+  if (!agreed()) return nullptr;
+  if (std::exchange(undated_, roster_) != roster_) {
+    wire::Roster roster = *roster_;
+    roster.set_term_era(term_era_);
+    roster.set_settled_era(settled_era_);
+    dated_ = std::make_shared<const wire::Roster>(std::move(roster));
+  }
+  return dated_;
+}
+
+void Membership::date(wire::Era term, wire::Era settled) {
+  if (term != term_era_ || settled != settled_era_) undated_.reset();
+  term_era_ = term;
+  settled_era_ = settled;
+}
+
+void Membership::go_back_to(const wire::Roster& told) {
+  wire::validate(told);
+  if (!agreed() || !wire::lacks(told, roster())) return;
+  spdlog::warn("log: this folder knows of a change of gateways that a restore has undone");
+  stage_ = Stage::kPromised;
+  adopt(told);
 }
 
 void Membership::put(const Entry& entry) {

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "log/entry.hpp"
+#include "wire/era.hpp"
 #include "wire/roster.hpp"
 
 namespace comove::log {
@@ -36,6 +37,9 @@ struct MembersRecord {
 /// that it is in this replica's log, as Raft requires, but decides addresses only once it is
 /// committed. Replicas also tell each other the newest agreed roster, so one that is far behind
 /// still finds the rest.
+///
+/// An era starts only once every replica has been heard, so one that has committed an entry in it
+/// knows every earlier change. What only a disk from before that era knows was undone by a restore.
 class Membership {
  public:
   /// Once the disk has been read, it only moves forward.
@@ -81,6 +85,21 @@ class Membership {
   SharedRoster agreed() const {
     return stage_ == Stage::kFounded && seats() > 1 ? roster_ : nullptr;
   }
+
+  /// The same with the eras of date(), for telling others. The pointer changes with those too.
+  SharedRoster dated() const;
+  /// Takes the eras of this replica's term, and of its last committed entry.
+  void date(wire::Era term, wire::Era settled);
+  bool is_dated_in(wire::Era era) const { return term_era_ == era && settled_era_ == era; }
+
+  /// Whether the teller of a dated roster has not reached an era that this replica has committed
+  /// in, and whether it is the other way round.
+  bool outdates(const wire::Roster& told) const {
+    return agreed() && told.term_era() != 0 && told.term_era() < settled_era_;
+  }
+  bool is_outdated_by(const wire::Roster& told) const { return term_era_ < told.settled_era(); }
+  /// Before this replica takes part: gives up whatever that roster lacks.
+  void go_back_to(const wire::Roster& told);
 
   /// What the disk should say.
   const MembersRecord& record() const { return record_; }
@@ -145,6 +164,11 @@ class Membership {
   MembersRecord record_;
   /// The last change in the log, until it is committed.
   Entry change_;
+  wire::Era term_era_ = 0;
+  wire::Era settled_era_ = 0;
+  /// What dated() last gave, and for which roster.
+  mutable SharedRoster dated_;
+  mutable SharedRoster undated_;
   bool retired_ = false;
   bool has_yielded_ = false;
   bool has_run_alone_ = false;

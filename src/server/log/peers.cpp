@@ -114,7 +114,7 @@ void Peers::hear_out(std::unique_ptr<Link> link, const wire::Hello& hello) {
   if (strangers_.size() == kMaxStrangers) strangers_.pop_front();
   if (members_.agreed()) {
     wire::Message greeting;
-    *greeting.mutable_keepalive()->mutable_roster() = members_.roster();
+    *greeting.mutable_keepalive()->mutable_roster() = *members_.dated();
     link->send(greeting);
   }
   link->set_handlers({
@@ -166,6 +166,7 @@ void Peers::receive(std::size_t peer, wire::Message& message) {
   if (message.log().has_roster()) {
     take_roster(std::string(members_.seat(peer).name()), message.log().roster());
     if (!peers_[peer].caller) return;  // One of us has lost its seat.
+    if (wire::lacks(message.log().roster(), members_.roster())) peers_[peer].told.reset();
   }
   if (message.log().has_poll()) notice_boot(peer, message.log().poll().boot());
   handlers_.on_message(peer, *message.mutable_log());
@@ -180,8 +181,8 @@ void Peers::notice_boot(std::size_t peer, std::uint64_t boot) {
 
 void Peers::send(std::size_t peer, wire::LogMessage message) {
   if (!is_open(peer) || backlog_bytes(peer) >= kMaxBacklogBytes) return;
-  if (SharedRoster& told = peers_[peer].told; told != members_.agreed()) {
-    told = members_.agreed();
+  if (SharedRoster& told = peers_[peer].told; told != members_.dated()) {
+    told = members_.dated();
     *message.mutable_roster() = *told;
   }
   wire::Message outer;

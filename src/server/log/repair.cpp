@@ -102,7 +102,7 @@ void Repairer::receive(std::size_t peer, const wire::LogFetch& fetch) {
     return;
   }
   const Selection selection{fetch.first(), std::min(fetch.last(), store_.committed()), kFetchBytes};
-  serving_[peer] = reader_.select(selection, [this, peer](const Found& found) {
+  const auto answer = [this, peer](const auto& found) {
     wire::LogMessage message;
     wire::LogFetched& fetched = *message.mutable_fetched();
     for (const Entry& entry : found.entries) {
@@ -110,7 +110,14 @@ void Repairer::receive(std::size_t peer, const wire::LogFetch& fetch) {
     }
     peers_.send(peer, std::move(message));
     serving_[peer].reset();
-  });
+  };
+  if (selection.first > std::min(selection.last, store_.base().index) ||
+      store_.shelf().find(selection.first) == nullptr) {
+    serving_[peer] = reader_.select(selection, answer);
+    return;
+  }
+  serving_[peer] = std::make_shared<bool>();
+  store_.shelf().read(selection, answer);
 }
 
 void Repairer::receive(wire::LogFetched& fetched) {
@@ -130,7 +137,9 @@ void Repairer::receive(wire::LogFetched& fetched) {
 
 void Repairer::check() {
   if (needs_peer_ && (peers_.ranks().empty() || ++misses_ > kMaxMisses)) {
-    if (!draft_->extends && !peers_.ranks().empty()) {
+    if (!draft_->extends && store_.members().seats() == 1 && has_place()) {
+      store_.note_loss(draft_->name.last->index);
+    } else if (!draft_->extends && !peers_.ranks().empty()) {
       store_.archive().note_unrepaired(draft_->name.last->index);
     }
     give_up();
@@ -157,7 +166,8 @@ void Repairer::give_up() {
 }
 
 void Repairer::start_next() {
-  const std::set<Index>& ends = store_.archive().damaged();
+  std::set<Index> ends = store_.archive().damaged();
+  ends.insert(store_.shelf().damaged().begin(), store_.shelf().damaged().end());
   const auto next = std::find_if(ends.upper_bound(last_tried_), ends.end(),
                                  [this](Index last) { return !postponed_.contains(last); });
   if (next == ends.end()) {
@@ -165,34 +175,46 @@ void Repairer::start_next() {
     return;
   }
   last_tried_ = *next;
-  const SealedSegment* damaged = store_.archive().find(*next);
+  const SealedSegment* damaged = store_.archive().damaged().contains(*next)
+                                     ? store_.archive().find(*next)
+                                     : store_.shelf().find(*next);
   draft_ = std::make_shared<Draft>(
       Draft{damaged->name, damaged->first(), false, TableBuilder(store_.folder())});
   read_own();
 }
 
 void Repairer::read_own() {
-  read_ = reader_.select({draft_->next, draft_->name.last->index, kCopyBytes}, [this](Found found) {
-    misses_ = 0;
-    needs_peer_ = found.entries.empty();
-    if (needs_peer_) {
-      return check();
-    }
-    write(std::move(found.entries));
-  });
+  const Selection rest{draft_->next, draft_->name.last->index, kCopyBytes};
+  const auto take = [this](auto found) { take_own(std::move(found.entries)); };
+  if (!draft_->name.is_shelved) {
+    read_ = reader_.select(rest, take);
+  } else if (has_place()) {
+    store_.shelf().read(rest, take);
+  } else {
+    draft_.reset();
+  }
+}
+
+void Repairer::take_own(Entries entries) {
+  misses_ = 0;
+  needs_peer_ = entries.empty();
+  needs_peer_ ? check() : write(std::move(entries));
+}
+
+bool Repairer::has_place() const {
+  if (draft_->name.is_shelved) return store_.shelf().has(draft_->name);
+  return draft_->extends ? draft_->name.last == store_.base()
+                         : store_.archive().find(draft_->next) != nullptr;
 }
 
 void Repairer::write(Entries entries) {
-  if (draft_->extends ? draft_->name.last != store_.base()
-                      : store_.archive().find(draft_->next) == nullptr) {
-    draft_.reset();  // Retention or a reset has taken its place.
-    return;
-  }
+  if (!has_place()) return draft_.reset();
   draft_->next += entries.size();
   auto work = [draft = draft_, &folder = store_.folder(), entries = std::move(entries),
                now = store_.clock().stamp(),
-               reserve = config_.reserve_bytes] { draft->add(folder, entries, now, reserve); };
-  attempt(store_.archive().upkeep_lane(), std::move(work), [this](const std::string& error) {
+               reserve = store_.reserve_bytes()] { draft->add(folder, entries, now, reserve); };
+  Lane& lane = draft_->name.is_shelved ? store_.shelf().lane() : store_.archive().upkeep_lane();
+  attempt(lane, std::move(work), [this](const std::string& error) {
     if (error.empty() && draft_->next <= draft_->name.last->index) {
       return read_own();
     }
@@ -200,13 +222,17 @@ void Repairer::write(Entries entries) {
       spdlog::warn("log: cannot repair {} yet: {}", draft_->name.text(), error);
       return give_up();
     }
-    const auto draft = std::exchange(draft_, nullptr);
-    spdlog::info("log: repaired {}", draft->name.text());
-    env_.metrics().add("log_repairs", 1);
-    if (!draft->extends) return store_.archive().repaired(*draft->sealed);
-    store_.archive().prepend(*draft->sealed);
-    next_start_ask_ = {};
+    finish(*std::exchange(draft_, nullptr));
   });
+}
+
+void Repairer::finish(const Draft& draft) {
+  spdlog::info("log: repaired {}", draft.name.text());
+  env_.metrics().add("log_repairs", 1);
+  if (draft.name.is_shelved) return store_.shelf().repaired(*draft.sealed);
+  if (!draft.extends) return store_.archive().repaired(*draft.sealed);
+  store_.archive().prepend(*draft.sealed);
+  next_start_ask_ = {};
 }
 
 }  // namespace comove::log

@@ -10,9 +10,10 @@
 
 namespace comove::log {
 
-/// Rewrites damaged segments, one at a time. It takes each entry from this replica if that copy is
-/// sound and otherwise from a peer, so a segment is whole again if each entry survives somewhere.
-/// Where nothing is meant to be dropped, it also fetches what peers have before the oldest segment.
+/// Rewrites damaged segments, shelved ones too, one at a time. It takes each entry from this
+/// replica if that copy is sound and otherwise from a peer, so a segment is whole again if each
+/// entry survives somewhere. Where nothing is meant to be dropped, it also fetches what peers have
+/// before the oldest segment.
 class Repairer {
  public:
   Repairer(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers);
@@ -35,6 +36,10 @@ class Repairer {
   bool lacks_history() const;
   void ask_for_start();
   void read_own();
+  void take_own(Entries entries);
+  /// False once retention or a reset has taken the draft's place.
+  bool has_place() const;
+  void finish(const Draft& draft);
   void write(Entries entries);
 
   Env& env_;

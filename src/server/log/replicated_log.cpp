@@ -39,7 +39,8 @@ class Log final : public ReplicatedLog {
         applier_(store_, reader_, listener, [this] { wake(); }),
         scrubber_(env, config_, store_),
         repairer_(env, config_, store_, reader_, peers_),
-        history_repairer_(env, config_, store_, reader_, peers_, [this] { return latest_start(); }),
+        history_repairer_(env, config_, store_, reader_, peers_,
+                          std::bind_front(&Log::last_word, this)),
         retainer_(env, config_, store_),
         ticker_(env.every(config_.election_timeout / Member::kTicksPerTimeout, [this] { tick(); })),
         checkpoint_asker_(env.every(kCheckpointAskPeriod, [this] { ask_for_checkpoint(); })) {
@@ -82,6 +83,7 @@ class Log final : public ReplicatedLog {
     checkpoint.set_state(std::move(state));
     Eras& eras = *checkpoint.mutable_eras() = store_.eras();
     note_era(eras, index + 1, era_at(eras, index));
+    for (const Index loss : store_.losses()) checkpoint.add_losses(loss);
     keep_marks(checkpoint, std::move(keep_from), *store_.checkpoints().latest());
     store_.checkpoints().save(std::move(checkpoint));
   }
@@ -112,9 +114,8 @@ class Log final : public ReplicatedLog {
     const wire::LogHoldings own = describe_holdings(store_, config_);
     std::vector<std::size_t> ranks = peers_.ranks();
     std::erase_if(ranks, [&](std::size_t peer) {
-      const wire::LogAnswer& answer = member_.last_answer(peer);
-      return !answer.has_holdings() ||
-             (only_marked ? covers_marks : covers_entries)(own, answer.holdings());
+      const wire::LogHoldings* held = last_word(peer);
+      return held == nullptr || (only_marked ? covers_marks : covers_entries)(own, *held);
     });
     return ranks;
   }
@@ -162,7 +163,7 @@ class Log final : public ReplicatedLog {
   const wire::Roster& roster() const override { return store_.members().roster(); }
   SharedRoster changed_roster() const override {
     const bool has_grown = roster().lineage().lone_run() != 0;
-    return has_grown || wire::was_changed(roster()) ? store_.members().agreed() : nullptr;
+    return has_grown || wire::was_changed(roster()) ? store_.members().dated() : nullptr;
   }
 
   std::string seat(std::size_t rank, const Replica& holder) override {
@@ -196,6 +197,7 @@ class Log final : public ReplicatedLog {
             .history_bytes = store_.history().bytes(),
             .is_blocked = applier_.is_blocked(),
             .damaged_segments = count_damage(),
+            .losses = store_.losses().size(),
             .disk_error = member_.disk_error(),
             .dispute = peers_.dispute()};
   }
@@ -215,15 +217,13 @@ class Log final : public ReplicatedLog {
   };
 
   std::size_t count_damage() const {
-    return store_.archive().damaged().size() + history_repairer_.count_damage();
+    return store_.archive().damaged().size() + store_.shelf().damaged().size() +
+           history_repairer_.count_damage();
   }
 
-  Index latest_start() const {
-    Index latest = 0;
-    for (const std::size_t peer : peers_.ranks()) {
-      latest = std::max(latest, member_.last_answer(peer).holdings().first_marked());
-    }
-    return latest;
+  const wire::LogHoldings* last_word(std::size_t peer) const {
+    const wire::LogAnswer& answer = member_.last_answer(peer);
+    return answer.has_holdings() ? &answer.holdings() : nullptr;
   }
 
   wire::LogHoldings holdings() const {

@@ -97,9 +97,9 @@ struct Config {
   std::uint64_t history_file_bytes = 8 << 20;
   /// Entries of sealed segments leave memory once it holds more than this.
   std::uint64_t cache_bytes = 32 << 20;
-  /// The disk counts as full with less than this free.
+  /// The disk counts as full with less than this free, or more if the checkpoint is large.
   std::uint64_t reserve_bytes = 64 << 20;
-  /// How fast stored files are re-read in search of damage.
+  /// How fast stored files are re-read in search of damage, on top of the rate at which they grow.
   std::uint64_t scrub_bytes_per_s = 8 << 20;
   /// A replica with more entries than this to apply skips ahead to a peer's checkpoint.
   std::uint64_t max_replay_entries = 100'000;
@@ -141,6 +141,8 @@ struct Status {
   bool is_blocked = false;
   /// Segments and history files known to be damaged and not yet repaired.
   std::size_t damaged_segments = 0;
+  /// How often the log has lost entries of which it had no other copy.
+  std::size_t losses = 0;
   /// If not empty, why this replica, or a majority, cannot store entries. Fit for a user.
   std::string disk_error;
   /// If not empty, why this replica and another refuse each other's logs. Fit for a user.
@@ -254,8 +256,8 @@ class ReplicatedLog {
 
   /// Who keeps the log: the newest agreed roster, or until there is one the would-be founders.
   virtual const wire::Roster& roster() const = 0;
-  /// The same, but null until the first change, or growth from one. The pointer changes exactly
-  /// when the roster does.
+  /// The same, but null until the first change, or growth from one. It is for telling others, and
+  /// the pointer changes exactly when they should be told again.
   virtual SharedRoster changed_roster() const = 0;
 
   /// Works towards `holder` voting in the seat of `rank`, which may be the next new one. Call it on

@@ -7,6 +7,8 @@ namespace {
 
 constexpr int kReadsPerSecond = 10;
 constexpr Duration kRest = 5s;
+/// Between the reads that make up for growth, so that they leave the disk time to sync.
+constexpr Duration kBreath = 2ms;
 constexpr std::size_t kHurriedBytes = 2 << 20;
 /// Outlasts a change of leader.
 constexpr Duration kHurryLife = 10s;
@@ -17,6 +19,7 @@ Scrubber::Scrubber(Env& env, const Config& config, Store& store)
     : env_(env),
       config_(config),
       store_(store),
+      bytes_matched_(store.archive().bytes_taken()),
       small_files_timer_(env.every(kRest, [this] { store_.scrub_small_files(); })) {
   const auto draw = [&](Index first, Index last) {
     return first < last ? first + env.entropy() % (last - first + 1) : first;
@@ -25,8 +28,10 @@ Scrubber::Scrubber(Env& env, const Config& config, Store& store)
   if (const History& history = store.history(); !history.empty()) {
     history_.next = draw(history.extent().first, history.extent().last);
   }
-  rest(segments_, 1s);
-  rest(history_, 1s);
+  if (const Shelf::Stock& shelved = store.shelf().segments(); !shelved.empty()) {
+    shelf_.next = draw(shelved.front().first(), shelved.back().last());
+  }
+  for (Pass* pass : {&segments_, &history_, &shelf_}) rest(*pass, 1s);
 }
 
 void Scrubber::hurry() {
@@ -47,10 +52,16 @@ bool Scrubber::has_checked() const {
 void Scrubber::read_segments() {
   Archive& archive = store_.archive();
   const Index first = std::max(segments_.next, archive.base().index + 1);
-  if (first > archive.last().index) return end(segments_);
+  if (first > archive.last().index) {
+    bytes_matched_ = archive.bytes_taken();
+    return end(segments_);
+  }
   const Index last = archive.find(first)->last();
   archive.read({first, last, bytes_per_read(segments_)}, [this, last](const SegmentRead& read) {
-    go_on(segments_, read.damaged ? last + 1 : read.next);
+    const bool is_behind =
+        bytes_matched_ + config_.scrub_bytes_per_s < store_.archive().bytes_taken();
+    for (const Entry& entry : read.entries) bytes_matched_ += is_behind ? block_bytes(*entry) : 0;
+    go_on(segments_, read.damaged ? last + 1 : read.next, is_behind);
   });
 }
 
@@ -60,6 +71,16 @@ void Scrubber::read_history() {
   if (!first) return end(history_);
   history.read({*first, history.extent().last, bytes_per_read(history_)},
                [this](const SegmentRead& read) { go_on(history_, read.next); });
+}
+
+void Scrubber::read_shelf() {
+  const SealedSegment* segment = store_.shelf().seek(shelf_.next);
+  if (segment == nullptr) return end(shelf_);
+  store_.shelf().read(
+      {std::max(shelf_.next, segment->first()), segment->last(), bytes_per_read(shelf_)},
+      [this, last = segment->last()](const SegmentRead& read) {
+        go_on(shelf_, read.damaged ? last + 1 : read.next);
+      });
 }
 
 void Scrubber::rest(Pass& pass, Duration delay) {
@@ -73,9 +94,10 @@ void Scrubber::rest(Pass& pass, Duration delay) {
   });
 }
 
-void Scrubber::go_on(Pass& pass, Index next) {
+void Scrubber::go_on(Pass& pass, Index next, bool is_behind) {
   pass.next = next;
-  rest(pass, is_hurried(pass) ? Duration{} : Duration(1s) / kReadsPerSecond);
+  const Duration pause = is_behind ? kBreath : Duration(1s) / kReadsPerSecond;
+  rest(pass, is_hurried(pass) ? Duration{} : pause);
 }
 
 void Scrubber::end(Pass& pass) {

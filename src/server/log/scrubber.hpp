@@ -8,7 +8,8 @@ namespace comove::log {
 
 /// Re-reads the stored files, slowly and for ever, so that damage is found while the other replicas
 /// still have good copies. The first pass starts at a random place, so that no file is left out
-/// however often the replica restarts.
+/// however often the replica restarts. For each byte that is sealed it reads one more, so it gains
+/// on the end of the log however fast that grows.
 class Scrubber {
  public:
   Scrubber(Env& env, const Config& config, Store& store);
@@ -20,7 +21,7 @@ class Scrubber {
   bool has_checked() const;
 
  private:
-  /// Segments and history files are read apart, so that a long history does not hold up the rest.
+  /// The kinds of files are read apart, so that a long history does not hold up the rest.
   struct Pass {
     void (Scrubber::*read_next)();
     Index next = 0;
@@ -32,8 +33,9 @@ class Scrubber {
 
   void read_segments();
   void read_history();
+  void read_shelf();
   void rest(Pass& pass, Duration delay);
-  void go_on(Pass& pass, Index next);
+  void go_on(Pass& pass, Index next, bool is_behind = false);
   void end(Pass& pass);
   bool is_hurried(const Pass& pass) const;
   std::size_t bytes_per_read(const Pass& pass) const;
@@ -43,6 +45,9 @@ class Scrubber {
   Store& store_;
   Pass segments_{&Scrubber::read_segments};
   Pass history_{&Scrubber::read_history};
+  Pass shelf_{&Scrubber::read_shelf};
+  /// How much of Archive::bytes_taken() the pass has made up for.
+  std::uint64_t bytes_matched_;
   Instant hurry_lapses_{};
   Handle small_files_timer_;
 };

@@ -1,4 +1,7 @@
 // The judge's side of groups first: early groups, their check in the whole graph, and its loss.
+#include <map>
+#include <set>
+
 #include "sim/cluster/harness.hpp"
 #include "wire/result.hpp"
 
@@ -34,23 +37,98 @@ std::vector<wire::Result> results_of(const Scenario& scenario, Version after, Ve
   return results;
 }
 
+/// The order in which the first view's graphs and the steps reach the judges.
+class Arrivals {
+ public:
+  void note(const std::string& to, const wire::Message& message) {
+    if (!to.starts_with("judge")) return;
+    if (const wire::StripeUpdate& update = message.farm().stripe_update();
+        update.view() == "default") {
+      stripes_ = update.stripes();
+      received_[{to, update.version()}].insert(update.stripe());
+    }
+    const std::int64_t version = message.archive().step().version();
+    if (steps_.emplace(to, version).second && has_graph(to, version)) graph_first_.insert(version);
+  }
+
+  bool has_graph(const std::string& judge, std::int64_t version) const {
+    const auto found = received_.find({judge, version});
+    return found != received_.end() && found->second.size() == stripes_;
+  }
+
+  /// Whether some judge had every stripe of the version before its step.
+  bool had_graph_first(std::int64_t version) const { return graph_first_.contains(version); }
+
+ private:
+  using Key = std::pair<std::string, std::int64_t>;
+
+  std::size_t stripes_ = 0;
+  std::map<Key, std::set<std::uint32_t>> received_;
+  std::set<Key> steps_;
+  std::set<std::int64_t> graph_first_;
+};
+
 class GroupsFirst : public Seeded {};
 
-TEST_P(GroupsFirst, AreCommittedBeforeTheirGraphsWhichDisputeNone) {
-  Scenario scenario(GetParam());
-  // A judge that is sent a graph before its step rightly makes the whole result at once.
+/// Eight results, all whole and undisputed, with the correlators that much further away.
+std::vector<wire::Result> results_with(std::uint64_t seed, Duration distance) {
+  Scenario scenario(seed);
   for (const NodeSpec* spec : scenario.deployment.cluster().with_role(RoleKind::kCorrelator)) {
-    scenario.world.network().conditions.extra_delay[spec->name] = 5ms;
+    scenario.world.network().conditions.extra_delay[spec->name] = distance;
   }
   restart_judges_with(scenario, {kTinyArenas});
   const Version from = scenario.now();
   scenario.world.run_for(10s);
   expect_promises(scenario);
-  const std::vector<wire::Result> results = results_of(scenario, from, from + 8s);
+  std::vector<wire::Result> results = results_of(scenario, from, from + 8s);
   EXPECT_EQ(results.size(), 8);
   for (const wire::Result& result : results) {
     EXPECT_TRUE(wire::is_whole(result));
+    EXPECT_EQ(result.disputed_size(), 0);
+  }
+  return results;
+}
+
+TEST_P(GroupsFirst, AreCommittedBeforeTheirGraphsWhichDisputeNone) {
+  for (const wire::Result& result : results_with(GetParam(), 5ms)) {
     EXPECT_GT(result.whole_at_ns(), result.decided_at_ns());
+  }
+}
+
+/// A judge that gets a graph before it can start on the view's groups makes the whole result at
+/// once, as when it is busy with another view.
+TEST_P(GroupsFirst, AreCommittedWithTheirGraphsOnlyIfThoseComeAtOnce) {
+  for (const wire::Result& result : results_with(GetParam(), 0ms)) {
+    if (result.whole_at_ns() != 0) {
+      EXPECT_GT(result.whole_at_ns(), result.decided_at_ns());
+    } else {
+      EXPECT_LT(to_time(result.decided_at_ns()) - to_time(result.sealed_at_ns()), 10ms);
+    }
+  }
+}
+
+TEST_P(GroupsFirst, AreWholeAndOnTimeIfTheirGraphsComeBeforeTheirSteps) {
+  Scenario scenario(GetParam());
+  restart_judges_with(scenario, {kTinyArenas});
+  const Version from = scenario.now() + 1s;
+  Arrivals arrivals;
+  scenario.world.network().inspector = [&](auto&, const std::string& to, wire::Message& message) {
+    const std::int64_t version = message.archive().step().version();
+    if (to.starts_with("judge") && version > count(from) && !arrivals.has_graph(to, version)) {
+      return false;
+    }
+    arrivals.note(to, message);
+    return true;
+  };
+  scenario.world.run_for(11s);
+  scenario.world.network().inspector = nullptr;
+  expect_promises(scenario);
+  const std::vector<wire::Result> results = results_of(scenario, from, from + 8s);
+  EXPECT_EQ(results.size(), 8);
+  for (const wire::Result& result : results) {
+    EXPECT_TRUE(arrivals.had_graph_first(result.version()));
+    EXPECT_TRUE(wire::is_whole(result));
+    EXPECT_LT(to_time(result.decided_at_ns()) - to_time(result.sealed_at_ns()), 300ms);
     EXPECT_EQ(result.disputed_size(), 0);
   }
 }

@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "sim/cluster/promises.hpp"
+#include "sim/cluster/replica_audit.hpp"
 #include "sim/cluster/scenario.hpp"
 #include "sim/world/seeds.hpp"
 
@@ -37,6 +38,7 @@ inline void expect_promises(Scenario& scenario) {
   const std::vector<std::string> breaches = find_breaches(scenario.history);
   EXPECT_TRUE(breaches.empty()) << fmt::format("{}\n", fmt::join(breaches, "\n"))
                                 << scenario.faults.diary();
+  EXPECT_THAT(audit_replicas(scenario.world, scenario.deployment.cluster()), testing::IsEmpty());
 }
 
 /// `lag` is how far behind the clock the lines may keep the results.

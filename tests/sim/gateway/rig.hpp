@@ -66,7 +66,8 @@ struct Watcher {
                       [this](const wire::Result& result) {
                         results.push_back(result);
                         propose();
-                      }}) {}
+                      },
+                  .judges_age = false}) {}
 
   void take(sim::World& world, const wire::Step& step, bool more) {
     if (!steps.empty()) {

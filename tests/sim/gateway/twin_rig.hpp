@@ -17,10 +17,10 @@ struct Exchange {
 /// Relays the exchange from a place on, `lag` after each quote's time.
 struct Twin {
   Twin(sim::World& world_in, Env& env, const Cluster& cluster, const Exchange& exchange_in,
-       const std::string& name)
+       const std::string& name, const std::string& line = "nyse", bool history = false)
       : world(world_in),
         exchange(exchange_in),
-        client(env, cluster, {.line = "nyse", .twin = name},
+        client(env, cluster, {.line = line, .history = history, .twin = name},
                {.on_end = [this](const auto& error) { outcome = error.value_or("ended"); }}),
         ticker(env.every(1ms, [this] { tick(); })) {}
 

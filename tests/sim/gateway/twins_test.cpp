@@ -156,6 +156,48 @@ TEST_P(Differing, TheLaterGetsAnErrorAndTheLineGoesOn) {
 
 INSTANTIATE_TEST_SUITE_P(Ways, Differing, testing::Range(0, 3));
 
+TEST_F(Twinned, OneThatLeavesOutAQuoteGoesOnAndTheLogHasEachOnce) {
+  Twin& right = start("right", 0);
+  Twin& lossy = start("lossy", 0, 50ms);
+  lossy.lose([](std::int64_t place) { return place == 700; }, false);
+  run_for(3s);
+  lossy.leave();
+  run_for(5s);
+  EXPECT_EQ(lossy.outcome, "ended");
+  EXPECT_EQ(lossy.client.acked(), lossy.client.sent());
+  expect_on_time(finish(right), 150ms);
+}
+
+/// These are the very batches of two sound twins whose source repeats a quote under the next
+/// number, if each has lost one of the two. So both are stored, and they give one price.
+TEST_F(Twinned, AQuoteUnderANumberThatTheOtherLeftOutIsAFill) {
+  Twin& right = start("right", 0);
+  Twin& wrong = start("wrong", 0, 50ms);
+  wrong.until = right.until = 1500;
+  wrong.tamper = [&](auto&, std::uint64_t& number) {
+    if (wrong.next == 700) --number;
+    return true;
+  };
+  run_for(5s);
+  EXPECT_EQ(wrong.outcome + right.outcome, "");
+  std::map<std::int64_t, int> expected;
+  for (int place = 0; place < 1500; ++place) expected[Exchange::bid(place)] = place == 700 ? 2 : 1;
+  EXPECT_TRUE(rig.read_log().bids == expected);
+}
+
+TEST_F(Twinned, OneThatCountsOnFromAWrongNumberIsStoppedAtTheFirstThatTheOtherHas) {
+  Twin& right = start("right", 0);
+  Twin& wrong = start("wrong", 0, 50ms);
+  wrong.tamper = [&](auto&, std::uint64_t& number) {
+    if (wrong.next >= 700) number = Exchange::number(wrong.next + 1);
+    return true;
+  };
+  run_for(3s);
+  EXPECT_THAT(wrong.outcome, HasSubstr(fmt::format("differ at number {}", Exchange::number(701))));
+  EXPECT_LE(wrong.client.acked(), 700U);
+  finish(right);
+}
+
 class TwinsUnderFaults : public Twinned {
  protected:
   TwinsUnderFaults() : Twinned(GetParam()) {}

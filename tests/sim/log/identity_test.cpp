@@ -1,6 +1,8 @@
 // Each log has one identity, and a disk of another log is never joined to it.
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "comove/log_files.pb.h"
 #include "log/storage/blocks.hpp"
 #include "sim/log/scripted.hpp"
@@ -170,6 +172,20 @@ TEST(Founding, ABackupOfAFoundingThatAllHaveForgottenJoinsTheNextOne) {
     EXPECT_EQ(cluster.log(*founder).roster().lineage().identity(), identity) << "seed " << seed;
     EXPECT_EQ(cluster.violation(), "") << "seed " << seed;
   }
+}
+
+TEST(Founding, ASingleReplicasFolderOfAnEarlierReleaseIsTheSameLogEachTimeThatItIsRestored) {
+  LogCluster cluster(1, 1);
+  ASSERT_TRUE(cluster.commits(50, 5s));
+  cluster.machine(0).kill();
+  cluster.store_roster(0, nullptr);
+  const LogCluster::Backup backup = cluster.back_up(0);
+  std::set<wire::LogIdentity> identities;
+  for (int restores = 0; restores < 2; ++restores) {
+    cluster.restore(backup, 0);
+    identities.insert(cluster.log(cluster.settle()).identity());
+  }
+  EXPECT_EQ(identities.size(), 1U);
 }
 
 TEST(Founding, ASingleReplicaThatIsWipedWaitsAndThenFoundsAnotherLog) {

@@ -111,7 +111,9 @@ class LogCluster::Process final : public Role, public Listener {
   }
 
   void save() {
-    if (index_ != 0) log_->save_checkpoint(index_, fmt::format("{} {}", digest_, count_));
+    if (index_ == 0) return;
+    log_->save_checkpoint(index_,
+                          fmt::format("{} {}{:{}}", digest_, count_, "", cluster_.state_padding));
   }
 
   LogCluster& cluster_;
@@ -192,7 +194,7 @@ const wire::Roster& LogCluster::roster() {
       *roster_.mutable_lineage() = node.process->log().roster().lineage();
     }
     const SharedRoster known = node.process ? node.process->log().changed_roster() : nullptr;
-    if (known) roster_ = wire::merge(roster_, *known);
+    if (known && !node.is_suspect) roster_ = wire::merge(roster_, *known);
   }
   return roster_;
 }
@@ -358,6 +360,7 @@ LogCluster::Backup LogCluster::back_up(std::size_t rank) {
   wire::LogCheckpoint checkpoint;
   Folder(copy, "test").load("checkpoint", checkpoint);
   backup.truth = {truth_.begin(), truth_.upper_bound(checkpoint.index())};
+  backup.roster = roster();
   return backup;
 }
 
@@ -366,6 +369,8 @@ void LogCluster::restore(const Backup& backup, std::size_t rank) {
     replace_disk(each, each == rank ? backup.image : sim::DiskImage{});
   }
   truth_ = backup.truth;
+  roster_ = backup.roster;
+  changes_.clear();
   for (std::size_t each = 0; each < size(); ++each) machine(each).reboot();
 }
 

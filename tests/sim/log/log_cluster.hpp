@@ -106,6 +106,8 @@ class LogCluster {
   std::optional<Duration> load_period = 5ms;
   /// The share of entries whose durability is checked, which is slow.
   double audit_share = 1;
+  /// Each checkpoint is this much longer than it needs to be.
+  std::size_t state_padding = 0;
   /// Sabotage: until it knows of a change, a replica that starts takes its file for the roster.
   bool obeys_files = false;
   /// As Network::inspector, for the log's messages. One that it clears is lost.
@@ -156,6 +158,7 @@ struct LogCluster::Backup {
   sim::DiskImage image;
   /// The entries that its checkpoint covers. The log commits any others anew.
   std::map<Index, Committed> truth;
+  wire::Roster roster;
 };
 
 }  // namespace comove::log

@@ -124,6 +124,44 @@ TEST_P(Restored, SabotageThatHidesTheErasIsCaught) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Restored, testing::Range(1, 5));
 
+/// The seed also says whether the change is a stand-in, whether the backup's checkpoint has reached
+/// it, and whether all start together.
+class UndoneChange : public testing::TestWithParam<int> {};
+
+TEST_P(UndoneChange, OfGatewaysIsNotBroughtBackByAnAbandonedBackup) {
+  LogCluster cluster(GetParam(), 3);
+  run(cluster, 0s);
+  cluster.load_period.reset();
+  run(cluster, 0s);
+  const Backup first = cluster.back_up(0);
+  const std::size_t newcomer = cluster.add_machine(2);
+  if (GetParam() % 2 == 0) {
+    cluster.machine(2).kill();
+    cluster.log(0).stand_in(cluster.make_stand_in(newcomer));
+  } else {
+    ASSERT_TRUE(cluster.seat(newcomer));
+  }
+  if (GetParam() / 2 % 2 == 0) cluster.load_period = 5ms;
+  run(cluster, 0s);
+  const Backup abandoned = cluster.back_up(0);
+  cluster.scrap(newcomer);
+  cluster.restore(first, 0);
+  cluster.load_period = 5ms;
+  run(cluster, 0s);
+
+  cluster.put_back(abandoned, 0);
+  if (GetParam() / 4 % 2 == 0) restart_all(cluster);
+  cluster.machine(0).reboot();
+  run(cluster, 1s);
+  EXPECT_THAT(cluster.members(), testing::ElementsAre(0, 1, 2));
+  cluster.machine(1).kill();
+  EXPECT_TRUE(cluster.commits(20, 5s));
+  EXPECT_TRUE(cluster.reads_everything(0));
+  EXPECT_EQ(cluster.violation(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UndoneChange, testing::Range(0, 16));
+
 TEST(Backups, OfAReplicaThatCannotStoreClaimNoMoreThanTheyHold) {
   LogCluster cluster(1, 3);
   run(cluster, 0s);

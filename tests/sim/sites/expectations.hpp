@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "sim/cluster/replica_audit.hpp"
 #include "sim/sites/site_world.hpp"
 
 namespace comove::sim {
@@ -15,6 +16,9 @@ namespace comove::sim {
 inline std::map<std::string, std::size_t> expect_promises(SiteWorld& sites) {
   const SiteVerdict verdict = audit(sites.finish());
   EXPECT_THAT(verdict.breaches, testing::IsEmpty());
+  for (const std::string& site : SiteWorld::kLogs) {
+    EXPECT_THAT(audit_replicas(sites.world, sites.cluster.at_site(site)), testing::IsEmpty());
+  }
   return verdict.late;
 }
 

@@ -1,5 +1,6 @@
 // A line that moves to another log goes on from its cursor, and leaves nothing behind.
 #include "sim/sites/expectations.hpp"
+#include "wire/settings.hpp"
 
 namespace comove::sim {
 namespace {
@@ -10,9 +11,9 @@ using testing::IsEmpty;
 class MovingLine : public testing::Test {
  protected:
   struct Run {
-    Run(Env& env, Cluster file, const std::string& twin)
+    Run(Env& env, Cluster file, const std::string& line, const std::string& twin)
         : cluster(std::move(file)),
-          client(env, cluster, {.line = "nyse", .history = true, .twin = twin}, {}) {}
+          client(env, cluster, {.line = line, .history = true, .twin = twin}, {}) {}
     Cluster cluster;
     FeedClient client;
   };
@@ -28,14 +29,15 @@ class MovingLine : public testing::Test {
     for (Site& site : file.sites) site.lines = {site.name == log ? "*" : "none"};
     FeedClient* client = nullptr;
     sites.world.machine(std::to_string(++runs)).boot([&](Env& env) {
-      auto run = std::make_shared<Run>(env, file, twin);
+      auto run = std::make_shared<Run>(env, file, line, twin);
       client = &run->client;
       return run;
     });
     const Quote quote{sites.world.true_time(), client->symbol("A"), {1}, {1}};
     const std::uint64_t number = 1;
-    client->send_numbered({&quote, 1}, {&number, twin.empty() ? 0U : 1U}, std::to_string(runs));
-    sites.world.run_for(8s);
+    client->send_numbered({&quote, 1}, {&number, twin.empty() ? 0U : 1U},
+                          has_cursors ? std::to_string(runs) : "");
+    sites.world.run_for(stay);
     return *client;
   }
 
@@ -45,6 +47,9 @@ class MovingLine : public testing::Test {
   }
 
   SiteWorld sites{1};
+  std::string line = "nyse";
+  bool has_cursors = true;
+  Duration stay = 8s;
   int runs = 0;
 };
 
@@ -67,12 +72,69 @@ TEST_F(MovingLine, ItsNewProducerFencesTheOldOneInAnyLog) {
   EXPECT_THAT(missing(sites.steps().rbegin()->second), IsEmpty());
 }
 
+TEST_F(MovingLine, OneWithoutACursorIsFencedToo) {
+  has_cursors = false;
+  FeedClient* old = &run_at("");
+  for (const char* log : {"east", "west", ""}) {
+    EXPECT_THAT(std::exchange(old, &run_at(log))->trouble(), HasSubstr("a newer run")) << log;
+  }
+  end(*old);
+  EXPECT_THAT(missing(sites.steps().rbegin()->second), IsEmpty());
+}
+
+TEST_F(MovingLine, OneWithoutACursorDoesNotWaitForASiteThatIsLost) {
+  has_cursors = false;
+  run_at("east");
+  sites.cut_off("east");
+  EXPECT_EQ(run_at("").acked(), 1U);
+}
+
 TEST_F(MovingLine, ASiteThatIsCutOffGoesOnFromItsOwnCursor) {
   end(run_at("east"));
   sites.cut_off("east");
   const FeedClient& again = run_at("east");
   EXPECT_EQ(again.stored_cursor(), "1");
   EXPECT_EQ(again.acked(), 1U);
+}
+
+TEST_F(MovingLine, ItWaitsForTheLogThatHasItsCursor) {
+  end(run_at(""));
+  for (const auto& [cut, log] :
+       {std::pair{"east", "east"}, {"east", "west"}, {"west", ""}, {"east", "east"}}) {
+    sites.cut_off(cut);
+    FeedClient& moved = run_at(log);
+    EXPECT_EQ(moved.stored_cursor(), std::nullopt) << runs;
+    EXPECT_THAT(moved.trouble(), HasSubstr("only another log knows")) << runs;
+    sites.world.network().heal();
+    sites.world.run_for(8s);
+    EXPECT_EQ(moved.stored_cursor(), std::to_string(runs - 1));
+    end(moved);
+  }
+}
+
+TEST_F(MovingLine, OnceItHasMovedItsOldLogIsNotWaitedFor) {
+  end(run_at(""));
+  end(run_at("east"));
+  sites.cut_off("east");
+  FeedClient& at_site = run_at("east");
+  EXPECT_EQ(at_site.stored_cursor(), "2");
+  end(at_site);
+  sites.world.network().heal();
+  end(run_at(""));
+  sites.cut_off("east");
+  EXPECT_EQ(run_at("").stored_cursor(), "4");
+}
+
+TEST_F(MovingLine, ItsCursorFollowsItAfterItHasLostItsPlace) {
+  end(run_at("east"));
+  stay = 200ms;
+  for (int i = 0; i < wire::kMaxLines; ++i) {
+    line = "other-" + std::to_string(i);
+    run_at("east").end();
+  }
+  line = "nyse";
+  stay = 8s;
+  EXPECT_EQ(run_at("").stored_cursor(), "1");
 }
 
 TEST_F(MovingLine, TwinsAreNotStoredAgainInAnotherLog) {

@@ -82,6 +82,18 @@ TEST_F(Cuts, TheSameSplitsAreSeenAndTheSamePricesResult) {
   }
 }
 
+TEST_F(Cuts, TheSamePricesResultWhereverABlockEnds) {
+  // A comment fills a block, so that the row after it is in another.
+  const std::string filler = std::string(BlockReader::kBlockBytes, '#') + '\n';
+  options.jumps = JumpRule::kRescale;
+  for (int market = 0; market < 8; ++market) {
+    Lines rows = splitting_market();
+    const Lines whole = read(cut(kSplitHeadings, rows, 1'000'000));
+    for (int i = 0; i < 4; ++i) rows[6 + random.below(rows.size() - 6)] += filler;
+    EXPECT_EQ(read(cut(kSplitHeadings, rows, 1'000'000)), whole);
+  }
+}
+
 TEST_F(Cuts, AStatedSplitIsSeenAcrossBlocksInAnyOrderOfRows) {
   std::string filler;
   while (filler.size() < 2 * BlockReader::kBlockBytes) filler += date(0) + ",B,5,1\n";

@@ -82,6 +82,14 @@ TEST_F(Paced, NoResultIsGivenUpWhileItsProducerIsSending) {
   EXPECT_EQ(steps.size(), wire::kMaxInTurnAhead);
 }
 
+TEST_F(Paced, NoResultIsGivenUpWhileItsProducerGoesOnLive) {
+  open("file", true, true);
+  send(-199, -1);
+  for (Duration time = 5ms; time < 60s; time += 1s) beat_at(time, "file", time);
+  EXPECT_EQ(steps.size(), wire::kMaxInTurnAhead);
+  expect_in_turn(199);
+}
+
 TEST_F(Paced, HistoryThatReachesThePresentStaysInTurnUntilItsResultsHaveToo) {
   open("file", true, true);
   send(-100, -1);

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "base/time.hpp"
+
 namespace comove {
 namespace {
 
@@ -16,7 +18,7 @@ class GapBookTest : public testing::Test {
     step.mutable_settings()->set_step_s(10);
     step.set_no_quotes(is_silent);
     for (const std::string& name : views) step.mutable_settings()->add_views()->set_name(name);
-    book.add(step);
+    book.add(step, losses);
     book = GapBook{book.state()};
   }
 
@@ -28,7 +30,8 @@ class GapBookTest : public testing::Test {
     book.explain(result);
     std::string out;
     for (const wire::Gap& gap : result.gaps()) {
-      out += fmt::format("{}({},{}] ", gap.absent_view(), gap.after(), gap.until());
+      out += fmt::format("{}({},{}] ", gap.lost() ? "lost" : gap.absent_view(), gap.after(),
+                         gap.until());
     }
     return out;
   }
@@ -36,6 +39,7 @@ class GapBookTest : public testing::Test {
   GapBook book;
   std::int64_t previous = 0;
   bool is_silent = false;
+  std::vector<wire::LineHole> losses;
 };
 
 TEST_F(GapBookTest, NamesEverySilenceBetweenTwoResults) {
@@ -43,6 +47,13 @@ TEST_F(GapBookTest, NamesEverySilenceBetweenTwoResults) {
   EXPECT_EQ(gaps("a", 0, 110), "(0,90] ");
   EXPECT_EQ(gaps("a", 100, 200), "(110,140] (160,190] ");
   EXPECT_EQ(gaps("a", 150, 160), "");
+}
+
+TEST_F(GapBookTest, ASilenceInWhichASitesPricesAreLostIsSaidToBe) {
+  losses.emplace_back().set_from_ns(count(UnixNanos{to_version(150)}));
+  losses.back().set_until_ns(count(UnixNanos{to_version(200)}));
+  for (const int version : {100, 150, 200, 250}) seal(version);
+  EXPECT_EQ(gaps("a", 100, 250), "(100,140] lost(150,190] (200,240] ");
 }
 
 TEST_F(GapBookTest, CountsStepsWithNoQuotesAsOneSilence) {

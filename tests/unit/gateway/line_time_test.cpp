@@ -103,6 +103,38 @@ TEST_F(LineTime, ALineThatFallsQuietMakesNoResultLateAndIsNamedOnlyWhileItMayHav
   EXPECT_TRUE(step(28).lines(1).silent());
 }
 
+TEST_F(LineTime, EveryStepThatIsSealedDuringAStallNamesTheLine) {
+  play({.line = "a"});
+  play({.line = "b", .every = 50ms, .pause = {5800ms, 19'500ms}});
+  run_until(25s);
+  for (int version = 0; version <= 24; ++version) {
+    const wire::LineReport& report = step(version).lines(1);
+    const int marks =
+        step(version).missing_lines_size() + (report.overdue() ? 1 : 0) + (report.silent() ? 1 : 0);
+    EXPECT_EQ(marks, 6 <= version && version <= 19 ? 1 : 0) << version;
+    EXPECT_FALSE(step(version).lines(0).overdue());
+  }
+}
+
+TEST_F(LineTime, ALineWhoseLastQuotesWereHeldUpIsSilentAndNotMissing) {
+  play({.line = "a"});
+  play({.line = "b", .lag = 100ms, .until = 5500ms, .pause = {5400ms, 8s}});
+  run_until(20s);
+  for (int version = 13; version <= 19; ++version) {
+    EXPECT_THAT(step(version).missing_lines(), IsEmpty()) << version;
+  }
+  EXPECT_TRUE(step(19).lines(1).silent());
+}
+
+TEST_F(LineTime, ASourceThatHasStayedBehindKeepsItsLagThroughALull) {
+  play({.line = "a", .until = 5s});
+  for (Duration stamp = 5s; stamp < 30s; stamp += 5ms) {
+    if (stamp < 10s || stamp > 20s) agenda.emplace(stamp + 3s, [=, this] { quote("a", stamp); });
+  }
+  run_until(30s);
+  EXPECT_EQ(late("a"), 0U);
+}
+
 TEST_F(LineTime, ALineThatHasRecoveredFromAnOutageMakesNoResultLateWhenItFallsQuiet) {
   play({.line = "a"});
   play({.line = "b", .lag = 900ms, .until = 12'500ms, .pause = {4500ms, 7s}});

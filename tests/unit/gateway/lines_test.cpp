@@ -86,6 +86,31 @@ TEST_F(LineTable, LateQuotesOfALineThatThenEndsAreStillReported) {
   EXPECT_EQ(step(2).lines_size(), 1);
 }
 
+TEST_F(LineTable, ACursorThatACheckpointDoesNotDateIsAsOldAsTheLinesLastBatch) {
+  open("file", true);
+  quote("file", -1h);
+  wire::LedgerState state;
+  ledger.lines().save(state);
+  state.mutable_lines(0)->set_cursor("row 1");
+  EXPECT_EQ(to_time(Lines(state).cursor_of("file").at_ns), kT + now);
+}
+
+TEST_F(LineTable, ALineThatIsTakenOverDoesNotCloseItsLastWindow) {
+  open("a");
+  beat_at(5ms, "a", 5ms);
+  quote("a", -1ms);
+  run_until(400ms);
+  quote("a", 400ms);
+  run_until(4s);
+  open("a", true);
+  wire::QuotesRecord moved = batch("a");
+  moved.set_ends(true);
+  moved.set_moved(true);
+  store(moved);
+  run_until(20s);
+  EXPECT_EQ(ledger.sealed(), kT);
+}
+
 TEST_F(LineTable, QuotesThatMoveNoPriceDoNotEndASilence) {
   start_two_lines();
   for (Duration time = 1005ms; time < 13s; time += 1s) {

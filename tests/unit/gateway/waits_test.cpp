@@ -125,6 +125,22 @@ TEST_P(PushBack, ProlongsNoWaitForALineThatIsGone) {
 
 INSTANTIATE_TEST_SUITE_P(IsClosed, PushBack, testing::Bool());
 
+TEST_F(Waits, ALineThatIsNotReadForTooManyWindowsIsNotBlamedForStandingStill) {
+  const Duration start = -24h;
+  for (const char* line : {"thin", "held", "slow"}) open(line, true);
+  quote("slow", start);
+  for (const Duration stamp : {0s, 1s, 2s}) quote("held", start + stamp);
+  for (std::size_t n = 0; n < Sealer::kMaxOpenWindows + 100; ++n) quote("thin", start + n * 1s);
+  for (int second = 1; second <= 7; ++second) {
+    run_until(second * 1s);
+    quote("slow", start + second * 1ms);
+  }
+  beat("slow", start + 10s);
+  run_until(8s);
+  EXPECT_FALSE(steps.empty());
+  EXPECT_TRUE(names_no_line());
+}
+
 TEST_F(Waits, OutliersInOneBatchDoNotMoveALineOfBars) {
   open("bars");
   every(2s, 100ms, 8s, [this] { send_bar(); });

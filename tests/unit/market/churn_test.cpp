@@ -282,6 +282,26 @@ TEST(Slots, BeyondTheLimitAreLeftOutAndSaidToBe) {
   EXPECT_THAT(step.unslotted_symbols(), IsEmpty());
 }
 
+TEST(Slots, ThatAReplayGivesAreQuietByTheSealsAsByTheBook) {
+  int quiet = 0;
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    Random random(seed);
+    PriceBook book(settings_of(6, 5));
+    Definition definition;
+    Reslotter by_seals;
+    Reslotter by_book;
+    for (int turn = 0; turn < 150; ++turn) {
+      add_disorderly_quotes(random, turn, book, definition);
+      const Version latest = std::max(book.sealed(), kT) + (1 + random.below(20)) * 1s;
+      const wire::Step step = book.seal(std::min(latest, book.first_open().value_or(latest)));
+      const std::string right = by_book.apply(step, settings_of(60, 1), &book).quiet();
+      ASSERT_EQ(by_seals.apply(step, settings_of(60, 1)).quiet(), right) << seed << ' ' << turn;
+      quiet += step.quiet_turns().fell_size();
+    }
+  }
+  EXPECT_GT(quiet, 100);
+}
+
 TEST(Slots, ThatWereTooFewStayAsTheyWereInAReplayWithTheSameSettings) {
   PriceBook book(settings_of(10, 4));
   Reslotter same;

@@ -6,6 +6,8 @@ import { Paced } from "./paced.js";
 
 /** The longest range that a publisher answers. */
 const PAGE_STEPS = 3600;
+/** Most events depend on no older steps. */
+const LOOKBACK_STEPS = 120;
 /** Beyond this, the oldest are dropped. */
 export const MAX_EVENTS = 1000;
 const PAUSE_MS = 3000;
@@ -91,6 +93,10 @@ export class EventLog {
    * @param {number} kept
    */
   #forgetBefore(kept) {
+    // A group can break up long after its listing, and that says nothing of the events between.
+    const isAlone = (/** @type {GroupEvent} */ { listed_at, version }) =>
+      listed_at < kept && version - listed_at > LOOKBACK_STEPS * this.#step;
+    if (this.events.some(isAlone)) this.events = this.events.filter((event) => !isAlone(event));
     const lost = this.events.find(({ listed_at }) => listed_at < kept);
     const to = Math.min(Math.max(kept - this.#step, lost?.version ?? 0), this.to);
     if (!this.to || to < this.from) return;

@@ -15,6 +15,7 @@
  * @property {number} probed
  * @property {boolean} probing
  * @property {boolean} hadResult
+ * @property {number} graphed The version of its last graph. They come in order.
  * @property {string | null} stale The publisher's reason, while it says that it is stale.
  */
 
@@ -75,6 +76,7 @@ export class Merger {
       probed: -Infinity,
       probing: false,
       hadResult: false,
+      graphed: 0,
       stale: null,
     };
   }
@@ -102,8 +104,8 @@ export class Merger {
       link.stale = null;
       if (message.version > this.covered) shown = this.#take(link, message, now);
     } else if (message.type === "graph") {
-      if (this.#awaited.includes(message.version)) shown = [message];
-      this.#awaited = this.#awaited.filter((version) => version !== message.version);
+      link.graphed = message.version;
+      shown = this.#takeGraph(message, now);
     } else if (message.type === "skipped") {
       const before = this.#skipTo(message.from - this.#step, "changed publisher");
       shown = [...before, ...this.#skipTo(message.to, message.reason)];
@@ -122,7 +124,7 @@ export class Merger {
    * @returns {Stale[]} One when the screen goes stale, and when the reason changes.
    */
   check(now) {
-    const alive = this.#links.filter((link) => link.open && now - link.heard <= MAX_SILENCE_MS);
+    const alive = this.#alive(now);
     const reasons = alive.flatMap((link) => link.stale ?? []);
     // A publisher that has a quorum knows more than one that has none.
     const told = reasons.find((reason) => reason !== "no quorum") ?? reasons[0];
@@ -201,9 +203,37 @@ export class Merger {
     this.#trustedUntil = now + LATE_MS;
     this.covered = this.#lastResult = result.version;
     this.#staleReason = "";
-    if (result.graph_pending)
-      this.#awaited = [...this.#awaited, result.version].slice(-MAX_AWAITED);
-    return [...skipped, { ...result, age_ms: Math.ceil(age), late: age > LATE_MS }];
+    if (result.graph_pending) this.#awaited.push(result.version);
+    const lost = this.#awaited.length > MAX_AWAITED ? this.#giveUp(this.#awaited[0]) : [];
+    return [...lost, ...skipped, { ...result, age_ms: Math.ceil(age), late: age > LATE_MS }];
+  }
+
+  /** @param {number} now */
+  #alive(now) {
+    return this.#links.filter((link) => link.open && now - link.heard <= MAX_SILENCE_MS);
+  }
+
+  /**
+   * Gives up on the earlier graphs that every publisher has passed over.
+   * @param {Graph} graph
+   * @param {number} now
+   */
+  #takeGraph(graph, now) {
+    const passed = this.#alive(now).map(({ graphed }) => graphed);
+    const lost = this.#giveUp(Math.min(graph.version - (graph.not_kept ? 0 : 1), ...passed));
+    if (graph.not_kept || !this.#awaited.includes(graph.version)) return lost;
+    this.#awaited = this.#awaited.filter((version) => version !== graph.version);
+    return [...lost, graph];
+  }
+
+  /**
+   * @param {number} until
+   * @returns {Graph[]}
+   */
+  #giveUp(until) {
+    const lost = this.#awaited.filter((version) => version <= until);
+    this.#awaited = this.#awaited.slice(lost.length);
+    return lost.map((version) => ({ type: "graph", version, not_kept: true }));
   }
 
   /**

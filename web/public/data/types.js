@@ -60,13 +60,14 @@
  * @property {Record<string, number>} late_quotes By line.
  * @property {{name: string, lag_ms: number}[]} lines
  * @property {string[]} silent_lines
+ * @property {string[]} [overdue_lines]
  * @property {boolean} [no_quotes]
  * @property {string} [notice]
  * @property {GroupEvent[]} [events] Those of this version, on the stream.
  * @property {Group[]} groups
  */
 
-/** @typedef {{type: "graph", version: number, edges?: number}} Graph */
+/** @typedef {{type: "graph", version: number, edges?: number, not_kept?: boolean}} Graph */
 /** @typedef {{type: "skipped", from: number, to: number, reason: string}} Skipped */
 /** @typedef {{type: "stale", last_version: number, reason: string}} Stale */
 /** @typedef {{type: "heartbeat", time_ms?: number}} Heartbeat */

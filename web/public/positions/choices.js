@@ -5,8 +5,10 @@ import {
   currencyIn,
   currencyNamed,
   dateIn,
+  dayIn,
   hundredthOf,
   isCurrency,
+  isKindOfHolding,
   speaksOfUnit,
 } from "./contents.js";
 import { AMOUNTS, PRICES, SYMBOLS, readHeading } from "./headings.js";
@@ -211,7 +213,7 @@ const ADVISERS = {
     const sure = of("side", "shares", "value or shares");
     const sides = [...new Set([...sure, ...columns])]
       .filter((one) => ![symbol.at, amount.at, shorts].includes(one.at))
-      .filter((one) => couldBeSide(one, amount, isSigned) && (sure.includes(one) || !agrees(one)));
+      .filter((one) => couldBeSide(one, isSigned) && (sure.includes(one) || !agrees(one)));
     const readings = distinct(sides, (one) => sidedBy(signs, one));
     if (readings.length > 1) return `${names(readings)} disagree on the side. Which gives it?`;
     const [column] = readings;
@@ -241,12 +243,15 @@ const ADVISERS = {
 
   currency(view, choices) {
     const { price = NONE, factor } = choices;
-    const { text, local, oneCurrency, cells } = view.columns[price] ?? view.amount;
+    const { at, text, local, oneCurrency, cells } = view.columns[price] ?? view.amount;
     const signs = new Set(cells.map(currencyOf).filter(Boolean));
     if (signs.size > 1) return `“${text}” mixes ${[...signs].join(" and ")}. Is it one currency?`;
-    // Accounts put the sign on the first amount alone.
+    // Accounts put the sign on the first amount alone, and again on the total.
     const [first, ...rest] = cells.filter(signOf).map(currencyOf);
-    if (rest.some(Boolean) && [first, ...rest].includes("")) {
+    const isOfAll =
+      (oneCurrency && !local) ||
+      view.remarks.some((row) => currencyOf(row.cells[at] ?? "") === first);
+    if ((rest.some(Boolean) || (first && !isOfAll)) && [first, ...rest].includes("")) {
       return `Only some of “${text}” are marked ${[...signs]}. Is it one currency?`;
     }
     const named = unused(view, choices).filter(
@@ -272,8 +277,13 @@ const ADVISERS = {
   },
 
   date(view, choices) {
+    // If each row of several symbols has a day to itself, those are the days of lots, not of lists.
+    const areLots = (/** @type {Column} */ { cells }) =>
+      variety(view.symbol) > 1 && new Set(cells.map(dayIn)).size === cells.length;
     const isDates = (/** @type {Column} */ one) =>
-      one.kind === "date" || /^date|date$|^asof/.test(one.name) || mostly(one, dateIn);
+      one.kind === "date" ||
+      /^date|date$|^asof/.test(one.name) ||
+      (mostly(one, dateIn) && !areLots(one));
     const dated = unused(view, choices).filter((one) => isDates(one) && differ(one.cells));
     const where = whereVaries(dated, view.variesBySection(dateIn, true));
     return where ? `There are several dates in ${where}. Does only one of them count?` : NONE;
@@ -311,16 +321,29 @@ const ADVISERS = {
 };
 
 /** @type {Adviser} Asks about the columns that no earlier factor has taken. */
-function askForFactor({ of, amount }, choices) {
+function askForFactor(view, choices) {
+  const { of, amount } = view;
   const taken = FACTORS.map((role) => choices[role]);
-  const columns = of("factor").filter(({ at, name, cells }) => {
-    const matters = !taken.includes(at) && cells.some((cell) => !/^(1([.,]0*)?)?$/.test(cell));
+  // Under any heading, a rate or a factor is 1 for some rows, and is no small count for others.
+  const looksIt = (/** @type {Column} */ { cells }) =>
+    cells.every(isNumber) &&
+    cells.some(isOne) &&
+    cells.some((cell) => !isOne(cell) && cell.length > 1);
+  const unnamed =
+    (choices.price ?? NONE) === NONE
+      ? []
+      : unused(view, choices).filter((one) => one.kind === "other" && looksIt(one));
+  const columns = [...of("factor"), ...unnamed].filter(({ at, name, cells }) => {
+    const matters = !taken.includes(at) && cells.some((cell) => cell && !isOne(cell));
     return (
       matters && ((choices.price ?? NONE) !== NONE || (/fx|rate/.test(name) && !amount.oneCurrency))
     );
   });
   return columns.length > 0 ? `Must each row be multiplied by ${names(columns, "or")}?` : NONE;
 }
+
+/** @param {string} cell */
+const isOne = (cell) => /^1([.,]0*)?$/.test(cell);
 
 /** @type {(text: string) => number | undefined} What its words of scale come to, if known. */
 const unitIn = (text) => readHeading(text.replace(/[()[\]]/g, " ")).scale;
@@ -363,18 +386,19 @@ function isPlainSide({ kind, name, scale, cells: all }) {
   return isHeld && scale !== undefined && !cells.some(sideIn);
 }
 
-/** @type {(column: Column, amount: Column, isSigned: boolean) => boolean} */
-function couldBeSide({ kind, name, text, cells: all }, amount, isSigned) {
+/** @type {(column: Column, isSigned: boolean) => boolean} */
+function couldBeSide({ kind, name, cells: all }, isSigned) {
   const cells = all.filter(Boolean);
   if (kind === "side") return cells.length > 0;
   if (cells.some((cell) => sideIn(cell) < 0 && /short/i.test(cell))) return true;
   const words = [...new Set(cells)];
   if (!isSigned && words.length <= 2 && !words.every(sideIn)) {
     if (/^(is)?(short|long)(flag)?$|side$|^sign$/.test(name)) return true;
-    // In another language, any two words may be the sides.
-    const isForeign = amount.kind === "other" || /(?![ -~])\p{L}/u.test(text + words);
-    const isPair = words.length === 2 && cells.length > 2 && !words.some(isNumber);
-    if (kind === "other" && isForeign && isPair) return true;
+    // Any two words may be the sides in some language or code, unless one is known to be else.
+    const isElse = (/** @type {string} */ word) =>
+      /\d/.test(word) || isCurrency(word) || isKindOfHolding(word);
+    const isPair = words.length === 2 && cells.length > 2 && !words.some(isElse);
+    if (kind === "other" && isPair) return true;
   }
   if (!cells.some((cell) => sideOf(cell) === -1)) return false;
   if (2 * cells.filter(sideIn).length >= cells.length || /shares$/.test(kind)) return true;

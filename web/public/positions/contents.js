@@ -61,6 +61,16 @@ const DATE = new RegExp(
  */
 export const dateIn = (text) => text.match(DATE)?.join(" ") ?? "";
 
+/** @param {string} text Its date alone. */
+export const dayIn = (text) => dateIn(text).replace(/\d\d?:\d\d(?::\d\d)?/g, "");
+
+/**
+ * Whether it names a kind of account, asset or row, and so no side.
+ * @param {string} text
+ */
+export const isKindOfHolding = (text) =>
+  /\b(?:cash|margin|equity|equities|stocks?|etfs?|bonds?|funds?|lots?)\b/i.test(text);
+
 const MONEY = `(?:\\p{Sc}|${[...CODES].join("|")})`;
 const SHORT_UNIT = "(?:[kK]|[mM]{1,2}|[bB]|[cC]r)";
 const POWER = "(?:1(?:[,.'’ ]?000)+|100|1[eE]\\+?\\d|10\\^\\d)s?(?![\\d,.]?\\d)";

@@ -16,6 +16,7 @@ export const DOUBTS = {
   words: { label: "Shorts are", options: { first: "The first", second: "The second" } },
   totals: { label: "Totals", options: { out: "Leave out", in: "Count as positions" } },
   disagreeing: { label: "File's total", options: { out: "Leave out", in: "Count as positions" } },
+  lists: { label: "Earlier lists", options: { out: "Leave out", in: "Count as positions" } },
   cash: { label: "Cash", options: { out: "Leave out", in: "Count as positions" } },
   "empty-symbol": { label: "No symbol", options: { out: "Leave out", above: "As the row above" } },
   "empty-book": { label: "No book", options: { above: "As the row above", none: "In no book" } },

@@ -75,6 +75,12 @@ export class Layout {
     return words.length > 0 && !words.some((word) => /total|\bnet\b|gross/i.test(word));
   }
 
+  /** For each row, how often the headings have come again above it. */
+  listNumbers() {
+    let number = 0;
+    return new Map(this.rows.map((row) => [row, (number += Number(this.#repeatsHeadings(row)))]));
+  }
+
   /** The name of each row's section. The first may stand above the headings. */
   sections() {
     const textOf = (/** @type {Row} */ row) => this.#textOf(row);

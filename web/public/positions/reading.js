@@ -1,6 +1,7 @@
 // Turns a sheet's rows into positions, under the choices that the user has seen.
 
 import { signed, whole } from "../model/format.js";
+import { groupBy } from "../model/group-by.js";
 import { anyCase } from "../model/spelling.js";
 import { Book, opposed } from "./book.js";
 import { BY_SECTIONS, BY_SIGNS, FACTORS, NONE, POINT } from "./choices.js";
@@ -126,6 +127,7 @@ class Reader {
     this.#skip(this.#fillDown("symbol"));
     this.#fillDown("book");
     this.#fillDown("currency");
+    this.#dropEarlierLists();
     this.#findHundredths();
     const { positions, fault } = this.#positions();
     const areAnswered = () => [...questions.keys()].every((doubt) => this.#answers[doubt]);
@@ -186,10 +188,9 @@ class Reader {
     const saysShort = sheet.rows.some(({ cells }) => sideIn(cells[side] ?? "") < 0);
     const isBucket = saysShort && !saysLong && sheet.headings[side].kind !== "side";
     if (isBucket || side === BY_SECTIONS) this.#sideOf = (text) => sideOf(text) ?? 0;
-    else if (words.length === 2 && words.every((word) => sideOf(word) === null)) {
-      this.#questions.set("words", `Which marks a short, “${words[0]}” or “${words[1]}”?`);
-      const short = words[this.#answers.words === "first" ? 0 : 1];
-      this.#sideOf = (text) => (text === short ? -1 : 0);
+    else if (side >= 0 && !words.some((word) => sideOf(word) === -1)) {
+      // The answer may have said what an empty cell is.
+      if (this.#learnCodes(words) && words.length === 1) return;
     }
     // An empty side under a short matters unless the values have signs of their own.
     if (side < 0 || positions.some(({ cells }) => signOf(cells[amount] ?? "") === -1)) return;
@@ -197,6 +198,46 @@ class Reader {
     const matters = (/** @type {Row} */ row) =>
       signOf(row.cells[amount] ?? "") && this.#sideOf(above.get(row) ?? "") === -1;
     this.#fillDown("side", positions.filter(matters));
+  }
+
+  /**
+   * Numbers give sides by their signs only if some are negative. Otherwise they are codes, as 2 is
+   * for a sale, and a lone dash or an empty cell may be one too.
+   * @param {string[]} words Those in the column of sides, of which none is known to mark a short.
+   * @returns {boolean} Whether it asks which does.
+   */
+  #learnCodes(words) {
+    const [{ side }, { sheet, positions }] = [this.#choices, this.#layout];
+    const hasEmpty = words.length === 1 && positions.some(({ cells }) => !cells[side]);
+    const marks = hasEmpty ? [...words, ""] : words;
+    if (marks.length === 2 && !marks.some(sideIn)) {
+      const [first, second] = marks.map((mark) => (mark ? `“${mark}”` : "an empty cell"));
+      this.#questions.set("words", `Which marks a short, ${first} or ${second}?`);
+      const short = marks[this.#answers.words === "first" ? 0 : 1];
+      this.#sideOf = (text) => (text === short ? -1 : 0);
+      return true;
+    }
+    if (sheet.headings[side].kind === "side" && words.join() !== "1") {
+      this.#sideOf = (text) => (text ? sideIn(text) || null : 0);
+    }
+    return false;
+  }
+
+  /** Asks about the lists that a later one may supersede, under the same headings again. */
+  #dropEarlierLists() {
+    const { symbol, side, book, currency, date } = this.#choices;
+    const keyOf = (/** @type {Row} */ row) => {
+      const cells = [symbol, side, book, currency, date].map((at) => this.#cell(row, at));
+      return [...cells, this.#currencies.get(row)].join("\n");
+    };
+    const numbers = this.#layout.listNumbers();
+    const lists = [...groupBy(this.#rows, (row) => numbers.get(row)).values()];
+    const lastIn = new Map(lists.flatMap((rows) => rows.map((row) => [keyOf(row), rows])));
+    const earlier = lists.filter((rows) => {
+      const keys = [...new Set(rows.map(keyOf))];
+      return 2 * keys.filter((key) => lastIn.get(key) !== rows).length > keys.length;
+    });
+    this.#skipUnlessIn("lists", earlier.flat(), "A later list has the same symbols");
   }
 
   /** @returns {Row[]} Those that surely were totals or notes. */

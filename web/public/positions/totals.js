@@ -24,17 +24,18 @@ const NOTHING = { long: 0, short: 0, cash: 0, count: 0 };
  */
 export function findTotals(entries) {
   const held = entries.filter(isHeld);
-  // If the file's own total counts every row, none of them is a sum of others.
+  // If the file's own total counts every row, none is the sum of other symbols. But a formula
+  // adds a symbol's summary to its lots, and a row to its copy, as readily as we would.
   const all = sumOf(held);
   const isWhole = entries.some((one) => one.kind === "total" && one.amount && isNet(one, all));
-  const sums = sumsOfRuns(entries, new Set(isWhole ? [] : sumsOfSymbols(held)), isWhole);
+  const sums = sumsOfRuns(entries, sumsOfSymbols(held), isWhole);
   // A word that ends a list of tickers claims to be its total, in any language.
   const words = held.filter(({ symbol }) => WORD.test(symbol));
   const foot = 2 * words.length < held.length && entries.findLast(({ amount }) => amount);
   const isFoot = (/** @type {Entry} */ one) =>
     one === foot && one.kind === "position" && words.includes(one);
   const parts = held.filter((one) => !sums.has(one) && !isFoot(one));
-  const books = [parts, ...split(parts, ({ book }) => book)].map(sumOf);
+  const books = [parts, ...split(parts, ({ book }) => book)].map(sumOf).concat(isWhole ? all : []);
   const isSum = (/** @type {Entry} */ one) => sums.has(one) || books.some((s) => isAny(one, s));
   // Two positions are often of one size, so equalling a single row proves little.
   const sizes = new Set(parts.map(({ amount }) => Math.abs(amount)));

@@ -40,13 +40,14 @@ function inputsText({ instruments, too_few_moves, clamped }) {
  * Those in trouble come first, in case there is no room for all.
  * @param {Result} result
  */
-function linesOf({ lines, late_quotes, silent_lines, missing_lines }) {
+function linesOf({ lines, late_quotes, silent_lines, overdue_lines, missing_lines }) {
   const lags = new Map(lines.map(({ name, lag_ms }) => [name, `${lag(lag_ms)} behind`]));
   const late = new Map(Object.entries(late_quotes));
   const names = new Set([...lags.keys(), ...late.keys(), ...silent_lines, ...missing_lines]);
   const described = [...names].sort().map((name) => {
     const troubles = [
       missing_lines.includes(name) && "missing",
+      overdue_lines?.includes(name) && "overdue",
       silent_lines.includes(name) && "silent",
       late.has(name) && counted(late.get(name) ?? 0, "late quote"),
     ];

@@ -43,7 +43,9 @@ Member::Member(Env& env, const Config& config, Store& store, Reader& reader, Pee
       timer_(env, config, members_),
       cadence_(env, config),
       ballot_(followed_voters_.count()),
-      last_tick_(env.now()) {}
+      last_tick_(env.now()) {
+  date_roster();
+}
 
 void Member::receive(std::size_t peer, wire::LogMessage& message) {
   if (message.has_poll()) {
@@ -88,6 +90,7 @@ void Member::flushed() {
 void Member::tick(bool can_apply) {
   if (members_.is_seated_again()) throw StartAgain("log: this gateway has its seat again");
   can_apply_ = can_apply;
+  date_roster();
   const Duration gap = env_.now() - std::exchange(last_tick_, env_.now());
   const bool was_paused = gap > config_.election_timeout / 2;
   cadence_.note_lateness(gap - config_.election_timeout / kTicksPerTimeout);
@@ -117,8 +120,10 @@ void Member::tick(bool can_apply) {
 void Member::learn(const wire::Roster& roster) {
   if (!members_.objection(roster, {}).empty()) {
     yield_to(roster);
-  } else if (vetting_.is_undone(roster)) {
+  } else if (vetting_.is_undone(roster) || members_.outdates(roster)) {
     return;
+  } else if (standing_ == Standing::kAsking && members_.is_outdated_by(roster)) {
+    members_.go_back_to(roster);
   }
   members_.learn(roster);
   settle();
@@ -387,6 +392,11 @@ void Member::follow_members() {
   ballot_ = Ballot(followed_voters_.count());
   if (core_) core_->follow_voters();
   if (is_leader()) assign_shippers();
+}
+
+void Member::date_roster() {
+  const wire::Era era = wire::era_of(store_.term());
+  if (!members_.is_dated_in(era)) members_.date(era, era_at(store_.eras(), store_.settled()));
 }
 
 bool Member::is_fit() const {

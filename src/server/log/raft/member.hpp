@@ -151,6 +151,7 @@ class Member {
   void settle();
   void check_invariants() const;
   void follow_members();
+  void date_roster();
 
   /// Only a timed poll measures round trips, whose few samples must be spread out.
   void poll(bool timed = true);

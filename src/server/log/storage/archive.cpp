@@ -160,6 +160,7 @@ void Archive::add(SealedSegment segment) {
     spdlog::warn("log: {} is damaged or missing", segment.name.text());
   }
   count(segment);
+  bytes_taken_ += segment.bytes;
   segments_.push_back(std::move(segment));
 }
 

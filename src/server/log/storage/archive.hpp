@@ -35,6 +35,8 @@ class Archive {
   const std::set<Index>& unrepaired() const { return unrepaired_; }
   void note_unrepaired(Index last);
   std::uint64_t bytes() const { return bytes_; }
+  /// Of all the segments that it has taken in, whether or not it still has them.
+  std::uint64_t bytes_taken() const { return bytes_taken_; }
 
   /// The segment that holds `index`, or null.
   const SealedSegment* find(Index index) const;
@@ -98,6 +100,7 @@ class Archive {
   std::set<Index> damaged_;
   std::set<Index> unrepaired_;
   std::uint64_t bytes_ = 0;
+  std::uint64_t bytes_taken_ = 0;
   std::shared_ptr<Sealing> sealing_;
   std::string seal_error_;
   Handle seal_retry_;

@@ -1,5 +1,7 @@
 #include "log/storage/shelf.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -42,7 +44,11 @@ Shelf::Stock Shelf::take_stock(const Folder& folder) {
 void Shelf::restock(Stock stock) {
   segments_ = std::move(stock);
   bytes_ = 0;
-  for (const SealedSegment& segment : segments_) bytes_ += segment.bytes;
+  damaged_.clear();
+  for (const SealedSegment& segment : segments_) {
+    bytes_ += segment.bytes;
+    if (segment.damaged) damaged_.insert(segment.last());
+  }
   if (!lane_ && !segments_.empty()) lane_ = env_.make_lane("log-shelf");
 }
 
@@ -65,7 +71,26 @@ void Shelf::read(Selection selection, std::function<void(SegmentRead)> done) {
       [this, read, name = segment->name, selection = std::move(selection)] {
         *read = read_segment(folder_, name, selection);
       },
-      [read, done = std::move(done)] { done(std::move(*read)); });
+      [this, read, name = segment->name, done = std::move(done)] {
+        if (read->damaged && has(name) && damaged_.insert(name.last->index).second) {
+          spdlog::warn("log: {} is damaged", name.text());
+        }
+        done(std::move(*read));
+      });
+}
+
+bool Shelf::has(const SegmentName& name) const {
+  const SealedSegment* segment = seek(name.last->index);
+  return segment != nullptr && segment->name == name;
+}
+
+void Shelf::repaired(SealedSegment segment) {
+  if (!has(segment.name)) return;
+  SealedSegment& old =
+      *std::ranges::lower_bound(segments_, segment.last(), {}, &SealedSegment::last);
+  damaged_.erase(segment.last());
+  bytes_ += segment.bytes - old.bytes;
+  old = std::move(segment);
 }
 
 void Shelf::drop(Index index) {
@@ -73,6 +98,7 @@ void Shelf::drop(Index index) {
   invariant(segment != segments_.end(), "only a segment on the shelf is dropped");
   remover_.remove(*lane_, segment->name.text());
   bytes_ -= segment->bytes;
+  damaged_.erase(segment->last());
   segments_.erase(segment);
 }
 

@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <set>
 
 #include "log/storage/remover.hpp"
 #include "log/storage/segment.hpp"
@@ -38,14 +39,21 @@ class Shelf {
 
   const Stock& segments() const { return segments_; }
   std::uint64_t bytes() const { return bytes_; }
+  /// The last index of each segment that needs repair.
+  const std::set<Index>& damaged() const { return damaged_; }
 
   /// The first segment that ends at or after `index`, or null.
   const SealedSegment* seek(Index index) const;
+  bool has(const SegmentName& name) const;
   /// The segment that holds `index`, or null.
   const SealedSegment* find(Index index) const;
 
-  /// Reads the part of `selection` that is in the segment where it starts.
+  /// Reads the part of `selection` that is in the segment where it starts. Notes any damage.
   void read(Selection selection, std::function<void(SegmentRead)> done);
+
+  /// As Archive::upkeep_lane(). Only while there is a segment.
+  Lane& lane() { return *lane_; }
+  void repaired(SealedSegment segment);
 
   /// Starts to remove the segment that holds `index`. is_removing() must be false.
   void drop(Index index);
@@ -55,6 +63,7 @@ class Shelf {
   Env& env_;
   const Folder& folder_;
   Stock segments_;
+  std::set<Index> damaged_;
   std::uint64_t bytes_ = 0;
   Remover remover_;
   /// Made when first needed, as most replicas never shelve anything.

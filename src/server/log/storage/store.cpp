@@ -85,6 +85,7 @@ struct Store::Batch {
   std::shared_ptr<Shelf::Leftover> reset;
   Shelf::Stock shelved;
   bool roll = false;
+  std::uint64_t reserve_bytes = 0;
   Position after;
   Entries entries;
   /// For TailFiles::cut().
@@ -196,6 +197,17 @@ bool Store::is_overfull() const {
   return cached_bytes_ > config_.cache_bytes + config_.segment_bytes + kMaxUnsealedBytes;
 }
 
+std::uint64_t Store::reserve_bytes() const {
+  return std::max(config_.reserve_bytes,
+                  config_.reserve_bytes / 2 + 2 * checkpoints_.latest()->state().size());
+}
+
+std::set<Index> Store::losses() const {
+  std::set<Index> all = losses_;
+  all.insert(checkpoints_.latest()->losses().begin(), checkpoints_.latest()->losses().end());
+  return all;
+}
+
 Entries Store::slice(Index after, Index last) const {
   const auto at = [this](Index index) { return cache_.begin() + (index - cache_base_.index); };
   return {at(after), at(last)};
@@ -229,6 +241,7 @@ void Store::put(Entry entry) {
   if (arrivals_.empty() || env_.now() >= arrivals_.back().at + kArrivalGrain) {
     arrivals_.push_back({keep + 1, env_.now()});
   }
+  if (entry->barrier() && entry->key() != 0) note_loss(entry->key());
   members_.put(entry);
   note_era(entry_eras_, *entry);
   cached_bytes_ += weight(*entry);
@@ -283,6 +296,7 @@ void Store::flush() {
                                     .copies_members = vote_damaged_ || !has_stored_members(),
                                     .reset = leftover_,
                                     .roll = roll,
+                                    .reserve_bytes = reserve_bytes(),
                                     .after = position(stored_)});
   if (mends_after) batch->held = slice(mends_after->index, stored_);
   checks_tail_ = false;
@@ -339,8 +353,7 @@ void Store::write(Batch& batch) {
   if (batch.roll) {
     tail_.roll(batch.after);
   }
-  // The reserve leaves room to vote, to seal and to save the checkpoint that retention waits for.
-  folder_.require_room(config_.reserve_bytes);
+  folder_.require_room(batch.reserve_bytes);
   tail_.append(batch.after, batch.entries);
 }
 

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "log/membership.hpp"
@@ -71,6 +72,10 @@ class Store {
   /// of use only if no peer has it.
   Entry stranded(Index index) const;
 
+  /// An index for each time that entries were lost for good. The checkpoint still counts them.
+  std::set<Index> losses() const;
+  void note_loss(Index index) { losses_.insert(index); }
+
   /// Adds `entry`, in place of any at its index or later.
   void put(Entry entry);
   void commit(Index index);
@@ -119,6 +124,9 @@ class Store {
   Duration write_lag() const;
   /// So many entries are in memory that a leader must take no more.
   bool is_overfull() const;
+  /// Entries and repairs leave this much of the disk free, so that there is room to vote, to seal
+  /// and to save the two checkpoints that retention waits for.
+  std::uint64_t reserve_bytes() const;
   std::uint64_t disk_bytes() const {
     return history_.bytes() + shelf_.bytes() + archive_.bytes() + tail_bytes_;
   }
@@ -171,6 +179,8 @@ class Store {
   Position cache_base_;
   std::deque<Entry> cache_;
   Entries stranded_;
+  /// Those that the checkpoint may lack.
+  std::set<Index> losses_;
   std::uint64_t cached_bytes_ = 0;
   Index stored_ = 0;
   Index committed_ = 0;

@@ -83,13 +83,15 @@ Entries TailFiles::recover_file(Position after, std::optional<Position> next,
   const bool is_damaged = !found.empty() || scan.entries.size() > sound_entries;
   if (is_damaged && !rest.empty()) remains_.emplace_back(name.text(), rest);
 
+  // Writing over a bad sector need not mend it.
+  const bool has_bad_header = scan.offsets.empty() && !content.empty();
   if (scan.offsets.empty()) scan.offsets = {folder_.header().size()};
   Open& open = open_.emplace_back(Open{after, std::move(file), std::move(scan.offsets), true});
-  if (is_damaged) {
+  if (is_damaged || has_bad_header) {
     open.unsound = true;
   } else if (scan.entries.empty()) {
     // Kept, as its name may be the only record of where the log stands. Its header is written
-    // anew, as it may be damaged or may have failed to sync.
+    // anew, as it may have failed to sync.
     try {
       open.file->write(0, folder_.header());
       trim(open);

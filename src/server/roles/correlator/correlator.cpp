@@ -67,7 +67,8 @@ LogFollower::Handlers Correlator::log_handlers(bool shares_machine) {
   LogFollower::Handlers handlers{
       .on_restart = [this] { steps_ = {}; },
       .on_step = [this](const wire::Step& step, bool more) { take_step(step, more); },
-      .on_rewind = [this] { drop_everything(); }};
+      .on_rewind = [this] { drop_everything(); },
+      .judges_age = false};
   if (shares_machine) {
     handlers.on_result = [this](const wire::Result& result) { courtesy_.note_result(result); };
   }

@@ -48,7 +48,7 @@ inline constexpr std::size_t kLineReportsBytes =
 inline constexpr std::size_t kSealBytes =
     2 * Listings::kMaxListedBytes + Listings::kMaxListed * 7 + std::size_t{kMaxInstruments} * 18 +
     kMaxSymbols / kTrailSeals * kNamedBytes + PriceBook::kMaxGapBytes +
-    PriceBook::kMaxReleasedBytes + kLineReportsBytes;
+    PriceBook::kMaxQuietTurnBytes + PriceBook::kMaxReleasedBytes + kLineReportsBytes;
 /// Each quote may bring a symbol, a range of numbers and a refusal.
 inline constexpr std::size_t kBatchBytes = kMaxBatchQuotes * (kNamedBytes + 100);
 

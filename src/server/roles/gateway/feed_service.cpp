@@ -12,6 +12,7 @@ namespace {
 
 /// A producer that leaves more than this unread, or waiting to be forwarded, is not read from.
 constexpr std::size_t kMaxBacklogBytes = 1 << 20;
+constexpr Duration kReassurancePeriod = 1s;
 
 wire::Message notice(const std::string& text, bool fatal) {
   wire::Message message;
@@ -77,7 +78,10 @@ void FeedService::announce(Producer& producer) const {
   message.mutable_feed()->mutable_leadership()->set_term(term_);
   message.mutable_feed()->mutable_leadership()->set_leads(leader_ != nullptr);
   if (leader_ != nullptr && committed_.is_started()) {
-    *message.mutable_feed()->mutable_leadership()->mutable_head() = committed_.head();
+    wire::Head& head = *message.mutable_feed()->mutable_leadership()->mutable_head();
+    head = committed_.head();
+    head.set_clock_ns(count(leader_->clock().value_or(UnixNanos{})));
+    head.set_losses(log_.status().losses);
   }
   producer.link->send(message);
 }
@@ -110,13 +114,13 @@ void FeedService::receive(Producer& producer, const wire::Message& outer) {
 /// A run that resumes sends batches at once, so it cannot be made to wait.
 void FeedService::open(Producer& producer) {
   const std::string obstacle = obstacle_ && !producer.waiting->resumes() ? obstacle_() : "";
-  if (!obstacle.empty()) {
-    if (std::exchange(producer.told_obstacle, obstacle) != obstacle)
-      producer.link->send(notice(obstacle, false));
-    return;
-  }
+  const auto tell = [&](const std::string& reason) {
+    if (!reason.empty() && std::exchange(producer.told_obstacle, reason) != reason)
+      producer.link->send(notice(reason, false));
+  };
+  if (!obstacle.empty()) return tell(obstacle);
   const std::optional<wire::LineMark> elsewhere = handover_.admit(*producer.waiting);
-  if (!elsewhere) return;
+  if (!elsewhere) return tell(handover_.obstacle(*producer.waiting));
   if (elsewhere->partial()) {
     producer.link->send(notice(
         "another log does not answer, so the line's cursor lacks whatever it has stored there",
@@ -200,10 +204,31 @@ void FeedService::regulate(Producer& producer) {
       producer.link->backlog_bytes() > kMaxBacklogBytes ||
       (producer.upstream && producer.upstream->backlog_bytes() > kMaxBacklogBytes) ||
       (producer.session && !leader_->may_send(*producer.session));
+  if (paused && producer.paused) reassure(producer);
   if (paused == producer.paused) return;
+  producer.held_since = env_.now();
+  producer.held_at = committed_.sealed();
   producer.paused = paused;
   producer.link->set_paused(paused);
   if (paused) env_.metrics().add("feed_pushbacks", 1);
+}
+
+/// One batch of a thin line may take thousands of seals to make good, and its producer must not
+/// take that for a cluster that has stopped.
+void FeedService::reassure(Producer& producer) const {
+  if (!producer.session || !producer.receipt || committed_.sealed() == producer.held_at ||
+      env_.now() < producer.held_since + kReassurancePeriod) {
+    return;
+  }
+  producer.held_since = env_.now();
+  producer.held_at = committed_.sealed();
+  // A producer that reads nothing must not be sent more.
+  if (producer.link->backlog_bytes() > 0) return;
+  wire::Message message;
+  wire::Receipt& receipt = *message.mutable_feed()->mutable_receipt() = *producer.receipt;
+  receipt.clear_refusals();
+  receipt.set_held_back(true);
+  producer.link->send(message);
 }
 
 void FeedService::acknowledge() {

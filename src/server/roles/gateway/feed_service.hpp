@@ -85,6 +85,9 @@ class FeedService {
     std::unique_ptr<Dialer> upstream;      ///< To the leader, while forwarding.
     std::uint64_t offered = 0;             ///< The last quote that has come by this connection.
     bool paused = false;
+    /// Since when it has been paused and told nothing, and the newest version then.
+    Instant held_since;
+    Version held_at;
   };
 
   /// Whether any connection has this run open.
@@ -99,6 +102,7 @@ class FeedService {
   void regulate(Producer& producer);
   void acknowledge(Producer& producer);
   void acknowledge_twin(Producer& producer, const wire::LineState& line);
+  void reassure(Producer& producer) const;
   void send_receipt(Producer& producer, const wire::LineState& line, wire::Receipt receipt);
   void announce(Producer& producer) const;
 

@@ -13,14 +13,22 @@ std::int64_t version_before(const wire::Step& step) {
 
 }  // namespace
 
-void GapBook::add(const wire::Step& step) {
+void GapBook::add(const wire::Step& step, std::span<const wire::LineHole> losses) {
   note_views(step);
   const std::int64_t silent_until = step.no_quotes() ? step.version() : version_before(step);
+  const auto may_hide_quotes = [&](const wire::LineHole& loss) {
+    return to_time(loss.from_ns()) < to_version(silent_until) &&
+           to_version(step.previous()) < to_time(loss.until_ns());
+  };
   if (step.previous() < silent_until) {
+    const bool is_lost = std::ranges::any_of(losses, may_hide_quotes);
     auto& gaps = *state_.mutable_gaps();
     const bool goes_on = !gaps.empty() && gaps.rbegin()->absent_view().empty() &&
-                         gaps.rbegin()->until() == step.previous();
-    (goes_on ? *gaps.rbegin() : open(step.previous(), {})).set_until(silent_until);
+                         gaps.rbegin()->until() == step.previous() &&
+                         gaps.rbegin()->lost() == is_lost;
+    wire::Gap& gap = goes_on ? *gaps.rbegin() : open(step.previous(), {});
+    gap.set_until(silent_until);
+    gap.set_lost(is_lost);
   }
   if (const int excess = state_.gaps_size() - kMaxGaps; excess > 0) {
     state_.mutable_gaps()->DeleteSubrange(0, excess);
@@ -71,6 +79,10 @@ wire::Gap& GapBook::open(std::int64_t after, const std::string& absent_view) {
 
 void GapBook::explain(wire::Result& result) const {
   result.clear_gaps();
+  const auto oldest = std::ranges::find(state_.gaps(), std::string{}, &wire::Gap::absent_view);
+  const bool may_have_forgotten = state_.gaps_size() == kMaxGaps && oldest != state_.gaps().end() &&
+                                  result.follows() < oldest->after();
+  result.set_forgotten_until(may_have_forgotten ? oldest->after() : 0);
   for (const wire::Gap& gap : state_.gaps()) {
     // A silence may go on beyond a result that says `no_quotes`.
     const bool concerns = gap.absent_view().empty() ||

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <span>
 #include <string>
 #include <utility>
 
@@ -14,15 +15,15 @@ namespace comove {
 /// restarted or fallen behind knows no more than its window.
 class GapBook {
  public:
-  /// Beyond this the oldest is forgotten, and its versions then count as jumped over.
+  /// Beyond this the oldest is forgotten, and a result that reaches back so far says so.
   static constexpr int kMaxGaps = 4096;
 
   GapBook() = default;
   explicit GapBook(wire::GapBookState state) : state_(std::move(state)) {}
   const wire::GapBookState& state() const { return state_; }
 
-  /// Takes every step, in order.
-  void add(const wire::Step& step);
+  /// Takes every step, in order. `losses` are where sites' prices are known to be lost.
+  void add(const wire::Step& step, std::span<const wire::LineHole> losses = {});
 
   /// Takes every change of the settings. `sealed` is the version of the last step.
   void add(const wire::Settings& settings, std::int64_t sealed);

@@ -156,17 +156,25 @@ void Leader::log_run(const wire::OpenLine& request, std::uint64_t run, std::uint
 
 void Leader::give_up(const std::string& name) {
   const wire::LineState* line = ledger_.find_line(name);
-  if (line == nullptr || line->run() == 0 || line->ended() || !clock_.latest()) return;
+  if (line == nullptr || line->run() == 0 || line->moved() || !clock_.latest()) return;
   spdlog::info("line {} moves to another log", name);
-  wire::OpenLine request;
-  request.set_line(name);
-  request.set_run(env_.entropy() | 1);
-  request.set_history(true);
-  Session session = open(request);
-  wire::Batch end;
-  end.set_first(1);
+  if (!line->ended()) {
+    wire::OpenLine request;
+    request.set_line(name);
+    request.set_run(env_.entropy() | 1);
+    request.set_history(true);
+    open(request);
+  }
+  wire::Record record;
+  wire::QuotesRecord& end = *record.mutable_quotes();
+  end.set_line(name);
+  end.set_through(ledger_.find_line(name)->through());
   end.set_ends(true);
-  take(session, end);
+  end.set_moved(true);
+  end.set_arrived_ns(count(*clock_.latest()));
+  ledger_.apply(end, {});
+  appender_.append(std::move(record), {});
+  poll();
 }
 
 TwinWay Leader::join_twins(const wire::OpenLine& request, std::uint64_t run) {
@@ -310,7 +318,9 @@ std::optional<std::string> Leader::store(Session& session, const wire::LineState
   if (by_main > ledger_.sealed()) logged.set_sealed_by_main(count(by_main));
   logged.set_held_up(sealer_.has_held_up(env_.now()));
   intake_.sift(session.symbols, next, clock, quotes_, logged);
-  if (session.twin) session.twin->renumber(line, quotes_, logged);
+  if (session.twin) {
+    session.twin->renumber(line, *ledger_.twins().find(session.line, session.run), quotes_, logged);
+  }
   Intake::join_surplus_refusals(logged);
 
   std::optional<std::string> notice;
@@ -352,8 +362,7 @@ bool Leader::may_send(const Session& session) const {
   if (is_congested() || !clock_.latest() || Sealer::is_bursting(ledger_)) return false;
   const PriceBook& book = ledger_.book();
   const wire::LineState* line = ledger_.find_line(session.line);
-  const bool is_full = Sealer::is_full(ledger_) || book.open_windows() > Sealer::kMaxOpenWindows;
-  if (line == nullptr || !(is_full || has_many_notes(*line, book))) return true;
+  if (line == nullptr || !Sealer::has_no_room_for(ledger_, *line)) return true;
   // Only its first batch shows whether a run is ahead. There is room for one from each line.
   if (line->reached_ns() == 0) {
     return ledger_.open_bytes() <= budget::kOpenBytesForNewRuns &&

@@ -56,6 +56,9 @@ class Leader {
   /// These run ahead of what is committed.
   const Lines& lines() const { return ledger_.lines(); }
 
+  /// A lower bound on the cluster's time.
+  std::optional<UnixNanos> clock() const { return clock_.earliest(); }
+
   /// Logs what is new in the batch. Returns the reason if its heartbeat was refused. Throws Error
   /// if the run is fenced or the batch is malformed. The clock must be known.
   std::optional<std::string> take(Session& session, const wire::Batch& batch);

@@ -23,6 +23,7 @@ Ledger::Ledger(std::string_view checkpoint) {
   twins_ = TwinBook(state.twins());
   results_ = ResultBook(state);
   turns_ = TurnBook(state);
+  late_ = LateBook(state);
   settings_serial_ = state.settings_serial();
   gaps_ = GapBook{state.gaps()};
   site_ = SiteBook{state.site()};
@@ -38,6 +39,7 @@ std::string Ledger::checkpoint() const {
   twins_.save(*state.mutable_twins());
   results_.save(state);
   turns_.save(state);
+  late_.save(state);
   state.set_settings_serial(settings_serial_);
   *state.mutable_gaps() = gaps_.state();
   site_.save(*state.mutable_site());
@@ -112,16 +114,30 @@ void Ledger::note_quotes(const wire::QuotesRecord& record, std::span<const Quote
 wire::Step Ledger::seal(Version version, std::span<const std::string> missing_lines,
                         UnixNanos sealed_at, std::uint32_t slot_limit, wire::Trail* trail,
                         bool in_turn) {
+  const std::uint32_t few = book().hours().few();
   wire::Step step = keeper_.stepper().book().seal(version, slot_limit, trail);
   sealed_ = version;
   step.set_in_turn(in_turn);
   turns_.add(step);
-  gaps_.add(step);
+  note_gaps(step);
   step.mutable_missed()->Add(missing_lines.begin(), missing_lines.end());
   step.set_sealed_at_ns(count(sealed_at));
   note_misses(step);
   name_holes(step);
+  late_.mark(step, few);
+  late_.add(step);
   return step;
+}
+
+/// A loss under a site's own name is one of whole parts, so its versions only seem to be empty.
+void Ledger::note_gaps(const wire::Step& step) {
+  std::vector<wire::LineHole> losses;
+  for (const auto& [name, line] : lines_) {
+    const auto& own = line.site().losses();
+    const auto loss = std::ranges::find(own, name, &wire::LineHole::line);
+    if (loss != own.end()) losses.push_back(*loss);
+  }
+  gaps_.add(step, losses);
 }
 
 /// The leader and the replicas both start from `missed`, so whatever else the step comes to name
@@ -161,9 +177,10 @@ void Ledger::note_seal(wire::Step step, std::uint32_t format) {
     in_turn_reaches_.clear();
   }
   turns_.add(step);
-  gaps_.add(step);
-  if (format >= 4) return note_misses(step);
-  lines_.seal(step);
+  note_gaps(step);
+  if (format < 4) return lines_.seal(step);
+  late_.add(step);
+  note_misses(step);
 }
 
 wire::Head Ledger::head() const {
@@ -175,6 +192,13 @@ wire::Head Ledger::head() const {
   head.set_settings_serial(settings_serial_);
   head.set_spread_after(count(book().spreads().latest_after()));
   *head.mutable_removals() = gaps_.state().removals();
+  // A checkpoint of release 0.2.0 or earlier does not have the last step's views.
+  const auto& stepped = gaps_.state().views();
+  for (const wire::View& view : settings().views()) {
+    if (!stepped.empty() && std::ranges::count(stepped, view.name()) == 0) {
+      head.add_new_views(view.name());
+    }
+  }
   for (const auto& [view, until] : gaps_.removed_views(settings(), head.version())) {
     wire::Result& ending = *head.add_endings();
     ending.set_view(view);

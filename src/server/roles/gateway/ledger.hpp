@@ -12,6 +12,7 @@
 #include "comove/record.pb.h"
 #include "roles/gateway/bookkeeper.hpp"
 #include "roles/gateway/gap_book.hpp"
+#include "roles/gateway/late_book.hpp"
 #include "roles/gateway/lines.hpp"
 #include "roles/gateway/result_book.hpp"
 #include "roles/gateway/sites/site_book.hpp"
@@ -87,6 +88,7 @@ class Ledger {
   void take_quotes(const wire::QuotesRecord& record, std::vector<Quote> quotes);
   void note_quotes(const wire::QuotesRecord& record, std::span<const Quote> quotes);
   void note_seal(wire::Step step, std::uint32_t format);
+  void note_gaps(const wire::Step& step);
   void note_misses(wire::Step& step);
 
   Bookkeeper keeper_;
@@ -98,6 +100,7 @@ class Ledger {
   ResultBook results_;
   TurnBook turns_;
   GapBook gaps_;
+  LateBook late_;
   SiteBook site_;
   /// How far back each of the newest committed steps reaches, for as long as they are `in_turn`.
   std::deque<std::int64_t> in_turn_reaches_;

@@ -46,6 +46,17 @@ bool is_live(const wire::LineState& line) { return !is_backfilling(line) || line
 /// Whether the line's lag says when its next quotes are stamped.
 bool is_paced(const wire::LineState& line) { return is_live(line) && is_known(line.timing()); }
 
+bool is_busy(const wire::LineTiming& timing) {
+  return timing.batches() >= kBatchesToKnow && Duration{timing.gap_ns()} <= kHiccup;
+}
+
+/// Whether a busy line was timely until its last burst, so that its lag shows only one hold-up.
+bool was_held_up(const wire::LineState& line) {
+  const wire::LineTiming& timing = line.timing();
+  return timing.fell_behind_ns() != 0 && is_busy(timing) &&
+         last_arrival(line) <= to_time(timing.fell_behind_ns()) + kMaxLag;
+}
+
 /// A line that flows will soon confirm a leap that is real, so it can afford to be strict. History
 /// leaps all the time, and two quotes that agree are enough. Bars that have been coming at the pace
 /// of the clock need a later batch, which would refute the leap if it were wrong.
@@ -140,14 +151,22 @@ void learn_from_move(wire::LineState& line, const wire::QuotesRecord& record,
   // Neither a straggler nor a leap says how far behind the line is.
   if (timing.newest_ns() != newest_before_ns || record.heartbeat_ns() != 0) {
     const UnixNanos newest = to_time(std::max(timing.newest_ns(), record.heartbeat_ns()));
+    const bool was_timely = timing.caught_up() && lag_of(line) <= kMaxLag;
     timing.set_lag_ns(std::max<Duration>(arrived - newest, 0s).count());
     learn_pace(timing, newest);
-    if (lag_of(line) <= kMaxLag) timing.set_caught_up(true);
+    if (lag_of(line) <= kMaxLag) {
+      timing.set_caught_up(true);
+      timing.clear_fell_behind_ns();
+    } else if (was_timely) {
+      timing.set_fell_behind_ns(record.arrived_ns());
+    }
   }
   // A short history may reach the present within its first batch.
-  const bool has_history = line.history() && !quotes.empty();
+  // Twins that come back keep their run, and may bring a backlog as a new run does.
+  const bool has_history = (line.history() || record.twin().starts()) && !quotes.empty();
   const UnixNanos from = has_history ? quotes.front().time : to_time(record.reached_ns());
-  if (line.moves() == 0 && arrived - from > kMaxLag) timing.set_backlog_ns(record.arrived_ns());
+  const bool starts = line.moves() == 0 || record.twin().starts();
+  if (starts && arrived - from > kMaxLag) timing.set_backlog_ns(record.arrived_ns());
   if (!span.is_empty()) learn_clearance(line, delay_before, arrived);
   line.set_moves(line.moves() + 1);
   line.clear_refused_until_ns();
@@ -178,6 +197,11 @@ UnixNanos complete_time(const wire::LineTiming& timing, Duration extra) {
                   to_time(timing.newest_ns()) - allowance(timing.disorder()) - extra);
 }
 
+UnixNanos next_quote_due(const wire::LineTiming& timing) {
+  const Duration gap{timing.gap_ns()};
+  return complete_time(timing, 0s) + gap - std::min(gap / 4, kMargin);
+}
+
 }  // namespace
 
 void learn(wire::LineState& line, const wire::QuotesRecord& record, std::span<const Quote> quotes) {
@@ -185,6 +209,11 @@ void learn(wire::LineState& line, const wire::QuotesRecord& record, std::span<co
   if (record.arrived_ns() == 0) {
     // Records of format 1 do not say when they arrived.
     return timing.set_newest_ns(std::max(timing.newest_ns(), record.reached_ns()));
+  }
+  // A run of twins that began with history may come back with more.
+  if (record.twin().starts() && line.history()) {
+    timing.clear_caught_up();
+    timing.clear_live();
   }
   if (record.live()) timing.set_live(true);
   if (!quotes.empty() || record.heartbeat_ns() != 0) {
@@ -195,7 +224,7 @@ void learn(wire::LineState& line, const wire::QuotesRecord& record, std::span<co
     }
     line.set_refused_until_ns(record.arrived_ns());
   }
-  if (record.ends()) believe_the_rest(line);
+  if (record.ends() && !record.moved()) believe_the_rest(line);
 }
 
 wire::LineTiming legacy_of(const wire::LineState& line) {
@@ -207,7 +236,7 @@ wire::LineTiming legacy_of(const wire::LineState& line) {
   legacy.set_leap_lag_ns(timing.leap_lag_ns());
   // How far history had come says nothing of how the line's quotes arrive.
   if (line.moves() > 0 && !is_live(line)) return legacy;
-  legacy.set_lag_ns(timing.lag_ns());
+  legacy.set_lag_ns(was_held_up(line) ? allowance(timing.delay()).count() : timing.lag_ns());
   legacy.set_keeps_pace(timing.keeps_pace());
   *legacy.mutable_delay() = timing.delay();
   *legacy.mutable_disorder() = timing.disorder();
@@ -230,7 +259,8 @@ Duration disorder_of(const wire::LineState& line) {
 Version reached_version(const wire::LineState& line, const wire::Settings& settings) {
   if (line.has_site()) return to_version(line.site().version());
   if (reached_time(line) == UnixNanos{}) return {};
-  if (line.ended()) return first_version(reached_time(line), {}, wire::step_of(settings));
+  if (line.ended() && !was_taken_over(line))
+    return first_version(reached_time(line), {}, wire::step_of(settings));
   return std::max(version_passed_at(to_time(line.timing().newest_ns()), settings),
                   version_at(to_time(line.timing().vouched_ns()), settings));
 }
@@ -243,16 +273,26 @@ Version passed_version(const wire::LineState& line, const wire::Settings& settin
                   version_at(to_time(timing.vouched_ns()) - allowance(timing.breach()), settings));
 }
 
+bool has_outlived_its_lag(const wire::LineState& line, UnixNanos clock) {
+  return was_held_up(line) && clock >= last_arrival(line) + kStallPatience;
+}
+
 UnixNanos idle_time(const wire::LineState& line, const wire::Settings& settings, UnixNanos clock) {
   const wire::LineTiming& timing = line.timing();
-  const UnixNanos time = clock - std::max(longest_delay(line), grace_of(settings));
+  const Duration delay =
+      has_outlived_its_lag(line, clock) ? allowance(timing.delay()) : longest_delay(line);
+  const UnixNanos time = clock - std::max(delay, grace_of(settings));
   if (timing.batches() < 2) return time;
 
   // Silence says nothing past the time at which the next quote was due, until it has lasted.
-  const Duration gap{timing.gap_ns()};
-  const UnixNanos due = complete_time(timing, 0s) + gap - std::min(gap / 4, kMargin);
-  const bool is_busy = timing.batches() >= kBatchesToKnow && gap <= kHiccup;
-  return time < due + (is_busy ? kStallPatience : kHiccup) ? std::min(time, due) : time;
+  const UnixNanos due = next_quote_due(timing);
+  return time < due + (is_busy(timing) ? kStallPatience : kHiccup) ? std::min(time, due) : time;
+}
+
+bool is_overdue(const wire::LineState& line, Version version) {
+  const wire::LineTiming& timing = line.timing();
+  return timing.batches() >= kBatchesToKnow && Duration{timing.gap_ns()} <= kMaxLag &&
+         std::max(reached_time(line), next_quote_due(timing)) < version;
 }
 
 bool is_untried(const wire::LineState& line) {

@@ -35,6 +35,13 @@ Version reached_version(const wire::LineState& line, const wire::Settings& setti
 /// The line's own time if its producer holds no quote at `clock`.
 UnixNanos idle_time(const wire::LineState& line, const wire::Settings& settings, UnixNanos clock);
 
+/// Whether only its last burst was behind, and that is longer ago at `clock` than a stall lasts. No
+/// later quote has come to lower its lag, which is then not to be gone by.
+bool has_outlived_its_lag(const wire::LineState& line, UnixNanos clock);
+
+/// Whether a line that quotes steadily should have had a further quote for that version.
+bool is_overdue(const wire::LineState& line, Version version);
+
 /// Since when all the line's quotes have been refused, if that still goes on at `clock`.
 std::optional<UnixNanos> refused_since(const wire::LineState& line, UnixNanos clock);
 
@@ -44,10 +51,20 @@ Version version_at(UnixNanos time, const wire::Settings& settings);
 /// How old the line's newest quote or heartbeat was when it arrived.
 inline Duration lag_of(const wire::LineState& line) { return Duration{line.timing().lag_ns()}; }
 
+/// When that arrived.
+inline UnixNanos last_arrival(const wire::LineState& line) {
+  return reached_time(line) + lag_of(line);
+}
+
 /// Whether the run was opened to send history, and has yet to reach the present.
 inline bool is_backfilling(const wire::LineState& line) {
   if (line.has_site()) return line.site().lines().backfilling();
   return line.history() && !line.timing().caught_up();
+}
+
+/// Whether the line ended only because it goes on in another log, with the rest of its last window.
+inline bool was_taken_over(const wire::LineState& line) {
+  return line.moved() && line.reached_ns() == 0;
 }
 
 /// Whether the run has sent nothing, and has seen too few versions sealed to be called quiet.

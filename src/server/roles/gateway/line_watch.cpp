@@ -119,6 +119,7 @@ LineWatch::State LineWatch::classify(const wire::LineState& line, const wire::Se
   }
   if (is_untried(line) && now < moved_at_ + kStallPatience) return State::kStarting;
   if (lag_of(line) <= lag_limit(settings) || is_said_timely_) return State::kTimely;
+  if (idle_ && has_outlived_its_lag(line, idle_->clock)) return State::kTimely;
   return is_gaining_ && !idle_ && line.misses() == 0 ? State::kRecovering : State::kBehind;
 }
 

@@ -21,7 +21,10 @@ constexpr std::uint32_t kMissesWhenDead = 60;
 /// Stands for a run whose number is no longer known.
 constexpr std::uint64_t kLostRun = 1;
 
-StoredCursor cursor_in(const wire::LineState& line) { return {line.cursor(), line.cursor_ns()}; }
+/// A checkpoint of format 3 does not say when the cursor was stored, but it came with the quotes.
+StoredCursor cursor_in(const wire::LineState& line) {
+  return {line.cursor(), line.cursor_ns() != 0 ? line.cursor_ns() : count(last_arrival(line))};
+}
 
 void set_cursor(wire::LineState& line, const StoredCursor& cursor) {
   if (cursor.bytes.empty()) return;
@@ -73,6 +76,7 @@ wire::LineReport report_of(const wire::LineState& line, UnixNanos clock, Version
   report.set_silent(!is_missing && !line.ended() && line.quoted_ns() != 0 &&
                     to_time(line.quoted_ns()) <
                         sealed - settings.max_gap() * wire::step_of(settings));
+  report.set_overdue(!is_missing && !line.ended() && !report.silent() && is_overdue(line, sealed));
   return report;
 }
 
@@ -87,7 +91,7 @@ Lines::Lines(const wire::LedgerState& state)
   for (const wire::LineState& saved : state.lines()) {
     wire::LineState& line = lines_[saved.name()] = saved;
     // Formats 1 and 2 counted no moves, and believed every quote.
-    if (line.moves() == 0 && line.reached_ns() != 0) {
+    if (state.format() < 3 && line.moves() == 0 && line.reached_ns() != 0) {
       line.set_moves(1);
       if (reached_time(line) == UnixNanos{})
         line.mutable_timing()->set_newest_ns(line.reached_ns());
@@ -134,6 +138,7 @@ void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes
   line.set_through(record.through());
   line.set_reached_ns(std::max(line.reached_ns(), record.reached_ns()));
   line.set_ended(record.ends());
+  line.set_moved(record.moved());
   if (record.has_site()) {
     take_from_site(line, record, sealed);
     if (record.reached_ns() != 0) live_ = lag_of(line) <= kMaxLag;

@@ -8,6 +8,7 @@
 #include "roles/gateway/budget.hpp"
 #include "roles/gateway/line_timing.hpp"
 #include "roles/gateway/pacer.hpp"
+#include "roles/gateway/sites/site_line.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -71,6 +72,11 @@ bool Sealer::is_full(const Ledger& ledger) {
          (book.first_open() && ledger.open_bytes() > budget::kOpenBytesWhenFull);
 }
 
+bool Sealer::has_no_room_for(const Ledger& ledger, const wire::LineState& line) {
+  return is_full(ledger) || ledger.book().open_windows() > kMaxOpenWindows ||
+         has_many_notes(line, ledger.book());
+}
+
 bool Sealer::is_bursting(const Ledger& ledger) {
   return ledger.book().first_open() && ledger.open_bytes() > budget::kOpenBytes;
 }
@@ -112,7 +118,8 @@ Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clo
 }
 
 /// Results can be recomputed and quotes cannot, so a line is not held up for good by results that
-/// it did not ask for. The step that is then sealed out of turn ends the debt.
+/// it did not ask for, and no live source is kept from being read. The step that is then sealed out
+/// of turn ends the debt.
 bool Sealer::gives_up_on_results(const Ledger& ledger, Version version, Instant now) {
   const int owed = ledger.turns().most_owed();
   if (std::exchange(owed_, owed) != owed || !owed_since_) owed_since_ = now;
@@ -121,9 +128,13 @@ bool Sealer::gives_up_on_results(const Ledger& ledger, Version version, Instant 
     const LineWatch& watch = watches_.at(name);
     if (line.ended() || !watch.is_connected()) continue;
     const bool asks = line.every_version() || to_version(line.site().paced_until()) >= version;
-    if (asks && watch.state() == State::kBackfilling) {
+    // A site stays connected after the line that asked has ended.
+    const bool backfills = watch.state() == State::kBackfilling;
+    const bool goes_on = asks && (backfills || line.site().paced_until() >= line.site().version());
+    // What a site has said is out of date once it is not read, and its own lines are not held up.
+    if (goes_on && (!has_no_room_for(ledger, line) || (backfills && !line.has_site()))) {
       owed_since_ = now;
-    } else if (watch.passed() >= version) {
+    } else if (watch.passed() >= version && !(goes_on && line.has_site())) {
       holds_up_a_line = true;
     }
   }
@@ -221,17 +232,17 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
   std::erase_if(watches_, [&](const auto& entry) { return !ledger.find_line(entry.first); });
   const wire::Settings& settings = ledger.settings();
   const PriceBook& book = ledger.book();
-  const bool is_full = Sealer::is_full(ledger);
-  Front front{.passed =
-                  std::max(is_full ? *book.first_open() : Version{}, ledger.lines().left_passed())};
+  Front front{.passed = std::max(is_full(ledger) ? *book.first_open() : Version{},
+                                 ledger.lines().left_passed())};
   overdue_ = version_at(clock - lag_limit(settings), settings);
   const bool is_live =
       ledger.lines().is_live() && clock < book.sealed() + wire::step_of(settings) + kLongMemory;
   bool any_timely = false;
   starves_a_line_ = false;
+  backlog_since_ = std::max(backlog_since_, elsewhere_.backlog_since);
   for (const auto& [name, line] : ledger.lines()) {
     LineWatch& seen = watch(line, settings, now);
-    if (is_full && seen.passed() >= *book.first_open()) {
+    if (has_no_room_for(ledger, line) && seen.passed() >= *book.first_open()) {
       seen.excuse(now);
       starves_a_line_ |= !line.ended() && !is_backfilling(line);
     }
@@ -311,6 +322,8 @@ Instant Sealer::wait_for_line(const wire::LineState& line, const Ledger& ledger,
   const wire::Settings& settings = ledger.settings();
   const LineWatch& watch = watches_.at(line.name());
   Instant until = is_declared(line, settings) ? wait_for_declared(line, window) : kNoWait;
+  // Its new log has yet to say that it has the line.
+  if (was_taken_over(line)) until = std::max(until, watch.moved_at() + kHiccup);
   if (watch.state() == State::kEnded) return until;
 
   const bool is_back = watch.state() == State::kTimely && watch.passed() >= ledger.book().sealed();

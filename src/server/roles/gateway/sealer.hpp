@@ -42,7 +42,9 @@ class Sealer {
   /// waits, so whoever asked for those has failed by then, and has named them.
   static constexpr Duration kOwedPatience = 35s;
   static bool is_full(const Ledger& ledger);
-  /// Beyond even that, no line is read from until seals have made room.
+  /// Whether the line is not read from once it has passed the oldest open window.
+  static bool has_no_room_for(const Ledger& ledger, const wire::LineState& line);
+  /// Beyond even a full book, no line is read from until seals have made room.
   static bool is_bursting(const Ledger& ledger);
 
   struct Seal {
@@ -64,7 +66,8 @@ class Sealer {
   struct Elsewhere {
     Version passed;
     bool is_timely = false;
-    Version sealed;  ///< By the main log.
+    Version sealed;           ///< By the main log.
+    UnixNanos backlog_since;  ///< When one last began to send from the past.
     bool operator==(const Elsewhere&) const = default;
   };
 

@@ -37,6 +37,7 @@ Judge::Judge(Env& env, const Cluster& cluster, const NodeSpec& self, const Arena
                .on_result = std::bind_front(&Judge::take_result, this),
                .on_graph = std::bind_front(&Judge::take_graph_report, this),
                .on_rewind = [this] { drop_everything(); },
+               .judges_age = false,
            }) {}
 
 void Judge::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "events/trend.hpp"
 #include "groups/naming.hpp"
 
 namespace comove {
@@ -40,6 +41,7 @@ void Proposals::propose_first() {
   }
   wire::Result named = *draft.result;
   name_groups(named, *committed_);
+  events::link_to_past(named, *committed_);
   propose_(named);
 }
 

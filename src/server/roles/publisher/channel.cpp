@@ -155,12 +155,14 @@ std::optional<Outgoing> Channel::skip_rest(Cursor& cursor) const {
 
 std::optional<Outgoing> Channel::next_graph(Cursor& cursor) const {
   if (cursor.form == Form::kWhole || !cursor.graphs_covered || !cursor.covered) return {};
-  auto entry = std::ranges::upper_bound(entries_, *cursor.graphs_covered, {}, &Entry::version);
-  for (; entry != entries_.end() && entry->version <= cursor.covered && !entry->pending; ++entry) {
-    cursor.graphs_covered = entry->version;
-    if (!entry->graph.empty()) return Outgoing{entry->graph};
-  }
-  return {};
+  const auto entry =
+      std::ranges::upper_bound(entries_, *cursor.graphs_covered, {}, &Entry::version);
+  if (entry == entries_.end()) return {};
+  if (auto lost = give_up_graphs(cursor, entry->follows)) return lost;
+  if (entry->version > cursor.covered || entry->pending) return {};
+  if (entry->graph.empty()) return give_up_graphs(cursor, entry->version);
+  cursor.graphs_covered = entry->version;
+  return Outgoing{entry->graph};
 }
 
 std::optional<Outgoing> Channel::approach(Cursor& cursor,
@@ -212,6 +214,14 @@ const events::Lineage::Run* Channel::next_graphless(const Cursor& cursor) const 
   const auto run =
       std::ranges::upper_bound(graphless_, *cursor.covered, {}, &events::Lineage::Run::until);
   return run == graphless_.end() ? nullptr : &*run;
+}
+
+std::optional<Outgoing> give_up_graphs(Channel::Cursor& cursor, Version until) {
+  if (cursor.form == Form::kWhole || !cursor.graphs_covered || !cursor.covered) return {};
+  until = std::min(until, *cursor.covered);
+  if (until <= cursor.graphs_covered) return {};
+  cursor.graphs_covered = until;
+  return Outgoing{screen::graphs_not_kept_json(until)};
 }
 
 Outgoing skip_to(Channel::Cursor& cursor, Version to, std::chrono::seconds step,

@@ -177,6 +177,9 @@ class Channel {
   std::optional<events::Lineage> silent_;
 };
 
+/// If the screen may await graphs up to `until`, tells it that they will not come.
+std::optional<Outgoing> give_up_graphs(Channel::Cursor& cursor, Version until);
+
 /// Moves the cursor on to `to`, and tells the screen why.
 Outgoing skip_to(Channel::Cursor& cursor, Version to, std::chrono::seconds step,
                  std::string_view reason);

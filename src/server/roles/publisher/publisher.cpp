@@ -39,7 +39,8 @@ Publisher::Publisher(Env& env, const Cluster& cluster, const NodeSpec& spec)
                 {.on_result = [this](const wire::Result& result) { publish(result); },
                  .on_graph = [this](const wire::GraphReport& report) { publish(report); },
                  .on_settings = [this](const wire::Settings& settings) { apply(settings); },
-                 .on_rewind = [this] { rewind(); }},
+                 .on_rewind = [this] { rewind(); },
+                 .judges_age = false},
                 kResultsAtStart),
       timer_(env.every(kTickPeriod, [this] { tick(); })) {}
 

@@ -103,6 +103,7 @@ std::optional<Outgoing> Publisher::Subscription::news(const Moment& moment) {
 std::optional<Outgoing> Publisher::Subscription::skip_to_end() {
   const events::Lineage* ending = topic_ ? nullptr : publisher_.ending(view_);
   if (ending == nullptr || !cursor_.covered) return {};
+  if (auto lost = publisher::give_up_graphs(cursor_, ending->follows)) return lost;
   const std::chrono::seconds step = wire::step_of(*publisher_.settings_);
   cursor_.covered = wire::floor_version(*cursor_.covered, step);
   if (*cursor_.covered + step >= ending->version) return {};

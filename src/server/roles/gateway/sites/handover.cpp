@@ -26,7 +26,16 @@ void merge(wire::LineMark& newest, const wire::LineMark& other) {
   newest.set_at_ns(other.at_ns());
 }
 
+std::uint64_t run_of(const wire::OpenLine& request) {
+  return request.twin().empty() ? request.run() : twin_run(request.twin());
+}
+
 }  // namespace
+
+void describe_claim(const Ledger& ledger, const wire::LineState& line, wire::SiteLine& claim) {
+  claim.set_has_cursor(!line.cursor().empty());
+  if (ledger.twins().find(line.name(), line.run()) != nullptr) claim.set_twin_run(line.run());
+}
 
 void Handover::set_leader(Leader* leader) {
   leader_ = leader;
@@ -36,7 +45,7 @@ void Handover::set_leader(Leader* leader) {
 std::optional<wire::LineMark> Handover::admit(const wire::OpenLine& request) {
   wire::LineMark question;
   question.set_line(request.line());
-  question.set_run(request.twin().empty() ? request.run() : twin_run(request.twin()));
+  question.set_run(run_of(request));
   if (request.resumes() || request.existing() || !wire::is_name(request.line()) ||
       leader_->lines().find_run(request.line(), question.run()) != nullptr) {
     return question;
@@ -44,17 +53,42 @@ std::optional<wire::LineMark> Handover::admit(const wire::OpenLine& request) {
   return gather(question, std::nullopt);
 }
 
+std::string Handover::obstacle(const wire::OpenLine& request) const {
+  const auto inquiry = inquiries_.find({request.line(), run_of(request)});
+  if (inquiry == inquiries_.end() || !inquiry->second.needed) return {};
+  const std::string remedy = is_site_
+                                 ? "the main log answers, and any site that has had the line"
+                                 : fmt::format("it answers, or is given up by `comove retire {}`",
+                                               *inquiry->second.needed);
+  return fmt::format("only another log knows how far this line is stored, so it waits until {}",
+                     remedy);
+}
+
 wire::KnownLines Handover::known_beside(const std::string& site_line) const {
-  std::set<std::string> names;
-  for (const auto& [name, line] : committed_.lines()) {
-    if (line.run() != 0 && !line.has_site()) names.insert(name);
-    if (name == site_line) continue;
-    for (const wire::SiteLine& each : line.site().lines().lines()) names.insert(each.name());
-  }
-  for (const wire::LineState& line : committed_.lines().evicted()) names.insert(line.name());
   wire::KnownLines known;
-  known.mutable_names()->Add(names.begin(), names.end());
+  std::set<std::string> names;
+  const auto add = [&](const std::string& name, const wire::SiteLine& claim) {
+    names.insert(name);
+    if (!claim.has_cursor() && claim.twin_run() == 0) return;
+    wire::SiteLine& told = *known.add_claims();
+    told.set_name(name);
+    told.set_has_cursor(claim.has_cursor());
+    told.set_twin_run(claim.twin_run());
+  };
+  const auto add_own = [&](const wire::LineState& line) {
+    wire::SiteLine claim;
+    describe_claim(committed_, line, claim);
+    add(line.name(), claim);
+  };
   known.set_has_more(committed_.lines().shelf().bytes() > 0);
+  for (const auto& [name, line] : committed_.lines()) {
+    if (line.run() != 0 && !line.has_site()) add_own(line);
+    if (name == site_line || line.site().retired()) continue;
+    for (const wire::SiteLine& each : line.site().lines().lines()) add(each.name(), each);
+    if (line.site().lines().has_more()) known.set_has_more(true);
+  }
+  std::ranges::for_each(committed_.lines().evicted(), add_own);
+  known.mutable_names()->Add(names.begin(), names.end());
   return known;
 }
 
@@ -102,6 +136,12 @@ std::optional<wire::LineMark> Handover::gather(const wire::LineMark& question,
     }
   }
   if (!inquiry.awaited.empty() && now < inquiry.since + patience) return std::nullopt;
+  const auto needed = std::ranges::find_if(
+      inquiry.awaited, [&](const std::string& log) { return has_claim(log, question); });
+  if (needed != inquiry.awaited.end() && !holds(question)) {
+    inquiry.needed = *needed;
+    return std::nullopt;
+  }
   wire::LineMark newest = inquiry.newest;
   if (!inquiry.awaited.empty()) newest.set_partial(true);
   return newest;
@@ -115,22 +155,42 @@ std::set<std::string> Handover::logs_to_ask(const std::string& line,
     logs.emplace();
   }
   for (const auto& [name, site] : leader_->lines()) {
-    if (line_at_site(site, line) != nullptr) logs.insert(name);
+    if (site.site().retired()) continue;
+    if (site.site().lines().has_more() || line_at_site(site, line) != nullptr) logs.insert(name);
   }
   if (asker) logs.erase(*asker);
   return logs;
 }
 
-/// Twins that are going to be refused end nothing, and nor does a line that has no cursor.
+/// Whether this log has what the run needs. Any other would have had to ask for it first.
+bool Handover::holds(const wire::LineMark& question) const {
+  const wire::LineState* line = leader_->lines().find(question.line());
+  return (line != nullptr && !line->cursor().empty() && !line->moved()) ||
+         committed_.twins().find(question.line(), question.run()) != nullptr;
+}
+
+bool Handover::has_claim(const std::string& log, const wire::LineMark& question) const {
+  const auto matters = [&](const wire::SiteLine& claim) {
+    return claim.name() == question.line() &&
+           (claim.has_cursor() || claim.twin_run() == question.run());
+  };
+  if (is_site_) return known_ && std::ranges::any_of(known_->claims(), matters);
+  const wire::SiteState& site = leader_->lines().find(log)->site();
+  return !site.retired() && std::ranges::any_of(site.lines().lines(), matters);
+}
+
+/// Twins that are going to be refused end nothing. A run of format 3 is not in the book of twins.
 std::optional<wire::LineMark> Handover::release(const wire::LineMark& question) {
   wire::LineMark mark = question;
   const TwinRun* twins = committed_.twins().find(question.line(), question.run());
-  mark.set_has_run(twins != nullptr && twins->through() > 0);
-  if (mark.has_run() || leader_->lines().cursor_of(question.line()).bytes.empty()) return mark;
+  const wire::LineState* same = committed_.lines().find_run(question.line(), question.run());
+  mark.set_has_run(twins != nullptr ? twins->through() > 0
+                                    : same != nullptr && same->through() > 0);
+  if (mark.has_run()) return mark;
   leader_->give_up(question.line());
   const wire::LineState* line = committed_.find_line(question.line());
   if (committed_.run_serial() < leader_->run_serial() ||
-      (line != nullptr && line->run() != 0 && !line->ended())) {
+      (line != nullptr && line->run() != 0 && !line->moved())) {
     return std::nullopt;
   }
   const StoredCursor cursor = committed_.lines().cursor_of(question.line());

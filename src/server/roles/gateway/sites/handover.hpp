@@ -15,12 +15,16 @@
 
 namespace comove {
 
+/// Sets the `has_cursor` and `twin_run` of one of the ledger's lines.
+void describe_claim(const Ledger& ledger, const wire::LineState& line, wire::SiteLine& claim);
+
 /// Lets a line's cursor follow it from one log to another. Before a new run starts, a site asks the
 /// main log, unless that has said that it does not know the line, and the main log asks the sites
-/// that have had the line. A log that has a cursor ends its own run of the line, and answers once
-/// that is committed, so the cursor is its last.
+/// that have had the line. A log that is asked ends its own run of the line, and answers once
+/// that is committed, so its cursor is the last.
 ///
-/// A log that does not answer is not waited for long: sites go on while they are cut off. Other
+/// A log that does not answer is waited for as long as it takes if it was last known to have what
+/// the run needs. Otherwise it is not waited for long: sites go on while they are cut off. Other
 /// logs are known by the lines that stand for them, and the main log by empty text.
 class Handover {
  public:
@@ -40,6 +44,9 @@ class Handover {
   /// What other logs have stored of the line. Call it again, on the leader, until it has a value.
   std::optional<wire::LineMark> admit(const wire::OpenLine& request);
 
+  /// Why admit() has long had no value for the request, or empty text.
+  std::string obstacle(const wire::OpenLine& request) const;
+
   /// On the main log: what to tell that site.
   wire::KnownLines known_beside(const std::string& site_line) const;
 
@@ -52,12 +59,15 @@ class Handover {
     Instant asked_at;
     std::set<std::string> awaited;
     wire::LineMark newest;
+    std::optional<std::string> needed;  ///< A log that is overdue, and cannot be done without.
   };
 
   std::optional<wire::LineMark> gather(const wire::LineMark& question,
                                        const std::optional<std::string>& asker);
   std::set<std::string> logs_to_ask(const std::string& line,
                                     const std::optional<std::string>& asker) const;
+  bool holds(const wire::LineMark& question) const;
+  bool has_claim(const std::string& log, const wire::LineMark& question) const;
   std::optional<wire::LineMark> release(const wire::LineMark& question);
 
   Env& env_;

@@ -9,6 +9,7 @@
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/line_timing.hpp"
 #include "roles/gateway/pacer.hpp"
+#include "roles/gateway/sites/handover.hpp"
 #include "roles/gateway/stamps.hpp"
 #include "wire/log_identity.hpp"
 #include "wire/settings.hpp"
@@ -36,11 +37,15 @@ wire::SiteLine& entry_of(wire::SiteLines& lines, const std::string& name) {
 wire::SiteLines describe_lines(const Ledger& ledger, const Watches& watches, Version sealed) {
   wire::SiteLines lines;
   lines.set_active(ledger.book().first_open().has_value());
+  lines.set_has_more(!ledger.lines().evicted().empty() || ledger.lines().shelf().bytes() > 0);
+  lines.set_holes_since_ns(count(ledger.affected_since()));
   for (const auto& [name, line] : ledger.lines()) {
     if (line.run() == 0) continue;
     wire::SiteLine& each = *lines.add_lines();
     each.set_name(name);
     each.set_ended(line.ended());
+    describe_claim(ledger, line, each);
+    lines.set_backlog_ns(std::max(lines.backlog_ns(), line.timing().backlog_ns()));
     each.set_unquoted(!line.ended() && (line.through() == 0 || line.reached_ns() == 0));
     if (each.unquoted()) each.set_quoted_ns(line.quoted_ns());
     if (!line.ended()) lines.set_active(true);
@@ -109,9 +114,11 @@ void validate(const wire::SiteLines& lines) {
 bool stand_alike(const wire::SiteLines& a, const wire::SiteLines& b) {
   const auto alike = [](const wire::SiteLine& x, const wire::SiteLine& y) {
     return x.name() == y.name() && x.ended() == y.ended() && x.unquoted() == y.unquoted() &&
-           x.late_from() == y.late_from();
+           x.late_from() == y.late_from() && x.has_cursor() == y.has_cursor() &&
+           x.twin_run() == y.twin_run();
   };
   return a.active() == b.active() && a.backfilling() == b.backfilling() &&
+         a.has_more() == b.has_more() && a.backlog_ns() == b.backlog_ns() &&
          std::ranges::equal(a.lines(), b.lines(), alike) &&
          std::ranges::equal(a.holes(), b.holes(), {}, &wire::LineHole::until_ns,
                             &wire::LineHole::until_ns);
@@ -124,6 +131,29 @@ const wire::SiteState& state_of(const wire::LineState* line) {
 /// Such a site is told so by its receipts.
 bool is_other_log(const wire::SiteState& site, wire::LogIdentity log) {
   return site.log() != 0 && log != 0 && log != site.log();
+}
+
+/// Before a site had an identity, the main log knew only that it had passed up parts.
+bool has_started_empty(const wire::SiteState& site, const wire::SitePulse& pulse) {
+  return site.log() == 0 && !site.retired() && site.number() != 0 && pulse.after() == 0;
+}
+
+/// Parts that are sealed unheard count on from a random number, so that one which the main log has
+/// lies among theirs only if it is theirs.
+void number_part(wire::SitePart& part, const SiteBook& site, std::optional<std::int64_t> passed_up,
+                 std::int64_t clock_ns, Env& env) {
+  constexpr std::uint64_t kLots = 1 << 28;
+  part.set_unheard(!passed_up);
+  part.set_shift(site.shift_past(passed_up.value_or(0)));
+  part.set_previous(site.number() + part.shift());
+  const std::int64_t next = part.previous() + 1;
+  if (passed_up) {
+    part.set_number(std::max({next, *passed_up + 1, clock_ns}));
+  } else if (site.ends_unheard()) {
+    part.set_number(next);
+  } else {
+    part.set_number(std::max(next, clock_ns) + static_cast<std::int64_t>(env.entropy() % kLots));
+  }
 }
 
 }  // namespace
@@ -180,9 +210,7 @@ void Leader::pass_up(std::vector<PricePart> parts, const wire::Step& step) {
   *head.mutable_lines() = describe_lines(ledger_, sealer_.watches(), version - 1s);
   add_reports(*head.mutable_lines(), step, ledger_.site().counts(version));
   for (PricePart& part : parts) {
-    head.set_previous(ledger_.site().number());
-    head.set_number(
-        std::max({head.previous() + 1, passed_up_.value_or(0) + 1, step.sealed_at_ns()}));
+    number_part(head, ledger_.site(), passed_up_, step.sealed_at_ns(), env_);
     head.set_closes(&part == &parts.back());
     wire::Record record;
     record.set_format(kRecordFormat);
@@ -244,7 +272,9 @@ Sealer::Elsewhere Leader::beside(const std::string& site_line) const {
   Sealer::Elsewhere others{.passed = ledger_.sealed(), .sealed = ledger_.sealed()};
   for (const auto& [name, watch] : sealer_.watches()) {
     const wire::LineState* line = ledger_.find_line(name);
-    if (name == site_line || line == nullptr || line->reached_ns() == 0) continue;
+    if (name == site_line || line == nullptr) continue;
+    others.backlog_since = std::max(others.backlog_since, to_time(line->timing().backlog_ns()));
+    if (line->reached_ns() == 0) continue;
     others.passed = std::max(others.passed, watch.passed());
     others.is_timely |= sealer_.is_timely(watch);
   }
@@ -285,7 +315,7 @@ void Leader::take(const std::string& site_line, const wire::SitePulse& pulse) {
   if (!clock) return;
   const wire::LineState* line = ledger_.find_line(site_line);
   const wire::SiteState& site = state_of(line);
-  if (is_other_log(site, pulse.log())) return;
+  if (is_other_log(site, pulse.log()) || has_started_empty(site, pulse)) return;
   // What a pulse says of the site's lines holds only once all that came before it is here.
   const bool is_current = pulse.after() == site.number() ||
                           (pulse.after() < site.number() &&

@@ -13,7 +13,10 @@ std::size_t bytes_of_count(const std::string& line) { return line.size() + 24; }
 
 }  // namespace
 
-SiteBook::SiteBook(const wire::SiteBookState& state) : number_(state.number()) {
+SiteBook::SiteBook(const wire::SiteBookState& state)
+    : number_(state.number()),
+      unheard_from_(state.unheard_from()),
+      shift_{state.shifted_from(), state.shifted_until(), state.shift()} {
   for (const wire::SiteBookState::Count& each : state.counts()) {
     add(to_version(each.version()), each.line(), each.quotes());
   }
@@ -23,6 +26,10 @@ SiteBook::SiteBook(const wire::SiteBookState& state) : number_(state.number()) {
 
 void SiteBook::save(wire::SiteBookState& state) const {
   state.set_number(number_);
+  state.set_unheard_from(unheard_from_);
+  state.set_shifted_from(shift_.from);
+  state.set_shifted_until(shift_.until);
+  state.set_shift(shift_.by);
   for (const auto& [name, version] : late_from_) {
     wire::SiteLine& line = *state.add_late();
     line.set_name(name);
@@ -63,6 +70,8 @@ void SiteBook::take(const std::string& line, std::span<const Quote> quotes, Vers
 }
 
 void SiteBook::take(const wire::SitePart& part) {
+  if (part.shift() != 0) shift_ = {unheard_from_, number_, part.shift()};
+  if (part.unheard() != ends_unheard()) unheard_from_ = part.unheard() ? part.number() : 0;
   number_ = part.number();
   if (part.closes()) late_from_.clear();
   while (part.closes() && !counts_.empty() &&
@@ -70,6 +79,20 @@ void SiteBook::take(const wire::SitePart& part) {
     for (const auto& [line, quotes] : counts_.begin()->second) bytes_ -= bytes_of_count(line);
     counts_.erase(counts_.begin());
   }
+}
+
+std::int64_t SiteBook::shift_past(std::int64_t passed_up) const {
+  return ends_unheard() && passed_up > number_ ? passed_up + 1 - unheard_from_ : 0;
+}
+
+std::int64_t SiteBook::number_of(std::int64_t key) const {
+  return shift_.from <= key && key <= shift_.until ? key + shift_.by : key;
+}
+
+std::int64_t SiteBook::key_of(std::int64_t number) const {
+  if (shift_past(number) != 0) return unheard_from_ - 1;
+  if (number < shift_.from || number > shift_.until + shift_.by) return number;
+  return std::max(number - shift_.by, shift_.from - 1);
 }
 
 void SiteBook::add(Version version, const std::string& line, std::uint64_t quotes) {

@@ -32,6 +32,16 @@ class SiteBook {
   void take(const wire::SitePart& part);
 
   std::int64_t number() const { return number_; }
+
+  /// A restored site that seals before it has heard from the main log may draw numbers that the
+  /// main log has passed. It keeps such parts under those, their keys, and sends them under higher
+  /// ones. This is what the next part must add, if the main log has `passed_up`.
+  std::int64_t shift_past(std::int64_t passed_up) const;
+  bool ends_unheard() const { return unheard_from_ != 0; }
+  std::int64_t number_of(std::int64_t key) const;
+  /// A main log that has that number lacks the parts after this key.
+  std::int64_t key_of(std::int64_t number) const;
+
   /// By line.
   Counts counts(Version version) const;
   /// For each line that has had late quotes since the last seal, the first version that lacks one.
@@ -41,10 +51,18 @@ class SiteBook {
   std::size_t bytes() const { return bytes_; }
 
  private:
+  struct Shift {
+    std::int64_t from = 0;
+    std::int64_t until = 0;
+    std::int64_t by = 0;
+  };
+
   void add(Version version, const std::string& line, std::uint64_t quotes);
 
   std::size_t bytes_ = 0;
   std::int64_t number_ = 0;
+  std::int64_t unheard_from_ = 0;
+  Shift shift_;
   std::map<Version, Counts> counts_;
   std::map<std::string, Version> late_from_;
 };

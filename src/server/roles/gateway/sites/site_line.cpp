@@ -46,11 +46,11 @@ void note_late_part(wire::SiteState& site, const wire::SitePart& part) {
 /// Keeps what the site said of a version until the main log seals that.
 void note_version(wire::SiteState& site, const wire::SitePart& part) {
   for (const wire::SiteLine& line : part.lines().lines()) {
-    if (!line.missing() && !line.silent() && line.late_quotes() == 0) continue;
+    if (!line.missing() && !line.silent() && !line.overdue() && line.late_quotes() == 0) continue;
     wire::SiteNote* note = last_note(site, line.name());
     const bool goes_on = note != nullptr && note->until() == part.follows() &&
                          note->missing() == line.missing() && note->silent() == line.silent() &&
-                         note->late_quotes() == 0;
+                         note->overdue() == line.overdue() && note->late_quotes() == 0;
     if (!goes_on) {
       note = site.add_notes();
       note->set_line(line.name());
@@ -58,6 +58,7 @@ void note_version(wire::SiteState& site, const wire::SitePart& part) {
       note->set_after(part.follows() != 0 ? part.follows() : part.version() - 1);
       note->set_missing(line.missing());
       note->set_silent(line.silent());
+      note->set_overdue(line.overdue());
     }
     note->set_until(part.version());
     note->set_late_quotes(line.late_quotes());
@@ -140,6 +141,8 @@ void take_from_site(wire::LineState& line, const wire::QuotesRecord& record, Ver
   note_losses(line, part);
   note_late_at_site(site, part, sealed);
   replace_lines(site, part);
+  wire::LineTiming& timing = *line.mutable_timing();
+  timing.set_backlog_ns(std::max(timing.backlog_ns(), part.lines().backlog_ns()));
   if (part.number() == 0) return;
 
   site.set_number(part.number());
@@ -150,11 +153,11 @@ void take_from_site(wire::LineState& line, const wire::QuotesRecord& record, Ver
   }
 
   const UnixNanos version = to_version(part.version());
-  wire::LineTiming& timing = *line.mutable_timing();
   timing.set_vouched_ns(line.reached_ns());
   timing.set_lag_ns(std::max<std::int64_t>(record.arrived_ns() - count(version), 0));
   if (lag_of(line) <= kMaxLag) timing.set_caught_up(true);
-  if (line.moves() == 0 && !timing.caught_up()) timing.set_backlog_ns(record.arrived_ns());
+  // A first part may be as old as the site's own wait for a line makes it, and is no backlog then.
+  if (line.moves() == 0 && lag_of(line) > 2 * kMaxLag) timing.set_backlog_ns(record.arrived_ns());
   line.set_moves(line.moves() + 1);
 
   if (version <= sealed) {
@@ -206,6 +209,7 @@ void seal_site(wire::LineState& line, const wire::LineReport& own, wire::Step& s
     if (note.after() < step.version() && step.version() <= note.until()) {
       if (note.missing()) name_missing(step, note.line());
       if (note.silent()) report_for(step, note.line()).set_silent(true);
+      if (note.overdue()) report_for(step, note.line()).set_overdue(true);
     }
     if (note.until() > step.version() || note.late_quotes() == 0) continue;
     wire::LineReport& report = report_for(step, note.line());

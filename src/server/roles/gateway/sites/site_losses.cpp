@@ -34,37 +34,45 @@ void note_lost_lines(wire::SiteState& site, const wire::SitePart& part) {
   lost.erase(std::remove_if(lost.begin(), lost.end(), is_found), lost.end());
 }
 
-/// The versions after `after`, up to `until`, lack prices of the site's line `name`.
-void add_loss(wire::LineState& line, const std::string& name, std::int64_t after,
-              std::int64_t until) {
+/// Prices of the site's line `name` are lacking between those times.
+void add_loss(wire::LineState& line, const std::string& name, UnixNanos from, UnixNanos until) {
   auto& losses = *line.mutable_site()->mutable_losses();
   const std::string& named = losses.size() < kMaxLosses ? name : line.name();
-  const std::int64_t from_ns = count(UnixNanos{to_version(after)});
+  const std::int64_t from_ns = count(from);
   const auto known = std::ranges::find(losses, named, &wire::LineHole::line);
   const bool is_new = known == losses.end();
   wire::LineHole& loss = is_new ? *losses.Add() : *known;
   loss.set_line(named);
   loss.set_from_ns(is_new ? from_ns : std::min(loss.from_ns(), from_ns));
-  loss.set_until_ns(std::max(loss.until_ns(), count(UnixNanos{to_version(until)})));
+  loss.set_until_ns(std::max(loss.until_ns(), count(until)));
 }
 
 }  // namespace
 
 void note_losses(wire::LineState& line, const wire::SitePart& part) {
   const wire::SiteState& site = line.site();
+  const Version version = to_version(part.version());
   if (part.follows_loss()) {
+    const Version after = to_version(site.version());
     // Any line may have come and gone in the lost parts, so the site stands for the unlisted ones.
-    add_loss(line, line.name(), site.version(), part.version());
+    add_loss(line, line.name(), after, version);
     for (const wire::SiteLines* lines : {&site.lines(), &part.lines()}) {
       for (const wire::SiteLine& each : lines->lines()) {
-        if (!each.ended()) add_loss(line, each.name(), site.version(), part.version());
+        if (!each.ended()) add_loss(line, each.name(), after, version);
       }
     }
   }
   for (const wire::SiteLine& each : part.lines().lines()) {
     if (part.differs() && each.quotes() > 0) {
-      add_loss(line, each.name(), part.version() - part.step_s(), part.version());
+      add_loss(line, each.name(), version - std::chrono::seconds{part.step_s()}, version);
     }
+  }
+  // The site drops a hole once its own windows have passed it, and the main log's may not have.
+  const UnixNanos since = to_time(part.lines().holes_since_ns());
+  for (const wire::LineHole& hole : site.lines().holes()) {
+    const UnixNanos from = to_time(hole.from_ns());
+    if (from < since)
+      add_loss(line, hole.line(), from, std::min(to_time(hole.until_ns()), since - 1ns));
   }
   note_lost_lines(*line.mutable_site(), part);
 }

@@ -134,6 +134,7 @@ void SiteService::acknowledge(Caller& caller) {
   receipt.set_number(news.number);
   receipt.set_others_passed(count(news.others.passed));
   receipt.set_others_timely(news.others.is_timely);
+  receipt.set_others_backlog_ns(count(news.others.backlog_since));
   receipt.set_sealed(count(news.others.sealed));
   receipt.set_log(news.log);
   *receipt.mutable_lost_lines() = site.lost_lines();

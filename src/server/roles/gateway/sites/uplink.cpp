@@ -28,6 +28,13 @@ wire::Hello site_hello(const Cluster& cluster, const NodeSpec& spec) {
   return hello;
 }
 
+std::string advice_on_other_disks(const std::string& site) {
+  return fmt::format(
+      "its gateways started empty, or on other disks. Give them back their data, or go on without "
+      "it by `comove retire {}`",
+      line_of_site(site));
+}
+
 }  // namespace
 
 std::unique_ptr<SiteUplink> SiteUplink::of(Env& env, const Cluster& cluster, const NodeSpec& spec,
@@ -131,14 +138,16 @@ void SiteUplink::tick() {
 
 std::string SiteUplink::obstacle() const {
   if (is_refused()) {
-    return fmt::format(
-        "site {0} has the log {1}, but the main log knows it as {2}: its gateways started empty, "
-        "or on other disks. Give them back their data, or go on without it by `comove retire {3}`",
-        cluster_.site, wire::format_identity(log_.identity()), wire::format_identity(known_as_),
-        line_of_site(cluster_.site));
+    return fmt::format("site {} has the log {}, but the main log knows it as {}: {}", cluster_.site,
+                       wire::format_identity(log_.identity()), wire::format_identity(known_as_),
+                       advice_on_other_disks(cluster_.site));
   }
   const auto has_opened = [](const auto& entry) { return entry.second.run() != 0; };
   if (known_as_ != 0 || std::ranges::any_of(committed_.lines(), has_opened)) return {};
+  if (passed_up_.value_or(0) != 0) {
+    return fmt::format("site {} is empty, but the main log has had its prices: {}", cluster_.site,
+                       advice_on_other_disks(cluster_.site));
+  }
   return fmt::format("site {} is new, and takes quotes once the main log knows of it ({})",
                      cluster_.site, target_ ? "it has been told" : trouble_);
 }
@@ -151,18 +160,21 @@ bool SiteUplink::send_to_main(const wire::Message& message) {
 void SiteUplink::catch_up() {
   const std::int64_t newest = committed_.site().number();
   if (reading_ || !has_room() || sent_ >= newest || env_.now() < read_again_at_) return;
-  reading_ = log_.read_marked(kPriceStream, sent_ + 1, newest, kPageBytes,
+  reading_ = log_.read_marked(kPriceStream, committed_.site().key_of(sent_) + 1, newest, kPageBytes,
                               [this](const log::ReadResult& page) { take_page(page); });
 }
 
 void SiteUplink::take_page(const log::ReadResult& page) {
   const Handle done = std::exchange(reading_, nullptr);
   const std::int64_t before = sent_;
+  const SiteBook& site = committed_.site();
   for (const log::Record& stored : page.records) {
-    if (stored.key <= sent_) continue;
+    if (site.number_of(stored.key) <= sent_) continue;
     wire::Record record;
     invariant(record.ParseFromString(stored.payload), "a stored record parses");
     wire::SitePart& part = *record.mutable_prices()->mutable_part();
+    part.set_number(site.number_of(part.number()));
+    part.set_previous(site.number_of(part.previous()));
     if (part.previous() > sent_) {
       if (!may_give_up_on_gap()) break;
       spdlog::warn("the main log lacks prices from before version {} that this site no longer has",
@@ -172,7 +184,8 @@ void SiteUplink::take_page(const log::ReadResult& page) {
     }
     send(std::move(*record.mutable_prices()));
   }
-  const bool was_overtaken = !page.records.empty() && page.records.back().key <= sent_;
+  const bool was_overtaken =
+      !page.records.empty() && site.number_of(page.records.back().key) <= sent_;
   if (sent_ == before && !was_overtaken) read_again_at_ = env_.now() + kRereadPause;
   catch_up();
 }
@@ -206,8 +219,8 @@ void SiteUplink::inform_leader() {
   if (receipt.settings().step_s() != own.step_s()) return;
   leader_->propose(cluster_.own_settings(receipt.settings()), to_version(receipt.spread_after()));
   for (const std::string& line : receipt.lost_lines()) leader_->restore_line(line);
-  leader_->note_elsewhere(
-      {to_version(receipt.others_passed()), receipt.others_timely(), to_version(receipt.sealed())});
+  leader_->note_elsewhere({to_version(receipt.others_passed()), receipt.others_timely(),
+                           to_version(receipt.sealed()), to_time(receipt.others_backlog_ns())});
 }
 
 bool SiteUplink::is_refused() const {

@@ -48,7 +48,7 @@ class SiteUplink {
   void offer(wire::SitePrices prices);
 
   /// What retention must keep, since the main log may lack it.
-  log::Mark keep_from() const { return {kPriceStream, acknowledged_}; }
+  log::Mark keep_from() const { return {kPriceStream, committed_.site().key_of(acknowledged_)}; }
 
   /// Why no line may open, or empty text. The main log could not name a site that it does not know.
   std::string obstacle() const;

@@ -77,7 +77,7 @@ void TwinRun::take(const wire::QuotesRecord& record) {
   if (holes_.size() > kMaxHoles) give_up_oldest_hole();
   stored_.add(stored);
   if (!stored.empty()) {
-    stretches_.take(numbers.stretch(), {stored.front().first, stored.back().last}, through_);
+    stretches_.take(numbers, {stored.front().first, stored.back().last}, through_);
   }
   through_ = record.through();
 }
@@ -127,13 +127,17 @@ NumberRange TwinRun::unspoken(NumberRange range) const {
           range.last > through_ ? range.last : std::min(range.last, end[-1].last())};
 }
 
-const wire::Hole* TwinRun::newest_hole(UnixNanos since, UnixNanos until) const {
-  const auto counts = [&](const wire::Hole& hole) {
-    return is_lack(hole) && may_hold(hole, since, until);
+std::optional<wire::Hole> TwinRun::span_of_holes(UnixNanos since, UnixNanos until) const {
+  std::optional<wire::Hole> span;
+  const auto add = [&](const wire::Hole& hole) {
+    if (!is_lack(hole) || !may_hold(hole, since, until)) return;
+    if (!span) span = hole;
+    span->set_from_ns(std::min(span->from_ns(), hole.from_ns()));
+    span->set_until_ns(std::max(span->until_ns(), hole.until_ns()));
   };
-  const auto found = std::find_if(holes_.rbegin(), holes_.rend(), counts);
-  if (found != holes_.rend()) return &*found;
-  return counts(given_up_) ? &given_up_ : nullptr;
+  add(given_up_);
+  std::ranges::for_each(holes_, add);
+  return span;
 }
 
 std::size_t TwinRun::bytes() const {
@@ -208,7 +212,7 @@ std::vector<wire::LineHole> TwinBook::holes(UnixNanos since, UnixNanos until,
       told.set_from_ns(is_first ? lack->from_ns() : std::min(told.from_ns(), lack->from_ns()));
       told.set_until_ns(std::max(told.until_ns(), lack->until_ns()));
     };
-    span(run.newest_hole(since, until));
+    if (const auto lack = run.span_of_holes(since, until)) span(&*lack);
     span(run.doubts().newest(since, sealed));
     if (!told.line().empty()) holes.push_back(std::move(told));
   }

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -55,8 +56,8 @@ class TwinRun {
   /// The range from its first to its last number that lies in a hole or beyond through(). It must
   /// have one.
   NumberRange unspoken(NumberRange range) const;
-  /// The newest hole that may hold a quote stamped from `since` until `until`, or null.
-  const wire::Hole* newest_hole(UnixNanos since, UnixNanos until) const;
+  /// Spans the times of the holes that may hold a quote stamped from `since` until `until`.
+  std::optional<wire::Hole> span_of_holes(UnixNanos since, UnixNanos until) const;
 
   std::size_t bytes() const;
   /// Makes bytes() smaller. It must not be 0.
@@ -99,8 +100,9 @@ class TwinBook {
 
   const TwinRun* find(const std::string& line, std::uint64_t run) const;
 
-  /// For each run that has one, the newest hole or doubt that may hold a quote stamped from `since`
-  /// until `until`. Doubts come and go at a line's front, so only those before `sealed` are given.
+  /// For each run that has one, the span of its holes and newest doubt that may hold a quote
+  /// stamped from `since` until `until`. Doubts come and go at a line's front, so only those before
+  /// `sealed` are given.
   std::vector<wire::LineHole> holes(UnixNanos since, UnixNanos until, Version sealed) const;
 
  private:

@@ -27,12 +27,14 @@ bool has_quote_beyond(const wire::LineState& line, Version version) {
 
 }  // namespace
 
-void throw_differ(std::uint64_t number) {
+void throw_differ(NumberRange numbers) {
   throw Error(
-      "the twins of this line differ at number {}: they have different quotes there. What came "
+      "the twins of this line differ at {}: they have different quotes there. What came "
       "first stays stored. Twins must give each quote the same number, symbol, time and prices, "
       "and need a new name if their source starts its numbers again",
-      number);
+      numbers.first == numbers.last
+          ? fmt::format("number {}", numbers.first)
+          : fmt::format("one of the numbers {} to {}", numbers.first, numbers.last));
 }
 
 std::shared_ptr<TwinGroup::Member> TwinGroup::join(std::uint64_t producer, Instant now) {
@@ -117,7 +119,7 @@ void TwinGroup::compare(std::span<const Print> copies) const {
     while (stored != stored_.end() && stored->number < copy.number) ++stored;
     if (stored == stored_.end()) return;
     if (stored->number != copy.number || stored->hash == copy.hash) continue;
-    throw_differ(copy.number);
+    throw_differ({copy.number, copy.number});
   }
 }
 

@@ -15,8 +15,8 @@
 
 namespace comove {
 
-/// A twin has another quote under this number than the run has stored.
-[[noreturn]] void throw_differ(std::uint64_t number);
+/// A twin has another quote under one of these numbers than the run has stored.
+[[noreturn]] void throw_differ(NumberRange numbers);
 
 /// What one leader knows of the twins of one run, beyond what the log holds: who is there, whether
 /// a gap is worth waiting for, and what the newest quotes were. No acknowledgement rests on it.
@@ -31,6 +31,7 @@ class TwinGroup {
     Instant joined_at;
     Instant heard_at;  ///< When its last batch came.
     bool has_left = false;
+    bool is_new = false;         ///< It has just started, and has yet to take the run further.
     std::uint64_t offered = 0;   ///< The last number that it has spoken for.
     UnixNanos reached;           ///< The time of its last quote or heartbeat, if it has sent any.
     std::uint64_t waits_at = 0;  ///< Its next number, while that is beyond the run's.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/random.hpp"
+
 namespace comove {
 namespace {
 
@@ -10,13 +12,26 @@ void widen(wire::Stretch& stretch, const wire::Stretch& other) {
   stretch.set_newest_ns(std::max(stretch.newest_ns(), other.newest_ns()));
 }
 
+void add_sums(wire::Stretch& stretch, const wire::Stretch& other) {
+  stretch.set_quotes(stretch.quotes() + other.quotes());
+  stretch.set_sum(stretch.sum() + other.sum());
+}
+
 }  // namespace
+
+void add_to_sum(wire::Stretch& stretch, std::uint64_t number, std::uint32_t hash) {
+  stretch.set_quotes(stretch.quotes() + 1);
+  stretch.set_sum(stretch.sum() + static_cast<std::uint32_t>(mix(mix(number) + hash)));
+}
 
 void TwinStretches::save(wire::TwinRunState& state) const {
   state.mutable_stretches()->Add(stretches_.begin(), stretches_.end());
 }
 
-void TwinStretches::take(const wire::Stretch& added, NumberRange numbers, std::uint64_t through) {
+void TwinStretches::take(const wire::TwinNumbers& record, NumberRange numbers,
+                         std::uint64_t through) {
+  const wire::Stretch& added = record.stretch();
+  for (const wire::Stretch& fill : record.fills()) add_sums(stretches_[find(fill.first())], fill);
   if (numbers.first <= through && !stretches_.empty()) {
     const std::size_t last = find(numbers.last);
     for (std::size_t i = find(numbers.first); i <= last; ++i) widen(stretches_[i], added);
@@ -39,6 +54,7 @@ void TwinStretches::join_shortest() {
   for (std::size_t i = 1; i + 2 < stretches_.size(); ++i)
     best = length(i) < length(best) ? i : best;
   widen(stretches_[best], stretches_[best + 1]);
+  add_sums(stretches_[best], stretches_[best + 1]);
   stretches_.erase(stretches_.begin() + static_cast<std::ptrdiff_t>(best) + 1);
 }
 

@@ -10,8 +10,12 @@
 
 namespace comove {
 
+/// Counts a quote with that number and hash in the stretch's `quotes` and `sum`.
+void add_to_sum(wire::Stretch& stretch, std::uint64_t number, std::uint32_t hash);
+
 /// An outline of what a run of twins has stored, against which any leader can check a copy of any
-/// age. It shows another source under the same numbers, such as another day's.
+/// age. It shows another source under the same numbers, such as another day's. A twin that sends
+/// all of a stretch again is also held to its sum, which shows any one quote that differs.
 class TwinStretches {
  public:
   /// Beyond this the two neighbours with the fewest numbers become one.
@@ -22,7 +26,7 @@ class TwinStretches {
   void save(wire::TwinRunState& state) const;
 
   /// Notes a record whose quotes lie in `numbers`, when the run had come to `through`.
-  void take(const wire::Stretch& added, NumberRange numbers, std::uint64_t through);
+  void take(const wire::TwinNumbers& record, NumberRange numbers, std::uint64_t through);
 
   /// In order. Each reaches until the next, and the first also covers all lower numbers.
   std::span<const wire::Stretch> all() const { return stretches_; }

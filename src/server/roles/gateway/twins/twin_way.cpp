@@ -39,12 +39,19 @@ std::string forgotten() {
       number, run.through());
 }
 
-void check_copy(const TwinRun& run, const TwinGroup::Print& copy, UnixNanos time) {
-  const wire::Stretch& stretch = run.stretches().all()[run.stretches().find(copy.number)];
-  if (count(time) < stretch.oldest_ns() || count(time) > stretch.newest_ns() ||
-      (copy.number == stretch.sample() && copy.hash != stretch.hash())) {
-    throw_differ(copy.number);
-  }
+/// Whether the run's numbers come in blocks a fixed stride apart, as `sequence * 1000 + index`
+/// does, and `number` begins the very next block. No quote can then lie before it.
+bool begins_next_block(const TwinRun& run, std::uint64_t number) {
+  constexpr std::uint64_t kBlocksLookedAt = 64;
+  constexpr std::size_t kBlocksNeeded = 4;
+  const std::vector<NumberRange> last = run.stored().overlapping({run.through(), run.through()});
+  if (last.empty()) return false;
+  const std::uint64_t stride = number - last.front().first;
+  const std::uint64_t from = number - std::min(kBlocksLookedAt, number / stride) * stride;
+  const std::vector<NumberRange> blocks = run.stored().overlapping({from, run.through()});
+  return blocks.size() >= kBlocksNeeded && !run.lacks({from, run.through()}) &&
+         std::ranges::all_of(
+             blocks, [&](NumberRange block) { return (number - block.first) % stride == 0; });
 }
 
 }  // namespace
@@ -56,6 +63,7 @@ TwinWay::TwinWay(std::shared_ptr<TwinGroup> group, std::uint64_t producer,
       offered_(acknowledged),
       settled_(acknowledged) {
   member_->offered = std::max(member_->offered, acknowledged);
+  if (member_->offered == 0) member_->is_new = true;
 }
 
 std::optional<wire::Batch> TwinWay::admit(const wire::LineState& line, const TwinRun& run,
@@ -71,6 +79,11 @@ std::optional<wire::Batch> TwinWay::admit(const wire::LineState& line, const Twi
   first_ = batch.first();
   read_numbers(batch);
   group_->note_heard(*member_, !quotes.empty() || (first_ != 0 && batch.heartbeat_ns() != 0), now);
+  // A twin that starts cannot say that its source had nothing since the run's last number.
+  if (member_->offered == 0 && !quotes.empty() && first_ > run.through() + 1 &&
+      begins_next_block(run, first_)) {
+    first_ = run.through() + 1;
+  }
   if (first_ > run.through() + 1 && !group_->skips_to(line, *member_, first_, now)) {
     state_ = State::kAhead;
     ahead_since_ = now;
@@ -209,6 +222,23 @@ void TwinWay::refuse(std::size_t place, const auto& reason) {
   refusals_.back().set_last(place);
 }
 
+void TwinWay::check_copy(const TwinRun& run, const TwinGroup::Print& copy, UnixNanos time) {
+  const wire::Stretch& stretch = run.stretches().all()[run.stretches().find(copy.number)];
+  if (count(time) < stretch.oldest_ns() || count(time) > stretch.newest_ns() ||
+      (copy.number == stretch.sample() && copy.hash != stretch.hash())) {
+    throw_differ({copy.number, copy.number});
+  }
+  if (copy.number <= last_copied_) return;
+  last_copied_ = copy.number;
+  // A stretch that has been joined to the one before it still holds the copies so far.
+  if (copied_.first() < stretch.first()) copied_.Clear();
+  copied_.set_first(stretch.first());
+  add_to_sum(copied_, copy.number, copy.hash);
+  if (copied_.quotes() == stretch.quotes() && copied_.sum() != stretch.sum()) {
+    throw_differ({std::min(stretch.first(), copy.number), copy.number});
+  }
+}
+
 /// A quote is dropped in silence only if the run has stored its number. Nothing else may be, since
 /// the twin takes a receipt to mean just that.
 void TwinWay::keep_lacking(const TwinRun& run, std::span<const NumberRange> stored,
@@ -272,8 +302,18 @@ wire::Batch TwinWay::marks_of(const wire::LineState& line, const wire::Batch& ba
   return marks;
 }
 
-void TwinWay::renumber(const wire::LineState& line, std::span<const Quote> quotes,
-                       wire::QuotesRecord& record) {
+/// Where the record counts a quote that it stores. Numbers must rise from call to call.
+wire::Stretch& TwinWay::sum_for(const TwinRun& run, std::uint64_t number) {
+  const TwinStretches& stretches = run.stretches();
+  if (number > run.through() || stretches.all().empty()) return *findings_.mutable_stretch();
+  const std::uint64_t first = stretches.all()[stretches.find(number)].first();
+  auto& fills = *findings_.mutable_fills();
+  if (fills.empty() || fills.rbegin()->first() != first) fills.Add()->set_first(first);
+  return *fills.rbegin();
+}
+
+void TwinWay::renumber(const wire::LineState& line, const TwinRun& run,
+                       std::span<const Quote> quotes, wire::QuotesRecord& record) {
   const std::uint64_t next = line.through() + 1;
   std::vector<NumberRange> stored;
   auto refusal = record.refusals().begin();
@@ -289,6 +329,7 @@ void TwinWay::renumber(const wire::LineState& line, std::span<const Quote> quote
       findings_.mutable_stretch()->set_hash(print.hash);
     }
     append(stored, {print.number, print.number});
+    add_to_sum(sum_for(run, print.number), print.number, print.hash);
     group_->remember(print);
   }
   for (wire::RefusedQuotes& range : *record.mutable_refusals()) {
@@ -303,6 +344,11 @@ void TwinWay::renumber(const wire::LineState& line, std::span<const Quote> quote
     const auto [oldest, newest] = std::ranges::minmax(quotes, {}, &Quote::time);
     numbers.mutable_stretch()->set_oldest_ns(count(oldest.time));
     numbers.mutable_stretch()->set_newest_ns(count(newest.time));
+  }
+  if (!stored.empty() && stored.back().last > run.through()) {
+    const auto is_running = [](const Member& other) { return !other.is_new; };
+    numbers.set_starts(member_->is_new && !group_->has_other(*member_, is_running));
+    member_->is_new = false;
   }
   numbers.set_twin(member_->id);
   numbers.set_first(first_);

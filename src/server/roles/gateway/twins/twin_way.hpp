@@ -42,7 +42,7 @@ class TwinWay {
 
   /// Gives the twins' numbers to the record of the quotes that were admitted, in which they count
   /// from `line.through()` + 1. `quotes` are those that it stores.
-  void renumber(const wire::LineState& line, std::span<const Quote> quotes,
+  void renumber(const wire::LineState& line, const TwinRun& run, std::span<const Quote> quotes,
                 wire::QuotesRecord& record);
 
   /// The batch's verdicts hold once all that `run` has had so far is committed.
@@ -87,6 +87,8 @@ class TwinWay {
                  std::span<const Quote> quotes);
   void keep_lacking(const TwinRun& run, std::span<const NumberRange> stored,
                     std::vector<Quote>& quotes, UnixNanos clock);
+  void check_copy(const TwinRun& run, const TwinGroup::Print& copy, UnixNanos time);
+  wire::Stretch& sum_for(const TwinRun& run, std::uint64_t number);
   void refuse(std::size_t place, const auto& reason);
   wire::Batch marks_of(const wire::LineState& line, const wire::Batch& batch);
 
@@ -100,6 +102,9 @@ class TwinWay {
   std::uint64_t settled_;  ///< And up to this one, it has had its verdict.
   std::uint64_t last_refused_ = 0;
   std::deque<Debt> debts_;
+  /// The sum of the copies that it has carried of one stretch, and the last of their numbers.
+  wire::Stretch copied_;
+  std::uint64_t last_copied_ = 0;
 
   // The last batch, which in kAhead is the one that began it.
   std::uint64_t first_ = 0;

@@ -1,0 +1,21 @@
+# An abandoned backup brought back a stand-in, and stopped the restored log
+
+**Found by** a model that tested the operator's commands.
+
+**How it showed.** One gateway came back on a backup from after a `replace --gone` that a restore had undone. The leader lost its
+seat. After a plain `replace`, the gateway sometimes waited for good for a holder that no longer ran.
+
+**Cause.** Rosters were merged by generation. Only a logged change said where it was made, and the folder that knew it never gave it up.
+
+**Fix.** A roster is told with the eras of its teller's term and last commit. An era starts only once every gateway has been heard, so
+one that has committed in it knows every earlier change. It ignores a teller from before that era, and such a teller takes its
+roster whole, before it takes any part.
+
+**Test.** `UndoneChange` in `tests/sim/log/restore_test.cpp`.
+
+**Cost.** Up to 20 bytes in a roster, which is told twice more in each era.
+
+Stamping the stand-in itself was dropped on paper: a gateway that missed it would ignore it for good once the log had
+moved on an era.
+
+**Not done.** Eras follow the clock. If that was set back at the restore, to before the abandoned era began, the change still returns.

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "base/time.hpp"
+#include "cluster/cluster.hpp"
+
+namespace comove {
+
+/// Throws an Error that names them if one of the views has jumped over any of the versions from
+/// `first` to `last`, which its results must have reached. Reads each of those results.
+void require_no_jump(const Cluster& cluster, std::span<const std::string> views, Version first,
+                     Version last);
+
+}  // namespace comove

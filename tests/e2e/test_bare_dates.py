@@ -1,0 +1,72 @@
+"""Ticks beside a column of dates keep their times, and daily bars their dates."""
+
+import datetime
+import re
+import shlex
+
+import pytest
+
+from support import comove
+from support.vendor_files import save, text
+
+OPEN = datetime.datetime(2025, 3, 10, 14, 30)
+
+
+def ticks(folder, headings, write, days):
+    times = [OPEN + datetime.timedelta(day, 60 * i) for day in range(days) for i in range(30)]
+    rows = [f"{write(time)},{symbol},{100 + time.minute % 3 / 100}"
+            for time in times for symbol in "AB"]
+    return save(folder, {"q.csv": text(f"{headings},symbol,price", rows)})
+
+
+@pytest.mark.parametrize("days", [1, 3])
+@pytest.mark.parametrize("headings, write", [
+    ("date,trade_time", "{0:%F},{0:%T}".format),
+    ("trade_date,Time (ET)", "{0:%Y%m%d},{0:%T}.000".format),
+    ("date,minute", "{0:%Y.%m.%d},{0:%H:%M}".format),
+    ("date,dt", "{0:%F},{0:%F %T}".format),
+    ("timestamp,time", "{0:%F},{0:%T}".format),
+    ("date,clock", "{0:%F} 00:00:00,{0:%T}".format),
+    ("date,exch_ts", lambda time: f"{time:%F},{time.replace(tzinfo=datetime.UTC).timestamp():.0f}"),
+])
+def test_the_column_with_the_times_is_named(tmp_path, headings, write, days):
+    right = comove("read", ticks(tmp_path, "time", str, days)).stdout
+    path = ticks(tmp_path, headings, write, days)
+    done = comove("read", path, check=False)
+    assert done.returncode == 1
+    advice = shlex.split(re.search("--time-column .*", done.stderr)[0])
+    assert comove("read", path, *advice).stdout == right
+
+
+@pytest.mark.parametrize("added, days", [("2025-03-11", 2), ("2026-01-07", 1), ("2000-01-01", 1)])
+def test_a_date_that_was_added_to_times_of_day_overrules_no_other(tmp_path, added, days):
+    path = ticks(tmp_path, "date,time", f"{{0:%F}},{added} {{0:%T}}".format, days)
+    assert '"time" all have one date' in comove("read", path, check=False).stderr
+    comove("read", path, "--time-column", "time", "--ignore-column", "date", "--repeats", "last")
+
+
+def test_whole_times_may_precede_their_trading_date(tmp_path):
+    comove("read", ticks(tmp_path, "trade_date,time", "2025-03-13,{0:%F %T}".format, 1))
+
+
+def test_daily_bars_may_say_when_they_were_taken(tmp_path):
+    rows = [f"2025-03-1{day},16:0{day}:00,{symbol},10{day}" for day in range(5) for symbol in "AB"]
+    path = save(tmp_path, {"q.csv": text("date,updated,symbol,close", rows)})
+    assert comove("read", path, "--step", 86_400).stdout.count("\n") == 11
+
+
+@pytest.mark.parametrize("stamp, flags", [
+    ("T15:00:00Z", ["--zone", "Asia/Tokyo"]), (" 17:00", ["--next-day-from", 17]),
+    (" 20:00", ["--zone", "America/New_York"]), ("T23:59:59-04:00", []), ("T10:00+11:00", [])])
+def test_daily_bars_have_the_same_date_alone_and_among_others(tmp_path, stamp, flags):
+    def read(days):
+        rows = [f"2025-03-{day}{stamp},{symbol},1{day}" for day in days for symbol in "AB"]
+        path = save(tmp_path, {"q.csv": text("timestamp,symbol,close", rows)})
+        return comove("read", path, "--step", 86_400, *flags).stdout.splitlines()[1:]
+    days = range(17, 22)
+    assert [quote for day in days for quote in read([day])] == read(days)
+
+
+def test_a_sunday_evening_alone_is_asked_about(tmp_path):
+    path = save(tmp_path, {"q.csv": text("timestamp,symbol,close", ["2025-03-16T15:00Z,A,1"])})
+    assert "--zone" in comove("read", path, "--step", 86_400, check=False).stderr

@@ -1,0 +1,27 @@
+"""A group that one step holds up is marked, by the manual's own words."""
+
+import numpy as np
+
+from support import comove, json_lines
+from support.made_market import START, prices_of, write_quotes
+
+
+def mean_correlation(returns):
+    pairs = np.corrcoef(returns.T)
+    return pairs[np.triu_indices_from(pairs, 1)].mean()
+
+
+def test_every_group_that_needs_its_loudest_step_and_the_next_is_marked(tmp_path):
+    prices = prices_of(10 * np.random.default_rng(1).standard_t(3, (700, 150)))
+    flags = "--json --window 60 --threshold 0.35 --min-moves 10".split()
+    results = json_lines(comove("replay", write_quotes(tmp_path / "q.csv", prices), *flags).stdout)
+    returns = np.log(prices).diff()
+    marks = []
+    for result in (result for result in results if result["version"] > START + 61):
+        for group in result["groups"]:
+            own = returns.loc[result["version"] - 60:result["version"] - 1, group["members"]].values
+            loudest = abs(((own - own.mean(0)) / own.std(0)).sum(1)).argmax()
+            left = mean_correlation(np.r_[own[:loudest], own[loudest + 2:]])
+            if left < min(0.35, 2 / 3 * mean_correlation(own)) - 0.003:
+                marks.append("rests_on" in group)
+    assert len(marks) > 500 and all(marks)

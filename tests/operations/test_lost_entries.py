@@ -1,0 +1,34 @@
+"""What a single gateway has lost is not called stored."""
+
+import time
+
+from faults.acts import flip_bit, segments
+from support import wait_for
+from support.nodes import NodeCluster
+
+
+def test_feed_does_not_vouch_for_an_entry_that_a_lone_gateway_has_lost(tmp_path):
+    start = int(time.time()) - 600
+    file = tmp_path / "quotes.csv"
+    file.write_text("ts,symbol,bid,ask\n" + "".join(
+        f"{start + n},PRECIOUS,{100 + n % 7}.00,{100 + n % 7}.01\n" for n in range(20)))
+    with NodeCluster(tmp_path / "cluster", "window = 2\nmin_moves = 1", gateway=1) as cluster:
+        cluster.run("feed", file)
+        folder, fed_at = cluster.folder / "gateway-1", time.time()
+        # The checkpoint must cover the file, and one is saved only after a new entry.
+        cluster.spawn("gen", "--instruments", 5, "--history", 0, "--seconds", 8)
+        checkpoint = folder / "checkpoint"
+        wait_for(lambda: checkpoint.exists() and checkpoint.stat().st_mtime > fed_at + 3)
+        cluster.stop_nodes("gateway-1")
+        [segment] = segments(folder)
+        flip_bit(segment, segment.read_bytes().index(b"PRECIOUS"))
+        cluster.start_nodes("gateway-1")
+        cluster.wait_for_gateways()
+
+        again = cluster.run("feed", file, check=False)
+        assert again.returncode == 1 and "20 quotes that an earlier run sent may" in again.stderr
+
+        # What is stored after the loss is known to be there.
+        cluster.run("feed", file, "--from-start", check=False)  # They are late by now.
+        cluster.run("feed", file)
+        assert cluster.run("export", "quotes", check=False).stdout.count(",PRECIOUS,") == 20
