@@ -20,6 +20,7 @@ Alpha,KO,150
 Beta,HAL,-400
 Beta,KO,600
 """
+ALERT = "holds 30% of Alpha, or 75% with its followers"
 FIRST_BAR = ".bars li:first-child :is(.in-members, .in-following, .in-opposing, .share)"
 
 
@@ -53,7 +54,8 @@ def listed(page, side):
 def test_a_group_and_any_symbol_show_what_moves_with_and_against_them(market, page):
     page.open(market)
     page.await_text("#related .with", "HAL")
-    assert page.text("#related .title") == "With and against #1"
+    energy, banks = market.group_label("XOM"), market.group_label("JPM")
+    assert page.text("#related .title") == f"With and against {energy}"
     assert list(listed(page, "with").items())[0] == ("HAL", "+0.55")
     assert list(listed(page, "against").items())[:2] == [("DAL", "−0.77"), (MARKUP, "−0.55")]
     assert page.texts("#related [data-weak=false] .symbol") == ["HAL", "DAL", MARKUP]
@@ -62,9 +64,9 @@ def test_a_group_and_any_symbol_show_what_moves_with_and_against_them(market, pa
     page.element("#related .against li:first-child button").click()
     wait_for(lambda: listed(page, "against").get("XOM") == "−0.66")
     assert page.text("#related .title") == "With and against DAL"
-    assert page.texts("#related [data-key=XOM] .where") == ["#1"]
+    assert page.texts("#related [data-key=XOM] .where") == [energy]
     page.element("#close-related").click()
-    page.await_text("#related .title", "#1")
+    page.await_text("#related .title", energy)
     page.element("#members [data-key=CVX]").click()
     wait_for(lambda: listed(page, "with").get("XOM") == "+0.67")
 
@@ -75,7 +77,7 @@ def test_a_group_and_any_symbol_show_what_moves_with_and_against_them(market, pa
     assert listed(page, "with") == {}, "the last symbol's answer does not linger"
     page.await_text("#related .empty", "STILL did not move in this window")
     page.press(Keys.DOWN, Keys.DOWN)
-    page.await_text("#related .title", "#2")
+    page.await_text("#related .title", banks)
 
 
 def test_a_past_version_is_answered_for_that_version(page, market):
@@ -125,7 +127,7 @@ def test_followers_raise_the_share_alert_even_while_history_is_on_show(market, p
     page.element("#alert-share").send_keys("70", Keys.TAB)
     page.press(Keys.ESCAPE)
     alerts = wait_for(lambda: page.texts("#alerts .text"))
-    assert alerts == ["#1 holds 30% of Alpha, or 75% with its followers"]
+    assert alerts == [f"{market.group_label('XOM')} {ALERT}"]
     assert page.state() == "history"
 
 
@@ -137,5 +139,5 @@ def test_an_alert_counts_the_followers_after_a_reload_too(market, page):
     page.element("#alert-share").send_keys("25", Keys.TAB)
     page.element("#remember").click()
     page.driver.refresh()
-    page.await_text("#alerts li:first-child", "#1 holds 30% of Alpha, or 75% with its followers")
+    page.await_text("#alerts li:first-child", f"{market.group_label('XOM')} {ALERT}")
     assert set(page.texts("#alerts .view")) == {"in the view default"}

@@ -185,9 +185,10 @@ def test_a_paused_publisher_leaves_nothing_old_under_a_new_selection(cluster, pa
     page.open(cluster)
     page.await_versions(3)
     page.await_text("#members", "XOM")
+    banks = cluster.group_label("JPM")
     with paused(*pids(cluster, "publisher")):
         page.press(Keys.DOWN)
-        assert page.texts("#group :is(.title, .summary)") == ["Group #2", "Reading…"]
+        assert page.texts("#group :is(.title, .summary)") == [f"Group {banks}", "Reading…"]
         assert not page.element("#members").is_displayed()
         page.await_text("#notices", "No publisher")
         asked = page.version() - 2

@@ -92,7 +92,7 @@ class LocalCluster:
         if self.founds:
             self.founds = False
             self.run("gateways", "found", "--wait", 60)
-        self.run("status", "--wait", 60)
+        self.run("status", "--wait", 60, "--expect", "up")
 
     def stop(self):
         while self._processes:
@@ -134,3 +134,8 @@ class LocalCluster:
         with contextlib.suppress(OSError):
             status, body = self.get(f"/v1/latest?view={view}")
             return json.loads(body) if status == 200 else None
+
+    def group_label(self, symbol):
+        """Such as "#2". Ids depend on which versions of a fed history were computed."""
+        groups = wait_for(self.latest)["groups"]
+        return next(f"#{group['id']}" for group in groups if symbol in group["members"])
