@@ -314,6 +314,7 @@ Those that are still open are in the README's known issues.
 | [151-site-gap-after-restore](bugs/151-site-gap-after-restore.md) | What a site no longer had after a restore went unnamed |
 | [152-restored-site](bugs/152-restored-site.md) | A restored site dropped a live line's name, and brought back an earlier price |
 | [153-dead-line-hurries-a-site](bugs/153-dead-line-hurries-a-site.md) | A dead timely line made a site seal without its delayed one |
+| [154-late-quote-outlasts-its-mark](bugs/154-late-quote-outlasts-its-mark.md) | A late quote changed windows after its mark had gone |
 | [155-late-copy-moves-the-cursor-back](bugs/155-late-copy-moves-the-cursor-back.md) | A late copy moved a line's cursor back |
 | [156-fenced-run-not-told](bugs/156-fenced-run-not-told.md) | A run that was fenced while it waited was never told |
 | [157-half-refused-batch](bugs/157-half-refused-batch.md) | A batch with every other quote refused moved the lead |
@@ -352,11 +353,20 @@ Those that are still open are in the README's known issues.
 | [E-quote-files](bugs/E-quote-files.md) | What is read as one series is several |
 | [H12-recorder-reads-late](bugs/H12-recorder-reads-late.md) | The fault campaign `views` finds results over 2 s old and unmarked |
 | [J09-three-digits](bugs/J09-three-digits.md) | Amounts with three digits after the mark were taken for thousands |
+| [T03-checkpoint-outgrows-the-reserve](bugs/T03-checkpoint-outgrows-the-reserve.md) | A large checkpoint did not fit the disk's reserve |
+| [T16-rests-on-unmarked](bugs/T16-rests-on-unmarked.md) | A group that rests on one step had no mark |
+| [T22-graph-before-step](bugs/T22-graph-before-step.md) | The test of early groups no longer met a graph that came before its groups |
+| [ci-group-ids-after-a-history](bugs/ci-group-ids-after-a-history.md) | Browser tests fail when the energy group is not number 1 |
+| [ci-minute-closes-during-history](bugs/ci-minute-closes-during-history.md) | The test of a recorded market's history fails when a minute closes as it starts |
+| [ci-publisher-not-listening-yet](bugs/ci-publisher-not-listening-yet.md) | Tests ask a publisher that has not started |
+| [clients2-1-rescaled-folder-stored-again](bugs/clients2-1-rescaled-folder-stored-again.md) | A folder that gained a split was stored again |
+| [clients2-2-ticks-at-midnight](bugs/clients2-2-ticks-at-midnight.md) | A day of ticks was stored at midnight |
+| [clients2-3-sides-in-codes](bugs/clients2-3-sides-in-codes.md) | Shorts in codes or other languages were booked as longs |
+| [clients2-4-one-date-counts-a-day-off](bugs/clients2-4-one-date-counts-a-day-off.md) | Daily bars of a single date counted a day off |
+| [clients2-5-events-beyond-the-newest-result](bugs/clients2-5-events-beyond-the-newest-result.md) | A request for events that ends after the newest result killed a publisher |
+| [clients2-6-added-date-overruled](bugs/clients2-6-added-date-overruled.md) | Times of day with an added date overruled the column of dates |
+| [clients2-7-finish-took-the-step-for-one](bugs/clients2-7-finish-took-the-step-for-one.md) | Python's `finish()` awaited versions that cannot exist |
 | [connectors-1-twin-joins-venues](bugs/connectors-1-twin-joins-venues.md) | A twin that joined a pipe of venues' rows stored wrong prices |
-| [connectors-2-finish-in-a-handler](bugs/connectors-2-finish-in-a-handler.md) | `finish()` in a signal handler hung for good |
-| [connectors-3-kafka-relay](bugs/connectors-3-kafka-relay.md) | The Kafka relay misjudged its source |
-| [connectors-8-cpp-feed](bugs/connectors-8-cpp-feed.md) | The C++ `Feed` failed on unlimited patience, and took quotes after a fork |
-| [connectors-9-parquet-nulls](bugs/connectors-9-parquet-nulls.md) | The Parquet example refused a file with one null time |
 | [connectors-10-night-not-kept](bugs/connectors-10-night-not-kept.md) | A quiet night is called `not kept` |
 | [connectors-11-removed-view-range](bugs/connectors-11-removed-view-range.md) | A removed view's range ends at a version with no graph |
 | [connectors-12-readers](bugs/connectors-12-readers.md) | A secured gateway takes 1,024 readers of the stated 4,096 |
@@ -366,15 +376,29 @@ Those that are still open are in the README's known issues.
 | [connectors-17-slow-follower](bugs/connectors-17-slow-follower.md) | A slow `LogFollower` lost results with no notice |
 | [connectors-18-first-buried-group](bugs/connectors-18-first-buried-group.md) | The first buried group is a clique before it forms |
 | [connectors-19-notices](bugs/connectors-19-notices.md) | One notice replaces another |
+| [connectors-2-finish-in-a-handler](bugs/connectors-2-finish-in-a-handler.md) | `finish()` in a signal handler hung for good |
 | [connectors-20-calibrate-from](bugs/connectors-20-calibrate-from.md) | `calibrate --emerging --from` takes the earlier window to be empty |
 | [connectors-21-deleted-while-the-keeper-is-away](bugs/connectors-21-deleted-while-the-keeper-is-away.md) | Lookups said "deleted" while the gateway that kept the most was paused |
+| [connectors-22-bare-client-stalls](bugs/connectors-22-bare-client-stalls.md) | A bare WebSocket client that stalls reads old results that say `"late":false` (open) |
+| [connectors-3-kafka-relay](bugs/connectors-3-kafka-relay.md) | The Kafka relay misjudged its source |
+| [connectors-7-follower-has-no-late-mark](bugs/connectors-7-follower-has-no-late-mark.md) | A C++ `LogFollower` gave old results as it gave fresh ones |
+| [connectors-8-cpp-feed](bugs/connectors-8-cpp-feed.md) | The C++ `Feed` failed on unlimited patience, and took quotes after a fork |
+| [connectors-9-parquet-nulls](bugs/connectors-9-parquet-nulls.md) | The Parquet example refused a file with one null time |
 | [core-1-crash-loop-stops-results](bugs/core-1-crash-loop-stops-results.md) | A producer in a crash loop stopped all results |
-| [core-2-reconnecting-hides-silence](bugs/core-2-reconnecting-hides-silence.md) | A producer that reconnected hid its dead source |
-| [core-4-dead-backfill-at-each-election](bugs/core-4-dead-backfill-at-each-election.md) | A dead backfill held results for 5 s at each change of leader |
-| [core-8-slow-site-with-ended-lines](bugs/core-8-slow-site-with-ended-lines.md) | A site with a slow clock lost the last quotes of its ended lines |
-| [core-9-site-resumes-from-its-cursor](bugs/core-9-site-resumes-from-its-cursor.md) | The main log sealed a site's outage as empty while its producer resumed |
 | [core-12-closed-market-holds-results](bugs/core-12-closed-market-holds-results.md) | Following a closed market's file stopped all results |
 | [core-13-full-book-after-an-outage](bugs/core-13-full-book-after-an-outage.md) | After an outage, one delayed line stopped the log |
+| [core-2-reconnecting-hides-silence](bugs/core-2-reconnecting-hides-silence.md) | A producer that reconnected hid its dead source |
+| [core-4-dead-backfill-at-each-election](bugs/core-4-dead-backfill-at-each-election.md) | A dead backfill held results for 5 s at each change of leader |
+| [core-5-stall-unnamed](bugs/core-5-stall-unnamed.md) | Results that were sealed during a stall named no line |
+| [core-6-held-up-line-stays-missing](bugs/core-6-held-up-line-stays-missing.md) | A line whose last quote was held up was missing for the whole lull |
+| [core-8-slow-site-with-ended-lines](bugs/core-8-slow-site-with-ended-lines.md) | A site with a slow clock lost the last quotes of its ended lines |
+| [core-9-site-resumes-from-its-cursor](bugs/core-9-site-resumes-from-its-cursor.md) | The main log sealed a site's outage as empty while its producer resumed |
+| [core2-11-site-file-stops-live-quotes](bugs/core2-11-site-file-stops-live-quotes.md) | With the judges down, a large file at a site stopped live quotes for good |
+| [core2-12-site-under-a-long-wait](bugs/core2-12-site-under-a-long-wait.md) | With a long `max_wait_ms`, a site's line that resumes has timely quotes counted late |
+| [core2-5-held-line-blamed](bugs/core2-5-held-line-blamed.md) | A line that the leader did not read was sealed without |
+| [core2-6-backlog-across-logs](bugs/core2-6-backlog-across-logs.md) | The wait for declared lines did not reach other logs or twins |
+| [core2-7-thin-file-starved](bugs/core2-7-thin-file-starved.md) | A thin file's feed gave up in a healthy backfill |
+| [core2-8-hole-at-a-site](bugs/core2-8-hole-at-a-site.md) | A twins' hole at a site was named by the site's windows |
 | [fixesA-1-one-sided-start](bugs/fixesA-1-one-sided-start.md) | A follower stopped at a sound file whose first rows were one-sided |
 | [fixesA-2-slow-clock](bugs/fixesA-2-slow-clock.md) | A killed follower with a slow clock stored quotes twice |
 | [fixesA-4-masks-and-load-times](bugs/fixesA-4-masks-and-load-times.md) | Two of this round's Python fixes stored wrong quotes |
@@ -387,6 +411,7 @@ Those that are still open are in the README's known issues.
 | [fixesB-5-a-gap-is-no-damage](bugs/fixesB-5-a-gap-is-no-damage.md) | A gap that nobody could fill was taken for damage |
 | [fixesB-6-only-the-leaver-thins](bugs/fixesB-6-only-the-leaver-thins.md) | `replace` gave up the oldest results when only the leaver thinned |
 | [fixesC-1-owed-results-without-an-exit](bugs/fixesC-1-owed-results-without-an-exit.md) | Results that were owed and could not come stopped the log |
+| [fixesC-2-resumed-twin-named](bugs/fixesC-2-resumed-twin-named.md) | A twin that resumed with its next message had its line named |
 | [fixesD-1-a-name-taken-for-a-side](bugs/fixesD-1-a-name-taken-for-a-side.md) | A long whose name holds "Short" was booked as a short |
 | [fixesD-2-days-and-currencies-added](bugs/fixesD-2-days-and-currencies-added.md) | Days were still summed, and yen added to dollars |
 | [fixesD-3-pending-shares-gave-the-side](bugs/fixesD-3-pending-shares-gave-the-side.md) | Pending shares turned a long into a short |
@@ -394,13 +419,22 @@ Those that are still open are in the README's known issues.
 | [fixesD-5-sound-files-refused](bugs/fixesD-5-sound-files-refused.md) | Three kinds of sound file are refused |
 | [fixesD-6-plain-file-taken-for-ours](bugs/fixesD-6-plain-file-taken-for-ours.md) | A user's plain file is taken for comove's own |
 | [operator-1-backup-without-a-vote](bugs/operator-1-backup-without-a-vote.md) | Restoring the folder of a replaced gateway gave an empty cluster |
+| [operator-10-removed-views](bugs/operator-10-removed-views.md) | Gateways keep the results of removed views |
+| [operator-11-correlator-removed](bugs/operator-11-correlator-removed.md) | Removing a correlator from the file stops whole results |
+| [operator-12-one-of-three-leads-alone](bugs/operator-12-one-of-three-leads-alone.md) | A sound gateway of three led alone with an earlier cluster file |
 | [operator-2-site-run-apart](bugs/operator-2-site-run-apart.md) | A plain `up` also claimed a site that `up --only` ran |
 | [operator-4-retention-drops-the-open-window](bugs/operator-4-retention-drops-the-open-window.md) | Retention dropped the quotes of the open window |
 | [operator-7-no-history-without-thinning](bugs/operator-7-no-history-without-thinning.md) | A gateway with only a limit on the whole log fetched no history |
 | [operator-8-slow-clock-dates-the-history](bugs/operator-8-slow-clock-dates-the-history.md) | One slow clock made the sound gateways delete the history |
 | [operator-9-main-log-on-one-machine](bugs/operator-9-main-log-on-one-machine.md) | `plan` put the main log on one machine of five, with no warning |
-| [operator-10-removed-views](bugs/operator-10-removed-views.md) | Gateways keep the results of removed views |
-| [operator-11-correlator-removed](bugs/operator-11-correlator-removed.md) | Removing a correlator from the file stops whole results |
-| [operator-12-one-of-three-leads-alone](bugs/operator-12-one-of-three-leads-alone.md) | A sound gateway of three led alone with an earlier cluster file |
-| [ci-minute-closes-during-history](bugs/ci-minute-closes-during-history.md) | The test of a recorded market's history fails when a minute closes as it starts |
-| [clients2-5-events-beyond-the-newest-result](bugs/clients2-5-events-beyond-the-newest-result.md) | A request for events that ends after the newest result killed a publisher |
+| [operator2-1-site-starts-empty-at-the-upgrade](bugs/operator2-1-site-starts-empty-at-the-upgrade.md) | A site that started empty at the upgrade was taken for the site |
+| [operator2-10-full-disk-keeps-its-shelf](bugs/operator2-10-full-disk-keeps-its-shelf.md) | A full disk stayed full after a limit was set |
+| [operator2-11-export-stops-at-lasting-damage](bugs/operator2-11-export-stops-at-lasting-damage.md) | `export quotes` cannot pass damage that nobody can repair (open) |
+| [operator2-3-undone-change-of-gateways](bugs/operator2-3-undone-change-of-gateways.md) | An abandoned backup brought back a stand-in, and stopped the restored log |
+| [operator2-4-lone-backup-from-before-the-upgrade](bugs/operator2-4-lone-backup-from-before-the-upgrade.md) | A single gateway's backup of 0.4.0 was another log at each restore |
+| [operator2-5-found-does-nothing](bugs/operator2-5-found-does-nothing.md) | `gateways found` exited with 0 though the gateway could not go on alone |
+| [operator2-6-newcomer-waits-for-the-dead](bugs/operator2-6-newcomer-waits-for-the-dead.md) | With two of five gone, a newcomer copied history for ever |
+| [operator2-7-table-stored-again-after-upgrade](bugs/operator2-7-table-stored-again-after-upgrade.md) | After the upgrade, a table with row numbers was stored again |
+| [replicas-differ-after-a-restart](bugs/replicas-differ-after-a-restart.md) | A gateway that restarted had another state than its peers |
+| [split-under-follow](bugs/split-under-follow.md) | A follower stored a split as a move |
+| [suspects-of-results](bugs/suspects-of-results.md) | Suspects about results that were tried |

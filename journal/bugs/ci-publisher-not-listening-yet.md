@@ -6,4 +6,4 @@
 
 **Cause.** The fixture was wrong. `LocalCluster.start()` ran `status --wait`, which promises only that the cluster can take quotes.
 
-**Fix.** It adds `--expect up`, which is the manual's way to wait for start-up.
+**Fix.** It adds `--expect up`, which is the manual's way to wait for start-up. So does `NodeCluster.start()`.

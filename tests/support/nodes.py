@@ -36,6 +36,7 @@ class NodeCluster(LocalCluster):
     def start(self):
         self.start_nodes(*self.names())
         self.wait_for_gateways()
+        self.run("status", "--wait", 60, "--expect", "up")
 
     def start_nodes(self, *names, file=None, **options):
         for name in names:
