@@ -9,7 +9,9 @@ from faults.record import GRAPH_FIELDS, groups_part
 
 GRAPHLESS_IN_A_ROW = 4
 # Those of a result that the Python client passes on as the API has them.
-PYTHON_FIELDS = ("view", "groups", "searchers", "missing_lines", "late_quotes", "silent_lines")
+PYTHON_FIELDS = (
+    "view", "groups", "searchers", "missing_lines", "late_quotes", "silent_lines", "overdue_lines",
+)
 
 
 def _only(message, fields):
@@ -42,7 +44,7 @@ class GroupsFirst:
         """Each message of that type which the log did not lose, and what history says of it."""
         for event in self._record.events["early"]:
             message = event["message"]
-            if message["type"] != kind:
+            if message["type"] != kind or "not_kept" in message:  # skips.py judges those.
                 continue
             # A graph describes groups that came before it, and so perhaps before a loss.
             at = event["at"] if kind == "result" else message["version"]
@@ -99,6 +101,9 @@ class GroupsFirst:
                 kind, version = event["message"]["type"], event["message"].get("version")
                 if kind == "result":
                     awaited.add(version)
+                elif "not_kept" in event["message"] and event["publisher"]:
+                    # A publisher gives up many at once, and our clients each by itself.
+                    told |= {each for each in awaited if each <= version}
                 elif kind == "graph" and version in awaited - told:
                     told.add(version)
                 elif kind == "graph":

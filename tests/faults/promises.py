@@ -8,6 +8,7 @@ from faults import evidence, naming
 from faults.groups_first import GroupsFirst
 from faults.instruments import count_instruments
 from faults.line import SECOND
+from faults.overdue import Overdue
 from faults.quoting import Faithfulness, Quoting
 from faults.sayings import Sayings
 from faults.sealing import Sealing
@@ -69,7 +70,9 @@ class Checker:
                 self._summaries_agree, self._subscribers_agree, early.groups_can_be_looked_up,
                 early.look_ups_agree,
             ),
-            "faithful to the feed": (Faithfulness(self._record, self._returns).breaches,),
+            "faithful to the feed": (
+                Faithfulness(self._record, self._returns).breaches, Overdue(self._record).breaches,
+            ),
         }
         return {name: [b for check in some for b in check()] for name, some in checks.items()}
 
@@ -329,11 +332,14 @@ class Checker:
 
     def _differs(self, view, message, fields):
         answers = map(self._record.answers.get, self._live.get((view, message["version"]), ()))
-        return any(answer[field] != message[field] for answer in answers for field in fields)
+        return any(answer.get(key) != message.get(key) for answer in answers for key in fields)
 
     def _subscribers_agree(self):
         """The Python client passes on most of a result's fields, and not the message itself."""
-        fields = "view", "digest", "edges", "groups", "missing_lines", "late_quotes", "silent_lines"
+        fields = (
+            "view", "digest", "edges", "groups", "missing_lines", "late_quotes", "silent_lines",
+            "overdue_lines",
+        )
         for event in self._record.results("subscribed"):
             if self._differs(event["view"], event["message"], fields):
                 yield f"{event['message']['version']}: {event['screen']} got another answer"

@@ -63,16 +63,16 @@ def subscribe(view, form, cluster):
             for mark in "rests_on", "warming_up":
                 if not group[mark]:
                     del group[mark]
-        if fields.pop("not_kept", False):
-            continue  # No publisher has said anything of that graph.
-        if fields.get("disputed") == []:
-            del fields["disputed"]
+        excuse = "not_kept" if fields.pop("not_kept", False) else "graph_missing"
+        for optional in "disputed", "overdue_lines":
+            if fields.get(optional) == []:
+                del fields[optional]
         if isinstance(message, comove.Skipped):
             fields |= {"from": message.first, "to": message.last}
         if fields["type"] == "groups":
             fields["type"] = "result"
         if isinstance(message, comove.Graph) and message.digest is None:
-            fields = {"type": "graph", "version": message.version, "graph_missing": True}
+            fields = {"type": "graph", "version": message.version, excuse: True}
         print(json.dumps(fields), flush=True)
 
 

@@ -63,7 +63,7 @@ class Faithfulness:
     """A window equals that of the same quotes as a file, or its results say whose came late.
 
     A result cannot count a quote that had not arrived. sealing.py judges whether it named that
-    quote's line as missing instead.
+    quote's line as missing, overdue or silent instead.
     """
 
     def __init__(self, record, returns):

@@ -18,6 +18,7 @@ class Seal:
 
     at: float
     missing: set
+    quiet: set  # The lines that are overdue or silent.
     known_at: float  # When the first of them reached a client.
 
 
@@ -120,7 +121,7 @@ class Sealing:
         for cut in self._record.events["cut"]:
             if line := cut["line"]:
                 for version, seal in self._missed(cut["due"], cut["version"] or math.inf):
-                    if line not in seal.missing and passed[line] < version:
+                    if line not in seal.missing | seal.quiet and passed[line] < version:
                         yield f"{version} lacks quotes of {line}, and does not name it"
                 if self._record.run["has_disorder"]:
                     passed[line] = max(passed[line], cut["due"] - self._step)
@@ -188,7 +189,8 @@ def _seals(record):
         result = record.answers.get(event["message"].get("answer"), event["message"])
         if "stages_ms" in result:  # The Python client does not pass them on.
             at = result["version"] + result["stages_ms"]["sealed"] / 1000
-            first = Seal(at, set(result["missing_lines"]), event["at"])
+            quiet = {*result.get("overdue_lines", ()), *result["silent_lines"]}
+            first = Seal(at, set(result["missing_lines"]), quiet, event["at"])
             seal = seals.setdefault(result["version"], first)
             seal.known_at = min(seal.known_at, event["at"])
     return seals

@@ -1,4 +1,4 @@
-"""Whether each notice of skipped versions gave their true reason, as docs/api.md defines them."""
+"""Whether each notice of skipped versions or graphs was true, as docs/api.md defines them."""
 
 from collections import defaultdict
 
@@ -25,7 +25,11 @@ class Skips:
     def breaches(self, events):
         for event in events:
             skip = event["message"].get("message", event["message"])
-            if skip["type"] == "skipped" and not self._holds(event, skip):
+            if skip["type"] == "skipped":
+                is_true = self._holds(event, skip)
+            else:
+                is_true = "not_kept" not in skip or self._may_lack_graph(event, skip["version"])
+            if not is_true:
                 who = event["publisher"] or event["screen"]
                 yield f"{event['at']:.3f}: {who} gave a false reason in {skip}"
 
@@ -48,11 +52,18 @@ class Skips:
             case "slow reader":
                 return self._results_after(event, skip["from"] - 1) > MOST_UNREAD
             case "not kept":
-                is_old = self._results_after(event, skip["to"]) >= KEPT_RESULTS
-                return is_old or self._was_removed_since(event, skip["to"])
+                return self._may_be_dropped(event, skip["to"])
             case "changed publisher":
                 return event["publisher"] is None and self._may_have_two_beginnings(event)
         return False
+
+    def _may_be_dropped(self, event, version):
+        is_old = self._results_after(event, version) >= KEPT_RESULTS
+        return is_old or self._was_removed_since(event, version)
+
+    def _may_lack_graph(self, event, version):
+        """The screen may also await it from before the log lost that version."""
+        return self._may_be_dropped(event, version) or self._record.is_lost(version, version)
 
     def _was_removed_since(self, event, version):
         """A publisher keeps nothing of a removed view from before that view's last result."""

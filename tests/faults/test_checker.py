@@ -8,10 +8,13 @@ import pytest
 
 from faults import evidence, report
 from faults.comparisons import StreamComparison
+from faults.groups_first import GroupsFirst
 from faults.loads import Generated
 from faults.promises import Checker
+from faults.quoting import Quoting
 from faults.record import Fault, Record
 from faults.recorder import Recorder
+from faults.skips import KEPT_RESULTS, Skips
 from faults.target import Target
 from reference import Rules
 from support import LocalCluster, wait_for
@@ -371,6 +374,19 @@ def never_tell_a_graph(record):
     record.events["early"].remove(early(record, "graph"))
 
 
+def give_up_a_graph(screen):
+    def falsify(record):
+        event = next(
+            event for event in record.events["early"]
+            if event["screen"] == screen and event["message"]["type"] == "graph"
+            and event["message"]["version"] == middle(record)
+        )
+        event["message"] = {"type": "graph", "version": middle(record), "not_kept": True}
+
+    falsify.__name__ = f"give_up_a_graph_in_{screen}"
+    return falsify
+
+
 def leave_out_early_groups(record):
     record.events["early"].remove(early(record, "result"))
 
@@ -449,6 +465,8 @@ DETAILS = [
     (show_other_groups_first, "history lacks what"),
     (tell_another_digest_later, "another graph"),
     (never_tell_a_graph, "never told of the graph"),
+    (give_up_a_graph("roaming groups/default"), "false reason"),
+    (give_up_a_graph("groups/default"), "false reason"),
     (leave_out_early_groups, "did not await"),
     (deliver_early_groups_late_unmarked, "not marked late"),
     (dispute_a_group, "disputes"),
@@ -544,6 +562,23 @@ def test_a_false_detail_is_named(record, falsify, words):
     falsify(record)
     breaches = Checker(record, samples=0).breaches()
     assert [text for some in breaches.values() for text in some if words in text], breaches
+
+
+@pytest.mark.parametrize(("screen", "untold"), [("roaming groups", 0), ("groups", 1)])
+def test_only_a_publisher_gives_up_several_old_graphs_at_once(record, screen, untold):
+    screen += "/default"
+    give_up_a_graph(screen)(record)
+    record.events["early"] = [
+        event for event in record.events["early"]
+        if (event["screen"], event["message"]["type"], event["message"].get("version"))
+        != (screen, "graph", middle(record) - 1)
+    ]
+    for later in range(1, KEPT_RESULTS + 1):
+        stages = {"decided": -1000 * later}
+        result = answer(record) | {"version": middle(record) + later, "stages_ms": stages}
+        record.events["graphless"].append({"result": result})
+    assert not list(Skips(record, Quoting(record), 0.05).breaches(record.events["early"]))
+    assert len(list(GroupsFirst(record, 0.05).graphs_follow_their_groups())) == untold
 
 
 def breaches_of_timeliness_in_an_outage(record):

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "sim/cluster/overdue_audit.hpp"
 #include "sim/cluster/twin_audit.hpp"
 #include "wire/result.hpp"
 #include "wire/settings.hpp"
@@ -57,6 +58,7 @@ void LogAudit::check(const History& history, Breaches& breaches) const {
   check_runs(history, breaches);
   check_sources(history, breaches);
   check_returns(breaches);
+  audit_overdue_lines(log_, oracle_, breaches);
   for (const wire::Result& result : log_.results) check_result(result, breaches);
 }
 
@@ -119,7 +121,7 @@ bool LogAudit::is_dead(std::int64_t version) const {
 /// Each run's quotes are in the log once and in order, at least as far as was acknowledged.
 void LogAudit::check_runs(const History& history, Breaches& breaches) const {
   std::map<SentQuote, std::size_t> places;
-  for (const auto& [quote, line] : oracle_.quotes()) {
+  for (const auto& [quote, line, record] : oracle_.quotes()) {
     if (history.sources.contains(line)) continue;
     breaches.require(places.emplace(quote, places.size()).second,
                      "durable: a quote is stored twice");
@@ -217,9 +219,12 @@ void LogAudit::check_faithful(const wire::Result& result, const wire::View& view
   const std::int64_t version = result.version();
   std::set<std::string> unnamed = oracle_.unfaithful_lines(version, view);
   const auto& remembered = oracle_.sealed().at(version).remembered;
-  const std::ranges::subrange recent{
-      oracle_.sealed().lower_bound(remembered.empty() ? 0 : remembered.back() - 1),
-      oracle_.sealed().upper_bound(version)};
+  std::int64_t from = remembered.empty() ? 0 : remembered.back() - 1;
+  if (const auto oldest = oracle_.sealed().find(from + 1); oldest != oracle_.sealed().end()) {
+    from = std::min(from, oldest->second.swayed_from);
+  }
+  const std::ranges::subrange recent{oracle_.sealed().lower_bound(from),
+                                     oracle_.sealed().upper_bound(version)};
   for (const wire::LineReport& line : result.lines()) {
     if (line.late_quotes() > 0) unnamed.erase(line.name());
     std::int64_t late = 0;

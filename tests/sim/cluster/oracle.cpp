@@ -78,7 +78,8 @@ Series capped(Series values, std::int64_t times) {
 Oracle::Oracle(const std::vector<wire::Record>& log) {
   std::vector<std::string> symbols;
   std::vector<Quote> batch;
-  for (const wire::Record& record : log) {
+  for (std::size_t position = 0; position < log.size(); ++position) {
+    const wire::Record& record = log[position];
     if (record.has_seal()) seal(record.seal());
     if (!record.has_quotes()) continue;
     for (int i = 0; i < record.quotes().new_symbols_size(); ++i) {
@@ -91,8 +92,9 @@ Oracle::Oracle(const std::vector<wire::Record>& log) {
       const std::string& symbol = symbols[index(quote.symbol)];
       uncounted_.push_back(quotes_.size());
       by_symbol_[symbol].push_back(quotes_.size());
-      quotes_.push_back(
-          {{count(quote.time), symbol, quote.bid.nanos, quote.ask.nanos}, record.quotes().line()});
+      quotes_.push_back({{count(quote.time), symbol, quote.bid.nanos, quote.ask.nanos},
+                         record.quotes().line(),
+                         position});
     }
     const wire::TwinNumbers& twin = record.quotes().twin();
     std::size_t place = quotes_.size() - batch.size();
@@ -122,11 +124,12 @@ void Oracle::seal(const wire::Step& step) {
     previous = sealed_.rbegin()->first;
     sealed.newest_usable_ns = sealed_.rbegin()->second.newest_usable_ns;
     sealed.last_usable_version = sealed_.rbegin()->second.last_usable_version;
+    sealed.swayed_from = sealed_.rbegin()->second.swayed_from;
   }
 
   std::map<std::string, SentQuote> before;
   std::erase_if(uncounted_, [&](std::size_t place) {
-    const auto& [quote, line] = quotes_[place];
+    const auto& [quote, line, record] = quotes_[place];
     if (quote.time_ns >= version * kSecond) return false;
     ++sealed.counted;
     if (quote.time_ns < previous * kSecond) {
@@ -145,20 +148,26 @@ void Oracle::seal(const wire::Step& step) {
     const std::int64_t value = return_between(old, prices_[symbol], version, sealed.settings);
     if (value != 0) sealed.returns[symbol] = value;
   }
+  if (!sealed.settings.trading_time() || sealed.returns.size() > few())
+    sealed.swayed_from = version;
   sealed.remembered = remember(version, sealed, is_after_hours(sealed.returns));
   sealed_[version] = std::move(sealed);
 }
 
 /// No simulation lasts long enough for a breadth to expire by its age.
-bool Oracle::is_after_hours(const Returns& returns) {
-  if (returns.empty()) return false;
+std::size_t Oracle::few() const {
   std::vector recent(breadths_.end() - std::min<std::ptrdiff_t>(300, std::ssize(breadths_)),
                      breadths_.end());
   std::ranges::sort(recent);
   const std::size_t rank = std::max<std::size_t>(3, recent.size() / 10);
   const std::size_t usual = recent.size() >= rank ? recent[recent.size() - rank] : 0;
+  return std::min(usual / 10, 20 + usual / 100);
+}
+
+bool Oracle::is_after_hours(const Returns& returns) {
+  if (returns.empty()) return false;
   for (const auto& [symbol, value] : returns) stragglers_.insert(symbol);
-  if (stragglers_.size() <= std::min(usual / 10, 20 + usual / 100)) return true;
+  if (stragglers_.size() <= few()) return true;
   breadths_.push_back(returns.size());
   stragglers_.clear();
   return false;

@@ -22,6 +22,8 @@ class Oracle {
   struct StoredQuote {
     SentQuote quote;
     std::string line;
+    /// The place of its record in the log.
+    std::size_t record = 0;
   };
 
   struct Graph {
@@ -45,6 +47,9 @@ class Oracle {
     std::size_t stored = 0;
     /// The versions whose returns are remembered, newest first. Older ones count as 0.
     std::vector<std::int64_t> remembered;
+    /// The late quotes of the versions from this one on may have decided that it takes a place: in
+    /// trading time it is the last in which more than a few moved.
+    std::int64_t swayed_from = 0;
   };
 
   explicit Oracle(const std::vector<wire::Record>& log);
@@ -67,6 +72,8 @@ class Oracle {
                 std::int64_t lag) const;
   void seal(const wire::Step& step);
   bool replaces(std::size_t place, const SentQuote& price) const;
+  /// The most instruments that do not make a market.
+  std::size_t few() const;
   bool is_after_hours(const Returns& returns);
   std::vector<std::int64_t> remember(std::int64_t version, const Sealed& sealed,
                                      bool after_hours) const;

@@ -38,6 +38,7 @@ struct Message {
   std::int64_t number(const char* key) const { return fields.at(key).to_number<std::int64_t>(); }
   bool is_result() const { return type == "result"; }
   bool is_skip() const { return type == "skipped"; }
+  bool gives_up_graphs() const { return type == "graph" && fields.contains("not_kept"); }
   /// The versions that a result or a skip covers.
   std::int64_t from() const { return number(is_result() ? "version" : "from"); }
   std::int64_t to() const { return number(is_result() ? "version" : "to"); }
@@ -96,6 +97,23 @@ json::value late_quotes_of(const wire::Result& result) {
   return counts;
 }
 
+/// Whether the message lists exactly the stored result's overdue lines, and has no empty list.
+bool has_overdue_lines_of(const Message& shown, const wire::Result& stored) {
+  json::array names;
+  for (const wire::LineReport& line : stored.lines()) {
+    if (line.overdue()) names.emplace_back(line.name());
+  }
+  const json::value* told = shown.fields.if_contains("overdue_lines");
+  return names.empty() ? told == nullptr : told != nullptr && *told == names;
+}
+
+/// Whether a publisher need no longer hold the version at the time of `message`. It keeps none of
+/// the results of a view that has been removed.
+bool may_have_dropped(const LogAudit& log, const Message& message, std::int64_t version) {
+  return log.results_from(message.view, version + 1, message.at) >= kKeptResults ||
+         log.has_removed(message.view, version, message.at);
+}
+
 /// Judges what publishers wrote and screens showed, against the audited log.
 class Checker : Breaches {
  public:
@@ -110,6 +128,7 @@ class Checker : Breaches {
       check_ordered(messages);
       check_publisher(messages);
       check_written_skips(messages);
+      check_graphs_given_up(messages);
     }
     check_publisher(parse({"default", history_.polled}));
     for (const auto& [name, stream] : history_.shown) {
@@ -117,6 +136,7 @@ class Checker : Breaches {
       check_ordered(messages);
       check_goes_stale(messages);
       check_graphs(messages);
+      check_graphs_given_up(messages);
       for (const Message& message : messages) {
         check_result(message);
         if (message.is_skip()) check_shown_skip(message);
@@ -177,15 +197,10 @@ class Checker : Breaches {
       for (std::int64_t version = message.from(); version <= message.to(); ++version) {
         written_skips_.emplace(message.view, version, reason);
         const auto is_true_of = [&](const LogAudit* log) {
-          const auto results_from = [&](auto from) {
-            return log->results_from(message.view, from, message.at);
-          };
-          if (reason == "not kept") {
-            // A publisher keeps none of the results of a view that has been removed.
-            return results_from(version + 1) >= kKeptResults ||
-                   log->has_removed(message.view, version, message.at);
+          if (reason == "not kept") return may_have_dropped(*log, message, version);
+          if (reason == "slow reader") {
+            return log->results_from(message.view, message.from(), message.at) > kMaxUnread;
           }
-          if (reason == "slow reader") return results_from(message.from()) > kMaxUnread;
           if (reason == "no graph" && message.groups_first) return false;
           return log->explains(reason, message.view, version);
         };
@@ -193,6 +208,25 @@ class Checker : Breaches {
                 "ordered: {} in {} was skipped as \"{}\", which is not so", version, message.view,
                 reason);
       }
+    }
+  }
+
+  /// A graph is `not_kept` only if its result need not be, or if the log has lost its tail.
+  void check_graphs_given_up(const std::vector<Message>& messages) {
+    for (const Message& message : messages) {
+      if (!message.gives_up_graphs()) continue;
+      const std::int64_t version = message.number("version");
+      const std::vector<const LogAudit*> logs = logs_until(message);
+      const auto excuses = [&](const LogAudit* log) {
+        const wire::Result* had = log->result(message.view, version);
+        const wire::Result* has = logs.front()->result(message.view, version);
+        const bool is_lost =
+            had != nullptr && (has == nullptr || has->decided_at_ns() != had->decided_at_ns());
+        return is_lost || may_have_dropped(*log, message, version);
+      };
+      require(std::ranges::any_of(logs, excuses),
+              "ordered: the graph of {} in {} was called not kept, which is not so", version,
+              message.view);
     }
   }
 
@@ -215,6 +249,7 @@ class Checker : Breaches {
       if (message.type != "graph") continue;
       const std::int64_t version = message.number("version");
       require(awaited.erase(version) == 1, "ordered: the graph of {} came unawaited", version);
+      if (message.gives_up_graphs()) continue;
       const auto agrees = [&](const LogAudit* log) {
         return has_graph_of(message, log->result(message.view, version));
       };
@@ -269,6 +304,8 @@ class Checker : Breaches {
     const json::value* told = message.fields.if_contains("late_quotes");
     require(told != nullptr && *told == late_quotes_of(stored),
             "faithful: a screen was not told the late quotes of {}", version);
+    require(has_overdue_lines_of(message, stored),
+            "faithful: a screen was not told the overdue lines of {}", version);
     require(!(*holder)->is_dead(version), "stale: {} was served, though the quotes had stopped",
             version);
 

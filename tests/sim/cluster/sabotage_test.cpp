@@ -9,6 +9,7 @@ namespace comove::sim {
 namespace {
 
 using testing::Contains;
+using testing::ElementsAre;
 using testing::EndsWith;
 using testing::HasSubstr;
 using testing::StartsWith;
@@ -150,6 +151,35 @@ TEST_F(Sabotage, AGraphThatAScreenIsNeverToldOrIsToldWrongly) {
       Contains(StartsWith("one-answer: looking up the graph")));
 }
 
+TEST_F(Sabotage, AGraphThatIsGivenUpThoughItIsKept) {
+  scenario.world.run_for(4s);
+  ASSERT_TRUE(scenario.read_back());
+  const auto give_up_first_graph = [](auto& streams) {
+    for (auto& [name, stream] : streams) {
+      for (Sighting& sighting : stream.messages) {
+        if (!sighting.text.starts_with(R"({"type":"graph")")) continue;
+        sighting.text.replace(sighting.text.find(R"("edges")"), std::string::npos,
+                              R"("not_kept":true})");
+        return;
+      }
+    }
+  };
+  const auto is_breach = ElementsAre(EndsWith("was called not kept, which is not so"));
+  History history = scenario.history;
+  give_up_first_graph(history.written);
+  EXPECT_THAT(find_breaches(history), is_breach);
+  history = scenario.history;
+  give_up_first_graph(history.shown);
+  EXPECT_THAT(find_breaches(history), is_breach);
+}
+
+TEST_F(Sabotage, AJudgeThatCallsFlowingLinesOverdue) {
+  edit_results("gateway", [](wire::Result& result) {
+    for (wire::LineReport& line : *result.mutable_lines()) line.set_overdue(true);
+  });
+  expect_breach("faithful");
+}
+
 TEST_F(Sabotage, ARecentResultThatPublishersNeverGet) {
   const std::int64_t lost =
       count(std::chrono::ceil<std::chrono::seconds>(scenario.world.true_time())) + 1;
@@ -244,6 +274,25 @@ class RoughSabotage : public Sabotage {
 TEST_F(RoughSabotage, GroupsThatOutliveTheirQuotes) {
   edit_results("gateway", [](wire::Result& result) { result.clear_no_quotes(); });
   expect_breach("stale");
+}
+
+void hide_overdue_lines(wire::Result& result) {
+  for (wire::LineReport& line : *result.mutable_lines()) line.clear_overdue();
+}
+
+TEST_F(RoughSabotage, NoneBreaksNothing) {
+  scenario.world.run_for(8s);
+  expect_promises(scenario);
+}
+
+TEST_F(RoughSabotage, AJudgeThatHidesAPause) {
+  edit_results("gateway", hide_overdue_lines);
+  expect_breach("faithful");
+}
+
+TEST_F(RoughSabotage, PublishersThatHideAPause) {
+  edit_results("publisher", hide_overdue_lines);
+  expect_breach("faithful");
 }
 
 TEST_F(RoughSabotage, AForgottenCursor) {
