@@ -16,3 +16,6 @@ the gap.
 **Second fix.** Versions that only the lost prices had were sealed as a range, whose cause was `no quotes`. A silence that overlaps such a
 loss is now `lost`, and is told as `deleted`, or `not kept` on the stream. Some of its versions may really have been empty, which nobody
 can know any more. The test is `ASilenceInWhichASitesPricesAreLostIsSaidToBe` in `tests/unit/gateway/gap_book_test.cpp`.
+
+The simulator's test only sets `follows_loss` on the way. `tests/e2e/test_site_losses.py` restores a real main log after its site has dropped
+a segment, and checks both the names and the cause.

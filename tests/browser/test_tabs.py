@@ -243,11 +243,13 @@ def test_positions_that_were_cleared_or_replaced_never_return(market, page):
     page.open(market)
     load(page, 100)
     toggle_remember(page)
+    reload(page)
     page.element("#clear-positions").click()
     reload(page)
     assert page.texts(IN_ENERGY) == ["–", "–"]
 
     load(page, 200)
+    reload(page)
     rows = [f"{'S' * 5000}{number},{number}.5" for number in range(1200)]
     page.offer_positions("\n".join(["Symbol,Value", *rows]))
     page.use_positions()

@@ -50,10 +50,12 @@ def test_a_line_that_moves_to_a_site_which_restarted_behind_a_cut_is_stored_once
             for node in gateways:
                 if node["site"]:
                     os.kill(node["pid"], signal.SIGKILL)
-            cluster.spawn("feed", file, "--line", "tokyo", "--follow")
+            feed = cluster.spawn("feed", file, "--line", "tokyo", "--follow")
             time.sleep(15)
         cluster.run("status", "--wait", 60)
         wait_for(lambda: ",A,10," in cluster.run("export", "quotes").stdout)
+        feed.send_signal(signal.SIGINT)
+        assert feed.wait(120) == 0
         stored = cluster.run("export", "quotes").stdout.count(",A,")
         with promised():
             assert stored == 10

@@ -11,8 +11,7 @@ class Breach(AssertionError):
 
 def known_bug(name, always=True):
     """Marks a test that fails by `promised`. If it `always` does, a fix must remove the mark."""
-    return pytest.mark.xfail(reason=f"known bug {name}", strict=always,
-                             raises=Breach if always else None)
+    return pytest.mark.xfail(reason=f"known bug {name}", strict=always, raises=Breach)
 
 
 @contextlib.contextmanager

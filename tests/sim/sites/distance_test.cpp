@@ -288,7 +288,11 @@ TEST(SiteDistance, WhatASiteCanNoLongerSendIsNamed) {
     return true;
   };
   sites.world.run_for(25s);
-  expect_timely(sites, hit, hit + 8s, 60ms, {"east", "site.east"});
+  // A lost price starts a return for `max_gap` steps, which then stays for a window.
+  const wire::Settings& settings = sites.cluster.settings;
+  const Version last_affected = hit + 1s * (settings.max_gap() + settings.window());
+  expect_timely(sites, hit - 1s, hit - 1s, 60ms);
+  expect_timely(sites, hit, last_affected, 60ms, {"east", "site.east"});
   expect_timely(sites, hit + 18s, hit + 20s, 60ms);
 }
 

@@ -226,6 +226,8 @@ TEST_F(SystemEnvTest, TheNamesOfAbandonedLinksAreNotLookedUp) {
   client = env.connect(named);
   name_server_is_down.unlock();
   run_until([&] { return server != nullptr; });
+  EXPECT_NE(server, nullptr);
+  EXPECT_GE(lookups, 1);
   EXPECT_LE(lookups, 2);
 }
 
