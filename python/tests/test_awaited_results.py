@@ -32,7 +32,7 @@ def test_finish_names_the_versions_that_were_jumped_over(tmp_path):
         cluster.stop_nodes("judge-1")
         with Feed(cluster.file, "unpaced", history=True) as feed:
             feed.send_many(["A"] * 100, range(1, 101), times_ns=times)
-        wait_for(lambda: cluster.node(cluster.leader())["version"] == START + 100)
+        cluster.wait_until_sealed(START + 100)
         cluster.start_nodes("judge-1")
         feed = Feed(cluster.file, every_version=True)
         feed.send_many(["B"] * 100, range(1, 101), times_ns=times)

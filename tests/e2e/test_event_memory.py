@@ -26,9 +26,11 @@ def with_nights(prices, day, night):
 
 
 def logged_events(cluster, first, last):
-    url = f"/v1/events?from={first}&to={last}"
-    wait_for(lambda: cluster.get(url)[0] == 200)
-    return json.loads(cluster.get(url)[1])["events"]
+    def answer():
+        status, body = cluster.get(f"/v1/events?from={first}&to={last}")
+        return status == 200 and json.loads(body)
+
+    return wait_for(answer)["events"]
 
 
 def displaced(steps, until):

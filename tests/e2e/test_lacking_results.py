@@ -20,7 +20,7 @@ def test_feed_names_the_versions_of_a_stored_file_that_were_jumped_over(tmp_path
         wait_for(lambda: len(cluster.stored()) == 90)
         follower.kill()
         cluster.run("retire", "default")
-        wait_for(lambda: cluster.node(cluster.leader())["version"] == START + 100)
+        cluster.wait_until_sealed(START + 100)
         cluster.start_nodes("judge-1")
         again = cluster.run("feed", file, check=False)
     assert again.returncode == 1

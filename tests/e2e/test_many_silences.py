@@ -12,6 +12,7 @@ def test_the_oldest_of_very_many_silences_is_not_said_to_have_had_quotes(tmp_pat
         cluster.stop_nodes("judge-1")
         rows = "".join(f"{START + 3 * i}.5,A,{100 + i % 2}\n" for i in range(4500))
         cluster.pipe().communicate("ts,symbol,price\n" + rows, timeout=120)
+        cluster.wait_until_sealed(START + 3 * 4499 + 1)
         cluster.start_nodes("judge-1")
         wait_for(lambda: json.loads(cluster.get("/v1/range")[1]).get("last"))
         status, body = cluster.get(f"/v1/results/{START + 32}")

@@ -3,7 +3,7 @@
 import random
 import time
 
-from support import LocalCluster, comove, json_lines
+from support import LocalCluster, comove, json_lines, wait_for
 from support.faithful import SHORT_WINDOW, digests
 from support.nodes import NodeCluster
 
@@ -37,6 +37,9 @@ def carry(cluster, seconds, text_of):
     pipes = {line: cluster.pipe("--line", line) for line in ("nyse", "arca")}
     for pipe in pipes.values():
         pipe.stdin.write(HEADING)
+        pipe.stdin.flush()
+    # No result can name a line that has yet to open.
+    wait_for(lambda: any(len(node["lines"] or ()) == 2 for node in cluster.nodes("gateway")))
     start = time.time()
     while (elapsed := time.time() - start) < seconds:
         for line, pipe in pipes.items():

@@ -65,6 +65,9 @@ class NodeCluster(LocalCluster):
 
         wait_for(are_ready)
 
+    def wait_until_sealed(self, version):
+        wait_for(lambda: all(node["version"] == version for node in self.nodes("gateway")))
+
     def node(self, name):
         return next(node for node in self.nodes() if node["name"] == name)
 
