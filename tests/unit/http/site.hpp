@@ -61,12 +61,11 @@ class Site {
 
   /// Decides a result, and waits until the running publishers can serve it.
   void publish(Version version, int members = 3, const wire::Result& extras = {}) {
+    // A result that waited behind a backlog would be stale as it came.
+    await_publishers([&](Publisher& each) { return each.newest("default") >= log.newest(); });
     log.decide(version, "default", members, extras);
-    run_until([&] {
-      return std::ranges::all_of(nodes_, [&](auto& node) {
-        return !node || (node->publisher.newest("default") == version &&
-                         node->publisher.is_current("default"));
-      });
+    await_publishers([&](Publisher& each) {
+      return each.newest("default") == version && each.is_current("default");
     });
   }
 
@@ -125,6 +124,13 @@ class Site {
     Publisher publisher;
     Server server;
   };
+
+  void await_publishers(const std::function<bool(Publisher&)>& holds) {
+    run_until([&] {
+      return std::ranges::all_of(nodes_,
+                                 [&](auto& node) { return !node || holds(node->publisher); });
+    });
+  }
 
   Cluster make_cluster(bool secured) const {
     return {.id = "test",

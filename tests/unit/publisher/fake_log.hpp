@@ -38,6 +38,8 @@ class FakeLog final : public Role {
     for (Link* follower : followers_) follower->send(message);
   }
 
+  Version newest() { return to_version(newest_["default"]); }
+
   /// Gives a pending result its final form, with 7 edges unless its graph is `missing`.
   void settle(Version version, bool missing = false, const std::vector<int>& disputed = {}) {
     wire::GraphReport report;
