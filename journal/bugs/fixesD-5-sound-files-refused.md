@@ -18,3 +18,5 @@
 - Digits under a heading that says nothing. They are now taken for the aggressor, within the same bound of 1% a move, unless nine rows in ten have one of them. Without that exception a block trade of kind 7 went unseen, which an existing test showed.
 
 Two venues' trades under codes and a heading that is no venue's have the same bytes as a bounce, and are read as one series, as in 0.4.0.
+
+**Undone in part.** The excuse for digits hid [two contracts](fixesF-2-digits-taken-for-a-bounce.md). Trades that bounce by many ticks under such a heading are asked about again.

@@ -12,6 +12,7 @@ import pandas as pd
 import pytest
 
 import comove
+from comove.frame_text import write_frames
 from comove.publishers import Publishers
 from support import BINARY, LocalCluster, json_lines
 from support import comove as run
@@ -115,6 +116,35 @@ def test_an_index_of_dates_goes_with_a_column_of_times(name):
         unit = "s" if heading == "Time" else None
         groups = comove.replay(frame, zone="UTC", time_unit=unit, binary=BINARY, **SETTINGS)
         assert expected and groups.digest.tolist() == expected
+
+
+@pytest.mark.parametrize("heading", ["second", "tm", "dt"])
+def test_an_index_of_dates_is_not_the_time_of_ticks_that_have_their_own(heading):
+    long = long_form(closes())
+    utc = long.ts.dt.tz_convert(None)
+    frame = long.drop(columns="ts").assign(**{heading: utc.dt.time})
+    frame = frame.set_index(utc.dt.normalize().rename("date"))
+    with pytest.raises(comove.FrameError, match=f'--time-column "{heading}"'):
+        replay(frame)
+    groups = comove.replay(frame, time_column=heading, zone="UTC", binary=BINARY, **SETTINGS)
+    assert groups.digest.tolist() == replay(long).digest.tolist() != []
+
+
+@pytest.mark.parametrize("name", ["date", "Datum", None])
+@pytest.mark.parametrize("holds_days", [False, True])
+def test_what_the_index_is_does_not_depend_on_the_first_piece(tmp_path, name, holds_days):
+    def read(pieces):
+        heading = write_frames(pieces, tmp_path / "q.csv")
+        flags = ["--time-column", heading] if heading else []
+        return run("read", tmp_path / "q.csv", "--step", 1, *flags).stdout
+
+    times = pd.date_range("2025-03-10", periods=9, freq="s")
+    frame = pd.DataFrame({"timestamp": times + pd.Timedelta("2s"), "sym": "A", "price": 7},
+                         (times.normalize() if holds_days else times).rename(name))
+    whole = read([frame])
+    assert f"\n{times[2 * holds_days].value},A" in whole[:50]
+    for cuts in ([frame[:0], frame], [frame[:1], frame[1:]], [frame[1:], frame[:0], frame[:1]]):
+        assert read(iter(cuts)) == whole
 
 
 @pytest.mark.parametrize("kind", ["float64", "float32", "object", "category"])

@@ -7,10 +7,12 @@
 #include <algorithm>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <ranges>
 #include <string>
 #include <vector>
 
+#include "base/error.hpp"
 #include "client/lacking_results.hpp"
 #include "client/result_watch.hpp"
 #include "market/price_book.hpp"
@@ -98,6 +100,19 @@ class ProgressLine {
   Instant next_line_;
 };
 
+/// A run answers for the versions from `sent` on, or for all if it had nothing to send. Otherwise
+/// one old jump would fail every later run of a file that grows.
+void check_for_jumps(const Cluster& cluster, std::span<const std::string> views,
+                     const Milestones& milestones, std::optional<Version> sent) {
+  require_no_jump(cluster, views, sent.value_or(milestones.first()), milestones.last());
+  if (!sent) return;
+  try {
+    require_no_jump(cluster, views, milestones.first(), std::min(*sent - 1s, milestones.last()));
+  } catch (const Error& error) {
+    spdlog::warn("of what earlier runs sent: {}", error.what());
+  }
+}
+
 }  // namespace
 
 void feed_history(const SendFlags& flags, const Cluster& cluster, const wire::Head& head,
@@ -109,6 +124,11 @@ void feed_history(const SendFlags& flags, const Cluster& cluster, const wire::He
   }
   Milestones milestones{head.settings()};
   schedule.on_read = [&](std::span<const Quote> block) { milestones.add(block); };
+  std::optional<Version> first_sent;
+  schedule.on_send = [&](std::span<const Quote> sent) {
+    if (first_sent || sent.empty()) return;
+    first_sent = first_version(sent.front().time, {}, wire::step_of(head.settings()));
+  };
   feeding::Ledger ledger;
   feeding::Pacer pacer{cluster, flags.line_name(), source, schedule, ledger};
   const auto run = [&](const std::stop_token& stop) {
@@ -123,8 +143,7 @@ void feed_history(const SendFlags& flags, const Cluster& cluster, const wire::He
     }
     progress.clear();
     if (last_result == Version{}) return;
-    if (!stop.stop_requested())
-      require_no_jump(cluster, views, milestones.first(), milestones.last());
+    if (!stop.stop_requested()) check_for_jumps(cluster, views, milestones, first_sent);
     fmt::print(stderr, "the newest result is of {}\n", to_text(last_result));
   };
   const Sender sender{ledger, run};

@@ -49,6 +49,18 @@ def test_whole_times_may_precede_their_trading_date(tmp_path):
     comove("read", ticks(tmp_path, "trade_date,time", "2025-03-13,{0:%F %T}".format, 1))
 
 
+def test_whole_times_may_fall_in_the_night_after_their_trading_date(tmp_path):
+    path = ticks(tmp_path, "date,time", "2025-03-09,{0:%F} 00:{0:%M}".format, 1)
+    assert comove("read", path).stdout.count("\n") == 61
+
+
+def test_rows_that_are_not_wanted_are_no_repeats(tmp_path):
+    rows = [f"2025-03-1{day},A,10{day},x{hour},2025-03-1{day} {hour}:00:00"
+            for day in range(5) for hour in (17, 18, 19)]
+    path = save(tmp_path, {"q.csv": text("date,symbol,close,src,updated", rows)})
+    assert comove("read", path, "--step", 86_400, "--where", "src=x17").stdout.count("\n") == 6
+
+
 def test_daily_bars_may_say_when_they_were_taken(tmp_path):
     rows = [f"2025-03-1{day},16:0{day}:00,{symbol},10{day}" for day in range(5) for symbol in "AB"]
     path = save(tmp_path, {"q.csv": text("date,updated,symbol,close", rows)})

@@ -23,8 +23,11 @@ def test_feed_names_the_versions_of_a_stored_file_that_were_jumped_over(tmp_path
         cluster.wait_until_sealed(START + 100)
         cluster.start_nodes("judge-1")
         again = cluster.run("feed", file, check=False)
-    assert again.returncode == 1
-    assert f"jumped over 89 of the versions {START + 1} to {START + 99} in" in again.stderr
+        file.write_text(file.read_text() + f"{START + 100},A,100\n")
+        grown = cluster.run("feed", file, check=False)
+    assert (again.returncode, grown.returncode) == (1, 0)
+    for run in (again, grown):
+        assert f"jumped over 89 of the versions {START + 1} to {START + 99} in" in run.stderr
 
 
 def test_a_stored_file_is_not_waited_for_in_a_view_that_was_added_since(tmp_path):

@@ -139,7 +139,7 @@ def test_an_unsorted_weekend_is_no_change_of_clocks(tmp_path):
 
 
 @pytest.mark.parametrize("heading, labels", [
-    ("aggressor", "01"), ("AggressorSide", "VK"), ("side", "12"), ("flag", "01"),
+    ("aggressor", "01"), ("AggressorSide", "VK"), ("side", "12"),
     ("type", ("At Bid", "At Ask")), ("type", "卖买"),
 ])
 def test_trades_may_bounce_however_their_aggressor_is_written(tmp_path, heading, labels):
@@ -148,3 +148,20 @@ def test_trades_may_bounce_however_their_aggressor_is_written(tmp_path, heading,
         buys = draw.random() < 0.5
         rows.append(f"{START + step},A,{price + (0.1 if buys else -0.1):.2f},{labels[buys]}")
     assert_whole(read(tmp_path, f"time,symbol,price,{heading}", rows), len(rows))
+
+
+def two_kinds(gap):
+    return [f"{START + step},A,{price + gap * (kind := draw.randrange(2)):.2f},{kind}"
+            for step, price, draw in walk(600)]
+
+
+def test_trades_may_bounce_by_two_ticks_under_any_heading(tmp_path):
+    assert_whole(read(tmp_path, "time,symbol,price,flag", two_kinds(0.02)), 600)
+
+
+@pytest.mark.parametrize("heading, gap", [("contract", 0.8), ("flag", 0.2)])
+def test_series_that_a_digit_tells_apart_are_asked_about(tmp_path, heading, gap):
+    table = f"time,symbol,price,{heading}", two_kinds(gap)
+    done = read(tmp_path, *table)
+    assert done.returncode == 1 and f'--ignore-column "{heading}"' in done.stderr
+    assert_whole(read(tmp_path, *table, "--ignore-column", heading), 600)

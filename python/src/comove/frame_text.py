@@ -22,18 +22,20 @@ _DATE = frozenset({"date", "tradedate", "dtyyyymmdd", "day"})
 
 def write_frames(pieces: Iterable["DataFrame"], file: Path) -> str | None:
     """Writes the pieces under one header. Returns the heading of the time, if the index is that."""
-    header, time_heading, has_days = b"", None, False
+    header, dated_header, time_heading, has_days = b"", b"", None, True
     with file.open("wb") as text:
         for piece in pieces:
             if not header:
-                has_days = _index_has_days(piece)
-                time_heading = None if has_days else _index_heading(piece)
-            if has_days and _DATE.isdisjoint(map(_key, [piece.index.name, *piece.columns])):
-                piece = piece.rename_axis(index="date")
-            if not header:
-                text.write(header := _header(piece))
+                header, time_heading = _header(piece), _index_heading(piece)
+                dated_header = _header(_with_date_index(piece))
+                # Only the last piece shows which of the two is right.
+                text.seek(room := max(len(header), len(dated_header)))
             elif _header(piece) != header:
                 raise ValueError("the pieces of a table must all have the same columns")
+            if len(piece) == 0:
+                continue
+            if has_days := has_days and _index_has_days(piece):
+                piece = _with_date_index(piece)
             has_clock = _has_clock(piece)
             rows = max(CELLS_AT_ONCE // (1 + piece.shape[1]), 1000)
             for start in range(0, len(piece), rows):
@@ -41,7 +43,16 @@ def write_frames(pieces: Iterable["DataFrame"], file: Path) -> str | None:
                 columns = [*map(part.index.get_level_values, _levels(part))]
                 columns += [column for _, column in part.items()]
                 text.write(_rows(columns, has_clock))
-    return time_heading
+        if header:
+            text.seek(0)
+            text.write((dated_header if has_days else header).rjust(room))
+    return None if has_days else time_heading
+
+
+def _with_date_index(frame: "DataFrame") -> "DataFrame":
+    lacks_date = _DATE.isdisjoint(map(_key, [frame.index.name, *frame.columns]))
+    is_times = frame.index.dtype.kind == "M"
+    return frame.rename_axis(index="date") if lacks_date and is_times else frame
 
 
 def _index_heading(frame: "DataFrame") -> str | None:

@@ -40,16 +40,13 @@ bool is_night(const Layout& layout, const Quote& before, const Quote& after) {
   return layout.kind <= RowKind::kTickOrBar && after.time - before.time > BestQuotes::kCarriedFor;
 }
 
-/// Whether a cell under this heading may say which side began a trade. A digit may under any
-/// heading that says nothing else, unless nearly all rows are of one kind.
-bool tells_aggressor(std::string_view key, std::string_view cell, bool is_lopsided) {
+/// Whether a cell under this heading says which side began a trade.
+bool tells_aggressor(std::string_view key, std::string_view cell) {
   const auto has = [&](std::string_view part) { return key.find(part) != key.npos; };
   return is_among(cell, {headings::kAggressor}) ||
          is_among(heading_key(cell), {headings::kAggressor}) ||
          std::ranges::any_of(headings::kAggressorParts, has) ||
-         (cell.size() == 1 && has_digit(cell) && !key.empty() &&
-          (!is_lopsided || key.ends_with("side")) &&
-          !is_among(key, {headings::kVenue, headings::kSymbol}));
+         (key.ends_with("side") && cell.size() == 1 && has_digit(cell));
 }
 
 /// Sets each row's move from the row before against its move from the last row of its own kind.
@@ -83,9 +80,7 @@ struct Split {
     }
     const std::string key =
         column < layout.headings.size() ? heading_key(layout.headings[column]) : "";
-    const auto is_aggressor = [&](const auto& kind) {
-      return tells_aggressor(key, kind.first, most * 10 > rows.size() * 9);
-    };
+    const auto is_aggressor = [&](const auto& kind) { return tells_aggressor(key, kind.first); };
     are_trades = layout.series[0].bid == layout.series[0].ask && kinds.size() <= 3 &&
                  std::ranges::all_of(kinds, is_aggressor);
     // A change, a direction or another amount that follows from the price is no label.

@@ -153,11 +153,12 @@ void refuse_bare_dates(const Layout& layout, const Header& header, std::span<con
   std::vector<std::pair<const Row*, const Row*>> repeats;
   std::map<std::pair<std::string_view, std::string_view>, const Row*> firsts;
   for (const Row& row : header.sample) {
+    if (!layout.wants(std::vector<std::string_view>{row.begin(), row.end()})) continue;
     const std::string_view symbol = layout.symbol ? std::string_view{row[*layout.symbol]} : "";
     const auto [first, is_new] = firsts.try_emplace({symbol, row[layout.time]}, &row);
     if (!is_new) repeats.emplace_back(&row, first->second);
   }
-  if (repeats.size() * 2 <= header.sample.size()) return;
+  if (repeats.size() <= firsts.size()) return;
   for (std::size_t column = 0; column < layout.headings.size(); ++column) {
     const auto differs = [&](const auto& rows) {
       return (*rows.first)[column] != (*rows.second)[column];
@@ -168,13 +169,13 @@ void refuse_bare_dates(const Layout& layout, const Header& header, std::span<con
       continue;
     throw Error(
         "{0} holds only dates, and {1} holds times that tell a symbol's rows apart; give "
-        "--time-column {1} --date-column {0}",
+        "--repeats last to keep one a date, or else --time-column {1} --date-column {0}",
         shown(layout.name_of(layout.time)), shown(layout.name_of(column)));
   }
 }
 
 /// A program that parses times of day gives them all a date of its own, such as today's. A true
-/// time may precede its trading date by a long weekend.
+/// time may precede its trading date by a long weekend, or fall in the night after it.
 void refuse_added_date(const Layout& layout, const Header& header, const SampleTimes& sample) {
   if (!layout.date || sample.stamps.empty() || sample.seen.took_day || sample.seen.saw_absolute)
     return;
@@ -186,8 +187,8 @@ void refuse_added_date(const Layout& layout, const Header& header, const SampleT
   std::size_t others = 0;
   for (const auto& [date, rows] : dates) {
     try {
-      const auto ahead = parse_date(date, layout.time_style.date_order) - day_of(first);
-      others += ahead < 0s || ahead > std::chrono::weeks{1} ? rows : 0;
+      const auto day = parse_date(date, layout.time_style.date_order);
+      others += last.time - day > 32h || day - day_of(first) > std::chrono::weeks{1} ? rows : 0;
     } catch (const Error&) {
       return;  // The column is not used, and may hold anything.
     }
@@ -245,9 +246,7 @@ void choose_times(Layout& layout, const Header& header, const ReadOptions& optio
     style.date_order = proven;
     sample = read_sample(layout, header);
   }
-  if (options.time_column.empty() && options.repeats == RepeatRule::kAsk) {
-    refuse_bare_dates(layout, header, sample.stamps);
-  }
+  if (options.repeats == RepeatRule::kAsk) refuse_bare_dates(layout, header, sample.stamps);
   if (options.time_column.empty()) refuse_added_date(layout, header, sample);
   const auto zone = choose_zone(layout, header, options);
   if (layout.origin != Origin::kLog) {
