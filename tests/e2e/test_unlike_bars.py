@@ -140,12 +140,13 @@ def test_a_market_that_opens_a_bar_later_is_read(tmp_path, shared):
     comove("read", save(tmp_path, hourly(list(walks(80, shared)), 1)), "--step", 3600)
 
 
-def test_the_advice_for_one_markets_long_holiday_keeps_its_reopening(tmp_path):
-    rows = [f"{date(day)},,,7" if 25 <= day < 36 else f"{date(day)},{a:.4f},{b:.4f},7"
+@pytest.mark.parametrize("reopens, flags", [(36, ["--max-gap", 10]), (42, [])])
+def test_the_advice_for_one_markets_long_holiday_keeps_its_reopening(tmp_path, reopens, flags):
+    rows = [f"{date(day)},,,7" if 25 <= day < reopens else f"{date(day)},{a:.4f},{b:.4f},7"
             for day, (a, b) in enumerate(walks(50))]
     path = save(tmp_path, {"q.csv": text("date,AAA,BBB,CCC", rows)})
     export = ["export", "correlations", path, *DAILY, *on_day(50)]
-    gap = int(re.search(r"give --max-gap (\d+)", comove(*export, "--max-gap", 10).stderr)[1])
+    gap = int(re.search(r"give --max-gap (\d+)", comove(*export, *flags).stderr)[1])
     advised, short, endless = (comove(*export, "--max-gap", one) for one in (gap, gap - 1, 99))
     assert advised.stdout == endless.stdout != short.stdout and "--max-gap" not in advised.stderr
 

@@ -602,6 +602,8 @@ test("longs alone need no question about their kinds, profits or lots", () => {
   const rows = ["AC,Cash,-5,3 Jan,70", "AC,Margin,7,4 Jan,20", "AD,Cash,9,5 Jan,41"];
   const text = sheet("Symbol,Type,Gain,Acquired,Value", ...rows);
   assert.deepEqual(values(text), { AC: 90, AD: 41 });
+  const undated = ["AC,Cash,-5,70", "AC,Margin,7,20", "AD,Cash,9,41"];
+  assert.deepEqual(values(sheet("Symbol,Type,Gain,Value", ...undated)), { AC: 90, AD: 41 });
 });
 
 test("unknown sides in a file of two rows are asked about", { todo: true }, () => {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <string>
 
 namespace comove::sim {
@@ -14,6 +15,8 @@ constexpr Duration kLongestGap = 1500ms;
 constexpr Duration kSteadyFor = 10s;
 constexpr Duration kShortGap = 500ms;
 constexpr int kSteadyBatches = 8;
+/// A quote that is further ahead may be a leap, until others have gone on from it for kLongestGap.
+constexpr Duration kCaution = 250ms;
 
 /// What the log has of a line's present run.
 struct Pace {
@@ -23,16 +26,26 @@ struct Pace {
       batches = 0;
     }
     newest = std::max(newest, time);
+    if (time <= believed + kCaution || (leap && time >= *leap + kLongestGap)) {
+      believed = std::max(believed, time);
+      leap.reset();
+    } else if (!leap) {
+      leap = time;
+    }
   }
 
-  bool has_reached(Version version) const { return ended || std::max(newest, vouched) >= version; }
+  bool may_be_overdue(Version version) const {
+    return newest != UnixNanos{} && !ended && std::max(believed, vouched) < version;
+  }
 
   bool has_paused_before(Version version) const {
     return batches >= kSteadyBatches && newest >= steady_since + kSteadyFor &&
-           newest + kLongestGap < version && !has_reached(version);
+           newest + kLongestGap < version && may_be_overdue(version);
   }
 
   UnixNanos newest;
+  UnixNanos believed;
+  std::optional<UnixNanos> leap;
   UnixNanos vouched;
   UnixNanos steady_since;
   int batches = 0;
@@ -72,7 +85,7 @@ void audit_overdue_lines(const LogCopy& log, const Oracle& oracle, Breaches& bre
     for (const wire::LineReport& line : result.lines()) {
       const Pace& pace = at_seals[result.version()][line.name()];
       if (line.overdue()) {
-        breaches.require(pace.newest != UnixNanos{} && !pace.has_reached(version) && !line.silent(),
+        breaches.require(pace.may_be_overdue(version) && !line.silent(),
                          "faithful: {} calls {} overdue, which it was not", result.version(),
                          line.name());
       } else if (!line.silent() && std::ranges::count(result.missing_lines(), line.name()) == 0) {

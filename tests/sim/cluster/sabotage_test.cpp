@@ -304,6 +304,42 @@ TEST_F(RoughSabotage, AForgottenCursor) {
   expect_breach("durable");
 }
 
+/// In trading time, the market is closed for 78 s but for one thin line, which has late quotes.
+class NightSabotage : public Sabotage {
+ protected:
+  NightSabotage() : Sabotage(plan()) {}
+
+  static Plan plan() {
+    const RoughLine day{.opens = World::kStart,
+                        .silences = {{World::kStart + 12s, World::kStart + 90s}}};
+    const RoughLine thin{.opens = World::kStart, .disorder = 10s, .activity = 0.005};
+    Plan plan{.lines = {day, day, thin}};
+    plan.settings.set_trading_time(true);
+    plan.settings.set_window(3);
+    plan.settings.set_min_moves(2);
+    return plan;
+  }
+};
+
+TEST_F(NightSabotage, LateQuotesThatLingerBreakNothing) {
+  scenario.world.run_for(90s);
+  expect_promises(scenario);
+  EXPECT_TRUE(std::ranges::any_of(scenario.history.logs.back().records, [](const auto& record) {
+    return !record.seal().lingering().empty();
+  }));
+}
+
+TEST_F(NightSabotage, LateQuotesThatLingerForGood) {
+  std::uint64_t most = 0;
+  edit_results("gateway", [&](wire::Result& result) {
+    for (wire::LineReport& line : *result.mutable_lines()) {
+      if (line.name() == "line-2") line.set_late_quotes(most = std::max(most, line.late_quotes()));
+    }
+  });
+  scenario.world.run_for(90s);
+  expect_breach("faithful");
+}
+
 /// Lossy twins, of which the slow one is ten seconds behind. The fast one has been away for a
 /// while.
 class TwinSabotage : public Sabotage {
