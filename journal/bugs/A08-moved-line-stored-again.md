@@ -25,8 +25,8 @@ the wait for a lost site. A site also says when lines have lost their places the
 
 **Cost.** A line with a cursor cannot leave a dead site until that is retired.
 
-**Still open.** A log cannot wait for what it has not heard of: a line that opened behind the cut, or any line at a site that has restarted behind
-it. To close that, a site that is cut off would have to refuse every new line.
+**Still open.** A log cannot wait for what it has not heard of: a line that opened behind the cut, or has lost its place at a site that is silent.
+To close that, one side of a cut would have to refuse every new line, since a line that is new and one that has just run on the other side look the same.
 
 ## Found in the first fix, by models that tested it
 
@@ -40,3 +40,28 @@ it. To close that, a site that is cut off would have to refuse every new line.
 Their tests are in `tests/sim/sites/moving_test.cpp` and `tests/unit/gateway/lines_test.cpp`.
 
 A site that was retired is no longer asked, which had cost each new run half a second and a false warning (operator2-8, core2-9).
+
+## Third attempt
+
+Models found these, by reading the fix or by testing it. Each simulator test of the first five rows and of fixesE-2 to fixesE-4 was seen to fail first.
+
+| Find | Showed | Cause | Fix |
+|---|---|---|---|
+| A8's rest | A site that restarted behind a cut stored a moved line again | It kept other logs' claims only in memory | It logs them when they change |
+| A lead | Twins were stored again while their log was silent, if another run had followed them or another log had the cursor | Only a line's present run was claimed, and a cursor at hand ended every wait | The newest run of twins is claimed, and waited for by itself |
+| A lead, and operator3-3 | An older cursor won after a move to a site whose clock is behind | Dates came from two clocks | A cursor is dated after the one that it replaces |
+| A lead | A question that had waited behind a site's backlog fenced a run that had started since | Questions had no date | One that is older than the line's run is ignored |
+| A lead | A delayed feed that moved in a lull had quotes counted late | Only the cursor moved | The line's time and habits move too |
+| A lead | Twins and cursors of 0.4.0 were not waited for | Its data has no claims | Any run of 0.4.0 may be one of twins, and any line of a site that has not been heard since may have a cursor |
+| fixesE-2 | A line hung on a site that it had left long ago | Claims never end | Once the log that held the line has answered, no other's cursor is needed |
+| fixesE-8 | So did a line that had lost its place at its own site | The same | A claim from before the log's own cursor is void |
+| fixesE-3 | A line that moved and ended without a quote never got its last version | Its time did not move | It does, and the new log tells the others what the end has passed |
+| fixesE-4 | Every later leader held its first version for 0.5 s | The wait ran from the leader's start | It runs from the move |
+| core3-3, operator3-1, operator3-4 | A line ran in two logs for good, or was named missing in one | A log that was away, retired or restored had missed the question | Runs are dated, and the main log has the older of two given up |
+| core3-4 | Versions that the new site had sealed before the line came named nothing | The old log had stopped naming it | The site names it from its time on |
+
+Dropping the claim of a line that was given up would have been simpler for fixesE-2, but its cursor is nowhere else if the new run never starts.
+
+**Tests.** `tests/sim/sites/moving_test.cpp` and `lulls_and_moves_test.cpp`, `tests/e2e/test_moving_lines.py`, and for 0.4.0's data `tests/unit/gateway/handover_test.cpp`.
+
+**Cost.** A site logs a small record whenever a line with a cursor starts in another log. Of two runs that started on two sides of a cut, the clocks say which is older.

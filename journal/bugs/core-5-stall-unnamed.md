@@ -19,3 +19,12 @@ It is a field of its own because the line may as well be quiet: `missing_lines` 
 whatever is named then is named for every orderly line at every version, which says nothing, and any wait is beaten by a longer disorder.
 The same holds for the stall of a line that quotes rarely, or of a run that has just started. `grace_ms` sets the wait, heartbeats remove the guess,
 and results have the quotes in `late_quotes` from their arrival on. Marking history afterwards would give one version two answers.
+
+## Found in that fix, by models that tested it
+
+| Find | Showed | Cause | Fix |
+|---|---|---|---|
+| fixesE-1, core3-1 | A site's line was never overdue | The site's parts did not copy the mark | They do |
+| core3-2 | A producer that restarted during the stall was not overdue | A new run had yet to show that it is steady | It goes by the last run's gap until then |
+
+Their test is `Stall` in `tests/sim/sites/lulls_and_moves_test.cpp`.

@@ -15,3 +15,9 @@ for a whole window.
 
 **Still open.** With irregular numbers, such as Kafka offsets with gaps, a twin that resumes sends just what one that has lost some quotes does. Taking
 a call of `stored_number()` as a promise, or trusting any gap of a usual width, would hide real losses. Such a twin should resume with the stored quote itself.
+
+## Found in that fix (fixesE-9)
+
+A model showed the cost above as a wrong answer: a twin died after 3 quotes of a message of 8, and no result named the line. The shortcut now holds only if the last
+block is as long as any of the 64 before it. So with messages of unlike lengths, a twin that resumes after a short one is named again, which is the lesser fault.
+The test is `OneThatLeavesAMessageUnfinishedIsNamed`.

@@ -1,7 +1,6 @@
 """What a line's log cannot yet know of what was stored before."""
 
-import os
-import signal
+import contextlib
 import subprocess
 import time
 
@@ -36,29 +35,30 @@ def test_a_later_leader_notices_one_price_of_a_twin_that_sends_only_a_part(tmp_p
             assert 0 not in codes
 
 
-@known_bug("A8")
-def test_a_line_that_moves_to_a_site_which_restarted_behind_a_cut_is_stored_once(tmp_path):
+@known_bug("A8", always=False)
+def test_a_line_that_opened_behind_a_cut_and_leaves_its_site_is_stored_once(tmp_path):
     file = tmp_path / "quotes.csv"
     with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
-        write_rows(file, 5)
-        cluster.run("feed", file, "--line", "tokyo")
+        without_site = cluster.file.with_name("without-site.toml")
+        without_site.write_text(cluster.file.read_text())
         add_site(cluster)
         cluster.run("gen", "--instruments", 20, "--history", 0, "--seconds", 1, "--line", "tokyo-2")
-        write_rows(file, 10)
         gateways = cluster.nodes("gateway")
-        with frozen([node for node in gateways if not node["site"]]):
-            for node in gateways:
-                if node["site"]:
-                    os.kill(node["pid"], signal.SIGKILL)
-            feed = cluster.spawn("feed", file, "--line", "tokyo", "--follow")
-            time.sleep(15)
+        main, site = ([node for node in gateways if bool(node["site"]) == at] for at in (0, 1))
+        write_rows(file, 5)
+        with contextlib.ExitStack() as later:
+            with frozen(main):
+                time.sleep(3)  # The site hangs up, so nothing of the line waits in a connection.
+                first = cluster.spawn("feed", file, "--line", "tokyo", "--follow")
+                time.sleep(12)
+                first.kill()
+                later.enter_context(frozen(site))
+            subprocess.run([BINARY, "feed", file, "--line", "tokyo", "--cluster", without_site],
+                           timeout=120)
         cluster.run("status", "--wait", 60)
-        wait_for(lambda: ",A,10," in cluster.run("export", "quotes").stdout)
-        feed.send_signal(signal.SIGINT)
-        assert feed.wait(120) == 0
         stored = cluster.run("export", "quotes").stdout.count(",A,")
         with promised():
-            assert stored == 10
+            assert stored == 5
 
 
 @known_bug("fixesC-2", always=False)

@@ -1,8 +1,11 @@
 """A line that `sites add` takes over goes on from where it was."""
 
+import os
+import signal
 import subprocess
+import time
 
-from support import BINARY, LocalCluster
+from support import BINARY, LocalCluster, wait_for
 from support.cluster import frozen
 
 START = 1_700_000_000
@@ -52,3 +55,25 @@ def test_a_line_that_leaves_a_site_which_does_not_answer_is_stored_once(tmp_path
         cluster.run("status", "--wait", 60)
         assert stored_prices(cluster) == list(range(1, 11))
         assert is_told and feed.returncode == 0
+
+
+def test_a_line_that_moves_to_a_site_which_restarted_behind_a_cut_is_stored_once(tmp_path):
+    file = tmp_path / "quotes.csv"
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        write_rows(file, 5)
+        cluster.run("feed", file, "--line", "tokyo")
+        add_site(cluster)
+        cluster.run("gen", "--instruments", 20, "--history", 0, "--seconds", 1, "--line", "tokyo-2")
+        write_rows(file, 10)
+        gateways = cluster.nodes("gateway")
+        with frozen([node for node in gateways if not node["site"]]):
+            for node in gateways:
+                if node["site"]:
+                    os.kill(node["pid"], signal.SIGKILL)
+            feed = cluster.spawn("feed", file, "--line", "tokyo", "--follow")
+            time.sleep(15)
+        cluster.run("status", "--wait", 60)
+        wait_for(lambda: ",A,10," in cluster.run("export", "quotes").stdout)
+        feed.send_signal(signal.SIGINT)
+        assert feed.wait(120) == 0
+        assert cluster.run("export", "quotes").stdout.count(",A,") == 10

@@ -29,8 +29,7 @@ class Overdue:
             for line in named:
                 if line not in running or not self._was_waited_for(line, version, sealed_at):
                     yield f"{version} calls {line} overdue, which it was not"
-            owed = {*self._record.run["lines"]} - {*self._record.run.get("site_lines", ())}
-            for line in (running & owed) - named:
+            for line in running.intersection(self._record.run["lines"]) - named:
                 if line not in result["missing_lines"] and self._pauses(line, version, sealed_at):
                     yield f"{version} does not say that {line} is overdue"
 

@@ -266,9 +266,13 @@ void FeedClient::acknowledge(const wire::Receipt& receipt) {
   outbox_.acknowledge(receipt.through());
   refused_ = receipt.refused();
   late_ = receipt.late();
+  // Twins go on with a run whose earlier late quotes are not theirs. Its count may start again.
+  earlier_late_ = std::min(earlier_late_, late_);
   if (!has_opened()) {
+    if (outbox_.twin() != nullptr) earlier_late_ = late_;
     stored_cursor_ = receipt.cursor();
     stored_number_ = receipt.stored_number();
+    stored_time_ = to_time(receipt.reached_ns());
   }
   if (status_ == Status::kOpening) {
     enter(Status::kOpen,

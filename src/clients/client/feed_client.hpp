@@ -73,6 +73,8 @@ class FeedClient {
 
   /// For a twin: the last number that was stored when the line first opened, or 0.
   std::uint64_t stored_number() const { return stored_number_; }
+  /// The line's time when it opened, or 0.
+  UnixNanos stored_time() const { return stored_time_; }
 
   /// The last cursor that an earlier run of the line stored, which is empty text if none did. It
   /// is known once the line has first opened, and from then on those runs can store nothing more.
@@ -99,7 +101,7 @@ class FeedClient {
   std::uint64_t acked() const { return outbox_.acknowledged(); }
   std::uint64_t refused() const { return refused_; }
   /// How many of the acknowledged quotes came after their versions were sealed. Twins are not told.
-  std::uint64_t late() const { return late_; }
+  std::uint64_t late() const { return late_ - earlier_late_; }
   /// How often the leader has said that the line waits only for slower ones, which are moving.
   std::uint64_t holds() const { return holds_; }
   /// Why the line is not open or not moving, for a message to the user.
@@ -147,8 +149,10 @@ class FeedClient {
   std::string trouble_ = "no gateway has answered";
   std::optional<std::string> stored_cursor_;
   std::uint64_t stored_number_ = 0;
+  UnixNanos stored_time_;
   std::uint64_t refused_ = 0;
   std::uint64_t late_ = 0;
+  std::uint64_t earlier_late_ = 0;
   std::uint64_t holds_ = 0;
   /// For a twin: what was acknowledged is in the log up to here. Its numbers cannot show a loss,
   /// since another twin may have gone past them.

@@ -26,6 +26,7 @@ struct Pace {
       batches = 0;
     }
     newest = std::max(newest, time);
+    has_quoted = true;
     if (time <= believed + kCaution || (leap && time >= *leap + kLongestGap)) {
       believed = std::max(believed, time);
       leap.reset();
@@ -35,7 +36,7 @@ struct Pace {
   }
 
   bool may_be_overdue(Version version) const {
-    return newest != UnixNanos{} && !ended && std::max(believed, vouched) < version;
+    return has_quoted && !ended && std::max(believed, vouched) < version;
   }
 
   bool has_paused_before(Version version) const {
@@ -50,6 +51,7 @@ struct Pace {
   UnixNanos steady_since;
   int batches = 0;
   bool ended = false;
+  bool has_quoted = false;  ///< In any run.
 };
 
 using Paces = std::map<std::string, Pace>;
@@ -62,7 +64,10 @@ std::map<std::int64_t, Paces> paces_at_seals(const LogCopy& log, const Oracle& o
   for (std::size_t position = 0; position < log.records.size(); ++position) {
     const wire::Record& record = log.records[position];
     if (record.has_seal()) at_seals[record.seal().version()] = paces;
-    if (record.has_run()) paces[record.run().line()] = {};
+    if (record.has_run()) {
+      Pace& pace = paces[record.run().line()];
+      pace = {.has_quoted = pace.has_quoted};
+    }
     if (!record.has_quotes()) continue;
     Pace& pace = paces[record.quotes().line()];
     const UnixNanos before = pace.newest;

@@ -27,7 +27,7 @@ class Restarts : public Twinned {
   }
 
   /// Whether any step names the line, if a twin with five quotes to a message goes on at `next`.
-  bool is_named_after_going_on_at(std::int64_t next) {
+  bool is_named_after_going_on_at(std::int64_t next, std::int64_t stopped_at = 1000) {
     const auto number_by_message = [](Twin& twin) {
       twin.tamper = [&twin](auto&, std::uint64_t& number) {
         number = (twin.next / 5 + 1) * 1000 + twin.next % 5;
@@ -36,13 +36,13 @@ class Restarts : public Twinned {
     };
     Twin& first = start("first", 0);
     number_by_message(first);
-    first.until = 1000;
+    first.until = stopped_at;
     run_for(2500ms);
     finish(first);
     Twin& second = start("second", next);
     number_by_message(second);
     run_for(10s);
-    return finish(second, {1000, next}).steps.back().missing_lines_size() > 0;
+    return finish(second, {stopped_at, next}).steps.back().missing_lines_size() > 0;
   }
 };
 
@@ -74,6 +74,10 @@ TEST_F(Restarts, ALoneTwinThatGoesOnWithTheNextMessageIsNotNamed) {
 }
 
 TEST_F(Restarts, OneThatSkipsAMessageIsNamed) { EXPECT_TRUE(is_named_after_going_on_at(1005)); }
+
+TEST_F(Restarts, OneThatLeavesAMessageUnfinishedIsNamed) {
+  EXPECT_TRUE(is_named_after_going_on_at(1000, 998));
+}
 
 TEST_F(Restarts, OneThatSkipsAQuoteIsNamed) { EXPECT_TRUE(is_named_after_going_on_at(1001)); }
 

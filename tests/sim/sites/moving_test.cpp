@@ -34,7 +34,6 @@ class MovingLine : public testing::Test {
       return run;
     });
     const Quote quote{sites.world.true_time(), client->symbol("A"), {1}, {1}};
-    const std::uint64_t number = 1;
     client->send_numbered({&quote, 1}, {&number, twin.empty() ? 0U : 1U},
                           has_cursors ? std::to_string(runs) : "");
     sites.world.run_for(stay);
@@ -46,9 +45,28 @@ class MovingLine : public testing::Test {
     sites.world.run_for(8s);
   }
 
+  /// Other lines take all the places of that log.
+  void displace_at(const std::string& log) {
+    stay = 200ms;
+    for (int i = 0; i < wire::kMaxLines; ++i) {
+      line = "other-" + std::to_string(i);
+      run_at(log).end();
+    }
+    line = "nyse";
+    stay = 8s;
+  }
+
+  /// The main log reads nothing more from the site, as when it is far ahead.
+  void hold_up(const std::string& site) {
+    sites.world.network().inspector = [site](const std::string& from, const auto&, auto& message) {
+      return !from.starts_with(site) || !message.has_site();
+    };
+  }
+
   SiteWorld sites{1};
   std::string line = "nyse";
   bool has_cursors = true;
+  std::uint64_t number = 1;  ///< Of a twin's quote.
   Duration stay = 8s;
   int runs = 0;
 };
@@ -127,14 +145,127 @@ TEST_F(MovingLine, OnceItHasMovedItsOldLogIsNotWaitedFor) {
 
 TEST_F(MovingLine, ItsCursorFollowsItAfterItHasLostItsPlace) {
   end(run_at("east"));
-  stay = 200ms;
-  for (int i = 0; i < wire::kMaxLines; ++i) {
-    line = "other-" + std::to_string(i);
-    run_at("east").end();
-  }
-  line = "nyse";
-  stay = 8s;
+  displace_at("east");
   EXPECT_EQ(run_at("").stored_cursor(), "1");
+}
+
+TEST_F(MovingLine, ItsOldLogIsNotWaitedForOnceItHasLostItsPlaceInTheNewOne) {
+  end(run_at(""));
+  end(run_at("east"));
+  displace_at("east");
+  sites.cut_off("east");
+  EXPECT_EQ(run_at("east").stored_cursor(), "2");
+}
+
+TEST_F(MovingLine, ALogThatItLeftBeforeItsLastOneIsNotWaitedFor) {
+  end(run_at("east"));
+  end(run_at("west"));
+  sites.cut_off("east");
+  for (const char* log : {"", "west", ""}) {
+    FeedClient& client = run_at(log);
+    EXPECT_EQ(client.stored_cursor(), std::to_string(runs - 1)) << log;
+    end(client);
+  }
+}
+
+TEST_F(MovingLine, ASiteThatRestartsBehindACutStillWaitsForItsCursor) {
+  sites.produce("east");
+  end(run_at(""));
+  sites.cut_off("east");
+  for (const std::string& host : sites.hosts("east")) sites.world.machine(host).kill();
+  for (const std::string& host : sites.hosts("east")) sites.world.machine(host).reboot();
+  const FeedClient& moved = run_at("east");
+  EXPECT_EQ(moved.stored_cursor(), std::nullopt);
+  sites.world.network().heal();
+  sites.world.run_for(8s);
+  EXPECT_EQ(moved.stored_cursor(), "1");
+}
+
+TEST_F(MovingLine, ItsNewestCursorWinsWhateverTheClocksSay) {
+  for (const std::string& host : sites.hosts("east"))
+    sites.world.machine(host).conditions.clock_error = -2min;
+  sites.world.run_for(8s);
+  end(run_at(""));
+  end(run_at("east"));
+  EXPECT_EQ(run_at("").stored_cursor(), "2");
+}
+
+TEST_F(MovingLine, AQuestionThatWasHeldUpDoesNotFenceANewerRun) {
+  end(run_at(""));
+  hold_up("east");
+  run_at("east");
+  sites.world.machine(std::to_string(runs)).kill();
+  const FeedClient& back = run_at("");
+  sites.world.network().inspector = nullptr;
+  sites.world.run_for(8s);
+  EXPECT_TRUE(back.is_open()) << back.trouble();
+}
+
+TEST_F(MovingLine, ARunWhoseQuestionWasHeldUpIsFencedByANewerOne) {
+  has_cursors = false;
+  end(run_at(""));
+  hold_up("east");
+  const FeedClient& older = run_at("east");
+  ASSERT_EQ(older.acked(), 1U);
+  const FeedClient& newer = run_at("");
+  sites.world.network().inspector = nullptr;
+  sites.world.run_for(8s);
+  EXPECT_TRUE(newer.is_open()) << newer.trouble();
+  EXPECT_THAT(older.trouble(), HasSubstr("a newer run"));
+}
+
+TEST_F(MovingLine, ALogThatCouldNotBeAskedGivesItUpOnceItIsBack) {
+  has_cursors = false;
+  FeedClient* old = &run_at("east");
+  for (const auto& [cut, log] : {std::pair{"east", ""}, {"west", "west"}, {"west", "east"}}) {
+    sites.cut_off(cut);
+    FeedClient& fresh = run_at(log);
+    sites.world.network().heal();
+    sites.world.run_for(8s);
+    EXPECT_TRUE(fresh.is_open()) << log;
+    EXPECT_THAT(std::exchange(old, &fresh)->trouble(), HasSubstr("a newer run")) << log;
+  }
+  end(*old);
+  EXPECT_THAT(missing(sites.steps().rbegin()->second), IsEmpty());
+}
+
+TEST_F(MovingLine, ALogThatIsRestoredToBeforeItLeftGivesItUpAgain) {
+  run_at("east");
+  const SiteWorld::Backup backup = sites.back_up("east");
+  FeedClient& moved = run_at("");
+  moved.go_live();
+  sites.restore("east", backup);
+  sites.world.run_for(20s);
+  EXPECT_TRUE(moved.is_open()) << moved.trouble();
+  end(moved);
+  EXPECT_THAT(missing(sites.steps().rbegin()->second), IsEmpty());
+}
+
+TEST_F(MovingLine, TwinsThatComeBackAfterItHasMovedAreItsNewestRun) {
+  has_cursors = false;
+  end(run_at("east", "monday"));
+  const FeedClient& plain = run_at("");
+  ++number;
+  FeedClient& twin = run_at("east", "monday");
+  twin.go_live();
+  sites.world.run_for(4s);
+  EXPECT_TRUE(twin.is_open()) << twin.trouble();
+  EXPECT_THAT(plain.trouble(), HasSubstr("a newer run"));
+}
+
+TEST_F(MovingLine, TwinsWaitForTheirLogAlsoAfterAnotherRun) {
+  has_cursors = false;
+  end(run_at("east", "monday"));
+  end(run_at("east"));
+  sites.cut_off("east");
+  EXPECT_EQ(run_at("", "monday").acked(), 0U);
+}
+
+TEST_F(MovingLine, TwinsWaitForTheirLogThoughAnotherHasTheCursor) {
+  end(run_at("east", "monday"));
+  end(run_at(""));
+  sites.cut_off("east");
+  EXPECT_EQ(run_at("", "monday").acked(), 0U);
 }
 
 TEST_F(MovingLine, TwinsAreNotStoredAgainInAnotherLog) {

@@ -91,7 +91,9 @@ class TwinLedger : public testing::Test {
 
   /// What becomes of one quote: "new", "copy", or the reason for its refusal.
   std::string offer(std::uint64_t number, UnixNanos time = kTime) const {
-    TwinWay way{std::make_shared<TwinGroup>(), 1, 0, {}};
+    wire::OpenLine request;
+    request.set_run(1);
+    TwinWay way{std::make_shared<TwinGroup>(), request, {}};
     wire::Batch batch;
     batch.set_first(number);
     batch.mutable_quotes()->add_symbol(0);

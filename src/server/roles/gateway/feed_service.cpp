@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "cluster/site.hpp"
+#include "roles/gateway/line_timing.hpp"
 
 namespace comove {
 namespace {
@@ -258,11 +259,6 @@ void FeedService::acknowledge(Producer& producer) {
   wire::Receipt receipt;
   receipt.set_through(line->through());
   receipt.set_refused(line->refused());
-  receipt.set_late(line->too_late());
-  if (line->too_late() > 0 && (!last || last->late() == 0)) {
-    producer.link->send(notice(
-        "quotes have come after their versions were sealed, and count only for later ones", false));
-  }
   receipt.set_ended(line->ended());
   if (!last || last->refused() != line->refused()) *receipt.mutable_refusals() = line->refusals();
   send_receipt(producer, *line, std::move(receipt));
@@ -287,10 +283,19 @@ void FeedService::send_receipt(Producer& producer, const wire::LineState& line,
       last->ended() == receipt.ended()) {
     return;
   }
+  receipt.set_late(line.too_late());
+  if (!last) producer.excused_late = producer.session->twin ? receipt.late() : 0;
+  if (receipt.late() > producer.excused_late && (!last || last->late() <= producer.excused_late)) {
+    producer.link->send(notice(
+        "quotes have come after their versions were sealed, and count only for later ones", false));
+  }
   receipt.set_term(term_);
   if (producer.session->twin) *receipt.mutable_place() = log_.place();
   receipt.set_step_s(committed_.settings().step_s());
-  if (!last) receipt.set_cursor(line.cursor());
+  if (!last) {
+    receipt.set_cursor(line.cursor());
+    receipt.set_reached_ns(count(reached_time(line)));
+  }
   wire::Message message;
   *message.mutable_feed()->mutable_receipt() = receipt;
   producer.link->send(message);

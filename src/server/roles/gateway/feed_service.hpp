@@ -84,6 +84,7 @@ class FeedService {
     std::optional<Arrival> timed;          ///< One batch at a time is timed to its receipt.
     std::unique_ptr<Dialer> upstream;      ///< To the leader, while forwarding.
     std::uint64_t offered = 0;             ///< The last quote that has come by this connection.
+    std::uint64_t excused_late = 0;        ///< The run's late quotes from before a twin joined.
     bool paused = false;
     /// Since when it has been paused and told nothing, and the newest version then.
     Instant held_since;

@@ -101,7 +101,7 @@ void Leader::start_run(const wire::OpenLine& request, std::uint64_t run,
   if ((request.resumes() && is_held) || (was_fenced && request.twin().empty())) {
     throw fenced(request.line());
   }
-  if (earlier != nullptr && is_held && !line->ended()) {
+  if (earlier != nullptr && is_held && !line->ended() && line->run() != Lines::kForgottenRun) {
     throw Error(
         "another producer has replaced these twins on line \"{}\": give them a new name, "
         "or retire the line first",
@@ -146,6 +146,18 @@ void Leader::log_run(const wire::OpenLine& request, std::uint64_t run, std::uint
     logged.set_cursor(elsewhere.cursor());
     logged.set_cursor_ns(elsewhere.at_ns());
   }
+  const wire::LineState* known = ledger_.lines().find_last(request.line());
+  const wire::LineState& last = known != nullptr ? *known : wire::LineState::default_instance();
+  const UnixNanos clock = clock_.latest().value_or(env_.wall_clock());
+  const UnixNanos time = reached_time(elsewhere.timing());
+  if (reached_time(last) < time && time <= clock + kMaxLead) {
+    *logged.mutable_timing() = elsewhere.timing();
+  }
+  if (!request.existing()) {
+    const std::int64_t after =
+        std::max({last.started_ns(), elsewhere.started_ns(), elsewhere.at_ns()});
+    logged.set_started_ns(std::max(count(clock), after + 1));
+  }
   apply_and_append(record);
   const auto is_over = [&](const auto& entry) {
     return entry.first == request.line() || ledger_.find_line(entry.first) == nullptr;
@@ -156,13 +168,15 @@ void Leader::log_run(const wire::OpenLine& request, std::uint64_t run, std::uint
 
 void Leader::give_up(const std::string& name) {
   const wire::LineState* line = ledger_.find_line(name);
-  if (line == nullptr || line->run() == 0 || line->moved() || !clock_.latest()) return;
+  if (line == nullptr || line->run() == 0 || line->has_site()) return;
+  if (line->moved_ns() != 0 || !clock_.latest()) return;
   spdlog::info("line {} moves to another log", name);
   if (!line->ended()) {
     wire::OpenLine request;
     request.set_line(name);
     request.set_run(env_.entropy() | 1);
     request.set_history(true);
+    request.set_existing(true);
     open(request);
   }
   wire::Record record;
@@ -184,7 +198,7 @@ TwinWay Leader::join_twins(const wire::OpenLine& request, std::uint64_t run) {
   }
   std::shared_ptr<TwinGroup>& group = twins_[request.line()];
   if (!group) group = std::make_shared<TwinGroup>();
-  return {group, request.run(), request.acknowledged(), env_.now()};
+  return {group, request, env_.now()};
 }
 
 Instant Leader::wait_for_twins(const wire::LineState& line, Version version, Instant passed_at) {

@@ -114,6 +114,8 @@ class Leader {
   /// On a site: the main log knows that the line was running, which a restore has undone here. It
   /// gets a run without a producer, and so is missing like any other line whose producer has died.
   void restore_line(const std::string& line);
+  /// On a site: logs the claims of other logs, if they have changed.
+  void keep_claims(const wire::KnownLines& known);
   /// As in wire::Head.
   Version spread_after() const { return ledger_.book().spreads().latest_after(); }
   /// On a site: how its lines stand. Empty while the clock is unknown.

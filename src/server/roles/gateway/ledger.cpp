@@ -78,6 +78,8 @@ void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>>
       return results_.apply(record);
     case wire::Record::kPrices:
       return site_.take(record.prices().part());
+    case wire::Record::kClaims:
+      return site_.take(record.claims());
     case wire::Record::KIND_NOT_SET:
       invariant(false, "a record has a kind");
   }
@@ -93,6 +95,7 @@ void Ledger::start_run(const wire::RunRecord& record) {
   if (!record.twin() || line == nullptr || line->run() != record.run()) {
     lines_.start_run(record, settings());
   }
+  if (record.has_timing()) site_.note_arrival(record, sealed_, settings());
   twins_.start_run(record, lines_);
   ++run_serial_;
 }

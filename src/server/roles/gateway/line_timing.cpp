@@ -50,6 +50,13 @@ bool is_busy(const wire::LineTiming& timing) {
   return timing.batches() >= kBatchesToKnow && Duration{timing.gap_ns()} <= kHiccup;
 }
 
+/// The usual gap of a line that quotes steadily. A new run goes by the last until it shows its own.
+std::optional<Duration> steady_gap(const wire::LineTiming& timing) {
+  const bool is_own = timing.batches() >= kBatchesToKnow;
+  const Duration gap{is_own ? timing.gap_ns() : timing.steady_gap_ns()};
+  return (is_own || gap > 0s) && gap <= kMaxLag ? std::optional{gap} : std::nullopt;
+}
+
 /// Whether a busy line was timely until its last burst, so that its lag shows only one hold-up.
 bool was_held_up(const wire::LineState& line) {
   const wire::LineTiming& timing = line.timing();
@@ -197,8 +204,7 @@ UnixNanos complete_time(const wire::LineTiming& timing, Duration extra) {
                   to_time(timing.newest_ns()) - allowance(timing.disorder()) - extra);
 }
 
-UnixNanos next_quote_due(const wire::LineTiming& timing) {
-  const Duration gap{timing.gap_ns()};
+UnixNanos next_quote_due(const wire::LineTiming& timing, Duration gap) {
   return complete_time(timing, 0s) + gap - std::min(gap / 4, kMargin);
 }
 
@@ -238,6 +244,7 @@ wire::LineTiming legacy_of(const wire::LineState& line) {
   if (line.moves() > 0 && !is_live(line)) return legacy;
   legacy.set_lag_ns(was_held_up(line) ? allowance(timing.delay()).count() : timing.lag_ns());
   legacy.set_keeps_pace(timing.keeps_pace());
+  if (const auto gap = steady_gap(timing)) legacy.set_steady_gap_ns(std::max(*gap, 1ns).count());
   *legacy.mutable_delay() = timing.delay();
   *legacy.mutable_disorder() = timing.disorder();
   return legacy;
@@ -255,6 +262,8 @@ Version version_at(UnixNanos time, const wire::Settings& settings) {
 Duration disorder_of(const wire::LineState& line) {
   return allowance(line.timing().disorder()) + caution(line.timing());
 }
+
+Duration usual_delay(const wire::LineState& line) { return allowance(line.timing().delay()); }
 
 Version reached_version(const wire::LineState& line, const wire::Settings& settings) {
   if (line.has_site()) return to_version(line.site().version());
@@ -285,14 +294,17 @@ UnixNanos idle_time(const wire::LineState& line, const wire::Settings& settings,
   if (timing.batches() < 2) return time;
 
   // Silence says nothing past the time at which the next quote was due, until it has lasted.
-  const UnixNanos due = next_quote_due(timing);
+  const UnixNanos due = next_quote_due(timing, Duration{timing.gap_ns()});
   return time < due + (is_busy(timing) ? kStallPatience : kHiccup) ? std::min(time, due) : time;
 }
 
 bool is_overdue(const wire::LineState& line, Version version) {
-  const wire::LineTiming& timing = line.timing();
-  return timing.batches() >= kBatchesToKnow && Duration{timing.gap_ns()} <= kMaxLag &&
-         std::max(reached_time(line), next_quote_due(timing)) < version;
+  // A new run may have come back with later quotes, which are yet to be believed.
+  if (line.timing().batches() < kBatchesToKnow && to_time(line.reached_ns()) >= version) {
+    return false;
+  }
+  const std::optional<Duration> gap = steady_gap(line.timing());
+  return gap && std::max(reached_time(line), next_quote_due(line.timing(), *gap)) < version;
 }
 
 bool is_untried(const wire::LineState& line) {

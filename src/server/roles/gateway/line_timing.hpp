@@ -19,15 +19,19 @@ void learn(wire::LineState& line, const wire::QuotesRecord& record, std::span<co
 wire::LineTiming legacy_of(const wire::LineState& line);
 
 /// The time of the line's newest believed quote or heartbeat, in any run, or 0.
-inline UnixNanos reached_time(const wire::LineState& line) {
-  return to_time(std::max(line.timing().newest_ns(), line.timing().vouched_ns()));
+inline UnixNanos reached_time(const wire::LineTiming& timing) {
+  return to_time(std::max(timing.newest_ns(), timing.vouched_ns()));
 }
+inline UnixNanos reached_time(const wire::LineState& line) { return reached_time(line.timing()); }
 
 /// The newest version that the quotes and heartbeats of a line show it to have passed, or 0.
 Version passed_version(const wire::LineState& line, const wire::Settings& settings);
 
 /// How far a quote of the line may be stamped behind an earlier one, as far as it has shown.
 Duration disorder_of(const wire::LineState& line);
+
+/// How old its quotes have lately been on arrival, in this run or an earlier one.
+Duration usual_delay(const wire::LineState& line);
 
 /// As passed_version(), without allowing for quotes that are yet to come out of order.
 Version reached_version(const wire::LineState& line, const wire::Settings& settings);
@@ -64,7 +68,12 @@ inline bool is_backfilling(const wire::LineState& line) {
 
 /// Whether the line ended only because it goes on in another log, with the rest of its last window.
 inline bool was_taken_over(const wire::LineState& line) {
-  return line.moved() && line.reached_ns() == 0;
+  return line.moved_ns() != 0 && line.reached_ns() == 0;
+}
+
+/// Whether the run has ended with nothing but the time of an earlier one.
+inline bool has_ended_empty(const wire::LineState& line) {
+  return line.ended() && line.reached_ns() == 0 && line.moved_ns() == 0 && !line.has_site();
 }
 
 /// Whether the run has sent nothing, and has seen too few versions sealed to be called quiet.

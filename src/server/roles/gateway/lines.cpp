@@ -60,6 +60,15 @@ std::span<const Quote> without_stragglers(const wire::LineState& line,
           fills.end()};
 }
 
+/// The quotes are in the order of their numbers.
+std::span<const Quote> without_fills(const wire::TwinNumbers& twin, std::span<const Quote> quotes) {
+  return quotes.last(std::min<std::size_t>(twin.stretch().quotes(), quotes.size()));
+}
+
+std::ptrdiff_t count_before(std::span<const Quote> quotes, Version version) {
+  return std::ranges::count_if(quotes, [&](const Quote& quote) { return quote.time < version; });
+}
+
 wire::LineReport report_of(const wire::LineState& line, UnixNanos clock, Version sealed,
                            const wire::Settings& settings) {
   wire::LineReport report;
@@ -135,26 +144,34 @@ void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes
   }
   wire::LineState& line = lines_.at(record.line());
   const bool fills = record.has_twin() && record.twin().first() <= line.through();
+  if (const wire::TwinNumbers& twin = record.twin(); twin.starts()) {
+    if (!twin.every_version()) keep_asked(line, settings);
+    line.set_history(twin.history());
+    line.set_every_version(twin.every_version());
+  }
   line.set_through(record.through());
   line.set_reached_ns(std::max(line.reached_ns(), record.reached_ns()));
+  if (record.has_twin() && line.ended() && !record.ends()) {
+    line.set_started_ns(std::max(line.started_ns() + 1, record.arrived_ns()));
+  }
   line.set_ended(record.ends());
-  line.set_moved(record.moved());
+  line.set_moved_ns(record.moved() ? record.arrived_ns() : 0);
   if (record.has_site()) {
     take_from_site(line, record, sealed);
     if (record.reached_ns() != 0) live_ = lag_of(line) <= kMaxLag;
     return await_declared(settings);
   }
   if (line.has_site() && record.ends()) retire_site(line);
-  set_cursor(line, {record.cursor(), record.arrived_ns()});
+  // The last cursor may have been dated by another log, whose clock is ahead.
+  set_cursor(line, {record.cursor(), std::max(record.arrived_ns(), line.cursor_ns() + 1)});
   learn(line, record, fills ? without_stragglers(line, quotes) : quotes);
   if (record.reached_ns() != 0) live_ = lag_of(line) <= kMaxLag;
 
-  const auto count_before = [&](Version version) {
-    return std::ranges::count_if(quotes, [&](const Quote& quote) { return quote.time < version; });
-  };
-  const auto late = count_before(sealed);
-  const Version by_main = to_version(record.sealed_by_main());
-  line.set_too_late(line.too_late() + (by_main > sealed ? count_before(by_main) : late));
+  const auto late = count_before(quotes, sealed);
+  const Version by_any = std::max(sealed, to_version(record.sealed_by_main()));
+  const auto fresh = fills ? without_fills(record.twin(), quotes) : quotes;
+  line.set_too_late(line.too_late() +
+                    (by_any > sealed || fills ? count_before(fresh, by_any) : late));
   line.set_late_quotes(line.late_quotes() + late);
   line.set_unreported_late_quotes(line.unreported_late_quotes() + late);
   // The last usable quote stands for the newest, so that one test usually serves a whole batch.
@@ -225,7 +242,12 @@ void Lines::start_run(const wire::RunRecord& record, const wire::Settings& setti
   recall(record.line(), line);
   if (last == nullptr) make_room_for(record, settings);
   set_cursor(line, {record.cursor(), record.cursor_ns()});
+  if (record.has_timing()) *line.mutable_timing() = record.timing();
   line.set_run(record.run());
+  if (record.started_ns() != 0 || record.run() == kForgottenRun) {
+    line.set_started_ns(record.started_ns());
+  }
+  line.set_kind_known(record.keeps_cursors());
   line.set_through(record.through());
   line.set_history(record.history());
   line.set_every_version(record.every_version());
@@ -233,11 +255,14 @@ void Lines::start_run(const wire::RunRecord& record, const wire::Settings& setti
   lines_[record.line()] = std::move(line);
 }
 
-wire::LineState Lines::retire_run(const wire::LineState& line, const wire::Settings& settings) {
-  const Version reached = reached_version(line, settings);
-  left_passed_ = std::max(left_passed_, reached);
+void Lines::keep_asked(const wire::LineState& line, const wire::Settings& settings) {
   if (line.history() && line.every_version() && !line.has_site())
-    left_paced_ = std::max(left_paced_, reached);
+    left_paced_ = std::max(left_paced_, reached_version(line, settings));
+}
+
+wire::LineState Lines::retire_run(const wire::LineState& line, const wire::Settings& settings) {
+  left_passed_ = std::max(left_passed_, reached_version(line, settings));
+  keep_asked(line, settings);
 
   wire::LineState rest;
   rest.set_name(line.name());
@@ -247,6 +272,7 @@ wire::LineState Lines::retire_run(const wire::LineState& line, const wire::Setti
     *rest.mutable_timing() = legacy_of(line);
   }
   set_cursor(rest, cursor_in(line));
+  rest.set_started_ns(line.started_ns());
   rest.set_quoted_ns(line.quoted_ns());
   rest.set_late_quotes(line.late_quotes());
   rest.set_unreported_late_quotes(line.unreported_late_quotes());
@@ -319,12 +345,15 @@ void Lines::evict(const wire::LineState& line, const wire::Settings& settings, b
   evicted_.push_back(std::move(rest));
 }
 
-StoredCursor Lines::cursor_of(std::string_view name) const {
-  if (const wire::LineState* line = find(name); line != nullptr && line->run() != 0) {
-    return cursor_in(*line);
-  }
+const wire::LineState* Lines::find_last(std::string_view name) const {
+  if (const wire::LineState* line = find(name); line != nullptr && line->run() != 0) return line;
   const auto old = std::ranges::find(evicted_, name, &wire::LineState::name);
-  return old != evicted_.end() ? cursor_in(*old) : shelf_.find(name);
+  return old != evicted_.end() ? &*old : nullptr;
+}
+
+StoredCursor Lines::cursor_of(std::string_view name) const {
+  const wire::LineState* line = find_last(name);
+  return line != nullptr ? cursor_in(*line) : shelf_.find(name);
 }
 
 const wire::LineState* Lines::find_run(std::string_view name, std::uint64_t run) const {

@@ -24,6 +24,9 @@ class Lines {
   /// only the cursors are.
   static constexpr std::size_t kMaxEvicted = 256;
 
+  /// The run of a line that was running when its site was restored. No producer has it.
+  static constexpr std::uint64_t kForgottenRun = ~std::uint64_t{0};
+
   Lines() = default;
   explicit Lines(const wire::LedgerState& state);
   void save(wire::LedgerState& state) const;
@@ -52,6 +55,8 @@ class Lines {
   Version left_paced() const { return left_paced_; }
 
   const wire::LineState* find(std::string_view name) const;
+  /// The line as it stands, or as it lately lost its place, or null if it has had no run.
+  const wire::LineState* find_last(std::string_view name) const;
   /// The line while it has that run, or as that run left it if it ended and lately lost its place.
   const wire::LineState* find_run(std::string_view name, std::uint64_t run) const;
   /// Whether a cursor of the line would be kept whatever other lines come.
@@ -71,6 +76,8 @@ class Lines {
 
  private:
   void await_declared(const wire::Settings& settings);
+  /// Keeps the versions that the line's run has asked for, before its flags go.
+  void keep_asked(const wire::LineState& line, const wire::Settings& settings);
   /// Ends the line's present run, and returns what outlives it.
   wire::LineState retire_run(const wire::LineState& line, const wire::Settings& settings);
   /// Moves into `line` what is remembered from when it lost its place.

@@ -234,19 +234,20 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
   const PriceBook& book = ledger.book();
   Front front{.passed = std::max(is_full(ledger) ? *book.first_open() : Version{},
                                  ledger.lines().left_passed())};
+  front.passed = std::max(front.passed, left_passed_);
   overdue_ = version_at(clock - lag_limit(settings), settings);
   const bool is_live =
       ledger.lines().is_live() && clock < book.sealed() + wire::step_of(settings) + kLongMemory;
   bool any_timely = false;
   starves_a_line_ = false;
-  backlog_since_ = std::max(backlog_since_, elsewhere_.backlog_since);
+  note_backlog(elsewhere_.backlog_since, clock);
   for (const auto& [name, line] : ledger.lines()) {
     LineWatch& seen = watch(line, settings, now);
     if (has_no_room_for(ledger, line) && seen.passed() >= *book.first_open()) {
       seen.excuse(now);
       starves_a_line_ |= !line.ended() && !is_backfilling(line);
     }
-    backlog_since_ = std::max(backlog_since_, to_time(line.timing().backlog_ns()));
+    note_backlog(to_time(line.timing().backlog_ns()), clock);
     // A site that has neither a running line nor a price to seal stands still.
     if (line.run() != 0 && (!line.ended() || book.first_open())) {
       front.passed = std::max(front.passed, elsewhere_.passed);
@@ -268,6 +269,12 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
   if (elsewhere_.is_timely) timely_heard_at_ = now;
   timely_since_ = any_timely ? std::optional(timely_since_.value_or(now)) : std::nullopt;
   return front;
+}
+
+/// A time that is yet to come is from a clock that was wrong, and no window may wait until then.
+void Sealer::note_backlog(UnixNanos since, UnixNanos clock) {
+  if (backlog_since_ > clock + kMaxLag) backlog_since_ = {};
+  if (since <= clock + kMaxLag) backlog_since_ = std::max(backlog_since_, since);
 }
 
 Instant Sealer::first_passed(Version version, Version frontier, Instant now) {
@@ -321,9 +328,13 @@ Instant Sealer::wait_for_line(const wire::LineState& line, const Ledger& ledger,
                               const Window& window) const {
   const wire::Settings& settings = ledger.settings();
   const LineWatch& watch = watches_.at(line.name());
-  Instant until = is_declared(line, settings) ? wait_for_declared(line, window) : kNoWait;
+  const bool is_expected = is_declared(line, settings) && line.moved_ns() == 0;
+  Instant until = is_expected ? wait_for_declared(line, window) : kNoWait;
   // Its new log has yet to say that it has the line.
-  if (was_taken_over(line)) until = std::max(until, watch.moved_at() + kHiccup);
+  if (was_taken_over(line)) {
+    const Instant moved_at = window.instant_of(to_time(line.moved_ns()));
+    until = std::max(until, std::min(moved_at, watch.moved_at()) + kHiccup);
+  }
   if (watch.state() == State::kEnded) return until;
 
   const bool is_back = watch.state() == State::kTimely && watch.passed() >= ledger.book().sealed();

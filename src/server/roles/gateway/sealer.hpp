@@ -103,6 +103,10 @@ class Sealer {
     words_[site_line] = {words_[site_line].time, now};
   }
 
+  /// As in wire::SitePulse.
+  void note_left_passed(Version version) { left_passed_ = std::max(left_passed_, version); }
+  Version left_passed() const { return left_passed_; }
+
   /// None of the site's gateways is heard.
   void note_out_of_reach(const std::string& site_line, Instant now);
 
@@ -173,6 +177,7 @@ class Sealer {
 
   LineWatch& watch(const wire::LineState& line, const wire::Settings& settings, Instant now);
   Front observe_lines(const Ledger& ledger, Instant now, UnixNanos clock);
+  void note_backlog(UnixNanos since, UnixNanos clock);
   Instant first_passed(Version version, Version frontier, Instant now);
   Seal review_lines(const Ledger& ledger, const Window& window, Instant now, Instant& due);
 
@@ -202,6 +207,7 @@ class Sealer {
   int owed_ = 0;
   /// The versions up to this one are not paced, whoever asked for them.
   Version given_up_until_;
+  Version left_passed_;
   /// When a run last began to send from the past.
   UnixNanos backlog_since_;
   std::optional<Gathering> gathering_;

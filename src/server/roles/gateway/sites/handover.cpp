@@ -1,9 +1,12 @@
 #include "roles/gateway/sites/handover.hpp"
 
 #include <algorithm>
+#include <ranges>
+#include <vector>
 
 #include "base/error.hpp"
 #include "market/quote_codec.hpp"
+#include "roles/gateway/line_timing.hpp"
 #include "roles/gateway/sites/site_line.hpp"
 #include "wire/settings.hpp"
 
@@ -17,10 +20,48 @@ constexpr Duration kSitePatience = 1s;
 constexpr Duration kPatienceWithoutCursor = 5s;
 /// An inquiry that nobody has come back for is dropped after this, as its answers are out of date.
 constexpr Duration kLapse = 500ms;
+constexpr Duration kComparePeriod = 100ms;
+
+/// When a line last started in one log.
+struct Start {
+  std::string line;
+  std::string log;
+  std::int64_t at_ns;
+  bool runs;
+};
+
+/// Those that the main log knows of, in the order of their lines.
+std::vector<Start> starts_in(const Lines& lines) {
+  std::vector<Start> starts;
+  for (const auto& [name, line] : lines) {
+    if (line.run() == 0 || line.site().retired()) continue;
+    if (!line.has_site()) starts.push_back({name, {}, line.started_ns(), !line.ended()});
+    for (const wire::SiteLine& each : line.site().lines().lines()) {
+      starts.push_back({each.name(), name, each.started_ns(), !each.ended()});
+    }
+  }
+  std::ranges::stable_sort(starts, {}, &Start::line);
+  return starts;
+}
+
+std::int64_t newest_start(const Lines& lines, const std::string& name) {
+  std::int64_t newest = 0;
+  for (const auto& [log, site] : lines) {
+    if (const wire::SiteLine* line = line_at_site(site, name)) {
+      newest = std::max(newest, line->started_ns());
+    }
+  }
+  return newest;
+}
 
 void merge(wire::LineMark& newest, const wire::LineMark& other) {
   newest.set_has_run(newest.has_run() || other.has_run());
   newest.set_partial(newest.partial() || other.partial());
+  newest.set_held(newest.held() || other.held());
+  newest.set_started_ns(std::max(newest.started_ns(), other.started_ns()));
+  if (reached_time(other.timing()) > reached_time(newest.timing())) {
+    *newest.mutable_timing() = other.timing();
+  }
   if (other.cursor().empty() || other.at_ns() < newest.at_ns()) return;
   newest.set_cursor(other.cursor());
   newest.set_at_ns(other.at_ns());
@@ -30,16 +71,37 @@ std::uint64_t run_of(const wire::OpenLine& request) {
   return request.twin().empty() ? request.run() : twin_run(request.twin());
 }
 
+/// A site that has not been heard since format 3 has not said which of its lines have cursors.
+bool may_have_cursor(const wire::SiteState& site, const wire::SiteLine& line) {
+  return line.has_cursor() || site.log() == 0;
+}
+
 }  // namespace
 
 void describe_claim(const Ledger& ledger, const wire::LineState& line, wire::SiteLine& claim) {
   claim.set_has_cursor(!line.cursor().empty());
-  if (ledger.twins().find(line.name(), line.run()) != nullptr) claim.set_twin_run(line.run());
+  claim.set_started_ns(line.started_ns());
+  const auto is_twins = [&](std::uint64_t run) {
+    return ledger.twins().find(line.name(), run) != nullptr;
+  };
+  const auto earlier = line.fenced_runs() | std::views::reverse;
+  if (is_twins(line.run()) || (!line.kind_known() && line.through() > 0)) {
+    claim.set_twin_run(line.run());
+  } else if (const auto run = std::ranges::find_if(earlier, is_twins); run != earlier.end()) {
+    claim.set_twin_run(*run);
+  }
 }
 
 void Handover::set_leader(Leader* leader) {
   leader_ = leader;
   inquiries_.clear();
+  is_known_kept_ = false;
+}
+
+void Handover::keep_claims() {
+  if (leader_ != nullptr && known_ && !std::exchange(is_known_kept_, true)) {
+    leader_->keep_claims(*known_);
+  }
 }
 
 std::optional<wire::LineMark> Handover::admit(const wire::OpenLine& request) {
@@ -50,6 +112,9 @@ std::optional<wire::LineMark> Handover::admit(const wire::OpenLine& request) {
       leader_->lines().find_run(request.line(), question.run()) != nullptr) {
     return question;
   }
+  const std::int64_t known =
+      known_ ? known_->started_ns() : newest_start(leader_->lines(), request.line());
+  question.set_started_ns(std::max(count(leader_->clock().value_or(env_.wall_clock())), known));
   return gather(question, std::nullopt);
 }
 
@@ -69,11 +134,13 @@ wire::KnownLines Handover::known_beside(const std::string& site_line) const {
   std::set<std::string> names;
   const auto add = [&](const std::string& name, const wire::SiteLine& claim) {
     names.insert(name);
+    known.set_started_ns(std::max(known.started_ns(), claim.started_ns()));
     if (!claim.has_cursor() && claim.twin_run() == 0) return;
     wire::SiteLine& told = *known.add_claims();
     told.set_name(name);
     told.set_has_cursor(claim.has_cursor());
     told.set_twin_run(claim.twin_run());
+    told.set_started_ns(claim.started_ns());
   };
   const auto add_own = [&](const wire::LineState& line) {
     wire::SiteLine claim;
@@ -84,7 +151,10 @@ wire::KnownLines Handover::known_beside(const std::string& site_line) const {
   for (const auto& [name, line] : committed_.lines()) {
     if (line.run() != 0 && !line.has_site()) add_own(line);
     if (name == site_line || line.site().retired()) continue;
-    for (const wire::SiteLine& each : line.site().lines().lines()) add(each.name(), each);
+    for (wire::SiteLine each : line.site().lines().lines()) {
+      each.set_has_cursor(may_have_cursor(line.site(), each));
+      add(each.name(), each);
+    }
     if (line.site().lines().has_more()) known.set_has_more(true);
   }
   std::ranges::for_each(committed_.lines().evicted(), add_own);
@@ -95,6 +165,11 @@ wire::KnownLines Handover::known_beside(const std::string& site_line) const {
 void Handover::take(const std::string& log, const wire::SiteMessage& message) {
   if (message.has_known()) {
     known_ = message.known();
+    is_known_kept_ = false;
+    return keep_claims();
+  }
+  if (message.has_overtaken()) {
+    if (leader_ != nullptr) give_up_if_older(message.overtaken());
     return;
   }
   const wire::LineMark& mark = message.has_question() ? message.question() : message.answer();
@@ -102,19 +177,53 @@ void Handover::take(const std::string& log, const wire::SiteMessage& message) {
     throw Error("a log sent an invalid line or cursor");
   }
   if (leader_ == nullptr) return;
-  if (message.has_answer()) {
-    const auto inquiry = inquiries_.find({mark.line(), mark.run()});
-    if (inquiry == inquiries_.end() || inquiry->second.awaited.erase(log) == 0) return;
-    merge(inquiry->second.newest, mark);
-    return handlers_.on_answer();
-  }
-  std::optional<wire::LineMark> own = release(mark);
-  const std::optional<wire::LineMark> others = gather(mark, log);
+  if (message.has_question()) return take_question(log, mark);
+  const auto inquiry = inquiries_.find({mark.line(), mark.run()});
+  if (inquiry == inquiries_.end() || inquiry->second.awaited.erase(log) == 0) return;
+  merge(inquiry->second.newest, mark);
+  handlers_.on_answer();
+}
+
+/// A question may have waited behind its site's backlog, and must not fence a run that has started
+/// since. If it is still being asked, it soon comes again with a later time.
+void Handover::take_question(const std::string& log, const wire::LineMark& question) {
+  const wire::LineState* line = leader_->lines().find(question.line());
+  if (line != nullptr && !line->ended() && line->started_ns() > question.started_ns()) return;
+  // In this order, since the log no longer holds a line that it has released.
+  const std::optional<wire::LineMark> others = gather(question, log);
+  const std::optional<wire::LineMark> own = release(question);
   if (!own || !others) return;
-  merge(*own, *others);
   wire::SiteMessage answer;
-  *answer.mutable_answer() = std::move(*own);
+  merge(*answer.mutable_answer() = *own, *others);
   handlers_.send(log, answer);
+}
+
+void Handover::end_older_runs() {
+  if (env_.now() < compare_at_) return;
+  compare_at_ = env_.now() + kComparePeriod;
+  const std::vector<Start> starts = starts_in(leader_->lines());
+  for (const Start& start : starts) {
+    const auto overtakes = [&](const Start& other) {
+      return other.at_ns > start.at_ns && (start.at_ns != 0 || other.runs);
+    };
+    const auto rivals = std::ranges::equal_range(starts, start.line, {}, &Start::line);
+    if (!start.runs || std::ranges::none_of(rivals, overtakes)) continue;
+    wire::SiteMessage message;
+    message.mutable_overtaken()->set_line(start.line);
+    message.mutable_overtaken()->set_started_ns(start.at_ns);
+    if (start.log.empty()) {
+      give_up_if_older(message.overtaken());
+    } else {
+      handlers_.send(start.log, message);
+    }
+  }
+}
+
+void Handover::give_up_if_older(const wire::LineMark& overtaken) {
+  const wire::LineState* line = leader_->lines().find(overtaken.line());
+  if (line != nullptr && line->started_ns() <= overtaken.started_ns()) {
+    leader_->give_up(overtaken.line());
+  }
 }
 
 std::optional<wire::LineMark> Handover::gather(const wire::LineMark& question,
@@ -123,8 +232,12 @@ std::optional<wire::LineMark> Handover::gather(const wire::LineMark& question,
   std::erase_if(inquiries_, [&](const auto& each) { return now > each.second.asked_at + kLapse; });
   const auto [entry, is_new] = inquiries_.try_emplace({question.line(), question.run()});
   Inquiry& inquiry = entry->second;
-  if (is_new) inquiry = {now, now, logs_to_ask(question.line(), asker), question};
+  if (is_new) {
+    inquiry = {now, now, logs_to_ask(question.line(), asker), question};
+    inquiry.newest.set_held(holds(question.line()));
+  }
   inquiry.asked_at = now;
+  inquiry.newest.set_started_ns(std::max(inquiry.newest.started_ns(), question.started_ns()));
 
   wire::SiteMessage message;
   *message.mutable_question() = question;
@@ -137,8 +250,10 @@ std::optional<wire::LineMark> Handover::gather(const wire::LineMark& question,
   }
   if (!inquiry.awaited.empty() && now < inquiry.since + patience) return std::nullopt;
   const auto needed = std::ranges::find_if(
-      inquiry.awaited, [&](const std::string& log) { return has_claim(log, question); });
-  if (needed != inquiry.awaited.end() && !holds(question)) {
+      inquiry.awaited, [&](const std::string& log) { return has_claim(log, inquiry.newest); });
+  // Twins that have their numbers here go on here, and are refused anywhere else.
+  if (needed != inquiry.awaited.end() &&
+      committed_.twins().find(question.line(), question.run()) == nullptr) {
     inquiry.needed = *needed;
     return std::nullopt;
   }
@@ -162,21 +277,34 @@ std::set<std::string> Handover::logs_to_ask(const std::string& line,
   return logs;
 }
 
-/// Whether this log has what the run needs. Any other would have had to ask for it first.
-bool Handover::holds(const wire::LineMark& question) const {
-  const wire::LineState* line = leader_->lines().find(question.line());
-  return (line != nullptr && !line->cursor().empty() && !line->moved()) ||
-         committed_.twins().find(question.line(), question.run()) != nullptr;
+/// Whether this log has the line's last cursor. Any other would have had to ask for it first.
+bool Handover::holds(const std::string& name) const {
+  const wire::LineState* line = leader_->lines().find(name);
+  return line != nullptr && !line->cursor().empty() && line->moved_ns() == 0;
 }
 
-bool Handover::has_claim(const std::string& log, const wire::LineMark& question) const {
-  const auto matters = [&](const wire::SiteLine& claim) {
-    return claim.name() == question.line() &&
-           (claim.has_cursor() || claim.twin_run() == question.run());
+/// Whether that log may have something that the run needs, and that is not in `newest`.
+bool Handover::has_claim(const std::string& log, const wire::LineMark& newest) const {
+  // A line that has lost its place no longer shows whether this log holds it.
+  const Lines& own = leader_->lines();
+  const std::int64_t stored_ns = own.find(newest.line()) ? 0 : own.cursor_of(newest.line()).at_ns;
+  const auto matters = [&](const wire::SiteLine& claim, bool has_cursor) {
+    const bool is_old =
+        newest.held() || (claim.started_ns() != 0 && claim.started_ns() < stored_ns);
+    return claim.name() == newest.line() &&
+           ((has_cursor && !is_old) || claim.twin_run() == newest.run());
   };
-  if (is_site_) return known_ && std::ranges::any_of(known_->claims(), matters);
+  if (is_site_) {
+    const auto is_in = [&](const wire::KnownLines& known) {
+      return std::ranges::any_of(
+          known.claims(), [&](const auto& claim) { return matters(claim, claim.has_cursor()); });
+    };
+    return is_in(committed_.site().claims()) || (known_ && is_in(*known_));
+  }
   const wire::SiteState& site = leader_->lines().find(log)->site();
-  return !site.retired() && std::ranges::any_of(site.lines().lines(), matters);
+  return !site.retired() && std::ranges::any_of(site.lines().lines(), [&](const auto& claim) {
+    return matters(claim, may_have_cursor(site, claim));
+  });
 }
 
 /// Twins that are going to be refused end nothing. A run of format 3 is not in the book of twins.
@@ -184,18 +312,24 @@ std::optional<wire::LineMark> Handover::release(const wire::LineMark& question) 
   wire::LineMark mark = question;
   const TwinRun* twins = committed_.twins().find(question.line(), question.run());
   const wire::LineState* same = committed_.lines().find_run(question.line(), question.run());
+  const wire::LineState* line = committed_.find_line(question.line());
+  const bool was_fenced =
+      line != nullptr && std::ranges::count(line->fenced_runs(), question.run()) > 0;
   mark.set_has_run(twins != nullptr ? twins->through() > 0
-                                    : same != nullptr && same->through() > 0);
+                                    : was_fenced || (same != nullptr && same->through() > 0));
   if (mark.has_run()) return mark;
   leader_->give_up(question.line());
-  const wire::LineState* line = committed_.find_line(question.line());
   if (committed_.run_serial() < leader_->run_serial() ||
-      (line != nullptr && line->run() != 0 && !line->moved())) {
+      (line != nullptr && line->run() != 0 && !line->has_site() && line->moved_ns() == 0)) {
     return std::nullopt;
   }
   const StoredCursor cursor = committed_.lines().cursor_of(question.line());
   mark.set_cursor(cursor.bytes);
   mark.set_at_ns(cursor.at_ns);
+  if (const wire::LineState* last = committed_.lines().find_last(question.line())) {
+    *mark.mutable_timing() = legacy_of(*last);
+    mark.set_started_ns(last->started_ns());
+  }
   return mark;
 }
 

@@ -15,7 +15,7 @@
 
 namespace comove {
 
-/// Sets the `has_cursor` and `twin_run` of one of the ledger's lines.
+/// Sets the `has_cursor`, `twin_run` and `started_ns` of one of the ledger's lines.
 void describe_claim(const Ledger& ledger, const wire::LineState& line, wire::SiteLine& claim);
 
 /// Lets a line's cursor follow it from one log to another. Before a new run starts, a site asks the
@@ -24,8 +24,9 @@ void describe_claim(const Ledger& ledger, const wire::LineState& line, wire::Sit
 /// that is committed, so its cursor is the last.
 ///
 /// A log that does not answer is waited for as long as it takes if it was last known to have what
-/// the run needs. Otherwise it is not waited for long: sites go on while they are cut off. Other
-/// logs are known by the lines that stand for them, and the main log by empty text.
+/// the run needs, and the log that held the line last has not answered. Otherwise it is not waited
+/// for long: sites go on while they are cut off. Other logs are known by the lines that stand for
+/// them, and the main log by empty text.
 class Handover {
  public:
   struct Handlers {
@@ -50,7 +51,14 @@ class Handover {
   /// On the main log: what to tell that site.
   wire::KnownLines known_beside(const std::string& site_line) const;
 
-  /// Takes a question, an answer or known lines. Throws Error if it is invalid.
+  /// On the main log's leader, often: ends each run whose line has since started in another log. It
+  /// was not asked then, or it has been restored.
+  void end_older_runs();
+
+  /// On a site that has the main log in reach, so that what it knows is current: logs that.
+  void keep_claims();
+
+  /// Takes any message but prices, pulses and receipts. Throws Error if it is invalid.
   void take(const std::string& log, const wire::SiteMessage& message);
 
  private:
@@ -62,12 +70,14 @@ class Handover {
     std::optional<std::string> needed;  ///< A log that is overdue, and cannot be done without.
   };
 
+  void take_question(const std::string& log, const wire::LineMark& question);
+  void give_up_if_older(const wire::LineMark& overtaken);
   std::optional<wire::LineMark> gather(const wire::LineMark& question,
                                        const std::optional<std::string>& asker);
   std::set<std::string> logs_to_ask(const std::string& line,
                                     const std::optional<std::string>& asker) const;
-  bool holds(const wire::LineMark& question) const;
-  bool has_claim(const std::string& log, const wire::LineMark& question) const;
+  bool holds(const std::string& name) const;
+  bool has_claim(const std::string& log, const wire::LineMark& newest) const;
   std::optional<wire::LineMark> release(const wire::LineMark& question);
 
   Env& env_;
@@ -76,6 +86,8 @@ class Handover {
   Handlers handlers_;
   Leader* leader_ = nullptr;
   std::optional<wire::KnownLines> known_;  ///< At a site, once the main log has said.
+  bool is_known_kept_ = false;
+  Instant compare_at_;
   std::map<std::pair<std::string, std::uint64_t>, Inquiry> inquiries_;  ///< By line and run.
 };
 

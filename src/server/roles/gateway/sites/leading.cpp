@@ -80,6 +80,7 @@ void add_reports(wire::SiteLines& lines, const wire::Step& step, const SiteBook:
     const auto report = std::ranges::find(step.lines(), line.name(), &wire::LineReport::name);
     if (report == step.lines().end()) continue;
     line.set_silent(report->silent());
+    line.set_overdue(report->overdue());
     line.set_lag_ms(report->lag_ms());
   }
 }
@@ -115,7 +116,7 @@ bool stand_alike(const wire::SiteLines& a, const wire::SiteLines& b) {
   const auto alike = [](const wire::SiteLine& x, const wire::SiteLine& y) {
     return x.name() == y.name() && x.ended() == y.ended() && x.unquoted() == y.unquoted() &&
            x.late_from() == y.late_from() && x.has_cursor() == y.has_cursor() &&
-           x.twin_run() == y.twin_run();
+           x.twin_run() == y.twin_run() && x.started_ns() == y.started_ns();
   };
   return a.active() == b.active() && a.backfilling() == b.backfilling() &&
          a.has_more() == b.has_more() && a.backlog_ns() == b.backlog_ns() &&
@@ -190,8 +191,19 @@ void Leader::restore_line(const std::string& line) {
   spdlog::warn("line {} was running before this site was restored", line);
   wire::OpenLine request;
   request.set_line(line);
-  request.set_run(env_.entropy() | 1);
-  close(open(request));
+  request.set_existing(true);
+  log_run(request, Lines::kForgottenRun, 0);
+  sealer_.note_new_run(line);
+  poll();
+  sealer_.note_closed(line, env_.now());
+}
+
+void Leader::keep_claims(const wire::KnownLines& known) {
+  wire::Record record;
+  *record.mutable_claims()->mutable_claims() = known.claims();
+  if (record.claims().SerializeAsString() != ledger_.site().claims().SerializeAsString()) {
+    apply_and_append(record);
+  }
 }
 
 /// The parts go into the log ahead of the seal. If a leader is lost between them, the next one
@@ -242,14 +254,22 @@ std::optional<wire::SitePulse> Leader::pulse() const {
     if (found == sealer_.watches().end() || found->second.run() != line.run()) return std::nullopt;
     const LineWatch& watch = found->second;
     if (now < watch.heard_at() + kJustHeard) pulse.set_heard(true);
+    if (has_ended_empty(line) && watch.passed() < book.first_open().value_or(Version::max())) {
+      pulse.set_left_passed(std::max(pulse.left_passed(), count(watch.passed())));
+    }
     if (line.ended()) continue;
-    if (sealer_.is_timely(watch)) pulse.set_timely(true);
+    // One log would wait for it even while its time stands still, as in a lull or after a leap.
+    const bool is_waited_for =
+        watch.state() == LineWatch::State::kTimely && now < watch.heard_at() + kHiccup;
+    if (is_waited_for || sealer_.is_timely(watch)) pulse.set_timely(true);
     is_lost = is_lost && (watch.closed_at() || refused_since(line, *clock));
     // An idle run that has sent nothing earns trust by seals, and this site may never have had one.
     const bool is_left_to_main = line.reached_ns() == 0 && book.sealed() == Version{} &&
                                  watch.state() != LineWatch::State::kStarting;
     if (!is_left_to_main || lag_of(line) > kMaxLag || !watch.is_idle(now)) {
       empty_until = std::min(empty_until, watch.passed());
+    } else if (const Duration delay = usual_delay(line); delay > 0s) {
+      empty_until = std::min(empty_until, version_at(*clock - delay, ledger_.settings()));
     }
   }
   // With no line left to hear, the site still owes the prices that the main log is waiting for.
@@ -269,12 +289,13 @@ void Leader::note_elsewhere(const Sealer::Elsewhere& elsewhere) {
 }
 
 Sealer::Elsewhere Leader::beside(const std::string& site_line) const {
-  Sealer::Elsewhere others{.passed = ledger_.sealed(), .sealed = ledger_.sealed()};
+  Sealer::Elsewhere others{.passed = std::max(ledger_.sealed(), sealer_.left_passed()),
+                           .sealed = ledger_.sealed()};
   for (const auto& [name, watch] : sealer_.watches()) {
     const wire::LineState* line = ledger_.find_line(name);
     if (name == site_line || line == nullptr) continue;
     others.backlog_since = std::max(others.backlog_since, to_time(line->timing().backlog_ns()));
-    if (line->reached_ns() == 0) continue;
+    if (line->reached_ns() == 0 && !has_ended_empty(*line)) continue;
     others.passed = std::max(others.passed, watch.passed());
     others.is_timely |= sealer_.is_timely(watch);
   }
@@ -332,7 +353,11 @@ void Leader::take(const std::string& site_line, const wire::SitePulse& pulse) {
     store_from_site(site_line, std::move(news), {}, {});
     line = ledger_.find_line(site_line);
   }
-  if (is_current) sealer_.note_word(site_line, to_time(pulse.at_ns()));
+  if (is_current) {
+    sealer_.note_word(site_line, to_time(pulse.at_ns()));
+    const Version passed = to_version(pulse.left_passed());
+    if (passed <= *clock + wire::step_of(ledger_.settings())) sealer_.note_left_passed(passed);
+  }
   const bool is_running = line != nullptr && !line->ended();
   if (is_running && pulse.heard()) {
     sealer_.note_heard(*line, ledger_.settings(), env_.now(), *clock,

@@ -5,6 +5,7 @@
 
 #include "roles/gateway/line_timing.hpp"
 #include "roles/gateway/sites/site_losses.hpp"
+#include "roles/gateway/stamps.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -130,6 +131,12 @@ void name_unquoted(wire::SiteState& site, wire::Step& step) {
   }
 }
 
+/// A time from a clock that was fast would hide each later backlog until that time had come.
+void note_backlog(wire::LineTiming& timing, std::int64_t since_ns, UnixNanos clock) {
+  if (to_time(since_ns) > clock + kMaxLead) return;
+  timing.set_backlog_ns(std::max(timing.backlog_ns(), since_ns));
+}
+
 }  // namespace
 
 void take_from_site(wire::LineState& line, const wire::QuotesRecord& record, Version sealed) {
@@ -142,7 +149,7 @@ void take_from_site(wire::LineState& line, const wire::QuotesRecord& record, Ver
   note_late_at_site(site, part, sealed);
   replace_lines(site, part);
   wire::LineTiming& timing = *line.mutable_timing();
-  timing.set_backlog_ns(std::max(timing.backlog_ns(), part.lines().backlog_ns()));
+  note_backlog(timing, part.lines().backlog_ns(), to_time(record.arrived_ns()));
   if (part.number() == 0) return;
 
   site.set_number(part.number());

@@ -104,6 +104,7 @@ void SiteService::attend() {
   for (const Caller& caller : callers_) {
     if (is_silent(caller)) check_reach(caller.session.line);
   }
+  if (leader_ != nullptr && !callers_.empty()) handover_.end_older_runs();
 }
 
 void SiteService::tell_lines(Caller& caller) {

@@ -70,9 +70,11 @@ Dialer::Handlers SiteUplink::add_gateway(std::size_t rank) {
     retarget();
   };
   const auto on_message = [this, rank](wire::Message& message) {
-    if (message.site().has_receipt()) take_receipt(rank, message.site().receipt());
-    if (message.site().has_question() || message.site().has_answer() || message.site().has_known())
+    if (message.site().has_receipt()) {
+      take_receipt(rank, message.site().receipt());
+    } else if (message.site().kind_case() != wire::SiteMessage::KIND_NOT_SET) {
       handover_.take({}, message.site());
+    }
   };
   return {.on_message = on_message, .on_close = on_close};
 }
@@ -213,6 +215,7 @@ void SiteUplink::inform_leader() {
   if (leader_ == nullptr) return;
   if (passed_up_) leader_->note_passed_up(*passed_up_);
   if (!target_) return leader_->note_elsewhere({});
+  handover_.keep_claims();
   const wire::SiteReceipt& receipt = claims_.at(target_->gateway);
   // The main log refuses the prices of a site with another step, and says why.
   const wire::Settings& own = committed_.is_started() ? committed_.settings() : cluster_.settings;

@@ -29,7 +29,9 @@ class TwinGroup {
   struct Member {
     std::uint64_t id = 0;
     Instant joined_at;
-    Instant heard_at;  ///< When its last batch came.
+    Instant heard_at;      ///< When its last batch came.
+    bool history = false;  ///< These two are as in its OpenLine.
+    bool every_version = false;
     bool has_left = false;
     bool is_new = false;         ///< It has just started, and has yet to take the run further.
     std::uint64_t offered = 0;   ///< The last number that it has spoken for.

@@ -40,7 +40,8 @@ std::string forgotten() {
 }
 
 /// Whether the run's numbers come in blocks a fixed stride apart, as `sequence * 1000 + index`
-/// does, and `number` begins the very next block. No quote can then lie before it.
+/// does, and `number` begins the very next block after one that is full. No quote can then lie
+/// before it.
 bool begins_next_block(const TwinRun& run, std::uint64_t number) {
   constexpr std::uint64_t kBlocksLookedAt = 64;
   constexpr std::size_t kBlocksNeeded = 4;
@@ -49,20 +50,24 @@ bool begins_next_block(const TwinRun& run, std::uint64_t number) {
   const std::uint64_t stride = number - last.front().first;
   const std::uint64_t from = number - std::min(kBlocksLookedAt, number / stride) * stride;
   const std::vector<NumberRange> blocks = run.stored().overlapping({from, run.through()});
+  const auto fits = [&](NumberRange block) {
+    return (number - block.first) % stride == 0 &&
+           block.last - block.first <= last.front().last - last.front().first;
+  };
   return blocks.size() >= kBlocksNeeded && !run.lacks({from, run.through()}) &&
-         std::ranges::all_of(
-             blocks, [&](NumberRange block) { return (number - block.first) % stride == 0; });
+         std::ranges::all_of(blocks, fits);
 }
 
 }  // namespace
 
-TwinWay::TwinWay(std::shared_ptr<TwinGroup> group, std::uint64_t producer,
-                 std::uint64_t acknowledged, Instant now)
+TwinWay::TwinWay(std::shared_ptr<TwinGroup> group, const wire::OpenLine& request, Instant now)
     : group_(std::move(group)),
-      member_(group_->join(producer, now)),
-      offered_(acknowledged),
-      settled_(acknowledged) {
-  member_->offered = std::max(member_->offered, acknowledged);
+      member_(group_->join(request.run(), now)),
+      offered_(request.acknowledged()),
+      settled_(offered_) {
+  member_->history = request.history();
+  member_->every_version = request.every_version();
+  member_->offered = std::max(member_->offered, offered_);
   if (member_->offered == 0) member_->is_new = true;
 }
 
@@ -349,6 +354,11 @@ void TwinWay::renumber(const wire::LineState& line, const TwinRun& run,
     const auto is_running = [](const Member& other) { return !other.is_new; };
     numbers.set_starts(member_->is_new && !group_->has_other(*member_, is_running));
     member_->is_new = false;
+  }
+  if (numbers.starts()) {
+    const auto any = [&](auto flag) { return *member_.*flag || group_->has_other(*member_, flag); };
+    numbers.set_history(any(&Member::history));
+    numbers.set_every_version(any(&Member::every_version));
   }
   numbers.set_twin(member_->id);
   numbers.set_first(first_);

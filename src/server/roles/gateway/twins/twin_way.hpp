@@ -22,9 +22,7 @@ namespace comove {
 /// A batch goes through admit(), then renumber() if it makes a record, and then owe_receipt().
 class TwinWay {
  public:
-  /// `acknowledged` is the number of the last receipt that the twin has had.
-  TwinWay(std::shared_ptr<TwinGroup> group, std::uint64_t producer, std::uint64_t acknowledged,
-          Instant now);
+  TwinWay(std::shared_ptr<TwinGroup> group, const wire::OpenLine& request, Instant now);
 
   /// Checks a batch, and leaves in `quotes` only those that the run lacks. Returns the batch's
   /// other fields as they hold for the run, or nothing if it is dropped. `names` is the

@@ -1,0 +1,167 @@
+// A line's time, and what is known of its source, count in any log as they do in one.
+#include "sim/sites/expectations.hpp"
+
+namespace comove::sim {
+namespace {
+
+class Move : public testing::TestWithParam<std::pair<std::string, std::string>> {
+ protected:
+  SiteWorld sites{1};
+  std::string from = GetParam().first;
+  std::string to = GetParam().second;
+};
+
+INSTANTIATE_TEST_SUITE_P(Logs, Move,
+                         testing::Values(std::pair{"", "east"}, std::pair{"east", ""},
+                                         std::pair{"east", "west"}));
+
+TEST_P(Move, ALaggingLineThatMovesInALullIsStillWaitedFor) {
+  sites.produce("home");
+  SiteProducer& first = sites.run({.options = {.line = "nyse"}, .lag = 700ms, .log = from});
+  sites.world.run_for(8s);
+  first.quoting = false;
+  sites.world.run_for(1s);
+  sites.kill_producer("nyse");
+  SiteProducer& second = sites.run({.options = {.line = "nyse"}, .lag = 700ms, .log = to});
+  second.quoting = false;
+  sites.world.run_for(6s);
+  sites.run_to_next_close(300ms);
+  second.quoting = true;
+  sites.world.run_for(4s);
+  expect_same_as_file(sites);
+}
+
+TEST_P(Move, ALineThatEndsWithoutAFurtherQuoteClosesItsLastWindow) {
+  LinePlan plan{.options = {.line = "nyse", .history = true}, .stays_past = true, .log = from};
+  const Version start = sites.now() - 1h;
+  SiteProducer& first = sites.run(plan);
+  for (int second = 0; second < 10; ++second) first.send(start + second * 1s + 500ms, "A");
+  sites.world.run_for(4s);
+  sites.kill_producer("nyse");
+  plan.log = to;
+  SiteProducer& second = sites.run(plan);
+  sites.world.run_for(8s);
+  EXPECT_EQ(sites.steps().rbegin()->first, start + 9s);
+  second.end();
+  sites.world.run_for(4s);
+  const auto [version, step] = *sites.steps().rbegin();
+  EXPECT_EQ(version, start + 10s);
+  EXPECT_THAT(missing(step), testing::IsEmpty());
+}
+
+TEST(SiteLineTime, ALineThatHasLongMovedDoesNotHoldUpANewLeader) {
+  SiteWorld sites(1);
+  sites.produce("home");
+  for (const char* log : {"", "east"}) {
+    sites.kill_producer("nyse");
+    sites.run({.options = {.line = "nyse"}, .log = log});
+    sites.world.run_for(8s);
+  }
+  sites.run_to_next_close(950ms);
+  const Version next = sites.now() + 1s;
+  sites.world.machine(sites.leader("")).kill();
+  sites.world.run_for(4s);
+  expect_timely(sites, next, next + 2s, 400ms);
+}
+
+TEST(SiteLineTime, AClockThatWasFastForAWhileDoesNotStopTheMainLog) {
+  SiteWorld sites(1, [](wire::Settings& settings) { settings.add_lines("ended"); });
+  sites.produce("home");
+  sites.produce("ended").end();
+  sites.world.run_for(8s);
+  for (const Duration error : {1h, 0h}) {
+    for (const std::string& host : sites.hosts("east")) {
+      sites.world.machine(host).kill();
+      sites.world.machine(host).conditions.clock_error = error;
+    }
+    for (const std::string& host : sites.hosts("east")) sites.world.machine(host).reboot();
+    sites.world.run_for(4s);
+    SiteProducer& east = sites.run({.options = {.line = "east"}, .stays_past = true});
+    east.send(sites.world.true_time(), "A");
+    east.end();
+    sites.world.run_for(4s);
+    sites.kill_producer("east");
+  }
+  for (const std::string& host : sites.hosts("")) sites.world.machine(host).kill();
+  sites.world.run_for(4s);
+  for (const std::string& host : sites.hosts("")) sites.world.machine(host).reboot();
+  sites.world.run_for(12s);
+  EXPECT_GE(sites.steps().rbegin()->first, sites.now() - 3s);
+}
+
+TEST(SiteLineTime, ALineThatMovesDuringAnOutageIsNamedWhereItsNewSiteWentWithoutIt) {
+  SiteWorld sites(1, [](wire::Settings& settings) { settings.set_window(30); });
+  sites.produce("east");
+  SiteProducer& first = sites.produce("nyse");
+  sites.world.run_for(8s);
+  const Quote quote{sites.world.true_time(), first.client().symbol("A"), {1}, {1}};
+  first.client().send({&quote, 1}, "cursor");
+  sites.world.run_for(1s);
+  sites.kill_producer("nyse");
+  const Version from = sites.now() + 1s;
+  for (const std::string& host : sites.hosts("")) sites.world.machine(host).kill();
+  sites.run({.options = {.line = "nyse", .history = true}, .stays_past = true, .log = "east"});
+  sites.world.run_for(8s);
+  const Version until = sites.now();
+  for (const std::string& host : sites.hosts("")) sites.world.machine(host).reboot();
+  sites.world.run_for(15s);
+  expect_timely(sites, from, until, 1min, {"nyse"});
+}
+
+class Stall : public testing::TestWithParam<std::tuple<std::string, bool>> {};
+
+INSTANTIATE_TEST_SUITE_P(Restarts, Stall,
+                         testing::Combine(testing::Values("nyse", "east"), testing::Bool()));
+
+TEST_P(Stall, ItsLineIsNamedInEveryStep) {
+  const auto& [line, restarts] = GetParam();
+  SiteWorld sites(1, [](wire::Settings& settings) { settings.set_max_gap(10); });
+  sites.produce("home");
+  SiteProducer& first = sites.produce(line);
+  sites.world.run_for(8s);
+  first.quoting = false;
+  const Version stalled = sites.now() + 2s;
+  sites.world.run_for(1s);
+  if (restarts) {
+    sites.kill_producer(line);
+    sites.run({.options = {.line = line}, .stays_past = true});
+  }
+  sites.world.run_for(15s);
+  for (const auto& [version, step] : sites.steps()) {
+    const wire::LineReport report = report_of(step, line);
+    const bool is_named = !missing(step).empty() || report.overdue() || report.silent();
+    EXPECT_TRUE(is_named || version < stalled) << count(version);
+  }
+}
+
+class LongWait : public testing::TestWithParam<std::tuple<std::string, int>> {};
+
+INSTANTIATE_TEST_SUITE_P(Lulls, LongWait,
+                         testing::Combine(testing::Values("nyse", "east"),
+                                          testing::Range(4000, 7000, 700)));
+
+TEST_P(LongWait, ALineThatRestartsInALullAndResumesOnTimeIsNotLate) {
+  const std::string line = std::get<0>(GetParam());
+  SiteWorld sites(1, [](wire::Settings& settings) {
+    settings.set_max_wait_ms(3000);
+    settings.set_max_gap(10);
+  });
+  sites.produce("home");
+  SiteProducer& first = sites.produce(line);
+  sites.world.run_for(8s);
+  sites.run_to_next_close(500ms);
+  first.quoting = false;
+  const UnixNanos stopped = sites.world.true_time();
+  sites.world.run_for(20ms);
+  sites.kill_producer(line);
+  sites.world.run_for(2s);
+  SiteProducer& second = sites.run({.options = {.line = line}, .stays_past = true});
+  for (Duration time = 0s; time < 300ms; time += 20ms) second.send(stopped + time, "A");
+  sites.world.run_for(std::get<1>(GetParam()) * 1ms);
+  second.quoting = true;
+  sites.world.run_for(6s);
+  expect_same_as_file(sites);
+}
+
+}  // namespace
+}  // namespace comove::sim
