@@ -26,3 +26,11 @@ more than a step now exits 1. The test is `test_a_later_file_fails_too_unless_on
 **No fix is possible for the results themselves.** They are committed before the log has heard of the second line, and up to then it has had exactly what it
 has if that line never comes. Naming the line afterwards would give one version two answers. Refusing the quotes would keep the results faithful to what is stored,
 but would lose quotes that cannot be replaced in order to spare results that can be recomputed from `export quotes`.
+
+## Third attempt
+
+`feed` excused its first window whichever that was, and at a daily step that is the whole file (also fixesF-5, found by a model). The first receipt now gives the line's time, and
+only the window in which the line ended is excused, unless a new file has nothing else. The test is `test_a_later_file_fails_if_its_only_window_was_sealed`.
+
+Twins were told nothing. Their receipts now count the run's late quotes, and a client leaves out those from before it opened. Fills do not count, since they are no error.
+The tests are the last two of `tests/sim/gateway/twin_history_test.cpp`.

@@ -262,7 +262,8 @@ def test_a_file_is_stored_once_however_many_came_after_it(cluster, tmp_path, fil
     assert done.returncode == 1 and "Nothing was sent" in done.stderr
     assert stored(cluster) == prices(0, files + 1)
     file.write_text(HEADER + rows(0, 1, "B"))
-    cluster.run("feed", file)
+    done = cluster.run("feed", file, check=False)
+    assert done.returncode == 1 and "came after their versions were sealed" in done.stderr
     assert stored(cluster) == [*prices(0, files + 1), 100]
 
 

@@ -35,3 +35,20 @@ def test_a_later_file_fails_too_unless_only_its_first_window_was_sealed(tmp_path
         second = feed("b", "B", 40, 80)
     assert second.returncode == 1
     assert "40 quotes came after their versions were sealed" in second.stderr
+
+
+@pytest.mark.parametrize("case", ["next file", "grown file", "same window"])
+def test_a_later_file_fails_if_its_only_window_was_sealed(tmp_path, case):
+    def feed(line, rows):
+        text = "".join(f"{START + second},{symbol},100\n" for second, symbol in rows)
+        (tmp_path / "quotes.csv").write_text("ts,symbol,price\n" + text)
+        return cluster.run("feed", tmp_path / "quotes.csv", "--line", line, check=False)
+
+    first = [(second, "B") for second in range(10)]
+    later = {"next file": [(10, "B")], "grown file": [*first, (10, "B")], "same window": [(9, "C")]}
+    with LocalCluster(tmp_path / "cluster", *SHORT_WINDOW) as cluster:
+        assert feed("b", first).returncode == 0
+        assert feed("a", [(10, "A")]).returncode == 0
+        second = feed("b", later[case])
+    assert second.returncode == 1
+    assert "1 quotes came after their versions were sealed" in second.stderr

@@ -84,6 +84,12 @@ class Feed::Worker {
     return state_.stored_number;
   }
 
+  UnixNanos stored_time() {
+    stored_cursor();
+    const std::lock_guard lock(mutex_);
+    return state_.stored_time;
+  }
+
   void send(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
             std::string_view cursor) {
     check_send(options_, symbols_.size(), quotes, cursor);
@@ -175,6 +181,7 @@ class Feed::Worker {
     std::string trouble;
     std::optional<std::string> stored_cursor;
     std::uint64_t stored_number = 0;
+    UnixNanos stored_time;
   };
 
   /// A window that has yet to close is left out, since that may take a whole step.
@@ -274,6 +281,7 @@ class Feed::Worker {
     state_.trouble = client_.trouble();
     state_.stored_cursor = client_.stored_cursor();
     state_.stored_number = client_.stored_number();
+    state_.stored_time = client_.stored_time();
     changed_.notify_all();
   }
 
@@ -362,6 +370,7 @@ void Feed::send(std::span<const Quote> quotes, std::string_view cursor) {
 }
 
 std::uint64_t Feed::stored_number() { return worker().stored_number(); }
+UnixNanos Feed::stored_time() { return worker().stored_time(); }
 
 void Feed::send_numbered(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
                          std::string_view cursor) {

@@ -52,6 +52,8 @@ class Feed {
   /// These are for twins, and are explained in FeedClient. The first waits until the line is
   /// open.
   std::uint64_t stored_number();
+  /// Waits likewise, and returns the time that the line's earlier runs had reached, or 0.
+  UnixNanos stored_time();
   void send_numbered(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
                      std::string_view cursor = {});
   void send_numbered(const Quote& quote, std::uint64_t number, std::string_view cursor = {}) {

@@ -72,7 +72,10 @@ void Pacer::run(const std::stop_token& stop) {
   const bool has_bookmarks = !peek().empty() && schedule_.bookmarks != Bookmarks::kNone;
   const std::uint64_t lost = has_bookmarks ? resume() : 0;
   before_first_close_ = feed_.totals().sent;
-  if (const auto next = next_time()) first_close_ = first_version(*next, {}, schedule_.step);
+  if (const auto next = next_time(); next && has_bookmarks) {
+    const Version first = first_version(*next, {}, schedule_.step);
+    if (first == first_version(feed_.stored_time(), {}, schedule_.step)) first_close_ = first;
+  }
   const bool is_backfill =
       schedule_.pace == Pace::kResults && next_time().value_or(now()) < now() - 1min;
   switch (schedule_.pace) {
@@ -118,7 +121,10 @@ void Pacer::run(const std::stop_token& stop) {
 /// A line that goes on may be correcting what it sent, or completing its last window.
 std::uint64_t Pacer::excused_late_quotes() {
   if (feed_.stored_cursor().empty()) return 0;
-  return schedule_.bookmarks == Bookmarks::kResume ? before_first_close_ : feed_.totals().sent;
+  const std::uint64_t sent = feed_.totals().sent;
+  if (schedule_.bookmarks != Bookmarks::kResume) return sent;
+  // Another file that has nothing but that window changes no result of its own.
+  return is_resumed_ || before_first_close_ < sent ? before_first_close_ : 0;
 }
 
 /// The end of a line would close a window whose other quotes the next run brings.
@@ -247,12 +253,13 @@ std::uint64_t Pacer::resume() {
     spdlog::info("the line last carried other quotes, so these are sent from the start");
     return 0;
   }
+  is_resumed_ = true;
   set_shift(stored->shift);
   const std::vector<Quote> unstored = skip_to(*stored);
   if (stop_.stop_requested()) return 0;
   Unstored owed = stored->unstored;
   owed.remove(keeper_.bookmark().quotes, stored->quotes);
-  if (stored->losses != schedule_.losses) {
+  if (stored->losses < schedule_.losses) {
     spdlog::warn("the log has since lost entries; `comove export quotes` shows what is left");
     owed.untraced += keeper_.bookmark().quotes - std::min(keeper_.bookmark().quotes, owed.size());
   }

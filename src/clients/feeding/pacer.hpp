@@ -136,10 +136,11 @@ class Pacer {
   UnixNanos read_at_;
   /// It rises to the most that a quote was ahead of our clock, and yet was stored.
   Duration lead_ = schedule_.lead;
-  /// The end of the first window that this run sends, and how many quotes it has sent before that.
-  /// The end of the line's last run may have closed that window.
+  /// The end of the first window that this run sends, if the line's last run ended in that window
+  /// and so closed it, and how many quotes it has sent before that.
   UnixNanos first_close_;
   std::uint64_t before_first_close_ = 0;
+  bool is_resumed_ = false;
   UnixNanos not_before_ = UnixNanos::min();
   std::vector<Quote> block_;
   std::vector<std::uint64_t> numbers_;  ///< A twin has one for each quote of the block.
