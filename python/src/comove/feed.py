@@ -10,7 +10,6 @@ import time
 from collections.abc import Callable, Iterable, Sized
 from types import TracebackType
 
-from comove.archive_pb2 import Head
 from comove.cluster import Cluster, as_cluster
 from comove.error import Error
 from comove.line import Line, Phase
@@ -229,7 +228,7 @@ class Feed:
         finally:
             self.close()
         if self._awaited:
-            self._awaited.wait(self._line.head or Head(), self._outbox.receipt.step_s)
+            self._awaited.wait(self._outbox.receipt.step_s)
         return self.totals()
 
     def close(self) -> None:

@@ -9,12 +9,14 @@ import time
 from typing import Any
 from urllib.parse import urlencode
 
-from comove.archive_pb2 import Head
 from comove.cluster import Cluster
 from comove.error import Error
+from comove.head import ask_for_head
 
 Document = dict[str, Any]
 PATIENCE_S = 30
+ASKING_PERIOD_S = 1
+"""While a view stands still, the main log is asked this often whether it was added too late."""
 PAGE_STEPS = 3600
 """The longest range of sizes that a publisher gives in one answer."""
 
@@ -94,10 +96,9 @@ class AwaitedResults:
             self._history_ns = self._span_ns[1]
             self._pages.update(map((PAGE_STEPS * step_ns).__rfloordiv__, times))
 
-    def wait(self, head: Head, step_s: int) -> None:
+    def wait(self, step_s: int) -> None:
         """Until every view has a result after the newest quote. Raises Error if they stand still
-        or have jumped over a version of the history, or if no publisher answers. `head` is where
-        the line's log stood at some time."""
+        or have jumped over a version of the history, or if no publisher answers."""
         self._place_all(step_s)
         cluster = self._cluster
         may_see = cluster.publishers and (cluster.view_token or not cluster.authority)
@@ -106,10 +107,8 @@ class AwaitedResults:
         try:
             with contextlib.closing(Publishers(cluster)) as publishers:
                 for view in publishers.get("cluster", {})["views"]:
-                    name, last = view["name"], self._version(self._span_ns[1])
-                    if name not in head.new_views or head.version < last:
-                        self._wait_for(publishers, name)
-                        self._require_no_jump(publishers, name)
+                    self._wait_for(publishers, view["name"])
+                    self._require_no_jump(publishers, view["name"])
         except Error as error:
             raise Error(f"the quotes are stored, but not all results are in: {error}") from None
 
@@ -135,6 +134,7 @@ class AwaitedResults:
         step = self._step_s
         first, last = map(self._version, self._span_ns)
         reached, moved_at = 0, time.monotonic()
+        asked_at = moved_at
         while (extent := publishers.get("range", {"view": view}))["in_force"]:
             if (newest := extent["last"] or 0) >= last:
                 return
@@ -143,4 +143,8 @@ class AwaitedResults:
             elif time.monotonic() - moved_at > PATIENCE_S:
                 raise Error(f"view {view} has stood still for {PATIENCE_S} s, and versions "
                             f"{max(first, newest + step)} to {last} have none yet")
+            elif time.monotonic() > max(moved_at, asked_at) + ASKING_PERIOD_S:
+                head, asked_at = ask_for_head(self._cluster), time.monotonic()
+                if view in head.new_views and head.version >= last:
+                    return
             time.sleep(0.05)
