@@ -11,4 +11,5 @@ stops and names both columns. A date column may now have a midnight after its da
 
 **Test.** `tests/e2e/test_bare_dates.py`, which follows the advice.
 
-**Left.** One day whose times are bare numbers, such as 93000, under an unknown heading is still read at midnight.
+**Second attempt.** One day whose times were bare numbers, such as 93000, was still read at midnight. Now the reader also stops if it finds no such column,
+but a symbol has several prices on the one date. The test is `test_a_day_of_ticks_whose_times_are_bare_numbers_is_not_read_at_midnight`.

@@ -20,3 +20,6 @@
 Two venues' trades under codes and a heading that is no venue's have the same bytes as a bounce, and are read as one series, as in 0.4.0.
 
 **Undone in part.** The excuse for digits hid [two contracts](fixesF-2-digits-taken-for-a-bounce.md). Trades that bounce by many ticks under such a heading are asked about again.
+
+The excuse for late prints also let a thin symbol's clock turn back unseen, as a model's review found. It now needs rows that are at most 5 minutes apart, before the step
+back and across it. The test is `test_a_thin_symbols_clock_that_turns_back_is_refused`. A symbol with a single row before the step back, and one or two after it, still passes.

@@ -45,6 +45,13 @@ def test_a_date_that_was_added_to_times_of_day_overrules_no_other(tmp_path, adde
     comove("read", path, "--time-column", "time", "--ignore-column", "date", "--repeats", "last")
 
 
+def test_a_day_of_ticks_whose_times_are_bare_numbers_is_not_read_at_midnight(tmp_path):
+    right = comove("read", ticks(tmp_path, "time", str, 1)).stdout
+    path = ticks(tmp_path, "date,hms", "{0:%F},{0:%H%M%S}".format, 1)
+    assert '"date" holds only a date' in comove("read", path, check=False).stderr
+    assert comove("read", path, "--time-column", "hms").stdout == right
+
+
 def test_whole_times_may_precede_their_trading_date(tmp_path):
     comove("read", ticks(tmp_path, "trade_date,time", "2025-03-13,{0:%F %T}".format, 1))
 
@@ -70,10 +77,11 @@ def test_daily_bars_may_say_when_they_were_taken(tmp_path):
 @pytest.mark.parametrize("stamp, flags", [
     ("T15:00:00Z", ["--zone", "Asia/Tokyo"]), (" 17:00", ["--next-day-from", 17]),
     (" 20:00", ["--zone", "America/New_York"]), ("T23:59:59-04:00", []), ("T10:00+11:00", [])])
-def test_daily_bars_have_the_same_date_alone_and_among_others(tmp_path, stamp, flags):
+@pytest.mark.parametrize("price", ["close", "last"])
+def test_daily_bars_have_the_same_date_alone_and_among_others(tmp_path, stamp, flags, price):
     def read(days):
         rows = [f"2025-03-{day}{stamp},{symbol},1{day}" for day in days for symbol in "AB"]
-        path = save(tmp_path, {"q.csv": text("timestamp,symbol,close", rows)})
+        path = save(tmp_path, {"q.csv": text(f"timestamp,symbol,{price}", rows)})
         return comove("read", path, "--step", 86_400, *flags).stdout.splitlines()[1:]
     days = range(17, 22)
     assert [quote for day in days for quote in read([day])] == read(days)

@@ -133,6 +133,13 @@ def test_a_clock_that_walks_through_an_hour_again_is_refused(tmp_path, gap, afte
     assert done.returncode == 1 and "q.csv:5: the clock turns back an hour" in done.stderr
 
 
+@pytest.mark.parametrize("minutes", [[0, 20, -20], [0, 20, -20, -5], [0, 1, -30, 15, 40]])
+def test_a_thin_symbols_clock_that_turns_back_is_refused(tmp_path, minutes):
+    rows = from_clock("2024-11-03 01:35", [60 * minute for minute in minutes])
+    done = read(tmp_path, "time,symbol,price", rows)
+    assert done.returncode == 1 and "q.csv:4: the clock turns back an hour" in done.stderr
+
+
 def test_an_unsorted_weekend_is_no_change_of_clocks(tmp_path):
     rows = from_clock("2024-11-03 01:50", [0, 9000, -9000, 60, -2400, 9060, 9120, 9180])
     assert_whole(read(tmp_path, "time,symbol,price", rows), len(rows))

@@ -103,6 +103,8 @@ def _run(
         has_begun = command == "feed" and (done.stdout or "no gateway takes quotes (" in text)
         is_refused = done.returncode > 0 and (not has_begun or "Nothing was sent" in text)
         raise FrameError(text) if is_refused else Error(text)
+    if any("the line is left open for the rest" in line for line in report):
+        raise Error("a signal stopped `comove feed` part-way; the same call sends the rest")
     if remarks := [line.strip() for line in report if not _ROUTINE.match(line)]:
         warnings.warn(_as_keywords(remarks), stacklevel=3)
     return done.stdout

@@ -58,6 +58,9 @@ struct Setback {
 /// Where a block ends before the time is back, more rows than this are no late prints.
 constexpr std::uint64_t kFewLatePrints = 2;
 
+/// Rows that are further apart may cross an hour in too few steps to tell a walk from a leap.
+constexpr Duration kThinGap = 5min;
+
 class BatchParser {
  public:
   BatchParser(const Layout& layout, std::string_view text, const ReadOptions& options,
@@ -168,6 +171,7 @@ class BatchParser {
       if (layout_.may_hold_closes() && !layout_.calendar) batch_.bars.add(time, before);
       if (!setbacks_.empty() && before) follow_setback(listing, *before, time);
       if (before > time && !times_.seen().saw_absolute) check_step_back(listing, *before, time);
+      if (before && *before < time) own.is_thin = time - *before > kThinGap;
     }
     add(quote);
   }
@@ -184,6 +188,7 @@ class BatchParser {
       refuse_step_back("from 12 to 1, with no AM or PM; export the times with 24 hours",
                        rows_.line());
     } else if (back >= 30min && !is_unsorted_ && may_end_summer(time, layout_.time_style)) {
+      if (batch_.listings[index(listing)].is_thin) refuse_step_back(kSummerEnds, rows_.line());
       setbacks_.try_emplace(listing, Setback{before, rows_.line()});
     }
   }
@@ -195,7 +200,9 @@ class BatchParser {
     Setback& setback = found->second;
     ++setback.rows;
     if (time < setback.from) return;
-    if (time - before <= 30min) refuse_step_back(kSummerEnds, setback.line);
+    if (time - before <= 30min || time - setback.from > kThinGap) {
+      refuse_step_back(kSummerEnds, setback.line);
+    }
     setbacks_.erase(found);
   }
 

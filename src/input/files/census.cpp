@@ -20,6 +20,7 @@ void Census::start_file(const Layout& layout, std::uint64_t header_lines) {
   ++report_.files;
   report_.has_counter |= layout.has_counter;
   named_files_.add_words(layout);
+  if (!layout.path_dates.empty()) dated_files_.emplace_back(layout.file, layout.path_dates);
   for (const std::string& note : layout.notes) {
     report_.note(note);
   }
@@ -166,6 +167,22 @@ void Census::renumber(const Layout& layout, Batch& batch) {
   }
   report_.symbols = symbols_.size();
   count_bars(layout, batch, ids);
+  check_path_date(layout, ids);
+}
+
+/// The date of a download or of an expiry would put several days of a symbol on one.
+void Census::check_path_date(const Layout& layout, std::span<const SymbolId> ids) {
+  if (layout.path_dates.empty() || !layout.time_style.day) return;
+  for (const SymbolId listing : ids) {
+    const std::pair key{listing, layout.time_style.day->time_since_epoch().count()};
+    const std::size_t first = path_days_.try_emplace(key, dated_files_.size() - 1).first->second;
+    const auto& [file, dates] = dated_files_[first];
+    if (dates == layout.path_dates) continue;
+    throw Error(
+        "{} and {} would put {} on one day, though other dates in their paths differ; make each "
+        "path's last date that of its rows, as 2025-02-11, or give --date if they are of one day",
+        file, layout.file, shown(name_of(listing)));
+  }
 }
 
 /// Keeps what only rows in other batches can give a meaning to.

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <bitset>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -86,6 +87,7 @@ class Census {
   void check_zones(const Layout& layout, const Batch& batch);
   void count_times(const Layout& layout, const Batch& batch);
   void check_daily_ids(const Layout& layout, const Batch& batch);
+  void check_path_date(const Layout& layout, std::span<const SymbolId> ids);
   void renumber(const Layout& layout, Batch& batch);
   void count_bars(const Layout& layout, const Batch& batch, std::span<const SymbolId> ids);
   SymbolId enter(const Batch::Listing& listing);
@@ -106,6 +108,11 @@ class Census {
   NamedFiles named_files_;
   /// The day of the ids that are unique only within one.
   std::optional<std::chrono::sys_days> ids_day_;
+
+  /// By listing and day, where that was one of several in a path: the index of its first file in
+  /// `dated_files_`, which has each one's name and dates.
+  absl::flat_hash_map<std::pair<SymbolId, std::int64_t>, std::size_t> path_days_;
+  std::vector<std::pair<std::string, std::set<std::string>>> dated_files_;
 
   UnixNanos previous_time_;
   bool assumed_utc_ = false;

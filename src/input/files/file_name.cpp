@@ -83,6 +83,20 @@ std::optional<std::chrono::sys_days> date_in_name(std::string_view file) {
   return date.ok() ? std::optional{std::chrono::sys_days{date}} : std::nullopt;
 }
 
+std::set<std::string> dates_in_name(std::string_view file) {
+  static const std::regex kAnyOrder{
+      R"((?:^|\D)((?:19|20)\d\d\D?[01]\d\D?[0-3]\d|[0-3]\d\D?[0-3]\d\D?(?:19|20)\d\d)(?!\d))"};
+  const std::string name = tail_of(file);
+  std::set<std::string> dates;
+  for (std::sregex_iterator found{name.begin(), name.end(), kAnyOrder}, end; found != end;
+       ++found) {
+    std::string digits = found->str(1);
+    std::erase_if(digits, [](char c) { return c < '0' || c > '9'; });
+    dates.insert(std::move(digits));
+  }
+  return dates;
+}
+
 std::optional<std::string> lobster_book_name(std::string_view file) {
   static const std::regex kMessages{kLobsterStart + R"(message(?=_\d+\.[^/]*$))"};
   const std::string name = tail_of(file);

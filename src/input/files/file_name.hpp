@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -23,6 +24,9 @@ std::string header_for_name(std::string_view file);
 
 /// The date, as 2024-01-31 or 20240131, in a file's name, or else in its nearest folder's.
 std::optional<std::chrono::sys_days> date_in_name(std::string_view file);
+
+/// The digits of whatever in a path may be a date, in any order of day, month and year.
+std::set<std::string> dates_in_name(std::string_view file);
 
 /// LOBSTER keeps times in a message file and prices in a book file. Given the first, this is the
 /// name of the second.

@@ -64,6 +64,8 @@ struct Layout {
   std::vector<std::size_t> unread;
   std::vector<Words> words;
   TimeStyle time_style;
+  /// If its times of day take one of several dates in its path: all of those.
+  std::set<std::string> path_dates;
   PriceStyle price_style;
 
   /// The symbol was taken from the file's path.

@@ -145,7 +145,8 @@ bool is_time_on(TimeStyle style, std::string_view cell, std::string_view date) t
   return false;
 }
 
-/// Ticks whose time was taken from a column of dates would all fall on midnight.
+/// Ticks whose time was taken from a column of dates would all fall on midnight. BarCheck does not
+/// see those of a single date.
 void refuse_bare_dates(const Layout& layout, const Header& header, std::span<const Stamp> stamps) {
   const auto is_midnight = [](Stamp stamp) { return stamp.local().time_since_epoch() % 24h == 0s; };
   if (stamps.empty() || layout.date || !std::ranges::all_of(stamps, is_midnight)) return;
@@ -171,6 +172,38 @@ void refuse_bare_dates(const Layout& layout, const Header& header, std::span<con
         "{0} holds only dates, and {1} holds times that tell a symbol's rows apart; give "
         "--repeats last to keep one a date, or else --time-column {1} --date-column {0}",
         shown(layout.name_of(layout.time)), shown(layout.name_of(column)));
+  }
+  const auto moves = [price = layout.series[0].bid](const auto& rows) {
+    return (*rows.first)[price] != (*rows.second)[price];
+  };
+  if (!layout.calendar && !layout.has_parts() && !layout.holds_closes && !layout.is_wide &&
+      is_among(header.keys[layout.time], {headings::kDate}) &&
+      std::ranges::any_of(repeats, moves)) {
+    throw Error(
+        "{0} holds only a date, and a symbol has several prices on it; give --time-column for the "
+        "time of day with --date-column {0}, --symbol-column or --where if the rows are several "
+        "series, or --repeats last to read them all at midnight",
+        shown(layout.name_of(layout.time)));
+  }
+}
+
+/// The path's date is only for times of day whose rows have none.
+void refuse_unread_dates(const Layout& layout, const Header& header) {
+  const auto is_other_date = [&](std::string_view cell) {
+    try {
+      return !is_spreadsheet_day(cell) &&
+             parse_date(cell, layout.time_style.date_order) != layout.time_style.day;
+    } catch (const Error&) {
+      return false;
+    }
+  };
+  for (std::size_t column = 0; column < header.keys.size(); ++column) {
+    if (column == layout.time || !is_among(header.keys[column], {headings::kTime})) continue;
+    if (!is_other_date(header.sample.front()[column]) &&
+        !is_other_date(header.sample.back()[column]))
+      continue;
+    throw Error("the path has one date, and {0} has others; give --date-column {0}, or --date",
+                shown(layout.name_of(column)));
   }
 }
 
@@ -231,12 +264,13 @@ bool is_taq(const Header& header) {
 
 void choose_times(Layout& layout, const Header& header, const ReadOptions& options) {
   TimeStyle& style = layout.time_style;
-  style = {.day = options.date.empty() ? date_in_name(layout.file)
-                                       : parse_date(options.date, options.date_order),
+  const bool may_take_path = options.date.empty() && !layout.date;
+  style = {.day = may_take_path ? date_in_name(layout.file) : std::nullopt,
            .date_order = options.date_order,
            .format = options.time_format,
            .unit_ns = options.time_unit_ns,
            .clock_digits = options.clock_digits};
+  if (!options.date.empty()) style.day = parse_date(options.date, options.date_order);
   if (layout.origin != Origin::kOther && style.unit_ns == 0) style.unit_ns = 1;
   choose_number_form(layout, header);
 
@@ -246,7 +280,15 @@ void choose_times(Layout& layout, const Header& header, const ReadOptions& optio
     style.date_order = proven;
     sample = read_sample(layout, header);
   }
-  if (options.repeats == RepeatRule::kAsk) refuse_bare_dates(layout, header, sample.stamps);
+  if (may_take_path && style.day && sample.seen.took_day) {
+    refuse_unread_dates(layout, header);
+    if (auto dates = dates_in_name(layout.file); dates.size() > 1) {
+      layout.path_dates = std::move(dates);
+      layout.notes.emplace_back(
+          "the path has several dates, and the times of day are on its last "
+          "that starts with the year; --date gives another");
+    }
+  }
   if (options.time_column.empty()) refuse_added_date(layout, header, sample);
   const auto zone = choose_zone(layout, header, options);
   if (layout.origin != Origin::kLog) {
@@ -254,10 +296,12 @@ void choose_times(Layout& layout, const Header& header, const ReadOptions& optio
                                         sample.seen.saw_absolute ? zone : std::nullopt);
   }
   if (layout.origin == Origin::kOther && !layout.calendar && sample.one_a_day) {
-    layout.calendar =
-        DailyCalendar::of_one_date(sample.stamps, layout.holds_closes || layout.is_wide,
-                                   sample.seen.saw_absolute, options, zone);
+    const bool share_time = sample.stamps.size() > 1 && least_gap(sample.stamps) == 0s;
+    layout.calendar = DailyCalendar::of_one_date(
+        sample.stamps, layout.holds_closes || layout.is_wide || share_time,
+        sample.seen.saw_absolute, options, zone);
   }
+  if (options.repeats == RepeatRule::kAsk) refuse_bare_dates(layout, header, sample.stamps);
   if (layout.calendar) {
     if (layout.origin != Origin::kOther) layout.calendar->take_dates_as_written();
     layout.notes.emplace_back("daily bars: each counts on its own calendar date");

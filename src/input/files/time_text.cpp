@@ -263,7 +263,8 @@ sys_days TimeParser::day_of(std::string_view text, std::string_view date) {
     return read_date(date, style_.date_order, seen_.dates);
   }
   if (!style_.day) {
-    throw Error("the time {} has no date; give --date or --date-column", shown(text));
+    throw Error("the time {} has no date; give --date or --date-column, or fill in the row's",
+                shown(text));
   }
   return *style_.day;
 }

@@ -120,6 +120,41 @@ bool holds_text(const Header& header, std::size_t column) {
   return !header.any_in(column, is_number) && header.any_in(column, is_text);
 }
 
+/// Whether the column holds dates or times. Numbers must also run one way, as prices do not.
+bool holds_dates(const Header& header, std::size_t column) try {
+  TimeStyle style;
+  TimeParser parser{style};
+  std::vector<UnixNanos> times;
+  for (const Row& row : header.sample) {
+    const std::string& cell = row[column];
+    if (!has_digit(cell)) continue;
+    const bool is_day_number = cell.size() == 5 && is_spreadsheet_day(cell);
+    style.unit_ns = is_day_number ? kSpreadsheetDayNs : 0;
+    times.push_back(parser.parse(cell).value_or(UnixNanos{}));
+    if (times.back() < kEarliestRealTime) return false;
+  }
+  if (!header.any_in(column, is_number)) return !times.empty();
+  const auto runs = [&](auto turns) {
+    return std::ranges::adjacent_find(times, turns) == times.end();
+  };
+  return times.size() >= 20 && (runs(std::greater_equal{}) || runs(std::less_equal{}));
+} catch (const Error&) {
+  return false;
+}
+
+/// Spreadsheets put each name's history beside the last, with dates of its own.
+void refuse_own_dates(const Layout& layout, const Header& header, std::size_t column) {
+  const std::size_t dates = layout.date.value_or(layout.time);
+  const auto differs = [&](const Row& row) { return row[column] != row[dates]; };
+  if (column < layout.time || column + 1 == header.headings.size() ||
+      std::ranges::none_of(header.sample, differs) || !holds_dates(header, column))
+    return;
+  throw Error(
+      "the column {0} holds other dates than {1}; if they are those of the prices beside it, join "
+      "the table on its dates or give each symbol a file, and if not, give --ignore-column {0}",
+      shown(layout.name_of(column)), shown(layout.name_of(dates)));
+}
+
 /// With two rows of headings: each symbol's column of the wanted field, or its best close.
 void choose_fields(Layout& layout, const Header& header, const ReadOptions& options) {
   const std::string wanted =
@@ -184,7 +219,9 @@ void choose_wide_columns(Layout& layout, std::set<FoundColumn> passed_over, cons
   passed_over.insert({layout.time, layout.date});
   for (std::size_t column = 0; column < header.headings.size(); ++column) {
     const std::string& symbol = header.headings[column];
-    if (passed_over.contains(column) || symbol.empty()) continue;
+    if (passed_over.contains(column)) continue;
+    refuse_own_dates(layout, header, column);
+    if (symbol.empty()) continue;
     const bool is_text = header.fields.empty() && holds_text(header, column);
     const bool is_remark =
         is_among(header.keys[column], {headings::kRemark}) && (is_text || !could_be_ticker(symbol));

@@ -1,0 +1,68 @@
+"""A price counts on its own date, and not on another that its row or its path happens to have."""
+
+import datetime
+
+import pytest
+
+from support import comove
+from support.vendor_files import DAILY, save, text
+
+CLOCKS = [f"10:00:0{second},A,100" for second in range(4)]
+HEADER = "time,symbol,price"
+
+
+def read(folder, files, *flags):
+    return comove("read", save(folder, files), *flags, check=False)
+
+
+def days_of(done):
+    assert done.returncode == 0, done.stderr
+    rows = done.stdout.splitlines()[1:]
+    return {datetime.datetime.fromtimestamp(int(row[:10]), datetime.UTC).day for row in rows}
+
+
+def test_an_empty_date_is_not_that_of_the_path(tmp_path):
+    rows = [f"2025-02-11,{CLOCKS[0]}", *(f",{row}" for row in CLOCKS[1:])]
+    done = read(tmp_path, {"2025-03-01/q.csv": text(f"date,{HEADER}", rows)})
+    assert done.returncode == 1 and 'q.csv:3: the time "10:00:01" has no date' in done.stderr
+
+
+def test_a_column_of_dates_is_not_overruled_by_the_path(tmp_path):
+    rows = [f"2025-02-{day},{row}" for day in (11, 12) for row in CLOCKS]
+    files = {"q_2025-02-11_2025-02-12.csv": text(f"dt,{HEADER}", rows)}
+    assert '--date-column "dt"' in read(tmp_path, files).stderr
+    assert days_of(read(tmp_path, files, "--date-column", "dt")) == {11, 12}
+
+
+@pytest.mark.parametrize("name", [
+    "dl_2025-03-01/q_{}-02-2025.csv", "2025-03-01/2025/02/{}/q.csv", "2025-02-{}/F_20250321.csv"])
+def test_days_that_a_date_in_their_paths_would_join_are_refused(tmp_path, name):
+    done = read(tmp_path, {name.format(day): text(HEADER, CLOCKS) for day in (11, 12)})
+    assert done.returncode == 1 and 'would put "A" on one day' in done.stderr
+
+
+def test_files_of_their_own_days_may_lie_in_a_dated_folder(tmp_path):
+    files = {f"dl_2025-03-01/{venue}_2025-02-{day}.csv": text(HEADER, CLOCKS)
+             for day in (11, 12) for venue in ("nyse", "arca")}
+    assert days_of(read(tmp_path, files)) == {11, 12}
+
+
+def sheet(header, spell, holidays):
+    days = [datetime.date(2024, 1, 1) + datetime.timedelta(day) for day in range(40)]
+    others = [day for day in days if day.day not in holidays]
+    return {"q.csv": text(header, [f"{spell(one)},{100 + one.day % 3},{spell(other)},50"
+                                   for one, other in zip(days, others)])}
+
+
+@pytest.mark.parametrize("heading", ["", "Date2"])
+@pytest.mark.parametrize("spell", [
+    str, "{:%Y%m%d}".format, "{:%d/%m/%Y}".format, lambda day: day.toordinal() - 693_594])
+def test_a_table_in_which_each_name_has_its_own_dates_is_refused(tmp_path, heading, spell):
+    done = read(tmp_path, sheet(f"Date,AAA,{heading},BBB", spell, [15]), *DAILY)
+    assert done.returncode == 1 and 'holds other dates than "Date"' in done.stderr
+
+
+def test_a_table_may_repeat_its_dates_and_have_prices_that_look_like_days(tmp_path):
+    assert read(tmp_path, sheet("Date,AAA,,BBB", str, []), *DAILY).returncode == 0
+    rows = [f"2024-01-{day:02},{45_000 + day + day % 2 * 9},50" for day in range(1, 31)]
+    assert read(tmp_path, {"q.csv": text("Date,BTC,BBB", rows)}, *DAILY).returncode == 0
