@@ -94,6 +94,20 @@ def test_a_group_breaks_up_once_however_long_after_it_was_pushed_off_the_list(tm
     answers.check_event(read_returns(path), View(window=60), event, group)
 
 
+@pytest.mark.parametrize("window", [60, 120])
+def test_loose_groups_off_the_list_break_up_when_they_dissolve_and_not_by_chance(tmp_path, window):
+    until = 4000
+    returns = noise(until + 100, 60)
+    for first in range(0, 32, 8):
+        link(returns, slice(first, first + 8), 0.62, until=until)
+    for first in 32, 46:
+        link(returns, slice(first, first + 14), 0.9, since=400)
+    path = write_quotes(tmp_path / "q.csv", prices_of(returns))
+    events = replayed_events(path, "--groups", 2, "--window", window, "--min-moves", 10)
+    steps = [event["version"] - START for event in events if event["kind"] == "broke_up"]
+    assert steps and all(until < step < until + 60 for step in steps), steps
+
+
 def test_history_has_a_late_break_up_after_a_restart(tmp_path):
     path = write_quotes(tmp_path / "q.csv", displaced(800, 700))
     [due] = [e for e in replayed_events(path, "--groups", 2, *SHORT) if e["kind"] == "broke_up"]
