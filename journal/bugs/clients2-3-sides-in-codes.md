@@ -18,4 +18,4 @@ Dates under an unknown heading had also begun to get a question where they were 
 
 **Cost.** A book of longs with a column of two unknown words gets a question, and so do two equal lots under a total.
 
-**Left.** Two unknown words in a file of two rows, which any column of names also has.
+It left other cases, which [clients3-4](clients3-4-more-sides-in-codes.md) ends.

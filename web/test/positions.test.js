@@ -606,9 +606,73 @@ test("longs alone need no question about their kinds, profits or lots", () => {
   assert.deepEqual(values(sheet("Symbol,Type,Gain,Value", ...undated)), { AC: 90, AD: 41 });
 });
 
-test("unknown sides in a file of two rows are asked about", { todo: true }, () => {
+test("unknown sides in a file of two rows are asked about", () => {
   const text = sheet("Symbol,Art,Value", "AC,Bestand,80000", "AD,Leerverkauf,65000");
   assert.deepEqual(asked(text), ["side"]);
+});
+
+for (const [heading, marks, answers] of [
+  ["Side Code", "1;2;1;2", { words: "second" }],
+  ["L/S Ind", "1;2;1;2", { words: "second" }],
+  ["Kz", "01;02;01;02", { words: "second" }],
+  ["Leerverkauf", ";x;;x", { words: "first" }],
+  ["Position", "Kauf;Verkauf;Kauf;Verkauf", { words: "second" }],
+  ["Description", "Kauf;Verkauf;Kauf;Verkauf", { words: "second" }],
+  ["Action", "Buy to Open;Sell to Open;Buy;Sell to Open", {}],
+  ["Tag 54", "1;2;1;5", { "mark-0": "long", "mark-1": "short", "mark-2": "short" }],
+  ["Richtung", "Kauf;Verkauf;Buy;Leer", { "mark-0": "long", "mark-1": "short", "mark-2": "short" }],
+  ["Position", "Long;Short;Long;Written", { "mark-0": "short" }],
+]) {
+  test(`${marks} under ${heading} is asked about, and the answers give the sides`, () => {
+    const [a, b, c, d] = marks.split(";");
+    const rows = [`AC,${a},50000`, `AD,${b},61000`, `AE,${c},30000`, `AF,${d},4000`];
+    const lines = [`Symbol,${heading},Value`, ...rows];
+    assert.deepEqual(totalsOnceAsked({ side: 1 }, answers, ...lines), RIGHT);
+  });
+}
+
+test("every column that may hold sides is named, unless another plainly does", () => {
+  const rows = ["AC,Nord,Kauf,80000", "AD,Süd,Verkauf,65000"];
+  const { questions } = propose(readSheet(sheet("Symbol,Ort,Art,Value", ...rows)), {});
+  assert.match(questions.get("side"), /“Ort” or “Art”/);
+  const plain = ["Symbol,Ort,Side,Value", "AC,Nord,L,80000", "AD,Süd,S,65000"];
+  assert.deepEqual(totals(sheet(...plain)), RIGHT);
+});
+
+test("names, sectors and sides that are all 1 need no question", () => {
+  for (const one of ["1", "1.0", "+1"]) {
+    const rows = [`AC,Exxon,Energy,${one},70`, `AD,Coke,Staples,${one},41`];
+    assert.deepEqual(values(sheet("Symbol,Name,Sector,Side,Value", ...rows)), { AC: 70, AD: 41 });
+  }
+  assert.deepEqual(asked(sheet("Symbol,Name,Value", "AC,Exxon,70", "AD,Coke,41")), []);
+});
+
+for (const price of ["PX_LAST", "Closing Price", "Avg Price", "Unit Cost", "Kurs", "終値"]) {
+  test(`an amount beside ${price} may count shares`, () => {
+    for (const amount of ["Position", "Holding", "Amount", "Stück"]) {
+      const text = sheet(`Symbol,${amount},${price}`, "AC,800,100", "AD,-500,130");
+      assert.deepEqual(asked(text, { amount: 1 }), ["price"]);
+      assert.deepEqual(totals(text, { amount: 1, price: 2 }), RIGHT);
+    }
+  });
+}
+
+test("of two prices that differ, neither is taken unasked", () => {
+  for (const headings of ["Price,Last", "Last,Price", "Price,PX_LAST", "Price,Kurs"]) {
+    const lines = [`Symbol,Qty,${headings}`, "AC,800,40,100", "AD,-500,70,130"];
+    assert.deepEqual(totalsOnceAsked({ price: 3 }, {}, ...lines), RIGHT);
+  }
+  const lines = [
+    "Symbol,Qty,Cost,Last,Close,Volume",
+    "AC,800,40,100,100,9e6",
+    "AD,-500,70,130,130,7e6",
+  ];
+  assert.deepEqual(totals(sheet(...lines)), RIGHT);
+});
+
+test("snapshots of one row a day are not added unasked", () => {
+  const lines = ["Cob,Symbol,Value", "3 Jan,AC,70", "4 Jan,AD,41", "5 Jan,AC,71"];
+  assert.deepEqual(totalsOnceAsked({ date: 0 }, { day: "5 Jan" }, ...lines), [["", 71, 71]]);
 });
 
 test("two days' lists are asked about although each row has its own time", () => {

@@ -8,13 +8,30 @@ import {
   dayIn,
   hundredthOf,
   isCurrency,
-  isKindOfHolding,
   speaksOfUnit,
 } from "./contents.js";
-import { AMOUNTS, PRICES, SYMBOLS, readHeading } from "./headings.js";
+import {
+  AMOUNTS,
+  DESCRIBES,
+  OF_A_LOT,
+  OF_A_PRICE,
+  OF_A_SIDE,
+  PRICES,
+  SYMBOLS,
+  readHeading,
+} from "./headings.js";
 import { Layout } from "./layouts.js";
-import { UNREADABLE, currencyOf, isAmbiguous, isNumber, markOf, signOf } from "./numbers.js";
-import { isSideWord, sideIn, sideOf } from "./sides.js";
+import {
+  UNREADABLE,
+  currencyOf,
+  isAmbiguous,
+  isNumber,
+  isOne,
+  markOf,
+  parseNumber,
+  signOf,
+} from "./numbers.js";
+import { isSideWord, mayBeMarks, sideIn, sideOf } from "./sides.js";
 
 /** @import { Heading, Kind } from "./headings.js" */
 /** @import { Sheet } from "./sheet.js" */
@@ -167,16 +184,22 @@ const ADVISERS = {
     return `“${text}” may not hold every position. Are the shorts in ${names(others, "or")}?`;
   },
 
-  price({ of, amount: { kind, text, oneCurrency, local, cells } }) {
-    const price = preferred(of("price"), PRICES);
+  price(view, choices) {
+    const { kind, text, oneCurrency, local, cells } = view.amount;
+    const prices = unused(view, choices).filter(mayBePrice);
     if (kind === "shares") {
-      return (
-        price?.at ?? `“${text}” counts shares, and exposure needs money. Choose a price column.`
-      );
+      const price = preferred(view.of("price"), PRICES);
+      if (!price)
+        return `“${text}” counts shares, and exposure needs money. Choose a price column.`;
+      const rivals = prices.filter((one) => isRival(one, price));
+      const readings = distinct([price, ...rivals], (one) => one.cells);
+      return readings.length > 1
+        ? `${names(readings)} could each be the price. Which is?`
+        : price.at;
     }
-    if (kind.endsWith("value") || oneCurrency || local || !price || cells.some(currencyOf))
-      return NONE;
-    return `Is “${text}” money, or shares to multiply by “${price.text}”?`;
+    const isMoney = kind.endsWith("value") || oneCurrency || local || cells.some(currencyOf);
+    if (isMoney || prices.length === 0) return NONE;
+    return `Is “${text}” money, or shares to multiply by ${names(prices, "or")}?`;
   },
 
   factor: askForFactor,
@@ -206,7 +229,8 @@ const ADVISERS = {
   },
 
   /** Any column that would make a short of a row is used, or is asked about. */
-  side({ columns, of, labels, symbol, amount, signs, remarks }, { shorts }) {
+  side(view, choices) {
+    const [{ columns, of, labels, symbol, amount, signs, remarks }, { shorts }] = [view, choices];
     const isSigned = signs.includes(-1);
     const agrees = (/** @type {Column} */ one) =>
       isSigned && sidedBy(signs, one).join() === signs.join();
@@ -233,10 +257,13 @@ const ADVISERS = {
     }
     const section = labels(BY_SECTIONS).find((name, row) => sideIn(name) < 0 && signs[row] > 0);
     if (section) return `Values under “${section}” are positive. Do such headings give the side?`;
+    if (isSigned) return NONE;
+    const coded = unused(view, choices).filter(mayBeCodedSide);
+    if (coded.length > 0) return `Does ${names(coded, "or")} give the side, or the value's sign?`;
     const note = remarks.find(({ cells }) => cells.some((cell) => /\bshorts?\b/i.test(cell)));
     const heading = columns.find(({ side, cells }) => side === "short" && cells.some(signOf));
     const where = note ? `Line ${note.line}` : heading && `“${heading.text}”`;
-    if (isSigned || !where) return NONE;
+    if (!where) return NONE;
     const doubt = `${where} speaks of shorts, but no value is negative.`;
     return `${doubt} If there are shorts, the file needs a Side column or minus signs.`;
   },
@@ -277,9 +304,11 @@ const ADVISERS = {
   },
 
   date(view, choices) {
-    // If each row of several symbols has a day to itself, those are the days of lots, not of lists.
-    const areLots = (/** @type {Column} */ { cells }) =>
-      variety(view.symbol) > 1 && new Set(cells.map(dayIn)).size === cells.length;
+    // Lots have a day each. So have snapshots of one row, which only a heading tells from lots.
+    const symbols = variety(view.symbol);
+    const areLots = (/** @type {Column} */ { name, cells }) =>
+      (symbols === cells.length || (symbols > 1 && OF_A_LOT.test(name))) &&
+      new Set(cells.map(dayIn)).size === cells.length;
     const isDates = (/** @type {Column} */ one) =>
       one.kind === "date" ||
       /^date|date$|^asof/.test(one.name) ||
@@ -342,8 +371,25 @@ function askForFactor(view, choices) {
   return columns.length > 0 ? `Must each row be multiplied by ${names(columns, "or")}?` : NONE;
 }
 
-/** @param {string} cell */
-const isOne = (cell) => /^1([.,]0*)?$/.test(cell);
+/** @type {(column: Column) => boolean} Any numbers may be, but a profit's have both signs. */
+function mayBePrice(column) {
+  const { kind, name, cells } = column;
+  if (kind === "price") return true;
+  if (kind !== "other" && kind !== "aside") return false;
+  if (kind === "aside" && cells.some((cell) => signOf(cell) === -1)) return false;
+  return OF_A_PRICE.test(name) || (mostly(column, isNumber) && !cells.every(isOne));
+}
+
+/** @type {(column: Column, price: Column) => boolean} It is named like that price, or is near it. */
+function isRival({ kind, name, cells }, price) {
+  if (kind === "aside" || !cells.some(signOf)) return false;
+  const sizeOf = (/** @type {string} */ cell) => parseNumber(cell, markOf(cell) ?? ".") ?? NaN;
+  const near = cells.filter((cell, row) => {
+    const ratio = sizeOf(cell) / sizeOf(price.cells[row]);
+    return ratio > 1 / 5 && ratio < 5;
+  });
+  return OF_A_PRICE.test(name) || 2 * near.length > cells.length;
+}
 
 /** @type {(text: string) => number | undefined} What its words of scale come to, if known. */
 const unitIn = (text) => readHeading(text.replace(/[()[\]]/g, " ")).scale;
@@ -387,22 +433,25 @@ function isPlainSide({ kind, name, scale, cells: all }) {
 }
 
 /** @type {(column: Column, isSigned: boolean) => boolean} */
-function couldBeSide({ kind, name, cells: all }, isSigned) {
+function couldBeSide({ kind, cells: all }, isSigned) {
   const cells = all.filter(Boolean);
   if (kind === "side") return cells.length > 0;
   if (cells.some((cell) => sideIn(cell) < 0 && /short/i.test(cell))) return true;
-  const words = [...new Set(cells)];
-  if (!isSigned && words.length <= 2 && !words.every(sideIn)) {
-    if (/^(is)?(short|long)(flag)?$|side$|^sign$/.test(name)) return true;
-    // Any two words may be the sides in some language or code, unless one is known to be else.
-    const isElse = (/** @type {string} */ word) =>
-      /\d/.test(word) || isCurrency(word) || isKindOfHolding(word);
-    const isPair = words.length === 2 && cells.length > 2 && !words.some(isElse);
-    if (kind === "other" && isPair) return true;
-  }
   if (!cells.some((cell) => sideOf(cell) === -1)) return false;
   if (2 * cells.filter(sideIn).length >= cells.length || /shares$/.test(kind)) return true;
   return !isSigned && (kind === "other" || kind === "share of book" || kind.endsWith("value"));
+}
+
+/** @type {(column: Column) => boolean} None of its cells is known to mark a short, but some may. */
+function mayBeCodedSide({ kind, name, cells }) {
+  if (cells.every((cell) => !cell || sideIn(cell))) return false;
+  if (OF_A_SIDE.test(name) && (new Set(cells).size <= 2 || !cells.some(isNumber))) return true;
+  const isFree = kind === "other" || (kind === "value or shares" && !cells.some(isNumber));
+  // A description is each row's own. One that comes again and again may be anything.
+  const words = new Set(cells).size;
+  const describes =
+    DESCRIBES.test(name) && (words > 2 || words === cells.length || cells.includes(""));
+  return isFree && !describes && mayBeMarks(cells);
 }
 
 /** @type {(view: View, choices: Partial<Choices>) => Column[]} Those that part several lists of the same symbols. */

@@ -14,6 +14,7 @@ export const DOUBTS = {
     options: { divide: "Divide by 100", whole: "Take as they are" },
   },
   words: { label: "Shorts are", options: { first: "The first", second: "The second" } },
+  mark: { label: "This side is", options: { long: "Long", short: "Short", neither: "Neither" } },
   totals: { label: "Totals", options: { out: "Leave out", in: "Count as positions" } },
   disagreeing: { label: "File's total", options: { out: "Leave out", in: "Count as positions" } },
   lists: { label: "Earlier lists", options: { out: "Leave out", in: "Count as positions" } },
@@ -29,8 +30,12 @@ export const DOUBTS = {
   netting: { label: "Both sides", options: { net: "Net them", both: "Count both in the gross" } },
 };
 
-/** @typedef {keyof typeof DOUBTS} Doubt */
+/** @typedef {keyof typeof DOUBTS | `mark-${number}`} Doubt Each unknown side has its own. */
 /** @typedef {Partial<Record<Doubt, string>>} Answers Each is a key of its doubt's options. */
+
+/** @param {Doubt} doubt */
+export const wordingOf = (doubt) =>
+  DOUBTS[/** @type {keyof typeof DOUBTS} */ (doubt.replace(/-\d+$/, ""))];
 
 /**
  * @param {Row[]} rows

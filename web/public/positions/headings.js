@@ -25,6 +25,13 @@ export const SYMBOLS = "symbol ticker tickersymbol sym instrument code security 
 export const PRICES =
   "lastprice marketprice currentprice markprice price last mark closeprice close px".split(" ");
 
+/** What a heading's name may say of a column that has no part of its own. */
+export const OF_A_PRICE = /price|px|last|clos(e|ing)|quote/;
+export const OF_A_SIDE = /^(is)?(short|long)(flag)?$|side|^sign$|longshort|buysell|direction/;
+export const OF_A_LOT = /acqui|purchas|bought|open|trade|entry|entered|expir|matur/;
+export const DESCRIBES =
+  /name|desc|company|issuer|sector|industry|country|region|venue|isin|cusip|sedol|note|comment/;
+
 /** @type {Kind[]} */
 export const AMOUNTS = ["value", "loose value", "shares", "value or shares"];
 

@@ -46,6 +46,9 @@ export function signOf(text) {
 /** @param {string} text */
 export const isNumber = (text) => signOf(text) !== null;
 
+/** @param {string} text */
+export const isOne = (text) => /^\+?1([.,]0*)?$/.test(text);
+
 /**
  * Whether the two decimal marks give different numbers, as in 1,250.
  * @param {string} text

@@ -8,8 +8,8 @@ import { BY_SECTIONS, BY_SIGNS, FACTORS, NONE, POINT } from "./choices.js";
 import { currencyIn, currencyNamed, dateIn, hundredthOf } from "./contents.js";
 import { nameRows } from "./doubts.js";
 import { Layout } from "./layouts.js";
-import { currencyOf, markOf, parseNumber, signOf } from "./numbers.js";
-import { isSideWord, sideIn, sideOf } from "./sides.js";
+import { currencyOf, isOne, markOf, parseNumber, signOf } from "./numbers.js";
+import { MOST_MARKS, isSideWord, sideIn, sideOf } from "./sides.js";
 import { FileError } from "./table.js";
 import { findTotals } from "./totals.js";
 
@@ -192,6 +192,7 @@ class Reader {
       // The answer may have said what an empty cell is.
       if (this.#learnCodes(words) && words.length === 1) return;
     }
+    this.#learnMarks(words);
     // An empty side under a short matters unless the values have signs of their own.
     if (side < 0 || positions.some(({ cells }) => signOf(cells[amount] ?? "") === -1)) return;
     const above = this.#layout.filledDown(side);
@@ -210,6 +211,7 @@ class Reader {
     const [{ side }, { sheet, positions }] = [this.#choices, this.#layout];
     const hasEmpty = words.length === 1 && positions.some(({ cells }) => !cells[side]);
     const marks = hasEmpty ? [...words, ""] : words;
+    if (marks.every(isOne)) return false;
     if (marks.length === 2 && !marks.some(sideIn)) {
       const [first, second] = marks.map((mark) => (mark ? `“${mark}”` : "an empty cell"));
       this.#questions.set("words", `Which marks a short, ${first} or ${second}?`);
@@ -217,10 +219,27 @@ class Reader {
       this.#sideOf = (text) => (text === short ? -1 : 0);
       return true;
     }
-    if (sheet.headings[side].kind === "side" && words.join() !== "1") {
+    const { kind } = sheet.headings[side];
+    if (kind === "side" || (kind === "other" && words.length <= MOST_MARKS)) {
       this.#sideOf = (text) => (text ? sideIn(text) || null : 0);
     }
     return false;
+  }
+
+  /** @param {string[]} words Those in the column of sides. It asks about each that is unknown. */
+  #learnMarks(words) {
+    const known = this.#sideOf;
+    const unknown = words.filter((word) => known(word) === null);
+    if (unknown.length > MOST_MARKS) return;
+    /** @type {Map<string, number>} */
+    const told = new Map();
+    for (const [at, word] of unknown.entries()) {
+      this.#questions.set(`mark-${at}`, `Which side is “${word}”?`);
+      const answer = this.#answers[`mark-${at}`];
+      // As with no side at all, a long's amount keeps its own sign.
+      if (answer === "long" || answer === "short") told.set(word, answer === "short" ? -1 : 0);
+    }
+    this.#sideOf = (text) => told.get(text) ?? known(text);
   }
 
   /** Asks about the lists that a later one may supersede, under the same headings again. */

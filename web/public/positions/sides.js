@@ -1,14 +1,18 @@
 // Long or short, as a column of words or of signed numbers says it.
 
+import { isCurrency, isKindOfHolding } from "./contents.js";
 import { signOf } from "./numbers.js";
+
+/** As many words or codes as a column of sides has, with those for opening and closing. */
+export const MOST_MARKS = 6;
 
 /**
  * @param {string} text
  * @returns {number} 1 if it says long, -1 if it says short, and 0 if it says neither or both.
  */
 export const sideIn = (text) =>
-  Number(/long|^(?:l|b|buy|bought|bot)$/i.test(text)) -
-  Number(/short|\bsold\b|^(?:s|sh|sell|sld|ss)$/i.test(text));
+  Number(/long|^buy to |^(?:l|b|buy|bought|bot)$/i.test(text)) -
+  Number(/short|\bsold\b|^sell to |^(?:s|sh|sell|sld|ss)$/i.test(text));
 
 const SIDE_ALONE =
   /^(?:l|b|buy|bought|bot|s|sh|sell|sld|ss|sold|(?:buy )?long|(?:sell |sold )?short|short (?:sale|sell))(?: position)?s?$/i;
@@ -24,3 +28,17 @@ export const isSideWord = (text) => SIDE_ALONE.test(text);
  * @returns {number | null} 1 for long, -1 for short, 0 if it is empty or 0, and otherwise null.
  */
 export const sideOf = (text) => (text ? sideIn(text) || signOf(text.replace(/\s*%/, "")) : 0);
+
+/**
+ * Any few words or digits may be sides in some language or code, unless one is known to be else.
+ * An empty cell may be the mark of longs.
+ * @param {string[]} cells
+ */
+export function mayBeMarks(cells) {
+  const words = new Set(cells);
+  const isElse = (/** @type {string} */ word) =>
+    (/\d/.test(word) && !/^[+0]?\d([.,]0+)?$/.test(word)) ||
+    isCurrency(word) ||
+    isKindOfHolding(word);
+  return words.size > 1 && words.size <= MOST_MARKS && ![...words].some(isElse);
+}

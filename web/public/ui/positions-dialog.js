@@ -4,7 +4,7 @@ import { anyCase } from "../model/spelling.js";
 import { booksOf } from "../positions/book.js";
 import { BY_SECTIONS, BY_SIGNS, COMMA, FACTORS, NONE, POINT, ROLES } from "../positions/choices.js";
 import { hasUnreadableSigns, propose } from "../positions/choices.js";
-import { DOUBTS, nameRows } from "../positions/doubts.js";
+import { nameRows, wordingOf } from "../positions/doubts.js";
 import { UNREADABLE } from "../positions/numbers.js";
 import { readPositions } from "../positions/reading.js";
 import { readSheets } from "../positions/sheet.js";
@@ -268,7 +268,7 @@ export class PositionsDialog {
     }
     /** @type {Field[]} */
     const doubts = [...(reading?.questions ?? [])].map(([key, question]) => {
-      const { label, options } = DOUBTS[key];
+      const { label, options } = wordingOf(key);
       const choose = (/** @type {string} */ one) =>
         this.#revise({ answers: { ...answers, [key]: one } });
       return {
