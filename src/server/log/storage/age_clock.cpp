@@ -26,11 +26,10 @@ std::optional<UnixNanos> AgeClock::read() {
   const std::optional<UnixNanos> now =
       config_.cluster_time ? config_.cluster_time() : env_.wall_clock();
   if (!now) return {};
-  if (!offset_ && newest_ && std::chrono::abs(*now - *newest_) > kProbation) {
-    settles_at_ = env_.now() + kProbation;
-  }
-  const bool has_jumped =
-      offset_ && env_.now() >= settles_at_ && std::chrono::abs(*now - believed()) >= kMinJump;
+  const bool is_off = offset_ && std::chrono::abs(*now - believed()) >= kMinJump;
+  const bool starts_far = !offset_ && newest_ && std::chrono::abs(*now - *newest_) > kProbation;
+  if (starts_far || (is_off && env_.now() < settles_at_)) settles_at_ = env_.now() + kProbation;
+  const bool has_jumped = is_off && env_.now() >= settles_at_;
   if (has_jumped && !jumped_at_) jumped_at_ = env_.now();
   if (!has_jumped || env_.now() >= *jumped_at_ + kProbation) {
     offset_ = now->time_since_epoch() - env_.now().time_since_epoch();

@@ -14,7 +14,8 @@ class AgeClock {
   /// How long a jump must last.
   static constexpr Duration kProbation = 1h;
 
-  /// `newest` is the latest stamp on the disk. A start far from that is taken for a jump.
+  /// `newest` is the latest stamp that the disk bears out. A start far from that is taken for a
+  /// jump.
   AgeClock(Env& env, const Config& config, std::optional<UnixNanos> newest)
       : env_(env), config_(config), newest_(newest) {}
 

@@ -68,6 +68,14 @@ std::optional<UnixNanos> History::oldest_sealed_at(UnixNanos now) const {
   return dated == files_.end() ? std::nullopt : sealed_at(dated->held.last);
 }
 
+std::vector<UnixNanos> History::stamps() const {
+  std::vector<UnixNanos> all;
+  for (const Stock& file : files_) {
+    if (file.state.summary) all.push_back(to_time(file.state.summary->sealed_ns()));
+  }
+  return all;
+}
+
 bool History::holds(Range range) const {
   while (range.first <= range.last) {
     const Stock* file = find(range.first);

@@ -54,6 +54,8 @@ class History {
   std::optional<UnixNanos> sealed_at(Index index) const;
   /// The same for the oldest file that is known to be from before `now`.
   std::optional<UnixNanos> oldest_sealed_at(UnixNanos now) const;
+  /// When each file was sealed, if that is known, in the log's order.
+  std::vector<UnixNanos> stamps() const;
   /// Whether all of `range` is in files that are not known to be damaged.
   bool holds(Range range) const;
 

@@ -34,9 +34,23 @@ std::vector<SegmentName> open_small_files_and_list_segments(Disk& disk) {
   return list_segments(disk);
 }
 
+/// The newest stamp on the disk, leaving out any that follow a leap and have yet to span the
+/// probation: the clock that made them may be the wrong one that is read now.
 std::optional<UnixNanos> newest_stamp(const Archive& archive, const History& history) {
-  const std::optional<UnixNanos> sealed = archive.sealed_at(archive.last().index);
-  return sealed || history.empty() ? sealed : history.sealed_at(history.extent().last);
+  std::vector<UnixNanos> stamps = history.stamps();
+  for (const SealedSegment* segment = archive.find(archive.base().index + 1); segment != nullptr;
+       segment = archive.find(segment->last() + 1)) {
+    if (const auto sealed = segment->sealed_at()) stamps.push_back(*sealed);
+  }
+  if (stamps.empty()) return {};
+  const auto is_older = [&](UnixNanos stamp) {
+    return stamp + AgeClock::kProbation < stamps.back();
+  };
+  const auto older = std::find_if(stamps.rbegin(), stamps.rend(), is_older);
+  // History files are up to a period apart with no leap.
+  const bool has_leapt =
+      older != stamps.rend() && *older + 2 * History::kFilePeriod < *std::prev(older);
+  return has_leapt ? *older : stamps.back();
 }
 
 Vote load_vote(const Folder& folder) {
