@@ -18,4 +18,16 @@ roster whole, before it takes any part.
 Stamping the stand-in itself was dropped on paper: a gateway that missed it would ignore it for good once the log had
 moved on an era.
 
-**Not done.** Eras follow the clock. If that was set back at the restore, to before the abandoned era began, the change still returns.
+## With the clocks set back
+
+Eras follow the clock. If that was set back at the restore, to before the abandoned era began, the change still returned: in all 16
+runs of `UndoneChange` with a day's difference.
+
+**Fix.** A gateway that is past its gate and has a leader ignores a teller from a later era, since none can have begun. Seeds 16 to 23 show it.
+
+**Still open** if all gateways start together, one of them on the abandoned folder. None is past its gate, and each side looks to the other
+as an abandoned folder does under sound clocks. Ignoring the other side's roster until the vetting has spoken was dropped on paper: the abandoned
+folder's roster may lack the gateways whose answers it needs, and then nobody passes the gate under sound clocks either.
+
+Nodes also kept the abandoned era's name for the log, so a screen that reconnected kept its old history. They now take a gateway whose era falls
+for restored (`tests/sim/gateway/set_back_test.cpp`).

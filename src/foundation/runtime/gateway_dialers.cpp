@@ -58,6 +58,8 @@ void GatewayDialers::check(std::size_t rank, const wire::LogTag& log) {
   } else {
     identity_ = log.identity();
     gateway.objection.clear();
+    // Only a restore under clocks that were set back takes a gateway to an earlier era.
+    if (log.era() < std::exchange(gateway.era, log.era())) era_ = log.era() - 1;
     return enter_era(log);
   }
   why = fmt::format("{}the gateway at {} {}", wire::kAnotherLog,

@@ -56,6 +56,8 @@ class GatewayDialers {
     /// Empty while the address is the cluster file's.
     std::optional<std::uint64_t> generation;
     std::string objection;
+    /// The last that it spoke of.
+    wire::Era era = 0;
   };
 
   void add(const Address& address);

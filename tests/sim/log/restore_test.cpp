@@ -125,7 +125,8 @@ TEST_P(Restored, SabotageThatHidesTheErasIsCaught) {
 INSTANTIATE_TEST_SUITE_P(Seeds, Restored, testing::Range(1, 5));
 
 /// The seed also says whether the change is a stand-in, whether the backup's checkpoint has reached
-/// it, and whether all start together.
+/// it, and whether all start together. From 16 on they do not, and the clocks are set back at the
+/// restore.
 class UndoneChange : public testing::TestWithParam<int> {};
 
 TEST_P(UndoneChange, OfGatewaysIsNotBroughtBackByAnAbandonedBackup) {
@@ -134,6 +135,11 @@ TEST_P(UndoneChange, OfGatewaysIsNotBroughtBackByAnAbandonedBackup) {
   cluster.load_period.reset();
   run(cluster, 0s);
   const Backup first = cluster.back_up(0);
+  if (GetParam() >= 16) {
+    set_clocks(cluster, 24h);
+    restart_all(cluster);
+    run(cluster, 0s);
+  }
   const std::size_t newcomer = cluster.add_machine(2);
   if (GetParam() % 2 == 0) {
     cluster.machine(2).kill();
@@ -145,12 +151,13 @@ TEST_P(UndoneChange, OfGatewaysIsNotBroughtBackByAnAbandonedBackup) {
   run(cluster, 0s);
   const Backup abandoned = cluster.back_up(0);
   cluster.scrap(newcomer);
+  set_clocks(cluster, 0h);
   cluster.restore(first, 0);
   cluster.load_period = 5ms;
   run(cluster, 0s);
 
   cluster.put_back(abandoned, 0);
-  if (GetParam() / 4 % 2 == 0) restart_all(cluster);
+  if (GetParam() < 16 && GetParam() / 4 % 2 == 0) restart_all(cluster);
   cluster.machine(0).reboot();
   run(cluster, 1s);
   EXPECT_THAT(cluster.members(), testing::ElementsAre(0, 1, 2));
@@ -160,7 +167,7 @@ TEST_P(UndoneChange, OfGatewaysIsNotBroughtBackByAnAbandonedBackup) {
   EXPECT_EQ(cluster.violation(), "");
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, UndoneChange, testing::Range(0, 16));
+INSTANTIATE_TEST_SUITE_P(Seeds, UndoneChange, testing::Range(0, 24));
 
 TEST(Backups, OfAReplicaThatCannotStoreClaimNoMoreThanTheyHold) {
   LogCluster cluster(1, 3);
