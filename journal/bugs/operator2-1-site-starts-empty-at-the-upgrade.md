@@ -10,6 +10,8 @@
 **Fix.** It takes none from a log without parts if it has had parts of that site, until the site is retired. The empty site shows
 `not linked`, says why, and takes no quotes.
 
+`export quotes` still read the empty log and exited with 0. A site's summary now says why it is not linked, and the export repeats that and exits with 1.
+
 **Test.** `tests/operations/test_upgraded_site.py`.
 
 **Cost.** A site that is restored at the upgrade to before its first seal needs `retire` too.

@@ -43,7 +43,11 @@ class QuotePrinter {
     const bool is_known = stored_.is_in_loss();
     const Version before = stored_.sealed();
     stored_.start(start);
-    if (start.is_after_loss && !is_known) {
+    if (start.is_after_damage) {
+      is_undamaged_ = false;
+      spdlog::warn("{}no gateway has a sound copy of some quotes that came after version {}",
+                   where_, count(before));
+    } else if (start.is_after_loss && !is_known) {
       spdlog::warn("{}the log has lost some of the quotes that came after version {}", where_,
                    count(before));
     } else if (!start.is_whole) {
@@ -73,6 +77,9 @@ class QuotePrinter {
         "may break their ties otherwise than their source did",
         where_);
   }
+
+  /// Whether no damage has been passed over.
+  bool is_undamaged() const { return is_undamaged_; }
 
  private:
   void format_rows(const wire::QuotesRecord& batch, std::span<const Quote> quotes) {
@@ -109,6 +116,7 @@ class QuotePrinter {
   const SiteVersions* own_;
   std::string where_;
   bool prints_;
+  bool is_undamaged_ = true;
   std::int64_t passed_up_ = 0;  ///< In the log of a site, the number of the last part.
   StoredQuotes stored_;
   TieOrder order_;
@@ -150,6 +158,7 @@ void export_quotes(const Options& options) {
   }
   QuotePrinter::Sites sites;
   std::cout << "ts,symbol,bid,ask,version\n";
+  std::string shortfall;
   for (OpenLog& log : logs) {
     QuotePrinter printer(main, sites, log.site, options.site.empty() || !log.site.empty());
     await_query(env, [&](Archive::Done done) {
@@ -158,6 +167,10 @@ void export_quotes(const Options& options) {
           [&](const Archive::RecordsStart& start) { printer.start(start); }, true);
     });
     printer.finish();
+    if (!printer.is_undamaged()) shortfall = "damaged parts of the log are left out";
+    if (log.summary.doubt().empty()) continue;
+    spdlog::warn(log.summary.doubt());
+    shortfall = fmt::format("site {} is not linked", log.site);
   }
   if (!std::cout.flush()) throw Error("cannot write to standard output");
   for (const Site& site : cluster.sites) sites.erase(line_of_site(site.name));
@@ -165,6 +178,7 @@ void export_quotes(const Options& options) {
     spdlog::warn("the quotes behind {} are left out: {} does not list that site", line,
                  options.cluster);
   }
+  if (!shortfall.empty()) throw Error("the export may lack quotes: {}", shortfall);
 }
 
 }  // namespace

@@ -1,8 +1,11 @@
-"""What a single gateway has lost is not called stored."""
+"""What the log has lost is not called stored, and does not hide the rest."""
 
 import time
 
 from faults.acts import flip_bit, segments
+from operations.test_procedures import await_gateways, send
+from operations.test_released_formats import restore
+from operations.test_upgraded_site import RELEASE
 from support import wait_for
 from support.nodes import NodeCluster
 
@@ -32,3 +35,15 @@ def test_feed_does_not_vouch_for_an_entry_that_a_lone_gateway_has_lost(tmp_path)
         cluster.run("feed", file, "--from-start", check=False)  # They are late by now.
         cluster.run("feed", file)
         assert cluster.run("export", "quotes", check=False).stdout.count(",PRECIOUS,") == 20
+
+
+def test_quotes_after_damage_that_nobody_can_repair_are_exported(tmp_path):
+    cluster = restore(RELEASE, tmp_path, "gateway-[23]/*")
+    [sealed] = tmp_path.glob("gateway-1/segment-*-*.*")
+    flip_bit(sealed, sealed.stat().st_size // 2)
+    with cluster:
+        await_gateways(cluster)
+        send(cluster, "LATER")
+        exported = cluster.run("export", "quotes", check=False)
+        assert ",LATER," in exported.stdout
+        assert exported.returncode == 1 and "no gateway has a sound copy" in exported.stderr

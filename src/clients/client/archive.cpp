@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -50,6 +51,12 @@ struct Archive::Request : std::enable_shared_from_this<Request> {
   std::map<std::size_t, std::string> reasons;
   /// Whether a gateway has declined this page because retention has dropped its start.
   bool is_overtaken = false;
+  /// Whether one has declined it for damage.
+  bool is_damaged = false;
+  /// By gateway that cannot give the page from its start, the next position that it may have.
+  std::map<std::size_t, std::int64_t> resumes;
+  /// Whether damaged records have been passed over since the last page.
+  bool has_skipped = false;
   /// Whether steps must have their slots named after a gap, and the last that was given.
   bool names_slots = false;
   std::optional<std::int64_t> last_step;
@@ -167,9 +174,11 @@ Handle Archive::records(const wire::Summary& summary, Each<wire::Record> each, D
   const auto unpack = [each = std::move(each), on_start = std::move(on_start), is_first = true,
                        ended_in_loss = false](wire::Page& page, Request& request) mutable {
     const bool is_after_loss = std::exchange(ended_in_loss, page.ends_in_loss());
-    if ((std::exchange(is_first, false) || is_after_loss) && on_start) {
+    const bool is_after_damage = std::exchange(request.has_skipped, false);
+    if ((std::exchange(is_first, false) || is_after_loss || is_after_damage) && on_start) {
       RecordsStart start{.is_whole = page.starts_late_at() == 0,
                          .is_after_loss = is_after_loss,
+                         .is_after_damage = is_after_damage,
                          .sealed = to_version(page.sealed_before()),
                          .symbols = {page.symbols().begin(), page.symbols().end()}};
       on_start(start);
@@ -210,7 +219,8 @@ void Archive::ask_for_page(Request& request) {
   request.late.clear();
   request.answered.clear();
   request.reasons.clear();
-  request.is_overtaken = false;
+  request.is_overtaken = request.is_damaged = false;
+  request.resumes.clear();
   ask(request);
 }
 
@@ -250,7 +260,12 @@ void Archive::move_on(Request& request) {
           reason == request.reasons.end() ? "does not answer" : "says: " + reason->second);
     }
     if (request.waited < patience_) return ask(request);
-    if (request.is_overtaken && request.on_overtaken) request.done = request.on_overtaken;
+    if (request.is_overtaken && request.on_overtaken) {
+      request.done = request.on_overtaken;
+      return finish(request,
+                    Error("{} quotes that were being read",
+                          request.is_damaged ? "damage has hit" : "retention has dropped"));
+    }
     finish(request, Error("cannot read the log from any gateway ({})", last_failure_));
   });
 }
@@ -262,18 +277,42 @@ void Archive::receive(std::size_t gateway, wire::Page& page) {
   if (!request || request->over) return;
   if (page.is_lost()) return finish(*request, Error("{}", page.error()));
   if (page.starts_late_at() != 0) request->answered.insert(gateway);
+  if (const auto resume = std::max(page.starts_late_at(), page.damage_ends()); resume != 0) {
+    request->resumes[gateway] = resume;
+  }
   if (!page.error().empty()) {
     last_failure_ = request->reasons[gateway] = page.error();
     if (page.starts_late_at() != 0) request->is_overtaken = true;
-    return move_on(*request);
+    if (page.damage_ends() != 0) request->is_damaged = true;
+    return decide(*request);
   }
   if (page.starts_late_at() == 0) return take(*request, std::move(page));
   if (request->late.empty() || page.starts_late_at() < request->best.starts_late_at()) {
     request->best = std::move(page);
   }
   request->late.insert(gateway);
-  if (request->late.size() < gateways_.size()) return move_on(*request);
-  take(*request, std::move(request->best));
+  decide(*request);
+}
+
+/// Damage is passed over only once every gateway has said that it cannot do better.
+void Archive::decide(Request& request) {
+  if (request.late.size() == gateways_.size()) return take(request, std::move(request.best));
+  if (!request.is_damaged || !request.query.all_symbols() ||
+      request.resumes.size() < gateways_.size()) {
+    return move_on(request);
+  }
+  const std::int64_t resume = std::ranges::min(std::views::values(request.resumes));
+  // Asked for the oldest records, a gateway may have older ones than those that are damaged.
+  if (request.query.from() == 0 && !request.late.empty() &&
+      request.best.starts_late_at() == resume) {
+    return take(request, std::move(request.best));
+  }
+  if (resume <= request.query.from()) return move_on(request);
+  requests_.erase(request.query.id());
+  request.query.set_from(resume);
+  request.query.set_after_loss(true);
+  request.has_skipped = true;
+  ask_for_page(request);
 }
 
 void Archive::take(Request& request, wire::Page page) {

@@ -73,6 +73,8 @@ class Archive {
     bool is_whole = true;
     /// They go on after entries that the log has lost.
     bool is_after_loss = false;
+    /// They go on after entries that are damaged on every gateway that has them.
+    bool is_after_damage = false;
     /// The last version that was sealed before them, or 0.
     Version sealed;
     /// If asked for, the table that the oldest quotes refer to.
@@ -84,9 +86,9 @@ class Archive {
 
   /// Every record up to the end of `summary` whose quotes are retained, in log order. LogStepper
   /// turns them into steps. `on_start`, if given, is called first. With `with_symbols`, it is
-  /// called again wherever the log has lost entries, and the query fails if names are lost too.
-  /// If it fails because retention has dropped records that were still to be read, `on_overtaken`,
-  /// if given, is called in place of `done`.
+  /// called again wherever the log has lost entries or no gateway has them sound, and the query
+  /// fails if names are lost too. If it fails because a gateway no longer has records that were
+  /// still to be read, `on_overtaken`, if given, is called with the reason in place of `done`.
   [[nodiscard]] Handle records(const wire::Summary& summary, Each<wire::Record> each, Done done,
                                Each<RecordsStart> on_start = nullptr, bool with_symbols = false,
                                Done on_overtaken = nullptr);
@@ -103,6 +105,7 @@ class Archive {
   void ask(Request& request);
   void move_on(Request& request);
   void receive(std::size_t gateway, wire::Page& page);
+  void decide(Request& request);
   void take(Request& request, wire::Page page);
   static void finish(Request& request, const std::optional<Error>& error);
 

@@ -9,11 +9,13 @@
 namespace comove {
 
 void StoredQuotes::start(const Archive::RecordsStart& start) {
-  if (names_ == Names::kUsedEarly) {
+  if (names_ != Names::kUsedEarly) {
+    names_ = start.is_whole && !start.is_after_damage ? Names::kConfirmed : Names::kAwaitSeal;
+    if (start.is_after_loss) names_ = Names::kInLoss;
+  } else if (start.is_after_loss || !start.is_after_damage) {
+    // Damage hides no seal from a gateway, which has read the next one or given no table.
     throw Error("the log has lost the seal that would confirm the symbols of the last quotes");
   }
-  names_ = start.is_whole ? Names::kConfirmed : Names::kAwaitSeal;
-  if (start.is_after_loss) names_ = Names::kInLoss;
   sealed_ = start.sealed;
   cells_.clear();
   for (const std::string& symbol : start.symbols) cells_.push_back(csv_cell(symbol));

@@ -136,7 +136,7 @@ class LogReader {
     LogStepper stepper;
     std::optional<std::string> dropped;
     Version reached;
-    bool is_overtaken = false;
+    std::optional<Error> overtaken;
     bool is_wanted = true;
     const auto on_start = [&](const Archive::RecordsStart& start) {
       if (start.is_whole) return;
@@ -151,14 +151,14 @@ class LogReader {
       return is_wanted;
     };
     await_query(env_, [&](const Archive::Done& done) {
-      const auto on_overtaken = [&, done](const std::optional<Error>& /*error*/) {
-        is_overtaken = true;
+      const auto on_overtaken = [&, done](const std::optional<Error>& reason) {
+        overtaken = reason;
         done(std::nullopt);
       };
       return archive_.records(summary_, until_false(env_, wants_more), done, on_start, false,
                               on_overtaken);
     });
-    if (is_overtaken) return read_rest(reached, selector);
+    if (overtaken) return read_rest(overtaken->what(), reached, selector);
     if (!dropped && is_wanted && reached < to_version(summary_.head().version())) {
       throw Error("the log has lost its entries after version {}", count(reached));
     }
@@ -189,9 +189,9 @@ class LogReader {
 
  private:
   /// Reads the seals after `reached`, which the selector has taken.
-  void read_rest(Version reached, Selector& selector) {
-    spdlog::warn("retention has dropped quotes that were being read, so after version {} {}",
-                 count(reached), "this replay uses the returns in the log's seals");
+  void read_rest(std::string_view reason, Version reached, Selector& selector) {
+    spdlog::warn("{}, so after version {} this replay uses the returns in the log's seals", reason,
+                 count(reached));
     read_steps(reached + 1s, [&](wire::Step& step) { return selector.take(step); });
   }
 

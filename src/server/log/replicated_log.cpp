@@ -408,7 +408,8 @@ class Log final : public ReplicatedLog {
       });
     }
     return reader_.select(std::move(selection), [callback = std::move(callback)](Found found) {
-      ReadResult result{.more = found.more, .error = std::move(found.error)};
+      ReadResult result{
+          .more = found.more, .error = std::move(found.error), .damage_ends = found.damage_ends};
       for (const Entry& entry : found.entries) {
         result.records.push_back(
             {entry->index(), entry->key(), entry->payload(), entry->barrier()});

@@ -46,6 +46,8 @@ struct ReadResult {
   /// If not empty, this replica cannot answer now (a damaged entry awaits repair, or too many reads
   /// are waiting) and there are no records. Another replica can.
   std::string error;
+  /// If the error is damage in a segment, the next index from which a read may work. Otherwise 0.
+  Index damage_ends = 0;
 };
 
 struct Replica {

@@ -29,9 +29,10 @@ struct Reader::Query {
   }
 
   /// What was found before the trouble is still an answer.
-  void fail(std::string error) {
+  void fail(std::string error, Index damage_ends = 0) {
     const bool has_entries = !found.entries.empty();
     found.error = has_entries ? "" : std::move(error);
+    found.damage_ends = has_entries ? 0 : damage_ends;
     finish(has_entries);
   }
 };
@@ -183,7 +184,7 @@ void Reader::read_file(const std::shared_ptr<Query>& query) {
   ++waiting_;
   const bool is_early = query->rest.first <= store_.base().index;
   const bool is_thinned = is_early && !query->rest.stream.empty();
-  const auto take = [this, is_early, weak = std::weak_ptr(query)](SegmentRead read) {
+  const auto take = [this, is_early, is_thinned, weak = std::weak_ptr(query)](SegmentRead read) {
     --waiting_;
     const auto waiter = weak.lock();
     if (!waiter) {
@@ -193,12 +194,20 @@ void Reader::read_file(const std::shared_ptr<Query>& query) {
     const bool stuck = std::exchange(waiter->rest.first, read.next) == read.next;
     const Index oldest = is_early ? store_.first_marked() : store_.base().index + 1;
     if (stuck && read.next >= oldest) {
-      return waiter->fail(fmt::format("entry {} is damaged here and awaits repair", read.next));
+      return waiter->fail(fmt::format("entry {} is damaged here and awaits repair", read.next),
+                          is_thinned ? 0 : end_of_damage(read));
     }
     advance(waiter);
   };
   if (is_thinned) return store_.history().read(query->rest, take);
   is_early ? store_.shelf().read(query->rest, take) : store_.archive().read(query->rest, take);
+}
+
+Index Reader::end_of_damage(const SegmentRead& read) const {
+  const SealedSegment* segment = store_.archive().find(read.next);
+  if (segment == nullptr) segment = store_.shelf().find(read.next);
+  if (segment == nullptr || !read.damaged) return 0;
+  return (read.has_table ? read.next : segment->last()) + 1;
 }
 
 }  // namespace comove::log

@@ -15,6 +15,8 @@ struct Found {
   bool more = false;
   /// If not empty, there are no entries.
   std::string error;
+  /// As in ReadResult.
+  Index damage_ends = 0;
 };
 
 /// Answers selections of committed entries, from the archive and from memory alike. Only a
@@ -57,6 +59,8 @@ class Reader {
   /// Goes on from the shelf, or crosses a gap in it.
   void read_shelf(const std::shared_ptr<Query>& query);
   void read_file(const std::shared_ptr<Query>& query);
+  /// Where a read of segments may work again, after this one has made no headway.
+  Index end_of_damage(const SegmentRead& read) const;
 
   Env& env_;
   Store& store_;

@@ -246,6 +246,7 @@ SegmentRead read_segment(const Folder& folder, const SegmentName& name,
       read_without_table(scan_segment(folder, file->read(0, file->size()), name), selection, read);
       return read;
     }
+    read.has_table = true;
     TableReader reader(*file, table, name.after.index + 1, read);
     if (selection.stream.empty() && selection.kind != Selection::Kind::kMarked) {
       read_range(reader, selection);

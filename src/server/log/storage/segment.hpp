@@ -99,6 +99,8 @@ struct SegmentRead {
   bool damaged = false;
   /// The damage is that the system would not read the file, which may pass.
   bool unreadable = false;
+  /// The entries after a damaged one can still be found.
+  bool has_table = false;
 };
 
 /// `selection` must lie within the sealed segment `name`. Never throws.

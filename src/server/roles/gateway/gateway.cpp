@@ -86,9 +86,10 @@ void require_room(const Cluster& cluster, const PriceBook& book, const wire::Set
 
 }  // namespace
 
-Gateway::Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec)
+Gateway::Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec, std::size_t weight)
     : env_(env),
       cluster_(cluster),
+      weight_(weight),
       clock_(env, cluster.addresses(RoleKind::kGateway),
              cluster.hello(spec.name, wire::Hello::READ)),
       log_(log::ReplicatedLog::open(env, log_config(cluster, spec, clock_), *this)),
@@ -112,7 +113,12 @@ Gateway::Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec)
       ticker_(env.every(kTickPeriod, [this] { tick(); })),
       report_phase_(report_phase(cluster.rank(spec))) {
   committed_.use_lane(env);
-  if (uplink_) feeds_.set_obstacle([this] { return uplink_->obstacle(); });
+  committed_.set_weight(weight);
+  if (uplink_) {
+    const auto obstacle = [this] { return uplink_->obstacle(); };
+    feeds_.set_obstacle(obstacle);
+    readers_.set_doubt(obstacle);
+  }
   if (log_->status().awaits_founding) spdlog::warn("no log: {}", founding_advice(cluster));
   report_later();
 }
@@ -211,6 +217,7 @@ void Gateway::leave(const std::function<void()>& done) {
 void Gateway::on_restore(log::Index index, std::string_view checkpoint) {
   committed_ = Ledger(checkpoint);
   committed_.use_lane(env_);
+  committed_.set_weight(weight_);
   applied_ = checkpointed_ = index;
   keep_from_.reset();
   readers_.restart();

@@ -29,7 +29,8 @@ namespace comove {
 /// what is committed.
 class Gateway : public Role, private log::Listener {
  public:
-  Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec);
+  /// `weight` is for simulations. See Ledger::set_weight().
+  Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec, std::size_t weight = 1);
 
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override;
   void describe(wire::NodeStatus& status) const override;
@@ -59,6 +60,7 @@ class Gateway : public Role, private log::Listener {
 
   Env& env_;
   const Cluster& cluster_;
+  std::size_t weight_;
   ClusterClock clock_;
   Ledger committed_;
   log::Index applied_ = 0;

@@ -37,8 +37,10 @@ class Ledger {
   std::string checkpoint() const;
   /// False only while it has more than budget.hpp allows, which release 0.4.0 could admit.
   bool fits_checkpoint() const;
-  /// What it holds for the versions that are not sealed.
-  std::size_t open_bytes() const { return book().open_bytes() + site_.bytes(); }
+  /// What it holds for the versions that are not sealed, each byte counted `weight` times.
+  std::size_t open_bytes() const { return (book().open_bytes() + site_.bytes()) * weight_; }
+  /// Lets a small market reach the bounds of budget.hpp. It is no part of the state.
+  void set_weight(std::size_t weight) { weight_ = weight; }
 
   /// From now on, apply() leaves booking quotes and checking seals to a lane. See Bookkeeper.
   void use_lane(Env& env) { keeper_.use_lane(env); }
@@ -102,6 +104,7 @@ class Ledger {
   GapBook gaps_;
   LateBook late_;
   SiteBook site_;
+  std::size_t weight_ = 1;
   /// How far back each of the newest committed steps reaches, for as long as they are `in_turn`.
   std::deque<std::int64_t> in_turn_reaches_;
   std::uint64_t settings_serial_ = 0;

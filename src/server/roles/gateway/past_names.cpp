@@ -15,8 +15,13 @@ constexpr std::size_t kReadBytes = 1 << 20;
 class Search : public std::enable_shared_from_this<Search> {
  public:
   Search(log::ReplicatedLog& log, const Ledger& ledger, PastNames::Table table, Version version,
-         std::function<void(PastNames&)> done)
-      : log_(log), ledger_(ledger), table_(table), reached_(version), done_(std::move(done)) {}
+         std::function<void(PastNames&)> done, log::Index from)
+      : log_(log),
+        ledger_(ledger),
+        table_(table),
+        from_(from),
+        reached_(version),
+        done_(std::move(done)) {}
 
   void go_on() {
     const PriceBook& book = ledger_.book();
@@ -25,16 +30,18 @@ class Search : public std::enable_shared_from_this<Search> {
       return finish_from_present();
     }
     // Seals of format 1 change no name, so they need not be read.
-    reading_ = log_.read_marked(kStepStream, count(std::max(reached_ + 1s, book.trail_from())),
-                                count(book.sealed()), kReadBytes,
-                                [this](const log::ReadResult& result) { take(result); });
+    reading_ = log_.read_marked(
+        kStepStream, count(std::max(reached_ + 1s, book.trail_from())), count(book.sealed()),
+        kReadBytes, [this](const log::ReadResult& result) { take(result); }, from_);
   }
 
  private:
   bool of_slots() const { return table_ == PastNames::Table::kSlots; }
 
   void take(const log::ReadResult& result) {
-    if (!result.error.empty()) return finish({.error = result.error});
+    if (!result.error.empty()) {
+      return finish({.error = result.error, .damage_ends = result.damage_ends});
+    }
     if (result.records.empty()) return finish({.resumes_at = ledger_.book().sealed()});
     wire::Record record;
     for (const log::Record& stored : result.records) {
@@ -69,6 +76,7 @@ class Search : public std::enable_shared_from_this<Search> {
   log::ReplicatedLog& log_;
   const Ledger& ledger_;
   PastNames::Table table_;
+  log::Index from_;
   Version reached_;  ///< The last seal whose trail is not needed or has been taken.
   std::function<void(PastNames&)> done_;
   TrailReader reader_;
@@ -78,8 +86,9 @@ class Search : public std::enable_shared_from_this<Search> {
 }  // namespace
 
 Handle find_past_names(log::ReplicatedLog& log, const Ledger& committed, PastNames::Table table,
-                       Version version, std::function<void(PastNames&)> done) {
-  const auto search = std::make_shared<Search>(log, committed, table, version, std::move(done));
+                       Version version, std::function<void(PastNames&)> done, log::Index from) {
+  const auto search =
+      std::make_shared<Search>(log, committed, table, version, std::move(done), from);
   search->go_on();
   return search;
 }

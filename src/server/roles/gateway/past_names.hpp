@@ -20,14 +20,17 @@ struct PastNames {
   std::vector<std::string> names;
   /// If not empty, why this replica cannot tell now.
   std::string error;
+  /// As in log::ReadResult.
+  log::Index damage_ends = 0;
   /// If not 0, the log has lost seals that would tell the names, and goes on with this version.
   Version resumes_at;
 };
 
 /// Finds the names as they were just after the seal of `version`, from the trails of the seals
-/// that follow it. Calls back at once or later; dropping the handle cancels that.
+/// that follow it, none of which is before index `from`. Calls back at once or later; dropping the
+/// handle cancels that.
 [[nodiscard]] Handle find_past_names(log::ReplicatedLog& log, const Ledger& committed,
                                      PastNames::Table table, Version version,
-                                     std::function<void(PastNames&)> done);
+                                     std::function<void(PastNames&)> done, log::Index from = 0);
 
 }  // namespace comove

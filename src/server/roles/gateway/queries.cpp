@@ -201,32 +201,39 @@ Handle newest_result(const wire::Query& query, log::ReplicatedLog& log, const Le
       });
 }
 
-/// Adds the table of symbols, as it stood at the page's first record.
-Handle name_symbols(wire::Page& first, log::ReplicatedLog& log, const Ledger& ledger,
-                    const Reply& reply) {
+/// Turns a page of records into an error, if there is one.
+void note_failure(wire::Page& page, const std::string& error, log::Index damage_ends) {
+  if (error.empty()) return;
+  page.Clear();
+  page.set_error(error);
+  page.set_damage_ends(static_cast<std::int64_t>(damage_ends));
+}
+
+/// Adds the table of symbols, as it stood at position `start`, where the page begins.
+Handle name_symbols(wire::Page& first, log::Index start, log::ReplicatedLog& log,
+                    const Ledger& ledger, const Reply& reply) {
+  if (!first.error().empty()) return reply_now(first, reply);
   const Version sealed = to_version(first.sealed_before());
   const auto done = [page = std::move(first), reply](PastNames& found) mutable {
     if (found.resumes_at != Version{}) {
       found.error = "the log has lost the entries that would name the symbols of some quotes";
     }
-    if (!found.error.empty()) {
-      page.Clear();
-      page.set_error(found.error);
-    }
+    note_failure(page, found.error, found.damage_ends);
     page.mutable_symbols()->Assign(found.names.begin(), found.names.end());
     reply(page);
   };
-  return find_past_names(log, ledger, PastNames::Table::kSymbols, sealed, done);
+  return find_past_names(log, ledger, PastNames::Table::kSymbols, sealed, done, start);
 }
 
 /// Adds the last version that was sealed before position `start`. The next seal names it.
 Handle find_sealed_before(wire::Page& first, log::Index start, log::ReplicatedLog& log,
                           const Ledger& ledger, const Reply& reply) {
+  if (!first.error().empty()) return reply_now(first, reply);
   const std::int64_t newest = count(ledger.sealed());
   const auto done = [page = std::move(first), newest, reply](const log::ReadResult& seals) mutable {
     page.set_sealed_before(seals.records.empty() ? newest
                                                  : parse(seals.records[0]).seal().previous());
-    if (!seals.error.empty()) page.set_error(seals.error);
+    note_failure(page, seals.error, seals.damage_ends);
     reply(page);
   };
   return log.read_marked(kStepStream, 0, newest, 1, done, start);
@@ -247,7 +254,7 @@ struct RecordsStart {
 Handle read_records(const wire::Query& query, log::ReplicatedLog& log, const Reply& reply) {
   const auto done = [reply](log::ReadResult result) {
     wire::Page page;
-    page.set_error(result.error);
+    note_failure(page, result.error, result.damage_ends);
     for (log::Record& stored : result.records) {
       if (page.ends_in_loss() && !stored.is_lost) break;
       page.set_ends_in_loss(stored.is_lost);
@@ -270,7 +277,7 @@ Handle records(const wire::Query& query, log::ReplicatedLog& log, const Ledger& 
   const log::Index start = std::max<log::Index>(query.from(), before.first);
   const Reply finish = [start, query, &log, reply](wire::Page& page) {
     if (query.from() == 0 && RecordsStart(query, log.status()).first != start) {
-      page.set_error("retention moved the start of the log");
+      note_failure(page, "retention moved the start of the log", 0);
     }
     reply(page);
   };
@@ -282,12 +289,12 @@ Handle records(const wire::Query& query, log::ReplicatedLog& log, const Ledger& 
     });
   };
   if (!query.all_symbols()) return read_with_version(finish);
-  return in_two_stages(read_with_version, [from_origin, &log, &ledger, finish](wire::Page& page) {
+  return in_two_stages(read_with_version, [=, &log, &ledger](wire::Page& page) {
     // From format 2 on, each record gives the numbers of the symbols that it adds.
     wire::Record first;
     const bool names_itself = from_origin && !page.records().empty() &&
                               first.ParseFromString(page.records(0)) && first.format() > 1;
-    return names_itself ? reply_now(page, finish) : name_symbols(page, log, ledger, finish);
+    return names_itself ? reply_now(page, finish) : name_symbols(page, start, log, ledger, finish);
   });
 }
 

@@ -63,6 +63,7 @@ void ReadService::query(Reader& reader, const wire::Query& query) {
     }
     page.set_id(id);
     if (page.has_summary()) page.mutable_summary()->set_tuning(tuning_);
+    if (page.has_summary() && doubt_) page.mutable_summary()->set_doubt(doubt_());
     wire::Message message;
     *message.mutable_archive()->mutable_page() = std::move(page);
     reader.link->send(message);

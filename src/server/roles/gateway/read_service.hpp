@@ -43,6 +43,9 @@ class ReadService {
         tuning_(std::move(tuning)),
         propose_(std::move(propose)) {}
 
+  /// Summaries carry what this gives as their `doubt`.
+  void set_doubt(std::function<std::string()> doubt) { doubt_ = std::move(doubt); }
+
   /// A reader that `is_urgent` is sent each record before the others are.
   void accept(std::unique_ptr<Link>&& link, bool may_propose, bool is_urgent);
 
@@ -82,6 +85,7 @@ class ReadService {
   log::ReplicatedLog& log_;
   const Ledger& committed_;
   std::string tuning_;
+  std::function<std::string()> doubt_;
   Propose propose_;
   std::map<std::string, std::deque<FinalResult>> recent_results_;
   std::list<Reader> readers_;

@@ -1,0 +1,152 @@
+#include "log/storage/segment.hpp"
+#include "replay/stored_quotes.hpp"
+#include "sim/gateway/rig.hpp"
+
+namespace comove {
+namespace {
+
+/// A step a minute, in which one of eight symbols is replaced, for four segments.
+class DamagedExport : public testing::Test {
+ protected:
+  struct Exported {
+    std::map<std::int64_t, std::string> symbol_of_bid;
+    int skips = 0;
+  };
+
+  DamagedExport()
+      : rig(1, [](Cluster& cluster) {
+          cluster.settings.set_step_s(60);
+          cluster.settings.set_window(4);
+          cluster.settings.set_min_moves(2);
+          cluster.settings.set_max_gap(2);
+          cluster.tuning.election_timeout = 1500ms;
+        }) {
+    Producer& producer = rig.produce("a", {});
+    producer.ticker.reset();
+    rig.world.run_for(1s);
+    for (int turn = 0; turn < 3 * 35; ++turn) {
+      for (int i = turn / 3; i < turn / 3 + 8; ++i) {
+        producer.send(producer.env.wall_clock(), "S" + std::to_string(i));
+        sent[producer.next_bid] = "S" + std::to_string(i);
+      }
+      rig.world.run_for(20s);
+    }
+  }
+
+  std::unique_ptr<File> second_segment(const std::string& gateway) {
+    sim::Disk& disk = rig.world.machine(gateway).sim_disk();
+    return disk.open(log::list_segments(disk).at(1).text());
+  }
+
+  /// Damages the entry of g1's second segment that has the `n`th record which `fits`.
+  void damage(const std::function<bool(const wire::Record&)>& fits, int n) {
+    const auto file = second_segment("g1");
+    const std::string content = file->read(0, file->size());
+    for (const wire::Record& record : records_) {
+      const std::size_t at = content.find(record.SerializeAsString());
+      if (at == std::string::npos || !fits(record) || n-- > 0) continue;
+      return file->write(at, std::string(1, static_cast<char>(content[at] ^ 4)));
+    }
+    FAIL() << "the segment has no such record";
+  }
+
+  /// Stops every gateway, lets `harm` change g1's disk, and gives the others a copy or nothing.
+  void restore(bool copies, const std::function<void()>& harm) {
+    const wire::Summary summary = summarize();
+    records_ = rig.query<wire::Record>([&](Archive& from, auto each, auto done) {
+                    return from.records(summary, each, done);
+                  })
+                   .value();
+    for (const auto& [name, node] : rig.gateways) rig.world.machine(name).kill();
+    harm();
+    second_segment("g1")->sync();
+    const auto backup = rig.world.machine("g1").sim_disk().durable_image();
+    for (const char* name : {"g2", "g3"}) {
+      rig.world.machine(name).sim_disk().restore(copies ? backup : decltype(backup){});
+    }
+    for (const auto& [name, node] : rig.gateways) rig.world.machine(name).reboot();
+    rig.world.run_for(1min);
+  }
+
+  wire::Summary summarize() {
+    return rig
+        .query<wire::Summary>(
+            [](Archive& from, auto each, auto done) { return from.summary(each, done); })
+        .value()[0];
+  }
+
+  /// What `export quotes` prints, which must be named rightly and reach from end to end.
+  std::optional<Exported> export_quotes() {
+    const wire::Summary summary = summarize();
+    Exported exported;
+    StoredQuotes stored;
+    const auto start = [&](const Archive::RecordsStart& at) {
+      exported.skips += at.is_after_damage ? 1 : 0;
+      stored.start(at);
+    };
+    const auto take = [&](const wire::Record& record) {
+      for (const Quote& quote : stored.take(record)) {
+        EXPECT_TRUE(exported.symbol_of_bid.emplace(quote.bid.nanos, stored.cell(quote)).second);
+      }
+    };
+    if (!rig.query<wire::Record>([&](Archive& from, auto /*each*/, auto done) {
+          return from.records(summary, take, done, start, true);
+        })) {
+      return std::nullopt;
+    }
+    EXPECT_TRUE(std::ranges::includes(sent, exported.symbol_of_bid));
+    EXPECT_TRUE(exported.symbol_of_bid.contains(sent.begin()->first));
+    EXPECT_TRUE(exported.symbol_of_bid.contains(sent.rbegin()->first));
+    return exported;
+  }
+
+  std::size_t count_left_out() {
+    const Exported exported = export_quotes().value_or(Exported{});
+    EXPECT_GT(exported.skips, 0);
+    return sent.size() - exported.symbol_of_bid.size();
+  }
+
+  Rig rig;
+  std::map<std::int64_t, std::string> sent;
+
+ private:
+  std::vector<wire::Record> records_;
+};
+
+bool has_quotes(const wire::Record& record) { return !record.quotes().packed().empty(); }
+bool adds_symbol(const wire::Record& record) { return record.quotes().new_symbols_size() > 0; }
+
+TEST_F(DamagedExport, LeavesOutOnlyTheEntryThatABackupHadDamaged) {
+  restore(false, [&] { damage(adds_symbol, 3); });
+  EXPECT_THAT(count_left_out(), testing::AllOf(testing::Ge(1U), testing::Le(8U)));
+}
+
+TEST_F(DamagedExport, PassesSeveralEntriesOfOneStepThatEveryGatewayHasDamaged) {
+  restore(true, [&] {
+    for (const int n : {12, 10, 8, 6}) damage(has_quotes, n);
+  });
+  EXPECT_THAT(count_left_out(), testing::AllOf(testing::Ge(4U), testing::Le(32U)));
+}
+
+TEST_F(DamagedExport, LeavesOutTheQuotesThatOnlyADamagedSealCouldName) {
+  restore(true, [&] {
+    damage(adds_symbol, 3);
+    damage(&wire::Record::has_seal, 5);
+  });
+  EXPECT_THAT(count_left_out(), testing::AllOf(testing::Ge(24U), testing::Le(4U * 24)));
+}
+
+TEST_F(DamagedExport, PassesASegmentThatIsCutShort) {
+  restore(true, [&] { second_segment("g1")->truncate(second_segment("g1")->size() / 2); });
+  EXPECT_THAT(count_left_out(), testing::AllOf(testing::Ge(24U), testing::Le(8U * 24)));
+}
+
+TEST_F(DamagedExport, PassesNothingWhileAGatewayThatMayHaveItIsAway) {
+  restore(true, [&] { damage(adds_symbol, 3); });
+  rig.world.machine("g3").kill();
+  rig.world.run_for(10s);
+  EXPECT_FALSE(export_quotes().has_value());
+}
+
+}  // namespace
+}  // namespace comove
