@@ -48,12 +48,17 @@ wire::Settings usual_settings() {
 }
 
 struct Deployment::Node {
-  Node(Env& env, const Cluster& cluster, const NodeSpec& spec, std::span<const ArenaLimits> limits)
-      : role(
-            spec.role == RoleKind::kJudge
-                ? std::make_unique<Judge>(env, cluster, spec, limits[env.entropy() % limits.size()])
-                : make_role(env, cluster, spec)),
-        reception(env, cluster, spec, *role) {}
+  Node(Env& env, const Cluster& cluster, const NodeSpec& spec, std::span<const ArenaLimits> limits,
+       std::size_t weight)
+      : role(make(env, cluster, spec, limits, weight)), reception(env, cluster, spec, *role) {}
+
+  static std::unique_ptr<Role> make(Env& env, const Cluster& cluster, const NodeSpec& spec,
+                                    std::span<const ArenaLimits> limits, std::size_t weight) {
+    if (spec.role == RoleKind::kGateway)
+      return std::make_unique<Gateway>(env, cluster, spec, weight);
+    if (spec.role != RoleKind::kJudge) return make_role(env, cluster, spec);
+    return std::make_unique<Judge>(env, cluster, spec, limits[env.entropy() % limits.size()]);
+  }
 
   std::unique_ptr<Role> role;
   Reception reception;
@@ -61,7 +66,7 @@ struct Deployment::Node {
 };
 
 Deployment::Deployment(World& world, History& history, int gateways, const wire::Settings& settings,
-                       bool grows)
+                       bool grows, std::size_t weight)
     : has_lone_file([grows] { return grows; }),
       world_(world),
       cluster_(make_cluster(gateways, settings)),
@@ -69,9 +74,9 @@ Deployment::Deployment(World& world, History& history, int gateways, const wire:
   for (const NodeSpec& spec : cluster_.nodes) {
     Machine& machine = world.machine(spec.name);
     machine.conditions.slice = spec.role == RoleKind::kSearcher ? 5ms : 100us;
-    machine.boot([this, &history, &spec](Env& env) {
+    machine.boot([this, &history, &spec, weight](Env& env) {
       const Cluster& file = spec.name == "gateway-1" && has_lone_file() ? lone_cluster_ : cluster_;
-      auto node = std::make_shared<Node>(env, file, file.node(spec.name), judge_limits);
+      auto node = std::make_shared<Node>(env, file, file.node(spec.name), judge_limits, weight);
       if (auto* publisher = dynamic_cast<Publisher*>(node->role.get())) {
         node->screens.emplace(world_, history, spec, *publisher);
       }

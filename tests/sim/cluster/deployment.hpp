@@ -28,8 +28,9 @@ wire::Settings usual_settings();
 class Deployment {
  public:
   /// With `grows`, the first gateway starts with lone_cluster(), and keeps the log alone.
+  /// `weight` is as a Gateway's.
   Deployment(World& world, History& history, int gateways, const wire::Settings& settings,
-             bool grows = false);
+             bool grows = false, std::size_t weight = 1);
   ~Deployment();
 
   const Cluster& cluster() const { return cluster_; }

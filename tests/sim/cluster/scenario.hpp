@@ -22,6 +22,8 @@ struct Plan {
   std::vector<RoughLine> lines;
   /// As Deployment's. The first prompt line then has the lone cluster's file, and keeps it.
   bool grows = false;
+  /// Each byte of unsealed prices takes this many of the gateways' budget.
+  std::size_t weight = 1;
 };
 
 /// A whole cluster with its producers and screens, and a record of what they saw.
