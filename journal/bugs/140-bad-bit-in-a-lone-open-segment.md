@@ -37,3 +37,14 @@ may not be stored, and exits with 1.
 
 **Cost.** Every file from before the loss gets that answer, for good, whether or not it was hit. The quotes themselves are gone with
 their only copy. Other producers' cursors still count them.
+
+## A segment that came back still counted as lost (fixesE-7)
+
+**Found by** a model that tested this fix. A segment was away for 12 s, and `feed` exited with 1 for good.
+
+**Fix.** The list of losses takes an event when a segment is whole again, and `feed` compares the place of the newest loss that stands. A count
+that fell would have hidden the next loss. After a restart the gateway tries the listed segments again.
+
+**Test.** `ASegmentThatComesBackIsNoLossAndALaterOneIsNew`, beside the other.
+
+**Cost.** A `feed` that resumes while the segment is away still marks its file as in doubt for good.

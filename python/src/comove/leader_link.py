@@ -100,7 +100,7 @@ class LeaderLink:
 
     def _enter_era(self, log: LogTag) -> None:
         """It may be that of a restored log, which has undone changes of gateways."""
-        if log.identity != self._log or log.era <= self._era:
+        if self._log not in (0, log.identity) or log.era <= self._era:
             return
         is_first, self._era = not self._era, log.era
         if is_first:
@@ -111,6 +111,13 @@ class LeaderLink:
         else:
             for rank, address in enumerate(self._cluster.gateways):
                 self._move(rank, address)
+
+    def _hear(self, roster: Roster) -> None:
+        """A gateway from an earlier era may know of changes that a restore has undone."""
+        if 0 < roster.term_era < self._era:
+            return
+        self._era = self._era or roster.term_era
+        self._follow(roster)
 
     def _follow(self, roster: Roster) -> None:
         if self._log and roster.lineage.identity not in (0, self._log):
@@ -150,7 +157,7 @@ class LeaderLink:
                 for _ in range(SCOUT_MESSAGES):
                     news = (await link.receive()).keepalive
                     self._enter_era(news.log)
-                    self._follow(news.roster)
+                    self._hear(news.roster)
 
     async def _seek_route(self) -> None:
         """With no leader at two checks in a row, there may be one that only followers can reach."""
@@ -200,7 +207,7 @@ class LeaderLink:
             self._refusers.discard(gateway)
             self._links[gateway] = link
             if message.keepalive.HasField("roster"):
-                self._follow(message.keepalive.roster)
+                self._hear(message.keepalive.roster)
                 if gateway not in self._gateways:
                     raise ConnectionError("it has been replaced")
             elif message.feed.HasField("leadership"):

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -16,10 +17,24 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Writes `content`, if any, and syncs.
-void write_and_sync(const fs::path& path, int flags, mode_t mode, std::string_view content) {
+/// Whoever could read `old` can read `file` too, whatever this user's umask. Only root may give a
+/// file away, and some file systems have no modes, so neither is required.
+void take_on_access(int file, const fs::path& old) {
+  struct stat was {};
+  if (::stat(old.c_str(), &was) != 0) return;
+  if (::fchown(file, was.st_uid, was.st_gid) != 0) {
+    const bool keeps_group = ::fchown(file, static_cast<uid_t>(-1), was.st_gid) == 0;
+    was.st_mode |= keeps_group ? S_IRGRP : S_IRGRP | S_IROTH;
+  }
+  ::fchmod(file, was.st_mode & 0666);
+}
+
+/// Writes `content`, if any, and syncs. `replaced`, if given, passes on its owner and mode.
+void write_and_sync(const fs::path& path, int flags, mode_t mode, std::string_view content,
+                    const fs::path& replaced = {}) {
   const int file = ::open(path.c_str(), flags | O_CLOEXEC, mode);
   bool good = file >= 0;
+  if (good && !replaced.empty()) take_on_access(file, replaced);
   while (good && !content.empty()) {
     const ssize_t written = ::write(file, content.data(), content.size());
     good = written > 0;
@@ -54,7 +69,8 @@ void write_small_file(const fs::path& path, std::string_view content, Readers re
   fs::create_directories(folder);
   fs::remove(draft);
   const mode_t mode = readers == Readers::kOwner ? 0600 : 0644;
-  write_and_sync(draft, O_WRONLY | O_CREAT | O_EXCL, mode, content);
+  write_and_sync(draft, O_WRONLY | O_CREAT | O_EXCL, mode, content,
+                 readers == Readers::kEveryone ? path : fs::path{});
   fs::rename(draft, path);
   write_and_sync(folder, O_RDONLY | O_DIRECTORY, 0, {});
 }

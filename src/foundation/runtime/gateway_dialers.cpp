@@ -32,7 +32,7 @@ void GatewayDialers::send_to_all(const wire::Message& message) const {
 
 void GatewayDialers::add(const Address& address) {
   Dialer::Handlers handlers = make_handlers_(size());
-  handlers.on_roster = [this](const wire::Roster& roster) { follow(roster); };
+  handlers.on_roster = [this](const wire::Roster& roster) { hear(roster); };
   handlers.on_log = [this, rank = size()](const wire::LogTag& log) { check(rank, log); };
   gateways_.push_back(
       {std::make_unique<Dialer>(env_, std::vector{address}, hello_, std::move(handlers))});
@@ -69,7 +69,7 @@ void GatewayDialers::check(std::size_t rank, const wire::LogTag& log) {
 }
 
 void GatewayDialers::enter_era(const wire::LogTag& log) {
-  if (log.identity() != identity_ || log.era() <= era_) return;
+  if ((identity_ != 0 && log.identity() != identity_) || log.era() <= era_) return;
   if (std::exchange(era_, log.era()) == 0) return;
   for (std::size_t rank = 0; rank < size(); ++rank) {
     gateways_[rank].generation.reset();
@@ -77,6 +77,12 @@ void GatewayDialers::enter_era(const wire::LogTag& log) {
       gateways_[rank].dialer->move_to({listed_[rank]});
   }
   if (log.has_roster()) follow(log.roster());
+}
+
+void GatewayDialers::hear(const wire::Roster& roster) {
+  if (roster.term_era() != 0 && roster.term_era() < era_) return;
+  if (era_ == 0) era_ = roster.term_era();
+  follow(roster);
 }
 
 void GatewayDialers::follow(const wire::Roster& roster) {
@@ -97,7 +103,7 @@ void GatewayDialers::review_scout() {
   if (std::ranges::any_of(gateways_, [](const Gateway& each) { return each.dialer->is_open(); })) {
     scout_.reset();
   } else if (!scout_) {
-    const Dialer::Handlers handlers{.on_roster = [this](const auto& roster) { follow(roster); },
+    const Dialer::Handlers handlers{.on_roster = [this](const auto& roster) { hear(roster); },
                                     .on_log = [this](const auto& log) { enter_era(log); }};
     scout_ = std::make_unique<Dialer>(env_, listed_, hello_, handlers);
   }

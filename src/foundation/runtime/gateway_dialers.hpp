@@ -20,7 +20,8 @@ namespace comove {
 ///
 /// It may be sent to gateways that are all gone, as when a backup is restored on other machines. So
 /// while it reaches none of them, it also asks for news at the cluster file's addresses. A restore
-/// also undoes changes, so the word of a gateway in a later wire::Era replaces all that was heard.
+/// also undoes changes, so the word of a gateway in a later wire::Era replaces all that was heard,
+/// and that of one in an earlier era is ignored.
 ///
 /// It keeps to the first log that a gateway speaks for. The link to a gateway of another closes
 /// before it brings anything, for a reason that is_about_another_log().
@@ -44,7 +45,7 @@ class GatewayDialers {
 
   /// Changes whenever the log may have lost its end. Empty until a gateway has spoken for it.
   std::string history() const {
-    return era_ == 0 ? "" : fmt::format("{}-{:x}", wire::format_identity(identity_), era_);
+    return identity_ == 0 ? "" : fmt::format("{}-{:x}", wire::format_identity(identity_), era_);
   }
 
   /// Why some gateway was refused when it last spoke for a log. Empty if none was.
@@ -63,6 +64,7 @@ class GatewayDialers {
   void add(const Address& address);
   void check(std::size_t rank, const wire::LogTag& log);
   void enter_era(const wire::LogTag& log);
+  void hear(const wire::Roster& roster);
   void follow(const wire::Roster& roster);
   void review_scout();
 

@@ -83,7 +83,8 @@ class Log final : public ReplicatedLog {
     checkpoint.set_state(std::move(state));
     Eras& eras = *checkpoint.mutable_eras() = store_.eras();
     note_era(eras, index + 1, era_at(eras, index));
-    for (const Index loss : store_.losses()) checkpoint.add_losses(loss);
+    const LossList losses = store_.losses();
+    checkpoint.mutable_losses()->Add(losses.events().begin(), losses.events().end());
     keep_marks(checkpoint, std::move(keep_from), *store_.checkpoints().latest());
     store_.checkpoints().save(std::move(checkpoint));
   }
@@ -197,7 +198,7 @@ class Log final : public ReplicatedLog {
             .history_bytes = store_.history().bytes(),
             .is_blocked = applier_.is_blocked(),
             .damaged_segments = count_damage(),
-            .losses = store_.losses().size(),
+            .losses = store_.losses().newest(),
             .disk_error = member_.disk_error(),
             .dispute = peers_.dispute()};
   }

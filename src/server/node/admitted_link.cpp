@@ -15,6 +15,7 @@ class AdmittedLink final : public Link {
   AdmittedLink(Env& env, const Role& role, std::unique_ptr<Link> link, Handle seat, bool tells_log)
       : env_(env),
         role_(role),
+        tells_log_(tells_log),
         owes_log_(tells_log),
         link_(std::move(link)),
         seat_(std::move(seat)) {
@@ -69,7 +70,9 @@ class AdmittedLink final : public Link {
 
   void tell_roster() {
     const auto roster = role_.roster();
-    if (!roster || std::exchange(told_, roster) == roster) return;
+    // A caller that is told of no eras could never give up the roster of an abandoned folder.
+    if (!roster || told_ == roster || (!tells_log_ && !role_.log_tag())) return;
+    told_ = roster;
     wire::Message message;
     *message.mutable_keepalive()->mutable_roster() = *roster;
     send(message);
@@ -85,6 +88,7 @@ class AdmittedLink final : public Link {
 
   Env& env_;
   const Role& role_;
+  bool tells_log_;
   bool owes_log_;
   std::shared_ptr<const wire::Roster> told_;
   std::unique_ptr<Link> link_;

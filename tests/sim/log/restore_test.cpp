@@ -125,8 +125,8 @@ TEST_P(Restored, SabotageThatHidesTheErasIsCaught) {
 INSTANTIATE_TEST_SUITE_P(Seeds, Restored, testing::Range(1, 5));
 
 /// The seed also says whether the change is a stand-in, whether the backup's checkpoint has reached
-/// it, and whether all start together. From 16 on they do not, and the clocks are set back at the
-/// restore.
+/// it, and whether all start together. From 16 on the others have a leader, and the clocks were set
+/// back at the restore.
 class UndoneChange : public testing::TestWithParam<int> {};
 
 TEST_P(UndoneChange, OfGatewaysIsNotBroughtBackByAnAbandonedBackup) {
@@ -157,7 +157,11 @@ TEST_P(UndoneChange, OfGatewaysIsNotBroughtBackByAnAbandonedBackup) {
   run(cluster, 0s);
 
   cluster.put_back(abandoned, 0);
-  if (GetParam() < 16 && GetParam() / 4 % 2 == 0) restart_all(cluster);
+  if (GetParam() >= 16) {
+    run(cluster, 0s);
+  } else if (GetParam() / 4 % 2 == 0) {
+    restart_all(cluster);
+  }
   cluster.machine(0).reboot();
   run(cluster, 1s);
   EXPECT_THAT(cluster.members(), testing::ElementsAre(0, 1, 2));
@@ -168,6 +172,37 @@ TEST_P(UndoneChange, OfGatewaysIsNotBroughtBackByAnAbandonedBackup) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UndoneChange, testing::Range(0, 24));
+
+TEST(Backups, FromBetweenARestoreAndItsUndoingAreSetAside) {
+  LogCluster cluster(1, 3);
+  const auto replace = [&](std::size_t seat) {
+    cluster.machine(seat).kill();
+    const std::size_t newcomer = cluster.add_machine(seat);
+    EXPECT_TRUE(cluster.seat(newcomer));
+    run(cluster, 0s);
+    return newcomer;
+  };
+  run(cluster, 0s);
+  const Backup first = cluster.back_up(0);
+  run(cluster, 0s);
+  const std::size_t kept = replace(0);
+  const Backup second = cluster.back_up(kept);
+  cluster.restore(first, 0);
+  cluster.machine(kept).kill();
+  run(cluster, 0s);
+  const std::size_t undone = replace(1);
+  const Backup between = cluster.back_up(undone);
+  cluster.scrap(undone);
+  cluster.scrap(0);
+  cluster.restore(second, kept);
+  run(cluster, 0s);
+
+  cluster.put_back(between, 1);
+  cluster.machine(1).reboot();
+  run(cluster, 1s);
+  EXPECT_TRUE(cluster.reads_everything(1));
+  EXPECT_EQ(cluster.violation(), "");
+}
 
 TEST(Backups, OfAReplicaThatCannotStoreClaimNoMoreThanTheyHold) {
   LogCluster cluster(1, 3);

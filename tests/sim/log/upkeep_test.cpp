@@ -109,5 +109,24 @@ TEST_F(Upkeep, ALoneReplicaCountsEachLossOnceAndForGood) {
   }
 }
 
+TEST_F(Upkeep, ASegmentThatComesBackIsNoLossAndALaterOneIsNew) {
+  start(1);
+  std::size_t earlier = 0;
+  for (const bool restarts : {false, true, true}) {
+    const std::string name = cluster->sealed_segments(0).front();
+    cluster->disk(0).rename(name, "away");
+    ASSERT_TRUE(await([&] { return cluster->status(0).losses > earlier; }, 20s));
+    earlier = cluster->status(0).losses;
+    run_for(1s);
+    if (restarts) cluster->machine(0).kill();
+    cluster->disk(0).rename("away", name);
+    cluster->machine(0).reboot();
+    run_for(3s);
+    EXPECT_EQ(cluster->status(0).losses, 0);
+    restart(0);
+    EXPECT_EQ(cluster->status(0).losses, 0);
+  }
+}
+
 }  // namespace
 }  // namespace comove::log

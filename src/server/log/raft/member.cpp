@@ -119,13 +119,14 @@ void Member::tick(bool can_apply) {
 
 void Member::learn(const wire::Roster& roster) {
   // While this era has a leader, no later one has begun: that was abandoned, with the clocks ahead.
-  const bool is_from_ahead = !is_gated() && leader() && members_.is_outdated_by(roster);
+  const bool is_from_ahead =
+      !is_gated() && leader() && roster.term_era() > wire::era_of(store_.term());
   if (!members_.objection(roster, {}).empty()) {
     yield_to(roster);
-  } else if (vetting_.is_undone(roster) || members_.outdates(roster) || is_from_ahead) {
-    return;
   } else if (standing_ == Standing::kAsking && members_.is_outdated_by(roster)) {
     members_.go_back_to(roster);
+  } else if (vetting_.is_undone(roster) || members_.outdates(roster) || is_from_ahead) {
+    return;
   }
   members_.learn(roster);
   settle();

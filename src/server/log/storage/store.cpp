@@ -216,10 +216,8 @@ std::uint64_t Store::reserve_bytes() const {
                   config_.reserve_bytes / 2 + 2 * checkpoints_.latest()->state().size());
 }
 
-std::set<Index> Store::losses() const {
-  std::set<Index> all = losses_;
-  all.insert(checkpoints_.latest()->losses().begin(), checkpoints_.latest()->losses().end());
-  return all;
+void Store::note_segment(Index last, bool is_lost) {
+  if (const auto event = losses().of_segment(last, is_lost)) losses_.push_back(*event);
 }
 
 Entries Store::slice(Index after, Index last) const {
@@ -255,7 +253,9 @@ void Store::put(Entry entry) {
   if (arrivals_.empty() || env_.now() >= arrivals_.back().at + kArrivalGrain) {
     arrivals_.push_back({keep + 1, env_.now()});
   }
-  if (entry->barrier() && entry->key() != 0) note_loss(entry->key());
+  if (entry->barrier() && entry->key() != 0 && std::ranges::count(losses_, entry->key()) == 0) {
+    losses_.push_back(entry->key());
+  }
   members_.put(entry);
   note_era(entry_eras_, *entry);
   cached_bytes_ += weight(*entry);

@@ -14,6 +14,7 @@
 #include "log/storage/checkpoints.hpp"
 #include "log/storage/eras.hpp"
 #include "log/storage/history.hpp"
+#include "log/storage/loss_list.hpp"
 #include "log/storage/shelf.hpp"
 #include "log/storage/tail_files.hpp"
 
@@ -72,9 +73,10 @@ class Store {
   /// of use only if no peer has it.
   Entry stranded(Index index) const;
 
-  /// An index for each time that entries were lost for good. The checkpoint still counts them.
-  std::set<Index> losses() const;
-  void note_loss(Index index) { losses_.insert(index); }
+  /// The checkpoint still counts the entries that these are about.
+  LossList losses() const { return {*checkpoints_.latest(), losses_}; }
+  /// Says whether the sealed segment that ends at `last` lacks entries that have no other copy.
+  void note_segment(Index last, bool is_lost);
 
   /// Adds `entry`, in place of any at its index or later.
   void put(Entry entry);
@@ -180,7 +182,7 @@ class Store {
   std::deque<Entry> cache_;
   Entries stranded_;
   /// Those that the checkpoint may lack.
-  std::set<Index> losses_;
+  std::vector<std::uint64_t> losses_;
   std::uint64_t cached_bytes_ = 0;
   Index stored_ = 0;
   Index committed_ = 0;

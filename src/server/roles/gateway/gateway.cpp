@@ -144,6 +144,7 @@ void Gateway::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
 }
 
 void Gateway::describe(wire::NodeStatus& status) const {
+  if (const log::SharedRoster changed = log_->changed_roster()) *status.mutable_roster() = *changed;
   const log::Status log = log_->status();
   status.set_leader(leader_.has_value());
   if (committed_.is_started()) {
@@ -190,6 +191,16 @@ void Gateway::describe(wire::NodeStatus& status) const {
           fmt::format("{}; damaged files: {}", status.detail(), log.damaged_segments));
     }
   }
+}
+
+/// A folder may be of an abandoned history, so callers are not sent where it says until a peer has
+/// vouched for it. One without a seat may never hear a peer, and is there to send them on.
+log::SharedRoster Gateway::roster() const {
+  if (log_->identity() == 0) {
+    const log::Status log = log_->status();
+    if (log.seated && !log.leader) return nullptr;
+  }
+  return log_->changed_roster();
 }
 
 std::optional<wire::LogTag> Gateway::log_tag() const {

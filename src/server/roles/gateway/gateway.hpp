@@ -35,7 +35,7 @@ class Gateway : public Role, private log::Listener {
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override;
   void describe(wire::NodeStatus& status) const override;
 
-  log::SharedRoster roster() const override { return log_->changed_roster(); }
+  log::SharedRoster roster() const override;
   std::optional<wire::LogTag> log_tag() const override;
 
   /// As log::ReplicatedLog::found().

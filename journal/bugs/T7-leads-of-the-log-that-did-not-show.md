@@ -1,0 +1,14 @@
+# Leads on the log that showed no bug
+
+**Tried by** a model that fixed the log. Each run had three gateways as processes on one machine, which other work kept at a load of 100 to 200.
+
+| Lead | Run | Result |
+|---|---|---|
+| A site of 0.4.0 links to a main log of 0.5.0, or the other way round | 40 s of generated quotes at a site. One log was upgraded, both leaders were killed, and then the other was upgraded. Once in each order. | The logs link. All 90,000 acknowledged quotes were exported with a version, and `replay --cluster` checked the seals. Twins and moving lines were not tried. |
+| A replacement that follows an election gets no seat | 12 replacements in a row under load, each just after the leader was killed or paused | Each ended well, within 1.2 s. |
+| Random faults never mix thinning with changes of members | `LoseNoHistoryWhileMembersChange` does, and `scripts/simulate --thinning` runs it. | It passes. |
+
+## Not tried
+
+The lead that circles with 262,144 instruments or on saturated links, the changes of leader with no fault at `stress`, and the bound of a second after a leader's death at `stress`
+are all about time under overload. On so busy a machine no run could tell them from the machine's own delays. They stay open as leads.

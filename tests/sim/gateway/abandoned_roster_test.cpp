@@ -1,0 +1,64 @@
+#include "comove/log_files.pb.h"
+#include "log/storage/blocks.hpp"
+#include "sim/gateway/rig.hpp"
+
+namespace comove {
+namespace {
+
+/// g2 starts on a folder from an earlier era, by which the other gateways have moved. The parameter
+/// says whether g2 has moved too, and so has no seat.
+class AbandonedRoster : public testing::TestWithParam<bool> {
+ protected:
+  void move_seats_on_disk() {
+    const log::Folder folder(rig.world.machine("g2").sim_disk(), rig.cluster.log_id());
+    wire::StoredVote vote;
+    ASSERT_TRUE(folder.load("vote", vote));
+    vote.mutable_roster()->set_serial(6);
+    for (wire::Seat& seat : *vote.mutable_roster()->mutable_seats()) {
+      if (seat.name() == "g2" && !GetParam()) continue;
+      seat.set_host("gone-" + seat.name());
+      seat.set_generation(1);
+    }
+    folder.save("vote", vote);
+  }
+
+  Rig rig{1};
+};
+
+TEST_P(AbandonedRoster, LeadsNoCallerAstray) {
+  sim::Machine& g2 = rig.world.machine("g2");
+  rig.world.run_for(3s);
+  const sim::DiskImage backup = g2.sim_disk().durable_image();
+  for (const auto& [name, node] : rig.gateways) rig.world.machine(name).kill();
+  for (const auto& [name, node] : rig.gateways) rig.world.machine(name).reboot();
+  Producer& producer = rig.produce("a", {});
+  const Watcher& running = rig.watch("running");
+  rig.world.run_for(3s);
+
+  g2.kill();
+  g2.sim_disk().restore(backup);
+  move_seats_on_disk();
+  for (const char* host : {"g1", "g3"}) {
+    rig.world.network().cut(host, "g2");
+    rig.world.network().cut(host, "fresh");
+  }
+  g2.reboot();
+  const Watcher& fresh = rig.watch("fresh");
+  rig.world.run_for(2s);
+  rig.world.network().heal();
+  rig.world.run_for(10s);
+  EXPECT_TRUE(rig.gateways["g2"].lock()->reception.status().ready());
+
+  g2.kill();
+  rig.world.run_for(5s);
+  for (const Watcher* watcher : {&running, &fresh}) {
+    ASSERT_FALSE(watcher->steps.empty());
+    EXPECT_GT(to_version(watcher->steps.back().version()), rig.world.true_time() - 2s);
+  }
+  rig.finish({&producer});
+}
+
+INSTANTIATE_TEST_SUITE_P(Moved, AbandonedRoster, testing::Bool());
+
+}  // namespace
+}  // namespace comove
