@@ -6,7 +6,7 @@
 
 **Cause.** A price was known only by eleven headings, and one of several was preferred.
 
-**Fix.** An amount that may count shares is asked about beside any unused column of numbers. A price is asked about if another column differs from it and is named like a price or is near it.
+**Fix.** An amount that may count shares is asked about beside any unused column of numbers. A price is asked about if another column differs from it and is named like a price or is near it. A column of round numbers beside shares and a price is asked about as a contract's size.
 
 **Test.** `web/test/positions.test.js`: "an amount beside ... may count shares" and "of two prices that differ".
 

@@ -4,8 +4,9 @@
 
 | File | Cause | Now |
 |---|---|---|
-| 1 and 2 under `Side Code` or `L/S Ind`; three unknown words; a mark on shorts alone | Codes counted only under a heading that ends in "side", and words only in pairs | With no negative value, any column of two to six words or digits is a question, and then each unknown one is |
+| 1 and 2 under `Side Code` or `L/S Ind`; three unknown words; a mark on shorts alone | Codes counted only under a heading that ends in "side", and words only in pairs | With no negative value, any column of two to six words or short codes is a question, and then each unknown one is |
 | `Sell to Open` | Only a bare "sell" was known | It is a short |
+| `STO` beside `BTO` and `Sell` | Beside a known short, all else was long | If there are several such words, each is a question |
 | Two rows with sides in unknown words | A column of names looks the same | It is a question unless the heading says that it describes |
 | A `Side` that is all `1.0` or `+1` was unreadable | Only `1` was known | They are longs |
 | Snapshots of one row a day were added | A day for each row was taken for lots | If a symbol repeats, only a heading such as `Acquired` says so |
@@ -14,4 +15,6 @@ Earlier fixes let a heading raise the doubt, so each new heading gave wrong mone
 
 **Test.** `web/test/positions.test.js`.
 
-**Cost.** A book of longs gets one question if it has a column of a few unknown words or digits.
+**Cost.** A book of longs gets one question if it has a column of a few unknown words or codes.
+
+**Left.** Unknown sides get no question if some value is negative, if every row has the same one, or if each has a word such as Cash or Equity in it. A file cannot show the first two apart from any other column.

@@ -621,6 +621,12 @@ for (const [heading, marks, answers] of [
   ["Action", "Buy to Open;Sell to Open;Buy;Sell to Open", {}],
   ["Tag 54", "1;2;1;5", { "mark-0": "long", "mark-1": "short", "mark-2": "short" }],
   ["Richtung", "Kauf;Verkauf;Buy;Leer", { "mark-0": "long", "mark-1": "short", "mark-2": "short" }],
+  ["Kind", "Stock;Leerverkauf;Stock;Leerverkauf", { words: "second" }],
+  ["Kind", "1-Kauf;2-Verkauf;1-Kauf;2-Verkauf", { words: "second" }],
+  ["Kind", "10;20;10;20", { words: "second" }],
+  ["Code", "1;2;1;2", { words: "second" }],
+  ["Pos", "1;0;1;0", { words: "second" }],
+  ["Action", "BTO;Sell;BTO;STO", { "mark-0": "long", "mark-1": "short" }],
   ["Position", "Long;Short;Long;Written", { "mark-0": "short" }],
 ]) {
   test(`${marks} under ${heading} is asked about, and the answers give the sides`, () => {
@@ -673,6 +679,27 @@ test("of two prices that differ, neither is taken unasked", () => {
 test("snapshots of one row a day are not added unasked", () => {
   const lines = ["Cob,Symbol,Value", "3 Jan,AC,70", "4 Jan,AD,41", "5 Jan,AC,71"];
   assert.deepEqual(totalsOnceAsked({ date: 0 }, { day: "5 Jan" }, ...lines), [["", 71, 71]]);
+  const serial = ["Cob,Symbol,Value", "46000,AC,70", "46001,AD,41", "46002,AC,71"];
+  assert.deepEqual(totalsOnceAsked({ date: 0 }, { day: "46002" }, ...serial), [["", 71, 71]]);
+});
+
+test("a contract's size is asked about under any heading", () => {
+  const lines = ["Symbol,Qty,Price,Kontrakt", "AC,800,1,100", "AD,-50,13,100"];
+  assert.deepEqual(totalsOnceAsked({ factor: 3 }, {}, ...lines), RIGHT);
+});
+
+test("a ticker that is spelled like a heading starts no table", () => {
+  for (const ticker of ["SYM", "CODE", "stock"]) {
+    const rows = ["AC,50000", "AD,-65000"];
+    assert.deepEqual(totals(sheet(...rows, `${ticker},29000`, "AE,1000")), RIGHT);
+    assert.deepEqual(totals(sheet(`${ticker},30000`, ...rows)), RIGHT);
+  }
+  assert.deepEqual(totals(sheet("Symbol,2027", ...PLAIN.slice(1)), { amount: 1 }), RIGHT);
+});
+
+test("the rows above the headings are listed as left out", () => {
+  const { leftOut } = read(sheet("AE,7", ...PLAIN));
+  assert.deepEqual(leftOut[0].cells, ["AE", "7"]);
 });
 
 test("two days' lists are asked about although each row has its own time", () => {

@@ -27,8 +27,8 @@ import {
   isAmbiguous,
   isNumber,
   isOne,
+  likelyNumber,
   markOf,
-  parseNumber,
   signOf,
 } from "./numbers.js";
 import { isSideWord, mayBeMarks, sideIn, sideOf } from "./sides.js";
@@ -192,7 +192,7 @@ const ADVISERS = {
       if (!price)
         return `“${text}” counts shares, and exposure needs money. Choose a price column.`;
       const rivals = prices.filter((one) => isRival(one, price));
-      const readings = distinct([price, ...rivals], (one) => one.cells);
+      const readings = distinct([price, ...rivals], (one) => one.cells.map(likelyNumber));
       return readings.length > 1
         ? `${names(readings)} could each be the price. Which is?`
         : price.at;
@@ -258,7 +258,7 @@ const ADVISERS = {
     const section = labels(BY_SECTIONS).find((name, row) => sideIn(name) < 0 && signs[row] > 0);
     if (section) return `Values under “${section}” are positive. Do such headings give the side?`;
     if (isSigned) return NONE;
-    const coded = unused(view, choices).filter(mayBeCodedSide);
+    const coded = unused(view, choices).filter((one) => mayBeCodedSide(one, symbol));
     if (coded.length > 0) return `Does ${names(coded, "or")} give the side, or the value's sign?`;
     const note = remarks.find(({ cells }) => cells.some((cell) => /\bshorts?\b/i.test(cell)));
     const heading = columns.find(({ side, cells }) => side === "short" && cells.some(signOf));
@@ -312,7 +312,7 @@ const ADVISERS = {
     const isDates = (/** @type {Column} */ one) =>
       one.kind === "date" ||
       /^date|date$|^asof/.test(one.name) ||
-      (mostly(one, dateIn) && !areLots(one));
+      ((mostly(one, dateIn) || areSerialDays(one)) && !areLots(one));
     const dated = unused(view, choices).filter((one) => isDates(one) && differ(one.cells));
     const where = whereVaries(dated, view.variesBySection(dateIn, true));
     return where ? `There are several dates in ${where}. Does only one of them count?` : NONE;
@@ -358,10 +358,16 @@ function askForFactor(view, choices) {
     cells.every(isNumber) &&
     cells.some(isOne) &&
     cells.some((cell) => !isOne(cell) && cell.length > 1);
+  // A contract's size is a round number, and may be the same in every row.
+  const areSizes = (/** @type {Column} */ { cells }) =>
+    cells.every((cell) => /^(1|2|25|5|125)0*([.,]0+)?$/.test(cell)) &&
+    cells.some((cell) => likelyNumber(cell) >= 10);
   const unnamed =
     (choices.price ?? NONE) === NONE
       ? []
-      : unused(view, choices).filter((one) => one.kind === "other" && looksIt(one));
+      : unused(view, choices).filter(
+          (one) => one.kind === "other" && (looksIt(one) || areSizes(one)),
+        );
   const columns = [...of("factor"), ...unnamed].filter(({ at, name, cells }) => {
     const matters = !taken.includes(at) && cells.some((cell) => cell && !isOne(cell));
     return (
@@ -371,10 +377,15 @@ function askForFactor(view, choices) {
   return columns.length > 0 ? `Must each row be multiplied by ${names(columns, "or")}?` : NONE;
 }
 
+/** @type {(column: Column) => boolean} As a spreadsheet numbers the days from 2009 to 2036. */
+const areSerialDays = ({ kind, cells }) =>
+  kind === "other" && cells.every((cell) => /^4\d{4}$/.test(cell));
+
 /** @type {(column: Column) => boolean} Any numbers may be, but a profit's have both signs. */
 function mayBePrice(column) {
   const { kind, name, cells } = column;
-  if (kind === "price") return true;
+  // A bond's price is a percentage.
+  if (kind === "price" || (kind === "share of book" && OF_A_PRICE.test(name))) return true;
   if (kind !== "other" && kind !== "aside") return false;
   if (kind === "aside" && cells.some((cell) => signOf(cell) === -1)) return false;
   return OF_A_PRICE.test(name) || (mostly(column, isNumber) && !cells.every(isOne));
@@ -383,9 +394,8 @@ function mayBePrice(column) {
 /** @type {(column: Column, price: Column) => boolean} It is named like that price, or is near it. */
 function isRival({ kind, name, cells }, price) {
   if (kind === "aside" || !cells.some(signOf)) return false;
-  const sizeOf = (/** @type {string} */ cell) => parseNumber(cell, markOf(cell) ?? ".") ?? NaN;
   const near = cells.filter((cell, row) => {
-    const ratio = sizeOf(cell) / sizeOf(price.cells[row]);
+    const ratio = likelyNumber(cell) / likelyNumber(price.cells[row]);
     return ratio > 1 / 5 && ratio < 5;
   });
   return OF_A_PRICE.test(name) || 2 * near.length > cells.length;
@@ -442,13 +452,16 @@ function couldBeSide({ kind, cells: all }, isSigned) {
   return !isSigned && (kind === "other" || kind === "share of book" || kind.endsWith("value"));
 }
 
-/** @type {(column: Column) => boolean} None of its cells is known to mark a short, but some may. */
-function mayBeCodedSide({ kind, name, cells }) {
+/** @type {(column: Column, symbol: Column) => boolean} No cell is known to mark a short, but one may. */
+function mayBeCodedSide({ kind, name, cells }, symbol) {
   if (cells.every((cell) => !cell || sideIn(cell))) return false;
   if (OF_A_SIDE.test(name) && (new Set(cells).size <= 2 || !cells.some(isNumber))) return true;
-  const isFree = kind === "other" || (kind === "value or shares" && !cells.some(isNumber));
-  // A description is each row's own. One that comes again and again may be anything.
   const words = new Set(cells).size;
+  const isFree =
+    kind === "other" ||
+    kind === "value or shares" ||
+    (kind === "symbol" && words < variety(symbol));
+  // A description is each row's own. One that comes again and again may be anything.
   const describes =
     DESCRIBES.test(name) && (words > 2 || words === cells.length || cells.includes(""));
   return isFree && !describes && mayBeMarks(cells);

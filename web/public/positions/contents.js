@@ -69,7 +69,9 @@ export const dayIn = (text) => dateIn(text).replace(/\d\d?:\d\d(?::\d\d)?/g, "")
  * @param {string} text
  */
 export const isKindOfHolding = (text) =>
-  /\b(?:cash|margin|equity|equities|stocks?|etfs?|bonds?|funds?|lots?)\b/i.test(text);
+  /\b(?:cash|margin|equity|equities|stocks?|etfs?|bonds?|funds?|options?|futures?|lots?)\b|^position$/i.test(
+    text,
+  );
 
 const MONEY = `(?:\\p{Sc}|${[...CODES].join("|")})`;
 const SHORT_UNIT = "(?:[kK]|[mM]{1,2}|[bB]|[cC]r)";

@@ -64,6 +64,9 @@ export function markOf(text) {
   return marks.length === 1 ? marks[0] : null;
 }
 
+/** @param {string} text Its value, with a decimal point where either mark would do, or NaN. */
+export const likelyNumber = (text) => parseNumber(text, markOf(text) ?? ".") ?? NaN;
+
 /**
  * Brackets, or a minus before or after, make it negative. A lone dash is 0, as in accounts.
  * @param {string} text

@@ -5,7 +5,7 @@ import { groupBy } from "../model/group-by.js";
 import { anyCase } from "../model/spelling.js";
 import { Book, opposed } from "./book.js";
 import { BY_SECTIONS, BY_SIGNS, FACTORS, NONE, POINT } from "./choices.js";
-import { currencyIn, currencyNamed, dateIn, hundredthOf } from "./contents.js";
+import { currencyIn, currencyNamed, dateIn, hundredthOf, isKindOfHolding } from "./contents.js";
 import { nameRows } from "./doubts.js";
 import { Layout } from "./layouts.js";
 import { currencyOf, isOne, markOf, parseNumber, signOf } from "./numbers.js";
@@ -37,7 +37,7 @@ import { findTotals } from "./totals.js";
  * @property {Position[]} positions
  * @property {Row[]} counted The row of each position.
  * @property {boolean} nets Whether a symbol's longs and shorts in one book offset each other.
- * @property {Row[]} leftOut The totals and notes.
+ * @property {Row[]} leftOut The totals, notes and titles.
  * @property {Row[]} skipped The rows that the user chose to leave out.
  */
 
@@ -121,7 +121,7 @@ class Reader {
     const days = this.#keepOneDay();
     // The sums that tell totals need the sides.
     this.#learnSides();
-    const leftOut = this.#dropTotals();
+    const leftOut = this.#dropTotals().concat(layout.sheet.titles);
     const cash = this.#rows.filter((row) => layout.kindOf(row) === "cash");
     this.#skipUnlessIn("cash", cash, "This may be cash");
     this.#skip(this.#fillDown("symbol"));
@@ -187,8 +187,12 @@ class Reader {
     const saysLong = words.some((word) => isSideWord(word) && sideIn(word) > 0);
     const saysShort = sheet.rows.some(({ cells }) => sideIn(cells[side] ?? "") < 0);
     const isBucket = saysShort && !saysLong && sheet.headings[side].kind !== "side";
-    if (isBucket || side === BY_SECTIONS) this.#sideOf = (text) => sideOf(text) ?? 0;
-    else if (side >= 0 && !words.some((word) => sideOf(word) === -1)) {
+    if (isBucket || side === BY_SECTIONS) {
+      // Of several unknown words, another may mark shorts too.
+      const unknown = words.filter((word) => sideOf(word) === null && !isKindOfHolding(word));
+      const doubted = unknown.length > 1 && unknown.length <= MOST_MARKS ? unknown : [];
+      this.#sideOf = (text) => (doubted.includes(text) ? null : (sideOf(text) ?? 0));
+    } else if (side >= 0 && !words.some((word) => sideOf(word) === -1)) {
       // The answer may have said what an empty cell is.
       if (this.#learnCodes(words) && words.length === 1) return;
     }

@@ -87,7 +87,13 @@ function findTable(start) {
 /** @type {(cells: string[]) => number} 2 for a heading of symbols, and 1 for one of amounts. */
 function headingScore(cells) {
   const kinds = cells.map((cell) => readHeading(cell).kind);
-  return 2 * Number(kinds.includes("symbol")) + Number(kinds.some((k) => AMOUNTS.includes(k)));
+  const hasAmounts = kinds.some((kind) => AMOUNTS.includes(kind));
+  // Beside an amount, a heading as short as SYM or CODE is a ticker.
+  const isPosition = !hasAmounts && cells.some(isNumber);
+  const hasSymbols = cells.some(
+    (cell, at) => kinds[at] === "symbol" && !(isPosition && cell.length <= 5),
+  );
+  return 2 * Number(hasSymbols) + Number(hasAmounts);
 }
 
 /** @type {(row: Row, next?: Row) => boolean} It has no number, and has words above numbers. */

@@ -1,6 +1,6 @@
 // Long or short, as a column of words or of signed numbers says it.
 
-import { isCurrency, isKindOfHolding } from "./contents.js";
+import { dateIn, isCurrency, isKindOfHolding } from "./contents.js";
 import { signOf } from "./numbers.js";
 
 /** As many words or codes as a column of sides has, with those for opening and closing. */
@@ -30,15 +30,20 @@ export const isSideWord = (text) => SIDE_ALONE.test(text);
 export const sideOf = (text) => (text ? sideIn(text) || signOf(text.replace(/\s*%/, "")) : 0);
 
 /**
- * Any few words or digits may be sides in some language or code, unless one is known to be else.
- * An empty cell may be the mark of longs.
+ * Any few words or codes may be sides, unless all are known to be something else. An empty cell may
+ * be the mark of longs.
  * @param {string[]} cells
  */
 export function mayBeMarks(cells) {
-  const words = new Set(cells);
-  const isElse = (/** @type {string} */ word) =>
-    (/\d/.test(word) && !/^[+0]?\d([.,]0+)?$/.test(word)) ||
-    isCurrency(word) ||
-    isKindOfHolding(word);
-  return words.size > 1 && words.size <= MOST_MARKS && ![...words].some(isElse);
+  const marks = new Set(cells);
+  if (marks.size < 2 || marks.size > MOST_MARKS) return false;
+  const words = [...marks].filter(Boolean);
+  // A code has one digit, or is a number of two that comes again.
+  const isFigure = (/** @type {string} */ word) =>
+    !/^\D*(0?\d([.,]0+)?\D*)?$/.test(word) && !(/^\d\d$/.test(word) && marks.size < cells.length);
+  return (
+    !words.some((word) => isFigure(word) || dateIn(word)) &&
+    !words.every(isCurrency) &&
+    !words.every(isKindOfHolding)
+  );
 }
