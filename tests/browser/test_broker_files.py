@@ -112,3 +112,12 @@ def test_any_row_can_be_left_out_or_counted(page):
     page.use_positions()
     assert page.texts(IN_ENERGY) == ["+80", "80"]
     assert "You left out 1 row." in page.text("#positions .reading")
+
+
+def test_each_unknown_side_has_an_answer_of_its_own(page):
+    page.offer_positions("Symbol,Richtung,Value\nXOM,Kauf,80\nCVX,Verkauf,60\nKO,Leerverkauf,5")
+    answers = {"side": "Richtung", "mark-0": "Long", "mark-1": "Short", "mark-2": "Short"}
+    for role, answer in answers.items():
+        assert not page.element("#use-positions").is_enabled()
+        page.choose(role, answer)
+    assert page.text(ALL_BOOKS) == "+15 145"
