@@ -24,10 +24,11 @@ Eras follow the clock. If that was set back at the restore, to before the abando
 runs of `UndoneChange` with a day's difference.
 
 **Fix.** A gateway that is past its gate and has a leader ignores a teller from a later era, since none can have begun. Seeds 16 to 23 show it.
+The first attempt went by the era of the teller's last commit, and missed a backup whose checkpoint was from before the change.
 
 **Still open** if all gateways start together, one of them on the abandoned folder. None is past its gate, and each side looks to the other
 as an abandoned folder does under sound clocks. Ignoring the other side's roster until the vetting has spoken was dropped on paper: the abandoned
-folder's roster may lack the gateways whose answers it needs, and then nobody passes the gate under sound clocks either.
+folder's roster may lack the gateways whose answers it needs, and then nobody passes the gate under sound clocks either. `tests/bugs/test_restores.py` shows it.
 
 Nodes also kept the abandoned era's name for the log, so a screen that reconnected kept its old history. They now take a gateway whose era falls
 for restored (`tests/sim/gateway/set_back_test.cpp`).
