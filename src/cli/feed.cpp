@@ -66,6 +66,18 @@ auto warn_if_behind(const wire::Head& head) {
   };
 }
 
+/// Without the cluster's last prices, any quote before its newest version may be stored.
+bool may_be_stored(const Cluster& cluster, const wire::Head& head, std::span<const Quote> quotes,
+                   std::span<const std::string> symbols) {
+  const UnixNanos sealed = to_version(head.version());
+  if (quotes.front().time >= sealed) return false;
+  const auto prices = feeding::read_last_prices(cluster);
+  return prices.empty() || std::ranges::any_of(quotes, [&](const Quote& quote) {
+           const auto last = prices.find(symbols[index(quote.symbol)]);
+           return last != prices.end() && quote.time <= last->second.time;
+         });
+}
+
 void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& head, Duration lead) {
   feeding::Ledger ledger;
   std::optional<feeding::Pacer> pacer;
@@ -106,6 +118,9 @@ void feed(FeedFlags& flags) {
                              .lead = lead};
   schedule.losses = head.losses();
   schedule.as_written = [&] { return file->as_written(); };
+  schedule.may_be_stored = [&](std::span<const Quote> quotes) {
+    return may_be_stored(cluster, head, quotes, file->symbols());
+  };
   if (flags.live_from) {
     schedule.shift = shift_to_now(to_version(*flags.live_from), wire::step_of(head.settings()));
     schedule.playing = *flags.live_from + 1;

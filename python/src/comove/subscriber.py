@@ -18,7 +18,7 @@ from websockets.exceptions import WebSocketException
 from comove.cluster import Address, Cluster, as_cluster
 from comove.error import Error
 from comove.lean import LeanReader
-from comove.loop import Loop
+from comove.loop import iterate
 from comove.messages import Groups, GroupsFirstMessage, Heartbeat, Message, Stale, parse_message
 from comove.tracker import MAX_SILENCE_S, Incoming, Shown, Tracker
 from comove.websocket import Declined, Socket, open_socket
@@ -74,22 +74,7 @@ def subscribe(
     With `groups_first` it yields Groups in place of each Result, as soon as they are known, and a
     Graph for each of them later.
     """
-    messages = subscribe_async(cluster, view, after, groups_first=groups_first)
-
-    async def receive() -> GroupsFirstMessage:
-        return await anext(messages)
-
-    async def close() -> None:
-        await messages.aclose()
-
-    with asyncio.Runner(loop_factory=Loop) as runner:
-        try:
-            while True:
-                yield runner.run(receive())
-        except GeneratorExit:
-            # Ending a link starts tasks, which the runner would miss if it ended the link itself.
-            runner.run(close())
-            raise
+    return iterate(subscribe_async(cluster, view, after, groups_first=groups_first))
 
 
 @overload

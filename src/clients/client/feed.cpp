@@ -18,7 +18,6 @@
 #include "market/prices.hpp"
 #include "market/quote_codec.hpp"
 #include "system/system_env.hpp"
-#include "wire/settings.hpp"
 
 namespace comove {
 namespace {
@@ -124,18 +123,18 @@ class Feed::Worker {
   }
 
   void wait_for_results() {
+    const std::chrono::seconds step = await_results_of({});
     if (oldest_ > newest_ || !ResultWatch::is_allowed(cluster_)) return;
-    const std::chrono::seconds step = wire::step_of(cluster_.settings);
     const Version first = first_version(oldest_, {}, step);
     const Version last = first_version(newest_, {}, step);
     ResultWatch results(cluster_);
     results.wait_for(first, last);
     require_no_jump(cluster_, results.views_at(last), first,
-                    first_version(history_until_.value_or(newest_), {}, step));
+                    first_version(history_until_, {}, step));
   }
 
   void go_live() {
-    if (!history_until_) history_until_ = newest_;
+    is_live_ = true;
     then(&FeedClient::go_live);
   }
 
@@ -182,17 +181,25 @@ class Feed::Worker {
     std::optional<std::string> stored_cursor;
     std::uint64_t stored_number = 0;
     UnixNanos stored_time;
+    std::chrono::seconds step{};
   };
 
-  /// A window that has yet to close is left out, since that may take a whole step.
-  void await_results_of(std::span<const Quote> quotes) {
-    const std::chrono::seconds step = wire::step_of(cluster_.settings);
+  /// A window that has yet to close is left out, since that may take a whole step. Returns the
+  /// step, which is 0 until the line is open.
+  std::chrono::seconds await_results_of(std::span<const Quote> quotes) {
+    for (const Quote& quote : quotes) unplaced_.emplace_back(quote.time, is_live_);
+    const std::lock_guard lock(mutex_);
+    const std::chrono::seconds step = state_.step;
+    if (step == 0s) return step;
     const UnixNanos open_from = first_version(std::chrono::system_clock::now(), {}, step) - step;
-    for (const Quote& quote : quotes) {
-      if (quote.time < kEarliestStamp || quote.time >= open_from) continue;
-      oldest_ = std::min(oldest_, quote.time);
-      newest_ = std::max(newest_, quote.time);
+    for (const auto& [time, is_live] : unplaced_) {
+      if (time < kEarliestStamp || time >= open_from) continue;
+      oldest_ = std::min(oldest_, time);
+      newest_ = std::max(newest_, time);
+      if (!is_live) history_until_ = newest_;
     }
+    unplaced_.clear();
+    return step;
   }
 
   bool is_full() const { return sent_ - state_.through >= options_.max_unacked; }
@@ -282,6 +289,7 @@ class Feed::Worker {
     state_.stored_cursor = client_.stored_cursor();
     state_.stored_number = client_.stored_number();
     state_.stored_time = client_.stored_time();
+    state_.step = client_.step();
     changed_.notify_all();
   }
 
@@ -322,7 +330,10 @@ class Feed::Worker {
   UnixNanos oldest_ = UnixNanos::max();
   UnixNanos newest_;
   /// The newest when the line went live. Later versions may be skipped as on any live line.
-  std::optional<UnixNanos> history_until_;
+  UnixNanos history_until_;
+  bool is_live_ = false;
+  /// The times of those that were sent before the step was known, and whether they were live.
+  std::vector<std::pair<UnixNanos, bool>> unplaced_;
 
   std::mutex mutex_;
   std::condition_variable changed_;

@@ -266,6 +266,7 @@ void FeedClient::acknowledge(const wire::Receipt& receipt) {
   outbox_.acknowledge(receipt.through());
   refused_ = receipt.refused();
   late_ = receipt.late();
+  step_ = std::chrono::seconds{receipt.step_s()};
   // Twins go on with a run whose earlier late quotes are not theirs. Its count may start again.
   earlier_late_ = std::min(earlier_late_, late_);
   if (!has_opened()) {

@@ -75,6 +75,8 @@ class FeedClient {
   std::uint64_t stored_number() const { return stored_number_; }
   /// The line's time when it opened, or 0.
   UnixNanos stored_time() const { return stored_time_; }
+  /// The log's, which outranks the cluster file's. 0 until the line has opened.
+  std::chrono::seconds step() const { return step_; }
 
   /// The last cursor that an earlier run of the line stored, which is empty text if none did. It
   /// is known once the line has first opened, and from then on those runs can store nothing more.
@@ -150,6 +152,7 @@ class FeedClient {
   std::optional<std::string> stored_cursor_;
   std::uint64_t stored_number_ = 0;
   UnixNanos stored_time_;
+  std::chrono::seconds step_{};
   std::uint64_t refused_ = 0;
   std::uint64_t late_ = 0;
   std::uint64_t earlier_late_ = 0;

@@ -22,7 +22,6 @@ Version closed_until(const wire::Head& head, const std::string& view) {
 
 ResultWatch::ResultWatch(const Cluster& cluster, std::function<void(Version)> on_progress)
     : on_progress_(std::move(on_progress)),
-      step_(wire::step_of(cluster.settings)),
       env_(cluster.credentials),
       gateway_(env_, cluster.addresses(RoleKind::kGateway),
                cluster.hello("feed", wire::Hello::READ),
@@ -95,10 +94,11 @@ Version ResultWatch::wait_for(Version first, Version last, const std::stop_token
     const Version before = reached_;
     if (changed_.wait_for(lock, stop, patience, [&] { return reached_ > before; })) continue;
     if (stop.stop_requested()) break;
+    const Version next = reached_ + wire::step_of(head_.settings());
     throw Error(
         "the quotes are stored, but results have stood still for {:.0f} s, and versions {} to {} "
         "have none yet; `comove status` says why",
-        to_millis(patience) / 1000, count(std::max(first, reached_ + step_)), count(last));
+        to_millis(patience) / 1000, count(std::max(first, next)), count(last));
   }
   return reached_;
 }

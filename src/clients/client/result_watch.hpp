@@ -42,8 +42,6 @@ class ResultWatch {
 
   std::function<void(Version)> on_progress_;
 
-  std::chrono::seconds step_;
-
   std::mutex mutex_;
   std::condition_variable_any changed_;
   Version reached_;

@@ -97,7 +97,9 @@ std::uint64_t Unstored::size() const {
 }
 
 bool Bookmark::covers_the_same(const Bookmark& other) const {
-  const bool is_loose = loose_opening != 0 && loose_opening == other.loose_opening;
+  const bool is_loose = is_sorted() == other.is_sorted()
+                            ? is_sorted() && loose_opening == other.loose_opening
+                            : other.unstored.places.empty();
   return quotes == other.quotes &&
          (digest == other.digest || (is_loose && loose_digest == other.loose_digest));
 }
@@ -168,6 +170,7 @@ void BookmarkKeeper::open(std::span<const Quote> first, std::span<const std::str
                           bool is_sorted) {
   bookmark_.opening = fold(hash(first.front(), symbols), playing_);
   bookmark_.opened_s = count(std::chrono::floor<std::chrono::seconds>(first.front().time));
+  for (const Quote& quote : first) early_.push_back(fold(hash(quote, symbols), playing_));
   if (!is_sorted) return;
   std::uint64_t sum = 0;
   for (const Quote& quote : first) {
@@ -181,6 +184,13 @@ std::optional<Bookmark> BookmarkKeeper::pick_from(std::vector<Bookmark>& bookmar
   auto own = std::ranges::find(bookmarks, bookmark_.opening, &Bookmark::opening);
   if (own == bookmarks.end() && bookmark_.loose_opening != 0) {
     own = std::ranges::find(bookmarks, bookmark_.loose_opening, &Bookmark::loose_opening);
+  }
+  if (own == bookmarks.end()) {
+    // A followed file opens with its first row, and a sorted one with its earliest.
+    own = std::ranges::find_if(bookmarks, [&](const Bookmark& other) {
+      return other.is_sorted() != bookmark_.is_sorted() &&
+             std::ranges::count(early_, other.opening) != 0;
+    });
   }
   if (own == bookmarks.end()) return std::nullopt;
   Bookmark bookmark = std::move(*own);

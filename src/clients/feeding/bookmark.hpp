@@ -48,6 +48,7 @@ struct Bookmark {
   std::uint32_t losses = 0;
   Unstored unstored;
 
+  bool is_sorted() const { return loose_opening != 0; }
   bool covers_the_same(const Bookmark& other) const;
 };
 
@@ -96,6 +97,8 @@ class BookmarkKeeper {
 
   std::uint64_t playing_;
   Bookmark bookmark_;
+  /// What the opening would be with each of the first quotes in front.
+  std::vector<std::uint64_t> early_;
   std::vector<std::uint64_t> symbol_hashes_;
 };
 

@@ -64,8 +64,7 @@ std::map<std::string, EarlierPrice> read_last_prices(const Cluster& cluster) try
   }
   return prices;
 } catch (const Error& error) {
-  spdlog::warn("these bars are not checked for jumps from the cluster's last prices: {}",
-               error.what());
+  spdlog::warn("these quotes are not checked against the cluster's last prices: {}", error.what());
   return {};
 }
 

@@ -78,6 +78,7 @@ void Pacer::run(const std::stop_token& stop) {
   }
   const bool is_backfill =
       schedule_.pace == Pace::kResults && next_time().value_or(now()) < now() - 1min;
+  if (is_backfill && schedule_.bookmarks == Bookmarks::kResume) refuse_repeats();
   switch (schedule_.pace) {
     case Pace::kClock:
       catch_up();
@@ -271,6 +272,31 @@ std::uint64_t Pacer::resume() {
   ledger_.set_resumed_after(done);
   send_again(unstored);
   return owed.untraced;
+}
+
+/// Bookmarks know a source only by its start. A part of an earlier one, several joined, or one that
+/// is now read otherwise, shows by lying in the line's past.
+void Pacer::refuse_repeats() {
+  if (peek().empty() || earlier_.empty() || !schedule_.may_be_stored) return;
+  const std::span<const Quote> rest = std::span{block_}.subspan(taken_);
+  const UnixNanos reached = feed_.stored_time();
+  const auto opened_within = [&](const Bookmark& other) {
+    const UnixNanos opened = to_version(other.opened_s);
+    return rest.front().time < opened + 1s && opened <= rest.back().time &&
+           other.opened_s != keeper_.bookmark().opened_s;
+  };
+  // A source that was cut off may go on in the past, and a new one may start with stragglers.
+  const bool is_mostly_past =
+      rest.back().time <= reached ||
+      (rest.front().time < reached && rest[rest.size() / 2].time <= reached);
+  const bool is_past = is_resumed_ ? std::ranges::any_of(earlier_, opened_within) : is_mostly_past;
+  if (!is_past || !schedule_.may_be_stored(rest)) return;
+  feed_.end();
+  throw Error(
+      "the line has carried other files past the time of {}, so they may be stored already, and "
+      "would change no past window. Nothing was sent; feed only the newer files or rows, or give "
+      "--from-start to send it all",
+      is_resumed_ ? "the rest of these quotes" : "the first of these quotes");
 }
 
 std::vector<Quote> Pacer::skip_to(const Bookmark& stored) {

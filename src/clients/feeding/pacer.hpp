@@ -50,6 +50,9 @@ struct Schedule {
   std::function<std::span<const Quote>()> as_written;
   /// Releases before 0.5 may have sent this source, with other quotes and so another bookmark.
   bool was_read_otherwise = false;
+  /// Whether the cluster may have sealed a price of any of these symbols, at the quote's time or
+  /// later. If it is given, history that the line may have carried in another source is refused.
+  std::function<bool(std::span<const Quote>)> may_be_stored;
   /// As in the head of the line's log.
   std::uint32_t losses = 0;
   /// The cluster's.
@@ -102,6 +105,7 @@ class Pacer {
   std::optional<Bookmark> recall();
   /// Returns how many quotes of earlier runs are not stored and cannot be sent again.
   std::uint64_t resume();
+  void refuse_repeats();
   /// Returns those that it passes and that are not stored.
   std::vector<Quote> skip_to(const Bookmark& stored);
   void send_again(std::span<const Quote> quotes);

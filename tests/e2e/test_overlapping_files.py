@@ -1,0 +1,73 @@
+"""Quotes that a line has carried are not stored again when they come in another shape."""
+
+import pytest
+
+from support import LocalCluster, wait_for
+from support.faithful import SHORT_WINDOW
+from support.vendor_files import START, save, text
+
+HEADER = "ts,symbol,price"
+
+
+def rows(first, last):
+    return [f"{START + n},{symbol},{100 + n % 3}" for n in range(first, last) for symbol in "AB"]
+
+
+def stored(cluster):
+    return cluster.run("export", "quotes").stdout.count("\n") - 1
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with LocalCluster(tmp_path / "cluster", *SHORT_WINDOW) as running:
+        yield running
+
+
+@pytest.mark.parametrize("seconds", [1, 20])
+@pytest.mark.parametrize("fed, again", [
+    (["0.csv", "1.csv"], ""), (["1.csv"], ""), ([""], "1.csv"), ([""], "2.csv")])
+def test_a_folder_and_its_files_are_stored_once(cluster, tmp_path, fed, again, seconds):
+    folder = save(tmp_path / "days", {
+        f"{n}.csv": text(HEADER, rows(n * seconds, (n + 1) * seconds)) for n in range(3)})
+    for name in fed:
+        cluster.run("feed", folder / name)
+    before = stored(cluster)
+    done = cluster.run("feed", folder / again, check=False)
+    assert done.returncode == 1 and "Nothing was sent" in done.stderr
+    assert stored(cluster) == before
+    cluster.run("feed", save(tmp_path, {"next.csv": text(HEADER, rows(60, 61))}))
+    cluster.run("feed", folder / again, "--from-start")
+
+
+def test_a_file_that_is_now_read_at_other_times_is_not_stored_again(cluster, tmp_path):
+    file = save(tmp_path, {"q.csv": text(HEADER, [f"2025-03-1{n} 16:00,A,100" for n in range(5)])})
+    cluster.run("feed", file, "--zone", "America/New_York")
+    assert "Nothing was sent" in cluster.run("feed", file, check=False).stderr
+    assert stored(cluster) == 5
+
+
+def test_a_file_that_starts_with_a_straggler_is_stored(cluster, tmp_path):
+    for lines in rows(0, 10), rows(7, 8) + rows(10, 20):
+        cluster.run("feed", save(tmp_path, {"q.csv": text(HEADER, lines)}), check=False)
+    assert stored(cluster) == 42
+
+
+def test_a_file_goes_on_after_a_later_one(cluster, tmp_path):
+    for name, first, last in ("a.csv", 0, 10), ("b.csv", 30, 40), ("a.csv", 0, 20):
+        cluster.run("feed", save(tmp_path, {name: text(HEADER, rows(first, last))}), check=False)
+    assert stored(cluster) == 60
+
+
+@pytest.mark.parametrize("modes", [("plain", "follow"), ("follow", "plain")])
+def test_a_file_that_starts_out_of_order_is_known_in_both_modes(cluster, tmp_path, modes):
+    for mode, last in zip(modes, (10, 20)):
+        file = save(tmp_path, {"q.csv": text(HEADER, rows(1, 2) + rows(0, 1) + rows(2, last))})
+        if mode == "plain":
+            cluster.run("feed", file)
+            continue
+        with cluster.spawn("feed", file, "--follow") as follower:
+            try:
+                wait_for(lambda: stored(cluster) >= 2 * last)
+            finally:
+                follower.terminate()
+    assert stored(cluster) == 40
