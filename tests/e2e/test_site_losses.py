@@ -33,7 +33,7 @@ def test_what_a_site_has_dropped_is_named_after_the_main_log_is_restored(tmp_pat
         cluster.start()
         feed(START + 10, 10, rate=1000)
         feed(START + 20, 400, rate=50_000)  # It fills the first segment.
-        before = digests(replay())
+        before = digests(replay())  # Up to here, which is far beyond the loss's last window.
 
         cluster.stop()
         unlimited = cluster.file.read_text()

@@ -2,6 +2,8 @@
 
 from collections import defaultdict
 
+from faults.record import LOSS_MARGIN_S
+
 MOST_UNREAD = 16
 KEPT_RESULTS = 64
 # Our clients give up on a connection that has brought nothing for this long.
@@ -63,7 +65,10 @@ class Skips:
 
     def _may_lack_graph(self, event, version):
         """The screen may also await it from before the log lost that version."""
-        return self._may_be_dropped(event, version) or self._record.is_lost(version, version)
+        return self._may_be_dropped(event, version) or any(
+            loss["since"] - LOSS_MARGIN_S < version < loss["at"] <= event["at"]
+            for loss in self._record.events["tail lost"]
+        )
 
     def _was_removed_since(self, event, version):
         """A publisher keeps nothing of a removed view from before that view's last result."""

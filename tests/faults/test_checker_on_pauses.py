@@ -63,8 +63,8 @@ def give_up_on_a_stall_at_once(record):
     quotes = record.closing_quotes
     versions = quotes.version[quotes.symbol.map(record.line_of) == "far"]
     last = versions[versions < overdue(record)["version"]].max()
-    result = next(each for each in record.standing_answers() if each["version"] == last + 1)
-    result["overdue_lines"], result["stages_ms"]["sealed"] = ["far"], 1000
+    result = overdue(record)
+    result["stages_ms"]["sealed"] = 1000 * (last + 2 - result["version"])
 
 
 def hide_the_pause_from_the_python_client(record):
