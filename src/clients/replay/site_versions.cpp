@@ -13,6 +13,8 @@ constexpr Duration kClockSlack = 100ms;
 
 void SiteVersions::add(const wire::SitePart& part, Version counted,
                        std::vector<std::string> symbols) {
+  if (part.previous() < last_number_) forgotten_until_ = last_number_;
+  last_number_ = part.number();
   std::vector<Stretch>& stretches = stretches_[to_version(part.version())];
   if (stretches.empty() || stretches.back().closes || stretches.back().counted != counted) {
     stretches.push_back({.counted = counted});
@@ -27,7 +29,10 @@ void SiteVersions::add(const wire::SitePart& part, Version counted,
 std::optional<Version> SiteVersions::find(Version version, std::int64_t passed_up,
                                           UnixNanos arrived, std::string_view symbol) const {
   // A restored site has forgotten parts that it passed up, but their numbers are earlier times.
-  const std::int64_t after = std::max(passed_up, count(arrived - kClockSlack));
+  // Clocks may be in doubt by more than the slack, so they decide only if that may have happened.
+  const bool is_unbroken = forgotten_until_ <= passed_up && last_number_ > count(arrived);
+  const std::int64_t after =
+      is_unbroken ? passed_up : std::max(passed_up, count(arrived - kClockSlack));
   const auto found = stretches_.find(version);
   if (found == stretches_.end()) return std::nullopt;
   for (const Stretch& stretch : found->second) {

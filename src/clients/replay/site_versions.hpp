@@ -40,6 +40,9 @@ class SiteVersions {
 
   /// A site seals a version twice if it loses its leader or the tail of its log in between.
   std::map<Version, std::vector<Stretch>> stretches_;
+  std::int64_t last_number_ = 0;
+  /// The number of the last part that the site is known to have forgotten.
+  std::int64_t forgotten_until_ = 0;
 };
 
 }  // namespace comove
