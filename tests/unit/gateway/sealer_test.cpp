@@ -219,6 +219,26 @@ TEST_P(AfterAnOutage, HistoryWaitsForEachDeclaredLine) {
 INSTANTIATE_TEST_SUITE_P(Stops, AfterAnOutage,
                          testing::Values(Stop::kDied, Stop::kDiedEarlier, Stop::kEnded));
 
+TEST_F(SealBench, EachRoundOfABackfillWaitsForEachDeclaredLine) {
+  declare({"a", "b"});
+  const auto backfill = [&](const std::string& line, Duration from, int seconds) {
+    run_until(now + 300ms);
+    open(line, true);
+    for (int second = 0; second < seconds; ++second) quote(line, from + second * 1s);
+    end(line);
+  };
+  for (const Duration from : {-900s, -800s, -700s}) {
+    backfill("a", from, 5);
+    backfill("b", from, 10);
+    EXPECT_EQ(ledger.sealed(), kT + from + 10s);
+  }
+  EXPECT_EQ(late("a") + late("b"), 0U);
+  backfill("b", -600s, 10);
+  backfill("a", -600s, 5);
+  EXPECT_EQ(ledger.sealed(), kT - 590s);
+  EXPECT_EQ(late("a"), 0U);
+}
+
 /// A hundred versions of history, on a line that asks for a result at each.
 class EveryVersion : public SealBench {
  protected:

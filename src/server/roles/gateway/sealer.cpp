@@ -230,6 +230,9 @@ LineWatch& Sealer::watch(const wire::LineState& line, const wire::Settings& sett
 
 Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos clock) {
   std::erase_if(watches_, [&](const auto& entry) { return !ledger.find_line(entry.first); });
+  std::erase_if(backlogs_, [&](const auto& entry) {
+    return !entry.first.empty() && !ledger.find_line(entry.first);
+  });
   const wire::Settings& settings = ledger.settings();
   const PriceBook& book = ledger.book();
   Front front{.passed = std::max(is_full(ledger) ? *book.first_open() : Version{},
@@ -240,14 +243,14 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
       ledger.lines().is_live() && clock < book.sealed() + wire::step_of(settings) + kLongMemory;
   bool any_timely = false;
   starves_a_line_ = false;
-  note_backlog(elsewhere_.backlog_since, clock);
+  note_backlog({}, elsewhere_.backlog_since, clock);
   for (const auto& [name, line] : ledger.lines()) {
     LineWatch& seen = watch(line, settings, now);
     if (has_no_room_for(ledger, line) && seen.passed() >= *book.first_open()) {
       seen.excuse(now);
       starves_a_line_ |= !line.ended() && !is_backfilling(line);
     }
-    note_backlog(to_time(line.timing().backlog_ns()), clock);
+    note_backlog(name, to_time(line.timing().backlog_ns()), clock);
     // A site that has neither a running line nor a price to seal stands still.
     if (line.run() != 0 && (!line.ended() || book.first_open())) {
       front.passed = std::max(front.passed, elsewhere_.passed);
@@ -272,9 +275,12 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
 }
 
 /// A time that is yet to come is from a clock that was wrong, and no window may wait until then.
-void Sealer::note_backlog(UnixNanos since, UnixNanos clock) {
-  if (backlog_since_ > clock + kMaxLag) backlog_since_ = {};
-  if (since <= clock + kMaxLag) backlog_since_ = std::max(backlog_since_, since);
+void Sealer::note_backlog(const std::string& line, UnixNanos since, UnixNanos clock) {
+  if (backlog_since_ > clock + kMaxLag) backlog_since_ = round_since_ = {};
+  if (since == UnixNanos{} || since > clock + kMaxLag) return;
+  backlog_since_ = std::max(backlog_since_, since);
+  const UnixNanos before = std::exchange(backlogs_[line], since);
+  if (before != UnixNanos{} && round_since_ <= before && before < since) round_since_ = since;
 }
 
 Instant Sealer::first_passed(Version version, Version frontier, Instant now) {
@@ -300,10 +306,12 @@ Instant Sealer::wait_for_newcomers(const Ledger& ledger, const Window& window) c
 }
 
 /// When one line starts to send from the past, each declared line is given time to do the same,
-/// whatever became of its last run, unless that run was itself a part of this backfill.
+/// whatever became of its last run, unless that run was itself a part of this round of it.
 Instant Sealer::wait_for_declared(const wire::LineState& line, const Window& window) const {
   const UnixNanos own = to_time(line.timing().backlog_ns());
-  if (!window.is_old || own + kHistoryPatience >= backlog_since_) return kNoWait;
+  const bool has_started =
+      own + kHistoryPatience >= backlog_since_ && (!line.ended() || own >= round_since_);
+  if (!window.is_old || has_started) return kNoWait;
   return window.instant_of(backlog_since_ + kHistoryPatience);
 }
 

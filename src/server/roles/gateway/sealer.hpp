@@ -177,7 +177,7 @@ class Sealer {
 
   LineWatch& watch(const wire::LineState& line, const wire::Settings& settings, Instant now);
   Front observe_lines(const Ledger& ledger, Instant now, UnixNanos clock);
-  void note_backlog(UnixNanos since, UnixNanos clock);
+  void note_backlog(const std::string& line, UnixNanos since, UnixNanos clock);
   Instant first_passed(Version version, Version frontier, Instant now);
   Seal review_lines(const Ledger& ledger, const Window& window, Instant now, Instant& due);
 
@@ -210,6 +210,10 @@ class Sealer {
   Version left_passed_;
   /// When a run last began to send from the past.
   UnixNanos backlog_since_;
+  /// The same by line, with empty text for the other logs.
+  std::map<std::string, UnixNanos> backlogs_;
+  /// When a line last did so for a second time, which begins another round of a backfill.
+  UnixNanos round_since_;
   std::optional<Gathering> gathering_;
   Elsewhere elsewhere_;
   std::deque<Passage> passages_;
