@@ -8,6 +8,6 @@
 
 **Fix.** It has a fixed number, and twins may replace it.
 
-**Test.** `tests/sim/sites/restored_twins_test.cpp`.
+**Test.** `tests/sim/sites/restored_lines_test.cpp`.
 
 **Cost.** None.

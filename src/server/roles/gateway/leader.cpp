@@ -153,7 +153,9 @@ void Leader::log_run(const wire::OpenLine& request, std::uint64_t run, std::uint
   if (reached_time(last) < time && time <= clock + kMaxLead) {
     *logged.mutable_timing() = elsewhere.timing();
   }
-  if (!request.existing()) {
+  if (run == Lines::kForgottenRun) {
+    logged.set_started_ns(elsewhere.started_ns());
+  } else if (!request.existing()) {
     const std::int64_t after =
         std::max({last.started_ns(), elsewhere.started_ns(), elsewhere.at_ns()});
     logged.set_started_ns(std::max(count(clock), after + 1));

@@ -111,9 +111,9 @@ class Leader {
   void note_elsewhere(const Sealer::Elsewhere& elsewhere);
   /// On a site: the main log has had parts of this site up to that number.
   void note_passed_up(std::int64_t number) { passed_up_ = number; }
-  /// On a site: the main log knows that the line was running, which a restore has undone here. It
-  /// gets a run without a producer, and so is missing like any other line whose producer has died.
-  void restore_line(const std::string& line);
+  /// Another log knows that the line was running, which a restore has undone here. It gets a run
+  /// without a producer, and so is missing like any other line whose producer has died.
+  void restore_line(const std::string& line, std::int64_t started_ns = 0);
   /// On a site: logs the claims of other logs, if they have changed.
   void keep_claims(const wire::KnownLines& known);
   /// As in wire::Head.

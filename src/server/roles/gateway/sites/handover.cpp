@@ -164,9 +164,10 @@ wire::KnownLines Handover::known_beside(const std::string& site_line) const {
 
 void Handover::take(const std::string& log, const wire::SiteMessage& message) {
   if (message.has_known()) {
+    if (!is_site_) return restore_lost_runs(message.known());
     known_ = message.known();
     is_known_kept_ = false;
-    return keep_claims();
+    return;
   }
   if (message.has_overtaken()) {
     if (leader_ != nullptr) give_up_if_older(message.overtaken());
@@ -196,6 +197,21 @@ void Handover::take_question(const std::string& log, const wire::LineMark& quest
   wire::SiteMessage answer;
   merge(*answer.mutable_answer() = *own, *others);
   handlers_.send(log, answer);
+}
+
+/// A site was told of a start that the main log no longer knows, so that has been restored. If the
+/// start was in another site, it overtakes this run once that site is heard.
+void Handover::restore_lost_runs(const wire::KnownLines& recounted) {
+  if (leader_ == nullptr) return;
+  for (const wire::SiteLine& claim : recounted.claims()) {
+    const wire::LineState* line = leader_->lines().find(claim.name());
+    if (line == nullptr || !line->ended() || line->moved_ns() != 0 || line->has_site()) continue;
+    const std::int64_t known =
+        std::max(line->started_ns(), newest_start(leader_->lines(), claim.name()));
+    if (claim.started_ns() - 1 > known && is_declared(claim.name(), committed_.settings())) {
+      leader_->restore_line(claim.name(), claim.started_ns() - 1);
+    }
+  }
 }
 
 void Handover::end_older_runs() {

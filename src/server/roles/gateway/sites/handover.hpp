@@ -71,6 +71,7 @@ class Handover {
   };
 
   void take_question(const std::string& log, const wire::LineMark& question);
+  void restore_lost_runs(const wire::KnownLines& recounted);
   void give_up_if_older(const wire::LineMark& overtaken);
   std::optional<wire::LineMark> gather(const wire::LineMark& question,
                                        const std::optional<std::string>& asker);

@@ -184,15 +184,17 @@ void Leader::expect_sites() {
   });
 }
 
-void Leader::restore_line(const std::string& line) {
+void Leader::restore_line(const std::string& line, std::int64_t started_ns) {
   const wire::LineState* known = ledger_.find_line(line);
   const bool is_running = known != nullptr && known->run() != 0 && !known->ended();
   if (is_running || !ledger_.lines().has_room_for(line, ledger_.settings())) return;
-  spdlog::warn("line {} was running before this site was restored", line);
+  spdlog::warn("line {} was running before this log was restored", line);
   wire::OpenLine request;
   request.set_line(line);
   request.set_existing(true);
-  log_run(request, Lines::kForgottenRun, 0);
+  wire::LineMark known_run;
+  known_run.set_started_ns(started_ns);
+  log_run(request, Lines::kForgottenRun, 0, known_run);
   sealer_.note_new_run(line);
   poll();
   sealer_.note_closed(line, env_.now());

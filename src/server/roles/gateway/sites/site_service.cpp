@@ -34,11 +34,11 @@ void SiteService::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello)
 }
 
 void SiteService::receive(Caller& caller, const wire::SiteMessage& message) {
-  if (message.has_question() || message.has_answer()) {
+  if (message.has_question() || message.has_answer() || message.has_known()) {
     return handover_.take(caller.session.line, message);
   }
   if (!message.has_prices() && !message.has_pulse()) {
-    throw Error("a site may send only prices, pulses, questions and answers");
+    throw Error("a site may send only prices, pulses, claims, questions and answers");
   }
   caller.heard_at = env_.now();
   if (leader_ == nullptr) return;

@@ -102,6 +102,7 @@ void SiteUplink::retarget() {
   if (target_ != before) {
     reading_.reset();
     sent_ = 0;
+    if (target_) recount_claims();
   }
   inform_leader();
   if (!target_) return;
@@ -112,6 +113,15 @@ void SiteUplink::retarget() {
   // Another replica may have been quicker.
   sent_ = std::max(sent_, acknowledged_);
   catch_up();
+}
+
+/// Ahead of any part, so that a main log which has been restored seals none without naming the
+/// lines whose runs it has lost.
+void SiteUplink::recount_claims() {
+  if (committed_.site().claims().claims().empty()) return;
+  wire::Message message;
+  *message.mutable_site()->mutable_known() = committed_.site().claims();
+  gateways_[target_->gateway].send(message);
 }
 
 void SiteUplink::offer(wire::SitePrices prices) {
@@ -125,6 +135,7 @@ void SiteUplink::tick() {
   env_.metrics().set("site_linked", target_ ? 1 : 0);
   if (acknowledged_ >= committed_.site().number()) level_at_ = env_.now();
   env_.metrics().set("site_behind_seconds", (env_.now() - level_at_) / 1.0s);
+  if (target_) handover_.keep_claims();
   if (!has_room()) return;
   wire::Message message;
   wire::SitePulse& pulse = *message.mutable_site()->mutable_pulse();
@@ -215,7 +226,6 @@ void SiteUplink::inform_leader() {
   if (leader_ == nullptr) return;
   if (passed_up_) leader_->note_passed_up(*passed_up_);
   if (!target_) return leader_->note_elsewhere({});
-  handover_.keep_claims();
   const wire::SiteReceipt& receipt = claims_.at(target_->gateway);
   // The main log refuses the prices of a site with another step, and says why.
   const wire::Settings& own = committed_.is_started() ? committed_.settings() : cluster_.settings;

@@ -70,6 +70,7 @@ class SiteUplink {
   Dialer::Handlers add_gateway(std::size_t rank);
   void take_receipt(std::size_t gateway, const wire::SiteReceipt& receipt);
   void retarget();
+  void recount_claims();
   void tick();
   void catch_up();
   void take_page(const log::ReadResult& page);
