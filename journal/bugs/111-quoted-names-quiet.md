@@ -15,3 +15,5 @@
 **Cost.** A seal makes one more pass over the listed instruments, and grows by 3 bytes and those names, up to 64 KiB.
 
 **Left.** The guess remains for older seals, and for a seal with more names than that. A change of `max_gap` is followed only from a name's next move or turn.
+
+Both cases are seals without that list. `tests/bugs/test_reading.py` shows the second. For older seals no fix is possible once their quotes are gone.

@@ -17,9 +17,9 @@
 - A late print in such a night. The step back alone was judged. Now what follows is: after late prints a symbol's time leaps back to where it was, and a clock that was turned back walks there.
 - Digits under a heading that says nothing. They are now taken for the aggressor, within the same bound of 1% a move, unless nine rows in ten have one of them. Without that exception a block trade of kind 7 went unseen, which an existing test showed.
 
-Two venues' trades under codes and a heading that is no venue's have the same bytes as a bounce, and are read as one series, as in 0.4.0.
+Two venues' trades under codes and a heading that is no venue's have the same bytes as a bounce, and were read as one series, as in 0.4.0.
 
 **Undone in part.** The excuse for digits hid [two contracts](fixesF-2-digits-taken-for-a-bounce.md). Trades that bounce by many ticks under such a heading are asked about again.
 
 The excuse for late prints also let a thin symbol's clock turn back unseen, as a model's review found. It now needs rows that are at most 5 minutes apart, before the step
-back and across it. The test is `test_a_thin_symbols_clock_that_turns_back_is_refused`. A symbol with a single row before the step back, and one or two after it, still passes.
+back and across it. The test is `test_a_thin_symbols_clock_that_turns_back_is_refused`. A symbol with a single row before the step back, and one or two after it, still passes: see `tests/bugs/test_reading.py`.

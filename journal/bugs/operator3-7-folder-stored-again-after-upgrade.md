@@ -10,4 +10,4 @@
 
 **Test.** `test_a_file_that_is_now_read_at_other_times_is_not_stored_again`.
 
-**Cost.** Such a folder does not resume. From the upgrade on, each new file is fed by itself, or from a new folder.
+**Cost.** Such a folder resumes only with `--bar-seconds 1`, which reads its times as 0.4.0 did. That was tried on 0.4.0's own log.

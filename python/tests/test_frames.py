@@ -130,6 +130,13 @@ def test_an_index_of_dates_is_not_the_time_of_ticks_that_have_their_own(heading)
     assert groups.digest.tolist() == replay(long).digest.tolist() != []
 
 
+def test_a_day_of_ticks_whose_times_are_bare_numbers_is_refused():
+    frame = pd.DataFrame({"hms": [93000, 93001, 93002], "sym": "A", "price": [7, 8, 7]},
+                         pd.DatetimeIndex(["2025-03-10"] * 3, name="date"))
+    with pytest.raises(comove.FrameError, match="holds only a date"):
+        replay(frame)
+
+
 @pytest.mark.parametrize("name", ["date", "Datum", None])
 @pytest.mark.parametrize("holds_days", [False, True])
 def test_what_the_index_is_does_not_depend_on_the_first_piece(tmp_path, name, holds_days):

@@ -1,8 +1,10 @@
-"""What the reader of quote files still gets wrong."""
+"""What the reader of quote files, and replays, still get wrong."""
 
-from support import comove
+import random
+
+from support import LocalCluster, comove, json_lines
 from support.bugs import known_bug, promised
-from support.vendor_files import DAILY, save, text
+from support.vendor_files import DAILY, START, save, text
 
 
 @known_bug("clients2-4")
@@ -43,3 +45,32 @@ def test_days_under_an_unknown_heading_are_not_dated_by_the_path(tmp_path):
     done = comove("read", path, check=False)
     with promised():
         assert "2025-03-01 11:00:00" not in done.stderr
+
+
+@known_bug("fixesD-5")
+def test_a_clock_that_turns_back_after_a_symbols_first_row_is_refused(tmp_path):
+    rows = ["2024-11-03 01:55:00,A,100", "2024-11-03 01:10:00,A,101"]
+    done = comove("read", save(tmp_path, {"q.csv": text("time,symbol,price", rows)}), check=False)
+    with promised():
+        assert done.returncode == 1
+
+
+@known_bug(111)
+def test_seals_that_do_not_name_the_quiet_make_no_quoted_name_quiet(tmp_path):
+    """Too many names fall quiet at once for a seal to list them. Earlier releases listed none."""
+    draw, price, rows = random.Random(1), 100, []
+    for second in range(400):
+        price += draw.gauss(0, 0.1) if second % 20 == 0 else 0
+        rows += [f"{START + second},S{i},{price + i:.4f}" for i in range(5)]
+        if second == 365:
+            rows += [f"{START + second},N{i:063},100" for i in range(1200)]
+    path = save(tmp_path, {"q.csv": text("ts,symbol,price", rows)})
+    with LocalCluster(tmp_path / "data", "--searchers", 1, "--window", 40,
+                      "--min-moves", 8) as cluster:
+        cluster.run("feed", path)
+        done = cluster.run("replay", "--stored-returns", "--json", "--window", 300,
+                           "--from", START + 350)
+    quiet = [result["groups"][0].get("quiet") for result in json_lines(done.stdout)]
+    assert len(quiet) == 51 and not any(quiet[:20])
+    with promised():
+        assert not any(quiet)

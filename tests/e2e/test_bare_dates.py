@@ -52,6 +52,12 @@ def test_a_day_of_ticks_whose_times_are_bare_numbers_is_not_read_at_midnight(tmp
     assert comove("read", path, "--time-column", "hms").stdout == right
 
 
+@pytest.mark.parametrize("midnight", ["2025-03-10 00:00:00", "1741564800"])
+def test_ticks_may_all_be_of_a_days_first_second(tmp_path, midnight):
+    rows = [f"{midnight},A,10{tick % 2}" for tick in range(9)]
+    comove("read", save(tmp_path, {"q.csv": text("date,symbol,price", rows)}))
+
+
 def test_whole_times_may_precede_their_trading_date(tmp_path):
     comove("read", ticks(tmp_path, "trade_date,time", "2025-03-13,{0:%F %T}".format, 1))
 

@@ -66,3 +66,8 @@ def test_a_table_may_repeat_its_dates_and_have_prices_that_look_like_days(tmp_pa
     assert read(tmp_path, sheet("Date,AAA,,BBB", str, []), *DAILY).returncode == 0
     rows = [f"2024-01-{day:02},{45_000 + day + day % 2 * 9},50" for day in range(1, 31)]
     assert read(tmp_path, {"q.csv": text("Date,BTC,BBB", rows)}, *DAILY).returncode == 0
+
+
+def test_a_remark_may_be_a_date(tmp_path):
+    rows = [f"2024-01-0{day},100,{'2024-03-01' * (day == 2)},50" for day in range(1, 5)]
+    assert read(tmp_path, {"q.csv": text("Date,AAA,Notes,BBB", rows)}, *DAILY).returncode == 0

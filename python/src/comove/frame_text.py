@@ -36,13 +36,12 @@ def write_frames(pieces: Iterable["DataFrame"], file: Path) -> str | None:
                 continue
             if has_days := has_days and _index_has_days(piece):
                 piece = _with_date_index(piece)
-            has_clock = _has_clock(piece)
             rows = max(CELLS_AT_ONCE // (1 + piece.shape[1]), 1000)
             for start in range(0, len(piece), rows):
                 part = piece.iloc[start:start + rows]
                 columns = [*map(part.index.get_level_values, _levels(part))]
                 columns += [column for _, column in part.items()]
-                text.write(_rows(columns, has_clock))
+                text.write(_rows(columns))
         if header:
             text.seek(0)
             text.write((dated_header if has_days else header).rjust(room))
@@ -95,11 +94,6 @@ def _is_within(column: Any, days: Any) -> bool:
     return bool(((-24 < hours) & (hours < 36)).all())  # The days may be those of any zone.
 
 
-def _has_clock(frame: "DataFrame") -> bool:
-    levels = [(frame.index.names[i], frame.index.get_level_values(i).dtype) for i in _levels(frame)]
-    return any(_may_be_clock(name, dtype) for name, dtype in [*levels, *frame.dtypes.items()])
-
-
 def _may_be_clock(name: object, dtype: Any) -> bool:
     """Whether a column may hold times of day. Floats under a name in capitals are a ticker's."""
     return dtype.kind == "m" or (_is_time(name) and not (dtype.kind == "f" and str(name).isupper()))
@@ -135,23 +129,22 @@ def _header(frame: "DataFrame") -> bytes:
     return b"".join(b",".join(map(_cell, row)) + b"\n" for row in rows)
 
 
-def _rows(columns: list[Any], has_clock: bool) -> Any:
+def _rows(columns: list[Any]) -> Any:
     import numpy
 
     comma = numpy.full((len(columns[0]), 1), ord(","), numpy.uint8)
-    rows = numpy.hstack([part for column in columns for part in (*_text(column, has_clock), comma)])
+    rows = numpy.hstack([part for column in columns for part in (*_text(column), comma)])
     rows[:, -1] = ord("\n")
     return rows[rows != 0]
 
 
-def _text(column: Any, has_clock: bool) -> list[Any]:
+def _text(column: Any) -> list[Any]:
     import numpy
     import pandas
 
     if column.dtype.kind == "M":
         times = pandas.DatetimeIndex(column)
-        is_date = has_clock and _key(column.name) in _DATE
-        if is_date and times.tz is None and times.dropna().is_normalized:
+        if _key(column.name) in _DATE and times.tz is None and times.dropna().is_normalized:
             places, days = pandas.factorize(times)
             return [_spread(days.strftime("%Y-%m-%d"), places)]
         return _times(times)

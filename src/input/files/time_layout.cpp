@@ -173,12 +173,14 @@ void refuse_bare_dates(const Layout& layout, const Header& header, std::span<con
         "--repeats last to keep one a date, or else --time-column {1} --date-column {0}",
         shown(layout.name_of(layout.time)), shown(layout.name_of(column)));
   }
+  // A followed file of ticks may start with a written midnight.
+  const std::string& cell = (*repeats.front().first)[layout.time];
+  const bool is_date = cell.find(':') == cell.npos && leading_digits(cell) <= 8;
   const auto moves = [price = layout.series[0].bid](const auto& rows) {
     return (*rows.first)[price] != (*rows.second)[price];
   };
   if (!layout.calendar && !layout.has_parts() && !layout.holds_closes && !layout.is_wide &&
-      is_among(header.keys[layout.time], {headings::kDate}) &&
-      std::ranges::any_of(repeats, moves)) {
+      is_date && std::ranges::any_of(repeats, moves)) {
     throw Error(
         "{0} holds only a date, and a symbol has several prices on it; give --time-column for the "
         "time of day with --date-column {0}, --symbol-column or --where if the rows are several "

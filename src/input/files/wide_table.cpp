@@ -220,7 +220,8 @@ void choose_wide_columns(Layout& layout, std::set<FoundColumn> passed_over, cons
   for (std::size_t column = 0; column < header.headings.size(); ++column) {
     const std::string& symbol = header.headings[column];
     if (passed_over.contains(column)) continue;
-    refuse_own_dates(layout, header, column);
+    if (!is_among(header.keys[column], {headings::kRemark}))
+      refuse_own_dates(layout, header, column);
     if (symbol.empty()) continue;
     const bool is_text = header.fields.empty() && holds_text(header, column);
     const bool is_remark =
