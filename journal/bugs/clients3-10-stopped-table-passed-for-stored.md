@@ -8,4 +8,4 @@
 
 **Fix.** The client raises `Error` on that note. The program's exit code is as documented, and stays.
 
-**Test.** `python/tests/test_stopped_frames.py`.
+**Test.** `python/tests/test_stopped_frames.py`. It uses a stand-in for the program. A first test with a real signal passed without the fix, as the program gave up waiting, and a second raced the last quote.
