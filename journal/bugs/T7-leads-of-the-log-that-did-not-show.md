@@ -12,3 +12,9 @@
 
 The lead that circles with 262,144 instruments or on saturated links, the changes of leader with no fault at `stress`, and the bound of a second after a leader's death at `stress`
 are all about time under overload. On so busy a machine no run could tell them from the machine's own delays. They stay open as leads.
+
+## A false alarm of the simulator
+
+Seed 400054 of `--changes` reported a wrong read. The replica had come back with history up to entry 84, and every other had deleted up to 505 under
+its size limit. The read began in that gap and went on after it, as the manual says. The checker knew of no gaps. It now allows one only
+under a size limit, and only where the replica has no file for the entry.

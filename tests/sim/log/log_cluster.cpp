@@ -160,6 +160,7 @@ void LogCluster::boot(std::size_t rank) {
     own.rank = seat_of(rank);
     own.hello = cluster_.hello(replica(rank).name, wire::Hello::REPLICA);
     if (adjust_) adjust_(own);
+    deletes_ = deletes_ || own.retention.all.max_bytes > 0;
     if (obeys_files && !wire::was_changed(load_vote(disk(rank)).roster())) {
       wire::Roster listed = Membership(own).roster();
       if (roster().has_lineage()) *listed.mutable_lineage() = roster().lineage();
@@ -293,8 +294,9 @@ void LogCluster::read_some(std::size_t rank) {
   const auto check = [this, rank, marked, first = from->first, before = status(rank),
                       last = to->first](const auto& result) {
     // The log's start may have moved either way meanwhile, so an answer may start up to the later.
-    const Index retained = marked ? std::max(before.first_marked, status(rank).first_marked)
-                                  : std::max(before.first, status(rank).first);
+    const Index retained = marked && !is_in_gap(rank, first)
+                               ? std::max(before.first_marked, status(rank).first_marked)
+                               : std::max(before.first, status(rank).first);
     Index start = std::max(first, retained);
     if (!result.records.empty()) start = std::clamp(result.records.front().index, first, start);
     if (result.error.empty()) check_read(result, start, last, marked);
@@ -302,6 +304,16 @@ void LogCluster::read_some(std::size_t rank) {
   process->read = marked ? log(rank).read_marked(kStream, from->second.number, to->second.number,
                                                  max_bytes, check)
                          : log(rank).read(from->first, to->first, max_bytes, check);
+}
+
+/// What the others delete while a replica is away leaves a gap after the history that it kept.
+bool LogCluster::is_in_gap(std::size_t rank, Index from) {
+  const auto marked = std::find_if(truth_.lower_bound(from), truth_.end(),
+                                   [](const auto& entry) { return entry.second.number % 2 == 0; });
+  if (!deletes_ || marked == truth_.end()) return false;
+  return std::ranges::none_of(list_history(disk(rank)), [index = marked->first](Range file) {
+    return file.first <= index && index <= file.last;
+  });
 }
 
 bool LogCluster::reads_everything(std::size_t rank) {

@@ -138,6 +138,8 @@ class LogCluster {
   void applied(std::size_t rank, Index index, const Committed& entry);
   void audit(Index index);
   bool holds(std::size_t rank, Index index);
+  /// Whether a size limit may have deleted the first marked entry from `from` on.
+  bool is_in_gap(std::size_t rank, Index from);
   void check_read(const ReadResult& result, Index first, Index last, bool marked);
 
   Cluster cluster_;
@@ -150,6 +152,7 @@ class LogCluster {
   std::map<Index, Committed> truth_;
   std::map<std::uint64_t, std::size_t> leaders_;
   std::uint64_t serial_ = 0;
+  bool deletes_ = false;
   std::string violation_;
   sim::World world_;
 };
