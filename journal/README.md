@@ -356,6 +356,10 @@ Those that are still open are in the README's known issues.
 | [T03-checkpoint-outgrows-the-reserve](bugs/T03-checkpoint-outgrows-the-reserve.md) | A large checkpoint did not fit the disk's reserve |
 | [T16-rests-on-unmarked](bugs/T16-rests-on-unmarked.md) | A group that rests on one step had no mark |
 | [T22-graph-before-step](bugs/T22-graph-before-step.md) | The test of early groups no longer met a graph that came before its groups |
+| [T3-wrong-clocks-and-retention](bugs/T3-wrong-clocks-and-retention.md) | A wrong clock could make retention delete at once |
+| [T7-leads-of-the-log-that-did-not-show](bugs/T7-leads-of-the-log-that-did-not-show.md) | Leads on the log that showed no bug |
+| [changed-tests-checked](bugs/changed-tests-checked.md) | The tests that the fixes changed, checked by someone else |
+| [ci-fixture-result-is-stale](bugs/ci-fixture-result-is-stale.md) | A test of the HTTP API waits 30 s in its fixture |
 | [ci-group-ids-after-a-history](bugs/ci-group-ids-after-a-history.md) | Browser tests fail when the energy group is not number 1 |
 | [ci-minute-closes-during-history](bugs/ci-minute-closes-during-history.md) | The test of a recorded market's history fails when a minute closes as it starts |
 | [ci-publisher-not-listening-yet](bugs/ci-publisher-not-listening-yet.md) | Tests ask a publisher that has not started |
@@ -366,6 +370,19 @@ Those that are still open are in the README's known issues.
 | [clients2-5-events-beyond-the-newest-result](bugs/clients2-5-events-beyond-the-newest-result.md) | A request for events that ends after the newest result killed a publisher |
 | [clients2-6-added-date-overruled](bugs/clients2-6-added-date-overruled.md) | Times of day with an added date overruled the column of dates |
 | [clients2-7-finish-took-the-step-for-one](bugs/clients2-7-finish-took-the-step-for-one.md) | Python's `finish()` awaited versions that cannot exist |
+| [clients3-1-frame-stored-at-midnight](bugs/clients3-1-frame-stored-at-midnight.md) | A frame's ticks were stored at midnight, though its CSV was refused |
+| [clients3-10-stopped-table-passed-for-stored](bugs/clients3-10-stopped-table-passed-for-stored.md) | `feed_frames` returned as if all were stored after a signal |
+| [clients3-11-last-date-in-the-path](bugs/clients3-11-last-date-in-the-path.md) | Times of day took the last date in the path, whatever it was the date of |
+| [clients3-12-interrupt-broke-the-subscriber](bugs/clients3-12-interrupt-broke-the-subscriber.md) | Ctrl-C on a busy Python subscriber raised another error, or was lost |
+| [clients3-13-a-ticker-taken-for-the-headings](bugs/clients3-13-a-ticker-taken-for-the-headings.md) | In a file with no headings, the ticker SYM was taken for them |
+| [clients3-2-fed-and-followed](bugs/clients3-2-fed-and-followed.md) | A file that was both fed and followed was stored twice |
+| [clients3-3-shares-taken-for-money](bugs/clients3-3-shares-taken-for-money.md) | Shares were taken for money beside a price with an unknown heading |
+| [clients3-4-more-sides-in-codes](bugs/clients3-4-more-sides-in-codes.md) | More sides in codes were booked as longs |
+| [clients3-5-first-piece-chose-the-time](bugs/clients3-5-first-piece-chose-the-time.md) | An empty first piece changed where a table's times came from |
+| [clients3-6-each-name-its-own-dates](bugs/clients3-6-each-name-its-own-dates.md) | In a sheet with dates for each name, all were dated by the first |
+| [clients3-7-empty-date-took-the-paths](bugs/clients3-7-empty-date-took-the-paths.md) | A row with an empty date took the date in its file's path |
+| [clients3-8-finish-took-the-files-step](bugs/clients3-8-finish-took-the-files-step.md) | The C++ `finish()` awaited versions that cannot exist |
+| [clients3-9-files-and-their-folder](bugs/clients3-9-files-and-their-folder.md) | Files were stored again with their folder, and a folder's file by itself |
 | [connectors-1-twin-joins-venues](bugs/connectors-1-twin-joins-venues.md) | A twin that joined a pipe of venues' rows stored wrong prices |
 | [connectors-10-night-not-kept](bugs/connectors-10-night-not-kept.md) | A quiet night is called `not kept` |
 | [connectors-11-removed-view-range](bugs/connectors-11-removed-view-range.md) | A removed view's range ends at a version with no graph |
@@ -394,11 +411,13 @@ Those that are still open are in the README's known issues.
 | [core-8-slow-site-with-ended-lines](bugs/core-8-slow-site-with-ended-lines.md) | A site with a slow clock lost the last quotes of its ended lines |
 | [core-9-site-resumes-from-its-cursor](bugs/core-9-site-resumes-from-its-cursor.md) | The main log sealed a site's outage as empty while its producer resumed |
 | [core2-11-site-file-stops-live-quotes](bugs/core2-11-site-file-stops-live-quotes.md) | With the judges down, a large file at a site stopped live quotes for good |
-| [core2-12-site-under-a-long-wait](bugs/core2-12-site-under-a-long-wait.md) | With a long `max_wait_ms`, a site's line that resumes has timely quotes counted late |
+| [core2-12-site-under-a-long-wait](bugs/core2-12-site-under-a-long-wait.md) | With a long `max_wait_ms`, a site's line that resumed had timely quotes counted late |
 | [core2-5-held-line-blamed](bugs/core2-5-held-line-blamed.md) | A line that the leader did not read was sealed without |
 | [core2-6-backlog-across-logs](bugs/core2-6-backlog-across-logs.md) | The wait for declared lines did not reach other logs or twins |
 | [core2-7-thin-file-starved](bugs/core2-7-thin-file-starved.md) | A thin file's feed gave up in a healthy backfill |
 | [core2-8-hole-at-a-site](bugs/core2-8-hole-at-a-site.md) | A twins' hole at a site was named by the site's windows |
+| [export-site-quote-without-a-version](bugs/export-site-quote-without-a-version.md) | `export quotes` could give a site's timely quote no version |
+| [finish-waits-for-an-added-view](bugs/finish-waits-for-an-added-view.md) | Python's `finish()` waited 30 s for a view that was added after its versions, and failed |
 | [fixesA-1-one-sided-start](bugs/fixesA-1-one-sided-start.md) | A follower stopped at a sound file whose first rows were one-sided |
 | [fixesA-2-slow-clock](bugs/fixesA-2-slow-clock.md) | A killed follower with a slow clock stored quotes twice |
 | [fixesA-4-masks-and-load-times](bugs/fixesA-4-masks-and-load-times.md) | Two of this round's Python fixes stored wrong quotes |
@@ -418,6 +437,13 @@ Those that are still open are in the README's known issues.
 | [fixesD-4-minutes-taken-for-days](bugs/fixesD-4-minutes-taken-for-days.md) | Minute bars are taken for daily bars |
 | [fixesD-5-sound-files-refused](bugs/fixesD-5-sound-files-refused.md) | Three kinds of sound file are refused |
 | [fixesD-6-plain-file-taken-for-ours](bugs/fixesD-6-plain-file-taken-for-ours.md) | A user's plain file is taken for comove's own |
+| [fixesE-5-returning-twins-keep-old-flags](bugs/fixesE-5-returning-twins-keep-old-flags.md) | Twins that came back kept the `history` and `every_version` of their first start |
+| [fixesE-6-fast-clock-stops-the-main-log](bugs/fixesE-6-fast-clock-stops-the-main-log.md) | A site's clock that had been fast stopped the main log at its next hiccup |
+| [fixesF-1-a-break-up-by-chance](bugs/fixesF-1-a-break-up-by-chance.md) | A group off the list broke up by chance |
+| [fixesF-2-digits-taken-for-a-bounce](bugs/fixesF-2-digits-taken-for-a-bounce.md) | Two contracts under a column of digits were read as one series |
+| [fixesF-3-one-date-of-prices](bugs/fixesF-3-one-date-of-prices.md) | A day's file of daily prices counted a day off, unless they were headed `close` |
+| [fixesF-4-old-jump-fails-every-feed](bugs/fixesF-4-old-jump-fails-every-feed.md) | Once a file had been followed, every later `feed` of it failed |
+| [fixesF-6-sound-dates-refused](bugs/fixesF-6-sound-dates-refused.md) | The checks of dates refused two kinds of sound file |
 | [operator-1-backup-without-a-vote](bugs/operator-1-backup-without-a-vote.md) | Restoring the folder of a replaced gateway gave an empty cluster |
 | [operator-10-removed-views](bugs/operator-10-removed-views.md) | Gateways keep the results of removed views |
 | [operator-11-correlator-removed](bugs/operator-11-correlator-removed.md) | Removing a correlator from the file stops whole results |
@@ -429,12 +455,19 @@ Those that are still open are in the README's known issues.
 | [operator-9-main-log-on-one-machine](bugs/operator-9-main-log-on-one-machine.md) | `plan` put the main log on one machine of five, with no warning |
 | [operator2-1-site-starts-empty-at-the-upgrade](bugs/operator2-1-site-starts-empty-at-the-upgrade.md) | A site that started empty at the upgrade was taken for the site |
 | [operator2-10-full-disk-keeps-its-shelf](bugs/operator2-10-full-disk-keeps-its-shelf.md) | A full disk stayed full after a limit was set |
-| [operator2-11-export-stops-at-lasting-damage](bugs/operator2-11-export-stops-at-lasting-damage.md) | `export quotes` cannot pass damage that nobody can repair (open) |
+| [operator2-11-export-stops-at-lasting-damage](bugs/operator2-11-export-stops-at-lasting-damage.md) | `export quotes` could not pass damage that nobody can repair |
 | [operator2-3-undone-change-of-gateways](bugs/operator2-3-undone-change-of-gateways.md) | An abandoned backup brought back a stand-in, and stopped the restored log |
 | [operator2-4-lone-backup-from-before-the-upgrade](bugs/operator2-4-lone-backup-from-before-the-upgrade.md) | A single gateway's backup of 0.4.0 was another log at each restore |
 | [operator2-5-found-does-nothing](bugs/operator2-5-found-does-nothing.md) | `gateways found` exited with 0 though the gateway could not go on alone |
 | [operator2-6-newcomer-waits-for-the-dead](bugs/operator2-6-newcomer-waits-for-the-dead.md) | With two of five gone, a newcomer copied history for ever |
 | [operator2-7-table-stored-again-after-upgrade](bugs/operator2-7-table-stored-again-after-upgrade.md) | After the upgrade, a table with row numbers was stored again |
+| [operator3-10-second-round-does-not-wait](bugs/operator3-10-second-round-does-not-wait.md) | The second round of a quick backfill did not wait for its declared lines |
+| [operator3-2-moved-cursor-skips-a-restore](bugs/operator3-2-moved-cursor-skips-a-restore.md) | After a restore, a line that has since moved resumes beyond what the restore lost |
+| [operator3-5-abandoned-roster-misleads-callers](bugs/operator3-5-abandoned-roster-misleads-callers.md) | A gateway on an abandoned backup sent its callers to dead addresses |
+| [operator3-7-folder-stored-again-after-upgrade](bugs/operator3-7-folder-stored-again-after-upgrade.md) | After the upgrade, a folder of one-date files was stored again |
+| [operator3-8-cluster-file-lost-its-owner](bugs/operator3-8-cluster-file-lost-its-owner.md) | A command run by root made the cluster file unreadable for the service |
+| [operator3-9-restored-main-log-seals-without-its-line](bugs/operator3-9-restored-main-log-seals-without-its-line.md) | A restored main log sealed a site's resent versions without its own line, and named nothing |
 | [replicas-differ-after-a-restart](bugs/replicas-differ-after-a-restart.md) | A gateway that restarted had another state than its peers |
+| [restored-site-refuses-twins](bugs/restored-site-refuses-twins.md) | A restored site refused the twins that had been running |
 | [split-under-follow](bugs/split-under-follow.md) | A follower stored a split as a move |
 | [suspects-of-results](bugs/suspects-of-results.md) | Suspects about results that were tried |
