@@ -6,10 +6,13 @@
 
 **Cause.** [A single date](clients2-4-one-date-counts-a-day-off.md) was dated only if it held closes.
 
-**Fix.** At a step of a day, any rows that all have one time are dated too.
+**First attempt.** Any rows of one time were dated as daily bars. That [moved snapshots](fixesI-1-snapshots-taken-for-days.md), which have the same bytes.
 
-**Test.** `test_daily_bars_have_the_same_date_alone_and_among_others`, with `last`.
+**Fix.** The reader stops if rows of one time show another date than they have in UTC. `--bar-seconds` says which they are.
 
-**Cost.** At that step, a folder of snapshots with a zone, several a day, needs `--repeats`.
+**Test.** `test_prices_of_one_time_that_has_two_dates_are_asked_about`.
 
-**Left.** A single row, and so a followed file, cannot be told from the first of a day's ticks. To date it would stop every live line of ticks at that step. The test is in `tests/bugs/test_reading.py`.
+**Cost.** At a step of a day, such a snapshot needs `--bar-seconds 0`.
+
+**Left.** A single row cannot be told from the first of a day's ticks, and to ask would stop every live line of ticks at that step. Where the two dates agree, such a file
+has other times once it grows by a second date, so its first is stored again. The tests are in `tests/bugs/test_reading.py`.

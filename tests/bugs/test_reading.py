@@ -74,3 +74,14 @@ def test_seals_that_do_not_name_the_quiet_make_no_quoted_name_quiet(tmp_path):
     assert len(quiet) == 51 and not any(quiet[:20])
     with promised():
         assert not any(quiet)
+
+
+@known_bug("fixesF-3")
+def test_a_file_of_daily_prices_that_grows_by_its_second_date_is_stored_once(tmp_path):
+    rows = [f"2025-03-{day}T16:00:00-04:00,{symbol},100" for day in (17, 18) for symbol in "AB"]
+    with LocalCluster(tmp_path / "data", "--searchers", 1, *DAILY) as cluster:
+        cluster.run("feed", save(tmp_path, {"q.csv": text("time,symbol,price", rows[:2])}))
+        cluster.run("feed", save(tmp_path, {"q.csv": text("time,symbol,price", rows)}), check=False)
+        stored = cluster.run("export", "quotes").stdout.splitlines()[1:]
+    with promised():
+        assert len(stored) <= 4

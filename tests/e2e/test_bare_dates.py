@@ -83,14 +83,32 @@ def test_daily_bars_may_say_when_they_were_taken(tmp_path):
 @pytest.mark.parametrize("stamp, flags", [
     ("T15:00:00Z", ["--zone", "Asia/Tokyo"]), (" 17:00", ["--next-day-from", 17]),
     (" 20:00", ["--zone", "America/New_York"]), ("T23:59:59-04:00", []), ("T10:00+11:00", [])])
-@pytest.mark.parametrize("price", ["close", "last"])
-def test_daily_bars_have_the_same_date_alone_and_among_others(tmp_path, stamp, flags, price):
+@pytest.mark.parametrize("price, more", [("close", []), ("last", ["--bar-seconds", 86_400])])
+def test_daily_bars_have_the_same_date_alone_and_among_others(tmp_path, stamp, flags, price, more):
     def read(days):
         rows = [f"2025-03-{day}{stamp},{symbol},1{day}" for day in days for symbol in "AB"]
         path = save(tmp_path, {"q.csv": text(f"timestamp,symbol,{price}", rows)})
-        return comove("read", path, "--step", 86_400, *flags).stdout.splitlines()[1:]
+        return comove("read", path, "--step", 86_400, *flags, *more).stdout.splitlines()[1:]
     days = range(17, 22)
     assert [quote for day in days for quote in read([day])] == read(days)
+
+
+def snapshots(folder, stamps):
+    return save(folder, {f"{n}.csv": text("time,symbol,price", [f"{stamp},{s},7" for s in "AB"])
+                         for n, stamp in enumerate(stamps)})
+
+
+def test_snapshots_within_a_day_keep_their_times(tmp_path):
+    path = snapshots(tmp_path, [f"2025-02-11 {hour}:00-05:00" for hour in (10, 11, 12)])
+    assert comove("read", path, "--step", 86_400).stdout == comove("read", path).stdout
+
+
+@pytest.mark.parametrize("stamp, flags", [
+    ("20:00-05:00", []), ("10:00+11:00", []), ("20:00", ["--zone", "America/New_York"])])
+def test_prices_of_one_time_that_has_two_dates_are_asked_about(tmp_path, stamp, flags):
+    command = "read", snapshots(tmp_path, [f"2025-02-11 {stamp}"]), *flags
+    assert "--bar-seconds 86400" in comove(*command, "--step", 86_400, check=False).stderr
+    assert comove(*command, "--step", 86_400, "--bar-seconds", 0).stdout == comove(*command).stdout
 
 
 def test_a_sunday_evening_alone_is_asked_about(tmp_path):

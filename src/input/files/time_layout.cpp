@@ -245,6 +245,25 @@ Duration least_gap(std::span<const Stamp> stamps) {
   return least;
 }
 
+/// Prices that all have one time may be a day's bars or a snapshot. It matters if the date that
+/// they show is not their date in UTC.
+void refuse_unclear_date(const SampleTimes& sample, const ReadOptions& options,
+                         std::optional<absl::TimeZone> zone) {
+  if (sample.stamps.size() < 2 || least_gap(sample.stamps) != 0s) return;
+  const bool is_absolute = sample.seen.saw_absolute;
+  const auto daily = DailyCalendar::of_one_date(sample.stamps, true, is_absolute, options, zone);
+  if (!daily) return;
+  const Stamp stamp = sample.stamps.front();
+  UnixNanos time = stamp.time;
+  if (zone && !is_absolute) time -= zone->At(absl::FromUnixNanos(count(time))).offset * 1s;
+  using std::chrono::days;
+  if (std::chrono::floor<days>(time) == std::chrono::floor<days>(daily->place(stamp))) return;
+  throw Error(
+      "the prices all have one time, whose date is another in UTC; give --bar-seconds 86400 if "
+      "they are daily, and count on their own date, or --bar-seconds 0 to take the time as "
+      "written");
+}
+
 /// A file that is grouped by symbol steps the other way once for each symbol.
 bool runs_backwards(std::span<const Stamp> stamps) {
   std::size_t back = 0;
@@ -298,10 +317,10 @@ void choose_times(Layout& layout, const Header& header, const ReadOptions& optio
                                         sample.seen.saw_absolute ? zone : std::nullopt);
   }
   if (layout.origin == Origin::kOther && !layout.calendar && sample.one_a_day) {
-    const bool share_time = sample.stamps.size() > 1 && least_gap(sample.stamps) == 0s;
-    layout.calendar = DailyCalendar::of_one_date(
-        sample.stamps, layout.holds_closes || layout.is_wide || share_time,
-        sample.seen.saw_absolute, options, zone);
+    const bool are_closes = layout.holds_closes || layout.is_wide || options.bar_seconds >= 86'400;
+    layout.calendar = DailyCalendar::of_one_date(sample.stamps, are_closes,
+                                                 sample.seen.saw_absolute, options, zone);
+    if (!layout.calendar && !options.bar_seconds) refuse_unclear_date(sample, options, zone);
   }
   if (options.repeats == RepeatRule::kAsk) refuse_bare_dates(layout, header, sample.stamps);
   if (layout.calendar) {
