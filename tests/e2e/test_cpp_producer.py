@@ -1,0 +1,23 @@
+"""The C++ client goes by the log's settings, whatever its copy of the cluster file says."""
+
+import re
+import subprocess
+import time
+
+from support import BINARY, LocalCluster
+
+HOUR = 3600
+
+
+def test_finish_goes_by_the_step_of_the_log(tmp_path):
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1, "--step", HOUR) as cluster:
+        text, removed = re.subn(r"(?m)^step = .*\n", "", cluster.file.read_text())
+        assert removed == 1
+        (copy := tmp_path / "copy.toml").write_text(text)
+        now = int(time.time())
+        done = subprocess.run([BINARY.parent / "tests/history_producer", copy], text=True,
+                              input=f"{now - 3 * HOUR} {now - 2 * HOUR} {now - 2}",
+                              capture_output=True, timeout=240)
+        assert (done.returncode, done.stdout) == (0, "3\n"), done.stderr
+        version = (now // HOUR - 1) * HOUR
+        assert cluster.get(f"/v1/results/{version}")[0] == 200
