@@ -11,6 +11,13 @@ holds the start of another. It does so only if the cluster has prices of its sym
 
 **Test.** `tests/e2e/test_overlapping_files.py`.
 
-**Cost.** A file that is merely late, or mostly overlaps the last, is stored only with `--from-start`. The folder is refused, not resumed.
+**Cost.** A file that is merely late, or mostly overlaps the last, is stored only with `--from-start`.
 
-**Left.** It looks at one block of quotes, and only if that starts over a minute ago.
+**Second attempt: the folder.** The first fix refused the folder for good, so a line could never change over to it. It also looked for
+other sources only in the first block of the rest, so after 1.csv and 3.csv the folder stored 3.csv twice. Now a resumed source passes over
+each further bookmark that its next quotes open and match, and the refusal looks as far as the source's last time. A bookmark that was passed over is
+forgotten, since its file may have grown: that file by itself is then refused. Tests: `tests/e2e/test_joined_files.py`.
+
+**Left.** Two cases store quotes twice, and have tests in `tests/bugs/test_clients.py`: a folder's file that starts within the last minute,
+and a mostly new file that starts with the last rows of another. Time alone does not tell them from stragglers, and a refusal would keep sound quotes out.
+Asking the log would be exact, but it gives quotes only from its start, and only to the view token. A repeat of each symbol's last price would be evidence, and was not tried.

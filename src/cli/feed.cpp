@@ -121,6 +121,7 @@ void feed(FeedFlags& flags) {
   schedule.may_be_stored = [&](std::span<const Quote> quotes) {
     return may_be_stored(cluster, head, quotes, file->symbols());
   };
+  if (has_report) schedule.last_time = file->report().last;
   if (flags.live_from) {
     schedule.shift = shift_to_now(to_version(*flags.live_from), wire::step_of(head.settings()));
     schedule.playing = *flags.live_from + 1;

@@ -1,7 +1,10 @@
 """What `feed` cannot yet tell about its files."""
 
+import time
+
 from support import LocalCluster
 from support.bugs import known_bug, promised
+from support.vendor_files import save
 
 START = 1_700_000_000
 HEADER = "ts,symbol,price\n"
@@ -22,3 +25,29 @@ def test_a_price_that_is_cut_in_its_decimals_is_not_stored(tmp_path):
         assert prices(cluster)[-1] == "412.25"
         with promised():
             assert prices(cluster) == ["412.1", "412.25"]
+
+
+def table(start, first, end):
+    return HEADER + "".join(f"{start + n},A,{100 + n}\n" for n in range(first, end))
+
+
+@known_bug("clients3-9", always=False)
+def test_a_file_of_the_last_minute_is_not_stored_again_after_its_folder(tmp_path):
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        start = int(time.time()) - 12
+        files = {"0.csv": table(start, 0, 5), "1.csv": table(start, 5, 10)}
+        folder = save(tmp_path / "days", files)
+        cluster.run("feed", folder)
+        cluster.run("feed", folder / "1.csv", check=False)
+        with promised():
+            assert len(prices(cluster)) == 10
+
+
+@known_bug("clients3-9")
+def test_a_mostly_new_file_does_not_store_again_the_rows_that_it_shares_with_the_last(tmp_path):
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        cluster.run("feed", save(tmp_path, {"0.csv": table(START, 0, 10)}))
+        cluster.run("feed", save(tmp_path, {"1.csv": table(START, 5, 25)}), check=False)
+        stored = prices(cluster)
+        with promised():
+            assert len(set(stored)) == len(stored)

@@ -25,7 +25,7 @@ def cluster(tmp_path):
 
 @pytest.mark.parametrize("seconds", [1, 20])
 @pytest.mark.parametrize("fed, again", [
-    (["0.csv", "1.csv"], ""), (["1.csv"], ""), ([""], "1.csv"), ([""], "2.csv")])
+    (["0.csv", "2.csv"], ""), (["1.csv"], ""), ([""], "1.csv"), ([""], "2.csv")])
 def test_a_folder_and_its_files_are_stored_once(cluster, tmp_path, fed, again, seconds):
     folder = save(tmp_path / "days", {
         f"{n}.csv": text(HEADER, rows(n * seconds, (n + 1) * seconds)) for n in range(3)})

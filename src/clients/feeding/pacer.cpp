@@ -257,6 +257,7 @@ std::uint64_t Pacer::resume() {
   is_resumed_ = true;
   set_shift(stored->shift);
   const std::vector<Quote> unstored = skip_to(*stored);
+  if (schedule_.pace == Pace::kResults) skip_joined();
   if (stop_.stop_requested()) return 0;
   Unstored owed = stored->unstored;
   owed.remove(keeper_.bookmark().quotes, stored->quotes);
@@ -280,9 +281,10 @@ void Pacer::refuse_repeats() {
   if (peek().empty() || earlier_.empty() || !schedule_.may_be_stored) return;
   const std::span<const Quote> rest = std::span{block_}.subspan(taken_);
   const UnixNanos reached = feed_.stored_time();
+  const UnixNanos last = std::max(rest.back().time, schedule_.last_time);
   const auto opened_within = [&](const Bookmark& other) {
     const UnixNanos opened = to_version(other.opened_s);
-    return rest.front().time < opened + 1s && opened <= rest.back().time &&
+    return rest.front().time < opened + 1s && opened <= last &&
            other.opened_s != keeper_.bookmark().opened_s;
   };
   // A source that was cut off may go on in the past, and a new one may start with stragglers.
@@ -328,15 +330,41 @@ std::vector<Quote> Pacer::skip_to(const Bookmark& stored) {
   is_skipping_ = false;
   if (was_torn) {
     spdlog::warn("the last row that an earlier run stored was not whole, so it is sent again");
-  } else if (!stop_.stop_requested() && !keeper_.bookmark().covers_the_same(stored)) {
-    feed_.end();
-    throw Error(
-        "the line has stored {} quotes of a file that began as this one does, but this one does "
-        "not go on with the same quotes: it was edited, cut short, read with other flags or given "
-        "rows out of time order. Nothing was sent; --from-start sends it all, as another file",
-        fmt::group_digits(stored.quotes));
+  } else {
+    require_same(keeper_.bookmark(), stored, "this one");
   }
   return unstored;
+}
+
+/// A folder may go on with files that the line has carried one by one.
+void Pacer::skip_joined() {
+  while (!peek().empty()) {
+    BookmarkKeeper part{schedule_.playing};
+    part.open(as_written(std::span{block_}.subspan(taken_)), source_.symbols(), true);
+    std::vector<Bookmark> others = earlier_;
+    const std::optional<Bookmark> stored = part.pick_from(others);
+    if (!stored || stored->unstored.size() != 0 || stored->losses < schedule_.losses) return;
+    while (part.bookmark().quotes < stored->quotes && !peek().empty()) {
+      const std::span<const Quote> quotes = peek();
+      const std::size_t size = std::min(stored->quotes - part.bookmark().quotes, quotes.size());
+      part.advance(as_written(quotes.first(size)), source_.symbols());
+      take(quotes.first(size));
+    }
+    require_same(part.bookmark(), *stored, "a part of this one");
+    // The file may have grown, and its own bookmark would not hear of what this run sends of it.
+    earlier_ = std::move(others);
+    forgotten_.add(*stored);
+  }
+}
+
+void Pacer::require_same(const Bookmark& passed, const Bookmark& stored, std::string_view what) {
+  if (stop_.stop_requested() || passed.covers_the_same(stored)) return;
+  feed_.end();
+  throw Error(
+      "the line has stored {} quotes of a file that began as {} does, but this one does not go on "
+      "with the same quotes: it was edited, cut short, read with other flags or given rows out of "
+      "time order. Nothing was sent; --from-start sends it all, as another file",
+      fmt::group_digits(stored.quotes), what);
 }
 
 /// They are those of the bookmark's unstored places, in order.

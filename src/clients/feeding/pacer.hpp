@@ -53,6 +53,8 @@ struct Schedule {
   /// Whether the cluster may have sealed a price of any of these symbols, at the quote's time or
   /// later. If it is given, history that the line may have carried in another source is refused.
   std::function<bool(std::span<const Quote>)> may_be_stored;
+  /// Of the source's last quote, as far as that is known beforehand.
+  UnixNanos last_time;
   /// As in the head of the line's log.
   std::uint32_t losses = 0;
   /// The cluster's.
@@ -108,6 +110,8 @@ class Pacer {
   void refuse_repeats();
   /// Returns those that it passes and that are not stored.
   std::vector<Quote> skip_to(const Bookmark& stored);
+  void skip_joined();
+  void require_same(const Bookmark& passed, const Bookmark& stored, std::string_view what);
   void send_again(std::span<const Quote> quotes);
   bool is_cut_off() const;
   std::uint64_t excused_late_quotes();
