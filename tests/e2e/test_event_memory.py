@@ -108,6 +108,16 @@ def test_loose_groups_off_the_list_break_up_when_they_dissolve_and_not_by_chance
     assert steps and all(until < step < until + 60 for step in steps), steps
 
 
+def test_loose_groups_that_come_and_go_do_not_break_up_by_chance(tmp_path):
+    returns = noise(3100, 32, seed=4)
+    for first in range(0, 32, 8):
+        link(returns, slice(first, first + 8), 0.6, until=3000)
+    path = write_quotes(tmp_path / "q.csv", prices_of(returns))
+    events = replayed_events(path, "--groups", 2, *SHORT)
+    steps = [event["version"] - START for event in events if event["kind"] == "broke_up"]
+    assert steps and all(3000 < step < 3060 for step in steps), steps
+
+
 def test_history_has_a_late_break_up_after_a_restart(tmp_path):
     path = write_quotes(tmp_path / "q.csv", displaced(800, 700))
     [due] = [e for e in replayed_events(path, "--groups", 2, *SHORT) if e["kind"] == "broke_up"]

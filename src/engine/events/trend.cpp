@@ -40,6 +40,18 @@ bool stands_apart(const wire::Result& result, std::span<const Listing> listings,
   });
 }
 
+/// Whether a mean correlation over so many steps is further below `height` than chance would bring
+/// it. A loose group loses a third now and then, and every result is another chance to see that.
+bool is_beyond_chance(double height, double mean, std::size_t members, std::size_t steps) {
+  constexpr double kDeviations = 6;
+  // Fisher's intraclass z: the logarithm of (1 + others * r) / (1 - r) strays by this much,
+  // whatever the true correlation is.
+  const auto others = static_cast<double>(members - 1);
+  const double deviation = std::sqrt(2 * (others + 1) / (others * static_cast<double>(steps)));
+  return (1 + others * mean) * (1 - height) <=
+         std::exp(-kDeviations * deviation) * (1 + others * height) * (1 - mean);
+}
+
 /// What the newest steps say about a sample, whatever has left the window meanwhile. Most groups
 /// fail the first test of each kind, which reads only those steps.
 class NewestSteps {
@@ -70,26 +82,15 @@ class NewestSteps {
   }
 
   /// Whether they have lost a third of the correlation with which the group was `listed`, and of
-  /// the one that it had in usual steps before them.
+  /// the one that it had in usual steps before them, and more than chance takes.
   bool show_fall(double listed) const {
     constexpr double kMostKept = 2.0 / 3;
-    const double newest = evened({0, std::min(newest_, window_)});
-    return newest <= kMostKept * listed && newest <= kMostKept * evened({newest_, window_});
-  }
-
-  /// Whether they are further below both than chance would ever bring them. A loose group loses a
-  /// third now and then, and one that is watched without end is bound to be caught at it.
-  bool show_fall_beyond_chance(double listed) const {
-    constexpr double kDeviations = 6;
     const std::size_t steps = std::min(newest_, window_);
-    const double now = evened({0, steps});
-    const double before = std::min(listed, evened({newest_, window_}));
-    // Fisher's intraclass z: the logarithm of (1 + others * r) / (1 - r) strays by this much,
-    // whatever the true correlation is.
-    const auto others = static_cast<double>(slots_.size() - 1);
-    const double deviation = std::sqrt(2 * (others + 1) / (others * static_cast<double>(steps)));
-    return (1 + others * now) * (1 - before) <=
-           std::exp(-kDeviations * deviation) * (1 + others * before) * (1 - now);
+    const double newest = evened({0, steps});
+    const auto has_fallen_from = [&](double height) {
+      return newest <= kMostKept * height && is_beyond_chance(height, newest, slots_.size(), steps);
+    };
+    return has_fallen_from(listed) && has_fallen_from(evened({newest_, window_}));
   }
 
  private:
@@ -141,9 +142,8 @@ void measure_if_risen(wire::Group& group, const Clique& sample, const Window& wi
 
 void measure_if_fallen(wire::WatchedGroup& group, const Clique& sample, const Window& window,
                        const Hindsight& hindsight) {
-  const NewestSteps newest(window, hindsight, sample);
-  if (sample.size() < 2 || !newest.show_fall(group.correlation())) return;
-  if (is_long_unlisted(group) && !newest.show_fall_beyond_chance(group.correlation())) return;
+  if (sample.size() < 2 || !NewestSteps(window, hindsight, sample).show_fall(group.correlation()))
+    return;
   // A break-up comes as soon as the fall is clear, so a part of a window is not exact enough.
   measure(*group.mutable_trend(), sample, window, hindsight, hindsight.remembered());
   group.mutable_trend()->set_is_clique(hindsight.is_clique(window, sample));
@@ -325,8 +325,8 @@ void add_trends(wire::Result& result, std::span<const Listing> listings, const W
     if (i >= gone.size()) {
       return measure_if_risen(*firm[i - gone.size()], samples[i], window, hindsight);
     }
-    watch_if_intact(*gone[i], samples[i], is_listed, window, hindsight);
     measure_if_fallen(*gone[i], samples[i], window, hindsight);
+    watch_if_intact(*gone[i], samples[i], is_listed, window, hindsight);
   });
 }
 
