@@ -8,12 +8,16 @@ producers that had reached it in its first milliseconds followed its roster, and
 **Cause.** A gateway told its roster before any peer had vetted its folder, and callers went by generations alone.
 
 **Fix.** A gateway with a seat tells callers nothing until it is past its gate or has a leader. One without a seat must tell, so callers also ignore a roster from
-an era before the one that they know, and give up one that they took as soon as they hear of a later era. Links that only read the clock hear of no eras, so they are told only past the gate.
+an era before the one that they know, and give up one that they took as soon as they hear of a later era. Links that only read the clock hear of no eras, so one without a seat tells them only after 3 s, by when its peers have corrected it.
 Without that, the gateway misled its own clock and stayed `catching up`.
+
+**A regression on the way (fixesH-1).** At first it never told them. A model that tested the fix found that a publisher whose old file led only to a
+replaced gateway, since restarted, then had no clock and served nothing. The first test file below now covers that too.
 
 **Tests.** `tests/sim/gateway/abandoned_roster_test.cpp`, `python/tests/test_abandoned_roster.py`.
 
-**Cost.** While the gateways have no leader after a restart, a caller with an old file does not learn of changes.
+**Cost.** While the gateways have no leader after a restart, a caller with an old file does not learn of changes. If a gateway that
+has no seat by an abandoned folder is also cut off from its peers for 3 s, callers' clocks can still follow it.
 
 ## A backup from between a restore and its undoing (operator3-6)
 

@@ -9,6 +9,8 @@ namespace {
 
 // A caller that probes without reading gets no further answers past this.
 constexpr std::size_t kMaxProbeBacklogBytes = 1 << 20;
+// A gateway without a seat that no peer has corrected by then has truly been replaced.
+constexpr Duration kVettingWait = 3s;
 
 class AdmittedLink final : public Link {
  public:
@@ -70,8 +72,9 @@ class AdmittedLink final : public Link {
 
   void tell_roster() {
     const auto roster = role_.roster();
+    if (!roster || told_ == roster) return;
     // A caller that is told of no eras could never give up the roster of an abandoned folder.
-    if (!roster || told_ == roster || (!tells_log_ && !role_.log_tag())) return;
+    if (!tells_log_ && !role_.log_tag() && env_.now() < opened_at_ + kVettingWait) return;
     told_ = roster;
     wire::Message message;
     *message.mutable_keepalive()->mutable_roster() = *roster;
@@ -93,6 +96,7 @@ class AdmittedLink final : public Link {
   std::shared_ptr<const wire::Roster> told_;
   std::unique_ptr<Link> link_;
   Handle seat_;
+  Instant opened_at_ = env_.now();
   Instant last_sent_ = env_.now() - kKeepalivePeriod;
   Handle timer_;
 };

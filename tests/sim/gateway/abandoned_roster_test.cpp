@@ -58,6 +58,23 @@ TEST_P(AbandonedRoster, LeadsNoCallerAstray) {
   rig.finish({&producer});
 }
 
+TEST_P(AbandonedRoster, IsToldToAClockOnlyByAGatewayThatHasNoSeatAndIsNotCorrected) {
+  rig.world.run_for(3s);
+  for (const auto& [name, node] : rig.gateways) rig.world.machine(name).kill();
+  move_seats_on_disk();
+  rig.world.machine("g2").reboot();
+  bool is_told = false;
+  rig.world.machine("clock").boot([&](Env& env) {
+    return std::make_shared<Dialer>(
+        env, std::vector{rig.cluster.node("g2").address},
+        rig.cluster.hello("clock", wire::Hello::CLOCK),
+        Dialer::Handlers{.on_roster = [&](const wire::Roster&) { is_told = true; }});
+  });
+  rig.world.run_for(5s);
+  EXPECT_EQ(is_told, GetParam());
+  rig.world.machine("clock").kill();
+}
+
 INSTANTIATE_TEST_SUITE_P(Moved, AbandonedRoster, testing::Bool());
 
 }  // namespace
