@@ -2,7 +2,7 @@
 
 import time
 
-from support import LocalCluster
+from support import LocalCluster, wait_for
 from support.bugs import known_bug, promised
 from support.vendor_files import save
 
@@ -51,3 +51,50 @@ def test_a_mostly_new_file_does_not_store_again_the_rows_that_it_shares_with_the
         stored = prices(cluster)
         with promised():
             assert len(set(stored)) == len(stored)
+
+
+def rows_of(first, end, symbols):
+    return HEADER + "".join(f"{START + n},{symbol},{100 + n % 7}\n"
+                            for n in range(first, end) for symbol in symbols)
+
+
+def repeats(cluster):
+    rows = [row.rsplit(",", 1)[0] for row in cluster.run("export", "quotes").stdout.splitlines()]
+    return len(rows) - len(set(rows))
+
+
+@known_bug("fixesI-2")
+def test_a_folders_file_is_not_stored_again_after_an_older_file(tmp_path):
+    folder = save(tmp_path / "days", {"0.csv": rows_of(0, 10, "A"), "1.csv": rows_of(10, 20, "A")})
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        cluster.run("feed", folder)
+        cluster.run("feed", save(tmp_path, {"older.csv": rows_of(0, 5, "C")}), check=False)
+        assert len(prices(cluster)) == 25
+        cluster.run("feed", folder / "1.csv", check=False)
+        stored_twice = repeats(cluster)
+        with promised():
+            assert stored_twice == 0
+
+
+@known_bug("fixesI-2")
+def test_a_folder_that_gains_an_older_file_of_other_symbols_is_not_stored_again(tmp_path):
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        cluster.run("feed", save(tmp_path / "days", {"1.csv": rows_of(10, 20, "A")}).parent)
+        save(tmp_path / "days", {"0.csv": rows_of(0, 10, "C")})
+        cluster.run("feed", tmp_path / "days", check=False)
+        stored_twice = repeats(cluster)
+        with promised():
+            assert stored_twice == 0
+
+
+@known_bug("fixesI-2")
+def test_a_folders_last_file_is_not_stored_again_when_it_is_followed(tmp_path):
+    folder = save(tmp_path / "days", {"0.csv": rows_of(0, 10, "A"), "1.csv": rows_of(10, 20, "A")})
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        cluster.run("feed", folder)
+        (folder / "1.csv").write_text(rows_of(10, 20, "A") + f"{START + 20},A,99\n")
+        follower = cluster.spawn("feed", folder / "1.csv", "--follow")
+        wait_for(lambda: follower.poll() is not None or "99" in prices(cluster))
+        stored_twice = repeats(cluster)
+        with promised():
+            assert stored_twice == 0
