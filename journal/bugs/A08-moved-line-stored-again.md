@@ -65,3 +65,14 @@ Dropping the claim of a line that was given up would have been simpler for fixes
 **Tests.** `tests/sim/sites/moving_test.cpp` and `lulls_and_moves_test.cpp`, `tests/e2e/test_moving_lines.py`, and for 0.4.0's data `tests/unit/gateway/handover_test.cpp`.
 
 **Cost.** A site logs a small record whenever a line with a cursor starts in another log. Of two runs that started on two sides of a cut, the clocks say which is older.
+
+## Found in the third attempt, by a model that tested it
+
+| Find | Showed | Fix |
+|---|---|---|
+| fixesG-1 | After the upgrade, a line without a cursor hung on a site that had been removed under 0.4.0 | Such a site is waited for only by a line that no other log has had |
+| fixesG-2 | An old twin that started again in its old log fenced the line's new producer | It is refused, as in one log |
+| fixesG-3 | A log took itself for a line's holder after `retire`, and voided a newer claim | Only claims from before the holder's start or cursor are void |
+| fixesG-4 | A run that had ended, and was dated by a fast clock, fenced the only producer | An ended run that is dated in the future overtakes none |
+
+fixesG-2 and fixesG-3 have tests in `tests/sim/sites/moving_test.cpp`. The other two were checked by the finder's scripts only.

@@ -241,16 +241,24 @@ TEST_F(MovingLine, ALogThatIsRestoredToBeforeItLeftGivesItUpAgain) {
   EXPECT_THAT(missing(sites.steps().rbegin()->second), IsEmpty());
 }
 
-TEST_F(MovingLine, TwinsThatComeBackAfterItHasMovedAreItsNewestRun) {
+TEST_F(MovingLine, TwinsThatComeBackAfterItHasMovedAreRefused) {
   has_cursors = false;
   end(run_at("east", "monday"));
   const FeedClient& plain = run_at("");
   ++number;
-  FeedClient& twin = run_at("east", "monday");
-  twin.go_live();
-  sites.world.run_for(4s);
-  EXPECT_TRUE(twin.is_open()) << twin.trouble();
-  EXPECT_THAT(plain.trouble(), HasSubstr("a newer run"));
+  EXPECT_THAT(run_at("east", "monday").trouble(), HasSubstr("has replaced these twins"));
+  EXPECT_TRUE(plain.is_open()) << plain.trouble();
+}
+
+TEST_F(MovingLine, RetiringItInItsOldLogDoesNotEndTheWaitForItsNewOne) {
+  end(run_at(""));
+  end(run_at("east"));
+  sites.retire(line, "");
+  sites.cut_off("east");
+  for (const char* log : {"", "west"}) {
+    EXPECT_EQ(run_at(log).stored_cursor(), std::nullopt) << log;
+    sites.world.machine(std::to_string(runs)).kill();
+  }
 }
 
 TEST_F(MovingLine, TwinsWaitForTheirLogAlsoAfterAnotherRun) {

@@ -40,6 +40,13 @@ Error forgotten(const std::string& line) {
       line);
 }
 
+Error replaced(const std::string& line) {
+  return Error(
+      "another producer has replaced these twins on line \"{}\": give them a new name, "
+      "or retire the line first",
+      line);
+}
+
 [[noreturn]] void throw_unknown(const std::string& line, const Lines& lines) {
   if (lines.empty()) throw Error("there is no line \"{}\", nor any other yet", line);
   throw Error("there is no line \"{}\"; the lines are: {}", line,
@@ -82,6 +89,9 @@ Leader::Session Leader::open(const wire::OpenLine& request, const wire::LineMark
   }
   const bool is_known = is_twin ? line != nullptr && line->run() == run
                                 : ledger_.lines().find_run(request.line(), run) != nullptr;
+  if (is_twin && is_known && line->moved_ns() != 0 && !request.resumes()) {
+    throw replaced(request.line());
+  }
   if (!is_known) start_run(request, run, elsewhere);
   sealer_.note_open(request.line());
   Session session{request.line(), run};
@@ -102,10 +112,7 @@ void Leader::start_run(const wire::OpenLine& request, std::uint64_t run,
     throw fenced(request.line());
   }
   if (earlier != nullptr && is_held && !line->ended() && line->run() != Lines::kForgottenRun) {
-    throw Error(
-        "another producer has replaced these twins on line \"{}\": give them a new name, "
-        "or retire the line first",
-        request.line());
+    throw replaced(request.line());
   }
   if (elsewhere.has_run()) {
     throw Error(

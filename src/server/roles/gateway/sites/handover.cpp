@@ -71,9 +71,12 @@ std::uint64_t run_of(const wire::OpenLine& request) {
   return request.twin().empty() ? request.run() : twin_run(request.twin());
 }
 
-/// A site that has not been heard since format 3 has not said which of its lines have cursors.
-bool may_have_cursor(const wire::SiteState& site, const wire::SiteLine& line) {
-  return line.has_cursor() || site.log() == 0;
+/// A site that has not been heard since format 3 has not said which of its lines have cursors. It
+/// may have been removed long ago, so a line that another log has had does not wait for it.
+bool may_have_cursor(const Lines& lines, const wire::SiteState& site, const wire::SiteLine& line) {
+  if (line.has_cursor() || site.log() != 0) return line.has_cursor();
+  const auto lists_it = [&](const auto& each) { return line_at_site(each.second, line.name()); };
+  return lines.find_last(line.name()) == nullptr && std::ranges::count_if(lines, lists_it) == 1;
 }
 
 }  // namespace
@@ -152,7 +155,7 @@ wire::KnownLines Handover::known_beside(const std::string& site_line) const {
     if (line.run() != 0 && !line.has_site()) add_own(line);
     if (name == site_line || line.site().retired()) continue;
     for (wire::SiteLine each : line.site().lines().lines()) {
-      each.set_has_cursor(may_have_cursor(line.site(), each));
+      each.set_has_cursor(may_have_cursor(committed_.lines(), line.site(), each));
       add(each.name(), each);
     }
     if (line.site().lines().has_more()) known.set_has_more(true);
@@ -218,9 +221,13 @@ void Handover::end_older_runs() {
   if (env_.now() < compare_at_) return;
   compare_at_ = env_.now() + kComparePeriod;
   const std::vector<Start> starts = starts_in(leader_->lines());
+  const std::int64_t clock_ns = count(leader_->clock().value_or(UnixNanos{}));
   for (const Start& start : starts) {
+    // A run that has ended counts only if both dates are known, and its own is not from a fast
+    // clock.
     const auto overtakes = [&](const Start& other) {
-      return other.at_ns > start.at_ns && (start.at_ns != 0 || other.runs);
+      return other.at_ns > start.at_ns &&
+             (other.runs || (start.at_ns != 0 && other.at_ns <= clock_ns));
     };
     const auto rivals = std::ranges::equal_range(starts, start.line, {}, &Start::line);
     if (!start.runs || std::ranges::none_of(rivals, overtakes)) continue;
@@ -301,12 +308,18 @@ bool Handover::holds(const std::string& name) const {
 
 /// Whether that log may have something that the run needs, and that is not in `newest`.
 bool Handover::has_claim(const std::string& log, const wire::LineMark& newest) const {
-  // A line that has lost its place no longer shows whether this log holds it.
+  // A log may think that it holds a line which has left it unawares, so only earlier claims are
+  // void. A line that has lost its place no longer shows whether this log holds it.
   const Lines& own = leader_->lines();
-  const std::int64_t stored_ns = own.find(newest.line()) ? 0 : own.cursor_of(newest.line()).at_ns;
+  const wire::LineState* line = own.find(newest.line());
+  std::int64_t known_ns = own.cursor_of(newest.line()).at_ns;
+  if (newest.held()) {
+    known_ns = std::max({known_ns, newest.at_ns(), line != nullptr ? line->started_ns() : 0});
+  } else if (line != nullptr) {
+    known_ns = 0;
+  }
   const auto matters = [&](const wire::SiteLine& claim, bool has_cursor) {
-    const bool is_old =
-        newest.held() || (claim.started_ns() != 0 && claim.started_ns() < stored_ns);
+    const bool is_old = claim.started_ns() != 0 ? claim.started_ns() < known_ns : newest.held();
     return claim.name() == newest.line() &&
            ((has_cursor && !is_old) || claim.twin_run() == newest.run());
   };
@@ -319,7 +332,7 @@ bool Handover::has_claim(const std::string& log, const wire::LineMark& newest) c
   }
   const wire::SiteState& site = leader_->lines().find(log)->site();
   return !site.retired() && std::ranges::any_of(site.lines().lines(), [&](const auto& claim) {
-    return matters(claim, may_have_cursor(site, claim));
+    return matters(claim, may_have_cursor(own, site, claim));
   });
 }
 
