@@ -10,4 +10,4 @@
 
 **Test.** `web/test/positions.test.js`: "a ticker that is spelled like a heading starts no table" and "the rows above the headings are listed as left out".
 
-**Cost.** Headings such as `Code,2027` are read as a position, which the preview shows and which can be unticked.
+**Cost.** It first read headings such as `Code,2027` as a position: see [fixesI-3](fixesI-3-two-questions-lost.md).

@@ -17,4 +17,4 @@ Earlier fixes let a heading raise the doubt, so each new heading gave wrong mone
 
 **Cost.** A book of longs gets one question if it has a column of a few unknown words or codes.
 
-**Left.** Unknown sides get no question if some value is negative, if every row has the same one, or if each has a word such as Cash or Equity in it. A file cannot show the first two apart from any other column.
+**Left.** Unknown sides get no question if some value is negative, or if every row has the same one. A file cannot show those apart from any other column.

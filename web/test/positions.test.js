@@ -623,6 +623,8 @@ for (const [heading, marks, answers] of [
   ["Richtung", "Kauf;Verkauf;Buy;Leer", { "mark-0": "long", "mark-1": "short", "mark-2": "short" }],
   ["Kind", "Stock;Leerverkauf;Stock;Leerverkauf", { words: "second" }],
   ["Kind", "1-Kauf;2-Verkauf;1-Kauf;2-Verkauf", { words: "second" }],
+  ["Kind", "Options bought;Options written;Options bought;Options written", { words: "second" }],
+  ["Kind", "Stock owned;Stock borrowed;Stock owned;Stock borrowed", { words: "second" }],
   ["Kind", "10;20;10;20", { words: "second" }],
   ["Code", "1;2;1;2", { words: "second" }],
   ["Pos", "1;0;1;0", { words: "second" }],
@@ -694,7 +696,9 @@ test("a ticker that is spelled like a heading starts no table", () => {
     assert.deepEqual(totals(sheet(...rows, `${ticker},29000`, "AE,1000")), RIGHT);
     assert.deepEqual(totals(sheet(`${ticker},30000`, ...rows)), RIGHT);
   }
-  assert.deepEqual(totals(sheet("Symbol,2027", ...PLAIN.slice(1)), { amount: 1 }), RIGHT);
+  for (const headings of ["Symbol,2027", "Code,7", "CODE,2025", "sym,20270104"]) {
+    assert.deepEqual(totalsOnceAsked({ amount: 1 }, {}, headings, ...PLAIN.slice(1)), RIGHT);
+  }
 });
 
 test("the rows above the headings are listed as left out", () => {

@@ -64,14 +64,14 @@ export const dateIn = (text) => text.match(DATE)?.join(" ") ?? "";
 /** @param {string} text Its date alone. */
 export const dayIn = (text) => dateIn(text).replace(/\d\d?:\d\d(?::\d\d)?/g, "");
 
+const KIND_OF_HOLDING =
+  /^(?:\d\W*)?(?:(?:common|preferred|mutual|tax) )?(?:cash|margin|equity|equities|(?:stock|etf|bond|fund|option|future|lot|position)s?)$/i;
+
 /**
- * Whether it names a kind of account, asset or row, and so no side.
+ * Whether it is a kind of account, asset or row and no more, unlike "Options written".
  * @param {string} text
  */
-export const isKindOfHolding = (text) =>
-  /\b(?:cash|margin|equity|equities|stocks?|etfs?|bonds?|funds?|options?|futures?|lots?)\b|^position$/i.test(
-    text,
-  );
+export const isKindOfHolding = (text) => KIND_OF_HOLDING.test(text);
 
 const MONEY = `(?:\\p{Sc}|${[...CODES].join("|")})`;
 const SHORT_UNIT = "(?:[kK]|[mM]{1,2}|[bB]|[cC]r)";

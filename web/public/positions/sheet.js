@@ -48,7 +48,7 @@ export function readSheets(content) {
   });
   const sheets = [...tables].flatMap(([top, rows]) => {
     if (!top) return [];
-    const bare = top.cells.some(isNumber) && headingScore(top.cells) < 2;
+    const bare = top.cells.some(isNumber) && headingScore(top.cells) < 2 && !isDatedHead(top);
     const headings = top.cells.map((cell, at) =>
       readHeading((!bare && cell) || `Column ${at + 1}`),
     );
@@ -91,10 +91,15 @@ function headingScore(cells) {
   // Beside an amount, a heading as short as SYM or CODE is a ticker.
   const isPosition = !hasAmounts && cells.some(isNumber);
   const hasSymbols = cells.some(
-    (cell, at) => kinds[at] === "symbol" && !(isPosition && cell.length <= 5),
+    (cell, at) => kinds[at] === "symbol" && !(isPosition && /^([A-Z]{1,5}|[a-z]{1,5})$/.test(cell)),
   );
   return 2 * Number(hasSymbols) + Number(hasAmounts);
 }
+
+/** @type {(row: Row) => boolean} As CODE and 2025 are, which could be a position too. */
+const isDatedHead = ({ cells }) =>
+  cells.some((cell) => readHeading(cell).kind === "symbol") &&
+  cells.some((cell) => /^20\d\d(\d\d){0,2}$/.test(cell));
 
 /** @type {(row: Row, next?: Row) => boolean} It has no number, and has words above numbers. */
 function isHead({ cells }, next) {
