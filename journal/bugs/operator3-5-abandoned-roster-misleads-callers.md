@@ -14,6 +14,8 @@ Without that, the gateway misled its own clock and stayed `catching up`.
 **A regression on the way (fixesH-1).** At first it never told them. A model that tested the fix found that a publisher whose old file led only to a
 replaced gateway, since restarted, then had no clock and served nothing. The first test file below now covers that too.
 
+**Another (fixesH-2).** The Python client did not notice an era that falls, so after a restore under set-back clocks it now ignored every roster. It notices that as the C++ one does.
+
 **Tests.** `tests/sim/gateway/abandoned_roster_test.cpp`, `python/tests/test_abandoned_roster.py`.
 
 **Cost.** While the gateways have no leader after a restart, a caller with an old file does not learn of changes. If a gateway that

@@ -58,6 +58,8 @@ class LeaderLink:
         self._term = 0
         self._log = 0
         self._era = 0
+        self._eras: dict[Address, int] = {}
+        """The last that each gateway spoke of."""
         self._scouts: list[asyncio.Task[None]] = []
         self._gateways = list(cluster.gateways)
         """By rank."""
@@ -97,6 +99,12 @@ class LeaderLink:
                 f"{theirs} alone, but the log that is meant has {len(self._gateways)} gateways"
             )
         self._log = log.identity
+
+    def _notice_fall(self, gateway: Address, era: int) -> None:
+        """Only a restore under clocks that were set back takes a gateway to an earlier era."""
+        if era < self._eras.get(gateway, 0):
+            self._era = era - 1
+        self._eras[gateway] = era
 
     def _enter_era(self, log: LogTag) -> None:
         """It may be that of a restored log, which has undone changes of gateways."""
@@ -201,6 +209,7 @@ class LeaderLink:
         while not (message := await link.receive()).HasField("refusal"):
             if message.keepalive.HasField("log"):
                 self._check(message.keepalive.log)
+                self._notice_fall(gateway, message.keepalive.log.era)
                 self._enter_era(message.keepalive.log)
                 if gateway not in self._gateways:
                     raise ConnectionError("it has been replaced")
