@@ -444,6 +444,11 @@ Those that are still open are in the README's known issues.
 | [fixesF-3-one-date-of-prices](bugs/fixesF-3-one-date-of-prices.md) | A day's file of daily prices counted a day off, unless they were headed `close` |
 | [fixesF-4-old-jump-fails-every-feed](bugs/fixesF-4-old-jump-fails-every-feed.md) | Once a file had been followed, every later `feed` of it failed |
 | [fixesF-6-sound-dates-refused](bugs/fixesF-6-sound-dates-refused.md) | The checks of dates refused two kinds of sound file |
+| [fixesH-3-oldest-segment-counts-as-no-loss](bugs/fixesH-3-oldest-segment-counts-as-no-loss.md) | A single gateway that lacks its oldest segment counts no loss (open) |
+| [fixesI-1-snapshots-taken-for-days](bugs/fixesI-1-snapshots-taken-for-days.md) | At a step of a day, a snapshot was taken for a daily bar |
+| [fixesI-2-folders-file-stored-again](bugs/fixesI-2-folders-file-stored-again.md) | A file of a folder that was fed can still be stored twice (open) |
+| [fixesI-3-two-questions-lost](bugs/fixesI-3-two-questions-lost.md) | Two positions files lost their questions |
+| [fixesI-4-past-file-without-view-token](bugs/fixesI-4-past-file-without-view-token.md) | Without the view token, a past file of new symbols is refused |
 | [operator-1-backup-without-a-vote](bugs/operator-1-backup-without-a-vote.md) | Restoring the folder of a replaced gateway gave an empty cluster |
 | [operator-10-removed-views](bugs/operator-10-removed-views.md) | Gateways keep the results of removed views |
 | [operator-11-correlator-removed](bugs/operator-11-correlator-removed.md) | Removing a correlator from the file stops whole results |
@@ -467,6 +472,7 @@ Those that are still open are in the README's known issues.
 | [operator3-7-folder-stored-again-after-upgrade](bugs/operator3-7-folder-stored-again-after-upgrade.md) | After the upgrade, a folder of one-date files was stored again |
 | [operator3-8-cluster-file-lost-its-owner](bugs/operator3-8-cluster-file-lost-its-owner.md) | A command run by root made the cluster file unreadable for the service |
 | [operator3-9-restored-main-log-seals-without-its-line](bugs/operator3-9-restored-main-log-seals-without-its-line.md) | A restored main log sealed a site's resent versions without its own line, and named nothing |
+| [positions-still-unasked](bugs/positions-still-unasked.md) | Some positions files are still taken with no question (open) |
 | [replicas-differ-after-a-restart](bugs/replicas-differ-after-a-restart.md) | A gateway that restarted had another state than its peers |
 | [restored-site-refuses-twins](bugs/restored-site-refuses-twins.md) | A restored site refused the twins that had been running |
 | [split-under-follow](bugs/split-under-follow.md) | A follower stored a split as a move |
