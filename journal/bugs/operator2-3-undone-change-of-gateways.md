@@ -28,7 +28,7 @@ The first attempt went by the era of the teller's last commit, and missed a back
 
 **Still open** if all gateways start together, one of them on the abandoned folder. None is past its gate, and each side looks to the other
 as an abandoned folder does under sound clocks. Ignoring the other side's roster until the vetting has spoken was dropped on paper: the abandoned
-folder's roster may lack the gateways whose answers it needs, and then nobody passes the gate under sound clocks either. `tests/bugs/test_restores.py` shows it.
+folder's roster may lack the gateways whose answers it needs, and then nobody passes the gate under sound clocks either. `tests/bugs/test_set_back_clocks.py` shows it.
 
 Nodes also kept the abandoned era's name for the log, so a screen that reconnected kept its old history. They now take a gateway whose era falls
 for restored (`tests/sim/gateway/set_back_test.cpp`).
