@@ -50,7 +50,7 @@ Models found these, by reading the fix or by testing it. Each simulator test of 
 | A8's rest | A site that restarted behind a cut stored a moved line again | It kept other logs' claims only in memory | It logs them when they change |
 | A lead | Twins were stored again while their log was silent, if another run had followed them or another log had the cursor | Only a line's present run was claimed, and a cursor at hand ended every wait | The newest run of twins is claimed, and waited for by itself |
 | A lead, and operator3-3 | An older cursor won after a move to a site whose clock is behind | Dates came from two clocks | A cursor is dated after the one that it replaces |
-| A lead | A question that had waited behind a site's backlog fenced a run that had started since | Questions had no date | One that is older than the line's run is ignored |
+| A lead, and core3-5 | A question that had waited behind a site's backlog fenced a run that had started since | Questions had no date | One that is older than the line's run is ignored |
 | A lead | A delayed feed that moved in a lull had quotes counted late | Only the cursor moved | The line's time and habits move too |
 | A lead | Twins and cursors of 0.4.0 were not waited for | Its data has no claims | Any run of 0.4.0 may be one of twins, and any line of a site that has not been heard since may have a cursor |
 | fixesE-2 | A line hung on a site that it had left long ago | Claims never end | Once the log that held the line has answered, no other's cursor is needed |

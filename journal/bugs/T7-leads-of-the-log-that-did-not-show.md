@@ -18,3 +18,6 @@ are all about time under overload. On so busy a machine no run could tell them f
 Seed 400054 of `--changes` reported a wrong read. The replica had come back with history up to entry 84, and every other had deleted up to 505 under
 its size limit. The read began in that gap and went on after it, as the manual says. The checker knew of no gaps. It now allows one only
 under a size limit, and only where the replica has no file for the entry.
+
+A model that checked this change found it too lax: a read from a gap could skip the history after it. It may now skip only to the next history file.
+The same model asked that the gap be checked against what the other replicas deleted, and for a sabotage test. Neither is done.

@@ -36,7 +36,8 @@ struct Pace {
   }
 
   bool may_be_overdue(Version version) const {
-    return has_quoted && !ended && std::max(believed, vouched) < version;
+    return has_quoted && !ended && std::max(believed, vouched) < version &&
+           (newest != UnixNanos{} || earlier < version);
   }
 
   bool has_paused_before(Version version) const {
@@ -52,6 +53,7 @@ struct Pace {
   int batches = 0;
   bool ended = false;
   bool has_quoted = false;  ///< In any run.
+  UnixNanos earlier;        ///< How far the runs before this one came.
 };
 
 using Paces = std::map<std::string, Pace>;
@@ -66,7 +68,8 @@ std::map<std::int64_t, Paces> paces_at_seals(const LogCopy& log, const Oracle& o
     if (record.has_seal()) at_seals[record.seal().version()] = paces;
     if (record.has_run()) {
       Pace& pace = paces[record.run().line()];
-      pace = {.has_quoted = pace.has_quoted};
+      pace = {.has_quoted = pace.has_quoted,
+              .earlier = std::max({pace.earlier, pace.believed, pace.vouched})};
     }
     if (!record.has_quotes()) continue;
     Pace& pace = paces[record.quotes().line()];

@@ -294,10 +294,10 @@ void LogCluster::read_some(std::size_t rank) {
   const auto check = [this, rank, marked, first = from->first, before = status(rank),
                       last = to->first](const auto& result) {
     // The log's start may have moved either way meanwhile, so an answer may start up to the later.
-    const Index retained = marked && !is_in_gap(rank, first)
-                               ? std::max(before.first_marked, status(rank).first_marked)
-                               : std::max(before.first, status(rank).first);
-    Index start = std::max(first, retained);
+    const Index whole = std::max(before.first, status(rank).first);
+    Index start =
+        std::max(first, marked ? std::max(before.first_marked, status(rank).first_marked) : whole);
+    if (marked) start = std::max(start, std::min(past_gap(rank, start), whole));
     if (!result.records.empty()) start = std::clamp(result.records.front().index, first, start);
     if (result.error.empty()) check_read(result, start, last, marked);
   };
@@ -307,13 +307,15 @@ void LogCluster::read_some(std::size_t rank) {
 }
 
 /// What the others delete while a replica is away leaves a gap after the history that it kept.
-bool LogCluster::is_in_gap(std::size_t rank, Index from) {
+Index LogCluster::past_gap(std::size_t rank, Index from) {
   const auto marked = std::find_if(truth_.lower_bound(from), truth_.end(),
                                    [](const auto& entry) { return entry.second.number % 2 == 0; });
-  if (!deletes_ || marked == truth_.end()) return false;
-  return std::ranges::none_of(list_history(disk(rank)), [index = marked->first](Range file) {
-    return file.first <= index && index <= file.last;
-  });
+  if (!deletes_ || marked == truth_.end()) return from;
+  Index next = std::numeric_limits<Index>::max();
+  for (const Range file : list_history(disk(rank))) {
+    if (file.last >= marked->first) next = std::min(next, file.first);
+  }
+  return next <= marked->first ? from : next;
 }
 
 bool LogCluster::reads_everything(std::size_t rank) {

@@ -138,8 +138,9 @@ class LogCluster {
   void applied(std::size_t rank, Index index, const Committed& entry);
   void audit(Index index);
   bool holds(std::size_t rank, Index index);
-  /// Whether a size limit may have deleted the first marked entry from `from` on.
-  bool is_in_gap(std::size_t rank, Index from);
+  /// The next history file's start, if a size limit may have deleted the first marked entry from
+  /// `from` on. Else `from`.
+  Index past_gap(std::size_t rank, Index from);
   void check_read(const ReadResult& result, Index first, Index last, bool marked);
 
   Cluster cluster_;
