@@ -362,7 +362,7 @@ Those that are still open are in the README's known issues.
 | [ci-fixture-result-is-stale](bugs/ci-fixture-result-is-stale.md) | A test of the HTTP API waits 30 s in its fixture |
 | [ci-group-ids-after-a-history](bugs/ci-group-ids-after-a-history.md) | Browser tests fail when the energy group is not number 1 |
 | [ci-minute-closes-during-history](bugs/ci-minute-closes-during-history.md) | The test of a recorded market's history fails when a minute closes as it starts |
-| [ci-new-leader-doubles-a-wait](bugs/ci-new-leader-doubles-a-wait.md) | A change of leader doubles the wait for a line that has gone silent (open) |
+| [ci-new-leader-doubles-a-wait](bugs/ci-new-leader-doubles-a-wait.md) | A change of leader doubles the wait for a line that has gone silent |
 | [ci-publisher-not-listening-yet](bugs/ci-publisher-not-listening-yet.md) | Tests ask a publisher that has not started |
 | [clients2-1-rescaled-folder-stored-again](bugs/clients2-1-rescaled-folder-stored-again.md) | A folder that gained a split was stored again |
 | [clients2-2-ticks-at-midnight](bugs/clients2-2-ticks-at-midnight.md) | A day of ticks was stored at midnight |

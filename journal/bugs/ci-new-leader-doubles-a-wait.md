@@ -1,4 +1,4 @@
-# A change of leader doubles the wait for a line that has gone silent (open)
+# A change of leader doubles the wait for a line that has gone silent
 
 **Found by** the full CI, at commit `76f9754`. The same commit had passed all fault tests half an hour before.
 
@@ -10,7 +10,15 @@ silent for 2.5 s, and one version had been sealed without it. The next had waite
 `Sealer::wait_for_progress`), so it sealed at 2.09 s. That rule is meant for lines that catch up after an outage, and 0.4.0 has it too.
 Why the old leader was not heard is not known.
 
-**Fix.** None yet, and the test's limit stays. A line that had already missed a seal need not get the longer wait. That leaves the first
-version of a silence, for which the wait could grow only by the time that the log had no leader.
+**Fix.** The longer wait counts only from the last quote or heartbeat that an earlier leader stored, of any
+line. So it is as long as the log had no leader. A window that was still open 2 s after its close keeps the whole wait:
+otherwise a second election, just after one line had caught up from an outage, would cut short the wait for the others. The fault test's limit stays.
 
-**Test.** None yet. The simulator could silence a source and change the leader 1 s into the next wait.
+**Rejected.** No longer wait for a line that has already missed a seal. That one-line change passed the tests, but left the first version
+of a silence as slow as before. The first form of this fix asked whether the window was old for the new leader, and so still doubled the
+wait if the election fell across `T` + 1.5 s.
+
+**Test.** `BriefElection.DoesNotDoubleTheWaitForASilentSource` in `tests/unit/gateway/waits_test.cpp` changes the leader at 13 moments of
+two such waits. Without the fix 8 of them fail, and a seal takes up to 3.04 s. The two tests after it hold the waits that must stay.
+
+**Cost.** A line with a lag of nearly 1.5 s whose quote falls into a brief election has `max_wait_ms` from the election to send it again.

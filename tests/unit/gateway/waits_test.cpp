@@ -62,6 +62,41 @@ TEST_F(Waits, ABackfillThatHasDiedIsNotWaitedForByTheNextLeader) {
   EXPECT_LT(worst_delay_ms(21, 27), 100);
 }
 
+/// The parameter is when the leader changes, in milliseconds. Versions 10 and 11 wait for `far`.
+class BriefElection : public Waits, public testing::WithParamInterface<int> {};
+
+TEST_P(BriefElection, DoesNotDoubleTheWaitForASilentSource) {
+  play({.line = "near", .lag = 20ms});
+  play({.line = "far", .lag = 900ms, .until = 9500ms});
+  run_until(std::chrono::milliseconds{GetParam()});
+  change_leader(now + 30ms);
+  run_until(20s);
+  EXPECT_THAT(step(10).missing_lines(), ElementsAre("far"));
+  EXPECT_LE(worst_delay_ms(1, 18), 1500 + 30 + 250);
+}
+
+INSTANTIATE_TEST_SUITE_P(At, BriefElection, testing::Range(10'090, 12'600, 200));
+
+TEST_F(Waits, ALineGetsAsLongAgainAsTheLogHadNoLeader) {
+  play({.line = "near", .lag = 20ms});
+  play({.line = "far", .lag = 900ms, .pause = {10'400ms, 12'200ms}});
+  run_until(10'400ms);
+  change_leader(11'400ms);
+  run_until(15s);
+  EXPECT_TRUE(names_no_line());
+}
+
+TEST_F(Waits, ASecondElectionDoesNotCutShortTheWaitAfterAnOutage) {
+  play({.line = "near", .lag = 20ms});
+  play({.line = "far", .lag = 900ms, .pause = {10'400ms, 14'200ms}});
+  run_until(10'400ms);
+  change_leader(13s);
+  run_until(13'100ms);
+  change_leader(13'130ms);
+  run_until(20s);
+  EXPECT_TRUE(names_no_line());
+}
+
 TEST_F(Waits, TheAgeOfAClosedMarketsLastRowIsNoLag) {
   play({.line = "open", .lag = 3s, .from = -3s});
   agenda.emplace(5s, [this] {

@@ -64,6 +64,12 @@ bool is_overfull(const Ledger& ledger) {
              2 * Sealer::kMaxOpenPrices + ledger.lines().size() * kMaxBatchQuotes;
 }
 
+UnixNanos newest_arrival(const Ledger& ledger) {
+  UnixNanos newest;
+  for (const auto& [name, line] : ledger.lines()) newest = std::max(newest, last_arrival(line));
+  return newest;
+}
+
 }  // namespace
 
 bool Sealer::is_full(const Ledger& ledger) {
@@ -83,6 +89,7 @@ bool Sealer::is_bursting(const Ledger& ledger) {
 
 Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clock) {
   const wire::Settings& settings = ledger.settings();
+  if (!inherited_until_) inherited_until_ = std::min(newest_arrival(ledger), clock);
   // Waits run from when the clock passes too, or a line with a fast clock would shut out the rest.
   const Front front = observe_lines(ledger, now, clock);
   const Version closed = version_at(clock, settings);
@@ -406,10 +413,14 @@ Instant Sealer::wait_for_progress(const wire::LineState& line, const Ledger& led
   if (!timely_since_) return until;
 
   // Another line is timely. If it has only just caught up, say after an outage, then this one gets
-  // as long again as the window had waited by then, or longer if it is catching up too.
+  // as long again as the window had waited by then, or longer if it is catching up too. What it
+  // waited while the last leader stored quotes was no outage, unless that one had prolonged it too.
   const Instant since = std::max(*timely_since_, window.afresh);
-  Instant limit_at = std::max(window.closed_at + limit,
-                              since + std::min(since - window.closed_at, kHistoryPatience));
+  const Instant stored_at = std::max(window.instant_of(*inherited_until_), window.closed_at);
+  const bool was_prolonged = stored_at > window.closed_at + limit + kHiccup;
+  const Instant outage_at = was_prolonged ? window.closed_at : stored_at;
+  Instant limit_at =
+      std::max(window.closed_at + limit, since + std::min(since - outage_at, kHistoryPatience));
   if (watch.state() == State::kRecovering) {
     limit_at = std::max(limit_at, *timely_since_ + kLongMemory / 2);
   }

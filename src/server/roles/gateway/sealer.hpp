@@ -194,6 +194,8 @@ class Sealer {
   TwinWait wait_for_twins_;
   Instant leading_since_;
   Instant held_until_;
+  /// When the leaders before this one last stored a line's progress. The first decision sets it.
+  std::optional<UnixNanos> inherited_until_;
   /// The newest version that has been closed for longer than a timely line lags.
   Version overdue_;
   /// Since when some line has kept up with the clock, if one does now.
