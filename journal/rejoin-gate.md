@@ -93,6 +93,30 @@ for spending the vote passed without the rule too, because the rival learnt the 
 skipped it. Two more
 schedules went blunt after later changes, and were sharpened. Run the mutants again after changing the gate or elections.
 
+### The mutants after the changes to elections, founding and identity
+
+A model ran all ten again on 275df11, one at a time, with `sim_log_test --gtest_filter='Seeds/GateOf*'`. The
+unchanged code passes all 88 cases. Each mutant is still caught by its schedule, so none needed sharpening.
+The first edits were not kept, so these were written anew from the table above. Files are under `src/server/log`.
+
+| Removed | The edit | Caught by (seeds of 8) | How it showed |
+|---|---|---|---|
+| 2, closing the earlier link | `Peers::accept` keeps the earlier link open, and goes on reading it | `IgnoresAnAcknowledgementFromAnEarlierBoot` (6) | the lost acknowledgement commits an entry; in 3 seeds it is on one disk |
+| 3, the leader's wait | `Member::answer` never returns early | `StaysShutWhileTheLeaderCountsOnALostEntry` (8), `AsksAgainAfterEveryPeerHasAnswered` (8) | the gate opens; a committed entry on too few disks |
+| 4, the second answers | `Gate::hear` takes any answer for a second one | `AsksAgainAfterEveryPeerHasAnswered` (8) | the gate opens without a committed entry |
+| 4, that one of the three leads | `Gate::hear` takes the highest position heard, once an ungated majority has answered | `StaysShutWhileAnUnheardLeaderCountsOnALostEntry` (8), `AsksAgainAfterEveryPeerHasAnswered` (8) | the gate opens; in 4 seeds of the first, a committed entry on too few disks |
+| 4, that the three are ungated | `Gate::hear` sets `ungated_term` for a gated peer too | `DoesNotTakeTheWordOfAnotherGatedReplica` (7) | two histories, or too few disks |
+| 5, adopting the term | `Gate::first_term` starts from the stored term alone | `AdoptsTheTermThatItHadForgotten` (8), `NeverVotesTwiceInATerm` (8) | two histories; two leaders in a term |
+| 5, spending the vote | `Member::pass_gate` adopts the term with no vote | `NeverVotesTwiceInATerm` (8) | two leaders in a term |
+| 6, waiting for the floor | `Member::pass_gate` does not compare the disk with the floor | `WaitsForTheOnlyOtherHolderOfAnEntry`, `AdoptsTheTermThatItHadForgotten`, `DoesNotTakeTheWordOfAnotherGatedReplica`, `StaysShutWhileTheLeaderCountsOnALostEntry` (8 each) | a committed entry on too few disks; in the last, the gate opens |
+| 6, refusing candidates below it | `Member::consider` does not look at the floor | `WaitsForTheOnlyOtherHolderOfAnEntry` (8), `AdoptsTheTermThatItHadForgotten` (8) | two histories, or too few disks |
+| 7, the poll after the votes | `Member::count` gives a vote straight to libraft | `ACandidateDoesNotCountAVoteThatWasLost` (8) | the candidate wins and contradicts a committed entry; the replicas never converge |
+
+Four schedules catch "waiting for the floor", where five did. The same mutant on c4564e8, which recorded the
+five, shows that the fifth was `AsksAgainAfterEveryPeerHasAnswered`, by the audit of disks and not by its own
+assertion. Its leader then lost the entry in a power cut. Since acf5160 the leader steps down instead, and the
+schedule still catches the mutant that it was written for.
+
 The random simulation mixes kills, power cuts in the middle of disk calls, wipes, old disks, flipped bits,
 one-way and two-way cuts, pauses, stalled and full disks, failed syncs and hand-overs. The final code
 passed 5,000 seeds with three replicas and 5,000 with five. Each of the two campaigns of that size before it
