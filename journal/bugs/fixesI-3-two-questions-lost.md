@@ -11,3 +11,5 @@
 **Test.** `web/test/positions.test.js`: the marks under `Kind`, and "a ticker that is spelled like a heading starts no table".
 
 **Cost.** A file with no headings that begins `SYM,2025` asks for its column of values, and takes that row for headings.
+
+**Two regressions of this fix,** seen by a model in Node. `SYM,200000` was taken for a dated heading and lost, and `US Equity` or `Cash Account` brought a question about sides. Now the date must be a real one from 2010 to 2039, a row that is still taken for headings is listed as left out, and a kind of holding may have known words that narrow it. `web/test/positions-doubts.test.js` shows both.

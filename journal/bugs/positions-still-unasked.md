@@ -1,4 +1,4 @@
-# Some positions files are still taken with no question (open)
+# Some positions files are still taken with no question (narrowed)
 
 **Found by** a fixer, which was a model, in Node, after the fixes of clients3-3 and clients3-4.
 
@@ -7,8 +7,12 @@
 - a Position beside prices such as `110.5p` under an unknown heading;
 - Qty and Price beside a value under an unknown heading that is not their product.
 
-**Cause,** not traced in the code. Probably a negative value is taken to show that the signs give the sides, and a price with a unit is not seen as a number.
+**Cause.** One negative value was taken to show that the signs give the sides, and a price with a unit was not seen as a number.
 
-**Fix.** None was tried.
+**Fix.** A number with one word beside it may be a price. A column of unknown words is asked about in spite of negative values if these all lie under one word that positive values have too, or if its heading speaks of sides.
 
-**Tests.** Two of `web/test/positions.test.js` are marked `todo`: the negative value, and the pence.
+**Left open.** Unknown sides under an unknown heading, where the negative values lie under several words or under a word of their own. Cell for cell that is a signed book with a column of styles or regions, so only asking about every such book would catch it. The other cases in the list above stay too.
+
+**Tests.** `web/test/positions-doubts.test.js`, and two of `web/test/positions.test.js` that were marked `todo`.
+
+**Cost.** One more question for a signed book whose shorts all share a word with some longs.

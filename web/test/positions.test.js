@@ -606,12 +606,12 @@ test("longs alone need no question about their kinds, profits or lots", () => {
   assert.deepEqual(values(sheet("Symbol,Type,Gain,Value", ...undated)), { AC: 90, AD: 41 });
 });
 
-test("unknown sides beside a negative value are asked about", { todo: true }, () => {
+test("unknown sides beside a negative value are asked about", () => {
   const rows = ["AC,Bestand,800", "AD,Leerverkauf,650", "AE,Bestand,-20", "AF,Leerverkauf,300"];
   assert.deepEqual(asked(sheet("Symbol,Art,Value", ...rows)), ["side"]);
 });
 
-test("a Position beside pence under an unknown heading is asked about", { todo: true }, () => {
+test("a Position beside pence under an unknown heading is asked about", () => {
   const rows = ["AC,800,110.5p", "AD,650,98.2p", "AE,200,310p"];
   assert.notDeepEqual(asked(sheet("Symbol,Position,Kurs", ...rows)), []);
 });

@@ -16,6 +16,7 @@ import {
   OF_A_LOT,
   OF_A_PRICE,
   OF_A_SIDE,
+  OF_SALES,
   PRICES,
   SYMBOLS,
   readHeading,
@@ -30,6 +31,7 @@ import {
   likelyNumber,
   markOf,
   signOf,
+  wordBeside,
 } from "./numbers.js";
 import { isSideWord, mayBeMarks, sideIn, sideOf } from "./sides.js";
 
@@ -99,13 +101,16 @@ export function propose(sheet, picked) {
 
 /**
  * Whether characters that could not be decoded may change the money. They may if only some amounts
- * have them, or if in Windows-1252 they are minus signs or the signs of several currencies.
+ * have them, if in Windows-1252 they are minus signs or the signs of several currencies, or if
+ * other choices would then be proposed.
  * @param {Sheet} sheet
  * @param {Sheet} western The same file, decoded as Windows-1252.
  * @param {Partial<Choices>} choices
  */
 export function hasUnreadableSigns(sheet, western, { symbol, amount, shorts, price }) {
   if (sheet === western || symbol === undefined || amount === undefined) return false;
+  const proposals = [sheet, western].map((one) => propose(one, { symbol, amount, shorts, price }));
+  if (differ(proposals.map(({ choices }) => JSON.stringify(choices)))) return true;
   const views = [sheet, western].map((one) => viewOf(one, { symbol, amount }));
   return [amount, shorts ?? NONE, price ?? NONE].some((column) => {
     const [cells, others] = views.map(({ columns }) => columns[column]?.cells ?? []);
@@ -257,14 +262,19 @@ const ADVISERS = {
     }
     const section = labels(BY_SECTIONS).find((name, row) => sideIn(name) < 0 && signs[row] > 0);
     if (section) return `Values under “${section}” are positive. Do such headings give the side?`;
-    if (isSigned) return NONE;
-    const coded = unused(view, choices).filter((one) => mayBeCodedSide(one, symbol));
+    const others = unused(view, choices);
+    const coded = others.filter((one) => mayBeCodedSide(one, symbol) && mayOverrule(one, signs));
     if (coded.length > 0) return `Does ${names(coded, "or")} give the side, or the value's sign?`;
+    if (isSigned) return NONE;
     const note = remarks.find(({ cells }) => cells.some((cell) => /\bshorts?\b/i.test(cell)));
-    const heading = columns.find(({ side, cells }) => side === "short" && cells.some(signOf));
+    const heading = columns.find(
+      ({ side, name, cells }) => (side === "short" || OF_SALES.test(name)) && cells.some(signOf),
+    );
     const where = note ? `Line ${note.line}` : heading && `“${heading.text}”`;
-    if (!where) return NONE;
-    const doubt = `${where} speaks of shorts, but no value is negative.`;
+    const pair = where ? [] : takingTurns(others);
+    if (!where && pair.length === 0) return NONE;
+    const hint = where ? `${where} speaks of shorts` : `${names(pair)} may be longs and shorts`;
+    const doubt = `${hint}, but no value is negative.`;
     return `${doubt} If there are shorts, the file needs a Side column or minus signs.`;
   },
 
@@ -388,7 +398,15 @@ function mayBePrice(column) {
   if (kind === "price" || (kind === "share of book" && OF_A_PRICE.test(name))) return true;
   if (kind !== "other" && kind !== "aside") return false;
   if (kind === "aside" && cells.some((cell) => signOf(cell) === -1)) return false;
-  return OF_A_PRICE.test(name) || (mostly(column, isNumber) && !cells.every(isOne));
+  return OF_A_PRICE.test(name) || (mostly(column, isQuote) && !cells.every(isOne));
+}
+
+/** @param {string} cell A number, even one that cannot be read for its unit, as 110.5p. */
+function isQuote(cell) {
+  const unit = wordBeside(cell);
+  // A code such as an ISIN has letters and then a whole number.
+  const isUnit = unit && (cell.endsWith(unit) || isCurrency(unit) || /\d[.,]\d/.test(cell));
+  return isNumber(cell) || (isUnit && !dateIn(cell));
 }
 
 /** @type {(column: Column, price: Column) => boolean} It is named like that price, or is near it. */
@@ -439,7 +457,7 @@ function isPlainSide({ kind, name, scale, cells: all }) {
   if (cells.every(isSideWord)) return name !== "size";
   // Shares that are pending or traded, or a day's net, are not what is held.
   const isHeld = /^(net)?(quantity|qty|shares|units|position|pos|holdings?)(held)?$/.test(name);
-  return isHeld && scale !== undefined && !cells.some(sideIn);
+  return isHeld && scale !== undefined && !cells.some((cell) => sideIn(cell) || wordBeside(cell));
 }
 
 /** @type {(column: Column, isSigned: boolean) => boolean} */
@@ -456,6 +474,7 @@ function couldBeSide({ kind, cells: all }, isSigned) {
 function mayBeCodedSide({ kind, name, cells }, symbol) {
   if (cells.every((cell) => !cell || sideIn(cell))) return false;
   if (OF_A_SIDE.test(name) && (new Set(cells).size <= 2 || !cells.some(isNumber))) return true;
+  if (/shares$/.test(kind) && new Set(cells.filter(Boolean).map(wordBeside)).size > 1) return true;
   const words = new Set(cells).size;
   const isFree =
     kind === "other" ||
@@ -465,6 +484,33 @@ function mayBeCodedSide({ kind, name, cells }, symbol) {
   const describes =
     DESCRIBES.test(name) && (words > 2 || words === cells.length || cells.includes(""));
   return isFree && !describes && mayBeMarks(cells);
+}
+
+/**
+ * Whether a column of unknown marks may give the sides in spite of the values' signs. If those gave
+ * them, shorts would lie under several marks, or under one that no long has.
+ * @type {(column: Column, signs: number[]) => boolean}
+ */
+function mayOverrule({ name, cells }, signs) {
+  const [positive, negative] = [1, -1].map(
+    (sign) => new Set(cells.filter((_, row) => signs[row] === sign)),
+  );
+  if (negative.size === 0) return true;
+  const isStray = negative.size === 1 && positive.has([...negative][0]);
+  return positive.size > 1 && (isStray || OF_A_SIDE.test(name));
+}
+
+/** @type {(columns: Column[]) => Column[]} Two, if each row has a number in one and never in both. */
+function takingTurns(columns) {
+  const partial = columns.filter(({ kind, cells }) => {
+    const isCount = kind === "other" || AMOUNTS.includes(kind);
+    return isCount && cells.some(signOf) && !cells.every(signOf);
+  });
+  const pairs = partial.flatMap((one, at) => partial.slice(at + 1).map((other) => [one, other]));
+  return (
+    pairs.find(([a, b]) => a.cells.every((cell, row) => !signOf(cell) !== !signOf(b.cells[row]))) ??
+    []
+  );
 }
 
 /** @type {(view: View, choices: Partial<Choices>) => Column[]} Those that part several lists of the same symbols. */

@@ -65,13 +65,20 @@ export const dateIn = (text) => text.match(DATE)?.join(" ") ?? "";
 export const dayIn = (text) => dateIn(text).replace(/\d\d?:\d\d(?::\d\d)?/g, "");
 
 const KIND_OF_HOLDING =
-  /^(?:\d\W*)?(?:(?:common|preferred|mutual|tax) )?(?:cash|margin|equity|equities|(?:stock|etf|bond|fund|option|future|lot|position)s?)$/i;
+  /^(?:cash|margin|equity|equities|(?:stock|share|etf|adr|reit|bond|fund|option|future|lot|position)s?)$/i;
+/** Words that narrow a kind and cannot tell a side. */
+const QUALIFIER =
+  /^(?:common|preferred|ordinary|mutual|tax|us|uk|eu|european|asian|emerging|intl|international|foreign|domestic|global|listed|index|corporate|government|municipal|treasury|money|markets?|accounts?|acct|and|equivalents?)$/i;
 
 /**
  * Whether it is a kind of account, asset or row and no more, unlike "Options written".
  * @param {string} text
  */
-export const isKindOfHolding = (text) => KIND_OF_HOLDING.test(text);
+export function isKindOfHolding(text) {
+  const words = text.replace(/^\d|\./g, "").match(/[\p{L}\d]+/gu) ?? [];
+  const own = words.filter((word) => !QUALIFIER.test(word));
+  return own.length > 0 && own.every((word) => KIND_OF_HOLDING.test(word));
+}
 
 const MONEY = `(?:\\p{Sc}|${[...CODES].join("|")})`;
 const SHORT_UNIT = "(?:[kK]|[mM]{1,2}|[bB]|[cC]r)";

@@ -28,6 +28,7 @@ export const PRICES =
 /** What a heading's name may say of a column that has no part of its own. */
 export const OF_A_PRICE = /price|px|last|clos(e|ing)|quote/;
 export const OF_A_SIDE = /^(is)?(short|long)(flag)?$|side|^sign$|longshort|buysell|direction/;
+export const OF_SALES = /^(qty|quantity|shares|units)?(sells?|sold)(qty|quantity|shares|units)?$/;
 export const OF_A_LOT = /acqui|purchas|bought|open|trade|entry|entered|expir|matur/;
 export const DESCRIBES =
   /name|desc|company|issuer|sector|industry|country|region|venue|isin|cusip|sedol|note|comment/;
@@ -60,10 +61,9 @@ const SCALES = [
 ];
 
 export const CURRENCY_CODES = "USD EUR GBP JPY CHF CAD AUD HKD CNY INR SEK NOK DKK SGD NZD";
-const CURRENCY = new RegExp(
-  `^(\\p{Sc}|\ufffd|us|base|${CURRENCY_CODES.replaceAll(" ", "|")})$`,
-  "iu",
-);
+const CURRENCY = new RegExp(`^(\\p{Sc}|us|base|${CURRENCY_CODES.replaceAll(" ", "|")})$`, "iu");
+/** A character that is not UTF-8 may be any letter, unless it stands as a sign does in "Value (£)". */
+const UNDECODED_SIGN = /^[^\ufffd]*[\s([]\ufffd[^\p{L}\ufffd]*$/u;
 const LOCAL = /^(local|lcl|lcy|native)$/;
 const FILLER = /^(in|of|s|net|currency|ccy|market|value|quantity|shares|last|price)$/;
 
@@ -76,7 +76,7 @@ export function readHeading(text) {
   const words = wordsOf(text);
   const isScale = (/** @type {string} */ word) => SCALES.some(([form]) => form.test(word));
   const isUnit = (/** @type {string} */ word) =>
-    isScale(word) || CURRENCY.test(word) || LOCAL.test(word) || word === "in";
+    isScale(word) || CURRENCY.test(word) || LOCAL.test(word) || /^(in|\ufffd)$/.test(word);
   const outside = wordsOf(text.replace(bracketed, " "));
   // "B/S" is a side, and its B is no unit.
   const named = outside.join("") === "bs" ? outside : outside.filter((word) => !isUnit(word));
@@ -95,7 +95,7 @@ export function readHeading(text) {
     text,
     name,
     kind: isRatio && !/change|chg|gain|return|p&?n?l/i.test(text) ? "share of book" : kind,
-    oneCurrency: words.some((word) => CURRENCY.test(word)),
+    oneCurrency: words.some((word) => CURRENCY.test(word)) || UNDECODED_SIGN.test(text),
     local: words.some((word) => LOCAL.test(word)),
     side: long === short ? undefined : long ? "long" : "short",
     scale: isUnclear ? undefined : scales.length > 0 ? scales[0][1] : 1,
@@ -110,5 +110,5 @@ export function readHeading(text) {
 function wordsOf(text) {
   const parted = text.replace(/USD|EUR|GBP|CHF|JPY/g, " $& ");
   const spaced = parted.replace(/(\p{Ll})(\p{Lu})|(\p{L})(\d)/gu, "$1$3 $2$4").toLowerCase();
-  return spaced.match(/[\p{L}\d]+|[\p{Sc}\ufffd]/gu) ?? [];
+  return spaced.match(/(?:[\p{L}\d]|(?<=\p{L})\ufffd+(?=\p{L}))+|[\p{Sc}\ufffd]/gu) ?? [];
 }

@@ -46,6 +46,16 @@ export function signOf(text) {
 /** @param {string} text */
 export const isNumber = (text) => signOf(text) !== null;
 
+/**
+ * @param {string} text Such as "500 S", "L 1,000" or "110.5p".
+ * @returns {string} The one word that keeps it from being a number, or "".
+ */
+export function wordBeside(text) {
+  const [, before, figure, after] =
+    /^(\p{L}*)[.(]?(\P{L}*\d\P{L}*?)\(?(\p{L}*)[.)]?$/u.exec(text) ?? [];
+  return figure && !(before && after) && !isNumber(text) && isNumber(figure) ? before + after : "";
+}
+
 /** @param {string} text */
 export const isOne = (text) => /^\+?1([.,]0*)?$/.test(text);
 

@@ -48,7 +48,8 @@ export function readSheets(content) {
   });
   const sheets = [...tables].flatMap(([top, rows]) => {
     if (!top) return [];
-    const bare = top.cells.some(isNumber) && headingScore(top.cells) < 2 && !isDatedHead(top);
+    const mayBePosition = top.cells.some(isNumber) && headingScore(top.cells) < 2;
+    const bare = mayBePosition && !isDatedHead(top);
     const headings = top.cells.map((cell, at) =>
       readHeading((!bare && cell) || `Column ${at + 1}`),
     );
@@ -56,7 +57,8 @@ export function readSheets(content) {
       [headings[0].kind, headings[1].kind] = ["symbol", "value"];
     }
     const name = `Line ${top.line}: ${top.cells.join(", ")}`;
-    const titles = all.slice(0, all.indexOf(top));
+    // The titles are listed as left out, and so is a row of headings that may be none.
+    const titles = all.slice(0, all.indexOf(top) + Number(mayBePosition && !bare));
     const sheet = { name, separator, headings, titles, rows: rows.slice(bare ? 0 : 1) };
     return sheet.rows.length > 0 ? [sheet] : [];
   });
@@ -99,7 +101,7 @@ function headingScore(cells) {
 /** @type {(row: Row) => boolean} As CODE and 2025 are, which could be a position too. */
 const isDatedHead = ({ cells }) =>
   cells.some((cell) => readHeading(cell).kind === "symbol") &&
-  cells.some((cell) => /^20\d\d(\d\d){0,2}$/.test(cell));
+  cells.some((cell) => /^20[1-3]\d((0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])?)?$/.test(cell));
 
 /** @type {(row: Row, next?: Row) => boolean} It has no number, and has words above numbers. */
 function isHead({ cells }, next) {

@@ -1,7 +1,7 @@
 // Long or short, as a column of words or of signed numbers says it.
 
 import { dateIn, isCurrency, isKindOfHolding } from "./contents.js";
-import { signOf } from "./numbers.js";
+import { signOf, wordBeside } from "./numbers.js";
 
 /** As many words or codes as a column of sides has, with those for opening and closing. */
 export const MOST_MARKS = 6;
@@ -27,7 +27,12 @@ export const isSideWord = (text) => SIDE_ALONE.test(text);
  * @param {string} text
  * @returns {number | null} 1 for long, -1 for short, 0 if it is empty or 0, and otherwise null.
  */
-export const sideOf = (text) => (text ? sideIn(text) || signOf(text.replace(/\s*%/, "")) : 0);
+export function sideOf(text) {
+  if (!text) return 0;
+  // Beside a number, "sh" is for shares.
+  const beside = wordBeside(text).replace(/^sh$/i, "");
+  return sideIn(text) || sideIn(beside) || signOf(text.replace(/\s*%/, ""));
+}
 
 /**
  * Any few words or codes may be sides, unless all are known to be something else. An empty cell may
