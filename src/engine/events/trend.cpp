@@ -40,17 +40,17 @@ bool stands_apart(const wire::Result& result, std::span<const Listing> listings,
   });
 }
 
-/// Whether a mean correlation over so many steps is further below `height` than chance would bring
-/// it. A loose group loses a third now and then, and every result is another chance to see that.
-bool is_beyond_chance(double height, double mean, std::size_t members, std::size_t steps) {
-  constexpr double kDeviations = 6;
-  // Fisher's intraclass z: the logarithm of (1 + others * r) / (1 - r) strays by this much,
-  // whatever the true correlation is.
+/// How many standard errors a mean correlation over so many steps is below `height`.
+double errors_below(double height, double mean, std::size_t members, double steps) {
+  // Fisher's intraclass z strays by the same amount whatever the true correlation is.
   const auto others = static_cast<double>(members - 1);
-  const double deviation = std::sqrt(2 * (others + 1) / (others * static_cast<double>(steps)));
-  return (1 + others * mean) * (1 - height) <=
-         std::exp(-kDeviations * deviation) * (1 + others * height) * (1 - mean);
+  const auto z = [&](double r) {
+    return std::log(std::max(0.0, 1 + others * r) / std::max(0.0, 1 - r));
+  };
+  return (z(height) - z(mean)) / std::sqrt(2 * (others + 1) / (others * steps));
 }
+
+bool has_lost_a_third(double height, double mean) { return mean <= 2.0 / 3 * height; }
 
 /// What the newest steps say about a sample, whatever has left the window meanwhile. Most groups
 /// fail the first test of each kind, which reads only those steps.
@@ -82,19 +82,41 @@ class NewestSteps {
   }
 
   /// Whether they have lost a third of the correlation with which the group was `listed`, and of
-  /// the one that it had in usual steps before them, and more than chance takes.
+  /// the one that it had in usual steps before them, and more than chance takes. A loose group
+  /// loses a third now and then, and every result is another chance to see that.
   bool show_fall(double listed) const {
-    constexpr double kMostKept = 2.0 / 3;
+    constexpr double kLeastErrors = 6;
     const std::size_t steps = std::min(newest_, window_);
     const double newest = evened({0, steps});
-    const auto has_fallen_from = [&](double height) {
-      return newest <= kMostKept * height && is_beyond_chance(height, newest, slots_.size(), steps);
-    };
-    return has_fallen_from(listed) && has_fallen_from(evened({newest_, window_}));
+    if (!has_lost_a_third(listed, newest)) return false;
+    const double before = evened({newest_, window_});
+    if (!has_lost_a_third(before, newest)) return false;
+    return errors_below(std::min(listed, before), newest, slots_.size(),
+                        static_cast<double>(steps)) >= kLeastErrors ||
+           has_stepped_down(steps);
   }
 
  private:
   using Stretch = Hindsight::Stretch;
+
+  /// Whether the known steps part into older ones and clearly lower newer ones, which are more than
+  /// the `newest`. A group stays listed while its fall dilutes the window, so its last windows
+  /// understate its height, and far more than the newest steps may bear the fall out.
+  bool has_stepped_down(std::size_t newest) const {
+    constexpr double kLeastErrors = 5;
+    const std::size_t known = window_ + hindsight_.remembered();
+    for (std::size_t newer = 2 * newest; newer + newest <= known; newer *= 2) {
+      const std::size_t older = known - newer;
+      const double height = evened({newer, older});
+      const double since = evened({0, newer});
+      // Both sides stray, together as much as one of this many steps would.
+      const double steps = static_cast<double>(newer * older) / static_cast<double>(known);
+      if (has_lost_a_third(height, since) &&
+          errors_below(height, since, slots_.size(), steps) >= kLeastErrors)
+        return true;
+    }
+    return false;
+  }
 
   /// Whether the newest steps are far above both of the stretches that left the window last. A link
   /// just over the threshold makes a group only when it fills most of the window, and so the newest
