@@ -9,3 +9,5 @@
 **Fix.** The client raises `Error` on that note. The program's exit code is as documented, and stays.
 
 **Test.** `python/tests/test_stopped_frames.py`. It uses a stand-in for the program. A first test with a real signal passed without the fix, as the program gave up waiting, and a second raced the last quote.
+
+**Second attempt.** With `SPDLOG_LEVEL=warn` the note was not printed, as another model tester found. The client now sets that level for the program, and the test has that case.

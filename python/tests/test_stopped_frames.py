@@ -9,11 +9,14 @@ from support import BINARY
 NOTE = "the line is left open for the rest"
 
 
-def test_feed_frames_fails_if_a_signal_stops_its_program(tmp_path):
+@pytest.mark.parametrize("level", ["info", "warn"])
+def test_feed_frames_fails_if_a_signal_stops_its_program(tmp_path, monkeypatch, level):
     """A stand-in ends as the program then does, since a real signal would race the last quote."""
     assert NOTE.encode() in BINARY.read_bytes()
+    monkeypatch.setenv("SPDLOG_LEVEL", level)
     program = tmp_path / "comove"
     program.write_text(f"""#!/bin/sh
+        [ "$SPDLOG_LEVEL" = warn ] ||
         echo '[2025-03-10 09:30:00.000] [comove] [info] {NOTE}: run this again' >&2
         echo '{{"sent": 1, "acked": 1, "refused": 0}}'""")
     program.chmod(0o755)

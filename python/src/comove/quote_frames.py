@@ -92,7 +92,9 @@ def _run(
         file = Path(folder) / ".csv"  # With no name, which would be taken for a symbol.
         flags = {"separator": ",", "time_column": write_frames(pieces, file)} | flags
         try:
-            done = subprocess.run([binary, command, file, *_arguments(flags)], capture_output=True)
+            # Its log is read here, so a level that was meant for a terminal must not thin it.
+            done = subprocess.run([binary, command, file, *_arguments(flags)], capture_output=True,
+                                  env=os.environ | {"SPDLOG_LEVEL": "info"})
         except FileNotFoundError:
             raise Error(f"DataFrames are read by the comove program, and {os.fspath(binary)!r} was "
                         "not found: install it, or give its path as `binary`") from None
