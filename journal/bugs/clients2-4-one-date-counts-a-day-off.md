@@ -14,3 +14,5 @@
 **Cost.** At that step, shorter bars with a zone need `--bar-seconds` if they are followed, or if a file's sample has only one time.
 
 **Left.** With no `--zone`, one date cannot show that a week starts on Sunday evening. Only Sunday's file asks.
+
+No rule can tell: `15:00Z` is both Tokyo's midnight and a close in Europe, and `20:00Z` both Dubai's midnight and New York's close. To ask would stop each evening's file of most markets. The test is in `tests/bugs/test_reading.py`.

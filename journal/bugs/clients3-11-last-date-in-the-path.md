@@ -10,5 +10,7 @@
 
 **Test.** `tests/e2e/test_own_dates.py`.
 
-**Left.** A single file with two dates in its path takes the last, and dates under an unknown heading may go unseen. To refuse those would refuse every file in a dated
-folder, and every file with a column of expiries. The tests are in `tests/bugs/test_reading.py`.
+**Second attempt: unknown headings.** A column of dates under any heading now stops the reader if the first row's symbol goes from one date to another and does not come back. An expiry stays with its symbol, or alternates with others.
+
+**Left.** A single file with two dates in its path takes the last, and a single date under an unknown heading goes unseen. `2025-02-11/FUT_20250321.csv` has the form of `study-2025-02-11/AAPL_20250321.csv`,
+and a column with one date is as often an expiry. To ask whenever the last date is the later would refuse such a folder of days, for which `--date` is no answer. The test is in `tests/bugs/test_reading.py`.

@@ -22,4 +22,7 @@ Two venues' trades under codes and a heading that is no venue's have the same by
 **Undone in part.** The excuse for digits hid [two contracts](fixesF-2-digits-taken-for-a-bounce.md). Trades that bounce by many ticks under such a heading are asked about again.
 
 The excuse for late prints also let a thin symbol's clock turn back unseen, as a model's review found. It now needs rows that are at most 5 minutes apart, before the step
-back and across it. The test is `test_a_thin_symbols_clock_that_turns_back_is_refused`. A symbol with a single row before the step back, and one or two after it, still passes: see `tests/bugs/test_reading.py`.
+back and across it. The test is `test_a_thin_symbols_clock_that_turns_back_is_refused`.
+
+A symbol with a single row before the step back still passed. It now counts as thin until its time has moved, so a late print that is its second row in a block of such a night needs `--zone` or `--row-order`.
+The test is `test_a_clock_that_turns_back_after_a_symbols_first_row_is_refused`.

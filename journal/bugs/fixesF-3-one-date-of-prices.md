@@ -16,3 +16,5 @@
 
 **Left.** A single row cannot be told from the first of a day's ticks, and to ask would stop every live line of ticks at that step. Where the two dates agree, such a file
 has other times once it grows by a second date, so its first is stored again. The tests are in `tests/bugs/test_reading.py`.
+
+The two readings of that file must agree for it to resume. Reading one date as daily is the first attempt, which failed. Reading several dates as written would change the bookmarks of all such files that 0.4.0 has fed.

@@ -38,23 +38,6 @@ def test_a_day_of_ticks_is_not_dated_by_an_expiry_in_its_name(tmp_path):
         assert "2025-03-21 10:00:00" not in done.stderr
 
 
-@known_bug("clients3-11")
-def test_days_under_an_unknown_heading_are_not_dated_by_the_path(tmp_path):
-    rows = [f"2025-02-1{day},1{day}:00:0{second},A,100" for day in (1, 2) for second in (0, 1)]
-    path = save(tmp_path, {"export_2025-03-01.csv": text("Tag,time,symbol,price", rows)})
-    done = comove("read", path, check=False)
-    with promised():
-        assert "2025-03-01 11:00:00" not in done.stderr
-
-
-@known_bug("fixesD-5")
-def test_a_clock_that_turns_back_after_a_symbols_first_row_is_refused(tmp_path):
-    rows = ["2024-11-03 01:55:00,A,100", "2024-11-03 01:10:00,A,101"]
-    done = comove("read", save(tmp_path, {"q.csv": text("time,symbol,price", rows)}), check=False)
-    with promised():
-        assert done.returncode == 1
-
-
 @known_bug(111)
 def test_seals_that_do_not_name_the_quiet_make_no_quoted_name_quiet(tmp_path):
     """Too many names fall quiet at once for a seal to list them. Earlier releases listed none."""

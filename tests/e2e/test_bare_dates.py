@@ -52,7 +52,7 @@ def test_a_day_of_ticks_whose_times_are_bare_numbers_is_not_read_at_midnight(tmp
     assert comove("read", path, "--time-column", "hms").stdout == right
 
 
-@pytest.mark.parametrize("midnight", ["2025-03-10 00:00:00", "1741564800"])
+@pytest.mark.parametrize("midnight", ["2025-03-10 00:00:00", "1741564800", "20250310 000000"])
 def test_ticks_may_all_be_of_a_days_first_second(tmp_path, midnight):
     rows = [f"{midnight},A,10{tick % 2}" for tick in range(9)]
     comove("read", save(tmp_path, {"q.csv": text("date,symbol,price", rows)}))
@@ -98,8 +98,9 @@ def snapshots(folder, stamps):
                          for n, stamp in enumerate(stamps)})
 
 
-def test_snapshots_within_a_day_keep_their_times(tmp_path):
-    path = snapshots(tmp_path, [f"2025-02-11 {hour}:00-05:00" for hour in (10, 11, 12)])
+@pytest.mark.parametrize("stamp", ["2025-02-11 1{}:00-05:00", "2025-02-09 2{}:00Z"])
+def test_snapshots_within_a_day_keep_their_times(tmp_path, stamp):
+    path = snapshots(tmp_path, [stamp.format(hour) for hour in range(3)])
     assert comove("read", path, "--step", 86_400).stdout == comove("read", path).stdout
 
 

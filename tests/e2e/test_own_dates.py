@@ -34,6 +34,21 @@ def test_a_column_of_dates_is_not_overruled_by_the_path(tmp_path):
     assert days_of(read(tmp_path, files, "--date-column", "dt")) == {11, 12}
 
 
+@pytest.mark.parametrize("spell", ["2025-02-{}", "202502{}", "{}.02.2025"])
+def test_days_under_an_unknown_heading_are_not_dated_by_the_path(tmp_path, spell):
+    rows = [f"{spell.format(day)},{day}:00:0{n},A,100" for day in (11, 12) for n in (0, 1)]
+    files = {"export_2025-03-01.csv": text(f"Tag,{HEADER}", rows)}
+    assert '--date-column "Tag"' in read(tmp_path, files).stderr
+    assert days_of(read(tmp_path, files, "--date-column", "Tag")) == {11, 12}
+
+
+@pytest.mark.parametrize("symbols", ["AB", "AA"])
+def test_a_column_of_expiries_leaves_the_paths_date(tmp_path, symbols):
+    rows = [f"2025-0{month}-21,10:00:0{n},{symbol},100"
+            for n in range(4) for month, symbol in zip((3, 6), symbols)]
+    assert days_of(read(tmp_path, {"q_2025-02-11.csv": text(f"Verfall,{HEADER}", rows)})) == {11}
+
+
 @pytest.mark.parametrize("name", [
     "dl_2025-03-01/q_{}-02-2025.csv", "2025-03-01/2025/02/{}/q.csv", "2025-02-{}/F_20250321.csv"])
 def test_days_that_a_date_in_their_paths_would_join_are_refused(tmp_path, name):

@@ -140,6 +140,11 @@ def test_a_thin_symbols_clock_that_turns_back_is_refused(tmp_path, minutes):
     assert done.returncode == 1 and "q.csv:4: the clock turns back an hour" in done.stderr
 
 
+def test_a_clock_that_turns_back_after_a_symbols_first_row_is_refused(tmp_path):
+    done = read(tmp_path, "time,symbol,price", from_clock("2024-11-03 01:55", [0, -2700]))
+    assert done.returncode == 1 and "q.csv:3: the clock turns back an hour" in done.stderr
+
+
 def test_an_unsorted_weekend_is_no_change_of_clocks(tmp_path):
     rows = from_clock("2024-11-03 01:50", [0, 9000, -9000, 60, -2400, 9060, 9120, 9180])
     assert_whole(read(tmp_path, "time,symbol,price", rows), len(rows))

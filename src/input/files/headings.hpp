@@ -82,10 +82,15 @@ inline constexpr auto kSideVenue = std::to_array<std::string_view>(
 
 /// Cells, not headings: how trades say which side began them.
 inline constexpr auto kAggressor = std::to_array<std::string_view>(
-    {"buy", "sell", "b", "s", "a", "n", "true", "false", "atbid", "atask", "买", "卖"});
+    {"buy", "sell", "b", "s", "a", "n", "unknown", "true", "false", "atbid", "atask", "买", "卖"});
 /// Parts of the headings under which any cell says so.
-inline constexpr auto kAggressorParts =
-    std::to_array<std::string_view>({"aggress", "initiat", "takerside", "buyermaker", "buysell"});
+inline constexpr auto kAggressorParts = std::to_array<std::string_view>(
+    {"aggress", "initiat", "takerside", "buyermaker", "buysell", "isbuy"});
+
+/// The conditions of a sale or a quote, which are words that change within a symbol.
+inline constexpr auto kCondition = std::to_array<std::string_view>(
+    {"cond", "condition", "conditions", "salecondition", "saleconditions", "tradecondition",
+     "tradeconditions", "quotecondition"});
 
 /// Remarks and row numbers, which a wide table may have beside its prices.
 inline constexpr auto kRemark = std::to_array<std::string_view>(
@@ -101,7 +106,7 @@ inline constexpr auto kFieldWords = std::to_array<std::string_view>(
 /// Columns that are never symbols, and are not needed.
 inline constexpr auto kOther = std::to_array<std::string_view>(
     {"open", "high", "low", "volume", "size", "qty", "quantity", "vwap", "bidsize", "asksize",
-     "exchange", "dividends", "stocksplits"});
+     "bidvolume", "askvolume", "buyvolume", "sellvolume", "exchange", "dividends", "stocksplits"});
 
 }  // namespace comove::headings
 

@@ -188,7 +188,8 @@ void choose_unread(Layout& layout, const Header& header, const ReadOptions& opti
         (is_known(key) && !is_venue && !is_among(key, {headings::kSymbol})))
       continue;
     if (options.repeats == RepeatRule::kAsk) layout.unread.push_back(column);
-    if (may_hide_symbols && !is_venue) layout.words.push_back(words_in(layout, header, column));
+    if (may_hide_symbols && !is_venue && !is_among(key, {headings::kCondition}))
+      layout.words.push_back(words_in(layout, header, column));
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <tuple>
 
 #include "base/error.hpp"
 #include "files/columns.hpp"
@@ -16,10 +17,34 @@ bool is_daily_taq(const Header& header) {
   return has_key(header, "offerprice") && has_key(header, "sequencenumber");
 }
 
+/// Dates with only an hour, or with a short year, have the size of epoch times. Few of those could
+/// be such a date, so several in a row do not come by chance.
+void refuse_packed_dates(const Layout& layout, const Header& header) {
+  for (const auto& [format, size, telling] :
+       {std::tuple{"%E4Y%m%d%H", 10U, 8U}, std::tuple{"%y%m%d%H%M%S", 12U, 12U}}) {
+    std::set<std::string_view> seen;
+    const auto fits = [&](const Row& row) {
+      const std::string_view cell = row[layout.time];
+      if (is_missing(cell)) return true;
+      const bool has_century = cell.starts_with("19") || cell.starts_with("20");
+      absl::Time time;
+      seen.insert(cell.substr(0, telling));
+      return cell.size() == size && has_century == (size == 10) &&
+             absl::ParseTime(format, std::string{cell}, &time, nullptr);
+    };
+    if (!std::ranges::all_of(header.sample, fits) || seen.size() < 3) continue;
+    throw Error(
+        "the times under {} all look like dates; give --time-format {} if they are, or "
+        "--time-unit if they are epoch times",
+        shown(layout.name_of(layout.time)), format);
+  }
+}
+
 /// Recognises the numbers that are neither epoch times nor dates.
 void choose_number_form(Layout& layout, const Header& header) {
   TimeStyle& style = layout.time_style;
   if (style.unit_ns != 0 || style.clock_digits != 0 || !style.format.empty()) return;
+  refuse_packed_dates(layout, header);
   const auto all_times = [&](const auto& test) {
     const auto fails = [&](std::string_view time) { return !is_missing(time) && !test(time); };
     return header.any_in(layout.time, test) && !header.any_in(layout.time, fails);
@@ -175,7 +200,8 @@ void refuse_bare_dates(const Layout& layout, const Header& header, std::span<con
   }
   // A followed file of ticks may start with a written midnight.
   const std::string& cell = (*repeats.front().first)[layout.time];
-  const bool is_date = cell.find(':') == cell.npos && leading_digits(cell) <= 8;
+  const bool is_date = cell.find(':') == cell.npos && leading_digits(cell) <= 8 &&
+                       std::ranges::count_if(cell, is_digit) <= 8;
   const auto moves = [price = layout.series[0].bid](const auto& rows) {
     return (*rows.first)[price] != (*rows.second)[price];
   };
@@ -189,6 +215,23 @@ void refuse_bare_dates(const Layout& layout, const Header& header, std::span<con
   }
 }
 
+/// Whether a column holds only dates, and the first row's symbol goes from one to another and does
+/// not come back. An expiry stays with its symbol, or alternates with others.
+bool counts_days(const Layout& layout, const Header& header, std::size_t column) try {
+  std::vector<std::string_view> days;
+  for (const Row& row : header.sample) {
+    if (layout.symbol && row[*layout.symbol] != header.sample.front()[*layout.symbol]) continue;
+    if (!layout.wants(std::vector<std::string_view>{row.begin(), row.end()})) continue;
+    const std::string_view cell = row[column];
+    if (!days.empty() && days.back() == cell) continue;
+    if (is_spreadsheet_day(cell) || std::ranges::count(days, cell) != 0) return false;
+    parse_date(days.emplace_back(cell), layout.time_style.date_order);
+  }
+  return days.size() > 1;
+} catch (const Error&) {
+  return false;
+}
+
 /// The path's date is only for times of day whose rows have none.
 void refuse_unread_dates(const Layout& layout, const Header& header) {
   const auto is_other_date = [&](std::string_view cell) {
@@ -200,10 +243,13 @@ void refuse_unread_dates(const Layout& layout, const Header& header) {
     }
   };
   for (std::size_t column = 0; column < header.keys.size(); ++column) {
-    if (column == layout.time || !is_among(header.keys[column], {headings::kTime})) continue;
-    if (!is_other_date(header.sample.front()[column]) &&
-        !is_other_date(header.sample.back()[column]))
-      continue;
+    if (column == layout.time) continue;
+    const bool has_others =
+        is_among(header.keys[column], {headings::kTime})
+            ? is_other_date(header.sample.front()[column]) ||
+                  is_other_date(header.sample.back()[column])
+            : std::ranges::count(layout.unread, column) != 0 && counts_days(layout, header, column);
+    if (!has_others) continue;
     throw Error("the path has one date, and {0} has others; give --date-column {0}, or --date",
                 shown(layout.name_of(column)));
   }
@@ -250,6 +296,8 @@ Duration least_gap(std::span<const Stamp> stamps) {
 void refuse_unclear_date(const SampleTimes& sample, const ReadOptions& options,
                          std::optional<absl::TimeZone> zone) {
   if (sample.stamps.size() < 2 || least_gap(sample.stamps) != 0s) return;
+  // Nothing gives it another date than in UTC.
+  if (!zone && !options.next_day_from && sample.stamps.front().offset == 0s) return;
   const bool is_absolute = sample.seen.saw_absolute;
   const auto daily = DailyCalendar::of_one_date(sample.stamps, true, is_absolute, options, zone);
   if (!daily) return;

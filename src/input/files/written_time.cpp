@@ -107,7 +107,11 @@ std::optional<Duration> take_clock(Cursor& text, bool may_be_short) {
     second = text.digits_ahead() >= 2 ? text.take_number(2) : 0;
   } else if (text.skip_one_of(":") != 0) {
     minute = text.take_field(2);
-    second = text.skip_one_of(":") != 0 ? text.take_field(2) : 0;
+    const bool has_seconds = text.skip_one_of(":") != 0;
+    // Spreadsheets save a time with a fraction as its minutes and seconds alone.
+    if (!has_seconds && text.skip_one_of(".,") != 0 && text.digits_ahead() != 0)
+      return std::nullopt;
+    second = has_seconds ? text.take_field(2) : 0;
   }
   text.skip_one_of(".,");
   const Duration fraction{text.take_fraction()};
