@@ -27,3 +27,8 @@ The filter cannot say how much of the file was stored, and a false "stored" woul
 Tests: `test_a_file_is_stored_once_however_many_came_after_it` and `Bookmark.NoSourceThatALineHasCarriedLooksNew`.
 The filter's 1,024 bytes leave room for about 40 bookmarks. A live cursor grows by 150 bytes once it has forgotten a file.
 A new file that starts no later than a forgotten one can be refused by chance, and needs `--from-start`.
+
+**Left.** An exact answer for any number of files needs room without bound, which the three ways above lack. The refusal loses nothing, and its test is in `tests/bugs/test_clients.py`.
+
+**A run of 0.4.0's `feed`** overwrites the cursor with its one bookmark. The line's earlier files are then refused as lying in its past, but were stored again if that run's file was older than they are.
+After such a cursor, the cluster's newest version stands for the line's time. The test is in `python/tests/test_old_bookmarks.py`.

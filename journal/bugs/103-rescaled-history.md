@@ -15,3 +15,5 @@
 **Not built.** A record that restates a stored price would take such a split out. It needs a new kind of quote in the book, the sites, the twins and the export. Scaling the new file to the cluster's prices would only pass the jump on to the live quotes.
 
 **Left.** A feed without the view token cannot read the last prices, and says so. `--follow` and `--live-from` do not compare.
+
+A split after stored prices has a test in `tests/bugs/test_clients.py`, expected to fail. The returns before it are sealed and right, so only the one across it is at stake. To leave that out takes a record that the log does not have.

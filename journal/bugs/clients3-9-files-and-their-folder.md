@@ -18,6 +18,13 @@ other sources only in the first block of the rest, so after 1.csv and 3.csv the 
 each further bookmark that its next quotes open and match, and the refusal looks as far as the source's last time. A bookmark that was passed over is
 forgotten, since its file may have grown: that file by itself is then refused. Tests: `tests/e2e/test_joined_files.py`.
 
-**Left.** Two cases store quotes twice, and have tests in `tests/bugs/test_clients.py`: a folder's file that starts within the last minute,
-and a mostly new file that starts with the last rows of another. Time alone does not tell them from stragglers, and a refusal would keep sound quotes out.
-Asking the log would be exact, but it gives quotes only from its start, and only to the view token. A repeat of each symbol's last price would be evidence, and was not tried.
+**Third attempt: the end of the last file.** Time alone does not tell an overlap from stragglers. So the cursor keeps a hash of the last quote before the line's newest time, and how many quotes had its time.
+A new source that has that quote, half as many of its time, and two times of some symbol, is refused. That needs no token. Tests: `tests/e2e/test_repeated_rows.py`.
+
+| Passed over | Why |
+|---|---|
+| The newest quote as evidence | A last bar is often revised, and a file of ticks may be cut between two like trades |
+| Leaving out the rows that overlap | A digest from a file's start cannot prove that they are the same, and a wrong guess loses quotes |
+| Asking the log | It gives quotes only from its start, and only to the view token |
+
+**Left.** A file that repeats at most one quote of each symbol stores it again. An opening snapshot has those bytes, and so has a cut between two like trades, so any rule is wrong for one of them. The test is in `tests/bugs/test_clients.py`.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -66,16 +67,19 @@ auto warn_if_behind(const wire::Head& head) {
   };
 }
 
-/// Without the cluster's last prices, any quote before its newest version may be stored.
-bool may_be_stored(const Cluster& cluster, const wire::Head& head, std::span<const Quote> quotes,
-                   std::span<const std::string> symbols) {
-  const UnixNanos sealed = to_version(head.version());
-  if (quotes.front().time >= sealed) return false;
+/// As Schedule::may_be_stored.
+std::optional<bool> may_be_stored(const Cluster& cluster, const wire::Head& head,
+                                  const feeding::FirstTimes& firsts) {
+  const auto is_sealed = [&](const auto& first) {
+    return first.second < to_version(head.version());
+  };
+  if (std::ranges::none_of(firsts, is_sealed)) return false;
   const auto prices = feeding::read_last_prices(cluster);
-  return prices.empty() || std::ranges::any_of(quotes, [&](const Quote& quote) {
-           const auto last = prices.find(symbols[index(quote.symbol)]);
-           return last != prices.end() && quote.time <= last->second.time;
-         });
+  if (prices.empty()) return std::nullopt;
+  return std::ranges::any_of(firsts, [&](const auto& first) {
+    const auto last = prices.find(first.first);
+    return last != prices.end() && first.second <= last->second.time;
+  });
 }
 
 void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& head, Duration lead) {
@@ -90,6 +94,7 @@ void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& he
                              .twin = flags.send.twin};
   schedule.losses = head.losses();
   schedule.on_send = warn_if_behind(head);
+  schedule.may_be_stored = std::bind_front(may_be_stored, cluster, head);
   if (flags.numbered) schedule.numbers = [&] { return file.numbers(); };
   pacer.emplace(cluster, flags.send.line_name(), file, schedule, ledger);
   const Sender sender{ledger, [&](const std::stop_token& stop) { pacer->run(stop); }};
@@ -118,9 +123,9 @@ void feed(FeedFlags& flags) {
                              .lead = lead};
   schedule.losses = head.losses();
   schedule.as_written = [&] { return file->as_written(); };
-  schedule.may_be_stored = [&](std::span<const Quote> quotes) {
-    return may_be_stored(cluster, head, quotes, file->symbols());
-  };
+  schedule.may_be_stored = std::bind_front(may_be_stored, cluster, head);
+  schedule.first_times = file->first_times();
+  schedule.sealed = to_version(head.version());
   if (has_report) schedule.last_time = file->report().last;
   if (flags.live_from) {
     schedule.shift = shift_to_now(to_version(*flags.live_from), wire::step_of(head.settings()));

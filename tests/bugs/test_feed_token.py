@@ -9,9 +9,9 @@ from support.vendor_files import START, save, text
 
 
 @known_bug("fixesI-4")
-def test_a_past_file_of_new_symbols_is_stored(tmp_path):
-    def file_of(symbol):
-        rows = [f"{START + second},{symbol},100" for second in range(30)]
+def test_a_past_file_of_new_symbols_is_stored_after_many_others(tmp_path):
+    def file_of(stem):
+        rows = [f"{START + second},{stem}{n},100" for second in range(30) for n in range(200)]
         return save(tmp_path, {"q.csv": text("ts,symbol,price", rows)})
 
     with PlannedCluster(tmp_path / "cluster") as cluster:

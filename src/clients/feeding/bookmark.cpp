@@ -7,7 +7,6 @@
 #include <sstream>
 #include <utility>
 
-#include "base/random.hpp"
 #include "market/quote_codec.hpp"
 
 namespace comove::feeding {
@@ -16,17 +15,13 @@ namespace {
 /// The cursor's first word. It names the format, and with it the way of hashing.
 constexpr std::string_view kFormat = "file/1";
 
-constexpr std::uint64_t fold(std::uint64_t hash, std::uint64_t number) {
-  return mix(hash + number + 0x9e3779b97f4a7c15);
-}
-
 /// Ends the bookmarks. Forgotten::until_s follows, then a space and the filter's bytes.
 constexpr std::string_view kForgottenMark = "\nforgotten ";
 constexpr std::size_t kForgottenBytes = kForgottenMark.size() + 21 + Forgotten::kFilterBytes;
 constexpr std::uint64_t kFilterProbes = 6;
 
-/// So that one bookmark always fits in a cursor, beside what is forgotten.
-constexpr std::size_t kMaxStretches = 80;
+/// So that one bookmark always fits in a cursor, beside what is carried and forgotten.
+constexpr std::size_t kMaxStretches = 72;
 
 /// The byte and the bit of a filter that one probe for a source meets.
 std::pair<std::size_t, char> probe(const Bookmark& bookmark, std::uint64_t turn,
@@ -131,8 +126,8 @@ void Forgotten::resize(std::size_t bytes) {
 }
 
 std::string to_cursor(const Bookmark& bookmark, std::span<const Bookmark> earlier,
-                      Forgotten forgotten) {
-  std::string cursor = fmt::format("{} {}", kFormat, to_text(bookmark));
+                      Forgotten forgotten, const Carried& carried) {
+  std::string cursor = fmt::format("{} {}{}", kFormat, to_text(bookmark), carried.to_text());
   for (const Bookmark& other : earlier) {
     const std::string text = '\n' + to_text(other);
     if (cursor.size() + text.size() + kForgottenBytes > kMaxCursorBytes) {
@@ -168,14 +163,14 @@ Forgotten parse_forgotten(std::string_view cursor) {
 
 void BookmarkKeeper::open(std::span<const Quote> first, std::span<const std::string> symbols,
                           bool is_sorted) {
-  bookmark_.opening = fold(hash(first.front(), symbols), playing_);
+  bookmark_.opening = fold(hash_(first.front(), symbols), playing_);
   bookmark_.opened_s = count(std::chrono::floor<std::chrono::seconds>(first.front().time));
-  for (const Quote& quote : first) early_.push_back(fold(hash(quote, symbols), playing_));
+  for (const Quote& quote : first) early_.push_back(fold(hash_(quote, symbols), playing_));
   if (!is_sorted) return;
   std::uint64_t sum = 0;
   for (const Quote& quote : first) {
     if (quote.time != first.front().time) break;
-    sum += hash(quote, symbols);
+    sum += hash_(quote, symbols);
   }
   bookmark_.loose_opening = static_cast<std::uint32_t>(fold(sum, playing_)) | 1;
 }
@@ -198,27 +193,33 @@ std::optional<Bookmark> BookmarkKeeper::pick_from(std::vector<Bookmark>& bookmar
   return bookmark;
 }
 
+std::optional<UnixNanos> BookmarkKeeper::find_opening(std::span<const Quote> quotes,
+                                                      std::span<const std::string> symbols,
+                                                      std::span<const Bookmark> others) {
+  std::optional<UnixNanos> first;
+  for (const Bookmark& other : others) {
+    const UnixNanos second = to_version(other.opened_s);
+    for (auto quote = std::ranges::lower_bound(quotes, second, {}, &Quote::time);
+         quote != quotes.end() && quote->time < first.value_or(UnixNanos::max()) &&
+         quote->time < second + 1s;
+         ++quote) {
+      if (fold(hash_(*quote, symbols), playing_) == other.opening) first = quote->time;
+    }
+  }
+  return first;
+}
+
 void BookmarkKeeper::advance(std::span<const Quote> quotes, std::span<const std::string> symbols) {
   for (const Quote& quote : quotes) {
-    const std::uint64_t own = hash(quote, symbols);
+    const std::uint64_t own = hash_(quote, symbols);
     if (&quote == &quotes.back()) {
       const Quote unpriced{.time = quote.time, .symbol = quote.symbol};
-      bookmark_.open_digest = fold(bookmark_.digest, hash(unpriced, symbols));
+      bookmark_.open_digest = fold(bookmark_.digest, hash_(unpriced, symbols));
     }
     bookmark_.digest = fold(bookmark_.digest, own);
     bookmark_.loose_digest += static_cast<std::uint32_t>(own);
   }
   bookmark_.quotes += quotes.size();
-}
-
-std::uint64_t BookmarkKeeper::hash(const Quote& quote, std::span<const std::string> symbols) {
-  while (symbol_hashes_.size() <= index(quote.symbol)) {
-    std::uint64_t hash = 0;
-    for (const unsigned char byte : symbols[symbol_hashes_.size()]) hash = fold(hash, byte);
-    symbol_hashes_.push_back(hash);
-  }
-  const std::uint64_t stamp = fold(symbol_hashes_[index(quote.symbol)], count(quote.time));
-  return fold(fold(stamp, quote.bid.nanos), quote.ask.nanos);
 }
 
 }  // namespace comove::feeding

@@ -10,6 +10,8 @@
 #include <vector>
 
 #include "base/quote.hpp"
+#include "feeding/carried.hpp"
+#include "feeding/quote_hasher.hpp"
 
 namespace comove::feeding {
 
@@ -68,10 +70,10 @@ struct Forgotten {
   void resize(std::size_t bytes);
 };
 
-/// A line's cursor holds the bookmark of its source, and then as many of `earlier` as fit. The rest
-/// join `forgotten`.
+/// A line's cursor holds the bookmark of its source, `carried`, and then as many of `earlier` as
+/// fit. The rest join `forgotten`.
 std::string to_cursor(const Bookmark& bookmark, std::span<const Bookmark> earlier = {},
-                      Forgotten forgotten = {});
+                      Forgotten forgotten = {}, const Carried& carried = {});
 
 /// The newest first. None if the cursor is another program's.
 std::vector<Bookmark> parse_bookmarks(std::string_view cursor);
@@ -87,19 +89,21 @@ class BookmarkKeeper {
   void open(std::span<const Quote> first, std::span<const std::string> symbols, bool is_sorted);
   /// Takes this source's bookmark out of a line's, if it is there.
   std::optional<Bookmark> pick_from(std::vector<Bookmark>& bookmarks) const;
+  /// The time of the first of these sorted quotes with which one of `others` opened.
+  std::optional<UnixNanos> find_opening(std::span<const Quote> quotes,
+                                        std::span<const std::string> symbols,
+                                        std::span<const Bookmark> others);
   void advance(std::span<const Quote> quotes, std::span<const std::string> symbols);
   void set_shift(std::chrono::seconds shift) { bookmark_.shift = shift; }
 
   const Bookmark& bookmark() const { return bookmark_; }
 
  private:
-  std::uint64_t hash(const Quote& quote, std::span<const std::string> symbols);
-
   std::uint64_t playing_;
   Bookmark bookmark_;
   /// What the opening would be with each of the first quotes in front.
   std::vector<std::uint64_t> early_;
-  std::vector<std::uint64_t> symbol_hashes_;
+  QuoteHasher hash_;
 };
 
 }  // namespace comove::feeding

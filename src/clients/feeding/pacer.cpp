@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 #include <thread>
 #include <utility>
 
@@ -78,14 +79,18 @@ void Pacer::run(const std::stop_token& stop) {
   }
   const bool is_backfill =
       schedule_.pace == Pace::kResults && next_time().value_or(now()) < now() - 1min;
-  if (is_backfill && schedule_.bookmarks == Bookmarks::kResume) refuse_repeats();
+  if (schedule_.bookmarks == Bookmarks::kResume) refuse_repeats(is_backfill);
   switch (schedule_.pace) {
     case Pace::kClock:
       catch_up();
       send_by_clock();
       break;
     case Pace::kResults:
-      send_history(UnixNanos::max());
+      if (schedule_.bookmarks == Bookmarks::kResume && schedule_.first_times.empty()) {
+        send_around_others();
+      } else {
+        send_history(UnixNanos::max());
+      }
       break;
     case Pace::kArrival:
       send_on_arrival();
@@ -101,7 +106,7 @@ void Pacer::run(const std::stop_token& stop) {
   }
   // To play a source again once it is over is to play it anew, with another shift.
   if (has_bookmarks && schedule_.pace == Pace::kClock) {
-    feed_.send(std::span<const Quote>{}, to_cursor({}, earlier_, forgotten_));
+    feed_.send(std::span<const Quote>{}, to_cursor({}, earlier_, forgotten_, carried_));
   }
   const std::uint64_t late = feed_.end().late;
   // Quotes of the present race the seals, and have been warned of.
@@ -217,6 +222,9 @@ std::optional<Bookmark> Pacer::recall() {
   const std::string cursor = feed_.stored_cursor();
   earlier_ = parse_bookmarks(cursor);
   forgotten_ = parse_forgotten(cursor);
+  if (!earlier_.empty()) carried_ = Carried{cursor};
+  // A pipe or another program has taken the line further, and has not said with which symbols.
+  if (feed_.stored_time() > carried_.newest()) carried_.forget_symbols();
   std::optional<Bookmark> stored = keeper_.pick_from(earlier_);
   const bool seems_new =
       !stored && schedule_.bookmarks == Bookmarks::kResume && schedule_.shift == 0s;
@@ -277,28 +285,64 @@ std::uint64_t Pacer::resume() {
 
 /// Bookmarks know a source only by its start. A part of an earlier one, several joined, or one that
 /// is now read otherwise, shows by lying in the line's past.
-void Pacer::refuse_repeats() {
-  if (peek().empty() || earlier_.empty() || !schedule_.may_be_stored) return;
+void Pacer::refuse_repeats(bool is_backfill) {
+  const bool is_checked =
+      schedule_.pace == Pace::kResults || (schedule_.pace == Pace::kArrival && !is_resumed_);
+  if (!is_checked || !schedule_.may_be_stored || peek().empty()) return;
   const std::span<const Quote> rest = std::span{block_}.subspan(taken_);
-  const UnixNanos reached = feed_.stored_time();
+  const bool repeats_end =
+      !is_resumed_ && carried_.is_repeated_by(as_written(rest), source_.symbols());
+  const bool is_past =
+      is_resumed_ ? runs_into_another(rest) : starts_in_the_past(rest, is_backfill);
+  if (repeats_end || (is_past && has_carried_symbols(rest))) refuse_as_past();
+}
+
+void Pacer::refuse_as_past() {
+  const bool has_sent = feed_.end().sent != 0;
+  throw Error(
+      "the line has carried other files past the time of the {} of these quotes, so they may be "
+      "stored already, and would change no past window. Nothing {}was sent; feed only the newer "
+      "files or rows, or give --from-start to send it all",
+      is_resumed_ || has_sent ? "rest" : "first", has_sent ? "more " : "");
+}
+
+/// A new source may start with stragglers, and one of the present with many.
+bool Pacer::starts_in_the_past(std::span<const Quote> rest, bool is_backfill) {
+  const UnixNanos last = std::ranges::max(rest, {}, &Quote::time).time;
+  if (!is_backfill) {
+    // The line's own time runs on without quotes, but does not follow one that is far ahead.
+    if (last >= std::min(carried_.newest(), feed_.stored_time())) return false;
+    return schedule_.pace == Pace::kResults ? schedule_.last_time <= carried_.newest()
+                                            : has_series(rest, last);
+  }
+  // The line's own time follows its last run, which may have been an older file's.
+  UnixNanos reached = std::max(feed_.stored_time(), carried_.newest());
+  // Releases before 0.5 leave only their last file in the cursor.
+  if (!earlier_.empty() && carried_.newest() == UnixNanos{}) {
+    reached = std::max(reached, schedule_.sealed - 1ns);
+  }
+  return last <= reached || (rest.front().time < reached && rest[rest.size() / 2].time <= reached);
+}
+
+/// A source that was cut off may go on in the past, as far as the start of another.
+bool Pacer::runs_into_another(std::span<const Quote> rest) const {
   const UnixNanos last = std::max(rest.back().time, schedule_.last_time);
-  const auto opened_within = [&](const Bookmark& other) {
+  return std::ranges::any_of(earlier_, [&](const Bookmark& other) {
     const UnixNanos opened = to_version(other.opened_s);
     return rest.front().time < opened + 1s && opened <= last &&
            other.opened_s != keeper_.bookmark().opened_s;
-  };
-  // A source that was cut off may go on in the past, and a new one may start with stragglers.
-  const bool is_mostly_past =
-      rest.back().time <= reached ||
-      (rest.front().time < reached && rest[rest.size() / 2].time <= reached);
-  const bool is_past = is_resumed_ ? std::ranges::any_of(earlier_, opened_within) : is_mostly_past;
-  if (!is_past || !schedule_.may_be_stored(rest)) return;
-  feed_.end();
-  throw Error(
-      "the line has carried other files past the time of {}, so they may be stored already, and "
-      "would change no past window. Nothing was sent; feed only the newer files or rows, or give "
-      "--from-start to send it all",
-      is_resumed_ ? "the rest of these quotes" : "the first of these quotes");
+  });
+}
+
+bool Pacer::has_carried_symbols(std::span<const Quote> rest) const {
+  FirstTimes firsts = schedule_.first_times;
+  // Symbols that were only in what was passed over may come again after this block.
+  for (const std::string& symbol : source_.symbols()) firsts[symbol] = rest.back().time + 1ns;
+  for (const Quote& quote : std::views::reverse(rest)) {
+    firsts[source_.symbols()[index(quote.symbol)]] = quote.time;
+  }
+  const auto may_have = [&](const auto& first) { return carried_.may_have(first.first); };
+  return schedule_.may_be_stored(firsts).value_or(std::ranges::any_of(firsts, may_have));
 }
 
 std::vector<Quote> Pacer::skip_to(const Bookmark& stored) {
@@ -359,12 +403,12 @@ void Pacer::skip_joined() {
 
 void Pacer::require_same(const Bookmark& passed, const Bookmark& stored, std::string_view what) {
   if (stop_.stop_requested() || passed.covers_the_same(stored)) return;
-  feed_.end();
+  const bool has_sent = feed_.end().sent != 0;
   throw Error(
       "the line has stored {} quotes of a file that began as {} does, but this one does not go on "
       "with the same quotes: it was edited, cut short, read with other flags or given rows out of "
-      "time order. Nothing was sent; --from-start sends it all, as another file",
-      fmt::group_digits(stored.quotes), what);
+      "time order. Nothing {}was sent; --from-start sends it all, as another file",
+      fmt::group_digits(stored.quotes), what, has_sent ? "more " : "");
 }
 
 /// They are those of the bookmark's unstored places, in order.
@@ -386,7 +430,7 @@ std::string Pacer::cursor(Unstored unstored) const {
   bookmark.losses = schedule_.losses;
   bookmark.unstored = std::move(unstored);
   if (!schedule_.has_open_row || !schedule_.has_open_row()) bookmark.open_digest = 0;
-  return to_cursor(bookmark, earlier_, forgotten_);
+  return to_cursor(bookmark, earlier_, forgotten_, carried_);
 }
 
 void Pacer::store_refusals() {
@@ -408,6 +452,9 @@ void Pacer::send(std::span<const Quote> quotes, std::optional<UnixNanos> due) {
   if (!quotes.empty() && quotes.front().time < first_close_) {
     before_first_close_ += std::ranges::count_if(
         quotes, [&](const Quote& quote) { return quote.time < first_close_; });
+  }
+  if (schedule_.bookmarks != Bookmarks::kNone && schedule_.shift == 0s) {
+    carried_.add(as_written(quotes), source_.symbols(), now() + lead_ + kMostAhead);
   }
   take(quotes);
   hand_over(quotes, numbers, place, due);
@@ -458,6 +505,20 @@ void Pacer::send_before(UnixNanos limit, std::optional<UnixNanos> due) {
 void Pacer::send_history(UnixNanos limit) {
   for (auto next = next_time(); next && *next < limit; next = next_time()) {
     send_before(limit, std::nullopt);
+  }
+}
+
+/// A source that was not read beforehand shows only as it goes that it holds an earlier one.
+void Pacer::send_around_others() {
+  while (const std::optional<UnixNanos> next = next_time()) {
+    const auto opening = keeper_.find_opening(as_written(peek()), source_.symbols(), earlier_);
+    if (opening != next) {
+      send_before(opening.value_or(UnixNanos::max()), std::nullopt);
+      continue;
+    }
+    const std::uint64_t place = keeper_.bookmark().quotes;
+    skip_joined();
+    if (keeper_.bookmark().quotes == place && !stop_.stop_requested()) refuse_as_past();
   }
 }
 

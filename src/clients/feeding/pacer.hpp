@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <stop_token>
@@ -34,6 +35,9 @@ enum class Bookmarks {
   kResume,  ///< That, and what the line has stored of this source is not sent again.
 };
 
+/// For each symbol, the time of its first quote.
+using FirstTimes = std::map<std::string, UnixNanos>;
+
 /// Which of a source's quotes are sent, and when.
 struct Schedule {
   /// Added to every time. A run that resumes another keeps that one's shift.
@@ -50,11 +54,16 @@ struct Schedule {
   std::function<std::span<const Quote>()> as_written;
   /// Releases before 0.5 may have sent this source, with other quotes and so another bookmark.
   bool was_read_otherwise = false;
-  /// Whether the cluster may have sealed a price of any of these symbols, at the quote's time or
-  /// later. If it is given, history that the line may have carried in another source is refused.
-  std::function<bool(std::span<const Quote>)> may_be_stored;
+  /// Whether the cluster has sealed a price of any of these symbols, at its time or later, or
+  /// nothing if it does not tell. If it is given, quotes that the line may have carried in another
+  /// source are refused.
+  std::function<std::optional<bool>(const FirstTimes&)> may_be_stored;
+  /// Of the whole source, as far as they are known beforehand.
+  FirstTimes first_times;
   /// Of the source's last quote, as far as that is known beforehand.
   UnixNanos last_time;
+  /// The cluster's newest version.
+  UnixNanos sealed;
   /// As in the head of the line's log.
   std::uint32_t losses = 0;
   /// The cluster's.
@@ -107,7 +116,12 @@ class Pacer {
   std::optional<Bookmark> recall();
   /// Returns how many quotes of earlier runs are not stored and cannot be sent again.
   std::uint64_t resume();
-  void refuse_repeats();
+  void refuse_repeats(bool is_backfill);
+  [[noreturn]] void refuse_as_past();
+  /// These three take the rest of the first block that has anything to send.
+  bool starts_in_the_past(std::span<const Quote> rest, bool is_backfill);
+  bool runs_into_another(std::span<const Quote> rest) const;
+  bool has_carried_symbols(std::span<const Quote> rest) const;
   /// Returns those that it passes and that are not stored.
   std::vector<Quote> skip_to(const Bookmark& stored);
   void skip_joined();
@@ -126,6 +140,7 @@ class Pacer {
   /// Sends some of those that are before `limit`, which the next must be.
   void send_before(UnixNanos limit, std::optional<UnixNanos> due);
   void send_history(UnixNanos limit);
+  void send_around_others();
   void catch_up();
   void send_by_clock();
   void send_on_arrival();
@@ -138,6 +153,7 @@ class Pacer {
   BookmarkKeeper keeper_;
   std::vector<Bookmark> earlier_;  ///< Of the line's other sources.
   Forgotten forgotten_;
+  Carried carried_;
   Refusals refusals_;
   std::uint64_t refusals_stored_ = 0;
   UnixNanos newest_;  ///< Of the quotes taken, before any shift.

@@ -164,6 +164,8 @@ void Census::renumber(const Layout& layout, Batch& batch) {
   }
   for (Quote& quote : batch.quotes) {
     quote.symbol = ids[index(quote.symbol)];
+    UnixNanos& first = first_times_[index(quote.symbol)];
+    first = std::min(first, quote.time);
   }
   report_.symbols = symbols_.size();
   count_bars(layout, batch, ids);
@@ -219,8 +221,21 @@ SymbolId Census::enter(const Batch::Listing& listing) {
     }
     symbol_of_.push_back(symbol->second);
     kinds_.emplace_back();
+    first_times_.push_back(UnixNanos::max());
   }
   return entry->second;
+}
+
+std::map<std::string, UnixNanos> Census::first_times() const {
+  std::map<std::string, UnixNanos> times;
+  const Duration delay = bar_delay();
+  for (std::size_t listing = 0; listing < first_times_.size(); ++listing) {
+    if (first_times_[listing] == UnixNanos::max()) continue;
+    const UnixNanos time = first_times_[listing] + delay;
+    UnixNanos& first = times.try_emplace(symbols_[index(symbol_of_[listing])], time).first->second;
+    first = std::min(first, time);
+  }
+  return times;
 }
 
 Duration Census::bar_delay() const {

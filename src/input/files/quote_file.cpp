@@ -28,6 +28,7 @@ class OrderedFile : public QuoteFile {
       }
       if (needs_no_sorter()) {
         checked_ = scan_->report();
+        first_times_ = scan_->census().first_times();
         stages_.measure_bars(scan_->census());
         written_stages_.measure_bars(scan_->census());
         options_.in_order = true;
@@ -39,6 +40,7 @@ class OrderedFile : public QuoteFile {
       load(false);
     }
     if (scan_->census().has_bars()) check_bars(path);
+    first_times_ = scan_->census().first_times();
   }
 
   std::span<const Quote> next() override {
@@ -61,6 +63,7 @@ class OrderedFile : public QuoteFile {
   }
 
   std::span<const std::string> symbols() const override { return stages_.symbols(); }
+  const std::map<std::string, UnixNanos>& first_times() const override { return first_times_; }
   const ReadReport& report() const override { return checked_ ? *checked_ : scan_->report(); }
 
  private:
@@ -99,6 +102,7 @@ class OrderedFile : public QuoteFile {
   std::unique_ptr<Sorter> sorter_;
   /// The report of the first pass, if there are two.
   std::optional<ReadReport> checked_;
+  std::map<std::string, UnixNanos> first_times_;
   MarketStages stages_;
   std::vector<Quote> block_;
   MarketStages written_stages_;

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <memory>
+#include <string>
 
 #include "base/quote_source.hpp"
 #include "files/read_options.hpp"
@@ -27,6 +29,9 @@ class QuoteFile : public QuoteSource {
  public:
   /// Complete from the start, or with ReadOptions::in_order once next() has reached the end.
   virtual const ReadReport& report() const = 0;
+
+  /// When each symbol of the whole input starts. Empty with ReadOptions::in_order.
+  virtual const std::map<std::string, UnixNanos>& first_times() const = 0;
 
   /// The last block with the prices that its rows have, if those may have been rescaled, or else
   /// nothing. A later split changes all rescaled prices, so only these identify a growing input.
