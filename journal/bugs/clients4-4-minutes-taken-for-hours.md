@@ -10,4 +10,4 @@
 
 **Tests.** `tests/e2e/test_lookalike_columns.py`.
 
-**Left.** Packed hours of one or two days, and a followed file's first row, are still epoch times: so are some runs of seconds from 2032 on.
+**Left.** Packed hours of one or two days, and a followed file's first row, are still epoch times: so are some runs of seconds from 2032 on. The test is in `tests/bugs/test_reading.py`.

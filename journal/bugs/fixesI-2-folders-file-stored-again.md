@@ -25,4 +25,4 @@ Those two must start wholly in that past, or [repeat its end](clients3-9-files-a
 
 **Cost.** A cursor grows by 50 to 200 bytes, which is the room of 1 to 3 files. A file in the past of a line that another program fed needs `--from-start`.
 
-**Left.** A folder's file, other than its last, whose window is not yet sealed: files for single symbols are sound there, and the cluster has no last prices to tell them by. A followed or recent file whose rows came through a pipe, which leaves no cursor: a live line's time also runs on without quotes.
+**Left.** A folder's file, other than its last, whose window is not yet sealed: files for single symbols are sound there, and the cluster has no last prices to tell them by. A followed or recent file whose rows came through a pipe, which leaves no cursor: a live line's time also runs on without quotes. Both have tests in `tests/bugs/test_clients.py`.

@@ -1,6 +1,9 @@
 """What `feed` cannot yet tell about its files."""
 
-from support import LocalCluster
+import subprocess
+import time
+
+from support import BINARY, LocalCluster, wait_for
 from support.bugs import known_bug, promised
 from support.vendor_files import DAILY, save
 
@@ -35,6 +38,31 @@ def test_a_file_that_starts_with_the_last_row_of_another_does_not_store_it_again
     with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
         cluster.run("feed", save(tmp_path, {"0.csv": table(START, 0, 10)}))
         cluster.run("feed", save(tmp_path, {"1.csv": table(START, 9, 25)}), check=False)
+        stored = prices(cluster)
+    with promised():
+        assert len(set(stored)) == len(stored)
+
+
+@known_bug("fixesI-2", always=False)
+def test_a_folders_file_is_not_stored_again_while_its_window_is_open(tmp_path):
+    start = int(time.time()) - 20
+    folder = save(tmp_path / "days", {f"{n}.csv": table(start, 5 * n, 5 * n + 5) for n in range(3)})
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1, "--step", 3600) as cluster:
+        cluster.run("feed", folder)
+        cluster.run("feed", folder / "1.csv", check=False)
+        stored = prices(cluster)
+    with promised():
+        assert len(stored) <= 15
+
+
+@known_bug("clients4-5")
+def test_a_followed_file_is_not_stored_again_after_a_pipe(tmp_path):
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        subprocess.run([BINARY, "feed", "-", "--follow", "--cluster", cluster.file],
+                       input=table(START, 0, 10), text=True, check=True, timeout=120)
+        file = save(tmp_path, {"q.csv": table(START, 0, 11)})
+        follower = cluster.spawn("feed", file, "--follow")
+        wait_for(lambda: follower.poll() is not None or "110" in prices(cluster))
         stored = prices(cluster)
     with promised():
         assert len(set(stored)) == len(stored)

@@ -38,6 +38,14 @@ def test_a_day_of_ticks_is_not_dated_by_an_expiry_in_its_name(tmp_path):
         assert "2025-03-21 10:00:00" not in done.stderr
 
 
+@known_bug("clients4-4")
+def test_one_day_of_packed_hours_is_not_read_as_epoch_seconds(tmp_path):
+    rows = [f"20250211{hour:02},A,100" for hour in range(24)]
+    done = comove("read", save(tmp_path, {"q.csv": text("time,symbol,price", rows)}), check=False)
+    with promised():
+        assert "2034-" not in done.stderr
+
+
 @known_bug(111)
 def test_seals_that_do_not_name_the_quiet_make_no_quoted_name_quiet(tmp_path):
     """Too many names fall quiet at once for a seal to list them. Earlier releases listed none."""
