@@ -55,13 +55,17 @@ test("a side in the quantity's cell is asked about, and can be used", () => {
   for (const lines of [
     held("Quantity", "1000", "500 S", "70"),
     held("Quantity", "1000", "500 (S)", "70"),
+    held("Quantity", "1000", "S: 500", "70"),
     held("Position", "L 1000", "S 500", "L 70"),
     held("Anzahl", "1000L", "500S", "70L"),
   ]) {
     assert.deepEqual(asked(lines), ["side"], lines[2]);
     assert.deepEqual(values(lines, { side: 1 }), [80, -65, 31]);
   }
-  assert.deepEqual(asked(held("Quantity", "1000", "500 V", "70")), ["side"]);
+  for (const short of ["500 V", "<500>", "▲500", "—500"]) {
+    assert.deepEqual(asked(held("Quantity", "1000", short, "70")), ["side"], short);
+  }
+  assert.deepEqual(asked(held("Quantity", "1000 shs", "-500 shs", "70 shs")), ["side"]);
   assert.deepEqual(values(held("Quantity", "1000 sh", "500 sh", "70 sh")), [80, 65, 31]);
   assert.deepEqual(values(held("Quantity", "1000", "n/a", "70")), [80, 65, 31]);
 });
@@ -71,6 +75,9 @@ test("quantities bought and sold are asked about, under any headings", () => {
     assert.deepEqual(asked(held(headings, "1000,", "0,500", "700,0")), ["side"], headings);
   }
   assert.deepEqual(asked(held("Bought,Sold", "1000,200", "100,600", "700,0")), ["side"]);
+  const stray = [...held("Long Qty,Short Qty", "1000,", ",500", "700,"), "AF,9,,-3"];
+  assert.deepEqual(asked(stray), ["side"]);
+  assert.deepEqual(asked(stray.map((line) => line.replace(",65", ",-65"))), []);
   assert.deepEqual(asked(held("Gain,Loss", "1000,", ",500", "700,")), []);
   assert.deepEqual(asked(held("Sell Price", "10.5", "50.2", "70.1")), []);
 });
@@ -84,6 +91,10 @@ test("a stray negative value does not hide sides in unknown words", () => {
   const styles = held("Style", "Growth", "Income", "Growth");
   assert.deepEqual(asked([...styles, "AF,Growth,-3", "AG,Income,-4"]), []);
   assert.deepEqual(asked([...styles, "AF,Hedge,-3"]), []);
+  assert.deepEqual(asked([...styles, "AF,Growth,-3", "AG,Growth,-4"]), []);
+  assert.deepEqual(asked([...held("Sector", "Oil", "Tech", "Oil"), "AF,Oil,-3"]), []);
+  const classes = held("Class", "Equity", "Fixed Income", "Equity");
+  assert.deepEqual(asked([...classes, "AF,Equity,-3"]), []);
 });
 
 test("prices that carry their unit may be prices under any heading", () => {
@@ -92,11 +103,14 @@ test("prices that carry their unit may be prices under any heading", () => {
     ["110.5p", "95p"],
     ["110 kr", "95 kr"],
     ["PLN 110", "PLN 95"],
+    ["Rs. 110", "Rs. 95"],
+    ["110.5 USD/sh", "95 USD/sh"],
     ["R110.5", "R95.2"],
   ]) {
     assert.deepEqual(asked(beside(...prices)), ["price"], prices[0]);
   }
   assert.deepEqual(values(beside("US0378331005", "US5949181045")), [800, -50]);
+  assert.deepEqual(values(beside("Tier 1", "Tier 2")), [800, -50]);
 });
 
 test("a first position is not taken for a dated heading, or else is listed as left out", () => {

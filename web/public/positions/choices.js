@@ -24,6 +24,7 @@ import {
 import { Layout } from "./layouts.js";
 import {
   UNREADABLE,
+  besideFigure,
   currencyOf,
   isAmbiguous,
   isNumber,
@@ -31,7 +32,6 @@ import {
   likelyNumber,
   markOf,
   signOf,
-  wordBeside,
 } from "./numbers.js";
 import { isSideWord, mayBeMarks, sideIn, sideOf } from "./sides.js";
 
@@ -265,17 +265,19 @@ const ADVISERS = {
     const others = unused(view, choices);
     const coded = others.filter((one) => mayBeCodedSide(one, symbol) && mayOverrule(one, signs));
     if (coded.length > 0) return `Does ${names(coded, "or")} give the side, or the value's sign?`;
-    if (isSigned) return NONE;
+    const pair = takingTurns(others);
+    const remedy = "If there are shorts, the file needs a Side column or minus signs.";
+    if (isSigned) {
+      const sold = pair.find(speaksOfShorts);
+      const isUnsigned = sold?.cells.some((cell, row) => signOf(cell) && signs[row] > 0);
+      return isUnsigned ? `Rows under “${sold?.text}” have positive values. ${remedy}` : NONE;
+    }
     const note = remarks.find(({ cells }) => cells.some((cell) => /\bshorts?\b/i.test(cell)));
-    const heading = columns.find(
-      ({ side, name, cells }) => (side === "short" || OF_SALES.test(name)) && cells.some(signOf),
-    );
+    const heading = columns.find((one) => speaksOfShorts(one) && one.cells.some(signOf));
     const where = note ? `Line ${note.line}` : heading && `“${heading.text}”`;
-    const pair = where ? [] : takingTurns(others);
     if (!where && pair.length === 0) return NONE;
     const hint = where ? `${where} speaks of shorts` : `${names(pair)} may be longs and shorts`;
-    const doubt = `${hint}, but no value is negative.`;
-    return `${doubt} If there are shorts, the file needs a Side column or minus signs.`;
+    return `${hint}, but no value is negative. ${remedy}`;
   },
 
   currency(view, choices) {
@@ -403,10 +405,10 @@ function mayBePrice(column) {
 
 /** @param {string} cell A number, even one that cannot be read for its unit, as 110.5p. */
 function isQuote(cell) {
-  const unit = wordBeside(cell);
-  // A code such as an ISIN has letters and then a whole number.
-  const isUnit = unit && (cell.endsWith(unit) || isCurrency(unit) || /\d[.,]\d/.test(cell));
-  return isNumber(cell) || (isUnit && !dateIn(cell));
+  const unit = besideFigure(cell);
+  // An ISIN, or a label such as "Tier 1", is letters and then a whole number.
+  const isCode = /^(\p{L}+|\p{L}{3,}[ -])\d+$/u.test(cell) && !isCurrency(unit);
+  return isNumber(cell) || (unit && !unit.includes("%") && !isCode && !dateIn(cell));
 }
 
 /** @type {(column: Column, price: Column) => boolean} It is named like that price, or is near it. */
@@ -457,7 +459,7 @@ function isPlainSide({ kind, name, scale, cells: all }) {
   if (cells.every(isSideWord)) return name !== "size";
   // Shares that are pending or traded, or a day's net, are not what is held.
   const isHeld = /^(net)?(quantity|qty|shares|units|position|pos|holdings?)(held)?$/.test(name);
-  return isHeld && scale !== undefined && !cells.some((cell) => sideIn(cell) || wordBeside(cell));
+  return isHeld && scale !== undefined && !cells.some((cell) => sideIn(cell) || besideFigure(cell));
 }
 
 /** @type {(column: Column, isSigned: boolean) => boolean} */
@@ -474,7 +476,8 @@ function couldBeSide({ kind, cells: all }, isSigned) {
 function mayBeCodedSide({ kind, name, cells }, symbol) {
   if (cells.every((cell) => !cell || sideIn(cell))) return false;
   if (OF_A_SIDE.test(name) && (new Set(cells).size <= 2 || !cells.some(isNumber))) return true;
-  if (/shares$/.test(kind) && new Set(cells.filter(Boolean).map(wordBeside)).size > 1) return true;
+  if (/shares$/.test(kind) && new Set(cells.filter(Boolean).map(besideFigure)).size > 1)
+    return true;
   const words = new Set(cells).size;
   const isFree =
     kind === "other" ||
@@ -488,7 +491,7 @@ function mayBeCodedSide({ kind, name, cells }, symbol) {
 
 /**
  * Whether a column of unknown marks may give the sides in spite of the values' signs. If those gave
- * them, shorts would lie under several marks, or under one that no long has.
+ * them, shorts would be many, or lie under several marks, or under one that no long has.
  * @type {(column: Column, signs: number[]) => boolean}
  */
 function mayOverrule({ name, cells }, signs) {
@@ -496,9 +499,13 @@ function mayOverrule({ name, cells }, signs) {
     (sign) => new Set(cells.filter((_, row) => signs[row] === sign)),
   );
   if (negative.size === 0) return true;
-  const isStray = negative.size === 1 && positive.has([...negative][0]);
-  return positive.size > 1 && (isStray || OF_A_SIDE.test(name));
+  const areFew = signs.filter((sign) => sign < 0).length <= Math.max(1, signs.length / 5);
+  const areStray = areFew && negative.size === 1 && positive.has([...negative][0]);
+  return positive.size > 1 && (OF_A_SIDE.test(name) || (areStray && !DESCRIBES.test(name)));
 }
+
+/** @type {(heading: Heading) => boolean} */
+const speaksOfShorts = ({ side, name }) => side === "short" || OF_SALES.test(name);
 
 /** @type {(columns: Column[]) => Column[]} Two, if each row has a number in one and never in both. */
 function takingTurns(columns) {

@@ -65,7 +65,7 @@ export const dateIn = (text) => text.match(DATE)?.join(" ") ?? "";
 export const dayIn = (text) => dateIn(text).replace(/\d\d?:\d\d(?::\d\d)?/g, "");
 
 const KIND_OF_HOLDING =
-  /^(?:cash|margin|equity|equities|(?:stock|share|etf|adr|reit|bond|fund|option|future|lot|position)s?)$/i;
+  /^(?:cash|margin|equity|equities|fixedincome|commodity|commodities|(?:stock|share|etf|adr|reit|bond|fund|option|future|lot|position)s?)$/i;
 /** Words that narrow a kind and cannot tell a side. */
 const QUALIFIER =
   /^(?:common|preferred|ordinary|mutual|tax|us|uk|eu|european|asian|emerging|intl|international|foreign|domestic|global|listed|index|corporate|government|municipal|treasury|money|markets?|accounts?|acct|and|equivalents?)$/i;
@@ -75,7 +75,7 @@ const QUALIFIER =
  * @param {string} text
  */
 export function isKindOfHolding(text) {
-  const words = text.replace(/^\d|\./g, "").match(/[\p{L}\d]+/gu) ?? [];
+  const words = text.replace(/^\d|\.|(?<=fixed)[ -]/gi, "").match(/[\p{L}\d]+/gu) ?? [];
   const own = words.filter((word) => !QUALIFIER.test(word));
   return own.length > 0 && own.every((word) => KIND_OF_HOLDING.test(word));
 }

@@ -28,7 +28,8 @@ export const PRICES =
 /** What a heading's name may say of a column that has no part of its own. */
 export const OF_A_PRICE = /price|px|last|clos(e|ing)|quote/;
 export const OF_A_SIDE = /^(is)?(short|long)(flag)?$|side|^sign$|longshort|buysell|direction/;
-export const OF_SALES = /^(qty|quantity|shares|units)?(sells?|sold)(qty|quantity|shares|units)?$/;
+export const OF_SALES =
+  /^(total|qty|quantity|shares|units)*(sells?|sold)(qty|quantity|shares|units|vol|volume)?$/;
 export const OF_A_LOT = /acqui|purchas|bought|open|trade|entry|entered|expir|matur/;
 export const DESCRIBES =
   /name|desc|company|issuer|sector|industry|country|region|venue|isin|cusip|sedol|note|comment/;

@@ -47,13 +47,12 @@ export function signOf(text) {
 export const isNumber = (text) => signOf(text) !== null;
 
 /**
- * @param {string} text Such as "500 S", "L 1,000" or "110.5p".
- * @returns {string} The one word that keeps it from being a number, or "".
+ * @param {string} text Such as "500 S", "<1,000>" or "110.5p".
+ * @returns {string} What stands around its only figure and keeps it from being a number, or "".
  */
-export function wordBeside(text) {
-  const [, before, figure, after] =
-    /^(\p{L}*)[.(]?(\P{L}*\d\P{L}*?)\(?(\p{L}*)[.)]?$/u.exec(text) ?? [];
-  return figure && !(before && after) && !isNumber(text) && isNumber(figure) ? before + after : "";
+export function besideFigure(text) {
+  const [, before, after] = /^(\D*)\d(?:[\d.,'’\s]*\d)?(\D*)$/.exec(text) ?? [];
+  return before === undefined || isNumber(text) ? "" : `${before} ${after}`.trim();
 }
 
 /** @param {string} text */

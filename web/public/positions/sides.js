@@ -1,7 +1,7 @@
 // Long or short, as a column of words or of signed numbers says it.
 
 import { dateIn, isCurrency, isKindOfHolding } from "./contents.js";
-import { signOf, wordBeside } from "./numbers.js";
+import { besideFigure, signOf } from "./numbers.js";
 
 /** As many words or codes as a column of sides has, with those for opening and closing. */
 export const MOST_MARKS = 6;
@@ -29,8 +29,9 @@ export const isSideWord = (text) => SIDE_ALONE.test(text);
  */
 export function sideOf(text) {
   if (!text) return 0;
-  // Beside a number, "sh" is for shares.
-  const beside = wordBeside(text).replace(/^sh$/i, "");
+  // Beside a number, "sh" is for shares, and a minus may gainsay the word.
+  const words = besideFigure(text).match(/\p{L}+|[-−–]/gu) ?? [];
+  const beside = words.length === 1 && !/^sh$/i.test(words[0]) ? words[0] : "";
   return sideIn(text) || sideIn(beside) || signOf(text.replace(/\s*%/, ""));
 }
 
