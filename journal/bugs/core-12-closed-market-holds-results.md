@@ -13,3 +13,8 @@ step and 5 s after its last quote. Then it is named.
 
 **Cost.** The line is named as missing, not as silent, since it may be a delayed feed. One whose next bar
 takes longer than that can be late once.
+
+## Another case (core4-2)
+
+A model found the same for a line without `history` that sends one old quote, as a snapshot does. The rule now also holds for any line or site that stands behind what is sealed.
+It does not hold for every line that has yet to keep pace, since a delayed one that quotes rarely would then be late. The test is `NorIsThatOfALiveLinesSnapshot`.

@@ -33,6 +33,47 @@ TEST_P(Outage, ADeclaredLineOfAnotherLogIsGivenTimeToBringItsBacklog) {
 INSTANTIATE_TEST_SUITE_P(Order, Outage,
                          testing::Values(std::pair{"home", "east"}, std::pair{"east", "home"}));
 
+class Rounds : public testing::TestWithParam<std::vector<std::string>> {
+ protected:
+  /// Each line in turn sends 20 s of history, and ends.
+  void backfill(Version from, Duration stagger) {
+    for (const std::string& line : GetParam()) {
+      SiteProducer& file =
+          sites.run({.options = {.line = line, .history = true}, .stays_past = true});
+      for (int second = 0; second < 20; ++second) file.send(from + second * 1s + 500ms, line);
+      file.end();
+      sites.world.run_for(stagger);
+      sites.kill_producer(line);
+    }
+  }
+
+  SiteWorld sites{1, [](wire::Settings& settings) {
+                    settings.mutable_lines()->Add(GetParam().begin(), GetParam().end());
+                  }};
+  Version start = sites.now() - 1h;
+};
+
+TEST_P(Rounds, EachOfAQuickBackfillWaitsForEveryLine) {
+  sites.world.run_for(3s);
+  for (int day = 0; day < 6; ++day) backfill(start + day * 20s, 300ms);
+  expect_same_as_file(sites);
+  EXPECT_LT(to_time(sites.steps().at(start + 120s).sealed_at_ns()),
+            start + 1h + 4s + 6 * GetParam().size() * 300ms);
+}
+
+TEST_P(Rounds, ASlowOneWaitsForEveryLine) {
+  backfill(start, 3s);
+  expect_same_as_file(sites);
+}
+
+INSTANTIATE_TEST_SUITE_P(Order, Rounds,
+                         testing::ValuesIn(std::vector<std::vector<std::string>>{
+                             {"east", "home"},
+                             {"home", "east"},
+                             {"east", "west"},
+                             {"east", "home", "home-2", "west", "east-2"},
+                             {"home", "east", "east-2", "east-3", "home-2"}}));
+
 TEST(SiteBacklogs, ALineThatNeverConnectsHoldsUpTheFirstVersionsNoLongerThanInOneLog) {
   SiteWorld sites(2, [](wire::Settings& settings) {
     settings.add_lines("east");

@@ -239,6 +239,70 @@ TEST_F(SealBench, EachRoundOfABackfillWaitsForEachDeclaredLine) {
   EXPECT_EQ(late("a"), 0U);
 }
 
+TEST_F(SealBench, ARoundIsWaitedForAfterOneInWhichALineStartedTwice) {
+  declare({"a", "b"});
+  const auto backfill = [&](const std::string& line, Duration from, int seconds) {
+    run_until(now + 300ms);
+    open(line, true);
+    for (int second = 0; second < seconds; ++second) quote(line, from + second * 1s);
+    end(line);
+  };
+  backfill("a", -900s, 10);
+  open("b", true);
+  quote("b", -900s);
+  backfill("b", -899s, 9);
+  backfill("a", -800s, 10);
+  backfill("b", -800s, 10);
+  EXPECT_EQ(late("b"), 0U);
+}
+
+TEST_F(SealBench, DeclaredLinesMayBringTheirHistoryOneAfterAnother) {
+  const std::vector<std::string> lines{"a", "b", "c", "d", "e", "f"};
+  declare(lines);
+  for (Duration from = -900s; const std::string& line : lines) {
+    open(line, true);
+    if (line == "c" || line == "d") from -= 20s;
+    for (int second = 0; second < 10; ++second) quote(line, from + second * 1s);
+    end(line);
+    EXPECT_EQ(late(line), 0U) << line;
+    run_until(now + 4s);
+  }
+}
+
+/// Line b is declared and has ended, and a is a minute behind. A job starts a run every 3 s.
+class BesideAPollingJob : public SealBench {
+ protected:
+  void expect_seals_to_go_on(const std::function<void()>& job) {
+    declare({"a", "b", "job"});
+    open("b");
+    end("b");
+    play({.line = "a", .lag = 60s, .every = 100ms, .from = -60s, .until = 0s, .alive_until = 60s});
+    for (Duration time = 3s; time < 60s; time += 3s) {
+      run_until(time);
+      job();
+      EXPECT_GE(std::max(ledger.sealed(), kT - 60s), kT + now - 60s - 12s) << to_millis(now);
+    }
+  }
+
+  void send(const std::string& line, Duration stamp) {
+    open(line);
+    quote(line, stamp);
+    end(line);
+  }
+};
+
+TEST_F(BesideAPollingJob, ThatKeepsUp) {
+  expect_seals_to_go_on([&] { send("job", now - 62s); });
+}
+
+TEST_F(BesideAPollingJob, ThatSendsTheSameAgain) {
+  expect_seals_to_go_on([&] { send("job", -60s); });
+}
+
+TEST_F(BesideAPollingJob, ThatHasEverNewNames) {
+  expect_seals_to_go_on([&] { send(fmt::format("job-{}", runs), now - 62s); });
+}
+
 /// A hundred versions of history, on a line that asks for a result at each.
 class EveryVersion : public SealBench {
  protected:

@@ -112,6 +112,34 @@ TEST_F(Waits, TheAgeOfAClosedMarketsLastRowIsNoLag) {
   EXPECT_THAT(step(24).missing_lines(), ElementsAre("closed"));
 }
 
+TEST_F(Waits, NorIsThatOfALiveLinesSnapshot) {
+  play({.line = "open", .lag = 3s, .from = -3s});
+  agenda.emplace(5s, [this] {
+    open("closed");
+    quote("closed", -1h);
+  });
+  idle("closed", 5010ms, 30s);
+  run_until(29s);
+  EXPECT_LT(worst_delay_ms(15, 24), 3500);
+  EXPECT_THAT(step(24).missing_lines(), ElementsAre("closed"));
+}
+
+TEST_F(Waits, ADelayedLineThatQuotesRarelyIsStillFollowed) {
+  play({.line = "rare", .lag = 20s, .every = 20s, .from = -20s, .alive_until = 60s});
+  play({.line = "busy", .lag = 3s, .from = -3s, .alive_until = 60s});
+  run_until(55s);
+  EXPECT_GE(ledger.sealed(), kT + 25s);
+  EXPECT_EQ(late("rare"), 0U);
+}
+
+TEST_F(Waits, AnIdleProducerThatKeepsDyingHoldsUpADelayedFeedOnce) {
+  play({.line = "open", .lag = 3s, .from = -3s});
+  every(2s, 5s, 30s, [this] { open("looping"); });
+  idle("looping", 5005ms, 30s);
+  run_until(29s);
+  EXPECT_LT(worst_delay_ms(9, 24), 3500);
+}
+
 TEST_F(Waits, ALineThatWasMissingDoesNotHoldAFullBookAfterAnOutage) {
   play({.line = "busy", .until = 10s, .alive_until = 10s});
   play({.line = "delayed",

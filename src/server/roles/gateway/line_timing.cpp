@@ -299,12 +299,18 @@ UnixNanos idle_time(const wire::LineState& line, const wire::Settings& settings,
 }
 
 bool is_overdue(const wire::LineState& line, Version version) {
+  return overdue_since(line, version).has_value();
+}
+
+std::optional<UnixNanos> overdue_since(const wire::LineState& line, Version version) {
   // A new run may have come back with later quotes, which are yet to be believed.
   if (line.timing().batches() < kBatchesToKnow && to_time(line.reached_ns()) >= version) {
-    return false;
+    return std::nullopt;
   }
   const std::optional<Duration> gap = steady_gap(line.timing());
-  return gap && std::max(reached_time(line), next_quote_due(line.timing(), *gap)) < version;
+  if (!gap) return std::nullopt;
+  const UnixNanos due = std::max(reached_time(line), next_quote_due(line.timing(), *gap));
+  return due < version ? std::optional(due) : std::nullopt;
 }
 
 bool is_untried(const wire::LineState& line) {

@@ -45,6 +45,8 @@ bool has_outlived_its_lag(const wire::LineState& line, UnixNanos clock);
 
 /// Whether a line that quotes steadily should have had a further quote for that version.
 bool is_overdue(const wire::LineState& line, Version version);
+/// If so, since when.
+std::optional<UnixNanos> overdue_since(const wire::LineState& line, Version version);
 
 /// Since when all the line's quotes have been refused, if that still goes on at `clock`.
 std::optional<UnixNanos> refused_since(const wire::LineState& line, UnixNanos clock);

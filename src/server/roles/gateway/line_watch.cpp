@@ -23,6 +23,7 @@ LineWatch::LineWatch(const wire::LineState& line, Instant now)
     : run_(line.run()),
       moves_(line.moves()),
       moved_at_(now),
+      tried_since_(now),
       mark_{now, lag_of(line)},
       // History is taken to gain, unless an earlier leader has found otherwise.
       is_gaining_(is_backfilling(line) && line.misses() == 0) {
@@ -71,7 +72,10 @@ void LineWatch::note_held_up(Instant now, std::size_t turns) {
 
 void LineWatch::succeed(const LineWatch& earlier) {
   const bool was_running = earlier.state_ != State::kAwaited && earlier.state_ != State::kEnded;
-  if (was_running && earlier.moves_ == 0 && !earlier.idle_) moved_at_ = earlier.moved_at_;
+  if (!was_running || earlier.moves_ != 0) return;
+  const bool was_brief = moved_at_ < earlier.moved_at_ + kStallPatience + kMaxLag;
+  if (was_brief || !earlier.idle_) tried_since_ = earlier.tried_since_;
+  if (!earlier.idle_) moved_at_ = earlier.moved_at_;
 }
 
 void LineWatch::note_heard(const wire::LineState& site, Instant now, UnixNanos clock,
@@ -117,7 +121,7 @@ LineWatch::State LineWatch::classify(const wire::LineState& line, const wire::Se
   if (is_backfilling(line) && !idle_ && (!line.timing().live() || is_gaining_)) {
     return State::kBackfilling;
   }
-  if (is_untried(line) && now < moved_at_ + kStallPatience) return State::kStarting;
+  if (is_untried(line) && now < tried_since_ + kStallPatience) return State::kStarting;
   if (lag_of(line) <= lag_limit(settings) || is_said_timely_) return State::kTimely;
   if (idle_ && has_outlived_its_lag(line, idle_->clock)) return State::kTimely;
   return is_gaining_ && !idle_ && line.misses() == 0 ? State::kRecovering : State::kBehind;

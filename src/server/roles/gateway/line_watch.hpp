@@ -61,11 +61,12 @@ class LineWatch {
   /// Another run has the line, so this watch follows none.
   void note_replaced() { run_ = 0; }
   /// This run has replaced that one. If that was never heard, its patience is not given anew, or a
-  /// producer that keeps dying at its start would be waited for without end.
+  /// producer that keeps dying at its start would be waited for without end. If it was brief and
+  /// only idle, the same goes for the time in which the line is starting.
   void succeed(const LineWatch& earlier);
 
   /// The gateway is not reading from the line, so the line is not to blame for standing still.
-  void excuse(Instant now) { moved_at_ = now; }
+  void excuse(Instant now) { moved_at_ = tried_since_ = now; }
 
   std::uint64_t run() const { return run_; }
   State state() const { return state_; }
@@ -109,6 +110,7 @@ class LineWatch {
   std::uint64_t run_;
   std::uint64_t moves_;
   Instant moved_at_;
+  Instant tried_since_;       ///< When it opened, or the first of the brief runs just before it.
   std::optional<Idle> idle_;  ///< Only if it came after the last move.
   std::optional<Instant> closed_at_;
   Instant held_until_ = Instant::min();

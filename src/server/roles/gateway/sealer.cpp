@@ -108,6 +108,7 @@ Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clo
                                .closed_at = now - (clock - *version),
                                .passed_at = first_passed(*version, frontier, now)}
                             .after(leading_since_, settings);
+  note_joiners(ledger, *version, now);
   Instant due = wait_for_newcomers(ledger, window.after(held_until_, settings));
   Seal seal = review_lines(ledger, window, now, due);
   if (due > now && !is_overfull(ledger)) return {.wait = due - now};
@@ -249,23 +250,28 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
   const bool is_live =
       ledger.lines().is_live() && clock < book.sealed() + wire::step_of(settings) + kLongMemory;
   bool any_timely = false;
+  bool any_blank = false;
+  bool any_unheard = false;
   starves_a_line_ = false;
-  note_backlog({}, elsewhere_.backlog_since, clock);
+  const Version sealed_by_main = settings.site().empty() ? book.sealed() : elsewhere_.sealed;
+  note_backlog({}, elsewhere_.backlog_since, sealed_by_main, clock);
   for (const auto& [name, line] : ledger.lines()) {
     LineWatch& seen = watch(line, settings, now);
     if (has_no_room_for(ledger, line) && seen.passed() >= *book.first_open()) {
       seen.excuse(now);
       starves_a_line_ |= !line.ended() && !is_backfilling(line);
     }
-    note_backlog(name, to_time(line.timing().backlog_ns()), clock);
+    note_backlog(name, to_time(line.timing().backlog_ns()), sealed_by_main, clock);
     // A site that has neither a running line nor a price to seal stands still.
     if (line.run() != 0 && (!line.ended() || book.first_open())) {
       front.passed = std::max(front.passed, elsewhere_.passed);
       any_timely |= elsewhere_.is_timely && elsewhere_.passed >= overdue_;
     }
+    any_unheard |= line.run() != 0 && !line.ended() && now > seen.heard_at() + kMaxLag;
     // A run that has sent nothing may turn out to be a delayed feed. It keeps live windows closing,
     // but must not bring those of the past up to the present.
     if (has_sent_nothing(line) && !is_live) {
+      any_blank |= seen.is_idle(now);
       front.passed = std::max(front.passed, to_version(line.site().version()));
       continue;
     }
@@ -276,18 +282,42 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
     if (is_timely(seen)) timely_heard_at_ = std::max(timely_heard_at_, seen.heard_at());
     any_timely |= is_timely(seen);
   }
+  // The main log hears such a run through its site, and waits. Only a seal gives up the other line.
+  if (any_blank && any_unheard && !settings.site().empty() && !front.passed_idle) {
+    front.passed_idle = elsewhere_.passed;
+  }
   if (elsewhere_.is_timely) timely_heard_at_ = now;
   timely_since_ = any_timely ? std::optional(timely_since_.value_or(now)) : std::nullopt;
   return front;
 }
 
 /// A time that is yet to come is from a clock that was wrong, and no window may wait until then.
-void Sealer::note_backlog(const std::string& line, UnixNanos since, UnixNanos clock) {
-  if (backlog_since_ > clock + kMaxLag) backlog_since_ = round_since_ = {};
-  if (since == UnixNanos{} || since > clock + kMaxLag) return;
+void Sealer::note_backlog(const std::string& line, UnixNanos since, Version sealed,
+                          UnixNanos clock) {
+  if (backlog_since_ > clock + kMaxLag) {
+    backlog_since_ = round_since_ = {};
+    backlogs_.clear();
+  }
+  // A site's new run may first tell of an earlier start.
+  if (since <= backlogs_[line] || since > clock + kMaxLag) return;
   backlog_since_ = std::max(backlog_since_, since);
+  sealed_before_backlog_ = sealed;
   const UnixNanos before = std::exchange(backlogs_[line], since);
-  if (before != UnixNanos{} && round_since_ <= before && before < since) round_since_ = since;
+  if (before != UnixNanos{} && round_since_ <= before) round_since_ = since;
+}
+
+/// Each declared line can join a window once, and a window goes back only for quotes that it
+/// lacked.
+void Sealer::note_joiners(const Ledger& ledger, Version version, Instant now) {
+  const std::ptrdiff_t lines = std::ranges::count_if(ledger.lines(), [&](const auto& entry) {
+    return is_declared(entry.second, ledger.settings()) &&
+           watches_.at(entry.first).passed() >= version;
+  });
+  if (version > joiners_.version) {
+    joiners_ = {version, lines, joiners_.last_at};
+  } else if (version < joiners_.version || lines > joiners_.lines) {
+    joiners_ = {version, lines, now};
+  }
 }
 
 Instant Sealer::first_passed(Version version, Version frontier, Instant now) {
@@ -316,10 +346,21 @@ Instant Sealer::wait_for_newcomers(const Ledger& ledger, const Window& window) c
 /// whatever became of its last run, unless that run was itself a part of this round of it.
 Instant Sealer::wait_for_declared(const wire::LineState& line, const Window& window) const {
   const UnixNanos own = to_time(line.timing().backlog_ns());
-  const bool has_started =
-      own + kHistoryPatience >= backlog_since_ && (!line.ended() || own >= round_since_);
+  // Starts alone do not tell rounds apart, since a line or a site may start twice in one.
+  const bool is_spent =
+      own < backlog_since_ && watches_.at(line.name()).passed() <= sealed_before_backlog_;
+  const bool has_started = own + kHistoryPatience >= backlog_since_ &&
+                           (!line.ended() || (own >= round_since_ && !is_spent));
   if (!window.is_old || has_started) return kNoWait;
-  return window.instant_of(backlog_since_ + kHistoryPatience);
+
+  // Runs may start without end, so the wait begins anew only for a line that joins the window. A
+  // site does not see that of other logs' lines, and takes their starts for it for a while.
+  Instant joined_at = std::max(window.passed_at, joiners_.last_at);
+  if (elsewhere_.backlog_since != UnixNanos{} && elsewhere_.sealed < window.version) {
+    joined_at = std::clamp(window.instant_of(elsewhere_.backlog_since), joined_at,
+                           joined_at + kLongMemory / 2);
+  }
+  return std::min(window.instant_of(backlog_since_), joined_at) + kHistoryPatience;
 }
 
 /// A site acknowledges quotes by itself, so what it said before a window closed does not show that
@@ -389,9 +430,10 @@ Instant Sealer::wait_for_progress(const wire::LineState& line, const Ledger& led
     case State::kRecovering:
       if (timely_since_ && was_missing) return kNoWait;
       if (!timely_since_) patience = std::max(limit, kHistoryPatience);
-      // The age of history's last quote is no lag, as its market may be closed. Only quotes can
-      // show that such a line is on its way.
-      if (!timely_since_ && line.history() && !line.timing().keeps_pace()) {
+      // The age of history's last quote is no lag, as its market may be closed. Nor is one that
+      // lies behind what is sealed. Only quotes can show that such a line is on its way.
+      if (!timely_since_ && !line.timing().keeps_pace() &&
+          (line.history() || watch.passed() < std::max(ledger.sealed(), elsewhere_.sealed))) {
         heard_at =
             std::min(heard_at, std::max(watch.moved_at(), was_missing ? kNoWait : window.afresh) +
                                    wire::step_of(ledger.settings()));

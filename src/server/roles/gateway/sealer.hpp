@@ -169,6 +169,12 @@ class Sealer {
     Instant part_at;  ///< When a part has last come since.
     std::optional<Instant> lost_at;
   };
+  /// How many declared lines have passed the version that is next, and when a further one last did.
+  struct Joiners {
+    Version version;
+    std::ptrdiff_t lines = 0;
+    Instant last_at = Instant::min();
+  };
   /// How far the lines have come.
   struct Front {
     Version passed;                      ///< By the line that leads.
@@ -177,7 +183,8 @@ class Sealer {
 
   LineWatch& watch(const wire::LineState& line, const wire::Settings& settings, Instant now);
   Front observe_lines(const Ledger& ledger, Instant now, UnixNanos clock);
-  void note_backlog(const std::string& line, UnixNanos since, UnixNanos clock);
+  void note_backlog(const std::string& line, UnixNanos since, Version sealed, UnixNanos clock);
+  void note_joiners(const Ledger& ledger, Version version, Instant now);
   Instant first_passed(Version version, Version frontier, Instant now);
   Seal review_lines(const Ledger& ledger, const Window& window, Instant now, Instant& due);
 
@@ -216,6 +223,9 @@ class Sealer {
   std::map<std::string, UnixNanos> backlogs_;
   /// When a line last did so for a second time, which begins another round of a backfill.
   UnixNanos round_since_;
+  /// The main log's newest version at the last of those starts.
+  Version sealed_before_backlog_;
+  Joiners joiners_;
   std::optional<Gathering> gathering_;
   Elsewhere elsewhere_;
   std::deque<Passage> passages_;

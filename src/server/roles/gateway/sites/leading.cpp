@@ -34,6 +34,15 @@ wire::SiteLine& entry_of(wire::SiteLines& lines, const std::string& name) {
   return gone;
 }
 
+/// These times are left out while the line quotes, since the main log stores each change.
+void describe_lull(const wire::LineState& line, Version passed, const wire::Settings& settings,
+                   wire::SiteLine& each) {
+  if (const auto due = overdue_since(line, passed)) each.set_due_ns(count(*due));
+  if (to_time(line.quoted_ns()) < passed - settings.max_gap() * wire::step_of(settings)) {
+    each.set_quoted_ns(line.quoted_ns());
+  }
+}
+
 wire::SiteLines describe_lines(const Ledger& ledger, const Watches& watches, Version sealed) {
   wire::SiteLines lines;
   lines.set_active(ledger.book().first_open().has_value());
@@ -49,8 +58,11 @@ wire::SiteLines describe_lines(const Ledger& ledger, const Watches& watches, Ver
     each.set_unquoted(!line.ended() && (line.through() == 0 || line.reached_ns() == 0));
     if (each.unquoted()) each.set_quoted_ns(line.quoted_ns());
     if (!line.ended()) lines.set_active(true);
-    // History that has ended is still history until its last version has been passed up.
     const auto watch = watches.find(name);
+    if (!line.ended() && watch != watches.end()) {
+      describe_lull(line, watch->second.passed(), ledger.settings(), each);
+    }
+    // History that has ended is still history until its last version has been passed up.
     const bool backfills =
         line.ended() || watch == watches.end()
             ? is_backfilling(line) && reached_version(line, ledger.settings()) > sealed
@@ -116,7 +128,9 @@ bool stand_alike(const wire::SiteLines& a, const wire::SiteLines& b) {
   const auto alike = [](const wire::SiteLine& x, const wire::SiteLine& y) {
     return x.name() == y.name() && x.ended() == y.ended() && x.unquoted() == y.unquoted() &&
            x.late_from() == y.late_from() && x.has_cursor() == y.has_cursor() &&
-           x.twin_run() == y.twin_run() && x.started_ns() == y.started_ns();
+           x.twin_run() == y.twin_run() && x.started_ns() == y.started_ns() &&
+           (x.due_ns() == 0) == (y.due_ns() == 0) &&
+           (x.unquoted() || (x.quoted_ns() == 0) == (y.quoted_ns() == 0));
   };
   return a.active() == b.active() && a.backfilling() == b.backfilling() &&
          a.has_more() == b.has_more() && a.backlog_ns() == b.backlog_ns() &&
@@ -250,6 +264,7 @@ std::optional<wire::SitePulse> Leader::pulse() const {
       book.first_open() ? *book.first_open() - wire::step_of(book.settings()) : Version::max();
   // A site with prices still to seal is not lost, whatever became of its producers.
   bool is_lost = !book.first_open();
+  bool has_dead_line = false;
   for (const auto& [name, line] : ledger_.lines()) {
     if (line.run() == 0) continue;
     const auto found = sealer_.watches().find(name);
@@ -260,6 +275,8 @@ std::optional<wire::SitePulse> Leader::pulse() const {
       pulse.set_left_passed(std::max(pulse.left_passed(), count(watch.passed())));
     }
     if (line.ended()) continue;
+    has_dead_line |=
+        now > watch.heard_at() + kHistoryPatience && watch.passed() <= sealer_.elsewhere().sealed;
     // One log would wait for it even while its time stands still, as in a lull or after a leap.
     const bool is_waited_for =
         watch.state() == LineWatch::State::kTimely && now < watch.heard_at() + kHiccup;
@@ -280,6 +297,8 @@ std::optional<wire::SitePulse> Leader::pulse() const {
       std::ranges::all_of(pulse.lines().lines(), has_ended)) {
     pulse.set_heard(true);
   }
+  // A site that has never had a quote can seal nothing, so the main log has to give that line up.
+  if (has_dead_line && book.sealed() == Version{} && !book.first_open()) pulse.set_heard(false);
   pulse.set_lost(is_lost);
   if (!pulse.lines().backfilling()) pulse.set_empty_until(count(empty_until));
   return pulse;

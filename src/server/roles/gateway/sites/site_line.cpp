@@ -49,14 +49,20 @@ void note_version(wire::SiteState& site, const wire::SitePart& part) {
   for (const wire::SiteLine& line : part.lines().lines()) {
     if (!line.missing() && !line.silent() && !line.overdue() && line.late_quotes() == 0) continue;
     wire::SiteNote* note = last_note(site, line.name());
-    const bool goes_on = note != nullptr && note->until() == part.follows() &&
+    // Before its first version a site knows nothing of its lines. A lull may have begun anywhere in
+    // the versions that the site has passed over, so there its time decides.
+    const bool is_dated =
+        (line.silent() && line.quoted_ns() != 0) || (line.overdue() && line.due_ns() != 0);
+    const std::int64_t after = part.follows() == 0 ? part.version() - 1
+                               : is_dated          ? part.version() - part.step_s()
+                                                   : part.follows();
+    const bool goes_on = note != nullptr && note->until() == (is_dated ? after : part.follows()) &&
                          note->missing() == line.missing() && note->silent() == line.silent() &&
                          note->overdue() == line.overdue() && note->late_quotes() == 0;
     if (!goes_on) {
       note = site.add_notes();
       note->set_line(line.name());
-      // Before its first version a site knows nothing of its lines.
-      note->set_after(part.follows() != 0 ? part.follows() : part.version() - 1);
+      note->set_after(after);
       note->set_missing(line.missing());
       note->set_silent(line.silent());
       note->set_overdue(line.overdue());
@@ -118,16 +124,21 @@ void name_missing(wire::Step& step, const std::string& name) {
   if (std::ranges::count(step.missing_lines(), name) == 0) step.add_missing_lines(name);
 }
 
-/// No part need come for a run that has had no quote, so its silence is measured here.
-void name_unquoted(wire::SiteState& site, wire::Step& step) {
+/// No part need come for a version without quotes, so a line's lull is measured here too.
+void name_lulls(wire::SiteState& site, wire::Step& step) {
   const Version version = to_version(step.version());
   const Version recent = version - step.settings().max_gap() * wire::step_of(step.settings());
   for (wire::SiteLine& line : *site.mutable_lines()->mutable_lines()) {
-    if (!line.unquoted() || line.ended()) continue;
-    if (line.quoted_ns() == 0) line.set_quoted_ns(count(UnixNanos{version}));
-    line.set_silent(to_time(line.quoted_ns()) < recent &&
-                    std::ranges::count(step.missing_lines(), line.name()) == 0);
-    if (line.silent()) report_for(step, line.name()).set_silent(true);
+    if (line.ended()) continue;
+    if (line.unquoted() && line.quoted_ns() == 0) line.set_quoted_ns(count(UnixNanos{version}));
+    const bool is_missing = std::ranges::count(step.missing_lines(), line.name()) > 0;
+    if (line.quoted_ns() != 0) line.set_silent(to_time(line.quoted_ns()) < recent && !is_missing);
+    const bool is_silent = line.quoted_ns() != 0 && line.silent();
+    const bool is_overdue = line.due_ns() != 0 && to_time(line.due_ns()) < version && !is_missing;
+    if (!is_silent && !is_overdue) continue;
+    wire::LineReport& report = report_for(step, line.name());
+    report.set_silent(report.silent() || is_silent);
+    report.set_overdue(!report.silent());
   }
 }
 
@@ -225,7 +236,7 @@ void seal_site(wire::LineState& line, const wire::LineReport& own, wire::Step& s
       known->set_late_quotes(known->late_quotes() + note.late_quotes());
     }
   }
-  name_unquoted(site, step);
+  name_lulls(site, step);
   auto& notes = *site.mutable_notes();
   const auto is_told = [&](const wire::SiteNote& note) { return note.until() <= step.version(); };
   notes.erase(std::remove_if(notes.begin(), notes.end(), is_told), notes.end());
