@@ -75,4 +75,12 @@ Dropping the claim of a line that was given up would have been simpler for fixes
 | fixesG-3 | A log took itself for a line's holder after `retire`, and voided a newer claim | Only claims from before the holder's start or cursor are void |
 | fixesG-4 | A run that had ended, and was dated by a fast clock, fenced the only producer | An ended run that is dated in the future overtakes none |
 
-fixesG-2 and fixesG-3 have tests in `tests/sim/sites/moving_test.cpp`. The other two were checked by the finder's scripts only.
+Another model then tested those:
+
+| Find | Showed | Fix |
+|---|---|---|
+| fixesJ-2 | Old twins that had been running at the move still fenced the new producer | Twins that come back ask without ending a run, and are refused if one is going on or a log is silent |
+| fixesJ-3 | They were refused though the other run had ended | The same |
+| fixesJ-5 | fixesG-4 came back once the clock reached the false date | A run is dated by its own line's starts. The newest start of any line stands in only for a missing answer. |
+
+All seven have tests in `tests/sim/sites/moving_test.cpp`.

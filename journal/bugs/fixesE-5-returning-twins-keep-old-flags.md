@@ -12,3 +12,9 @@ The other way round, a twin that asked for every version did not get them.
 **Test.** `tests/sim/gateway/twin_history_test.cpp`.
 
 **Cost.** Two fields in such a record.
+
+## Found in that fix, by reading
+
+A new leader knows of no twin until it connects. A plain twin that started then ended `every_version` for one that was still on its way, which then lacked results.
+In a leader's first 5 s, a twin no longer ends that for a line which has not ended. If the other does not come, its next new quote does.
+The test is `DoNotEndWhatOneAskedForThatHasYetToFindANewLeader`. The cost is that what it sends in those seconds is paced.

@@ -12,3 +12,8 @@ run without a producer, so it is missing until it restarts or is retired.
 **Test.** `RestoredMainLog` in `tests/sim/sites/restored_lines_test.cpp`.
 
 **Cost.** One message whenever a site's gateway links to a leader. The results name the line and still lack its quotes, unless it starts within 5 s. A line that is not declared, or has no cursor, is not named.
+
+## Found in that fix (fixesJ-4)
+
+A model showed that a line which had moved to the main log after the backup was passed over, since the restored log had no run of it. It is named too now.
+The test is `NamesOneThatHadComeToItSinceTheBackup`.

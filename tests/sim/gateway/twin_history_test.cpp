@@ -15,12 +15,16 @@ class ReturningTwins : public testing::Test {
     options.twin = "today";
     Producer& twin = rig.produce(std::to_string(++twins), options);
     twin.quoting = false;
+    send(twin, first, last);
+    return twin;
+  }
+
+  void send(Producer& twin, std::uint64_t first, std::uint64_t last) {
     for (std::uint64_t number = first; number <= last; ++number) {
       const Quote quote{start + number * 1s - 500ms, twin.client.symbol("A"), {1}, {1}};
       twin.client.send_numbered({&quote, 1}, {&number, 1});
     }
     rig.world.run_for(3s);
-    return twin;
   }
 
   FeedClient& carry(const FeedOptions& options, std::uint64_t first, std::uint64_t last) {
@@ -66,6 +70,32 @@ TEST_F(ReturningTwins, LeaveWhatEarlierOnesAskedForInForce) {
   carry({.every_version = true}, 1, 40);
   carry({}, 41, 45);
   EXPECT_EQ(std::ssize(rig.read_log().steps), wire::kMaxInTurnAhead);
+}
+
+TEST_F(ReturningTwins, DoNotEndWhatOneAskedForThatHasYetToFindANewLeader) {
+  Producer& asking = send({.every_version = true}, 1, 5);
+  rig.world.machine(rig.leader()).kill();
+  rig.world.machine("1").pause(2s);
+  Producer& plain = send({.history = true}, 6, 10);
+  ASSERT_EQ(plain.client.acked(), 5U);
+  send(asking, 6, 12);
+  rig.world.run_for(10s);
+  send(plain, 11, 15);
+  for (Producer* twin : {&asking, &plain}) twin->end();
+  rig.world.run_for(3s);
+  EXPECT_EQ(steps_in_turn(), 15);
+}
+
+TEST_F(ReturningTwins, AreNotPacedForLongForOneThatWasLostWithItsLeader) {
+  send({.every_version = true}, 1, 5);
+  rig.world.machine(rig.leader()).kill();
+  rig.world.machine("1").kill();
+  Producer& plain = send({.history = true}, 6, 10);
+  rig.world.run_for(4s);
+  send(plain, 11, 15);
+  plain.end();
+  rig.world.run_for(3s);
+  EXPECT_LE(steps_in_turn(), 10);
 }
 
 TEST_F(ReturningTwins, AreToldOfTheLateQuotesOfTheirOwnTime) {

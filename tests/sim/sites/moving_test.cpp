@@ -250,6 +250,36 @@ TEST_F(MovingLine, TwinsThatComeBackAfterItHasMovedAreRefused) {
   EXPECT_TRUE(plain.is_open()) << plain.trouble();
 }
 
+TEST_F(MovingLine, SoAreTwinsThatWereRunningWhenItMoved) {
+  has_cursors = false;
+  for (const auto& [from, to] : {std::pair{"", "east"}, {"east", ""}, {"east", "west"}}) {
+    line = fmt::format("nyse-{}", runs);
+    run_at(from, "monday");
+    const FeedClient& fresh = run_at(to, "tuesday");
+    EXPECT_THAT(run_at(from, "monday").trouble(), HasSubstr("has replaced these twins")) << from;
+    EXPECT_TRUE(fresh.is_open()) << fresh.trouble();
+  }
+}
+
+TEST_F(MovingLine, TwinsComeBackToTheirLogOnceTheOtherRunHasEnded) {
+  for (const auto& [from, to] : {std::pair{"", "east"}, {"east", ""}, {"east", "west"}}) {
+    for (const bool were_running : {false, true}) {
+      line = fmt::format("nyse-{}", runs);
+      number = 1;
+      FeedClient& first = run_at(from, "monday");
+      if (!were_running) end(first);
+      end(run_at(to));
+      ++number;
+      FeedClient& back = run_at(from, "monday");
+      EXPECT_EQ(back.acked(), 1U) << back.trouble();
+      EXPECT_EQ(back.stored_number(), 1U);
+      EXPECT_EQ(back.stored_cursor(), std::to_string(runs - 1));
+      end(back);
+    }
+  }
+  EXPECT_THAT(missing(sites.steps().rbegin()->second), IsEmpty());
+}
+
 TEST_F(MovingLine, RetiringItInItsOldLogDoesNotEndTheWaitForItsNewOne) {
   end(run_at(""));
   end(run_at("east"));
@@ -259,6 +289,58 @@ TEST_F(MovingLine, RetiringItInItsOldLogDoesNotEndTheWaitForItsNewOne) {
     EXPECT_EQ(run_at(log).stored_cursor(), std::nullopt) << log;
     sites.world.machine(std::to_string(runs)).kill();
   }
+}
+
+TEST_F(MovingLine, OneThatHasLeftASiteOfFormat3DoesNotWaitForIt) {
+  has_cursors = false;
+  // Such a site gives no identity, and does not date its runs.
+  sites.world.network().inspector = [](const std::string& from, const auto&, auto& message) {
+    const auto strip = [](auto& word) {
+      word.clear_log();
+      for (wire::SiteLine& each : *word.mutable_lines()->mutable_lines()) each.clear_started_ns();
+    };
+    if (!from.starts_with("east")) return true;
+    if (message.site().has_pulse()) strip(*message.mutable_site()->mutable_pulse());
+    if (message.site().has_prices()) {
+      strip(*message.mutable_site()->mutable_prices()->mutable_part());
+    }
+    return true;
+  };
+  sites.retire("site.east");  // The main log forgets the identity that it has heard so far.
+  end(run_at("east"));
+  end(run_at(""));
+  sites.cut_off("east");
+  for (const char* log : {"", "west"}) {
+    FeedClient& client = run_at(log);
+    EXPECT_EQ(client.acked(), 1U) << client.trouble();
+    end(client);
+  }
+}
+
+TEST_F(MovingLine, ARunThatHasEndedFencesNoneForBeingDatedByAFastClock) {
+  has_cursors = false;
+  const auto restart_east = [&](Duration clock_error) {
+    for (const std::string& host : sites.hosts("east")) sites.world.machine(host).kill();
+    for (const std::string& host : sites.hosts("east")) {
+      sites.world.machine(host).conditions.clock_error = clock_error;
+      sites.world.machine(host).reboot();
+    }
+    sites.world.run_for(8s);
+  };
+  restart_east(2min);
+  line = "other";
+  end(run_at("east"));
+  line = "nyse";
+  restart_east(0s);
+  end(run_at(""));
+  end(run_at("west"));
+  sites.cut_off("east");
+  restart_east(0s);
+  const FeedClient& only = run_at("east");
+  ASSERT_EQ(only.acked(), 1U);
+  sites.world.network().heal();
+  sites.world.run_for(2min);
+  EXPECT_TRUE(only.is_open()) << only.trouble();
 }
 
 TEST_F(MovingLine, TwinsWaitForTheirLogAlsoAfterAnotherRun) {

@@ -64,6 +64,26 @@ TEST_F(RestoredMainLog, NamesADeclaredLineThatHadRunAgainInWhatASiteResends) {
   expect_timely(sites, next - 9s, next, 2h);
 }
 
+TEST_F(RestoredMainLog, NamesOneThatHadComeToItSinceTheBackup) {
+  for (int visit = 0; visit < 2; ++visit) {
+    backfill({{"home", "east"}, {"east", "east"}});
+    const SiteWorld::Backup backup = sites.back_up("");
+    backfill({{"home", ""}, {"east", "east"}});
+    sites.restore("", backup);
+    sites.world.run_for(15s);
+    expect_timely(sites, next - 9s, next, 2h, {"home"});
+  }
+}
+
+TEST_F(RestoredMainLog, DoesNotNameOneThatHasAlwaysRunAtAnotherSite) {
+  backfill({{"home", "west"}, {"east", "east"}});
+  const SiteWorld::Backup backup = sites.back_up("");
+  backfill({{"home", "west"}, {"east", "east"}});
+  sites.restore("", backup);
+  sites.world.run_for(15s);
+  expect_timely(sites, next - 9s, next, 2h);
+}
+
 TEST_F(RestoredMainLog, DoesNotNameOneThatHadRunAtAnotherSite) {
   backfill({{"home", ""}, {"east", "east"}});
   const SiteWorld::Backup backup = sites.back_up("");

@@ -265,6 +265,8 @@ void FeedService::acknowledge(Producer& producer) {
 }
 
 void FeedService::acknowledge_twin(Producer& producer, const wire::LineState& line) {
+  // Twins that are back from a move are told the cursor that their start brings.
+  if (line.moved_ns() != 0 && committed_.run_serial() < producer.session->run_serial) return;
   TwinWay& twin = *producer.session->twin;
   const TwinRun* run = committed_.twins().find(line.name(), line.run());
   for (bool has_more = run != nullptr && !twin.is_recalled(); has_more;) {

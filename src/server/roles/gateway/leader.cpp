@@ -89,15 +89,22 @@ Leader::Session Leader::open(const wire::OpenLine& request, const wire::LineMark
   }
   const bool is_known = is_twin ? line != nullptr && line->run() == run
                                 : ledger_.lines().find_run(request.line(), run) != nullptr;
-  if (is_twin && is_known && line->moved_ns() != 0 && !request.resumes()) {
-    throw replaced(request.line());
-  }
-  if (!is_known) start_run(request, run, elsewhere);
+  const bool is_back = are_twins_back(request);
+  if (is_back && (elsewhere.runs() || elsewhere.partial())) throw replaced(request.line());
+  if (!is_known || is_back) start_run(request, run, elsewhere);
   sealer_.note_open(request.line());
   Session session{request.line(), run};
   if (is_twin) session.twin = join_twins(request, run);
   session.run_serial = run_serial();
   return session;
+}
+
+bool Leader::are_twins_back(const wire::OpenLine& request) const {
+  const wire::LineState* line = ledger_.find_line(request.line());
+  if (request.twin().empty() || request.resumes() || line == nullptr) return false;
+  const std::uint64_t run = twin_run(request.twin());
+  return line->moved_ns() != 0 &&
+         (line->run() == run || ledger_.twins().find(request.line(), run) != nullptr);
 }
 
 /// Twins that come back to a line go on with the numbers that their run had.
@@ -133,7 +140,9 @@ void Leader::start_run(const wire::OpenLine& request, std::uint64_t run,
                 budget::kCursorsBytes >> 20);
   }
   spdlog::info("line {} starts a new run", request.line());
-  log_run(request, run, earlier != nullptr ? earlier->through() : 0, elsewhere);
+  // Twins of format 3 have their numbers only in the line.
+  const std::uint64_t through = is_held && line->run() == run ? line->through() : 0;
+  log_run(request, run, earlier != nullptr ? earlier->through() : through, elsewhere);
   sealer_.note_new_run(request.line());
   poll();
 }
@@ -206,7 +215,7 @@ TwinWay Leader::join_twins(const wire::OpenLine& request, std::uint64_t run) {
     log_run(request, run, ledger_.find_line(request.line())->through());
   }
   std::shared_ptr<TwinGroup>& group = twins_[request.line()];
-  if (!group) group = std::make_shared<TwinGroup>();
+  if (!group) group = std::make_shared<TwinGroup>(leading_since_ + kHistoryPatience);
   return {group, request, env_.now()};
 }
 

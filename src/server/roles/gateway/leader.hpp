@@ -50,6 +50,10 @@ class Leader {
   /// line has stored `elsewhere`, if that is newer.
   Session open(const wire::OpenLine& request, const wire::LineMark& elsewhere = {});
 
+  /// Whether the request is from twins that had the line here before it moved to another log. They
+  /// are let in only if no run of it is going on there.
+  bool are_twins_back(const wire::OpenLine& request) const;
+
   /// Ends the line's run as `retire` does, since the line goes on in another log.
   void give_up(const std::string& name);
 
@@ -171,6 +175,7 @@ class Leader {
   std::vector<std::string> listed_sites_;
   std::optional<std::int64_t> passed_up_;
   bool was_congested_ = false;
+  Instant leading_since_ = env_.now();
   Instant polled_at_ = env_.now();
   /// The batch in hand. It is copied for the log, so that this memory stays in the cache.
   std::vector<Quote> quotes_;

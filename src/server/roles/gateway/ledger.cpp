@@ -92,7 +92,7 @@ void Ledger::apply(const wire::QuotesRecord& record, std::span<const Quote> quot
 
 void Ledger::start_run(const wire::RunRecord& record) {
   const wire::LineState* line = find_line(record.line());
-  if (!record.twin() || line == nullptr || line->run() != record.run()) {
+  if (!record.twin() || line == nullptr || line->run() != record.run() || line->moved_ns() != 0) {
     lines_.start_run(record, settings());
   }
   if (record.has_timing()) site_.note_arrival(record, sealed_, settings());

@@ -57,6 +57,7 @@ std::int64_t newest_start(const Lines& lines, const std::string& name) {
 void merge(wire::LineMark& newest, const wire::LineMark& other) {
   newest.set_has_run(newest.has_run() || other.has_run());
   newest.set_partial(newest.partial() || other.partial());
+  newest.set_runs(newest.runs() || other.runs());
   newest.set_held(newest.held() || other.held());
   newest.set_started_ns(std::max(newest.started_ns(), other.started_ns()));
   if (reached_time(other.timing()) > reached_time(newest.timing())) {
@@ -65,6 +66,10 @@ void merge(wire::LineMark& newest, const wire::LineMark& other) {
   if (other.cursor().empty() || other.at_ns() < newest.at_ns()) return;
   newest.set_cursor(other.cursor());
   newest.set_at_ns(other.at_ns());
+}
+
+bool is_running(const wire::LineState& line) {
+  return line.run() != 0 && line.run() != Lines::kForgottenRun && !line.ended();
 }
 
 std::uint64_t run_of(const wire::OpenLine& request) {
@@ -111,8 +116,9 @@ std::optional<wire::LineMark> Handover::admit(const wire::OpenLine& request) {
   wire::LineMark question;
   question.set_line(request.line());
   question.set_run(run_of(request));
-  if (request.resumes() || request.existing() || !wire::is_name(request.line()) ||
-      leader_->lines().find_run(request.line(), question.run()) != nullptr) {
+  if (request.resumes() || request.existing() || !wire::is_name(request.line())) return question;
+  question.set_yields(leader_->are_twins_back(request));
+  if (!question.yields() && leader_->lines().find_run(request.line(), question.run()) != nullptr) {
     return question;
   }
   const std::int64_t known =
@@ -208,9 +214,9 @@ void Handover::restore_lost_runs(const wire::KnownLines& recounted) {
   if (leader_ == nullptr) return;
   for (const wire::SiteLine& claim : recounted.claims()) {
     const wire::LineState* line = leader_->lines().find(claim.name());
-    if (line == nullptr || !line->ended() || line->moved_ns() != 0 || line->has_site()) continue;
-    const std::int64_t known =
-        std::max(line->started_ns(), newest_start(leader_->lines(), claim.name()));
+    if (line != nullptr && (!line->ended() || line->has_site())) continue;
+    const std::int64_t known = std::max(line != nullptr ? line->started_ns() : 0,
+                                        newest_start(leader_->lines(), claim.name()));
     if (claim.started_ns() - 1 > known && is_declared(claim.name(), committed_.settings())) {
       leader_->restore_line(claim.name(), claim.started_ns() - 1);
     }
@@ -257,10 +263,10 @@ std::optional<wire::LineMark> Handover::gather(const wire::LineMark& question,
   Inquiry& inquiry = entry->second;
   if (is_new) {
     inquiry = {now, now, logs_to_ask(question.line(), asker), question};
+    inquiry.newest.clear_started_ns();
     inquiry.newest.set_held(holds(question.line()));
   }
   inquiry.asked_at = now;
-  inquiry.newest.set_started_ns(std::max(inquiry.newest.started_ns(), question.started_ns()));
 
   wire::SiteMessage message;
   *message.mutable_question() = question;
@@ -281,7 +287,10 @@ std::optional<wire::LineMark> Handover::gather(const wire::LineMark& question,
     return std::nullopt;
   }
   wire::LineMark newest = inquiry.newest;
-  if (!inquiry.awaited.empty()) newest.set_partial(true);
+  if (inquiry.awaited.empty()) return newest;
+  newest.set_partial(true);
+  // The question's date may be from another line and a fast clock, so it stands only for an answer.
+  newest.set_started_ns(std::max(newest.started_ns(), question.started_ns()));
   return newest;
 }
 
@@ -339,6 +348,7 @@ bool Handover::has_claim(const std::string& log, const wire::LineMark& newest) c
 /// Twins that are going to be refused end nothing. A run of format 3 is not in the book of twins.
 std::optional<wire::LineMark> Handover::release(const wire::LineMark& question) {
   wire::LineMark mark = question;
+  mark.clear_started_ns();
   const TwinRun* twins = committed_.twins().find(question.line(), question.run());
   const wire::LineState* same = committed_.lines().find_run(question.line(), question.run());
   const wire::LineState* line = committed_.find_line(question.line());
@@ -346,7 +356,9 @@ std::optional<wire::LineMark> Handover::release(const wire::LineMark& question) 
       line != nullptr && std::ranges::count(line->fenced_runs(), question.run()) > 0;
   mark.set_has_run(twins != nullptr ? twins->through() > 0
                                     : was_fenced || (same != nullptr && same->through() > 0));
-  if (mark.has_run()) return mark;
+  const wire::LineState* newest = leader_->lines().find(question.line());
+  mark.set_runs(question.yields() && newest != nullptr && is_running(*newest));
+  if (mark.has_run() || mark.runs()) return mark;
   leader_->give_up(question.line());
   if (committed_.run_serial() < leader_->run_serial() ||
       (line != nullptr && line->run() != 0 && !line->has_site() && line->moved_ns() == 0)) {

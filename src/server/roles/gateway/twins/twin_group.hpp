@@ -47,6 +47,10 @@ class TwinGroup {
     std::uint32_t hash;
   };
 
+  /// Twins that ran under an earlier leader may take until `gathered_at` to find this one.
+  explicit TwinGroup(Instant gathered_at = Instant::min()) : gathered_at_(gathered_at) {}
+  bool has_gathered(Instant now) const { return now >= gathered_at_; }
+
   std::shared_ptr<Member> join(std::uint64_t producer, Instant now);
   /// Whether a member other than `self` is there that has not left, and meets the condition.
   bool has_other(const Member& self, const std::function<bool(const Member&)>& condition) const;
@@ -106,6 +110,7 @@ class TwinGroup {
   Duration patience(const wire::LineState& line, const Member& member, std::uint64_t number,
                     Instant now) const;
 
+  Instant gathered_at_;
   std::map<std::uint64_t, std::weak_ptr<Member>> members_;
   std::map<std::uint64_t, Trace> traces_;
   std::uint64_t passed_over_ = 0;

@@ -350,13 +350,16 @@ void TwinWay::renumber(const wire::LineState& line, const TwinRun& run,
     numbers.mutable_stretch()->set_oldest_ns(count(oldest.time));
     numbers.mutable_stretch()->set_newest_ns(count(newest.time));
   }
-  if (!stored.empty() && stored.back().last > run.through()) {
+  const auto any = [&](auto flag) { return *member_.*flag || group_->has_other(*member_, flag); };
+  // The twin that asked for every version may only have yet to reconnect.
+  const bool is_too_soon = line.every_version() && !line.ended() && !any(&Member::every_version) &&
+                           !group_->has_gathered(member_->heard_at);
+  if (!stored.empty() && stored.back().last > run.through() && !is_too_soon) {
     const auto is_running = [](const Member& other) { return !other.is_new; };
     numbers.set_starts(member_->is_new && !group_->has_other(*member_, is_running));
     member_->is_new = false;
   }
   if (numbers.starts()) {
-    const auto any = [&](auto flag) { return *member_.*flag || group_->has_other(*member_, flag); };
     numbers.set_history(any(&Member::history));
     numbers.set_every_version(any(&Member::every_version));
   }
