@@ -16,8 +16,8 @@
 namespace comove {
 
 struct GatewayNode {
-  GatewayNode(Env& env, const Cluster& cluster, const NodeSpec& spec)
-      : gateway(env, cluster, spec), reception(env, cluster, spec, gateway) {}
+  GatewayNode(Env& env, const Cluster& cluster, const NodeSpec& spec, std::size_t weight = 1)
+      : gateway(env, cluster, spec, weight), reception(env, cluster, spec, gateway) {}
   Gateway gateway;
   Reception reception;
 };
@@ -102,7 +102,10 @@ struct Watcher {
 /// Three gateways with a leader, and clients on machines of their own.
 class Rig {
  public:
-  explicit Rig(std::uint64_t seed, const std::function<void(Cluster&)>& adjust = {}) : world(seed) {
+  /// `weight` is as a Gateway's.
+  explicit Rig(std::uint64_t seed, const std::function<void(Cluster&)>& adjust = {},
+               std::size_t weight = 1)
+      : world(seed) {
     spdlog::set_level(spdlog::level::err);
     cluster.id = "test";
     cluster.settings = wire::default_settings();
@@ -112,8 +115,8 @@ class Rig {
       cluster.nodes.push_back({.name = name, .address = {name, 1}});
     }
     for (const NodeSpec& spec : cluster.nodes) {
-      world.machine(spec.name).boot([&](Env& env) {
-        auto node = std::make_shared<GatewayNode>(env, cluster, spec);
+      world.machine(spec.name).boot([&, weight](Env& env) {
+        auto node = std::make_shared<GatewayNode>(env, cluster, spec, weight);
         gateways[spec.name] = node;
         return node;
       });

@@ -310,7 +310,7 @@ void Gateway::propose(wire::ArchiveMessage& proposal) {
     try {
       require_room(cluster_, committed_.book(), proposal.settings());
       leader_->require_timely_change(proposal.settings());
-      committed_.results().require_room(settings, proposal.settings());
+      committed_.results().require_room(settings, proposal.settings(), weight_);
     } catch (const Error& error) {
       return proposal.set_refusal(error.what());
     }

@@ -78,13 +78,14 @@ std::size_t ResultBook::bytes() const {
 }
 
 /// A view that comes back goes on from its last result, so that is kept for good.
-void ResultBook::require_room(const wire::Settings& present, const wire::Settings& proposed) const {
+void ResultBook::require_room(const wire::Settings& present, const wire::Settings& proposed,
+                              std::size_t weight) const {
   const auto is_added = [&](const wire::View& view) {
     return wire::find_view(present, view.name()) == nullptr;
   };
   std::size_t removed = 0;
   for (const auto& [name, own] : views_) {
-    if (wire::find_view(proposed, name) == nullptr) removed += bytes_of(own.last_final);
+    if (wire::find_view(proposed, name) == nullptr) removed += bytes_of(own.last_final) * weight;
   }
   if (removed > budget::kRemovedViewsBytes && std::ranges::any_of(proposed.views(), is_added)) {
     throw Error(

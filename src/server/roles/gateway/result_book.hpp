@@ -50,8 +50,10 @@ class ResultBook {
 
   /// What it adds to a checkpoint.
   std::size_t bytes() const;
-  /// Throws Error if the settings add a view, and there is no room for its results.
-  void require_room(const wire::Settings& present, const wire::Settings& proposed) const;
+  /// Throws Error if the settings add a view, and there is no room for its results. Each byte is
+  /// counted `weight` times, as in Ledger::set_weight().
+  void require_room(const wire::Settings& present, const wire::Settings& proposed,
+                    std::size_t weight = 1) const;
 
   /// The records that put the view's next result into the log.
   std::vector<wire::Record> records_for(wire::Result result) const;
