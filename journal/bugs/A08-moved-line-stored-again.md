@@ -84,3 +84,9 @@ Another model then tested those:
 | fixesJ-5 | fixesG-4 came back once the clock reached the false date | A run is dated by its own line's starts. The newest start of any line stands in only for a missing answer. |
 
 All seven have tests in `tests/sim/sites/moving_test.cpp`.
+
+## A line that has lost its place, once more
+
+For a line that opened behind the cut, no fix is possible, as argued above. One that has lost its place is different, since the main log once heard of it and could keep its claim.
+That was weighed and not built. A site keeps the cursors of over 100,000 such lines, so a bounded list only moves the limit. Every claim is also sent to each site and logged there
+whenever any changes, and a site that displaces lines changes them all the time. A filter of names would be small, but each false match holds a new line until the cut ends.
