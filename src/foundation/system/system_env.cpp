@@ -133,10 +133,11 @@ Handle SystemEnv::listen(const Address& address,
   if (client_tls() != nullptr && server_tls() == nullptr) {
     throw Error("cannot listen on {} without the cluster's private key", to_string(address));
   }
-  return listen_tcp(
-      io(), address, [this, on_accept = std::move(on_accept)](asio::ip::tcp::socket socket) {
-        on_accept(parts_->watch(adopt_tcp(std::move(socket), server_tls(), metrics())));
-      });
+  const auto adopt = [this, on_accept = std::move(on_accept)](asio::ip::tcp::socket socket) {
+    on_accept(parts_->watch(adopt_tcp(std::move(socket), server_tls(), metrics())));
+  };
+  return listen_tcp(io(), address, adopt,
+                    server_tls() != nullptr ? Serve::kNewestFirst : Serve::kInTurn);
 }
 
 std::unique_ptr<Lane> SystemEnv::make_lane(std::string_view name) {
