@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <cstring>
 #include <iterator>
 #include <thread>
@@ -28,6 +29,10 @@ fs::path lock_path(const fs::path& data, const std::string& host) {
 
 fs::path note_path(const fs::path& cluster_file, const std::string& host, const std::string& site) {
   return cluster_file.parent_path() / fmt::format("up-{}-{}.data", host, site);
+}
+
+bool is_another_users(const fs::path& path) {
+  return ::faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) != 0 && errno == EACCES;
 }
 
 }  // namespace
@@ -69,7 +74,10 @@ void note_run_apart(const fs::path& cluster_file, const fs::path& data, const st
 bool is_run_apart(const fs::path& cluster_file, const fs::path& data, const std::string& host,
                   const std::string& site) {
   const fs::path note = note_path(cluster_file, host, site);
-  return is_share_locked(data, host + "-" + site) ||
+  const std::string share = host + "-" + site;
+  // The folders of another user's gateways would be closed to ours too.
+  return is_another_users(note) || is_another_users(lock_path(data, share)) ||
+         is_share_locked(data, share) ||
          (fs::exists(note) && read_small_file(note) != fs::canonical(data).string());
 }
 

@@ -23,8 +23,8 @@ bool is_share_locked(const std::filesystem::path& data, const std::string& host)
 void note_run_apart(const std::filesystem::path& cluster_file, const std::filesystem::path& data,
                     const std::string& host, const std::string& site);
 
-/// Whether an `up` of the whole host, in `data`, must leave that site alone: it is running, or its
-/// gateways would start on other folders than their own.
+/// Whether an `up` of the whole host, in `data`, must leave that site alone: it is running, another
+/// user runs it, or its gateways would start on other folders than their own.
 bool is_run_apart(const std::filesystem::path& cluster_file, const std::filesystem::path& data,
                   const std::string& host, const std::string& site);
 
