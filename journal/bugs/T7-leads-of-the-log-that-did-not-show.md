@@ -8,6 +8,11 @@
 | A replacement that follows an election gets no seat | 12 replacements in a row under load, each just after the leader was killed or paused | Each ended well, within 1.2 s. |
 | Random faults never mix thinning with changes of members | `LoseNoHistoryWhileMembersChange` does, and `scripts/simulate --thinning` runs it. | It passes. |
 
+## A clock's link knows only its first era
+
+By reading, that is so: it ignores the rosters of an earlier era, and misses a change that a restore undoes. But a restore starts every node again, and a client's clock that loses
+its gateways keeps its last offset, so it is wrong only by its own drift. Nothing was changed.
+
 ## Not tried
 
 The lead that circles with 262,144 instruments or on saturated links, the changes of leader with no fault at `stress`, and the bound of a second after a leader's death at `stress`
@@ -20,4 +25,6 @@ its size limit. The read began in that gap and went on after it, as the manual s
 under a size limit, and only where the replica has no file for the entry.
 
 A model that checked this change found it too lax: a read from a gap could skip the history after it. It may now skip only to the next history file.
-The same model asked that the gap be checked against what the other replicas deleted, and for a sabotage test. Neither is done.
+The same model asked that the gap be checked against what the other replicas deleted, and for a sabotage test. 
+A third found it still laxer than at first: once any replica had a size limit, a replica could skip whatever it had no history file for. A read may now skip an entry only if the replica has no file for it, another
+with a size limit has started after it, and no voter has kept it. `GapSabotage` in `tests/sim/log/history_sabotage_test.cpp` shows both ways in which that bites.

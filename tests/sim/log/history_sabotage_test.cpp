@@ -1,6 +1,8 @@
 // The check of a replica's history sees what a faulty copy would do to it.
 #include <gmock/gmock.h>
 
+#include <array>
+
 #include "sim/log/log_cluster.hpp"
 
 namespace comove::log {
@@ -50,6 +52,58 @@ TEST(HistorySabotage, AnEntryThatIsChanged) {
 
 TEST(HistorySabotage, PeersThatDenyHavingIt) {
   EXPECT_FALSE(refill([](auto& copy) { copy.set_next(copy.first()); }).is_whole);
+}
+
+/// Reads from a replica that was away while the others thinned, with these limits on all that they
+/// hold. With `lies`, they deny having what it missed, and say that they start after that.
+std::string read_after_outage(std::array<std::uint64_t, 2> limits, bool lies) {
+  LogCluster cluster(1, 3, LogCluster::small_config(), [&](Config& config) {
+    config.retention.unmarked.max_bytes = 10'000;
+    if (config.rank > 0) config.retention.all.max_bytes = limits.at(config.rank - 1);
+  });
+  cluster.audit_share = 0.02;
+  EXPECT_TRUE(cluster.commits(500, 10s));
+  cluster.machine(0).kill();
+  EXPECT_TRUE(cluster.commits(500, 10s));
+  cluster.load_period.reset();
+  cluster.world().run_for(1s);
+  cluster.tamper = [&](std::size_t, std::size_t to, wire::LogMessage& message) {
+    if (!lies || to != 0) return true;
+    if (message.has_history_fetched()) {
+      wire::LogHistoryFetched& copy = *message.mutable_history_fetched();
+      copy.set_next(copy.first());
+      copy.clear_offer();
+    } else if (message.answer().has_holdings()) {
+      wire::LogHoldings& held = *message.mutable_answer()->mutable_holdings();
+      held.set_first_marked(held.first());
+    }
+    return true;
+  };
+  cluster.machine(0).reboot();
+  cluster.world().run_for(5s);
+  EXPECT_EQ(cluster.violation(), "");
+  for (int reads = 0; reads < 100; ++reads) {
+    cluster.read_some(0);
+    cluster.world().run_for(100ms);
+  }
+  return cluster.violation();
+}
+
+constexpr std::uint64_t kTight = 1;
+constexpr std::uint64_t kRoomy = 1 << 30;
+
+TEST(GapSabotage, NoneBreaksNothing) {
+  EXPECT_EQ(read_after_outage({kTight, kTight}, false), "");
+  EXPECT_EQ(read_after_outage({kTight, kRoomy}, false), "");
+  EXPECT_EQ(read_after_outage({kRoomy, kRoomy}, false), "");
+}
+
+TEST(GapSabotage, AGapThatNoLimitHasLeft) {
+  EXPECT_THAT(read_after_outage({kRoomy, kRoomy}, true), HasSubstr("is wrong at"));
+}
+
+TEST(GapSabotage, AGapThatOnePeerCouldFill) {
+  EXPECT_THAT(read_after_outage({kTight, kRoomy}, true), HasSubstr("is wrong at"));
 }
 
 }  // namespace

@@ -28,6 +28,17 @@ wire::StoredVote load_vote(sim::Disk& disk) {
   return vote;
 }
 
+/// The entries of each history file and sealed segment.
+std::vector<Range> files_of(sim::Disk& disk) {
+  std::vector<Range> files = list_history(disk);
+  for (const auto& names : {list_segments(disk), list_shelved(disk)}) {
+    for (const SegmentName& name : names) {
+      if (name.last) files.push_back({name.after.index + 1, name.last->index});
+    }
+  }
+  return files;
+}
+
 }  // namespace
 
 /// A node whose whole state is a digest of the entries that it has applied.
@@ -44,6 +55,7 @@ class LogCluster::Process final : public Role, public Listener {
   }
   ~Process() override {
     cluster_.roster();
+    cluster_.note_start(rank_);
     cluster_.nodes_[rank_].process = nullptr;
   }
 
@@ -111,6 +123,7 @@ class LogCluster::Process final : public Role, public Listener {
   }
 
   void save() {
+    cluster_.note_start(rank_);
     if (index_ == 0) return;
     log_->save_checkpoint(index_,
                           fmt::format("{} {}{:{}}", digest_, count_, "", cluster_.state_padding));
@@ -160,7 +173,7 @@ void LogCluster::boot(std::size_t rank) {
     own.rank = seat_of(rank);
     own.hello = cluster_.hello(replica(rank).name, wire::Hello::REPLICA);
     if (adjust_) adjust_(own);
-    deletes_ = deletes_ || own.retention.all.max_bytes > 0;
+    nodes_[rank].deletes = nodes_[rank].deletes || own.retention.all.max_bytes > 0;
     if (obeys_files && !wire::was_changed(load_vote(disk(rank)).roster())) {
       wire::Roster listed = Membership(own).roster();
       if (roster().has_lineage()) *listed.mutable_lineage() = roster().lineage();
@@ -297,7 +310,7 @@ void LogCluster::read_some(std::size_t rank) {
     const Index whole = std::max(before.first, status(rank).first);
     Index start =
         std::max(first, marked ? std::max(before.first_marked, status(rank).first_marked) : whole);
-    if (marked) start = std::max(start, std::min(past_gap(rank, start), whole));
+    if (marked) start = past_gap(rank, start, whole);
     if (!result.records.empty()) start = std::clamp(result.records.front().index, first, start);
     if (result.error.empty()) check_read(result, start, last, marked);
   };
@@ -307,15 +320,31 @@ void LogCluster::read_some(std::size_t rank) {
 }
 
 /// What the others delete while a replica is away leaves a gap after the history that it kept.
-Index LogCluster::past_gap(std::size_t rank, Index from) {
-  const auto marked = std::find_if(truth_.lower_bound(from), truth_.end(),
-                                   [](const auto& entry) { return entry.second.number % 2 == 0; });
-  if (!deletes_ || marked == truth_.end()) return from;
-  Index next = std::numeric_limits<Index>::max();
-  for (const Range file : list_history(disk(rank))) {
-    if (file.last >= marked->first) next = std::min(next, file.first);
+Index LogCluster::past_gap(std::size_t rank, Index from, Index limit) {
+  Index deleted_before = 0;
+  std::vector<Range> kept = files_of(disk(rank));
+  for (std::size_t other = 0; other < size(); ++other) {
+    if (other == rank) continue;
+    note_start(other);
+    const Node& node = nodes_[other];
+    if (node.deletes) deleted_before = std::max(deleted_before, node.latest_start);
+    if (!votes(other)) continue;
+    // What has come back to a replica, as with an older disk, was not there when it was asked.
+    for (const Range file : files_of(disk(other))) {
+      kept.push_back({std::max(file.first, node.latest_start), file.last});
+    }
   }
-  return next <= marked->first ? from : next;
+  for (auto it = truth_.lower_bound(from); it != truth_.end() && it->first < limit; ++it) {
+    const Index index = it->first;
+    const auto has_it = [&](Range file) { return file.first <= index && index <= file.last; };
+    const bool is_owed = index >= deleted_before || std::ranges::any_of(kept, has_it);
+    if (it->second.number % 2 == 0 && is_owed) return index;
+  }
+  return std::max(from, limit);
+}
+
+void LogCluster::note_start(std::size_t rank) {
+  nodes_[rank].latest_start = std::max(nodes_[rank].latest_start, status(rank).first_marked);
 }
 
 bool LogCluster::reads_everything(std::size_t rank) {
@@ -381,6 +410,7 @@ LogCluster::Backup LogCluster::back_up(std::size_t rank) {
 void LogCluster::restore(const Backup& backup, std::size_t rank) {
   for (std::size_t each = 0; each < size(); ++each) {
     replace_disk(each, each == rank ? backup.image : sim::DiskImage{});
+    nodes_[each].latest_start = 0;
   }
   truth_ = backup.truth;
   roster_ = backup.roster;

@@ -122,6 +122,10 @@ class LogCluster {
     bool is_suspect = false;
     std::size_t seat = 0;
     std::vector<Replica> file;
+    /// It has had a size limit on all its files.
+    bool deletes = false;
+    /// The highest Status::first_marked that it was seen with.
+    Index latest_start = 0;
   };
   struct Committed {
     std::string payload;
@@ -138,9 +142,11 @@ class LogCluster {
   void applied(std::size_t rank, Index index, const Committed& entry);
   void audit(Index index);
   bool holds(std::size_t rank, Index index);
-  /// The next history file's start, if a size limit may have deleted the first marked entry from
-  /// `from` on. Else `from`.
-  Index past_gap(std::size_t rank, Index from);
+  /// The first marked entry from `from` on that the replica owes a reader, or else `limit`. It owes
+  /// all but those that it lacks, that another's size limit has deleted, and that no voter has
+  /// kept.
+  Index past_gap(std::size_t rank, Index from, Index limit);
+  void note_start(std::size_t rank);
   void check_read(const ReadResult& result, Index first, Index last, bool marked);
 
   Cluster cluster_;
@@ -153,7 +159,6 @@ class LogCluster {
   std::map<Index, Committed> truth_;
   std::map<std::uint64_t, std::size_t> leaders_;
   std::uint64_t serial_ = 0;
-  bool deletes_ = false;
   std::string violation_;
   sim::World world_;
 };
