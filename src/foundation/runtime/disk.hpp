@@ -17,6 +17,8 @@ class File {
   virtual std::uint64_t size() = 0;
   /// Up to `bytes` bytes; fewer only at the end of the file.
   virtual std::string read(std::uint64_t offset, std::size_t bytes) = 0;
+  /// Asks that the next reads of what has been synced come from the medium, and not from memory.
+  virtual void forget_cache() = 0;
   virtual void write(std::uint64_t offset, std::string_view data) = 0;
   virtual void truncate(std::uint64_t bytes) = 0;
   /// After a failed sync the unsynced data may be gone even though a later sync succeeds.

@@ -63,6 +63,8 @@ class PosixFile final : public File {
     return data;
   }
 
+  void forget_cache() override { ::posix_fadvise(fd_, 0, 0, POSIX_FADV_DONTNEED); }
+
   void write(std::uint64_t offset, std::string_view data) override {
     while (!data.empty()) {
       const auto written = checked("write", path_, [&] {

@@ -71,6 +71,13 @@ struct Selection {
     kPayloadsAndLosses,
     kMarked,
   } kind = Kind::kAll;
+  /// A read from a file's start first drops the file from the system's cache, which hides damage.
+  bool checks_medium = false;
+
+  /// For a check of every entry.
+  static Selection scrub(Index first, Index last, std::size_t max_bytes) {
+    return {.first = first, .last = last, .max_bytes = max_bytes, .checks_medium = true};
+  }
 
   /// The marked entries of every stream, as many as make one piece of a history file.
   static Selection marked(Index first, Index last) {

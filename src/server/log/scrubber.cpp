@@ -57,7 +57,8 @@ void Scrubber::read_segments() {
     return end(segments_);
   }
   const Index last = archive.find(first)->last();
-  archive.read({first, last, bytes_per_read(segments_)}, [this, last](const SegmentRead& read) {
+  const Selection selection = Selection::scrub(first, last, bytes_per_read(segments_));
+  archive.read(selection, [this, last](const SegmentRead& read) {
     const bool is_behind =
         bytes_matched_ + config_.scrub_bytes_per_s < store_.archive().bytes_taken();
     for (const Entry& entry : read.entries) bytes_matched_ += is_behind ? block_bytes(*entry) : 0;
@@ -69,18 +70,18 @@ void Scrubber::read_history() {
   History& history = store_.history();
   const std::optional<Index> first = history.next_sound(history_.next);
   if (!first) return end(history_);
-  history.read({*first, history.extent().last, bytes_per_read(history_)},
+  history.read(Selection::scrub(*first, history.extent().last, bytes_per_read(history_)),
                [this](const SegmentRead& read) { go_on(history_, read.next); });
 }
 
 void Scrubber::read_shelf() {
   const SealedSegment* segment = store_.shelf().seek(shelf_.next);
   if (segment == nullptr) return end(shelf_);
-  store_.shelf().read(
-      {std::max(shelf_.next, segment->first()), segment->last(), bytes_per_read(shelf_)},
-      [this, last = segment->last()](const SegmentRead& read) {
-        go_on(shelf_, read.damaged ? last + 1 : read.next);
-      });
+  const Index first = std::max(shelf_.next, segment->first());
+  store_.shelf().read(Selection::scrub(first, segment->last(), bytes_per_read(shelf_)),
+                      [this, last = segment->last()](const SegmentRead& read) {
+                        go_on(shelf_, read.damaged ? last + 1 : read.next);
+                      });
 }
 
 void Scrubber::rest(Pass& pass, Duration delay) {

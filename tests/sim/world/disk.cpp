@@ -32,6 +32,10 @@ class Disk::OpenFile final : public File {
     return offset < size() ? inode_->visible.substr(offset, bytes) : std::string();
   }
 
+  void forget_cache() override {
+    if (std::exchange(inode_->hides_damage, false)) inode_->visible = inode_->durable;
+  }
+
   void write(std::uint64_t offset, std::string_view data) override {
     const std::uint64_t limit = size() + disk_.free_bytes();
     const std::string_view fits = data.substr(0, limit - std::min(limit, offset));
@@ -156,6 +160,14 @@ void Disk::flip_bit(const std::string& name, std::uint64_t bit) {
   for (std::string* content : {&inode->visible, &inode->durable}) {
     if (bit / 8 < content->size()) (*content)[bit / 8] ^= static_cast<char>(1 << (bit % 8));
   }
+}
+
+void Disk::flip_bit_beneath_cache(const std::string& name, std::uint64_t bit) {
+  Inode& inode = *find(name);
+  std::string cached = inode.visible;
+  flip_bit(name, bit);
+  inode.visible = std::move(cached);
+  inode.hides_damage = true;
 }
 
 void Disk::make_unreadable(const std::string& name, std::uint64_t offset) {

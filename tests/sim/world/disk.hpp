@@ -56,6 +56,8 @@ class Disk final : public comove::Disk {
   /// Makes everything that reads back durable, as a node does when it opens its folder.
   void settle();
   void flip_bit(const std::string& name, std::uint64_t bit);
+  /// The same on the medium alone: it shows once the file has left the cache.
+  void flip_bit_beneath_cache(const std::string& name, std::uint64_t bit);
   /// Every read of this file that includes the byte at `offset` fails from now on.
   void make_unreadable(const std::string& name, std::uint64_t offset);
 
@@ -77,6 +79,7 @@ class Disk final : public comove::Disk {
     std::string durable;
     std::vector<Change> unsynced;
     std::optional<std::uint64_t> unreadable_at;
+    bool hides_damage = false;
     void sync();
   };
   using Names = std::map<std::string, std::shared_ptr<Inode>>;

@@ -108,6 +108,7 @@ bool Folder::load(const std::string& name, Stored& message) const {
   std::string content;
   try {
     const auto file = disk_.open(name);
+    file->forget_cache();
     content = file->read(0, file->size());
   } catch (const Error&) {
     return false;

@@ -208,6 +208,7 @@ SegmentRead read_history(const Folder& folder, Range range, const Selection& sel
   SegmentRead read{.next = selection.first};
   try {
     const auto file = folder.disk().open(history_name(range));
+    if (selection.checks_medium && selection.first == range.first) file->forget_cache();
     read.damaged = file->read(0, folder.header().size()) != folder.header();
     wire::HistoryTable table;
     if (!load_table(*file, table) || table.pieces().empty() ||

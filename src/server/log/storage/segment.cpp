@@ -238,6 +238,7 @@ SegmentRead read_segment(const Folder& folder, const SegmentName& name,
   SegmentRead read{.next = selection.first};
   try {
     const auto file = folder.disk().open(name.text());
+    if (selection.checks_medium && selection.first == name.after.index + 1) file->forget_cache();
     read.damaged = file->read(0, folder.header().size()) != folder.header();
     wire::SegmentTable table;
     if (!load_table(*file, table) ||
