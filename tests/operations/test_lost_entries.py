@@ -1,12 +1,13 @@
 """What the log has lost is not called stored, and does not hide the rest."""
 
+import subprocess
 import time
 
 from faults.acts import flip_bit, segments
 from operations.test_procedures import await_gateways, send
 from operations.test_released_formats import restore
 from operations.test_upgraded_site import RELEASE
-from support import wait_for
+from support import BINARY, wait_for
 from support.nodes import NodeCluster
 
 
@@ -35,6 +36,35 @@ def test_feed_does_not_vouch_for_an_entry_that_a_lone_gateway_has_lost(tmp_path)
         cluster.run("feed", file, "--from-start", check=False)  # They are late by now.
         cluster.run("feed", file)
         assert cluster.run("export", "quotes", check=False).stdout.count(",PRECIOUS,") == 20
+
+
+def test_feed_does_not_vouch_for_the_oldest_segment_of_a_lone_gateway_that_lacks_it(tmp_path):
+    start = int(time.time()) - 600
+    file = tmp_path / "quotes.csv"
+    file.write_text("ts,symbol,bid,ask\n" + "".join(
+        f"{start + n},PRECIOUS,{100 + n % 7}.00,{100 + n % 7}.01\n" for n in range(20)))
+    with NodeCluster(tmp_path / "cluster", "window = 2\nmin_moves = 1", gateway=1) as cluster:
+        cluster.run("feed", file)
+        folder = cluster.folder / "gateway-1"
+        bulk = cluster.spawn("gen", "--profile", "small", "--rate", 2000000, "--history", 0)
+        oldest = min(wait_for(lambda: list(folder.glob("segment-*-*.*")), 240))
+        bulk.kill()
+        # The checkpoint must cover the segment, and so must have a symbol that came after it.
+        cluster.spawn("gen", "--instruments", 5, "--history", 0, "--line", "more")
+        later = tmp_path / "later.csv"
+        later.write_text(f"ts,symbol,bid,ask\n{time.time_ns()},AFTERWARDS,10.00,10.01\n")
+        cluster.spawn("feed", later, "--line", "later")
+        checkpoint = folder / "checkpoint"
+        wait_for(lambda: checkpoint.exists() and b"AFTERWARDS" in checkpoint.read_bytes(), 240)
+        cluster.stop_nodes("gateway-1")
+        oldest.unlink()
+        cluster.start_nodes("gateway-1")
+        cluster.wait_for_gateways()
+        again = cluster.run("feed", file, check=False)
+        assert again.returncode == 1 and "20 quotes that an earlier run sent may" in again.stderr
+        exported = subprocess.run([BINARY, "export", "quotes", "--cluster", cluster.file],
+                                  stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+        assert exported.returncode == 1 and "the log has lost the" in exported.stderr
 
 
 def test_quotes_after_damage_that_nobody_can_repair_are_exported(tmp_path):

@@ -158,10 +158,10 @@ Handle Archive::start_results(wire::Query query, Each<wire::Result> each, Done d
 }
 
 std::string Archive::RecordsStart::describe_dropped() const {
-  if (sealed == Version{}) return "retention has dropped the oldest quotes";
-  return fmt::format(
-      "retention has dropped the quotes up to version {} and any later ones that were stored early",
-      count(sealed));
+  const char* const cause = is_start_lost ? "the log has lost" : "retention has dropped";
+  if (sealed == Version{}) return fmt::format("{} the oldest quotes", cause);
+  return fmt::format("{} the quotes up to version {} and any later ones that were stored early",
+                     cause, count(sealed));
 }
 
 Handle Archive::records(const wire::Summary& summary, Each<wire::Record> each, Done done,
@@ -177,6 +177,7 @@ Handle Archive::records(const wire::Summary& summary, Each<wire::Record> each, D
     const bool is_after_damage = std::exchange(request.has_skipped, false);
     if ((std::exchange(is_first, false) || is_after_loss || is_after_damage) && on_start) {
       RecordsStart start{.is_whole = page.starts_late_at() == 0,
+                         .is_start_lost = page.start_is_lost(),
                          .is_after_loss = is_after_loss,
                          .is_after_damage = is_after_damage,
                          .sealed = to_version(page.sealed_before()),

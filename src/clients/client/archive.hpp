@@ -69,8 +69,10 @@ class Archive {
   /// Where the records of a query start. It comes with their first page, so it is true of them even
   /// if retention is moving the start of the log.
   struct RecordsStart {
-    /// False if retention has dropped earlier ones.
+    /// False if earlier ones are gone.
     bool is_whole = true;
+    /// Those were lost, and not dropped by retention.
+    bool is_start_lost = false;
     /// They go on after entries that the log has lost.
     bool is_after_loss = false;
     /// They go on after entries that are damaged on every gateway that has them.

@@ -188,9 +188,11 @@ class Log final : public ReplicatedLog {
             .first = store_.base().index + 1,
             .first_kept = store_.first_kept(),
             .first_marked = store_.first_marked(),
+            .is_blank = store_.is_blank(),
             .whole = store_.base() == kOrigin,
             .keeps_oldest = store_.first_kept() == kOrigin.index + 1,
             .all_marks = store_.first_marked() == kOrigin.index + 1,
+            .has_lost_start = has_lost_start(),
             .copying_history = history_repairer_.is_copying(),
             .applied = applier_.applied(),
             .committed = std::max(store_.committed(), member_.known_committed().value_or(0)),
@@ -217,9 +219,15 @@ class Log final : public ReplicatedLog {
     std::function<void(bool)> callback;
   };
 
+  bool has_lost_start() const {
+    return config_.retention.keeps_all() &&
+           store_.losses().segments().contains(store_.base().index);
+  }
+
   std::size_t count_damage() const {
     return store_.archive().damaged().size() + store_.shelf().damaged().size() +
-           history_repairer_.count_damage();
+           history_repairer_.count_damage() +
+           (store_.members().seats() == 1 && has_lost_start() ? 1 : 0);
   }
 
   const wire::LogHoldings* last_word(std::size_t peer) const {

@@ -130,9 +130,12 @@ struct Status {
   Index first = 0;           ///< Every entry from here on is retained.
   Index first_kept = 0;      ///< Before this, at most the marked ones. Gaps may follow, to `first`.
   Index first_marked = 0;    ///< Nothing before this is retained.
+  bool is_blank = true;      ///< It has no entry and no checkpoint.
   bool whole = true;         ///< Nothing came before `first`.
   bool keeps_oldest = true;  ///< Nothing came before `first_kept`.
   bool all_marks = true;     ///< Nothing came before `first_marked`.
+  /// What came before `first` was lost, and not dropped under a limit.
+  bool has_lost_start = false;
   /// Marked entries from before `first` are being fetched from other replicas.
   bool copying_history = false;
   Index applied = 0;

@@ -19,21 +19,39 @@ StartRecord::StartRecord(Env& env, const Config& config, Store& store)
   if (!store.folder().load(kFile, then)) return;
   stored_ = {then.first(), then.first_marked(), then.first_kept()};
   const wire::LogHoldings now = describe_holdings(store, config);
+  const bool had_limits = !is_no_tighter(then.all(), {}) || !is_no_tighter(then.unmarked(), {});
+  if (keeps_only_copy() && had_limits) {
+    stored_.whole = 0;  // So that the record is made anew, without them.
+  } else if (keeps_only_copy() && stored_.whole != 0 && stored_.whole < now.first()) {
+    store.note_segment(store.base().index, true);
+  }
   // Under looser limits, what was deleted is wanted back.
   if (is_no_tighter(then.all(), now.all())) {
     if (stored_.marked != 0) {
       store.history().note_dropped(std::min(stored_.marked, now.first_marked()) - 1);
     }
-    if (is_no_tighter(then.unmarked(), now.unmarked()) && stored_.whole == now.first()) {
+    if (had_limits && is_no_tighter(then.unmarked(), now.unmarked()) &&
+        stored_.whole == now.first()) {
       store.archive().note_start_by_retention();
     }
   }
   if (stored_.denied == now.first_marked()) store.history().note_denied_before(stored_.denied);
 }
 
+bool StartRecord::keeps_only_copy() const {
+  return store_.members().seats() == 1 && config_.retention.keeps_all() &&
+         store_.archive().last() != kOrigin;
+}
+
+Index StartRecord::first_whole() const {
+  const Index first = store_.base().index + 1;
+  if (keeps_only_copy()) return stored_.whole == 0 ? first : std::min(stored_.whole, first);
+  return store_.archive().starts_by_retention() ? first : 0;
+}
+
 StartRecord::Starts StartRecord::present() const {
   const History& history = store_.history();
-  return {.whole = store_.archive().starts_by_retention() ? store_.base().index + 1 : 0,
+  return {.whole = first_whole(),
           .marked = history.dropped() > kOrigin.index ? history.dropped() + 1 : 0,
           .denied = history.denied_before()};
 }

@@ -17,7 +17,8 @@ class StartRecord {
  private:
   /// Each is an index before which nothing is owed, or 0.
   struct Starts {
-    /// This replica's limits have dropped the segments before it.
+    /// This replica's limits have dropped the segments before it. A lone replica without limits
+    /// has had those from it on.
     Index whole = 0;
     /// They have deleted the marked entries before it.
     Index marked = 0;
@@ -28,6 +29,9 @@ class StartRecord {
   };
 
   Starts present() const;
+  /// Whether the oldest segment has no other copy, and can only go by being lost.
+  bool keeps_only_copy() const;
+  Index first_whole() const;
 
   Env& env_;
   const Config& config_;

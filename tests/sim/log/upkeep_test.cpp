@@ -115,6 +115,11 @@ TEST_F(Upkeep, ASegmentThatComesBackIsNoLossAndALaterOneIsNew) {
   for (const bool restarts : {false, true, true}) {
     const std::string name = cluster->sealed_segments(0).front();
     cluster->disk(0).rename(name, "away");
+    // After a restart the scrub starts at a random place of a longer log, so a read must find it.
+    if (earlier > 0) {
+      cluster->settle();
+      EXPECT_FALSE(cluster->reads_everything(0));
+    }
     ASSERT_TRUE(await([&] { return cluster->status(0).losses > earlier; }, 20s));
     earlier = cluster->status(0).losses;
     run_for(1s);

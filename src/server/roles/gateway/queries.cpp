@@ -365,6 +365,7 @@ Handle read(const wire::Query& query, log::ReplicatedLog& log, const Ledger& led
       page.set_starts_late_at(page.next());  // Another replica may have what is a gap here.
     }
     if (page.starts_late_at() != 0) {
+      page.set_start_is_lost(log.status().has_lost_start);
       for (const std::size_t rank : log.keepers(query.kind() != wire::Query::RECORDS)) {
         page.add_keepers(rank);
       }
