@@ -25,3 +25,9 @@ has no seat by an abandoned folder is also cut off from its peers for 3 s, calle
 
 By that folder's own eras the living roster was an undone one, so it was ignored and the gateway kept `no seat`. A roster from a later era now
 comes first. `FromBetweenARestoreAndItsUndoingAreSetAside` in `tests/sim/log/restore_test.cpp` shows it.
+
+## The operator's commands
+
+`comove gateways` merged the rosters of all that answered. So a gateway on an abandoned folder, which the command reached and its peers did not, gave it an undone change, and
+`replace --gone` would have imposed that. The roster of a gated gateway now counts only if it has reached the era of those that run. `IsLeftOutOfTheOperatorsSurvey` in
+`tests/sim/gateway/abandoned_roster_test.cpp` shows it.

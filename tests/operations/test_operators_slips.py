@@ -116,6 +116,20 @@ def test_most_gateways_are_not_given_up_while_the_rest_runs_on(cluster):
     assert stored(cluster) == ["BEFORE"]
 
 
+def test_a_gateway_that_has_restarted_without_a_checkpoint_is_not_called_empty(cluster):
+    send(cluster, "BEFORE")
+    cluster.stop_nodes("gateway-1")
+    send(cluster, "BOTH")
+    cluster.stop_nodes("gateway-2")
+    (cluster.folder / "gateway-2/checkpoint").unlink(missing_ok=True)  # A new log has none.
+    cluster.start_nodes("gateway-2")
+    wait_for(lambda: cluster.node("gateway-2")["pid"])
+    command = cluster.begin_replace("gateway-1", 6, "--gone", "--wait", 60)
+    cluster.start_other("gateway-1", "moved")
+    assert command.wait(90) == 0
+    assert stored(cluster) == ["BEFORE", "BOTH"]
+
+
 def test_a_gateway_of_one_up_moves_to_another_port(tmp_path):
     with LocalCluster(tmp_path, "--searchers", 1) as cluster:
         send(cluster, "BEFORE")

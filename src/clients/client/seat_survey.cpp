@@ -72,6 +72,15 @@ class Calls {
   SeatSurvey survey_;
 };
 
+/// An era starts only once every gateway has been heard. So one that has not reached an era of the
+/// log runs on an old folder, and a change that only it knows of was undone by a restore.
+bool is_outdated(const wire::SeatReport& report, const SeatSurvey& survey) {
+  if (report.has_rejoined() || report.is_blank() || report.term_era() == 0) return false;
+  return std::ranges::any_of(survey.reports, [&](const auto& other) {
+    return other.second.has_rejoined() && other.second.applied_era() > report.term_era();
+  });
+}
+
 }  // namespace
 
 const wire::SeatReport* SeatSurvey::leader() const {
@@ -96,6 +105,7 @@ wire::Roster SeatSurvey::roster() const {
       throw Error("{}the gateways keep different ones, as at {}; `comove status` says more",
                   wire::kAnotherLog, to_string(address));
     }
+    if (is_outdated(report, *this)) continue;
     newest = newest ? wire::merge(*newest, report.roster()) : report.roster();
   }
   return newest.value_or(reports.begin()->second.roster());

@@ -1,6 +1,8 @@
+#include "client/seat_survey.hpp"
 #include "comove/log_files.pb.h"
 #include "log/storage/blocks.hpp"
 #include "sim/gateway/rig.hpp"
+#include "wire/roster.hpp"
 
 namespace comove {
 namespace {
@@ -73,6 +75,45 @@ TEST_P(AbandonedRoster, IsToldToAClockOnlyByAGatewayThatHasNoSeatAndIsNotCorrect
   rig.world.run_for(5s);
   EXPECT_EQ(is_told, GetParam());
   rig.world.machine("clock").kill();
+}
+
+TEST_P(AbandonedRoster, IsLeftOutOfTheOperatorsSurvey) {
+  sim::Machine& g2 = rig.world.machine("g2");
+  rig.world.run_for(3s);
+  const sim::DiskImage backup = g2.sim_disk().durable_image();
+  for (const auto& [name, node] : rig.gateways) rig.world.machine(name).kill();
+  for (const auto& [name, node] : rig.gateways) rig.world.machine(name).reboot();
+  rig.world.run_for(3s);
+  g2.kill();
+  g2.sim_disk().restore(backup);
+  move_seats_on_disk();
+  for (const char* host : {"g1", "g3"}) rig.world.network().cut(host, "g2");
+  for (const char* host : {"g1", "g3"}) rig.world.network().cut("g2", host);
+  g2.reboot();
+
+  SeatSurvey survey;
+  std::map<Address, Dialer> calls;
+  rig.world.machine("operator").boot([&](Env& env) {
+    for (const Address& address : rig.cluster.addresses(RoleKind::kGateway)) {
+      const auto ask = [&, address] {
+        wire::Message message;
+        message.mutable_seat_request();
+        calls.at(address).send(message);
+      };
+      const auto take = [&, address](auto& answer) {
+        survey.reports[address] = answer.seat_report();
+      };
+      calls.try_emplace(address, env, std::vector{address},
+                        rig.cluster.hello("operator", wire::Hello::SEATS),
+                        Dialer::Handlers{.on_open = ask, .on_message = take});
+    }
+    return Handle(&calls, [&](void*) { calls.clear(); });
+  });
+  rig.world.run_for(2s);
+  rig.world.machine("operator").kill();
+  ASSERT_EQ(survey.reports.size(), 3U);
+  EXPECT_TRUE(wire::was_changed(survey.reports.at(rig.cluster.node("g2").address).roster()));
+  EXPECT_FALSE(wire::was_changed(survey.roster()));
 }
 
 INSTANTIATE_TEST_SUITE_P(Moved, AbandonedRoster, testing::Bool());

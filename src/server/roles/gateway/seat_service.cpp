@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "wire/era.hpp"
 
 namespace comove {
 
@@ -35,7 +36,9 @@ wire::SeatReport SeatService::serve(const wire::SeatRequest& request) {
   const log::Status log = log_.status();
   report.set_durable(log.roster_is_durable);
   report.set_has_rejoined(!log.gated);
-  report.set_is_blank(log.applied <= 1);
+  report.set_is_blank(log.is_blank);
+  report.set_term_era(wire::era_of(log.term));
+  report.set_applied_era(log_.place().era());
   *report.mutable_sender() = make_seat(spec_.name, spec_.address);
   *report.mutable_roster() = log_.roster();
   return report;
