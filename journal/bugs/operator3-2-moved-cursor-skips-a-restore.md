@@ -1,12 +1,20 @@
-# After a restore, a line that has since moved resumes beyond what the restore lost
+# After a restore, a line that had since moved resumed beyond what the restore lost
 
 **Found by.** A model that tested the operator's tools.
 
 **How it showed.** A line stored rows in the main log after its backup, and moved to a site. After the main log's restore, `feed` called all rows stored and exited 0.
 
-**Cause.** The site's cursor stands for what the old log had too, and nothing compares the two.
+**Cause.** The site's cursor stands for what the old log had too, and nothing compared the two.
 
-**Open.** No fix was tried. A cursor is one place in its source, so going back to the restored one would store the site's rows twice. What is left is to fail: the new log would keep
-which log its cursor came from and that cursor's date, compare it with that log's answer, and count a loss for `feed` as `Head.losses` does.
+**Fix.** A cursor is one place in its source, so going back to the restored one would store the site's rows twice. What is left is to say so. A log keeps the date of the cursor
+that it took over. No log drops a cursor, so some other log must have one as new. If all answer at a later start and none has, the line counts a loss. The count travels with the line,
+the producer is warned, and `feed` treats it as it does a single gateway's loss. No decision of the handover depends on it. A line that a retired site may have had is not judged.
 
-**Test.** `tests/bugs/test_lines.py`, expected to fail.
+**An option that lost.** `feed` could keep the old log's place in its bookmark, and ask for that. It knows only the place at the move, so it would have failed after a restore that lost nothing of the line.
+
+**Still open.** Only the log that the line left last is checked. For the others, each log would have to keep a date for every log that the line has been in.
+While a log does not answer, the producer gets only the warning that it always got.
+
+**Tests.** `tests/sim/sites/left_logs_test.cpp`, `tests/operations/test_left_logs.py`. `tests/bugs/test_left_twice.py` shows the rest.
+
+**Cost.** Fields in `LineState` and `RunRecord` under format 4, and in three messages. `feed` doubts every file that the line had carried until then, also those that are whole.

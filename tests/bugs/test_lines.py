@@ -1,12 +1,11 @@
 """What a line's log cannot yet know of what was stored before."""
 
 import contextlib
-import shutil
 import subprocess
 import time
 
-from e2e.test_moving_lines import add_site, stored_prices, write_rows
-from support import BINARY, LocalCluster, comove, wait_for
+from e2e.test_moving_lines import add_site, write_rows
+from support import BINARY, LocalCluster, wait_for
 from support.bugs import known_bug, promised
 from support.cluster import frozen
 from support.nodes import NodeCluster
@@ -75,30 +74,3 @@ def test_a_twin_that_resumes_with_its_next_irregular_number_is_not_named(tmp_pat
         missing = cluster.json(path)["missing_lines"]
         with promised():
             assert missing == []
-
-
-@known_bug("operator3-2", always=False)
-def test_feed_does_not_call_stored_what_the_lines_old_log_has_lost_in_a_restore(tmp_path):
-    def feed(rows, cluster_file):
-        write_rows(tmp_path / "quotes.csv", rows)
-        return comove("feed", tmp_path / "quotes.csv", "--line", "east", "--cluster", cluster_file,
-                      check=False).returncode
-
-    with LocalCluster(tmp_path / "cluster", "--searchers", 1, "--site", "east") as cluster:
-        in_main = cluster.file.with_name("in-main.toml")
-        in_main.write_text(cluster.file.read_text().replace('["east", "east-*"]', '["east-*"]'))
-        assert feed(5, in_main) == 0
-        cluster.stop()
-        for folder in cluster.folder.glob("gateway-?"):
-            shutil.copytree(folder, tmp_path / "backup" / folder.name)
-        cluster.start()
-        assert feed(10, in_main) == 0 and feed(15, cluster.file) == 0
-        cluster.stop()
-        for backup in (tmp_path / "backup").iterdir():
-            shutil.rmtree(cluster.folder / backup.name)
-            shutil.copytree(backup, cluster.folder / backup.name)
-        cluster.start()
-        code = feed(16, cluster.file)
-        stored = set(stored_prices(cluster))
-        with promised():
-            assert code != 0 or stored == set(range(1, 17))

@@ -89,6 +89,12 @@ class Feed::Worker {
     return state_.stored_time;
   }
 
+  std::uint32_t stored_losses() {
+    stored_cursor();
+    const std::lock_guard lock(mutex_);
+    return state_.stored_losses;
+  }
+
   void send(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
             std::string_view cursor) {
     check_send(options_, symbols_.size(), quotes, cursor);
@@ -181,6 +187,7 @@ class Feed::Worker {
     std::optional<std::string> stored_cursor;
     std::uint64_t stored_number = 0;
     UnixNanos stored_time;
+    std::uint32_t stored_losses = 0;
     std::chrono::seconds step{};
   };
 
@@ -289,6 +296,7 @@ class Feed::Worker {
     state_.stored_cursor = client_.stored_cursor();
     state_.stored_number = client_.stored_number();
     state_.stored_time = client_.stored_time();
+    state_.stored_losses = client_.stored_losses();
     state_.step = client_.step();
     changed_.notify_all();
   }
@@ -382,6 +390,8 @@ void Feed::send(std::span<const Quote> quotes, std::string_view cursor) {
 
 std::uint64_t Feed::stored_number() { return worker().stored_number(); }
 UnixNanos Feed::stored_time() { return worker().stored_time(); }
+
+std::uint32_t Feed::stored_losses() { return worker().stored_losses(); }
 
 void Feed::send_numbered(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
                          std::string_view cursor) {

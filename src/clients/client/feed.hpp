@@ -54,6 +54,8 @@ class Feed {
   std::uint64_t stored_number();
   /// Waits likewise, and returns the time that the line's earlier runs had reached, or 0.
   UnixNanos stored_time();
+  /// Waits likewise. See FeedClient::stored_losses().
+  std::uint32_t stored_losses();
   void send_numbered(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
                      std::string_view cursor = {});
   void send_numbered(const Quote& quote, std::uint64_t number, std::string_view cursor = {}) {

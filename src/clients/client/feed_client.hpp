@@ -75,6 +75,9 @@ class FeedClient {
   std::uint64_t stored_number() const { return stored_number_; }
   /// The line's time when it opened, or 0.
   UnixNanos stored_time() const { return stored_time_; }
+  /// It rises when quotes that the stored cursor stands for are found to be lost, in a log that the
+  /// line has left.
+  std::uint32_t stored_losses() const { return stored_losses_; }
   /// The log's, which outranks the cluster file's. 0 until the line has opened.
   std::chrono::seconds step() const { return step_; }
 
@@ -152,6 +155,7 @@ class FeedClient {
   std::optional<std::string> stored_cursor_;
   std::uint64_t stored_number_ = 0;
   UnixNanos stored_time_;
+  std::uint32_t stored_losses_ = 0;
   std::chrono::seconds step_{};
   std::uint64_t refused_ = 0;
   std::uint64_t late_ = 0;

@@ -220,6 +220,7 @@ std::span<const Quote> Pacer::as_written(std::span<const Quote> quotes) const {
 std::optional<Bookmark> Pacer::recall() {
   keeper_.open(as_written(block_), source_.symbols(), schedule_.pace != Pace::kArrival);
   const std::string cursor = feed_.stored_cursor();
+  schedule_.losses += feed_.stored_losses();
   earlier_ = parse_bookmarks(cursor);
   forgotten_ = parse_forgotten(cursor);
   if (!earlier_.empty()) carried_ = Carried{cursor};

@@ -127,6 +127,11 @@ void FeedService::open(Producer& producer) {
         "another log does not answer, so the line's cursor lacks whatever it has stored there",
         false));
   }
+  const wire::LineState* last = leader_->lines().find_last(producer.waiting->line());
+  if (elsewhere->losses() > (last != nullptr ? last->losses() : 0)) {
+    producer.link->send(notice(
+        "a log that the line has left has since lost quotes which its cursor stands for", false));
+  }
   const wire::OpenLine request = *std::exchange(producer.waiting, std::nullopt);
   if (log_.fate_of(request.seen()) == log::ReplicatedLog::Fate::kLost) {
     throw Error(
@@ -296,6 +301,7 @@ void FeedService::send_receipt(Producer& producer, const wire::LineState& line,
   receipt.set_step_s(committed_.settings().step_s());
   if (!last) {
     receipt.set_cursor(line.cursor());
+    receipt.set_losses(line.losses());
     receipt.set_reached_ns(count(reached_time(line)));
   }
   wire::Message message;

@@ -162,6 +162,7 @@ void Leader::log_run(const wire::OpenLine& request, std::uint64_t run, std::uint
     logged.set_cursor(elsewhere.cursor());
     logged.set_cursor_ns(elsewhere.at_ns());
   }
+  logged.set_losses(elsewhere.losses());
   const wire::LineState* known = ledger_.lines().find_last(request.line());
   const wire::LineState& last = known != nullptr ? *known : wire::LineState::default_instance();
   const UnixNanos clock = clock_.latest().value_or(env_.wall_clock());

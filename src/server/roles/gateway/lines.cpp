@@ -242,6 +242,10 @@ void Lines::start_run(const wire::RunRecord& record, const wire::Settings& setti
   recall(record.line(), line);
   if (last == nullptr) make_room_for(record, settings);
   set_cursor(line, {record.cursor(), record.cursor_ns()});
+  if (!record.cursor().empty() || record.losses() > line.losses()) {
+    line.set_taken_ns(record.cursor_ns());
+  }
+  line.set_losses(std::max(line.losses(), record.losses()));
   if (record.has_timing()) *line.mutable_timing() = record.timing();
   line.set_run(record.run());
   if (record.started_ns() != 0 || record.run() == kForgottenRun) {
@@ -272,6 +276,8 @@ wire::LineState Lines::retire_run(const wire::LineState& line, const wire::Setti
     *rest.mutable_timing() = legacy_of(line);
   }
   set_cursor(rest, cursor_in(line));
+  rest.set_taken_ns(line.taken_ns());
+  rest.set_losses(line.losses());
   rest.set_started_ns(line.started_ns());
   rest.set_quoted_ns(line.quoted_ns());
   rest.set_late_quotes(line.late_quotes());

@@ -63,9 +63,38 @@ void merge(wire::LineMark& newest, const wire::LineMark& other) {
   if (reached_time(other.timing()) > reached_time(newest.timing())) {
     *newest.mutable_timing() = other.timing();
   }
-  if (other.cursor().empty() || other.at_ns() < newest.at_ns()) return;
+  newest.set_losses(std::max(newest.losses(), other.losses()));
+  if (other.cursor().empty()) return;
+  const std::int64_t older = newest.cursor().empty() ? 0 : std::min(newest.at_ns(), other.at_ns());
+  newest.set_second_ns(std::max({newest.second_ns(), other.second_ns(), older}));
+  if (other.at_ns() < newest.at_ns()) return;
   newest.set_cursor(other.cursor());
   newest.set_at_ns(other.at_ns());
+  newest.set_taken_ns(other.taken_ns());
+}
+
+/// Adds what one log has stored of the mark's line.
+void describe_stored(const Lines& lines, wire::LineMark& mark) {
+  const StoredCursor cursor = lines.cursor_of(mark.line());
+  mark.set_cursor(cursor.bytes);
+  mark.set_at_ns(cursor.at_ns);
+  if (const wire::LineState* last = lines.find_last(mark.line())) {
+    *mark.mutable_timing() = legacy_of(*last);
+    mark.set_started_ns(last->started_ns());
+    mark.set_taken_ns(last->taken_ns());
+    mark.set_losses(last->losses());
+  }
+}
+
+/// As in KnownLines.
+std::set<std::string> unanswerable_in(const Lines& lines) {
+  std::set<std::string> names;
+  for (const auto& [name, line] : lines) {
+    if (!line.site().retired()) continue;
+    if (line.site().lines().has_more()) names.emplace();
+    for (const wire::SiteLine& each : line.site().lines().lines()) names.insert(each.name());
+  }
+  return names;
 }
 
 bool is_running(const wire::LineState& line) {
@@ -124,7 +153,27 @@ std::optional<wire::LineMark> Handover::admit(const wire::OpenLine& request) {
   const std::int64_t known =
       known_ ? known_->started_ns() : newest_start(leader_->lines(), request.line());
   question.set_started_ns(std::max(count(leader_->clock().value_or(env_.wall_clock())), known));
-  return gather(question, std::nullopt);
+  std::optional<wire::LineMark> others = gather(question, std::nullopt);
+  if (others) others->set_losses(count_losses(*others));
+  return others;
+}
+
+/// No log drops a cursor. So if the newest was taken from a log, and all have answered without one
+/// as new as that, the log has been restored to before quotes that the cursor stands for.
+std::uint32_t Handover::count_losses(const wire::LineMark& others) const {
+  wire::LineMark own;
+  own.set_line(others.line());
+  describe_stored(leader_->lines(), own);
+  wire::LineMark all = others;
+  merge(all, own);
+  if (all.partial() || all.taken_ns() <= all.second_ns() || (is_site_ && !known_)) {
+    return all.losses();
+  }
+  const auto hides_it = [&](const auto& name) { return name.empty() || name == all.line(); };
+  const bool may_be_kept = is_site_
+                               ? std::ranges::any_of(known_->unanswerable(), hides_it)
+                               : std::ranges::any_of(unanswerable_in(leader_->lines()), hides_it);
+  return all.losses() + (may_be_kept ? 0 : 1);
 }
 
 std::string Handover::obstacle(const wire::OpenLine& request) const {
@@ -168,6 +217,7 @@ wire::KnownLines Handover::known_beside(const std::string& site_line) const {
   }
   std::ranges::for_each(committed_.lines().evicted(), add_own);
   known.mutable_names()->Add(names.begin(), names.end());
+  for (const std::string& name : unanswerable_in(committed_.lines())) known.add_unanswerable(name);
   return known;
 }
 
@@ -364,13 +414,7 @@ std::optional<wire::LineMark> Handover::release(const wire::LineMark& question) 
       (line != nullptr && line->run() != 0 && !line->has_site() && line->moved_ns() == 0)) {
     return std::nullopt;
   }
-  const StoredCursor cursor = committed_.lines().cursor_of(question.line());
-  mark.set_cursor(cursor.bytes);
-  mark.set_at_ns(cursor.at_ns);
-  if (const wire::LineState* last = committed_.lines().find_last(question.line())) {
-    *mark.mutable_timing() = legacy_of(*last);
-    mark.set_started_ns(last->started_ns());
-  }
+  describe_stored(committed_.lines(), mark);
   return mark;
 }
 

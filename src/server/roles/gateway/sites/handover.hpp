@@ -75,6 +75,7 @@ class Handover {
   void give_up_if_older(const wire::LineMark& overtaken);
   std::optional<wire::LineMark> gather(const wire::LineMark& question,
                                        const std::optional<std::string>& asker);
+  std::uint32_t count_losses(const wire::LineMark& others) const;
   std::set<std::string> logs_to_ask(const std::string& line,
                                     const std::optional<std::string>& asker) const;
   bool holds(const std::string& name) const;
