@@ -232,5 +232,17 @@ TEST_P(AsOneLog, ARoughDayGivesThoseOfItsFileOrNamesTheLines) {
 
 INSTANTIATE_TEST_SUITE_P(Seed, AsOneLog, seeds(6));
 
+/// The site has said that the line has ended, and is cut off before it seals that line's last
+/// window.
+TEST(AsOneLogAtAnEnd, TheLastQuotesOfALineThatHasEndedAreNotLeftOutUnnamed) {
+  Random random(1);
+  Day day{.blows = {{5100ms, Blow::kCutOff, "east", 2s}}};
+  for (const std::string& line : kLines) {
+    day.stints.push_back(
+        draw_stint(random, line, 0s, 0s, line == "east-2" ? 4700ms : kLength, 150ms));
+  }
+  Trial(1, day, true).expect_faithful();
+}
+
 }  // namespace
 }  // namespace comove::sim

@@ -53,6 +53,10 @@ wire::SiteLines describe_lines(const Ledger& ledger, const Watches& watches, Ver
     wire::SiteLine& each = *lines.add_lines();
     each.set_name(name);
     each.set_ended(line.ended());
+    if (line.ended() && reached_time(line) != UnixNanos{}) {
+      const auto step = wire::step_of(ledger.settings());
+      each.set_last_version(count(first_version(reached_time(line), {}, step)));
+    }
     describe_claim(ledger, line, each);
     lines.set_backlog_ns(std::max(lines.backlog_ns(), line.timing().backlog_ns()));
     each.set_unquoted(!line.ended() && (line.through() == 0 || line.reached_ns() == 0));

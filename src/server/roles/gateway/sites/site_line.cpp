@@ -219,8 +219,11 @@ void seal_site(wire::LineState& line, const wire::LineReport& own, wire::Step& s
     if (line.misses() > 0) name_missing(step, each.name());
     names_any = true;
   }
-  // Its lines have ended, but their last quotes have yet to come, or it cannot say so.
-  if (line.misses() > 0 && !names_any) name_missing(step, line.name());
+  // Lines have ended, but their last quotes have yet to come, or the site cannot say so.
+  const auto is_owed = [&](const auto& each) { return each.last_version() > site.version(); };
+  if (line.misses() > 0 && (!names_any || std::ranges::any_of(site.lines().lines(), is_owed))) {
+    name_missing(step, line.name());
+  }
   name_losses(site, step);
 
   for (const wire::SiteNote& note : site.notes()) {
