@@ -65,6 +65,9 @@ test("a side in the quantity's cell is asked about, and can be used", () => {
   for (const short of ["500 V", "<500>", "▲500", "—500"]) {
     assert.deepEqual(asked(held("Quantity", "1000", short, "70")), ["side"], short);
   }
+  assert.deepEqual(asked(held("Anzahl", "1000 K", "500 V", "70 K")), ["side"]);
+  assert.deepEqual(asked(held("Cap", "$900M", "$4.5B", "$1.2T")), []);
+  assert.deepEqual(asked(held("Id", "US0378331005", "JP3633400001", "US5949181045")), []);
   assert.deepEqual(asked(held("Quantity", "1000 shs", "-500 shs", "70 shs")), ["side"]);
   assert.deepEqual(values(held("Quantity", "1000 sh", "500 sh", "70 sh")), [80, 65, 31]);
   assert.deepEqual(values(held("Quantity", "1000", "n/a", "70")), [80, 65, 31]);
@@ -105,11 +108,14 @@ test("prices that carry their unit may be prices under any heading", () => {
     ["PLN 110", "PLN 95"],
     ["Rs. 110", "Rs. 95"],
     ["110.5 USD/sh", "95 USD/sh"],
+    ["99-31", "101-08+"],
+    ["99.5%", "101.25%"],
     ["R110.5", "R95.2"],
   ]) {
     assert.deepEqual(asked(beside(...prices)), ["price"], prices[0]);
   }
   assert.deepEqual(values(beside("US0378331005", "US5949181045")), [800, -50]);
+  assert.deepEqual(values(beside("4.5%", "12.1%")), [800, -50]);
   assert.deepEqual(values(beside("Tier 1", "Tier 2")), [800, -50]);
 });
 
@@ -125,4 +131,9 @@ test("kinds of holding in several words are no sides", () => {
   assert.deepEqual(asked(held("Type", "US Equity", "Intl. Equity", "Bond ETF")), []);
   assert.deepEqual(asked(held("Type", "Cash Account", "Margin Account", "Cash Account")), []);
   assert.deepEqual(asked(held("Type", "US Equity", "Options written", "US Equity")), ["side"]);
+});
+
+test("unknown sides with a negative value under each are asked about", { todo: true }, () => {
+  const lines = held("Art", "Kauf", "Verkauf", "Kauf");
+  assert.deepEqual(asked([...lines, "AF,Kauf,-3", "AG,Verkauf,-4"]), ["side"]);
 });

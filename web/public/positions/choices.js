@@ -405,6 +405,8 @@ function mayBePrice(column) {
 
 /** @param {string} cell A number, even one that cannot be read for its unit, as 110.5p. */
 function isQuote(cell) {
+  // A bond's is in 32nds, or is a percentage near 100.
+  if (/^\d{2,3}-[0-3]\d\+?$|^([6-9]|1[0-4])\d[.,]\d+ ?%$/.test(cell)) return true;
   const unit = besideFigure(cell);
   // An ISIN, or a label such as "Tier 1", is letters and then a whole number.
   const isCode = /^(\p{L}+|\p{L}{3,}[ -])\d+$/u.test(cell) && !isCurrency(unit);
@@ -476,8 +478,7 @@ function couldBeSide({ kind, cells: all }, isSigned) {
 function mayBeCodedSide({ kind, name, cells }, symbol) {
   if (cells.every((cell) => !cell || sideIn(cell))) return false;
   if (OF_A_SIDE.test(name) && (new Set(cells).size <= 2 || !cells.some(isNumber))) return true;
-  if (/shares$/.test(kind) && new Set(cells.filter(Boolean).map(besideFigure)).size > 1)
-    return true;
+  if (hasMarkedCounts(kind, cells.filter(Boolean))) return true;
   const words = new Set(cells).size;
   const isFree =
     kind === "other" ||
@@ -487,6 +488,15 @@ function mayBeCodedSide({ kind, name, cells }, symbol) {
   const describes =
     DESCRIBES.test(name) && (words > 2 || words === cells.length || cells.includes(""));
   return isFree && !describes && mayBeMarks(cells);
+}
+
+/** @type {(kind: Kind, cells: string[]) => boolean} As 1000 and 500 V are, and 900M and 4B not. */
+function hasMarkedCounts(kind, cells) {
+  const marks = [...new Set(cells.map(besideFigure))];
+  if (marks.length < 2) return false;
+  const isSize = (/** @type {string} */ mark) =>
+    /^([kmbt]n?|mm)?$/i.test(mark.replace(/\p{Sc}/u, "").trim());
+  return /shares$/.test(kind) || (kind === "other" && cells.every(isQuote) && !marks.every(isSize));
 }
 
 /**
