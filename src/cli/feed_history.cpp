@@ -146,7 +146,7 @@ void feed_history(const SendFlags& flags, const Cluster& cluster, const wire::He
     if (!stop.stop_requested()) check_for_jumps(cluster, views, milestones, first_sent);
     fmt::print(stderr, "the newest result is of {}\n", to_text(last_result));
   };
-  const Sender sender{.ledger = ledger, .run = run, .is_history = true};
+  const Sender sender{ledger, run};
   run_senders({&sender, 1}, flags.json);
 }
 

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <cstdlib>
 #include <exception>
 #include <thread>
@@ -17,8 +16,6 @@ namespace {
 
 /// How long an interrupted feed waits for its last acknowledgements.
 constexpr Duration kLastWait = 3s;
-/// A live line's last quotes may be nowhere else, so it also waits out a slow disk or an election.
-constexpr Duration kLastLiveWait = 15s;
 
 void print_totals(std::span<const Sender> senders, bool json) {
   for (const Sender& sender : senders) {
@@ -44,23 +41,14 @@ void run_senders(std::span<const Sender> senders, bool json) {
   SystemEnv env;
   std::stop_source stop;
   Handle deadline;
-  Handle last_deadline;
-  Handle second_interrupt;
-  const auto give_up = [&] {
-    print_totals(senders, json);
-    spdlog::error("gave up waiting for the cluster; the line did not end cleanly");
-    std::_Exit(EXIT_FAILURE);
-  };
-  const auto wait_on = [&] {
-    if (std::ranges::all_of(senders, &Sender::is_history)) give_up();
-    // Not sooner, since a wrapper such as `timeout` sends one signal twice.
-    second_interrupt = env.on_interrupt(give_up);
-    last_deadline = env.after(kLastLiveWait - kLastWait, give_up);
-    spdlog::warn("waiting up to {} s more for the cluster; another signal gives up",
-                 (kLastLiveWait - kLastWait) / 1s);
-  };
   const Handle interrupt = env.on_interrupt([&] {
-    if (stop.request_stop()) deadline = env.after(kLastWait, wait_on);
+    if (stop.request_stop()) {
+      deadline = env.after(kLastWait, [&] {
+        print_totals(senders, json);
+        spdlog::error("gave up waiting for the cluster; the line did not end cleanly");
+        std::_Exit(EXIT_FAILURE);
+      });
+    }
   });
   std::exception_ptr failure;
   std::size_t running = senders.size();
@@ -96,8 +84,7 @@ void send_to_cluster(const SendFlags& flags, const Cluster& cluster, QuoteSource
                      const feeding::Schedule& schedule) {
   feeding::Ledger ledger;
   feeding::Pacer pacer{cluster, flags.line_name(), source, schedule, ledger};
-  const Sender sender{ledger, [&](const std::stop_token& stop) { pacer.run(stop); },
-                      schedule.pace == feeding::Pace::kResults};
+  const Sender sender{ledger, [&](const std::stop_token& stop) { pacer.run(stop); }};
   run_senders({&sender, 1}, flags.json);
 }
 

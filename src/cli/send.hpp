@@ -29,8 +29,6 @@ struct SendFlags {
 struct Sender {
   const feeding::Ledger& ledger;
   std::function<void(const std::stop_token&)> run;
-  /// Its next run sends whatever this one leaves, so a stop need not wait out its backlog.
-  bool is_history = false;
 };
 
 /// Runs the senders side by side, and stops all of them if one fails. Otherwise as the next.
