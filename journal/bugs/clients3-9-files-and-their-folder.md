@@ -27,4 +27,6 @@ A new source that has that quote, half as many of its time, and two times of som
 | Leaving out the rows that overlap | A digest from a file's start cannot prove that they are the same, and a wrong guess loses quotes |
 | Asking the log | It gives quotes only from its start, and only to the view token |
 
-**Left.** A file that repeats at most one quote of each symbol stores it again. An opening snapshot has those bytes, and so has a cut between two like trades, so any rule is wrong for one of them. The test is in `tests/bugs/test_clients.py`.
+**Narrowed.** That [refused sound files](fixesL-1-sound-files-taken-for-repeats.md).
+
+**Left.** A file that repeats only a few rows, or two times of each symbol, or rows of single venues, stores them again. An opening snapshot has those bytes, and so has a cut between like trades, so any rule is wrong for one of them. The test is in `tests/bugs/test_clients.py`.

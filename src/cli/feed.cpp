@@ -94,6 +94,7 @@ void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& he
                              .twin = flags.send.twin};
   schedule.losses = head.losses();
   schedule.on_send = warn_if_behind(head);
+  schedule.joins_rows = [&] { return file.joins_rows(); };
   schedule.may_be_stored = std::bind_front(may_be_stored, cluster, head);
   if (flags.numbered) schedule.numbers = [&] { return file.numbers(); };
   pacer.emplace(cluster, flags.send.line_name(), file, schedule, ledger);
@@ -122,6 +123,7 @@ void feed(FeedFlags& flags) {
                              .step = flags.read.step,
                              .lead = lead};
   schedule.losses = head.losses();
+  schedule.joins_rows = [&] { return file->joins_rows(); };
   schedule.as_written = [&] { return file->as_written(); };
   schedule.may_be_stored = std::bind_front(may_be_stored, cluster, head);
   schedule.first_times = file->first_times();

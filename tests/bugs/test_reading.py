@@ -38,6 +38,15 @@ def test_a_day_of_ticks_is_not_dated_by_an_expiry_in_its_name(tmp_path):
         assert "2025-03-21 10:00:00" not in done.stderr
 
 
+@known_bug("clients3-11")
+def test_days_under_an_unknown_heading_are_seen_though_the_clock_runs_on(tmp_path):
+    rows = [f"2025-02-1{day},1{day}:00:0{second},A,100" for day in (1, 2) for second in (0, 1)]
+    path = save(tmp_path, {"export_2025-03-01.csv": text("Tag,time,symbol,price", rows)})
+    done = comove("read", path, check=False)
+    with promised():
+        assert "2025-03-01 11:00:00" not in done.stderr
+
+
 @known_bug("clients4-4")
 def test_one_day_of_packed_hours_is_not_read_as_epoch_seconds(tmp_path):
     rows = [f"20250211{hour:02},A,100" for hour in range(24)]

@@ -54,3 +54,12 @@ def test_trades_that_bounce_are_one_series(tmp_path, headings, cells):
         rows.append(f"{START + second},{(math.floor(bid) + 12 * buys) / 100:.2f},{own}")
     done = read(tmp_path, f"time,price,{headings}", rows)
     assert done.returncode == 0 and done.stdout.count("\n") == 3001, done.stderr
+
+
+def test_bids_and_asks_in_turn_are_not_trades(tmp_path):
+    draw, bid, rows = random.Random(0), 30_000.0, []
+    for second in range(1000):
+        bid += draw.gauss(0, 2)
+        rows += [f"{START + second},{math.floor(bid) / 100:.2f},100,0",
+                 f"{START + second},{(math.floor(bid) + 12) / 100:.2f},0,100"]
+    assert "several series" in read(tmp_path, "time,price,BidVolume,AskVolume", rows).stderr

@@ -36,10 +36,16 @@ def test_a_column_of_dates_is_not_overruled_by_the_path(tmp_path):
 
 @pytest.mark.parametrize("spell", ["2025-02-{}", "202502{}", "{}.02.2025"])
 def test_days_under_an_unknown_heading_are_not_dated_by_the_path(tmp_path, spell):
-    rows = [f"{spell.format(day)},{day}:00:0{n},A,100" for day in (11, 12) for n in (0, 1)]
+    rows = [f"{spell.format(day)},10:00:0{n},A,100" for day in (11, 12) for n in (0, 1)]
     files = {"export_2025-03-01.csv": text(f"Tag,{HEADER}", rows)}
     assert '--date-column "Tag"' in read(tmp_path, files).stderr
     assert days_of(read(tmp_path, files, "--date-column", "Tag")) == {11, 12}
+
+
+def test_a_value_date_that_rolls_leaves_the_paths_date(tmp_path):
+    rows = [f"2025-02-1{3 + (hour >= 17)},{hour}:00:00,A,100" for hour in range(10, 20)]
+    files = {"fx_2025-02-11.csv": text(f"value_date,{HEADER}", rows)}
+    assert days_of(read(tmp_path, files)) == {11}
 
 
 @pytest.mark.parametrize("symbols", ["AB", "AA"])

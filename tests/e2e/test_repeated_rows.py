@@ -95,7 +95,7 @@ def test_a_folder_with_a_file_that_was_left_out_stores_no_later_one_again(
 
 
 @pytest.mark.parametrize("overlap", [
-    rows(5, 10), rows(8, 10), rows(5, 10, "ABC"), [*rows(5, 9), f"{START + 9},B,99"]])
+    rows(5, 10), rows(7, 10), [*rows(5, 9), f"{START + 9},B,99"]])
 def test_a_mostly_new_file_that_starts_with_the_last_rows_is_refused(cluster, tmp_path, overlap):
     cluster.run("feed", write(tmp_path, "0.csv", rows(0, 10)))
     require_refused(cluster, write(tmp_path, "1.csv", overlap + rows(10, 60)))
@@ -107,6 +107,9 @@ def test_a_mostly_new_file_that_starts_with_the_last_rows_is_refused(cluster, tm
 @pytest.mark.parametrize("opening", [
     pytest.param([f"{START + 9},C,100"], id="cut between like trades"),
     pytest.param([f"{START + 8},B,100", f"{START + 9},C,100"], id="snapshot"),
+    pytest.param([f"{START + 8},B,100", f"{START + 9},C,100", f"{START + 9},B,99"],
+                 id="snapshot within a second"),
+    pytest.param([f"{START + 7},B,100", f"{START + 8},B,100"], id="stragglers like stored trades"),
     pytest.param([f"{START + 7},B,100", f"{START + 9},B,99"], id="stragglers"),
 ])
 def test_a_file_that_only_looks_like_a_repeat_is_stored(cluster, tmp_path, opening, flags):
@@ -115,6 +118,26 @@ def test_a_file_that_only_looks_like_a_repeat_is_stored(cluster, tmp_path, openi
     second = opening + rows(10, 20, "ABC")
     cluster.spawn("feed", write(tmp_path, "1.csv", second), *flags)
     wait_for(lambda: stored(cluster) == len(first) + len(second))
+
+
+@pytest.mark.parametrize("flags", [[], ["--follow"]])
+def test_a_file_that_starts_with_a_snapshot_of_each_venue_is_stored(cluster, tmp_path, flags):
+    def venues(first, end):
+        lines = [f"{START + n},A,{'KMNPZ'[n % 5]},100,101" for n in range(first, end)]
+        return save(tmp_path, {"q.csv": text("ts,symbol,exchange,bid,ask", lines)})
+
+    cluster.run("feed", venues(0, 10))
+    cluster.spawn("feed", venues(5, 30), *flags)
+    wait_for(lambda: stored(cluster) == 35)
+
+
+def test_a_carried_file_is_passed_over_in_the_middle_of_one_that_is_in_order(cluster, tmp_path):
+    symbols = [f"S{n}" for n in range(500)]
+    for first, end in (0, 5), (250, 270):
+        cluster.run("feed", write(tmp_path, "q.csv", rows(first, end, symbols)))
+    joined = write(tmp_path, "q.csv", rows(0, 270, symbols))
+    cluster.run("feed", joined, "--in-order", check=False)
+    assert stored(cluster) == 270 * 500
 
 
 def test_the_feed_token_is_enough_to_tell_new_symbols_from_carried_ones(tmp_path):
@@ -135,3 +158,10 @@ def test_the_feed_token_is_enough_to_tell_new_symbols_from_carried_ones(tmp_path
         assert stored(cluster) == 80
         pipe(cluster, write(tmp_path, "q.csv", rows(30, 60, "D")))
         assert is_refused(rows(25, 50, "D"))
+
+        # Two exchanges take turns on another line. A stall may make them a backfill.
+        start = int(time.time()) - 15
+        for first, end, symbol in (0, 5, "X"), (0, 4, "Y"), (5, 10, "X"), (5, 9, "Y"):
+            file = write(tmp_path, "q.csv", rows(first, end, symbol, start))
+            done = comove("feed", file, "--cluster", own, "--line", "turns", check=False)
+            assert "Nothing was sent" not in done.stderr or time.time() > start + 60

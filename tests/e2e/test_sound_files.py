@@ -145,6 +145,12 @@ def test_a_clock_that_turns_back_after_a_symbols_first_row_is_refused(tmp_path):
     assert done.returncode == 1 and "q.csv:3: the clock turns back an hour" in done.stderr
 
 
+def test_a_few_bars_that_come_newest_first_are_no_change_of_clocks(tmp_path):
+    rows = [f"2025-03-01 {clock},{symbol},100"
+            for symbol in "ABCDE" for clock in ("01:30", "01:00", "00:30")]
+    assert_whole(read(tmp_path, "time,symbol,price", rows), len(rows))
+
+
 def test_an_unsorted_weekend_is_no_change_of_clocks(tmp_path):
     rows = from_clock("2024-11-03 01:50", [0, 9000, -9000, 60, -2400, 9060, 9120, 9180])
     assert_whole(read(tmp_path, "time,symbol,price", rows), len(rows))

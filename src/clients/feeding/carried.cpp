@@ -31,8 +31,8 @@ Carried::Carried(std::string_view cursor) {
   cursor.remove_prefix(mark + kMark.size());
   std::istringstream words{std::string{cursor.substr(0, cursor.find('\n'))}};
   std::int64_t newest_ns = 0;
-  words >> std::hex >> newest_ns >> at_newest_.quotes >> at_newest_.last >> before_newest_.quotes >>
-      before_newest_.last;
+  words >> std::hex >> newest_ns >> at_newest_.quotes >> at_newest_.trail >>
+      before_newest_.quotes >> before_newest_.trail;
   newest_ = to_time(newest_ns);
   for (std::uint64_t& word : symbol_bits_) words >> word;
   if (!words) forget_symbols();
@@ -41,7 +41,7 @@ Carried::Carried(std::string_view cursor) {
 std::string Carried::to_text() const {
   std::string text =
       fmt::format("{}{:x} {:x} {:x} {:x} {:x}", kMark, count(newest_), at_newest_.quotes,
-                  at_newest_.last, before_newest_.quotes, before_newest_.last);
+                  at_newest_.trail, before_newest_.quotes, before_newest_.trail);
   std::size_t bits = 0;
   for (const std::uint64_t word : symbol_bits_) bits += std::popcount(word);
   // A filter that is half full rules out too little to be worth its room.
@@ -54,9 +54,10 @@ void Carried::add(std::span<const Quote> quotes, std::span<const std::string> sy
   while (symbols_added_ < symbols.size()) add_symbol(symbols[symbols_added_++]);
   for (const Quote& quote : quotes) {
     if (quote.time < newest_ || quote.time > limit) continue;
-    if (quote.time > newest_) before_newest_ = std::exchange(at_newest_, {});
+    if (quote.time > newest_)
+      before_newest_ = std::exchange(at_newest_, {.trail = at_newest_.trail});
     newest_ = quote.time;
-    at_newest_ = {at_newest_.quotes + 1, hash_(quote, symbols)};
+    at_newest_.add(hash_(quote, symbols));
   }
 }
 
@@ -76,24 +77,32 @@ bool Carried::may_have(std::string_view symbol) const {
 }
 
 /// The newest time proves nothing: a file may be cut between two like trades, and a last bar is
-/// often revised. A straggler may be like the quote before it, but does not come with half of them.
+/// often revised. A straggler may be like a quote before that, but not several in their order.
 bool Carried::is_repeated_by(std::span<const Quote> quotes,
                              std::span<const std::string> symbols) const {
   QuoteHasher hash;
-  const auto again = std::ranges::find_if(quotes, [&](const Quote& quote) {
-    return quote.time < newest_ && hash(quote, symbols) == before_newest_.last;
-  });
-  return again != quotes.end() && has_series(quotes, newest_) &&
-         std::cmp_greater_equal(2 * std::ranges::count(quotes, again->time, &Quote::time),
-                                before_newest_.quotes);
+  Moment own;
+  UnixNanos time;
+  for (const Quote& quote : quotes) {
+    if (quote.time >= newest_) break;
+    if (quote.time < time) continue;
+    if (quote.time > std::exchange(time, quote.time)) own.quotes = 0;
+    own.add(hash(quote, symbols));
+  }
+  return own.quotes != 0 && own.quotes >= before_newest_.quotes &&
+         own.trail == before_newest_.trail && has_series(quotes, newest_);
 }
 
-bool has_series(std::span<const Quote> quotes, UnixNanos until) {
+bool has_series(std::span<const Quote> quotes, UnixNanos end) {
   std::unordered_map<SymbolId, UnixNanos> first_times;
-  return std::ranges::any_of(quotes, [&](const Quote& quote) {
-    return quote.time <= until &&
-           first_times.try_emplace(quote.symbol, quote.time).first->second != quote.time;
-  });
+  std::size_t all = 0;
+  std::size_t further = 0;
+  for (const Quote& quote : quotes) {
+    if (quote.time >= end) continue;
+    ++all;
+    if (first_times.try_emplace(quote.symbol, quote.time).first->second != quote.time) ++further;
+  }
+  return further != 0 && 2 * further >= all;
 }
 
 }  // namespace comove::feeding

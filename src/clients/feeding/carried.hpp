@@ -32,14 +32,20 @@ class Carried {
   UnixNanos newest() const { return newest_; }
   /// It may err, but only to true.
   bool may_have(std::string_view symbol) const;
-  /// Whether these quotes go once more through the line's last two times.
+  /// Whether these quotes go once more through the line's last times.
   bool is_repeated_by(std::span<const Quote> quotes, std::span<const std::string> symbols) const;
 
  private:
   /// The quotes of one time.
   struct Moment {
     std::uint64_t quotes = 0;
-    std::uint64_t last = 0;  ///< The hash of the last.
+    /// 16 bits of the hash of each of the last four, which may reach into earlier times.
+    std::uint64_t trail = 0;
+
+    void add(std::uint64_t hash) {
+      ++quotes;
+      trail = trail << 16 | (hash & 0xffff);
+    }
   };
 
   void add_symbol(std::string_view symbol);
@@ -52,8 +58,8 @@ class Carried {
   QuoteHasher hash_;
 };
 
-/// Whether a symbol has two times up to `until`. A snapshot of last quotes, with which many a
-/// source starts, has none such.
-bool has_series(std::span<const Quote> quotes, UnixNanos until);
+/// Whether half of the quotes before `end` are at a further time of their symbol. Those of a
+/// snapshot of last quotes are not, even if stragglers follow it.
+bool has_series(std::span<const Quote> quotes, UnixNanos end);
 
 }  // namespace comove::feeding

@@ -291,11 +291,14 @@ void Pacer::refuse_repeats(bool is_backfill) {
       schedule_.pace == Pace::kResults || (schedule_.pace == Pace::kArrival && !is_resumed_);
   if (!is_checked || !schedule_.may_be_stored || peek().empty()) return;
   const std::span<const Quote> rest = std::span{block_}.subspan(taken_);
-  const bool repeats_end =
-      !is_resumed_ && carried_.is_repeated_by(as_written(rest), source_.symbols());
+  // A snapshot with a row for each venue or side looks like a series.
+  const bool may_be_snapshot = schedule_.joins_rows && schedule_.joins_rows();
+  if (may_be_snapshot && schedule_.pace == Pace::kArrival) return;
+  const bool repeats_end = !is_resumed_ && !may_be_snapshot &&
+                           carried_.is_repeated_by(as_written(rest), source_.symbols());
   const bool is_past =
       is_resumed_ ? runs_into_another(rest) : starts_in_the_past(rest, is_backfill);
-  if (repeats_end || (is_past && has_carried_symbols(rest))) refuse_as_past();
+  if (repeats_end || (is_past && has_carried_symbols(rest, is_backfill))) refuse_as_past();
 }
 
 void Pacer::refuse_as_past() {
@@ -314,7 +317,7 @@ bool Pacer::starts_in_the_past(std::span<const Quote> rest, bool is_backfill) {
     // The line's own time runs on without quotes, but does not follow one that is far ahead.
     if (last >= std::min(carried_.newest(), feed_.stored_time())) return false;
     return schedule_.pace == Pace::kResults ? schedule_.last_time <= carried_.newest()
-                                            : has_series(rest, last);
+                                            : has_series(rest, carried_.newest());
   }
   // The line's own time follows its last run, which may have been an older file's.
   UnixNanos reached = std::max(feed_.stored_time(), carried_.newest());
@@ -335,15 +338,17 @@ bool Pacer::runs_into_another(std::span<const Quote> rest) const {
   });
 }
 
-bool Pacer::has_carried_symbols(std::span<const Quote> rest) const {
+bool Pacer::has_carried_symbols(std::span<const Quote> rest, bool is_backfill) const {
   FirstTimes firsts = schedule_.first_times;
   // Symbols that were only in what was passed over may come again after this block.
   for (const std::string& symbol : source_.symbols()) firsts[symbol] = rest.back().time + 1ns;
   for (const Quote& quote : std::views::reverse(rest)) {
     firsts[source_.symbols()[index(quote.symbol)]] = quote.time;
   }
+  // The filter knows no times, and files of the present may take turns with their symbols.
   const auto may_have = [&](const auto& first) { return carried_.may_have(first.first); };
-  return schedule_.may_be_stored(firsts).value_or(std::ranges::any_of(firsts, may_have));
+  return schedule_.may_be_stored(firsts).value_or(is_backfill &&
+                                                  std::ranges::any_of(firsts, may_have));
 }
 
 std::vector<Quote> Pacer::skip_to(const Bookmark& stored) {
@@ -498,7 +503,7 @@ void Pacer::send_before(UnixNanos limit, std::optional<UnixNanos> due) {
   // A bookmark between two times holds for a source that has each time's quotes in another order.
   if (schedule_.pace == Pace::kResults && next.size() == kSendQuotes &&
       next.front().time < next.back().time) {
-    end = std::ranges::lower_bound(next, next.back().time, {}, &Quote::time);
+    end = std::min(end, std::ranges::lower_bound(next, next.back().time, {}, &Quote::time));
   }
   send({next.begin(), end}, due);
 }

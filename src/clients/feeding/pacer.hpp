@@ -50,6 +50,8 @@ struct Schedule {
   std::uint64_t playing = 0;
   /// Whether the source's last quote may be from a row that is not whole. May be empty.
   std::function<bool()> has_open_row;
+  /// As QuoteFile::joins_rows(). May be empty.
+  std::function<bool()> joins_rows;
   /// As QuoteFile::as_written(), for the bookmarks. May be empty.
   std::function<std::span<const Quote>()> as_written;
   /// Releases before 0.5 may have sent this source, with other quotes and so another bookmark.
@@ -121,7 +123,7 @@ class Pacer {
   /// These three take the rest of the first block that has anything to send.
   bool starts_in_the_past(std::span<const Quote> rest, bool is_backfill);
   bool runs_into_another(std::span<const Quote> rest) const;
-  bool has_carried_symbols(std::span<const Quote> rest) const;
+  bool has_carried_symbols(std::span<const Quote> rest, bool is_backfill) const;
   /// Returns those that it passes and that are not stored.
   std::vector<Quote> skip_to(const Bookmark& stored);
   void skip_joined();

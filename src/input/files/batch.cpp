@@ -188,7 +188,10 @@ class BatchParser {
       refuse_step_back("from 12 to 1, with no AM or PM; export the times with 24 hours",
                        rows_.line());
     } else if (back >= 30min && !is_unsorted_ && may_end_summer(time, layout_.time_style)) {
-      if (batch_.listings[index(listing)].is_thin) refuse_step_back(kSummerEnds, rows_.line());
+      const Batch::Listing& own = batch_.listings[index(listing)];
+      // A first row shows no pace. Bars that come newest first go back by whole half hours.
+      if (own.is_thin || (own.opening == before && back % 30min != 0s))
+        refuse_step_back(kSummerEnds, rows_.line());
       setbacks_.try_emplace(listing, Setback{before, rows_.line()});
     }
   }

@@ -30,8 +30,8 @@ struct Batch {
     std::string key;
     std::size_t symbol_size = 0;
     bool has_price = false;
-    /// Its time last moved on by minutes, or has yet to move.
-    bool is_thin = true;
+    /// Its time last moved on by minutes.
+    bool is_thin = false;
     std::array<std::uint32_t, kPriceFaults> faults{};
     /// The times of its first and last rows, if they may be closes.
     std::optional<UnixNanos> opening;

@@ -87,6 +87,10 @@ inline constexpr auto kAggressor = std::to_array<std::string_view>(
 inline constexpr auto kAggressorParts = std::to_array<std::string_view>(
     {"aggress", "initiat", "takerside", "buyermaker", "buysell", "isbuy"});
 
+/// Columns that say so by which of them is not 0.
+inline constexpr auto kSideVolume =
+    std::to_array<std::string_view>({"bidvolume", "askvolume", "buyvolume", "sellvolume"});
+
 /// The conditions of a sale or a quote, which are words that change within a symbol.
 inline constexpr auto kCondition = std::to_array<std::string_view>(
     {"cond", "condition", "conditions", "salecondition", "saleconditions", "tradecondition",
@@ -106,7 +110,7 @@ inline constexpr auto kFieldWords = std::to_array<std::string_view>(
 /// Columns that are never symbols, and are not needed.
 inline constexpr auto kOther = std::to_array<std::string_view>(
     {"open", "high", "low", "volume", "size", "qty", "quantity", "vwap", "bidsize", "asksize",
-     "bidvolume", "askvolume", "buyvolume", "sellvolume", "exchange", "dividends", "stocksplits"});
+     "exchange", "dividends", "stocksplits"});
 
 }  // namespace comove::headings
 

@@ -64,6 +64,7 @@ class OrderedFile : public QuoteFile {
 
   std::span<const std::string> symbols() const override { return stages_.symbols(); }
   const std::map<std::string, UnixNanos>& first_times() const override { return first_times_; }
+  bool joins_rows() const override { return scan_->census().has_parts(); }
   const ReadReport& report() const override { return checked_ ? *checked_ : scan_->report(); }
 
  private:

@@ -33,6 +33,9 @@ class QuoteFile : public QuoteSource {
   /// When each symbol of the whole input starts. Empty with ReadOptions::in_order.
   virtual const std::map<std::string, UnixNanos>& first_times() const = 0;
 
+  /// Whether a quote so far is made of several rows, for venues or for each side.
+  virtual bool joins_rows() const = 0;
+
   /// The last block with the prices that its rows have, if those may have been rescaled, or else
   /// nothing. A later split changes all rescaled prices, so only these identify a growing input.
   virtual std::span<const Quote> as_written() const = 0;

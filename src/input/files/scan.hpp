@@ -24,6 +24,7 @@ class Scan {
 
   /// Of what next() has returned.
   Census& census() { return census_; }
+  const Census& census() const { return census_; }
   const ReadReport& report() const { return census_.report(); }
 
  private:

@@ -61,6 +61,9 @@ struct Split {
   Split(const Layout& layout, std::span<const Reading> rows, std::size_t column) {
     std::map<std::string_view, Kind> kinds;
     const auto level = column == layout.venue ? &Reading::written : &Reading::joined;
+    const std::string key =
+        column < layout.headings.size() ? heading_key(layout.headings[column]) : "";
+    const bool is_volume = is_among(key, {headings::kSideVolume});
     std::size_t most = 0;
     const Reading* previous = rows.data();
     for (const Reading& row : rows) {
@@ -76,13 +79,13 @@ struct Split {
       if (&own == &before && row.joined != own.joined) {
         seen.ways.set(row.joined > own.joined ? 1 : 0);
       }
-      if (!std::isnan(own_move)) add(before, row, own_move, kind != before.cells[column]);
+      const std::string& last = before.cells[column];
+      const bool is_change = is_volume ? (kind == "0") != (last == "0") : kind != last;
+      if (!std::isnan(own_move)) add(before, row, own_move, is_change);
     }
-    const std::string key =
-        column < layout.headings.size() ? heading_key(layout.headings[column]) : "";
     const auto is_aggressor = [&](const auto& kind) { return tells_aggressor(key, kind.first); };
-    are_trades = layout.series[0].bid == layout.series[0].ask && kinds.size() <= 3 &&
-                 std::ranges::all_of(kinds, is_aggressor);
+    are_trades = layout.series[0].bid == layout.series[0].ask &&
+                 (is_volume || (kinds.size() <= 3 && std::ranges::all_of(kinds, is_aggressor)));
     // A change, a direction or another amount that follows from the price is no label.
     is_derived =
         (kinds.size() > 3 && usual.find_first_of(".,") != usual.npos && is_number(usual)) ||

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 #include <tuple>
+#include <utility>
 
 #include "base/error.hpp"
 #include "files/columns.hpp"
@@ -215,19 +216,27 @@ void refuse_bare_dates(const Layout& layout, const Header& header, std::span<con
   }
 }
 
-/// Whether a column holds only dates, and the first row's symbol goes from one to another and does
-/// not come back. An expiry stays with its symbol, or alternates with others.
+/// Whether a column holds only dates, and the clock of the first row's symbol starts again each
+/// time that they change. It runs on when an expiry or a value date does.
 bool counts_days(const Layout& layout, const Header& header, std::size_t column) try {
-  std::vector<std::string_view> days;
+  TimeParser parser{layout.time_style};
+  const auto day_in = [&](const Row& row) {
+    return parse_date(row[column], layout.time_style.date_order);
+  };
+  const Row* last = nullptr;
+  bool has_changed = false;
   for (const Row& row : header.sample) {
     if (layout.symbol && row[*layout.symbol] != header.sample.front()[*layout.symbol]) continue;
     if (!layout.wants(std::vector<std::string_view>{row.begin(), row.end()})) continue;
-    const std::string_view cell = row[column];
-    if (!days.empty() && days.back() == cell) continue;
-    if (is_spreadsheet_day(cell) || std::ranges::count(days, cell) != 0) return false;
-    parse_date(days.emplace_back(cell), layout.time_style.date_order);
+    const Row* before = std::exchange(last, &row);
+    if (before == nullptr || (*before)[column] == row[column]) continue;
+    if (is_spreadsheet_day(row[column])) return false;
+    const auto from = parser.parse((*before)[layout.time]);
+    const auto to = parser.parse(row[layout.time]);
+    if (day_in(*before) < day_in(row) ? from <= to : to <= from) return false;
+    has_changed = true;
   }
-  return days.size() > 1;
+  return has_changed;
 } catch (const Error&) {
   return false;
 }
