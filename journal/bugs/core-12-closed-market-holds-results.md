@@ -18,3 +18,7 @@ takes longer than that can be late once.
 
 A model found the same for a line without `history` that sends one old quote, as a snapshot does. The rule now also holds for any line or site that stands behind what is sealed.
 It does not hold for every line that has yet to keep pace, since a delayed one that quotes rarely would then be late. The test is `NorIsThatOfALiveLinesSnapshot`.
+
+A tester of that fix showed its cost (fixesN-1): a feed of bars that joins behind another looks like a snapshot until its second bar, which was late. So the rule now takes
+a line that is over a minute behind what is sealed. Following a nearer one stops results for a minute at most, once. A further one still has its second bar late, and is named meanwhile.
+The test is `SoIsOneThatJoinsALittleBehindWhatIsSealed`.

@@ -132,6 +132,13 @@ TEST_F(Waits, ADelayedLineThatQuotesRarelyIsStillFollowed) {
   EXPECT_EQ(late("rare"), 0U);
 }
 
+TEST_F(Waits, SoIsOneThatJoinsALittleBehindWhatIsSealed) {
+  play({.line = "busy", .lag = 3s, .from = -3s, .until = 60s, .alive_until = 60s});
+  play({.line = "bars", .lag = 15s, .every = 30s, .from = 0s, .until = 60s, .alive_until = 60s});
+  run_until(55s);
+  EXPECT_EQ(late("bars"), 1U);
+}
+
 TEST_F(Waits, AnIdleProducerThatKeepsDyingHoldsUpADelayedFeedOnce) {
   play({.line = "open", .lag = 3s, .from = -3s});
   every(2s, 5s, 30s, [this] { open("looping"); });

@@ -431,9 +431,10 @@ Instant Sealer::wait_for_progress(const wire::LineState& line, const Ledger& led
       if (timely_since_ && was_missing) return kNoWait;
       if (!timely_since_) patience = std::max(limit, kHistoryPatience);
       // The age of history's last quote is no lag, as its market may be closed. Nor is one that
-      // lies behind what is sealed. Only quotes can show that such a line is on its way.
+      // lies far behind what is sealed. Only quotes can show that such a line is on its way.
       if (!timely_since_ && !line.timing().keeps_pace() &&
-          (line.history() || watch.passed() < std::max(ledger.sealed(), elsewhere_.sealed))) {
+          (line.history() ||
+           watch.passed() + kLongMemory < std::max(ledger.sealed(), elsewhere_.sealed))) {
         heard_at =
             std::min(heard_at, std::max(watch.moved_at(), was_missing ? kNoWait : window.afresh) +
                                    wire::step_of(ledger.settings()));
