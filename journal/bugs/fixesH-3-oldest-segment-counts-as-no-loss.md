@@ -16,6 +16,6 @@ So a segment that went before the first start of 0.5.0, or together with `retain
 **Tests.** `tests/sim/log/lost_start_test.cpp`, `tests/operations/test_lost_entries.py`.
 
 **A test that was replaced.** `ASegmentThatComesBackIsNoLossAndALaterOneIsNew` gave the scrub 20 s to find a missing segment, from a random start in a log that grew to 124 segments. The new write moved that draw,
-and it took 26 s. The scrub now finds the first loss, and a read the two after restarts.
+and it took 26 s. Letting a read find the segment was less strict, as a model that checked it said. The log now rests during the wait, so that a whole pass fits into it.
 
 **Cost.** Deleting a single gateway's oldest segments by hand now counts as a loss. A limit is the way to make room. One field in `Page`.

@@ -115,13 +115,12 @@ TEST_F(Upkeep, ASegmentThatComesBackIsNoLossAndALaterOneIsNew) {
   for (const bool restarts : {false, true, true}) {
     const std::string name = cluster->sealed_segments(0).front();
     cluster->disk(0).rename(name, "away");
-    // After a restart the scrub starts at a random place of a longer log, so a read must find it.
-    if (earlier > 0) {
-      cluster->settle();
-      EXPECT_FALSE(cluster->reads_everything(0));
-    }
+    // Wherever the scrub has started, a whole pass and its rest must fit into the wait.
+    cluster->load_period.reset();
+    ASSERT_LT(cluster->sealed_segments(0).size(), 100U);
     ASSERT_TRUE(await([&] { return cluster->status(0).losses > earlier; }, 20s));
     earlier = cluster->status(0).losses;
+    cluster->load_period = 5ms;
     run_for(1s);
     if (restarts) cluster->machine(0).kill();
     cluster->disk(0).rename("away", name);
