@@ -8,11 +8,15 @@
 
 **Fix.** A cursor is one place in its source, so going back to the restored one would store the site's rows twice. What is left is to say so. A log keeps the date of the cursor
 that it took over. No log drops a cursor, so some other log must have one as new. If all answer at a later start and none has, the line counts a loss. The count travels with the line,
-the producer is warned, and `feed` treats it as it does a single gateway's loss. No decision of the handover depends on it. A line that a retired site may have had is not judged.
+the producer is warned, and `feed` treats it as it does a single gateway's loss. No decision of the handover depends on it.
 
 **An option that lost.** `feed` could keep the old log's place in its bookmark, and ask for that. It knows only the place at the move, so it would have failed after a restore that lost nothing of the line.
 
-**Still open.** Only the log that the line left last is checked. For the others, each log would have to keep a date for every log that the line has been in.
+**Regressions (fixesO-1, fixesO-2).** A model that tested this fix got false alarms. A restored main log did not know that it should ask a site that was down, so the absence of a cursor proved nothing.
+A new site in place of a retired one had none either, and a log that refuses twins answers without its cursor. The check now covers only moves to or from the main log, whose knowledge is restored
+together with what it took. Retiring a site clears the main log's dates, in place of a list of lines that could not be judged.
+
+**Still open.** A move from one site to another is not checked, and only the log that the line left last is. For the others, each log would have to keep a date for every log that the line has been in.
 While a log does not answer, the producer gets only the warning that it always got.
 
 **Tests.** `tests/sim/sites/left_logs_test.cpp`, `tests/operations/test_left_logs.py`. `tests/bugs/test_left_twice.py` shows the rest.

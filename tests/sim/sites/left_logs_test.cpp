@@ -9,9 +9,9 @@ namespace {
 /// The log that the line leaves, the one that it goes to, and the one in which it starts last.
 using Logs = std::array<std::string, 3>;
 
-class LeftLog : public testing::TestWithParam<Logs> {
+class LeftLogs : public testing::Test {
  protected:
-  LeftLog() { sites.produce("home"); }
+  LeftLogs() { sites.produce("home"); }
 
   /// Runs the line in that log, stores a new cursor, and returns the losses that it was told of.
   std::uint32_t run_at(const std::string& log) {
@@ -29,11 +29,15 @@ class LeftLog : public testing::TestWithParam<Logs> {
     sites.world.run_for(10s);
   }
 
+  SiteWorld sites{1};
+  int runs = 0;
+};
+
+class LeftLog : public LeftLogs, public testing::WithParamInterface<Logs> {
+ protected:
   const std::string& left = GetParam()[0];
   const std::string& next = GetParam()[1];
   const std::string& last = GetParam()[2];
-  SiteWorld sites{1};
-  int runs = 0;
 };
 
 TEST_P(LeftLog, ARestoreThatLosesSomeOfTheLineCountsOnce) {
@@ -85,13 +89,31 @@ TEST_P(LeftLog, NorDoesALogThatIsCutOffOrRetired) {
   EXPECT_EQ(run_at(next), 0U);
 }
 
+TEST_F(LeftLogs, NorDoesANewSiteInPlaceOfOneThatWasRetired) {
+  run_at("east");
+  run_at("");
+  sites.wipe("east");
+  sites.retire(line_of_site("east"));
+  sites.world.run_for(10s);
+  EXPECT_EQ(run_at(""), 0U);
+}
+
+TEST_F(LeftLogs, NorDoesASiteThatARestoredMainLogHasYetToHearOf) {
+  sites.world.run_for(5s);
+  const SiteWorld::Backup backup = sites.back_up("");
+  run_at("east");
+  run_at("west");
+  sites.cut_off("east");
+  restore("", backup);
+  EXPECT_EQ(run_at("west"), 0U);
+}
+
 INSTANTIATE_TEST_SUITE_P(Moves, LeftLog,
                          testing::Values(Logs{"", "east", "east"}, Logs{"", "east", ""},
                                          Logs{"", "east", "west"}, Logs{"east", "", ""},
-                                         Logs{"east", "", "east"}, Logs{"east", "", "west"},
-                                         Logs{"east", "west", "west"}, Logs{"east", "west", ""}));
+                                         Logs{"east", "", "east"}, Logs{"east", "", "west"}));
 
-TEST(LeftLogs, MovesAmidCutsAndCrashesCountNoLoss) {
+TEST(RandomMoves, AmidCutsAndCrashesCountNoLoss) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     SiteWorld sites(seed);
     sites.produce("home");

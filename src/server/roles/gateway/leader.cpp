@@ -161,6 +161,8 @@ void Leader::log_run(const wire::OpenLine& request, std::uint64_t run, std::uint
   if (own.bytes.empty() || own.at_ns < elsewhere.at_ns()) {
     logged.set_cursor(elsewhere.cursor());
     logged.set_cursor_ns(elsewhere.at_ns());
+    // A main log that has been restored may not know that it should ask the other site.
+    if (!elsewhere.relayed()) logged.set_taken_ns(elsewhere.at_ns());
   }
   logged.set_losses(elsewhere.losses());
   const wire::LineState* known = ledger_.lines().find_last(request.line());

@@ -161,7 +161,12 @@ void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes
     if (record.reached_ns() != 0) live_ = lag_of(line) <= kMaxLag;
     return await_declared(settings);
   }
-  if (line.has_site() && record.ends()) retire_site(line);
+  if (line.has_site() && record.ends()) {
+    retire_site(line);
+    // The site's cursors go with it.
+    for (auto& [name, each] : lines_) each.clear_taken_ns();
+    for (wire::LineState& each : evicted_) each.clear_taken_ns();
+  }
   // The last cursor may have been dated by another log, whose clock is ahead.
   set_cursor(line, {record.cursor(), std::max(record.arrived_ns(), line.cursor_ns() + 1)});
   learn(line, record, fills ? without_stragglers(line, quotes) : quotes);
@@ -243,7 +248,7 @@ void Lines::start_run(const wire::RunRecord& record, const wire::Settings& setti
   if (last == nullptr) make_room_for(record, settings);
   set_cursor(line, {record.cursor(), record.cursor_ns()});
   if (!record.cursor().empty() || record.losses() > line.losses()) {
-    line.set_taken_ns(record.cursor_ns());
+    line.set_taken_ns(record.taken_ns());
   }
   line.set_losses(std::max(line.losses(), record.losses()));
   if (record.has_timing()) *line.mutable_timing() = record.timing();

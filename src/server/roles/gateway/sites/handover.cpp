@@ -63,6 +63,7 @@ void merge(wire::LineMark& newest, const wire::LineMark& other) {
   if (reached_time(other.timing()) > reached_time(newest.timing())) {
     *newest.mutable_timing() = other.timing();
   }
+  newest.set_relayed(newest.relayed() || other.relayed());
   newest.set_losses(std::max(newest.losses(), other.losses()));
   if (other.cursor().empty()) return;
   const std::int64_t older = newest.cursor().empty() ? 0 : std::min(newest.at_ns(), other.at_ns());
@@ -84,17 +85,6 @@ void describe_stored(const Lines& lines, wire::LineMark& mark) {
     mark.set_taken_ns(last->taken_ns());
     mark.set_losses(last->losses());
   }
-}
-
-/// As in KnownLines.
-std::set<std::string> unanswerable_in(const Lines& lines) {
-  std::set<std::string> names;
-  for (const auto& [name, line] : lines) {
-    if (!line.site().retired()) continue;
-    if (line.site().lines().has_more()) names.emplace();
-    for (const wire::SiteLine& each : line.site().lines().lines()) names.insert(each.name());
-  }
-  return names;
 }
 
 bool is_running(const wire::LineState& line) {
@@ -166,14 +156,9 @@ std::uint32_t Handover::count_losses(const wire::LineMark& others) const {
   describe_stored(leader_->lines(), own);
   wire::LineMark all = others;
   merge(all, own);
-  if (all.partial() || all.taken_ns() <= all.second_ns() || (is_site_ && !known_)) {
-    return all.losses();
-  }
-  const auto hides_it = [&](const auto& name) { return name.empty() || name == all.line(); };
-  const bool may_be_kept = is_site_
-                               ? std::ranges::any_of(known_->unanswerable(), hides_it)
-                               : std::ranges::any_of(unanswerable_in(leader_->lines()), hides_it);
-  return all.losses() + (may_be_kept ? 0 : 1);
+  // A log that has the twins' run answers without its cursor.
+  const bool has_all_cursors = !all.partial() && !all.has_run() && !all.runs();
+  return all.losses() + (has_all_cursors && all.taken_ns() > all.second_ns() ? 1 : 0);
 }
 
 std::string Handover::obstacle(const wire::OpenLine& request) const {
@@ -217,7 +202,6 @@ wire::KnownLines Handover::known_beside(const std::string& site_line) const {
   }
   std::ranges::for_each(committed_.lines().evicted(), add_own);
   known.mutable_names()->Add(names.begin(), names.end());
-  for (const std::string& name : unanswerable_in(committed_.lines())) known.add_unanswerable(name);
   return known;
 }
 
@@ -255,6 +239,8 @@ void Handover::take_question(const std::string& log, const wire::LineMark& quest
   if (!own || !others) return;
   wire::SiteMessage answer;
   merge(*answer.mutable_answer() = *own, *others);
+  answer.mutable_answer()->set_relayed(
+      others->partial() || (!others->cursor().empty() && others->at_ns() >= own->at_ns()));
   handlers_.send(log, answer);
 }
 
