@@ -293,9 +293,14 @@ TEST_F(MovingLine, RetiringItInItsOldLogDoesNotEndTheWaitForItsNewOne) {
 
 TEST_F(MovingLine, OneThatHasLeftASiteOfFormat3DoesNotWaitForIt) {
   has_cursors = false;
-  // Such a site gives no identity, and does not date its runs.
-  sites.world.network().inspector = [](const std::string& from, const auto&, auto& message) {
-    const auto strip = [](auto& word) {
+  // Such a site gives no identity, and does not date its runs. Nor does it miss one in receipts.
+  sites.world.network().inspector = [identity = std::uint64_t{0}](const auto& from, const auto& to,
+                                                                  auto& message) mutable {
+    if (to.starts_with("east") && message.site().has_receipt()) {
+      message.mutable_site()->mutable_receipt()->set_log(identity);
+    }
+    const auto strip = [&](auto& word) {
+      if (word.log() != 0) identity = word.log();
       word.clear_log();
       for (wire::SiteLine& each : *word.mutable_lines()->mutable_lines()) each.clear_started_ns();
     };
@@ -307,7 +312,9 @@ TEST_F(MovingLine, OneThatHasLeftASiteOfFormat3DoesNotWaitForIt) {
     return true;
   };
   sites.retire("site.east");  // The main log forgets the identity that it has heard so far.
-  end(run_at("east"));
+  FeedClient& first = run_at("east");
+  ASSERT_EQ(first.acked(), 1U);
+  end(first);
   end(run_at(""));
   sites.cut_off("east");
   for (const char* log : {"", "west"}) {
