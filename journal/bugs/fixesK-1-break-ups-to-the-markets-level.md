@@ -27,4 +27,4 @@ False events were counted in 20 replays of 3,000 steps each, with five groups of
 
 **Test.** `tests/e2e/test_partial_break_ups.py`.
 
-**Cost.** A few more sums for a group that has lost a third. A window of 30 still misses more partial falls than 0.4.0 did.
+**Cost.** A few more sums for a group that has lost a third. A window of 30 still misses more partial falls than 0.4.0 did, which `tests/bugs/test_results.py` shows. Taking 4.5 errors, or parting at 30 steps too, found no more of them.

@@ -5,10 +5,12 @@ import time
 import urllib.error
 import urllib.request
 
+import numpy as np
 import websockets
 
-from support import LocalCluster, wait_for
+from support import LocalCluster, comove, json_lines, wait_for
 from support.bugs import known_bug, promised
+from support.made_market import link, noise, prices_of, write_quotes
 from support.planned import PlannedCluster
 
 
@@ -51,3 +53,15 @@ def test_a_bare_client_that_stalls_reads_no_old_result_as_fresh(tmp_path):
         age = asyncio.run(age_of_first_fresh_result(f"ws://127.0.0.1:{cluster.port}/v1/stream"))
         with promised():
             assert age <= 2
+
+
+@known_bug("of partial falls in a short window", always=False)
+def test_groups_that_fall_to_the_markets_level_break_up_in_a_short_window(tmp_path):
+    returns = noise(500, 60)
+    for first in range(0, 40, 8):
+        link(returns, slice(first, first + 8), 0.65, until=300)
+    returns = 0.3**0.5 * np.random.default_rng(7).standard_normal((500, 1)) + 0.7**0.5 * returns
+    path = write_quotes(tmp_path / "q.csv", prices_of(returns))
+    replay = comove("replay", path, "--json", "--events", "--window", 30, "--min-moves", 10)
+    with promised():
+        assert sum(event["kind"] == "broke_up" for event in json_lines(replay.stdout)) >= 3

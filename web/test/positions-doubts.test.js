@@ -43,6 +43,10 @@ test("the encoding is asked about if it changes a choice", () => {
     hasUnreadableSigns(sheetOf(undecoded(lines)), sheetOf(lines), { symbol: 0, amount: 1 });
   assert.ok(isUnclear("Symbol,Value,Ccy", "AC,80,£", "AD,-65,€"));
   assert.ok(isUnclear("Symbol,Value Kè", "AC,80", "AD,-65"));
+  for (const heading of ["£ Amount", "Amount€"]) {
+    const lines = [`Symbol,Value,${heading}`, "AC,88,80", "AD,-9000,-65"];
+    assert.ok(hasUnreadableSigns(sheetOf(undecoded(lines)), sheetOf(lines), {}), heading);
+  }
   assert.ok(!isUnclear("Symbol,Value (k€),Name", "AC,80,Nestlé", "AD,-65,Société Générale"));
 });
 
@@ -108,6 +112,7 @@ test("prices that carry their unit may be prices under any heading", () => {
     ["PLN 110", "PLN 95"],
     ["Rs. 110", "Rs. 95"],
     ["110.5 USD/sh", "95 USD/sh"],
+    ["HK$110", "HK$95"],
     ["99-31", "101-08+"],
     ["99.5%", "101.25%"],
     ["R110.5", "R95.2"],
@@ -130,6 +135,10 @@ test("a first position is not taken for a dated heading, or else is listed as le
 test("kinds of holding in several words are no sides", () => {
   assert.deepEqual(asked(held("Type", "US Equity", "Intl. Equity", "Bond ETF")), []);
   assert.deepEqual(asked(held("Type", "Cash Account", "Margin Account", "Cash Account")), []);
+  assert.deepEqual(asked(held("Type", "Equity - US", "Cash & Equivalents", "1-Cash")), []);
+  for (const short of ["Equity (-)", "-Equity", "Equity -", "(Equity)", "Equity*"]) {
+    assert.deepEqual(asked(held("Type", "Equity", short, "Equity")), ["side"], short);
+  }
   assert.deepEqual(asked(held("Type", "US Equity", "Options written", "US Equity")), ["side"]);
 });
 

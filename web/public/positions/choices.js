@@ -105,12 +105,14 @@ export function propose(sheet, picked) {
  * other choices would then be proposed.
  * @param {Sheet} sheet
  * @param {Sheet} western The same file, decoded as Windows-1252.
- * @param {Partial<Choices>} choices
+ * @param {Partial<Choices>} picked What the user has chosen.
  */
-export function hasUnreadableSigns(sheet, western, { symbol, amount, shorts, price }) {
-  if (sheet === western || symbol === undefined || amount === undefined) return false;
-  const proposals = [sheet, western].map((one) => propose(one, { symbol, amount, shorts, price }));
-  if (differ(proposals.map(({ choices }) => JSON.stringify(choices)))) return true;
+export function hasUnreadableSigns(sheet, western, picked) {
+  if (sheet === western) return false;
+  const proposals = [sheet, western].map((one) => propose(one, picked).choices);
+  const { symbol, amount, shorts, price } = proposals[0];
+  if (symbol === undefined || amount === undefined) return false;
+  if (differ(proposals.map((choices) => JSON.stringify(choices)))) return true;
   const views = [sheet, western].map((one) => viewOf(one, { symbol, amount }));
   return [amount, shorts ?? NONE, price ?? NONE].some((column) => {
     const [cells, others] = views.map(({ columns }) => columns[column]?.cells ?? []);

@@ -75,7 +75,9 @@ const QUALIFIER =
  * @param {string} text
  */
 export function isKindOfHolding(text) {
-  const words = text.replace(/^\d|\.|(?<=fixed)[ -]/gi, "").match(/[\p{L}\d]+/gu) ?? [];
+  // Any other mark, as in "Equity (-)", may be a side.
+  const plain = text.replace(/^\d\W*|\.|(?<=fixed)[ -]/gi, "");
+  const words = plain.split(/(?<=\p{L})(?: ?[-&/,] ?| +)(?=\p{L})/u);
   const own = words.filter((word) => !QUALIFIER.test(word));
   return own.length > 0 && own.every((word) => KIND_OF_HOLDING.test(word));
 }

@@ -215,7 +215,8 @@ export class PositionsDialog {
     const index = sheets.length > 1 ? table : 0;
     const sheet = sheets[index ?? 0];
     const { choices, questions } = index === undefined ? NO_PROPOSAL : propose(sheet, picked);
-    const unreadable = hasUnreadableSigns(sheet, western[index ?? 0] ?? sheet, choices);
+    const unreadable =
+      index !== undefined && hasUnreadableSigns(sheet, western[index] ?? sheet, picked);
     /** @type {Field[]} */
     const fields = ROLES.filter((role) => isOffered(role, choices)).map((role) => {
       const [label, ...others] = CHOICES[role];
