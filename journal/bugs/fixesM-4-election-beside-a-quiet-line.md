@@ -1,0 +1,13 @@
+# A change of leader still doubles the wait for a stalled line if the other timely line is quiet (open)
+
+**Found by** a model that tested the fix of [the doubled wait](ci-new-leader-doubles-a-wait.md).
+
+**How it showed.** One line quoted every 5 s. The source of another stalled, and the leader was killed 1.3 s into the wait for it. That
+result took 2.9 to 3.4 s, against 1.6 to 2.0 s beside a busy line. It was marked late, and named the line.
+
+**Cause.** A new leader measures the outage from the last quote or heartbeat that was stored. `idle` is not stored, so a quiet spell counts as one.
+
+**Fix.** None tried. The log knows when it last heard a leader, and could pass that to the sealer. But a leader that is heard may have
+been unable to store, and then the lines need the whole wait.
+
+**Test.** `tests/unit/gateway/quiet_election_test.cpp`, which is expected to fail.
