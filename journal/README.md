@@ -128,6 +128,7 @@ options that lost.
 | [fault-runs-0.2.0](fault-runs-0.2.0.md) | The fault runs that release 0.2.0 was judged by |
 | [fault-runs-0.3.0](fault-runs-0.3.0.md) | The fault runs that release 0.3.0 was judged by, beside those of 0.2.0 |
 | [audit-0.4.0](audit-0.4.0.md) | Checking release 0.4.0 from outside, and what a half-upgraded cluster did |
+| [last-checks-0.5.0](last-checks-0.5.0.md) | The long campaigns, the drill and half an hour of faults on release 0.5.0 |
 | [fuzzing-and-review](fuzzing-and-review.md) | Fuzzing, and reading the code against its libraries |
 | [outside-the-checkout](outside-the-checkout.md) | The packages of 0.4.0 in a fresh Debian root; two causes that the code had guessed |
 | [changed-tests](changed-tests.md) | A review of the tests that changed with the rules |
@@ -384,6 +385,10 @@ Those that are still open are in the README's known issues.
 | [clients3-7-empty-date-took-the-paths](bugs/clients3-7-empty-date-took-the-paths.md) | A row with an empty date took the date in its file's path |
 | [clients3-8-finish-took-the-files-step](bugs/clients3-8-finish-took-the-files-step.md) | The C++ `finish()` awaited versions that cannot exist |
 | [clients3-9-files-and-their-folder](bugs/clients3-9-files-and-their-folder.md) | Files were stored again with their folder, and a folder's file by itself |
+| [clients4-1-an-accent-named-a-currency](bugs/clients4-1-an-accent-named-a-currency.md) | An accent in a heading named a currency |
+| [clients4-2-sides-in-the-quantities](bugs/clients4-2-sides-in-the-quantities.md) | Sides in the quantities were passed over |
+| [clients4-3-sound-trades-refused](bugs/clients4-3-sound-trades-refused.md) | More sound files of trades were refused |
+| [clients4-4-minutes-taken-for-hours](bugs/clients4-4-minutes-taken-for-hours.md) | A spreadsheet's `mm:ss.0` was read as hours and minutes |
 | [connectors-1-twin-joins-venues](bugs/connectors-1-twin-joins-venues.md) | A twin that joined a pipe of venues' rows stored wrong prices |
 | [connectors-10-night-not-kept](bugs/connectors-10-night-not-kept.md) | A quiet night is called `not kept` |
 | [connectors-11-removed-view-range](bugs/connectors-11-removed-view-range.md) | A removed view's range ends at a version with no graph |
@@ -417,6 +422,9 @@ Those that are still open are in the README's known issues.
 | [core2-6-backlog-across-logs](bugs/core2-6-backlog-across-logs.md) | The wait for declared lines did not reach other logs or twins |
 | [core2-7-thin-file-starved](bugs/core2-7-thin-file-starved.md) | A thin file's feed gave up in a healthy backfill |
 | [core2-8-hole-at-a-site](bugs/core2-8-hole-at-a-site.md) | A twins' hole at a site was named by the site's windows |
+| [core4-1-polling-job-stops-results](bugs/core4-1-polling-job-stops-results.md) | A job that started a run every few seconds stopped all results |
+| [core4-3-dead-line-beside-an-idle-one](bugs/core4-3-dead-line-beside-an-idle-one.md) | A dead line beside an idle one at a site stopped a delayed feed's results |
+| [core4-6-no-log-names-a-moving-line](bugs/core4-6-no-log-names-a-moving-line.md) | Between two logs, no result names a line that moves |
 | [export-site-quote-without-a-version](bugs/export-site-quote-without-a-version.md) | `export quotes` could give a site's timely quote no version |
 | [finish-waits-for-an-added-view](bugs/finish-waits-for-an-added-view.md) | Python's `finish()` waited 30 s for a view that was added after its versions, and failed |
 | [fixesA-1-one-sided-start](bugs/fixesA-1-one-sided-start.md) | A follower stopped at a sound file whose first rows were one-sided |
@@ -445,11 +453,19 @@ Those that are still open are in the README's known issues.
 | [fixesF-3-one-date-of-prices](bugs/fixesF-3-one-date-of-prices.md) | A day's file of daily prices counted a day off, unless they were headed `close` |
 | [fixesF-4-old-jump-fails-every-feed](bugs/fixesF-4-old-jump-fails-every-feed.md) | Once a file had been followed, every later `feed` of it failed |
 | [fixesF-6-sound-dates-refused](bugs/fixesF-6-sound-dates-refused.md) | The checks of dates refused two kinds of sound file |
-| [fixesH-3-oldest-segment-counts-as-no-loss](bugs/fixesH-3-oldest-segment-counts-as-no-loss.md) | A single gateway that lacks its oldest segment counts no loss (open) |
+| [fixesH-3-oldest-segment-counts-as-no-loss](bugs/fixesH-3-oldest-segment-counts-as-no-loss.md) | A single gateway that lacked its oldest segment counted no loss |
 | [fixesI-1-snapshots-taken-for-days](bugs/fixesI-1-snapshots-taken-for-days.md) | At a step of a day, a snapshot was taken for a daily bar |
-| [fixesI-2-folders-file-stored-again](bugs/fixesI-2-folders-file-stored-again.md) | A file of a folder that was fed can still be stored twice (open) |
+| [fixesI-2-folders-file-stored-again](bugs/fixesI-2-folders-file-stored-again.md) | A file of a folder that was fed could still be stored twice |
 | [fixesI-3-two-questions-lost](bugs/fixesI-3-two-questions-lost.md) | Two positions files lost their questions |
 | [fixesI-4-past-file-without-view-token](bugs/fixesI-4-past-file-without-view-token.md) | Without the view token, a past file of new symbols is refused |
+| [fixesK-1-break-ups-to-the-markets-level](bugs/fixesK-1-break-ups-to-the-markets-level.md) | A fall to the market's level raised no break-up |
+| [fixesK-3-sunday-snapshots-refused](bugs/fixesK-3-sunday-snapshots-refused.md) | A Sunday evening's snapshots, and ticks at a midnight without colons, were refused |
+| [fixesL-1-sound-files-taken-for-repeats](bugs/fixesL-1-sound-files-taken-for-repeats.md) | Sound files were refused as repeats (fixesL-1, -2, -3 and -5) |
+| [fixesL-4-three-readings](bugs/fixesL-4-three-readings.md) | Three of the reader's new rules went too far |
+| [fixesM-4-election-beside-a-quiet-line](bugs/fixesM-4-election-beside-a-quiet-line.md) | A change of leader still doubles the wait for a stalled line if the other timely line is quiet (open) |
+| [gen-exits-1-when-starved](bugs/gen-exits-1-when-starved.md) | `gen` exits with 1 after a signal if the cluster takes over 3 s to answer (no promise broken) |
+| [gone-refused-on-a-new-log](bugs/gone-refused-on-a-new-log.md) | `replace --gone` called a gateway empty that had the whole log |
+| [losses-of-another-log](bugs/losses-of-another-log.md) | `feed` hears only of the losses of the line's present log |
 | [operator-1-backup-without-a-vote](bugs/operator-1-backup-without-a-vote.md) | Restoring the folder of a replaced gateway gave an empty cluster |
 | [operator-10-removed-views](bugs/operator-10-removed-views.md) | Gateways keep the results of removed views |
 | [operator-11-correlator-removed](bugs/operator-11-correlator-removed.md) | Removing a correlator from the file stops whole results |
@@ -468,13 +484,19 @@ Those that are still open are in the README's known issues.
 | [operator2-6-newcomer-waits-for-the-dead](bugs/operator2-6-newcomer-waits-for-the-dead.md) | With two of five gone, a newcomer copied history for ever |
 | [operator2-7-table-stored-again-after-upgrade](bugs/operator2-7-table-stored-again-after-upgrade.md) | After the upgrade, a table with row numbers was stored again |
 | [operator3-10-second-round-does-not-wait](bugs/operator3-10-second-round-does-not-wait.md) | The second round of a quick backfill did not wait for its declared lines |
-| [operator3-2-moved-cursor-skips-a-restore](bugs/operator3-2-moved-cursor-skips-a-restore.md) | After a restore, a line that has since moved resumes beyond what the restore lost |
+| [operator3-2-moved-cursor-skips-a-restore](bugs/operator3-2-moved-cursor-skips-a-restore.md) | After a restore, a line that had since moved resumed beyond what the restore lost |
 | [operator3-5-abandoned-roster-misleads-callers](bugs/operator3-5-abandoned-roster-misleads-callers.md) | A gateway on an abandoned backup sent its callers to dead addresses |
 | [operator3-7-folder-stored-again-after-upgrade](bugs/operator3-7-folder-stored-again-after-upgrade.md) | After the upgrade, a folder of one-date files was stored again |
 | [operator3-8-cluster-file-lost-its-owner](bugs/operator3-8-cluster-file-lost-its-owner.md) | A command run by root made the cluster file unreadable for the service |
 | [operator3-9-restored-main-log-seals-without-its-line](bugs/operator3-9-restored-main-log-seals-without-its-line.md) | A restored main log sealed a site's resent versions without its own line, and named nothing |
-| [positions-still-unasked](bugs/positions-still-unasked.md) | Some positions files are still taken with no question (open) |
+| [operator4-1-service-cannot-restart-beside-root](bugs/operator4-1-service-cannot-restart-beside-root.md) | After root's `up --only`, the service's `up` could not restart |
+| [operator4-2-handshakes-with-callers-that-gave-up](bugs/operator4-2-handshakes-with-callers-that-gave-up.md) | A secured cluster with hundreds of readers never came back from a restart |
+| [positions-still-unasked](bugs/positions-still-unasked.md) | Some positions files are still taken with no question (narrowed) |
 | [replicas-differ-after-a-restart](bugs/replicas-differ-after-a-restart.md) | A gateway that restarted had another state than its peers |
 | [restored-site-refuses-twins](bugs/restored-site-refuses-twins.md) | A restored site refused the twins that had been running |
+| [scrub-reads-the-cache](bugs/scrub-reads-the-cache.md) | The scrub read the page cache, and not the medium |
+| [seed-7000104-last-quotes-of-an-ended-line](bugs/seed-7000104-last-quotes-of-an-ended-line.md) | A result lacks the last quotes of a site's line that has ended, and does not name it |
+| [site-lulls-misnamed](bugs/site-lulls-misnamed.md) | A site's line was silent too early, or was not named in a stall |
+| [site-version-in-parts-counted-once](bugs/site-version-in-parts-counted-once.md) | `late_quotes` and the export count a site's large version differently |
 | [split-under-follow](bugs/split-under-follow.md) | A follower stored a split as a move |
 | [suspects-of-results](bugs/suspects-of-results.md) | Suspects about results that were tried |
