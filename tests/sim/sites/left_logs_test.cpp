@@ -40,7 +40,10 @@ class LeftLog : public LeftLogs, public testing::WithParamInterface<Logs> {
   const std::string& last = GetParam()[2];
 };
 
-TEST_P(LeftLog, ARestoreThatLosesSomeOfTheLineCountsOnce) {
+/// Only a move to or from the main log is checked.
+class CheckedLog : public LeftLog {};
+
+TEST_P(CheckedLog, ARestoreThatLosesSomeOfTheLineCountsOnce) {
   run_at(left);
   const SiteWorld::Backup backup = sites.back_up(left);
   run_at(left);
@@ -49,7 +52,7 @@ TEST_P(LeftLog, ARestoreThatLosesSomeOfTheLineCountsOnce) {
   for (const std::string& log : {last, last, left, next}) EXPECT_EQ(run_at(log), 1U) << runs;
 }
 
-TEST_P(LeftLog, SoDoesOneThatLosesAllOfIt) {
+TEST_P(CheckedLog, SoDoesOneThatLosesAllOfIt) {
   sites.world.run_for(5s);
   const SiteWorld::Backup backup = sites.back_up(left);
   run_at(left);
@@ -108,10 +111,13 @@ TEST_F(LeftLogs, NorDoesASiteThatARestoredMainLogHasYetToHearOf) {
   EXPECT_EQ(run_at("west"), 0U);
 }
 
-INSTANTIATE_TEST_SUITE_P(Moves, LeftLog,
-                         testing::Values(Logs{"", "east", "east"}, Logs{"", "east", ""},
-                                         Logs{"", "east", "west"}, Logs{"east", "", ""},
-                                         Logs{"east", "", "east"}, Logs{"east", "", "west"}));
+const auto kWithMain =
+    testing::Values(Logs{"", "east", "east"}, Logs{"", "east", ""}, Logs{"", "east", "west"},
+                    Logs{"east", "", ""}, Logs{"east", "", "east"}, Logs{"east", "", "west"});
+INSTANTIATE_TEST_SUITE_P(Moves, CheckedLog, kWithMain);
+INSTANTIATE_TEST_SUITE_P(Moves, LeftLog, kWithMain);
+INSTANTIATE_TEST_SUITE_P(BetweenSites, LeftLog,
+                         testing::Values(Logs{"east", "west", "west"}, Logs{"east", "west", ""}));
 
 TEST(RandomMoves, AmidCutsAndCrashesCountNoLoss) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
