@@ -3,6 +3,8 @@
 import subprocess
 import time
 
+import pytest
+
 from support import BINARY, LocalCluster, wait_for
 from support.bugs import known_bug, promised
 from support.vendor_files import DAILY, save
@@ -41,6 +43,21 @@ def test_a_file_that_starts_with_the_last_row_of_another_does_not_store_it_again
         stored = prices(cluster)
     with promised():
         assert len(set(stored)) == len(stored)
+
+
+@known_bug("clients3-9")
+@pytest.mark.parametrize("first, symbols", [(8, "AB"), (5, "ABC")])
+def test_an_overlap_of_two_times_or_with_a_new_symbol_is_not_stored_again(tmp_path, first, symbols):
+    def file_of(seconds, names):
+        rows = "".join(f"{START + n},{name},{100 + n % 7}\n" for n in seconds for name in names)
+        return save(tmp_path, {"q.csv": HEADER + rows})
+
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        cluster.run("feed", file_of(range(10), "AB"))
+        cluster.run("feed", file_of(range(first, 60), symbols), check=False)
+        rows = cluster.run("export", "quotes").stdout.splitlines()
+    with promised():
+        assert len({row.rsplit(",", 1)[0] for row in rows}) == len(rows)
 
 
 @known_bug("fixesI-2", always=False)

@@ -103,6 +103,11 @@ def test_a_mostly_new_file_that_starts_with_the_last_rows_is_refused(cluster, tm
     assert stored(cluster) == 120
 
 
+def test_five_rows_of_one_symbol_are_enough_to_show_an_overlap(cluster, tmp_path):
+    cluster.run("feed", write(tmp_path, "0.csv", rows(0, 10, "A")))
+    require_refused(cluster, write(tmp_path, "1.csv", rows(5, 25, "A")))
+
+
 @pytest.mark.parametrize("flags", [[], ["--follow"]])
 @pytest.mark.parametrize("opening", [
     pytest.param([f"{START + 9},C,100"], id="cut between like trades"),
