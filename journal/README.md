@@ -389,6 +389,7 @@ Those that are still open are in the README's known issues.
 | [clients4-2-sides-in-the-quantities](bugs/clients4-2-sides-in-the-quantities.md) | Sides in the quantities were passed over |
 | [clients4-3-sound-trades-refused](bugs/clients4-3-sound-trades-refused.md) | More sound files of trades were refused |
 | [clients4-4-minutes-taken-for-hours](bugs/clients4-4-minutes-taken-for-hours.md) | A spreadsheet's `mm:ss.0` was read as hours and minutes |
+| [clients4-6-stop-missed-at-a-quiet-log-level](bugs/clients4-6-stop-missed-at-a-quiet-log-level.md) | `feed_frames` missed a stop if the log level was `warn` |
 | [connectors-1-twin-joins-venues](bugs/connectors-1-twin-joins-venues.md) | A twin that joined a pipe of venues' rows stored wrong prices |
 | [connectors-10-night-not-kept](bugs/connectors-10-night-not-kept.md) | A quiet night is called `not kept` |
 | [connectors-11-removed-view-range](bugs/connectors-11-removed-view-range.md) | A removed view's range ends at a version with no graph |
@@ -462,7 +463,12 @@ Those that are still open are in the README's known issues.
 | [fixesK-3-sunday-snapshots-refused](bugs/fixesK-3-sunday-snapshots-refused.md) | A Sunday evening's snapshots, and ticks at a midnight without colons, were refused |
 | [fixesL-1-sound-files-taken-for-repeats](bugs/fixesL-1-sound-files-taken-for-repeats.md) | Sound files were refused as repeats (fixesL-1, -2, -3 and -5) |
 | [fixesL-4-three-readings](bugs/fixesL-4-three-readings.md) | Three of the reader's new rules went too far |
+| [fixesM-1-a-sign-beside-a-heading](bugs/fixesM-1-a-sign-beside-a-heading.md) | An undecoded sign hid a second column of money |
+| [fixesM-2-a-sign-beside-a-kind](bugs/fixesM-2-a-sign-beside-a-kind.md) | A sign beside a kind of holding was dropped |
+| [fixesM-3-a-minus-before-a-unit](bugs/fixesM-3-a-minus-before-a-unit.md) | A quantity's minus was lost beside its unit |
 | [fixesM-4-election-beside-a-quiet-line](bugs/fixesM-4-election-beside-a-quiet-line.md) | A change of leader still doubles the wait for a stalled line if the other timely line is quiet (open) |
+| [fixesM-5-false-break-ups-at-a-long-horizon](bugs/fixesM-5-false-break-ups-at-a-long-horizon.md) | With a horizon above 1, a group that has not changed can raise `broke_up` (open) |
+| [fixesP-1-file-cut-within-a-second-refused](bugs/fixesP-1-file-cut-within-a-second-refused.md) | `feed` refuses a file that goes on within a second, after a file of other symbols (open) |
 | [gen-exits-1-when-starved](bugs/gen-exits-1-when-starved.md) | `gen` exits with 1 after a signal if the cluster takes over 3 s to answer (no promise broken) |
 | [gone-refused-on-a-new-log](bugs/gone-refused-on-a-new-log.md) | `replace --gone` called a gateway empty that had the whole log |
 | [losses-of-another-log](bugs/losses-of-another-log.md) | `feed` hears only of the losses of the line's present log |

@@ -108,3 +108,18 @@ def test_a_split_after_stored_prices_is_taken_out(tmp_path):
     assert done.returncode == 0 or "its last price in the cluster" in done.stderr
     with promised():
         assert done.returncode == 0
+
+
+@known_bug("fixesP-1")
+def test_a_file_that_goes_on_within_a_second_is_taken_after_another_symbols_file(tmp_path):
+    def file_of(symbol, ticks):
+        rows = "".join(f"{START + n // 4},{symbol},{100 + n / 100}\n" for n in ticks)
+        return save(tmp_path, {f"{symbol}{ticks.start}.csv": HEADER + rows})
+
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        for symbol, ticks in ("A", range(40)), ("B", range(42)), ("A", range(40, 80)):
+            cluster.run("feed", file_of(symbol, ticks), check=False)
+        assert len(prices(cluster)) == 122
+        cluster.run("feed", file_of("B", range(42, 80)), check=False)
+        with promised():
+            assert len(prices(cluster)) == 160

@@ -65,3 +65,15 @@ def test_groups_that_fall_to_the_markets_level_break_up_in_a_short_window(tmp_pa
     replay = comove("replay", path, "--json", "--events", "--window", 30, "--min-moves", 10)
     with promised():
         assert sum(event["kind"] == "broke_up" for event in json_lines(replay.stdout)) >= 3
+
+
+@known_bug("fixesM-5", always=False)
+def test_groups_that_never_change_do_not_break_up_at_a_long_horizon(tmp_path):
+    returns = noise(3000, 50)
+    for first in range(0, 40, 8):
+        link(returns, slice(first, first + 8), 0.6)
+    path = write_quotes(tmp_path / "q.csv", prices_of(returns))
+    replay = comove("replay", path, "--json", "--events", "--horizon", 10, "--window", 120,
+                    "--effort", 0.01)
+    with promised():
+        assert "broke_up" not in {event["kind"] for event in json_lines(replay.stdout)}
