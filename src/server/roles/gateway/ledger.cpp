@@ -76,6 +76,9 @@ void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>>
     case wire::Record::kEarlyResult:
       turns_.add(record.has_result() ? record.result() : record.early_result());
       return results_.apply(record);
+    case wire::Record::kSplit:
+      keeper_.stepper().apply(record);
+      return;
     case wire::Record::kPrices:
       return site_.take(record.prices().part());
     case wire::Record::kClaims:
