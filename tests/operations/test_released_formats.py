@@ -5,7 +5,8 @@ COMOVE_BINARY=ITS_BINARY python3 -m operations.test_released_formats operations/
 
 A folder named VERSION-aged takes twenty. Its oldest quotes have been thinned away, which leaves
 history files, and one of its gateways has been replaced. From 0.4.0 on, a folder has a site with a
-declared line, and each of its logs has twins.
+declared line, and each of its logs has twins. The main log of 0.5.0 has been restored from a
+backup, and a line has moved from each of its logs to the other.
 """
 
 import itertools
@@ -32,6 +33,8 @@ AGED_PORT = 19_300
 # The seconds that each line carries in a folder with a site. Those from 40 on are not recorded.
 SITE_LINE = {"east": [24, 25, 35, 36]}
 TWINS = {"nyse": [22, 23, 30, 31, 32, 40], "east-twins": [26, 27, 33, 34, 41]}
+# Each is fed one file that grows. After their first seconds, `tse` and `ose` change logs.
+MOVED = {"tse": [28, 37], "ose": [29, 38]}
 
 
 def is_aged(release):
@@ -44,6 +47,10 @@ def recorded_s(release):
 
 def has_site(release):
     return release.name >= "0.4.0"
+
+
+def has_moves(release):
+    return release.name == "0.5.0"
 
 
 def send_as_twin(cluster, line, header, rows):
@@ -64,12 +71,21 @@ def send_as_twin(cluster, line, header, rows):
         assert f"the cluster refused {recorded} quotes" in sent.stderr
 
 
+def file_of(cluster, seconds):
+    prices = write_prices(cluster.folder / "own.csv", (ENERGY, BANKS), LONERS, max(seconds) + 1)
+    header, *rows = prices.read_text().splitlines(keepends=True)
+    prices.write_text("".join([header, *(rows[second] for second in seconds)]))
+    return prices
+
+
 def feed(cluster, first_s, end_s, line="default"):
     """Sends those seconds of a market of long ago, and returns the last one's results."""
     prices = write_prices(cluster.folder / "prices.csv", (ENERGY, BANKS), LONERS, end_s)
     header, *rows = prices.read_text().splitlines(keepends=True)
     if line in TWINS:
         send_as_twin(cluster, line, header, rows)
+    elif line in MOVED:
+        cluster.run("feed", file_of(cluster, [s for s in MOVED[line] if s < end_s]), "--line", line)
     else:
         prices.write_text("".join([header, *rows[first_s:]]))
         cluster.run("feed", prices, "--line", line)
@@ -190,8 +206,9 @@ def edit(cluster, old, new):
 def feed_in_turns(cluster, release, first_s, end_s):
     """As feed(), with each second on the line that carries it."""
     def line_of(second):
-        lines = (SITE_LINE | TWINS).items() if has_site(release) else ()
-        return next((line for line, seconds in lines if second in seconds), "default")
+        lines = SITE_LINE | TWINS if has_site(release) else {}
+        lines |= MOVED if has_moves(release) else {}
+        return next((line for line, seconds in lines.items() if second in seconds), "default")
 
     for line, turn in itertools.groupby(range(first_s, end_s), line_of):
         seconds = list(turn)
@@ -199,10 +216,24 @@ def feed_in_turns(cluster, release, first_s, end_s):
     return results
 
 
+def restore_main_log(cluster, second):
+    """Backs the main log up, feeds it that second, and takes it back to the backup."""
+    backup = cluster.folder / "backup"
+    cluster.stop()
+    shutil.copytree(cluster.folder / "gateway-1", backup)
+    cluster.start()
+    feed(cluster, second, second + 1)
+    cluster.stop()
+    for gateway in list(cluster.folder.glob("gateway-*")):
+        shutil.rmtree(gateway)
+    backup.rename(cluster.folder / "gateway-1")
+    cluster.start()
+
+
 def record(folder, release):
     flags = "--searchers 1 --window 20 --min-moves 5 --view slow,horizon=2,market_neutral"
     if has_site(release):
-        flags += " --site east --line east"
+        flags += " --site east=ose --line east"
     start_s = recorded_s(release) - 40
     with LocalCluster(folder, *flags.split(), port=AGED_PORT if start_s else None) as cluster:
         if is_aged(release):
@@ -213,6 +244,9 @@ def record(folder, release):
         edit(cluster, "threshold = 0.5", "threshold = 0.6")
         cluster.run("settings", "--apply")
         feed_in_turns(cluster, release, start_s + 26, start_s + 30)
+        if has_moves(release):
+            restore_main_log(cluster, 30)
+            edit(cluster, '"ose"', '"tse"')
         sealed = len(list(folder.glob(SEALED))) + len(cluster.nodes("gateway"))
         wait_for(lambda: len(list(folder.glob(SEALED))) == sealed, seconds=700)
         feed_in_turns(cluster, release, start_s + 30, start_s + 35)
