@@ -25,6 +25,14 @@ void CursorShelf::save(wire::ShelfState& state) const {
   }
 }
 
+void CursorShelf::clear_cursors() {
+  bytes_ = 0;
+  for (auto& [line, cursor] : std::exchange(cursors_, {})) {
+    cursor.bytes.clear();
+    put(line, std::move(cursor));
+  }
+}
+
 void CursorShelf::put(const std::string& line, StoredCursor cursor) {
   const std::size_t bytes = bytes_of(line, cursor);
   if (!cursor.bytes.empty() && cursors_.emplace(line, std::move(cursor)).second) bytes_ += bytes;

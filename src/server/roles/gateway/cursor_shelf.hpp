@@ -29,6 +29,7 @@ class CursorShelf {
   /// Removes the line's cursor and returns it.
   StoredCursor take(std::string_view line);
   StoredCursor find(std::string_view line) const;
+  void clear_cursors();
 
   /// About the memory that it takes, which is more than it adds to a checkpoint.
   std::size_t bytes() const { return bytes_; }

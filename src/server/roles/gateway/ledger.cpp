@@ -25,6 +25,7 @@ Ledger::Ledger(std::string_view checkpoint) {
   turns_ = TurnBook(state);
   late_ = LateBook(state);
   settings_serial_ = state.settings_serial();
+  void_cursors_ = state.void_cursors();
   gaps_ = GapBook{state.gaps()};
   site_ = SiteBook{state.site()};
   in_turn_reaches_.assign(state.in_turn_reaches().begin(), state.in_turn_reaches().end());
@@ -41,6 +42,7 @@ std::string Ledger::checkpoint() const {
   turns_.save(state);
   late_.save(state);
   state.set_settings_serial(settings_serial_);
+  state.set_void_cursors(void_cursors_);
   *state.mutable_gaps() = gaps_.state();
   site_.save(*state.mutable_site());
   state.mutable_in_turn_reaches()->Add(in_turn_reaches_.begin(), in_turn_reaches_.end());
@@ -83,6 +85,9 @@ void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>>
       return site_.take(record.prices().part());
     case wire::Record::kClaims:
       return site_.take(record.claims());
+    case wire::Record::kVoidCursors:
+      void_cursors_ = record.void_cursors();
+      return lines_.clear_cursors();
     case wire::Record::KIND_NOT_SET:
       invariant(false, "a record has a kind");
   }

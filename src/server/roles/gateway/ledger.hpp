@@ -67,6 +67,8 @@ class Ledger {
   const wire::Settings& settings() const { return *settings_; }
   Version sealed() const { return sealed_; }
   std::uint64_t settings_serial() const { return settings_serial_; }
+  /// The last index of the damage for which cursors have been cleared, or 0.
+  std::uint64_t void_cursors() const { return void_cursors_; }
   wire::Head head() const;
 
   const Lines& lines() const { return lines_; }
@@ -108,6 +110,7 @@ class Ledger {
   /// How far back each of the newest committed steps reaches, for as long as they are `in_turn`.
   std::deque<std::int64_t> in_turn_reaches_;
   std::uint64_t settings_serial_ = 0;
+  std::uint64_t void_cursors_ = 0;
   std::uint64_t run_serial_ = 0;
 };
 

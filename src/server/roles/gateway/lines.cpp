@@ -388,6 +388,12 @@ bool Lines::has_room_for_site(std::string_view line) const {
   return lines_.contains(line) || std::ranges::count_if(lines_, is_site) < wire::kMaxLines;
 }
 
+void Lines::clear_cursors() {
+  for (auto& [name, line] : lines_) line.clear_cursor();
+  for (wire::LineState& line : evicted_) line.clear_cursor();
+  shelf_.clear_cursors();
+}
+
 bool Lines::has_room_for_cursor(std::string_view line) const {
   return shelf_.bytes() < budget::kCursorsBytes || lines_.contains(line) ||
          !shelf_.find(line).bytes.empty() ||

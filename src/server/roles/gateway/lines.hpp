@@ -63,6 +63,8 @@ class Lines {
   bool has_room_for_cursor(std::string_view line) const;
   /// Whether or not the line has a place.
   StoredCursor cursor_of(std::string_view name) const;
+  /// For a log that has lost entries, whose quotes any cursor may stand for.
+  void clear_cursors();
   const std::deque<wire::LineState>& evicted() const { return evicted_; }
   const CursorShelf& shelf() const { return shelf_; }
   bool has_room_for_site(std::string_view line) const;
