@@ -3,6 +3,7 @@ project(comove VERSION 0.5.0 LANGUAGES C CXX)
 
 include(cmake/Compiler.cmake)
 include(cmake/Dependencies.cmake)
+include(cmake/Precompiled.cmake)
 include(cmake/Targets.cmake)
 
 # A library may link only those before it.

@@ -2,6 +2,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(comove ${sources})
 target_include_directories(comove PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_definitions(comove PRIVATE COMOVE_VERSION="${PROJECT_VERSION}")
+comove_use_headers(comove program)
 target_link_libraries(comove PRIVATE
   absl::strings
   absl::time
