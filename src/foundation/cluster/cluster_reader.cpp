@@ -93,13 +93,13 @@ std::string read_credential(const file_keys::Credential& credential, const fs::p
     if (text.find("-----BEGIN") == std::string::npos) throw Error("{} is not PEM", path.string());
     return text;
   }
-  std::string token = text.substr(0, text.find_last_not_of(" \r\n") + 1);
+  const auto token = std::string_view(text).substr(0, text.find_last_not_of(" \r\n") + 1);
   if (token.size() < kMinTokenBytes || token.size() > kMaxTokenBytes ||
       !std::ranges::all_of(token, [](char c) { return c > ' ' && c <= '~'; })) {
     throw Error("{} must hold one word of {} to {} characters", path.string(), kMinTokenBytes,
                 kMaxTokenBytes);
   }
-  return token;
+  return std::string(token);
 }
 
 void read_credentials(TomlSection section, const fs::path& folder, Credentials& credentials) {
