@@ -83,6 +83,12 @@ class Feed::Worker {
     return state_.stored_number;
   }
 
+  wire::Floor stored_floor() {
+    stored_cursor();
+    const std::lock_guard lock(mutex_);
+    return state_.stored_floor;
+  }
+
   UnixNanos stored_time() {
     stored_cursor();
     const std::lock_guard lock(mutex_);
@@ -187,6 +193,7 @@ class Feed::Worker {
     std::optional<std::string> stored_cursor;
     std::uint64_t stored_number = 0;
     UnixNanos stored_time;
+    wire::Floor stored_floor;
     std::uint32_t stored_losses = 0;
     std::chrono::seconds step{};
   };
@@ -296,6 +303,7 @@ class Feed::Worker {
     state_.stored_cursor = client_.stored_cursor();
     state_.stored_number = client_.stored_number();
     state_.stored_time = client_.stored_time();
+    state_.stored_floor = client_.stored_floor();
     state_.stored_losses = client_.stored_losses();
     state_.step = client_.step();
     changed_.notify_all();
@@ -390,6 +398,7 @@ void Feed::send(std::span<const Quote> quotes, std::string_view cursor) {
 
 std::uint64_t Feed::stored_number() { return worker().stored_number(); }
 UnixNanos Feed::stored_time() { return worker().stored_time(); }
+wire::Floor Feed::stored_floor() { return worker().stored_floor(); }
 
 std::uint32_t Feed::stored_losses() { return worker().stored_losses(); }
 

@@ -54,6 +54,8 @@ class Feed {
   std::uint64_t stored_number();
   /// Waits likewise, and returns the time that the line's earlier runs had reached, or 0.
   UnixNanos stored_time();
+  /// Waits likewise, and returns how far the quotes of the line's earlier runs reach.
+  wire::Floor stored_floor();
   /// Waits likewise. See FeedClient::stored_losses().
   std::uint32_t stored_losses();
   void send_numbered(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,

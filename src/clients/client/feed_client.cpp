@@ -275,6 +275,7 @@ void FeedClient::acknowledge(const wire::Receipt& receipt) {
     stored_losses_ = receipt.losses();
     stored_number_ = receipt.stored_number();
     stored_time_ = to_time(receipt.reached_ns());
+    stored_floor_ = receipt.floor();
   }
   if (status_ == Status::kOpening) {
     enter(Status::kOpen,

@@ -75,6 +75,8 @@ class FeedClient {
   std::uint64_t stored_number() const { return stored_number_; }
   /// The line's time when it opened, or 0.
   UnixNanos stored_time() const { return stored_time_; }
+  /// How far the quotes of the line's earlier runs reach.
+  const wire::Floor& stored_floor() const { return stored_floor_; }
   /// It rises when quotes that the stored cursor stands for are found to be lost, in a log that the
   /// line has left.
   std::uint32_t stored_losses() const { return stored_losses_; }
@@ -155,6 +157,7 @@ class FeedClient {
   std::optional<std::string> stored_cursor_;
   std::uint64_t stored_number_ = 0;
   UnixNanos stored_time_;
+  wire::Floor stored_floor_;
   std::uint32_t stored_losses_ = 0;
   std::chrono::seconds step_{};
   std::uint64_t refused_ = 0;
