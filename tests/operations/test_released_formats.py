@@ -165,7 +165,8 @@ def test_a_released_checkpoint_stands_in_for_dropped_segments(release, tmp_path)
         wait_for(lambda: all(node["ready"] for node in cluster.nodes("gateway")))
         expected = {(None, START + recorded_s(release))}
         if has_site(release):
-            expected.add(("east", START + SITE_LINE["east"][-1] + 1))
+            last = MOVED["tse"] if has_moves(release) else SITE_LINE["east"]
+            expected.add(("east", START + last[-1] + 1))
         assert {(node["site"], node["version"]) for node in cluster.nodes("gateway")} == expected
         assert "threshold = 0.6" in cluster.run("settings").stdout
 
@@ -178,6 +179,34 @@ def test_released_twins_come_back_and_store_nothing_twice(release, lost, tmp_pat
         feed_in_turns(cluster, release, 40, 42)
         quotes = cluster.run("export", "quotes").stdout.splitlines()
         assert len(quotes) == len(expected["quotes"]) + 2 * SYMBOLS
+
+
+@pytest.mark.parametrize("release", filter(has_moves, RELEASES), ids=lambda path: path.name)
+@pytest.mark.parametrize("lost", ["nothing", "*/checkpoint"])
+def test_released_files_go_on_and_store_nothing_twice(release, lost, tmp_path):
+    def stored():
+        quotes = cluster.run("export", "quotes").stdout.splitlines()[1:]
+        return sorted(tuple(quote.split(",")[:2]) for quote in quotes)
+
+    last_files = MOVED | {"east": SITE_LINE["east"][2:], "default": [39]}
+    with restore(release, tmp_path, lost) as cluster:
+        before = stored()
+        assert len(set(before)) == len(before) == 40 * SYMBOLS
+        for line, seconds in last_files.items():
+            cluster.run("feed", file_of(cluster, seconds), "--line", line)
+        for line, seconds in ("default", range(22)), ("east", SITE_LINE["east"][:2]):
+            cluster.run("feed", file_of(cluster, seconds), "--line", line, check=False)
+        # A producer may still have the cluster file from before the moves.
+        edit(cluster, '"tse"', '"ose"')
+        for line, seconds in MOVED.items():
+            cluster.run("feed", file_of(cluster, seconds), "--line", line, check=False)
+        edit(cluster, '"ose"', '"tse"')
+        assert stored() == before
+
+        for new, (line, seconds) in enumerate(last_files.items(), 40):
+            cluster.run("feed", file_of(cluster, [*seconds, new]), "--line", line)
+        after = stored()
+        assert len(set(after)) == len(after) == 44 * SYMBOLS
 
 
 def replace_gateway(cluster, number, port, folder):
