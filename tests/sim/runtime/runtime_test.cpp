@@ -114,9 +114,9 @@ TEST_F(RuntimeTest, ReleasesThatMisreadEachOthersRecordsShareNoLog) {
   wire::Hello hello = cluster.hello("gateway", wire::Hello::REPLICA);
   EXPECT_EQ(try_hello(hello), "open");
   hello.set_protocol(1);
-  EXPECT_THAT(try_hello(hello), HasSubstr("protocol 3, not 1"));
-  hello.set_protocol(2);  // Release 0.4.0.
-  EXPECT_THAT(try_hello(hello), HasSubstr("protocol 3, not 2"));
+  EXPECT_THAT(try_hello(hello), HasSubstr("protocol 4, not 1"));
+  hello.set_protocol(3);  // Release 0.5.0.
+  EXPECT_THAT(try_hello(hello), HasSubstr("protocol 4, not 3"));
   hello.set_purpose(wire::Hello::PROPOSE);
   EXPECT_EQ(try_hello(hello), "open");
 }
