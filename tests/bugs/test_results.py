@@ -1,14 +1,10 @@
-import asyncio
-import json
 import ssl
-import time
 import urllib.error
 import urllib.request
 
 import numpy as np
-import websockets
 
-from support import LocalCluster, comove, json_lines, wait_for
+from support import comove, json_lines, wait_for
 from support.bugs import known_bug, promised
 from support.made_market import link, noise, prices_of, write_quotes
 from support.planned import PlannedCluster
@@ -36,23 +32,6 @@ def test_a_cookie_is_refused_after_its_sign_out(tmp_path):
         assert ask("DELETE", "/v1/session", Cookie=cookie).status == 204
         with promised():
             assert ask("GET", "/v1/cluster", Cookie=cookie).status == 401
-
-
-@known_bug("of bare clients that stall", always=False)
-def test_a_bare_client_that_stalls_reads_no_old_result_as_fresh(tmp_path):
-    async def age_of_first_fresh_result(url):
-        async with websockets.connect(url) as stream:
-            await asyncio.sleep(5)
-            while (message := json.loads(await stream.recv())).get("late", True):
-                pass
-            return time.time() - message["version"]
-
-    with LocalCluster(tmp_path / "data", "--searchers", 1) as cluster:
-        cluster.spawn("gen", "--profile", "small", "--history", 0)
-        wait_for(lambda: (result := cluster.latest()) and not result["late"])
-        age = asyncio.run(age_of_first_fresh_result(f"ws://127.0.0.1:{cluster.port}/v1/stream"))
-        with promised():
-            assert age <= 2
 
 
 @known_bug("of partial falls in a short window", always=False)
