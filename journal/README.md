@@ -5,6 +5,12 @@ went wrong. An entry tells of the time when it was written, and a later one may 
 [`docs/`](../docs) describes the product as it is now, and [`experiments/`](../experiments) has the code of
 options that lost.
 
+## Building and checking
+
+| Entry | About |
+|---|---|
+| [quick-ci](quick-ci.md) | Where CI's time went, and what is reused, shared or run side by side |
+
 ## Feeds and sealing
 
 | Entry | About |
