@@ -1,8 +1,12 @@
-#include <fmt/format.h>
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
 
+#include <algorithm>
 #include <memory>
 #include <utility>
+#include <vector>
 
+#include "base/error.hpp"
 #include "cli/commands.hpp"
 #include "client/feed.hpp"
 #include "cluster/cluster_file.hpp"
@@ -18,17 +22,48 @@ struct Options {
   std::string line;
 };
 
-void run(const Options& options) {
+/// Ends the line in that log, and returns the time that its quotes had reached.
+UnixNanos end_line(Cluster cluster, const std::string& site, const std::string& name) {
+  for (Site& each : cluster.sites) each.lines.assign(each.name == site ? 1 : 0, name);
   // As history, the new run sends no heartbeat, so it passes no version.
-  const FeedOptions line{.line = options.line, .history = true, .existing = true};
-  Cluster cluster = load_cluster(options.cluster);
-  // The line that stands for a site is the main log's, even if the sites share out every name.
-  const bool is_site = options.line.starts_with(line_of_site(""));
-  if (is_site) cluster.sites.clear();
-  Feed(std::move(cluster), line, {}, kPatience).finish();
-  fmt::print(
-      "Line {} is not waited for until {}.\n", options.line,
-      is_site ? "the site is back, with its old log or a new one" : "a producer opens it again");
+  Feed feed(std::move(cluster), {.line = name, .history = true, .existing = true}, {}, kPatience);
+  const UnixNanos reached = feed.stored_time();
+  feed.finish();
+  return reached;
+}
+
+/// A line stays in the log that first took it, whatever the cluster file has come to say since.
+UnixNanos end_line_anywhere(const Cluster& cluster, const std::string& name) {
+  const std::string listed = site_of(cluster.sites, name);
+  std::vector<std::string> logs{""};
+  for (const Site& site : cluster.sites) logs.push_back(site.name);
+  std::ranges::stable_partition(logs, [&](const std::string& log) { return log == listed; });
+  std::vector<std::string> reasons;
+  for (const std::string& log : logs) {
+    try {
+      return end_line(cluster, log, name);
+    } catch (const Error& error) {
+      if (logs.size() == 1) throw;
+      reasons.push_back((log.empty() ? "the main log: " : "site " + log + ": ") + error.what());
+    }
+  }
+  throw Error("no log has ended line \"{}\"\n  {}", name, fmt::join(reasons, "\n  "));
+}
+
+void run(const Options& options) {
+  const Cluster cluster = load_cluster(options.cluster);
+  if (options.line.starts_with(line_of_site(""))) {
+    end_line(cluster, {}, options.line);
+    fmt::print("Line {} is not waited for until the site is back, with its old log or a new one.\n",
+               options.line);
+    return;
+  }
+  const UnixNanos reached = end_line_anywhere(cluster, options.line);
+  fmt::print("Line {} is not waited for until a producer opens it again.\n", options.line);
+  if (reached == UnixNanos{}) return;
+  const Version second = std::chrono::floor<std::chrono::seconds>(reached);
+  fmt::print("It had reached {:%FT%T}.{:09}Z.\n", fmt::gmtime(count(second)),
+             (reached - second).count());
 }
 
 }  // namespace

@@ -71,7 +71,9 @@ void add(const Options& options) {
     fmt::print("A single gateway starts a log only when it is told to. Run once, anywhere:\n  {}\n",
                founding_command(options.cluster, site.name));
   }
-  fmt::print("Then start the producers of those lines with the new file.\n");
+  fmt::print(
+      "Then start the producers of those lines with the new file. A line that another log has had "
+      "stays there, so a feed that comes from one needs a new name.\n");
 }
 
 }  // namespace

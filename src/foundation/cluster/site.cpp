@@ -19,12 +19,6 @@ std::string_view stem(std::string_view entry) {
   return entry.ends_with('*') ? entry.substr(0, entry.size() - 1) : entry;
 }
 
-/// 0 if the entry does not match, and otherwise higher the closer it does.
-std::size_t closeness(std::string_view entry, std::string_view line) {
-  if (entry == line) return line.size() + 2;
-  return entry.ends_with('*') && line.starts_with(stem(entry)) ? entry.size() : 0;
-}
-
 std::size_t turn_of(std::string_view line, std::size_t sharers) {
   const std::string_view digits = line.substr(line.find_last_not_of("0123456789") + 1);
   std::size_t turn = 0;
@@ -72,6 +66,15 @@ void require_site(std::span<const Site> sites, std::string_view name) {
   if (sites.empty()) throw Error("the cluster file has no site {}, nor any other", in_quotes(name));
   throw Error("the cluster file has no site {}; its sites are: {}", in_quotes(name),
               fmt::join(std::views::transform(sites, &Site::name), ", "));
+}
+
+std::size_t closeness(std::string_view entry, std::string_view line) {
+  if (entry == line) return line.size() + 2;
+  return entry.ends_with('*') && line.starts_with(stem(entry)) ? entry.size() : 0;
+}
+
+bool overlap(std::string_view entry, std::string_view other) {
+  return closeness(entry, stem(other)) > 0 || closeness(other, stem(entry)) > 0;
 }
 
 std::string site_of(std::span<const Site> sites, std::string_view line) {

@@ -33,6 +33,12 @@ void validate(std::span<const Site> sites);
 /// Throws Error, listing the sites, unless one has this name.
 void require_site(std::span<const Site> sites, std::string_view name);
 
+/// 0 if an entry of Site::lines does not match the line, and otherwise higher the closer it does.
+std::size_t closeness(std::string_view entry, std::string_view line);
+
+/// Whether some line matches both entries.
+bool overlap(std::string_view entry, std::string_view other);
+
 /// The name of the site that stores a line, or empty text for the main log. The entry that spells
 /// out most of the line's name decides. Sites that list the same entry share its lines: in turn by
 /// the number that ends a name, as in part-1 and part-2, and otherwise by the sum of its bytes.

@@ -86,17 +86,21 @@ class Trial {
   };
 
   Trial(std::uint64_t seed, const Day& day, bool has_sites)
-      : day_(day), sites_(seed, [&](wire::Settings& settings) {
-          settings.set_step_s(day.step_s);
-          settings.mutable_lines()->Add(kLines.begin(), kLines.end());
-        }) {
+      : day_(day),
+        sites_(
+            seed,
+            [&](wire::Settings& settings) {
+              settings.set_step_s(day.step_s);
+              settings.mutable_lines()->Add(kLines.begin(), kLines.end());
+            },
+            has_sites) {
     World& world = sites_.world;
     for (const auto& [log, error] : day.clock_errors) {
       for (const std::string& host : sites_.hosts(log))
         world.machine(host).conditions.clock_error = error;
     }
     world.run_for(kBegin - world.true_time());
-    for (const Stint& stint : day.stints) schedule(stint, has_sites);
+    for (const Stint& stint : day.stints) schedule(stint);
     for (const Blow& blow : day.blows) world.after(blow.at, [&] { strike(blow); });
     world.run_for(kLength + 15s);
     LogStepper stepper;
@@ -137,14 +141,13 @@ class Trial {
  private:
   static constexpr Version kBegin = World::kStart + 6s;
 
-  void schedule(const Stint& stint, bool has_sites) {
+  void schedule(const Stint& stint) {
     World& world = sites_.world;
     const Duration opens = stint.rows.front().due;
     const auto producer = std::make_shared<SiteProducer*>();
     world.after(opens, [=, this, &stint] {
       *producer = &sites_.run({.options = {.line = stint.line, .history = stint.history},
                                .stays_past = true,
-                               .log = has_sites ? std::nullopt : std::optional<std::string>(""),
                                .machine = fmt::format("producer-{}", runs_.size())});
       runs_.emplace_back(&stint, &sites_.history.runs.back());
       send_from(**producer, stint, 0);

@@ -33,11 +33,11 @@ TEST(RestoredSite, TakesTwinsThatHadLeftBeforeItsBackup) {
 class RestoredMainLog : public testing::Test {
  protected:
   /// Each line sends the next ten seconds of history with a cursor, and ends.
-  void backfill(const std::vector<std::pair<std::string, std::string>>& lines_and_logs) {
-    for (const auto& [line, log] : lines_and_logs) {
+  void backfill(const std::vector<std::string>& lines) {
+    for (const std::string& line : lines) {
       sites.kill_producer(line);
       SiteProducer& file =
-          sites.run({.options = {.line = line, .history = true}, .stays_past = true, .log = log});
+          sites.run({.options = {.line = line, .history = true}, .stays_past = true});
       for (int second = 0; second < 10; ++second) file.send(next + second * 1s + 500ms, line);
       file.client().send({}, std::to_string(count(next)));
       file.end();
@@ -47,50 +47,18 @@ class RestoredMainLog : public testing::Test {
   }
 
   SiteWorld sites{1, [](wire::Settings& settings) {
-                    settings.add_lines("home");
+                    settings.add_lines("west");
                     settings.add_lines("east");
                   }};
   Version next = sites.now() - 1h;
 };
 
-TEST_F(RestoredMainLog, NamesADeclaredLineThatHadRunAgainInWhatASiteResends) {
-  backfill({{"home", ""}, {"east", "east"}});
-  const SiteWorld::Backup backup = sites.back_up("");
-  backfill({{"home", ""}, {"east", "east"}});
-  sites.restore("", backup);
-  sites.world.run_for(15s);
-  expect_timely(sites, next - 9s, next, 2h, {"home"});
-  backfill({{"home", ""}, {"east", "east"}});
-  expect_timely(sites, next - 9s, next, 2h);
-}
-
-TEST_F(RestoredMainLog, NamesOneThatHadComeToItSinceTheBackup) {
-  for (int visit = 0; visit < 2; ++visit) {
-    backfill({{"home", "east"}, {"east", "east"}});
-    const SiteWorld::Backup backup = sites.back_up("");
-    backfill({{"home", ""}, {"east", "east"}});
-    sites.restore("", backup);
-    sites.world.run_for(15s);
-    expect_timely(sites, next - 9s, next, 2h, {"home"});
-  }
-}
-
 TEST_F(RestoredMainLog, DoesNotNameOneThatHasAlwaysRunAtAnotherSite) {
-  backfill({{"home", "west"}, {"east", "east"}});
+  backfill({"west", "east"});
   const SiteWorld::Backup backup = sites.back_up("");
-  backfill({{"home", "west"}, {"east", "east"}});
+  backfill({"west", "east"});
   sites.restore("", backup);
   sites.world.run_for(15s);
-  expect_timely(sites, next - 9s, next, 2h);
-}
-
-TEST_F(RestoredMainLog, DoesNotNameOneThatHadRunAtAnotherSite) {
-  backfill({{"home", ""}, {"east", "east"}});
-  const SiteWorld::Backup backup = sites.back_up("");
-  backfill({{"home", "west"}, {"east", "east"}});
-  sites.restore("", backup);
-  sites.world.run_for(15s);
-  backfill({{"east", "east"}});
   expect_timely(sites, next - 9s, next, 2h);
 }
 

@@ -83,14 +83,17 @@ struct SiteWorld::Node {
   Reception reception;
 };
 
-SiteWorld::SiteWorld(std::uint64_t seed, const std::function<void(wire::Settings&)>& adjust)
+SiteWorld::SiteWorld(std::uint64_t seed, const std::function<void(wire::Settings&)>& adjust,
+                     bool gives_lines)
     : cluster{.id = "test", .settings = wire::default_settings()}, world(seed) {
   cluster.settings.set_window(8);
   cluster.settings.set_min_moves(2);
   cluster.settings.set_max_gap(4);
   if (adjust) adjust(cluster.settings);
   for (const std::string& site : kLogs) {
-    if (!site.empty()) cluster.sites.push_back(make_site(site));
+    if (!site.empty()) {
+      cluster.sites.push_back(gives_lines ? make_site(site) : Site{site, {"none-" + site}});
+    }
     for (int rank = 0; rank < 3; ++rank) {
       const std::string name = node_name(RoleKind::kGateway, rank, site);
       cluster.nodes.push_back({.name = name, .address = {name, 1}, .site = site});
@@ -132,6 +135,12 @@ void SiteWorld::list_sites() {
   for (const std::string& host : hosts("")) world.machine(host).kill();
   views_[""].sites = cluster.sites;
   for (const std::string& host : hosts("")) world.machine(host).reboot();
+}
+
+void SiteWorld::give_lines(const std::string& site, const std::vector<std::string>& lines) {
+  for (const std::string& host : hosts(site)) world.machine(host).kill();
+  std::ranges::find(views_.at(site).sites, site, &Site::name)->lines = lines;
+  for (const std::string& host : hosts(site)) world.machine(host).reboot();
 }
 
 void SiteWorld::retire(const std::string& line, const std::optional<std::string>& log) {

@@ -63,7 +63,9 @@ class SiteWorld {
  public:
   static inline const std::vector<std::string> kLogs{"", "east", "west"};
 
-  explicit SiteWorld(std::uint64_t seed, const std::function<void(wire::Settings&)>& adjust = {});
+  /// Without `gives_lines`, the sites run and the main log stores every line.
+  explicit SiteWorld(std::uint64_t seed, const std::function<void(wire::Settings&)>& adjust = {},
+                     bool gives_lines = true);
   ~SiteWorld();
 
   /// Starts a run of a line, on a machine of the line's name.
@@ -78,6 +80,9 @@ class SiteWorld {
 
   /// Restarts the main log's gateways with a cluster file that lists the sites.
   void list_sites();
+
+  /// Restarts a site's gateways with a cluster file that gives it those lines. No other file does.
+  void give_lines(const std::string& site, const std::vector<std::string>& lines);
 
   /// Ends a line as `comove retire` does.
   void retire(const std::string& line, const std::optional<std::string>& log = {});

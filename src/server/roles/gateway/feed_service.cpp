@@ -114,23 +114,15 @@ void FeedService::receive(Producer& producer, const wire::Message& outer) {
 
 /// A run that resumes sends batches at once, so it cannot be made to wait.
 void FeedService::open(Producer& producer) {
-  const std::string obstacle = obstacle_ && !producer.waiting->resumes() ? obstacle_() : "";
-  const auto tell = [&](const std::string& reason) {
-    if (!reason.empty() && std::exchange(producer.told_obstacle, reason) != reason)
-      producer.link->send(notice(reason, false));
-  };
-  if (!obstacle.empty()) return tell(obstacle);
-  const std::optional<wire::LineMark> elsewhere = handover_.admit(*producer.waiting);
-  if (!elsewhere) return tell(handover_.obstacle(*producer.waiting));
-  if (elsewhere->partial()) {
-    producer.link->send(notice(
-        "another log does not answer, so the line's cursor lacks whatever it has stored there",
-        false));
-  }
-  const wire::LineState* last = leader_->lines().find_last(producer.waiting->line());
-  if (elsewhere->losses() > (last != nullptr ? last->losses() : 0)) {
-    producer.link->send(notice(
-        "a log that the line has left has since lost quotes which its cursor stands for", false));
+  if (!producer.waiting->resumes()) {
+    std::string obstacle = obstacle_ ? obstacle_() : "";
+    if (obstacle.empty()) obstacle = leader_->obstacle_for(producer.waiting->line());
+    if (!obstacle.empty()) {
+      if (std::exchange(producer.told_obstacle, obstacle) != obstacle) {
+        producer.link->send(notice(obstacle, false));
+      }
+      return;
+    }
   }
   const wire::OpenLine request = *std::exchange(producer.waiting, std::nullopt);
   if (log_.fate_of(request.seen()) == log::ReplicatedLog::Fate::kLost) {
@@ -138,7 +130,7 @@ void FeedService::open(Producer& producer) {
         "the log has lost its end, as by a restore, and with it quotes that were acknowledged "
         "to this twin");
   }
-  producer.session = leader_->open(request, *elsewhere);
+  producer.session = leader_->open(request);
   producer.receipt.reset();
   producer.timed.reset();
   producer.offered = 0;
@@ -270,8 +262,6 @@ void FeedService::acknowledge(Producer& producer) {
 }
 
 void FeedService::acknowledge_twin(Producer& producer, const wire::LineState& line) {
-  // Twins that are back from a move are told the cursor that their start brings.
-  if (line.moved_ns() != 0 && committed_.run_serial() < producer.session->run_serial) return;
   TwinWay& twin = *producer.session->twin;
   const TwinRun* run = committed_.twins().find(line.name(), line.run());
   for (bool has_more = run != nullptr && !twin.is_recalled(); has_more;) {

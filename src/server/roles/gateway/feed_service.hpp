@@ -11,7 +11,6 @@
 #include "base/error.hpp"
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/ledger.hpp"
-#include "roles/gateway/sites/handover.hpp"
 #include "runtime/dialer.hpp"
 #include "runtime/env.hpp"
 
@@ -28,13 +27,9 @@ class FeedService {
   /// Dials the leader as a producer would. Returns null unless another gateway is known to lead.
   using DialLeader = std::function<std::unique_ptr<Dialer>(Dialer::Handlers)>;
 
-  FeedService(Env& env, const log::ReplicatedLog& log, const Ledger& committed, Handover& handover,
+  FeedService(Env& env, const log::ReplicatedLog& log, const Ledger& committed,
               DialLeader dial_leader)
-      : env_(env),
-        log_(log),
-        committed_(committed),
-        handover_(handover),
-        dial_leader_(std::move(dial_leader)) {}
+      : env_(env), log_(log), committed_(committed), dial_leader_(std::move(dial_leader)) {}
 
   /// Only a caller that `is_node` may retire a site.
   void accept(std::unique_ptr<Link>&& link, bool is_node);
@@ -49,7 +44,7 @@ class FeedService {
   /// their producers may have no other way of hearing of it.
   void follow(std::uint64_t term);
 
-  /// Opens the lines that have waited for an obstacle or for other logs, if they now may.
+  /// Opens the lines that have waited for an obstacle, if they now may.
   void open_waiting();
 
   /// Pauses or resumes each producer, as the leader has room.
@@ -110,7 +105,6 @@ class FeedService {
   Env& env_;
   const log::ReplicatedLog& log_;
   const Ledger& committed_;
-  Handover& handover_;
   DialLeader dial_leader_;
   std::function<std::string()> obstacle_;
   Leader* leader_ = nullptr;

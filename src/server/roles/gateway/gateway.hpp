@@ -52,7 +52,6 @@ class Gateway : public Role, private log::Listener {
 
   void propose(wire::ArchiveMessage& proposal);
   std::unique_ptr<Dialer> dial_leader(const wire::Hello& hello, Dialer::Handlers handlers);
-  bool send_to_log(const std::string& log, const wire::SiteMessage& message);
   void after_commits();
   void tick();
   void report_later();
@@ -70,7 +69,6 @@ class Gateway : public Role, private log::Listener {
   std::unique_ptr<log::ReplicatedLog> log_;
   Unpacker unpacker_;
   Checkpointer checkpointer_;
-  Handover handover_;
   FeedService feeds_;
   ReadService readers_;
   std::optional<Leader> leader_;

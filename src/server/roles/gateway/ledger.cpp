@@ -28,6 +28,7 @@ Ledger::Ledger(std::string_view checkpoint) {
   void_cursors_ = state.void_cursors();
   gaps_ = GapBook{state.gaps()};
   site_ = SiteBook{state.site()};
+  for (const wire::LineClaims& each : state.line_claims()) claims_[each.site()] = each;
   in_turn_reaches_.assign(state.in_turn_reaches().begin(), state.in_turn_reaches().end());
 }
 
@@ -45,6 +46,7 @@ std::string Ledger::checkpoint() const {
   state.set_void_cursors(void_cursors_);
   *state.mutable_gaps() = gaps_.state();
   site_.save(*state.mutable_site());
+  for (const auto& [site, each] : claims_) *state.add_line_claims() = each;
   state.mutable_in_turn_reaches()->Add(in_turn_reaches_.begin(), in_turn_reaches_.end());
   return state.SerializeAsString();
 }
@@ -83,8 +85,12 @@ void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>>
       return;
     case wire::Record::kPrices:
       return site_.take(record.prices().part());
-    case wire::Record::kClaims:
-      return site_.take(record.claims());
+    case wire::Record::kLineClaims:
+      claims_[record.line_claims().site()] = record.line_claims();
+      ++claims_serial_;
+      return;
+    case wire::Record::kOldClaims:
+      return;
     case wire::Record::kVoidCursors:
       void_cursors_ = record.void_cursors();
       return lines_.clear_cursors();
@@ -103,7 +109,6 @@ void Ledger::start_run(const wire::RunRecord& record) {
   if (!record.twin() || line == nullptr || line->run() != record.run() || line->moved_ns() != 0) {
     lines_.start_run(record, settings());
   }
-  if (record.has_timing()) site_.note_arrival(record, sealed_, settings());
   twins_.start_run(record, lines_);
   ++run_serial_;
 }

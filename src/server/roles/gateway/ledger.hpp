@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -85,6 +86,11 @@ class Ledger {
   const GapBook& gaps() const { return gaps_; }
   /// Empty unless this is the log of a site.
   const SiteBook& site() const { return site_; }
+  /// What each other log has last claimed, by the line that stands for it. At a site there is only
+  /// the main log's, under empty text.
+  const std::map<std::string, wire::LineClaims>& claims() const { return claims_; }
+  /// How many records of claims it has applied since its checkpoint.
+  std::uint64_t claims_serial() const { return claims_serial_; }
 
  private:
   void start_run(const wire::RunRecord& record);
@@ -106,12 +112,14 @@ class Ledger {
   GapBook gaps_;
   LateBook late_;
   SiteBook site_;
+  std::map<std::string, wire::LineClaims> claims_;
   std::size_t weight_ = 1;
   /// How far back each of the newest committed steps reaches, for as long as they are `in_turn`.
   std::deque<std::int64_t> in_turn_reaches_;
   std::uint64_t settings_serial_ = 0;
   std::uint64_t void_cursors_ = 0;
   std::uint64_t run_serial_ = 0;
+  std::uint64_t claims_serial_ = 0;
 };
 
 }  // namespace comove

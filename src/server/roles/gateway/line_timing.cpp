@@ -268,7 +268,8 @@ Duration usual_delay(const wire::LineState& line) { return allowance(line.timing
 Version reached_version(const wire::LineState& line, const wire::Settings& settings) {
   if (line.has_site()) return to_version(line.site().version());
   if (reached_time(line) == UnixNanos{}) return {};
-  if (line.ended() && !was_taken_over(line))
+  // A line that went on in another log took the rest of its last window with it.
+  if (line.ended() && (line.moved_ns() == 0 || line.reached_ns() != 0))
     return first_version(reached_time(line), {}, wire::step_of(settings));
   return std::max(version_passed_at(to_time(line.timing().newest_ns()), settings),
                   version_at(to_time(line.timing().vouched_ns()), settings));

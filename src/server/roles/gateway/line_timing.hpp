@@ -68,11 +68,6 @@ inline bool is_backfilling(const wire::LineState& line) {
   return line.history() && !line.timing().caught_up();
 }
 
-/// Whether the line ended only because it goes on in another log, with the rest of its last window.
-inline bool was_taken_over(const wire::LineState& line) {
-  return line.moved_ns() != 0 && line.reached_ns() == 0;
-}
-
 /// Whether the run has ended with nothing but the time of an earlier one.
 inline bool has_ended_empty(const wire::LineState& line) {
   return line.ended() && line.reached_ns() == 0 && line.moved_ns() == 0 && !line.has_site();

@@ -151,9 +151,6 @@ void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes
   }
   line.set_through(record.through());
   line.set_reached_ns(std::max(line.reached_ns(), record.reached_ns()));
-  if (record.has_twin() && line.ended() && !record.ends()) {
-    line.set_started_ns(std::max(line.started_ns() + 1, record.arrived_ns()));
-  }
   line.set_ended(record.ends());
   line.set_moved_ns(record.moved() ? record.arrived_ns() : 0);
   if (record.has_site()) {
@@ -161,13 +158,7 @@ void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes
     if (record.reached_ns() != 0) live_ = lag_of(line) <= kMaxLag;
     return await_declared(settings);
   }
-  if (line.has_site() && record.ends()) {
-    retire_site(line);
-    // The site's cursors go with it.
-    for (auto& [name, each] : lines_) each.clear_taken_ns();
-    for (wire::LineState& each : evicted_) each.clear_taken_ns();
-  }
-  // The last cursor may have been dated by another log, whose clock is ahead.
+  if (line.has_site() && record.ends()) retire_site(line);
   set_cursor(line, {record.cursor(), std::max(record.arrived_ns(), line.cursor_ns() + 1)});
   learn(line, record, fills ? without_stragglers(line, quotes) : quotes);
   if (record.reached_ns() != 0) live_ = lag_of(line) <= kMaxLag;
@@ -247,16 +238,9 @@ void Lines::start_run(const wire::RunRecord& record, const wire::Settings& setti
   recall(record.line(), line);
   if (last == nullptr) make_room_for(record, settings);
   set_cursor(line, {record.cursor(), record.cursor_ns()});
-  if (!record.cursor().empty() || record.losses() > line.losses()) {
-    line.set_taken_ns(record.taken_ns());
-  }
   line.set_losses(std::max(line.losses(), record.losses()));
   if (record.has_timing()) *line.mutable_timing() = record.timing();
   line.set_run(record.run());
-  if (record.started_ns() != 0 || record.run() == kForgottenRun) {
-    line.set_started_ns(record.started_ns());
-  }
-  line.set_kind_known(record.keeps_cursors());
   line.set_through(record.through());
   line.set_history(record.history());
   line.set_every_version(record.every_version());
@@ -281,9 +265,7 @@ wire::LineState Lines::retire_run(const wire::LineState& line, const wire::Setti
     *rest.mutable_timing() = legacy_of(line);
   }
   set_cursor(rest, cursor_in(line));
-  rest.set_taken_ns(line.taken_ns());
   rest.set_losses(line.losses());
-  rest.set_started_ns(line.started_ns());
   rest.set_quoted_ns(line.quoted_ns());
   rest.set_late_quotes(line.late_quotes());
   rest.set_unreported_late_quotes(line.unreported_late_quotes());
@@ -301,6 +283,7 @@ void Lines::recall(const std::string& name, wire::LineState& line) {
     if (line.run() != 0) line.add_fenced_runs(line.run());
     line.clear_run();
     line.clear_ended();
+    line.clear_moved_ns();
     line.clear_refused();
     line.clear_too_late();
     line.clear_refusals();
@@ -336,6 +319,7 @@ void Lines::make_room_for(const wire::RunRecord& record, const wire::Settings& s
 void Lines::evict(const wire::LineState& line, const wire::Settings& settings, bool keeps_cursors) {
   wire::LineState rest = retire_run(line, settings);
   rest.clear_fenced_runs();
+  rest.set_moved_ns(line.moved_ns());
   // Its producer may have yet to get the last receipt.
   if (keeps_cursors && line.ended()) {
     rest.set_run(line.run());

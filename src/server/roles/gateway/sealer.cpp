@@ -386,11 +386,6 @@ Instant Sealer::wait_for_line(const wire::LineState& line, const Ledger& ledger,
   const LineWatch& watch = watches_.at(line.name());
   const bool is_expected = is_declared(line, settings) && line.moved_ns() == 0;
   Instant until = is_expected ? wait_for_declared(line, window) : kNoWait;
-  // Its new log has yet to say that it has the line.
-  if (was_taken_over(line)) {
-    const Instant moved_at = window.instant_of(to_time(line.moved_ns()));
-    until = std::max(until, std::min(moved_at, watch.moved_at()) + kHiccup);
-  }
   if (watch.state() == State::kEnded) return until;
 
   const bool is_back = watch.state() == State::kTimely && watch.passed() >= ledger.book().sealed();

@@ -9,7 +9,7 @@
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/line_timing.hpp"
 #include "roles/gateway/pacer.hpp"
-#include "roles/gateway/sites/handover.hpp"
+#include "roles/gateway/sites/line_owners.hpp"
 #include "roles/gateway/stamps.hpp"
 #include "wire/log_identity.hpp"
 #include "wire/settings.hpp"
@@ -46,10 +46,9 @@ void describe_lull(const wire::LineState& line, Version passed, const wire::Sett
 wire::SiteLines describe_lines(const Ledger& ledger, const Watches& watches, Version sealed) {
   wire::SiteLines lines;
   lines.set_active(ledger.book().first_open().has_value());
-  lines.set_has_more(!ledger.lines().evicted().empty() || ledger.lines().shelf().bytes() > 0);
   lines.set_holes_since_ns(count(ledger.affected_since()));
   for (const auto& [name, line] : ledger.lines()) {
-    if (line.run() == 0) continue;
+    if (line.run() == 0 || line.moved_ns() != 0) continue;
     wire::SiteLine& each = *lines.add_lines();
     each.set_name(name);
     each.set_ended(line.ended());
@@ -57,7 +56,6 @@ wire::SiteLines describe_lines(const Ledger& ledger, const Watches& watches, Ver
       const auto step = wire::step_of(ledger.settings());
       each.set_last_version(count(first_version(reached_time(line), {}, step)));
     }
-    describe_claim(ledger, line, each);
     lines.set_backlog_ns(std::max(lines.backlog_ns(), line.timing().backlog_ns()));
     each.set_unquoted(!line.ended() && (line.through() == 0 || line.reached_ns() == 0));
     if (each.unquoted()) each.set_quoted_ns(line.quoted_ns());
@@ -131,14 +129,11 @@ void validate(const wire::SiteLines& lines) {
 bool stand_alike(const wire::SiteLines& a, const wire::SiteLines& b) {
   const auto alike = [](const wire::SiteLine& x, const wire::SiteLine& y) {
     return x.name() == y.name() && x.ended() == y.ended() && x.unquoted() == y.unquoted() &&
-           x.late_from() == y.late_from() && x.has_cursor() == y.has_cursor() &&
-           x.twin_run() == y.twin_run() && x.started_ns() == y.started_ns() &&
-           (x.due_ns() == 0) == (y.due_ns() == 0) &&
+           x.late_from() == y.late_from() && (x.due_ns() == 0) == (y.due_ns() == 0) &&
            (x.unquoted() || (x.quoted_ns() == 0) == (y.quoted_ns() == 0));
   };
   return a.active() == b.active() && a.backfilling() == b.backfilling() &&
-         a.has_more() == b.has_more() && a.backlog_ns() == b.backlog_ns() &&
-         std::ranges::equal(a.lines(), b.lines(), alike) &&
+         a.backlog_ns() == b.backlog_ns() && std::ranges::equal(a.lines(), b.lines(), alike) &&
          std::ranges::equal(a.holes(), b.holes(), {}, &wire::LineHole::until_ns,
                             &wire::LineHole::until_ns);
 }
@@ -202,28 +197,41 @@ void Leader::expect_sites() {
   });
 }
 
-void Leader::restore_line(const std::string& line, std::int64_t started_ns) {
+void Leader::restore_line(const std::string& line) {
   const wire::LineState* known = ledger_.find_line(line);
   const bool is_running = known != nullptr && known->run() != 0 && !known->ended();
   if (is_running || !ledger_.lines().has_room_for(line, ledger_.settings())) return;
+  if (ownership_of(line, ledger_, cluster_).kind != Ownership::kOwn) return;
   spdlog::warn("line {} was running before this log was restored", line);
   wire::OpenLine request;
   request.set_line(line);
   request.set_existing(true);
-  wire::LineMark known_run;
-  known_run.set_started_ns(started_ns);
-  log_run(request, Lines::kForgottenRun, 0, known_run);
+  log_run(request, Lines::kForgottenRun, 0);
   sealer_.note_new_run(line);
   poll();
   sealer_.note_closed(line, env_.now());
 }
 
-void Leader::keep_claims(const wire::KnownLines& known) {
-  wire::Record record;
-  *record.mutable_claims()->mutable_claims() = known.claims();
-  if (record.claims().SerializeAsString() != ledger_.site().claims().SerializeAsString()) {
-    apply_and_append(record);
+std::string Leader::obstacle_for(const std::string& line) const {
+  const Ownership owner = ownership_of(line, ledger_, cluster_);
+  return owner.kind == Ownership::kUnknown ? owner.reason : "";
+}
+
+void Leader::take(wire::LineClaims claims) {
+  require_valid(claims);
+  const auto known = ledger_.claims().find(claims.site());
+  if (known != ledger_.claims().end()) {
+    // What all other logs have once left to this site, they do not take back.
+    if (claims.site().empty() && claims.heeded().empty()) {
+      *claims.mutable_heeded() = known->second.heeded();
+    }
+    if (claims.SerializeAsString() == known->second.SerializeAsString()) return;
+  } else if (std::ssize(ledger_.claims()) >= wire::kMaxLines) {
+    throw Error("the main log has known {} sites already: reuse the name of one", wire::kMaxLines);
   }
+  wire::Record record;
+  *record.mutable_line_claims() = std::move(claims);
+  apply_and_append(record);
 }
 
 /// The parts go into the log ahead of the seal. If a leader is lost between them, the next one

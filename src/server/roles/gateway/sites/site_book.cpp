@@ -4,7 +4,6 @@
 
 #include "cluster/site.hpp"
 #include "market/prices.hpp"
-#include "roles/gateway/line_timing.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -17,8 +16,7 @@ std::size_t bytes_of_count(const std::string& line) { return line.size() + 24; }
 SiteBook::SiteBook(const wire::SiteBookState& state)
     : number_(state.number()),
       unheard_from_(state.unheard_from()),
-      shift_{state.shifted_from(), state.shifted_until(), state.shift()},
-      claims_(state.claims()) {
+      shift_{state.shifted_from(), state.shifted_until(), state.shift()} {
   for (const wire::SiteBookState::Count& each : state.counts()) {
     add(to_version(each.version()), each.line(), each.quotes());
   }
@@ -32,7 +30,6 @@ void SiteBook::save(wire::SiteBookState& state) const {
   state.set_shifted_from(shift_.from);
   state.set_shifted_until(shift_.until);
   state.set_shift(shift_.by);
-  if (!claims_.claims().empty()) *state.mutable_claims() = claims_;
   for (const auto& [name, version] : late_from_) {
     wire::SiteLine& line = *state.add_late();
     line.set_name(name);
@@ -70,12 +67,6 @@ void SiteBook::take(const std::string& line, std::span<const Quote> quotes, Vers
     }
     first = end;
   }
-}
-
-void SiteBook::note_arrival(const wire::RunRecord& run, Version sealed,
-                            const wire::Settings& settings) {
-  const Version from = first_version(reached_time(run.timing()), {}, wire::step_of(settings));
-  if (!settings.site().empty() && from <= sealed) late_from_.try_emplace(run.line(), from);
 }
 
 void SiteBook::take(const wire::SitePart& part) {

@@ -30,14 +30,7 @@ class SiteBook {
   /// the settings are a site's.
   void take(const std::string& line, std::span<const Quote> quotes, Version sealed,
             const wire::Settings& settings);
-  /// Notes a line that comes from another log. What the site has sealed since the line's time lacks
-  /// whatever the line has yet to bring. Does nothing unless the settings are a site's.
-  void note_arrival(const wire::RunRecord& run, Version sealed, const wire::Settings& settings);
   void take(const wire::SitePart& part);
-  void take(const wire::KnownLines& claims) { claims_ = claims; }
-
-  /// What other logs were last known to have, which a site that restarts behind a cut cannot ask.
-  const wire::KnownLines& claims() const { return claims_; }
 
   std::int64_t number() const { return number_; }
 
@@ -71,7 +64,6 @@ class SiteBook {
   std::int64_t number_ = 0;
   std::int64_t unheard_from_ = 0;
   Shift shift_;
-  wire::KnownLines claims_;
   std::map<Version, Counts> counts_;
   std::map<std::string, Version> late_from_;
 };

@@ -113,7 +113,6 @@ std::int64_t lag_ms(const wire::LineState& site, const wire::SiteLine& line,
   return is_behind ? std::max(own.lag_ms(), line.lag_ms()) : line.lag_ms();
 }
 
-/// A line that has moved between logs may have a report already.
 wire::LineReport& report_for(wire::Step& step, const std::string& name) {
   wire::LineReport* report = find_named(*step.mutable_lines(), name);
   if (report == nullptr) (report = step.add_lines())->set_name(name);
@@ -198,13 +197,9 @@ const wire::SiteLine* line_at_site(const wire::LineState& line, const std::strin
   return find_named(line.site().lines().lines(), name);
 }
 
-void name_unheard_site(const wire::LineState& line, const Lines& lines, wire::Step& step) {
+void name_unheard_site(const wire::LineState& line, wire::Step& step) {
   for (const wire::SiteLine& each : line.site().lines().lines()) {
-    const wire::LineState* here = lines.find(each.name());
-    const bool has_moved_here = here != nullptr && !here->ended();
-    if (is_declared(each.name(), step.settings()) && !has_moved_here) {
-      name_missing(step, each.name());
-    }
+    if (is_declared(each.name(), step.settings())) name_missing(step, each.name());
   }
   name_missing(step, line.name());
 }

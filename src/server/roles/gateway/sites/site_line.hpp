@@ -23,7 +23,7 @@ const wire::SiteLine* line_at_site(const wire::LineState& line, const std::strin
 
 /// For a step that lacks the site's word. Any line may have opened there since, so the step names
 /// the declared ones, and the site itself for all others.
-void name_unheard_site(const wire::LineState& line, const Lines& lines, wire::Step& step);
+void name_unheard_site(const wire::LineState& line, wire::Step& step);
 
 /// Has the step name the site's missing, silent and late lines. `own` is the report that the line
 /// would get if it were a producer's.

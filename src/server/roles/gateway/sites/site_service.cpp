@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "cluster/site.hpp"
+#include "roles/gateway/sites/line_owners.hpp"
 
 namespace comove {
 namespace {
@@ -12,8 +13,6 @@ namespace {
 /// A site none of whose gateways is heard for this long is waited for as a line whose connection
 /// has closed. The first version without it is then sealed before the next one closes.
 constexpr Duration kLongestSilence = 150ms;
-/// How often the lines that a site is told of are compared with the ledger.
-constexpr Duration kLinesPeriod = 50ms;
 
 }  // namespace
 
@@ -34,11 +33,8 @@ void SiteService::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello)
 }
 
 void SiteService::receive(Caller& caller, const wire::SiteMessage& message) {
-  if (message.has_question() || message.has_answer() || message.has_known()) {
-    return handover_.take(caller.session.line, message);
-  }
-  if (!message.has_prices() && !message.has_pulse()) {
-    throw Error("a site may send only prices, pulses, claims, questions and answers");
+  if (!message.has_prices() && !message.has_pulse() && !message.has_claims()) {
+    throw Error("a site may send only prices, pulses and claims");
   }
   caller.heard_at = env_.now();
   if (leader_ == nullptr) return;
@@ -48,19 +44,13 @@ void SiteService::receive(Caller& caller, const wire::SiteMessage& message) {
       attend();
     });
     leader_->take(caller.session.line, message.prices());
+  } else if (message.has_claims()) {
+    wire::LineClaims claims = message.claims();
+    claims.set_site(caller.session.line);
+    leader_->take(std::move(claims));
   } else if (message.pulse().at_ns() > 0) {
     leader_->take(caller.session.line, message.pulse());
   }
-}
-
-bool SiteService::send(const std::string& site_line, const wire::Message& message) {
-  bool is_sent = false;
-  for (const Caller& caller : callers_) {
-    if (caller.session.line != site_line || is_silent(caller)) continue;
-    caller.link->send(message);
-    is_sent = true;
-  }
-  return is_sent;
 }
 
 void SiteService::drop(std::list<Caller>::iterator caller) {
@@ -87,7 +77,7 @@ void SiteService::set_leader(Leader* leader, std::uint64_t term) {
   resignation.mutable_site()->mutable_receipt()->set_term(term);
   for (Caller& caller : callers_) {
     caller.heard_at = env_.now();
-    caller.told_lines.reset();
+    caller.told_claims.reset();
     if (std::exchange(caller.told, std::nullopt)) caller.link->send(resignation);
   }
   attend();
@@ -104,21 +94,23 @@ void SiteService::attend() {
   for (const Caller& caller : callers_) {
     if (is_silent(caller)) check_reach(caller.session.line);
   }
-  if (leader_ != nullptr && !callers_.empty()) handover_.end_older_runs();
 }
 
-void SiteService::tell_lines(Caller& caller) {
-  if (env_.now() < caller.lines_due_at) return;
-  caller.lines_due_at = env_.now() + kLinesPeriod;
+void SiteService::tell_claims(Caller& caller) {
+  if (!committed_.claims().contains(caller.session.line)) return;
+  ClaimsBasis basis{committed_.claims_serial(), {}};
+  for (const auto& [site, claims] : committed_.claims()) {
+    if (is_retired(committed_, site)) basis.second.push_back(site);
+  }
+  if (std::exchange(caller.told_claims, basis) == basis) return;
   wire::Message message;
-  *message.mutable_site()->mutable_known() = handover_.known_beside(caller.session.line);
-  const std::string encoded = message.site().SerializeAsString();
-  if (std::exchange(caller.told_lines, encoded) != encoded) caller.link->send(message);
+  *message.mutable_site()->mutable_claims() = claims_beside(caller.session.line, committed_);
+  caller.link->send(message);
 }
 
 void SiteService::acknowledge(Caller& caller) {
   if (leader_ == nullptr || !committed_.is_started()) return;
-  tell_lines(caller);
+  tell_claims(caller);
   const wire::LineState* line = committed_.find_line(caller.session.line);
   const wire::SiteState& site =
       line == nullptr ? wire::SiteState::default_instance() : line->site();

@@ -6,11 +6,11 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/ledger.hpp"
-#include "roles/gateway/sites/handover.hpp"
 #include "runtime/env.hpp"
 #include "wire/log_identity.hpp"
 
@@ -25,8 +25,7 @@ class SiteService {
   /// Further connections are refused. A gateway that dials again may briefly have two.
   static constexpr std::size_t kMaxCallers = 256;
 
-  SiteService(Env& env, const Ledger& committed, Handover& handover)
-      : env_(env), committed_(committed), handover_(handover) {}
+  SiteService(Env& env, const Ledger& committed) : env_(env), committed_(committed) {}
 
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello);
 
@@ -38,9 +37,6 @@ class SiteService {
   /// second.
   void attend();
 
-  /// To each gateway of that site that is heard. Returns whether there is one.
-  bool send(const std::string& site_line, const wire::Message& message);
-
  private:
   struct News {
     std::int64_t number = 0;
@@ -50,12 +46,13 @@ class SiteService {
     std::vector<std::string> lost_lines;
     bool operator==(const News&) const = default;
   };
+  /// All that claims depend on: the ledger's serial of them, and the sites that are retired.
+  using ClaimsBasis = std::pair<std::uint64_t, std::vector<std::string>>;
   struct Caller {
     std::unique_ptr<Link> link;
-    Leader::Session session;                ///< Only its line is set.
-    std::optional<News> told;               ///< In its last receipt of this leadership.
-    std::optional<std::string> told_lines;  ///< Its last KnownLines of this leadership, encoded.
-    Instant lines_due_at;
+    Leader::Session session;                 ///< Only its line is set.
+    std::optional<News> told;                ///< In its last receipt of this leadership.
+    std::optional<ClaimsBasis> told_claims;  ///< The same for claims.
     bool paused = false;
     Instant heard_at;
     /// Set from a part to the next turn of the loop, so that a backlog does not hold up the log.
@@ -63,7 +60,7 @@ class SiteService {
   };
 
   void receive(Caller& caller, const wire::SiteMessage& message);
-  void tell_lines(Caller& caller);
+  void tell_claims(Caller& caller);
   void drop(std::list<Caller>::iterator caller);
   bool is_silent(const Caller& caller) const;
   void check_reach(const std::string& line);
@@ -71,7 +68,6 @@ class SiteService {
 
   Env& env_;
   const Ledger& committed_;
-  Handover& handover_;
   Leader* leader_ = nullptr;
   std::uint64_t term_ = 0;
   std::list<Caller> callers_;

@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "cluster/site.hpp"
+#include "roles/gateway/sites/line_owners.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -38,19 +39,17 @@ std::string advice_on_other_disks(const std::string& site) {
 }  // namespace
 
 std::unique_ptr<SiteUplink> SiteUplink::of(Env& env, const Cluster& cluster, const NodeSpec& spec,
-                                           log::ReplicatedLog& log, const Ledger& committed,
-                                           Handover& handover) {
+                                           log::ReplicatedLog& log, const Ledger& committed) {
   if (cluster.site.empty()) return nullptr;
-  return std::make_unique<SiteUplink>(env, cluster, spec, log, committed, handover);
+  return std::make_unique<SiteUplink>(env, cluster, spec, log, committed);
 }
 
 SiteUplink::SiteUplink(Env& env, const Cluster& cluster, const NodeSpec& spec,
-                       log::ReplicatedLog& log, const Ledger& committed, Handover& handover)
+                       log::ReplicatedLog& log, const Ledger& committed)
     : env_(env),
       cluster_(cluster),
       log_(log),
       committed_(committed),
-      handover_(handover),
       level_at_(env.now()),
       gateways_(env, cluster.at_site({}).addresses(RoleKind::kGateway), site_hello(cluster, spec),
                 [this](std::size_t rank) { return add_gateway(rank); }),
@@ -58,6 +57,8 @@ SiteUplink::SiteUplink(Env& env, const Cluster& cluster, const NodeSpec& spec,
 
 void SiteUplink::set_leader(Leader* leader) {
   leader_ = leader;
+  has_taken_claims_ = false;
+  claimed_at_.reset();
   inform_leader();
   // A version may have been waiting for a pulse all through the election.
   if (leader_ != nullptr) ticker_ = env_.after(0s, [this] { tick(); });
@@ -66,14 +67,18 @@ void SiteUplink::set_leader(Leader* leader) {
 Dialer::Handlers SiteUplink::add_gateway(std::size_t rank) {
   const auto on_close = [this, rank](std::string_view reason) {
     // Why the leader would not go on says more than why a follower cannot be reached.
-    if (claims_.erase(rank) > 0 || !trouble_.starts_with(kRefusedPrefix)) trouble_ = reason;
+    if (receipts_.erase(rank) > 0 || !trouble_.starts_with(kRefusedPrefix)) trouble_ = reason;
+    claims_.erase(rank);
     retarget();
   };
   const auto on_message = [this, rank](wire::Message& message) {
     if (message.site().has_receipt()) {
       take_receipt(rank, message.site().receipt());
-    } else if (message.site().kind_case() != wire::SiteMessage::KIND_NOT_SET) {
-      handover_.take({}, message.site());
+    } else if (message.site().has_claims()) {
+      require_valid(message.site().claims());
+      claims_[rank] = message.site().claims();
+      has_taken_claims_ = false;
+      exchange_claims();
     }
   };
   return {.on_message = on_message, .on_close = on_close};
@@ -82,8 +87,9 @@ Dialer::Handlers SiteUplink::add_gateway(std::size_t rank) {
 void SiteUplink::take_receipt(std::size_t gateway, const wire::SiteReceipt& receipt) {
   if (receipt.leads()) {
     wire::validate(receipt.settings());
-    claims_[gateway] = receipt;
+    receipts_[gateway] = receipt;
   } else {
+    receipts_.erase(gateway);
     claims_.erase(gateway);
     trouble_ = "no gateway leads";
   }
@@ -92,9 +98,9 @@ void SiteUplink::take_receipt(std::size_t gateway, const wire::SiteReceipt& rece
 
 void SiteUplink::retarget() {
   const auto newest =
-      std::ranges::max_element(claims_, {}, [](const auto& claim) { return claim.second.term(); });
+      std::ranges::max_element(receipts_, {}, [](const auto& each) { return each.second.term(); });
   const std::optional<Target> before = std::exchange(target_, std::nullopt);
-  if (newest != claims_.end()) {
+  if (newest != receipts_.end()) {
     known_as_ = newest->second.log();
     passed_up_ = newest->second.number();
     if (!is_refused()) target_ = {newest->first, newest->second.term()};
@@ -102,7 +108,9 @@ void SiteUplink::retarget() {
   if (target_ != before) {
     reading_.reset();
     sent_ = 0;
-    if (target_) recount_claims();
+    has_taken_claims_ = false;
+    claimed_at_.reset();
+    exchange_claims();
   }
   inform_leader();
   if (!target_) return;
@@ -115,12 +123,14 @@ void SiteUplink::retarget() {
   catch_up();
 }
 
-/// Ahead of any part, so that a main log which has been restored seals none without naming the
-/// lines whose runs it has lost.
-void SiteUplink::recount_claims() {
-  if (committed_.site().claims().claims().empty()) return;
+/// The site's own come from the committed ledger, so every run that they lack obeys the main log's.
+void SiteUplink::exchange_claims() {
+  if (leader_ == nullptr || !target_) return;
+  const auto told = claims_.find(target_->gateway);
+  if (told != claims_.end() && !std::exchange(has_taken_claims_, true)) leader_->take(told->second);
+  if (std::exchange(claimed_at_, committed_.claims_serial()) == committed_.claims_serial()) return;
   wire::Message message;
-  *message.mutable_site()->mutable_known() = committed_.site().claims();
+  *message.mutable_site()->mutable_claims() = own_claims(committed_, cluster_);
   gateways_[target_->gateway].send(message);
 }
 
@@ -135,7 +145,7 @@ void SiteUplink::tick() {
   env_.metrics().set("site_linked", target_ ? 1 : 0);
   if (acknowledged_ >= committed_.site().number()) level_at_ = env_.now();
   env_.metrics().set("site_behind_seconds", (env_.now() - level_at_) / 1.0s);
-  if (target_) handover_.keep_claims();
+  exchange_claims();
   if (!has_room()) return;
   wire::Message message;
   wire::SitePulse& pulse = *message.mutable_site()->mutable_pulse();
@@ -163,11 +173,6 @@ std::string SiteUplink::obstacle() const {
   }
   return fmt::format("site {} is new, and takes quotes once the main log knows of it ({})",
                      cluster_.site, target_ ? "it has been told" : trouble_);
-}
-
-bool SiteUplink::send_to_main(const wire::Message& message) {
-  if (has_room()) gateways_[target_->gateway].send(message);
-  return target_.has_value();
 }
 
 void SiteUplink::catch_up() {
@@ -226,7 +231,7 @@ void SiteUplink::inform_leader() {
   if (leader_ == nullptr) return;
   if (passed_up_) leader_->note_passed_up(*passed_up_);
   if (!target_) return leader_->note_elsewhere({});
-  const wire::SiteReceipt& receipt = claims_.at(target_->gateway);
+  const wire::SiteReceipt& receipt = receipts_.at(target_->gateway);
   // The main log refuses the prices of a site with another step, and says why.
   const wire::Settings& own = committed_.is_started() ? committed_.settings() : cluster_.settings;
   if (receipt.settings().step_s() != own.step_s()) return;

@@ -11,7 +11,6 @@
 #include "log/replicated_log.hpp"
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/ledger.hpp"
-#include "roles/gateway/sites/handover.hpp"
 #include "runtime/gateway_dialers.hpp"
 #include "wire/log_identity.hpp"
 
@@ -35,11 +34,10 @@ class SiteUplink {
  public:
   /// Null unless the cluster is seen from a site.
   static std::unique_ptr<SiteUplink> of(Env& env, const Cluster& cluster, const NodeSpec& spec,
-                                        log::ReplicatedLog& log, const Ledger& committed,
-                                        Handover& handover);
+                                        log::ReplicatedLog& log, const Ledger& committed);
 
   SiteUplink(Env& env, const Cluster& cluster, const NodeSpec& spec, log::ReplicatedLog& log,
-             const Ledger& committed, Handover& handover);
+             const Ledger& committed);
 
   /// Null unless this gateway leads the site.
   void set_leader(Leader* leader);
@@ -52,9 +50,6 @@ class SiteUplink {
 
   /// Why no line may open, or empty text. The main log could not name a site that it does not know.
   std::string obstacle() const;
-
-  /// Returns whether the main log is in reach.
-  bool send_to_main(const wire::Message& message);
 
   /// For the gateway's status.
   std::string describe() const;
@@ -70,7 +65,7 @@ class SiteUplink {
   Dialer::Handlers add_gateway(std::size_t rank);
   void take_receipt(std::size_t gateway, const wire::SiteReceipt& receipt);
   void retarget();
-  void recount_claims();
+  void exchange_claims();
   void tick();
   void catch_up();
   void take_page(const log::ReadResult& page);
@@ -84,11 +79,15 @@ class SiteUplink {
   const Cluster& cluster_;
   log::ReplicatedLog& log_;
   const Ledger& committed_;
-  Handover& handover_;
   Leader* leader_ = nullptr;
 
   /// The last receipt of each gateway that says that it leads.
-  std::map<std::size_t, wire::SiteReceipt> claims_;
+  std::map<std::size_t, wire::SiteReceipt> receipts_;
+  /// What each gateway has last claimed, and whether the leader has been given that of the target.
+  std::map<std::size_t, wire::LineClaims> claims_;
+  bool has_taken_claims_ = false;
+  /// The ledger's serial of claims when this leader last sent the site's own to the target.
+  std::optional<std::uint64_t> claimed_at_;
   std::optional<Target> target_;
   std::int64_t sent_ = 0;  ///< The target has, or has been sent, all parts up to this number.
   std::int64_t acknowledged_ = 0;

@@ -4,51 +4,6 @@
 namespace comove::sim {
 namespace {
 
-class Move : public testing::TestWithParam<std::pair<std::string, std::string>> {
- protected:
-  SiteWorld sites{1};
-  std::string from = GetParam().first;
-  std::string to = GetParam().second;
-};
-
-INSTANTIATE_TEST_SUITE_P(Logs, Move,
-                         testing::Values(std::pair{"", "east"}, std::pair{"east", ""},
-                                         std::pair{"east", "west"}));
-
-TEST_P(Move, ALaggingLineThatMovesInALullIsStillWaitedFor) {
-  sites.produce("home");
-  SiteProducer& first = sites.run({.options = {.line = "nyse"}, .lag = 700ms, .log = from});
-  sites.world.run_for(8s);
-  first.quoting = false;
-  sites.world.run_for(1s);
-  sites.kill_producer("nyse");
-  SiteProducer& second = sites.run({.options = {.line = "nyse"}, .lag = 700ms, .log = to});
-  second.quoting = false;
-  sites.world.run_for(6s);
-  sites.run_to_next_close(300ms);
-  second.quoting = true;
-  sites.world.run_for(4s);
-  expect_same_as_file(sites);
-}
-
-TEST_P(Move, ALineThatEndsWithoutAFurtherQuoteClosesItsLastWindow) {
-  LinePlan plan{.options = {.line = "nyse", .history = true}, .stays_past = true, .log = from};
-  const Version start = sites.now() - 1h;
-  SiteProducer& first = sites.run(plan);
-  for (int second = 0; second < 10; ++second) first.send(start + second * 1s + 500ms, "A");
-  sites.world.run_for(4s);
-  sites.kill_producer("nyse");
-  plan.log = to;
-  SiteProducer& second = sites.run(plan);
-  sites.world.run_for(8s);
-  EXPECT_EQ(sites.steps().rbegin()->first, start + 9s);
-  second.end();
-  sites.world.run_for(4s);
-  const auto [version, step] = *sites.steps().rbegin();
-  EXPECT_EQ(version, start + 10s);
-  EXPECT_THAT(missing(step), testing::IsEmpty());
-}
-
 TEST(SiteLineTime, ALineIsNotSilentEarlyInTheEmptyVersionsThatItsSiteHasPassedOver) {
   SiteWorld sites(1, [](wire::Settings& settings) { settings.set_max_gap(10); });
   sites.produce("home");
@@ -141,21 +96,6 @@ TEST_F(BesideADelayedFeed, AProducerThatKeepsDyingHoldsUpNothingForLong) {
   expect_followed();
 }
 
-TEST(SiteLineTime, ALineThatHasLongMovedDoesNotHoldUpANewLeader) {
-  SiteWorld sites(1);
-  sites.produce("home");
-  for (const char* log : {"", "east"}) {
-    sites.kill_producer("nyse");
-    sites.run({.options = {.line = "nyse"}, .log = log});
-    sites.world.run_for(8s);
-  }
-  sites.run_to_next_close(950ms);
-  const Version next = sites.now() + 1s;
-  sites.world.machine(sites.leader("")).kill();
-  sites.world.run_for(4s);
-  expect_timely(sites, next, next + 2s, 400ms);
-}
-
 TEST(SiteLineTime, AClockThatWasFastForAWhileDoesNotStopTheMainLog) {
   SiteWorld sites(1, [](wire::Settings& settings) { settings.add_lines("ended"); });
   sites.produce("home");
@@ -179,25 +119,6 @@ TEST(SiteLineTime, AClockThatWasFastForAWhileDoesNotStopTheMainLog) {
   for (const std::string& host : sites.hosts("")) sites.world.machine(host).reboot();
   sites.world.run_for(12s);
   EXPECT_GE(sites.steps().rbegin()->first, sites.now() - 3s);
-}
-
-TEST(SiteLineTime, ALineThatMovesDuringAnOutageIsNamedWhereItsNewSiteWentWithoutIt) {
-  SiteWorld sites(1, [](wire::Settings& settings) { settings.set_window(30); });
-  sites.produce("east");
-  SiteProducer& first = sites.produce("nyse");
-  sites.world.run_for(8s);
-  const Quote quote{sites.world.true_time(), first.client().symbol("A"), {1}, {1}};
-  first.client().send({&quote, 1}, "cursor");
-  sites.world.run_for(1s);
-  sites.kill_producer("nyse");
-  const Version from = sites.now() + 1s;
-  for (const std::string& host : sites.hosts("")) sites.world.machine(host).kill();
-  sites.run({.options = {.line = "nyse", .history = true}, .stays_past = true, .log = "east"});
-  sites.world.run_for(8s);
-  const Version until = sites.now();
-  for (const std::string& host : sites.hosts("")) sites.world.machine(host).reboot();
-  sites.world.run_for(15s);
-  expect_timely(sites, from, until, 1min, {"nyse"});
 }
 
 class Stall : public testing::TestWithParam<std::tuple<std::string, bool>> {};

@@ -1,0 +1,181 @@
+#include "roles/gateway/sites/line_owners.hpp"
+
+#include <algorithm>
+#include <set>
+#include <string_view>
+#include <vector>
+
+#include "base/error.hpp"
+#include "cluster/site.hpp"
+#include "roles/gateway/sites/site_line.hpp"
+#include "wire/settings.hpp"
+
+namespace comove {
+namespace {
+
+std::size_t closest(const auto& entries, std::string_view line) {
+  std::size_t most = 0;
+  for (const std::string& entry : entries) most = std::max(most, closeness(entry, line));
+  return most;
+}
+
+/// The names of the feed lines that the log has had, whether or not they still have a place.
+std::set<std::string> names_in(const Lines& lines) {
+  std::set<std::string> names;
+  for (const auto& [name, line] : lines) {
+    if (line.run() != 0 && !line.has_site()) names.insert(name);
+  }
+  for (const wire::LineState& line : lines.evicted()) names.insert(line.name());
+  wire::ShelfState shelf;
+  lines.shelf().save(shelf);
+  names.insert(shelf.lines().begin(), shelf.lines().end());
+  return names;
+}
+
+bool has_had(const Lines& lines, const std::string& name) {
+  return lines.find_last(name) != nullptr || !lines.cursor_of(name).bytes.empty();
+}
+
+/// Release 0.5.0 could hand a line over to another log.
+bool has_left(const Lines& lines, const std::string& name) {
+  const wire::LineState* line = lines.find_last(name);
+  return line != nullptr && line->moved_ns() != 0;
+}
+
+/// A site that is retired may come back, so it keeps its names, but not the claim to all others.
+std::vector<std::string> entries_of(const Ledger& ledger, const wire::LineClaims& site) {
+  std::vector<std::string> entries(site.entries().begin(), site.entries().end());
+  if (is_retired(ledger, site.site())) std::erase(entries, "*");
+  return entries;
+}
+
+Ownership foreign(const std::string& line, std::string_view log) {
+  return {
+      Ownership::kForeign,
+      fmt::format("line \"{}\" belongs to {} for life, and only that knows how far it is "
+                  "stored. Go on with a cluster file that sends it there, or retire it and send "
+                  "only newer quotes under a new name",
+                  line, log)};
+}
+
+Ownership ownership_in_main(const std::string& line, const Ledger& ledger) {
+  const auto at_site = [&](const std::string& site_line) {
+    return foreign(line, "site " + site_line.substr(line_of_site("").size()));
+  };
+  const wire::LineState* here = ledger.find_line(line);
+  if (here != nullptr && here->run() != 0) return {};
+  for (const auto& [site, state] : ledger.lines()) {
+    if (line_at_site(state, line) != nullptr) return at_site(site);
+  }
+  for (const auto& [site, claims] : ledger.claims()) {
+    if (std::ranges::binary_search(claims.names(), line)) return at_site(site);
+  }
+  if (has_had(ledger.lines(), line)) return {};
+  const auto closeness_of = [&](const auto& each) {
+    return closest(entries_of(ledger, each.second), line);
+  };
+  const auto site = std::ranges::max_element(ledger.claims(), {}, closeness_of);
+  return site != ledger.claims().end() && closeness_of(*site) > 0 ? at_site(site->first)
+                                                                  : Ownership{};
+}
+
+const std::vector<std::string>& own_entries(const Cluster& cluster) {
+  return std::ranges::find(cluster.sites, cluster.site, &Site::name)->lines;
+}
+
+const wire::LineClaims& told_to_site(const Ledger& ledger) {
+  return ledger.claims().empty() ? wire::LineClaims::default_instance()
+                                 : ledger.claims().begin()->second;
+}
+
+/// For a line that the site has never had.
+Ownership ownership_at_site(const std::string& line, const Ledger& ledger, const Cluster& cluster) {
+  const wire::LineClaims& told = told_to_site(ledger);
+  const std::size_t own = closest(own_entries(cluster), line);
+  // Sites share an entry only if each knows that it does, and so leaves the other its turns.
+  const auto shares = [&](const Site& site) {
+    return site.name != cluster.site && closest(site.lines, line) == own;
+  };
+  const std::size_t others = closest(told.entries(), line);
+  const bool is_contested = others == own && own > 0 && std::ranges::none_of(cluster.sites, shares);
+  if (std::ranges::binary_search(told.names(), line) || others > own || is_contested) {
+    return foreign(line, "another log");
+  }
+  if (site_of(cluster.sites, line) != cluster.site) {
+    return {Ownership::kForeign,
+            fmt::format("the cluster file of site {} does not give it the line \"{}\". Use that "
+                        "file, or restart the site's gateways with this one",
+                        cluster.site, line)};
+  }
+  if (closest(told.heeded(), line) >= own) return {};
+  return {Ownership::kUnknown,
+          fmt::format("site {} takes new lines once it has heard from the main log, and from each "
+                      "site that could have had their names. Retire such a site if it is lost",
+                      cluster.site)};
+}
+
+/// Whether the site may be taking new lines that match those entries, and has not said which.
+bool is_unaware_of(const wire::LineClaims& site, const wire::LineClaims& other) {
+  return std::ranges::any_of(other.entries(), [&](const std::string& entry) {
+    const auto overlaps = [&](const std::string& own) { return overlap(own, entry); };
+    return std::ranges::count(site.heeded(), entry) == 0 &&
+           std::ranges::any_of(site.entries(), overlaps);
+  });
+}
+
+}  // namespace
+
+Ownership ownership_of(const std::string& line, const Ledger& ledger, const Cluster& cluster) {
+  if (has_left(ledger.lines(), line)) return foreign(line, "the log that it has moved to");
+  if (cluster.site.empty()) return ownership_in_main(line, ledger);
+  return has_had(ledger.lines(), line) ? Ownership{} : ownership_at_site(line, ledger, cluster);
+}
+
+wire::LineClaims own_claims(const Ledger& ledger, const Cluster& cluster) {
+  wire::LineClaims claims;
+  claims.mutable_entries()->Add(own_entries(cluster).begin(), own_entries(cluster).end());
+  *claims.mutable_heeded() = told_to_site(ledger).entries();
+  for (const std::string& name : names_in(ledger.lines())) {
+    if (ownership_at_site(name, ledger, cluster).kind == Ownership::kForeign &&
+        !has_left(ledger.lines(), name)) {
+      claims.add_names(name);
+    }
+  }
+  return claims;
+}
+
+wire::LineClaims claims_beside(const std::string& site_line, const Ledger& ledger) {
+  const wire::LineClaims& own = ledger.claims().at(site_line);
+  wire::LineClaims others;
+  *others.mutable_heeded() = own.entries();
+  std::set<std::string> names = names_in(ledger.lines());
+  for (const auto& [site, claims] : ledger.claims()) {
+    if (site == site_line) continue;
+    for (const std::string& entry : entries_of(ledger, claims)) others.add_entries(entry);
+    names.insert(claims.names().begin(), claims.names().end());
+    if (!is_retired(ledger, site) && is_unaware_of(claims, own)) others.clear_heeded();
+  }
+  // A site that is retired, or has not run since an upgrade, answers no more.
+  for (const auto& [site, state] : ledger.lines()) {
+    if (site == site_line) continue;
+    for (const wire::SiteLine& line : state.site().lines().lines()) names.insert(line.name());
+  }
+  for (const std::string& name : names) {
+    if (closest(own.entries(), name) > 0) others.add_names(name);
+  }
+  return others;
+}
+
+bool is_retired(const Ledger& ledger, const std::string& site_line) {
+  const wire::LineState* line = ledger.find_line(site_line);
+  return line != nullptr && line->site().retired();
+}
+
+void require_valid(const wire::LineClaims& claims) {
+  if (!std::ranges::all_of(claims.names(), wire::is_name) ||
+      !std::ranges::is_sorted(claims.names())) {
+    throw Error("a log claims lines whose names are invalid or out of order");
+  }
+}
+
+}  // namespace comove

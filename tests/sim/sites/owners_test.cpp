@@ -1,0 +1,198 @@
+// A line belongs to one log for life, whatever the cluster files of producers and gateways say.
+#include <set>
+
+#include "sim/sites/expectations.hpp"
+#include "sim/world/seeds.hpp"
+#include "wire/settings.hpp"
+
+namespace comove::sim {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class LineOwners : public testing::Test {
+ protected:
+  explicit LineOwners(std::uint64_t seed = 1) : sites(seed) {}
+
+  /// Offers that log a quote of the line, with the count of runs as its cursor.
+  FeedClient& offer(const std::string& line, const std::string& log, Duration stay = 2s) {
+    sites.kill_producer(line);
+    SiteProducer& producer =
+        sites.run({.options = {.line = line, .history = true}, .stays_past = true, .log = log});
+    FeedClient& client = producer.client();
+    const Quote quote{sites.world.true_time(), client.symbol("A"), {1}, {1}};
+    client.send({&quote, 1}, std::to_string(++runs));
+    producer.end();
+    sites.world.run_for(stay);
+    return client;
+  }
+
+  bool takes(const std::string& line, const std::string& log) {
+    return offer(line, log).acked() == 1;
+  }
+
+  void expect_refused(const std::string& line, const std::string& log, const std::string& owner) {
+    const FeedClient& client = offer(line, log);
+    EXPECT_EQ(client.acked(), 0U);
+    EXPECT_THAT(client.trouble(), HasSubstr("belongs to " + owner));
+  }
+
+  void give_lines(const std::string& site, const std::vector<std::string>& lines) {
+    sites.give_lines(site, lines);
+    sites.world.run_for(4s);
+  }
+
+  /// Nothing but its cursor is left of an earlier line of that log.
+  void displace_at(const std::string& log) {
+    for (int i = 0; i < wire::kMaxLines + 260; ++i) {
+      const std::string line = fmt::format("{}-other-{}", log.empty() ? "home" : log, i);
+      offer(line, log, 50ms);
+      sites.kill_producer(line);
+    }
+  }
+
+  /// The lines that have quotes in several logs.
+  std::vector<std::string> split_lines() {
+    std::map<std::string, std::set<std::string>> logs;
+    for (const std::string& log : SiteWorld::kLogs) {
+      for (const wire::Record& record : sites.read_log(log)) {
+        if (!record.quotes().packed().empty()) logs[record.quotes().line()].insert(log);
+      }
+    }
+    std::vector<std::string> split;
+    for (const auto& [line, its] : logs) {
+      if (its.size() > 1) split.push_back(line);
+    }
+    return split;
+  }
+
+  SiteWorld sites;
+  int runs = 0;
+};
+
+TEST_F(LineOwners, ALineStaysInTheMainLogWhenASiteComesToListIt) {
+  ASSERT_TRUE(takes("nyse", ""));
+  give_lines("east", {"nyse*"});
+  expect_refused("nyse", "east", "another log");
+  EXPECT_EQ(offer("nyse", "").stored_cursor(), "1");
+  expect_refused("nyse-2", "", "site east");
+  EXPECT_TRUE(takes("nyse-2", "east"));
+}
+
+TEST_F(LineOwners, SoDoesOneThatHasLongLostItsPlace) {
+  ASSERT_TRUE(takes("nyse", ""));
+  displace_at("");
+  give_lines("east", {"nyse"});
+  expect_refused("nyse", "east", "another log");
+  EXPECT_EQ(offer("nyse", "").stored_cursor(), "1");
+}
+
+TEST_F(LineOwners, ALineStaysAtASiteThatNoLongerListsIt) {
+  ASSERT_TRUE(takes("east-1", "east"));
+  displace_at("east");
+  give_lines("east", {"none"});
+  give_lines("west", {"east-1"});
+  expect_refused("east-1", "", "site east");
+  expect_refused("east-1", "west", "another log");
+  EXPECT_EQ(offer("east-1", "east").stored_cursor(), "1");
+}
+
+TEST_F(LineOwners, OneThatOpensBehindACutIsRefusedByAllOtherLogs) {
+  sites.cut_off("east");
+  give_lines("east", {"east", "east-*"});
+  EXPECT_TRUE(takes("east-1", "east"));
+  expect_refused("east-1", "", "site east");
+  expect_refused("east-1", "west", "another log");
+}
+
+TEST_F(LineOwners, ASiteWaitsForOneThatIsCutOffAndCouldHaveItsNames) {
+  sites.cut_off("east");
+  give_lines("west", {"west", "east-1*"});
+  ASSERT_TRUE(takes("east-1", "east"));
+  EXPECT_TRUE(takes("west", "west"));
+  const FeedClient& same = offer("east-1", "west");
+  const FeedClient& other = offer("east-10", "west");
+  EXPECT_THAT(other.trouble(), HasSubstr("takes new lines once"));
+  sites.world.network().heal();
+  sites.world.run_for(5s);
+  EXPECT_THAT(same.trouble(), HasSubstr("belongs to another log"));
+  EXPECT_EQ(other.acked(), 1U);
+}
+
+TEST_F(LineOwners, ThatWaitEndsWhenTheOtherIsRetired) {
+  sites.cut_off("east");
+  give_lines("west", {"east-1*"});
+  EXPECT_FALSE(takes("east-10", "west"));
+  sites.retire("site.east", "");
+  EXPECT_TRUE(takes("east-10", "west"));
+}
+
+TEST_F(LineOwners, ASiteThatIsRetiredKeepsItsLinesButNotAllNames) {
+  give_lines("east", {"*"});
+  ASSERT_TRUE(takes("nyse", "east"));
+  sites.cut_off("east");
+  sites.retire("site.east", "");
+  expect_refused("nyse", "", "site east");
+  EXPECT_TRUE(takes("arca", ""));
+  sites.world.network().heal();
+  sites.world.run_for(5s);
+  expect_refused("arca", "east", "another log");
+  EXPECT_EQ(offer("nyse", "east").stored_cursor(), "1");
+}
+
+TEST_F(LineOwners, ARestoredMainLogLearnsThemAgain) {
+  const SiteWorld::Backup backup = sites.back_up("");
+  give_lines("east", {"nyse"});
+  ASSERT_TRUE(takes("nyse", "east"));
+  sites.restore("", backup);
+  sites.world.run_for(15s);
+  expect_refused("nyse", "", "site east");
+}
+
+TEST_F(LineOwners, TheCheckNoticesASiteThatIsNotToldOfTheMainLogsLines) {
+  ASSERT_TRUE(takes("nyse", ""));
+  sites.world.network().inspector = [](const auto&, const auto&, wire::Message& message) {
+    if (message.site().has_claims()) message.mutable_site()->mutable_claims()->clear_names();
+    return true;
+  };
+  give_lines("east", {"nyse"});
+  offer("nyse", "east");
+  EXPECT_THAT(split_lines(), testing::ElementsAre("nyse"));
+}
+
+class RandomFiles : public LineOwners, public testing::WithParamInterface<std::uint64_t> {
+ protected:
+  RandomFiles() : LineOwners(GetParam()) {}
+};
+
+TEST_P(RandomFiles, AmidCutsAndCrashesNoLineIsStoredInTwoLogs) {
+  const std::vector<std::string> entries{"a*", "a1*", "a11", "b*", "b2*", "*"};
+  Random& random = sites.world.random();
+  std::uint64_t stored = 0;
+  for (int round = 0; round < 25; ++round) {
+    const std::string& site = SiteWorld::kLogs[1 + random.below(2)];
+    if (random.chance(0.3)) sites.give_lines(site, {entries[random.below(entries.size())]});
+    if (random.chance(0.2)) sites.cut_off(SiteWorld::kLogs[1 + random.below(2)]);
+    if (random.chance(0.3)) sites.world.network().heal();
+    const std::string leader = sites.leader(SiteWorld::kLogs[random.below(3)]);
+    if (!leader.empty() && random.chance(0.2)) {
+      sites.world.machine(leader).kill();
+      sites.world.machine(leader).reboot();
+    }
+    const std::string line =
+        fmt::format("{}{}{}", "ab"[random.below(2)], 1 + random.below(2), 1 + random.below(4));
+    for (int tries = 0; tries < 4; ++tries) {
+      stored += offer(line, SiteWorld::kLogs[random.below(3)], random.below(600) * 1ms).acked();
+    }
+  }
+  sites.world.network().heal();
+  sites.world.run_for(5s);
+  EXPECT_GT(stored, 0U);
+  EXPECT_THAT(split_lines(), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, RandomFiles, seeds(6));
+
+}  // namespace
+}  // namespace comove::sim
