@@ -22,6 +22,7 @@ options that lost.
 | [twin-holes](twin-holes.md) | Letting twins fill each other's lost quotes, and naming a line while a hole stays |
 | [twin-doubts](twin-doubts.md) | Losses that a twin does not notice: when a gap is doubted, and what cannot be known |
 | [cursors](cursors.md) | What a producer may vouch for, and how a killed one resumes |
+| [line-owners](line-owners.md) | Keeping a line in one log for life, by dividing the names ahead of use |
 | [quote-encoding](quote-encoding.md) | The two forms of a quote, on the wire and in the log |
 | [python-columns](python-columns.md) | Sending quotes from Python at a desk's rate |
 | [client-parity](client-parity.md) | Four faults that only the C++ clients had been cured of |

@@ -1,13 +1,9 @@
 """What a line's log cannot yet know of what was stored before."""
 
-import contextlib
 import subprocess
-import time
 
-from e2e.test_moving_lines import add_site, write_rows
-from support import BINARY, LocalCluster, wait_for
+from support import BINARY, wait_for
 from support.bugs import known_bug, promised
-from support.cluster import frozen
 from support.nodes import NodeCluster
 
 START = 1_700_000_000
@@ -33,32 +29,6 @@ def test_a_later_leader_notices_one_price_of_a_twin_that_sends_only_a_part(tmp_p
             codes.append(send(cluster, wrong, first=149))
         with promised():
             assert 0 not in codes
-
-
-@known_bug("A8", always=False)
-def test_a_line_that_opened_behind_a_cut_and_leaves_its_site_is_stored_once(tmp_path):
-    file = tmp_path / "quotes.csv"
-    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
-        without_site = cluster.file.with_name("without-site.toml")
-        without_site.write_text(cluster.file.read_text())
-        add_site(cluster)
-        cluster.run("gen", "--instruments", 20, "--history", 0, "--seconds", 1, "--line", "tokyo-2")
-        gateways = cluster.nodes("gateway")
-        main, site = ([node for node in gateways if bool(node["site"]) == at] for at in (0, 1))
-        write_rows(file, 5)
-        with contextlib.ExitStack() as later:
-            with frozen(main):
-                time.sleep(3)  # The site hangs up, so nothing of the line waits in a connection.
-                first = cluster.spawn("feed", file, "--line", "tokyo", "--follow")
-                time.sleep(12)
-                first.kill()
-                later.enter_context(frozen(site))
-            subprocess.run([BINARY, "feed", file, "--line", "tokyo", "--cluster", without_site],
-                           timeout=300)
-        cluster.run("status", "--wait", 60)
-        stored = cluster.run("export", "quotes").stdout.count(",A,")
-        with promised():
-            assert stored == 5
 
 
 @known_bug("fixesC-2", always=False)

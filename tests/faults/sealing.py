@@ -127,7 +127,7 @@ class Sealing:
                     passed[line] = max(passed[line], cut["due"] - self._step)
 
     def _quotes_count_when_due(self, symbol, run):
-        reached_ns = 0
+        earlier = []
         for quote in run.quotes:
             due, name = self._due(quote.stamp_ns), f"{symbol} at {quote.stamp_ns}"
             missed = self._missed(due, quote.version)
@@ -139,13 +139,19 @@ class Sealing:
                 yield f"{name} counts for a result that was out before it was sent"
             for version, seal in missed:
                 was_open = run.quotes[0].version <= version
-                if was_open and not self._passes(reached_ns, version):
-                    if run.line not in seal.missing:
+                if was_open and run.line not in seal.missing:
+                    if not any(self._may_pass(each, version, seal) for each in earlier):
                         yield f"{version} lacks {name}, and does not name {run.line}"
-            reached_ns = max(reached_ns, quote.stamp_ns)
+            earlier.append(quote)
 
     def _passes(self, stamp_ns, version):
         return stamp_ns >= version * SECOND + self._grace_ns
+
+    def _may_pass(self, quote, version, seal):
+        """A small line sends each stamp as a heartbeat too, and that needs no grace."""
+        return self._passes(quote.stamp_ns, version) or (
+            quote.stamp_ns >= version * SECOND and quote.sent < seal.at + self._tolerance_s
+        )
 
     def _lines_are_named(self, version, seal):
         lines = defaultdict(list)
@@ -177,7 +183,7 @@ class Sealing:
             any(quote.version <= version for quote in quotes)
             and all(run.ending > seal.known_at for run in runs)
             and not any(
-                quote.sent < seal.known_at and self._passes(quote.stamp_ns, version)
+                quote.sent < seal.known_at and self._may_pass(quote, version, seal)
                 for quote in quotes
             )
         )
