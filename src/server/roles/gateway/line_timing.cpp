@@ -283,14 +283,17 @@ Version passed_version(const wire::LineState& line, const wire::Settings& settin
                   version_at(to_time(timing.vouched_ns()) - allowance(timing.breach()), settings));
 }
 
-bool has_outlived_its_lag(const wire::LineState& line, UnixNanos clock) {
-  return was_held_up(line) && clock >= last_arrival(line) + kStallPatience;
+bool has_outlived_its_lag(const wire::LineState& line, UnixNanos clock, bool is_beside_timely) {
+  const bool is_backlog =
+      !line.has_site() && is_backfilling(line) && line.moves() > 0 && !line.timing().keeps_pace();
+  return (was_held_up(line) || (is_backlog && is_beside_timely)) &&
+         clock >= last_arrival(line) + kStallPatience;
 }
 
-UnixNanos idle_time(const wire::LineState& line, const wire::Settings& settings, UnixNanos clock) {
+UnixNanos idle_time(const wire::LineState& line, const wire::Settings& settings, UnixNanos clock,
+                    bool is_lag_outlived) {
   const wire::LineTiming& timing = line.timing();
-  const Duration delay =
-      has_outlived_its_lag(line, clock) ? allowance(timing.delay()) : longest_delay(line);
+  const Duration delay = is_lag_outlived ? allowance(timing.delay()) : longest_delay(line);
   const UnixNanos time = clock - std::max(delay, grace_of(settings));
   if (timing.batches() < 2) return time;
 

@@ -36,12 +36,15 @@ Duration usual_delay(const wire::LineState& line);
 /// As passed_version(), without allowing for quotes that are yet to come out of order.
 Version reached_version(const wire::LineState& line, const wire::Settings& settings);
 
-/// The line's own time if its producer holds no quote at `clock`.
-UnixNanos idle_time(const wire::LineState& line, const wire::Settings& settings, UnixNanos clock);
+/// The line's own time if its producer holds no quote at `clock`. If its lag is outlived, only its
+/// usual delay counts.
+UnixNanos idle_time(const wire::LineState& line, const wire::Settings& settings, UnixNanos clock,
+                    bool is_lag_outlived);
 
-/// Whether only its last burst was behind, and that is longer ago at `clock` than a stall lasts. No
-/// later quote has come to lower its lag, which is then not to be gone by.
-bool has_outlived_its_lag(const wire::LineState& line, UnixNanos clock);
+/// Whether its lag is only the age of a burst or a backlog, and that came longer ago at `clock`
+/// than a stall lasts. No later quote has come to lower the lag, which is then not to be gone by. A
+/// backlog may be that of a delayed feed, so it counts only if windows follow a timely line anyway.
+bool has_outlived_its_lag(const wire::LineState& line, UnixNanos clock, bool is_beside_timely);
 
 /// Whether a line that quotes steadily should have had a further quote for that version.
 bool is_overdue(const wire::LineState& line, Version version);

@@ -38,7 +38,7 @@ void LineWatch::observe(const wire::LineState& line, const wire::Settings& setti
     idle_.reset();
     closed_at_.reset();
     holds_ = 0;
-    is_said_timely_ = false;
+    is_said_timely_ = is_beside_timely_ = false;
     measure_gain(line, settings, now);
   }
   state_ = classify(line, settings, now);
@@ -47,7 +47,8 @@ void LineWatch::observe(const wire::LineState& line, const wire::Settings& setti
   const bool is_silent = now >= moved_at_ + kStallPatience;
   passed_ = is_silent ? reached_version(line, settings) : passed_version(line, settings);
   if (idle_ && state_ != State::kStarting && state_ != State::kEnded) {
-    const Version by_idling = version_at(idle_time(line, settings, idle_->clock), settings);
+    const UnixNanos time = idle_time(line, settings, idle_->clock, is_lag_outlived(line));
+    const Version by_idling = version_at(time, settings);
     passed_ = std::max(passed_, std::min(by_idling, idle_->until));
   }
 }
@@ -79,16 +80,19 @@ void LineWatch::succeed(const LineWatch& earlier) {
 }
 
 void LineWatch::note_heard(const wire::LineState& site, Instant now, UnixNanos clock,
-                           Version empty_until, bool is_timely) {
+                           Version empty_until) {
   closed_at_.reset();
   holds_ = 0;
-  is_said_timely_ = is_timely;
   if (empty_until > to_version(site.reached_ns() == 0 ? 0 : site.site().version())) {
     idle_ = {now, clock, empty_until};
   } else {
     idle_.reset();
     moved_at_ = now;
   }
+}
+
+bool LineWatch::is_lag_outlived(const wire::LineState& line) const {
+  return idle_ && has_outlived_its_lag(line, idle_->clock, is_beside_timely_);
 }
 
 bool LineWatch::is_idle(Instant now) const { return idle_ && now <= idle_->at + kHiccup; }
@@ -123,7 +127,7 @@ LineWatch::State LineWatch::classify(const wire::LineState& line, const wire::Se
   }
   if (is_untried(line) && now < tried_since_ + kStallPatience) return State::kStarting;
   if (lag_of(line) <= lag_limit(settings) || is_said_timely_) return State::kTimely;
-  if (idle_ && has_outlived_its_lag(line, idle_->clock)) return State::kTimely;
+  if (is_lag_outlived(line)) return State::kTimely;
   return is_gaining_ && !idle_ && line.misses() == 0 ? State::kRecovering : State::kBehind;
 }
 

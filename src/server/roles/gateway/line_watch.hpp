@@ -37,10 +37,11 @@ class LineWatch {
 
   /// For a site: one of its lines was heard from. If `empty_until` is news, the site counts as idle
   /// up to that version.
-  /// If it `is_timely`, that counts for more than the lag of its last part, which may be a step
-  /// old.
-  void note_heard(const wire::LineState& site, Instant now, UnixNanos clock, Version empty_until,
-                  bool is_timely);
+  void note_heard(const wire::LineState& site, Instant now, UnixNanos clock, Version empty_until);
+  /// A site's word on this counts for more than the lag of its last part, which may be a step old.
+  void note_said_timely(bool is_timely) { is_said_timely_ = is_timely; }
+  /// Some line keeps up with the clock.
+  void note_timely_line() { is_beside_timely_ = true; }
 
   /// The run's last connection has closed.
   void note_closed(Instant now);
@@ -105,6 +106,7 @@ class LineWatch {
   };
 
   void measure_gain(const wire::LineState& line, const wire::Settings& settings, Instant now);
+  bool is_lag_outlived(const wire::LineState& line) const;
   State classify(const wire::LineState& line, const wire::Settings& settings, Instant now) const;
 
   std::uint64_t run_;
@@ -117,7 +119,8 @@ class LineWatch {
   std::size_t holds_ =
       0;  ///< Since it was last heard, or the greatest number while it has no link.
   bool is_opened_ = false;
-  bool is_said_timely_ = false;  ///< Since the last move.
+  bool is_said_timely_ = false;  ///< These two since the last move.
+  bool is_beside_timely_ = false;
   Mark mark_;
   bool is_gaining_;
   Version passed_;

@@ -164,7 +164,7 @@ Sealer::Seal Sealer::review_lines(const Ledger& ledger, const Window& window, In
     if (is_unheard) {
       seal.missing_lines.push_back(name);
       seal.unheard_sites.push_back(name);
-      due = std::max(due, wait_for_word(line, own));
+      due = std::max(due, wait_for_word(line, ledger.sealed(), own));
     }
     if (watch.passed() >= own.version) continue;
     if (!is_unheard && is_missing(line, watch, settings, own.version, now)) {
@@ -257,6 +257,7 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
   note_backlog({}, elsewhere_.backlog_since, sealed_by_main, clock);
   for (const auto& [name, line] : ledger.lines()) {
     LineWatch& seen = watch(line, settings, now);
+    if (timely_since_) seen.note_timely_line();
     if (has_no_room_for(ledger, line) && seen.passed() >= *book.first_open()) {
       seen.excuse(now);
       starves_a_line_ |= !line.ended() && !is_backfilling(line);
@@ -372,10 +373,13 @@ bool Sealer::lacks_word(const wire::LineState& line, const Window& window) {
 }
 
 /// The wait is long enough for the site to elect a leader, unless all its gateways are silent.
-Instant Sealer::wait_for_word(const wire::LineState& site, const Window& window) const {
+Instant Sealer::wait_for_word(const wire::LineState& site, Version sealed,
+                              const Window& window) const {
+  // One that was missing is back once it has brought that version.
+  const bool is_away = site.misses() > 0 && to_version(site.site().version()) < sealed;
   const Word& word = words_.at(site.name());
-  const Instant spoke_at = std::max(
-      {window.instant_of(word.time), word.part_at, site.misses() > 0 ? kNoWait : window.afresh});
+  const Instant spoke_at =
+      std::max({window.instant_of(word.time), word.part_at, is_away ? kNoWait : window.afresh});
   return word.lost_at ? std::min(spoke_at + kMaxLag, *word.lost_at + kHiccup) : spoke_at + kMaxLag;
 }
 

@@ -88,8 +88,14 @@ class Sealer {
 
   /// For the line of a site, as LineWatch::note_heard().
   void note_heard(const wire::LineState& line, const wire::Settings& settings, Instant now,
-                  UnixNanos clock, Version empty_until, bool is_timely) {
-    watch(line, settings, now).note_heard(line, now, clock, empty_until, is_timely);
+                  UnixNanos clock, Version empty_until) {
+    watch(line, settings, now).note_heard(line, now, clock, empty_until);
+  }
+
+  /// For the line of a site, as LineWatch::note_said_timely().
+  void note_said_timely(const wire::LineState& line, const wire::Settings& settings, Instant now,
+                        bool is_timely) {
+    watch(line, settings, now).note_said_timely(is_timely);
   }
 
   /// The log holds all that the site had stored when its clock showed `time`.
@@ -192,7 +198,7 @@ class Sealer {
   Instant wait_for_newcomers(const Ledger& ledger, const Window& window) const;
   Instant wait_for_declared(const wire::LineState& line, const Window& window) const;
   bool lacks_word(const wire::LineState& line, const Window& window);
-  Instant wait_for_word(const wire::LineState& site, const Window& window) const;
+  Instant wait_for_word(const wire::LineState& site, Version sealed, const Window& window) const;
   Instant wait_for_line(const wire::LineState& line, const Ledger& ledger,
                         const Window& window) const;
   Instant wait_for_progress(const wire::LineState& line, const Ledger& ledger,

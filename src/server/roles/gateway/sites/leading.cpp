@@ -263,14 +263,12 @@ void Leader::pass_up(std::vector<PricePart> parts, const wire::Step& step) {
   }
 }
 
-std::optional<wire::SitePulse> Leader::pulse() const {
-  const std::optional<UnixNanos> clock = clock_.earliest();
-  if (!clock) return std::nullopt;
+std::optional<wire::SitePulse> Leader::pulse(UnixNanos clock) const {
   const PriceBook& book = ledger_.book();
   const Instant now = env_.now();
   wire::SitePulse pulse;
   pulse.set_after(ledger_.site().number());
-  pulse.set_at_ns(count(*clock));
+  pulse.set_at_ns(count(clock));
   *pulse.mutable_lines() = describe_lines(ledger_, sealer_.watches(), book.sealed());
   Version empty_until =
       book.first_open() ? *book.first_open() - wire::step_of(book.settings()) : Version::max();
@@ -293,14 +291,14 @@ std::optional<wire::SitePulse> Leader::pulse() const {
     const bool is_waited_for =
         watch.state() == LineWatch::State::kTimely && now < watch.heard_at() + kHiccup;
     if (is_waited_for || sealer_.is_timely(watch)) pulse.set_timely(true);
-    is_lost = is_lost && (watch.closed_at() || refused_since(line, *clock));
+    is_lost = is_lost && (watch.closed_at() || refused_since(line, clock));
     // An idle run that has sent nothing earns trust by seals, and this site may never have had one.
     const bool is_left_to_main = line.reached_ns() == 0 && book.sealed() == Version{} &&
                                  watch.state() != LineWatch::State::kStarting;
     if (!is_left_to_main || lag_of(line) > kMaxLag || !watch.is_idle(now)) {
       empty_until = std::min(empty_until, watch.passed());
     } else if (const Duration delay = usual_delay(line); delay > 0s) {
-      empty_until = std::min(empty_until, version_at(*clock - delay, ledger_.settings()));
+      empty_until = std::min(empty_until, version_at(clock - delay, ledger_.settings()));
     }
   }
   // With no line left to hear, the site still owes the prices that the main log is waiting for.
@@ -392,10 +390,14 @@ void Leader::take(const std::string& site_line, const wire::SitePulse& pulse) {
     if (passed <= *clock + wire::step_of(ledger_.settings())) sealer_.note_left_passed(passed);
   }
   const bool is_running = line != nullptr && !line->ended();
+  // A pulse that is ahead of its part, as between a seal and its commit, takes nothing back.
+  if (is_running && is_current && (pulse.heard() || pulse.timely())) {
+    sealer_.note_said_timely(*line, ledger_.settings(), env_.now(),
+                             pulse.timely() && to_time(pulse.at_ns()) + kMaxLag > *clock);
+  }
   if (is_running && pulse.heard()) {
     sealer_.note_heard(*line, ledger_.settings(), env_.now(), *clock,
-                       is_current ? to_version(pulse.empty_until()) : Version{},
-                       is_current && pulse.timely() && to_time(pulse.at_ns()) + kMaxLag > *clock);
+                       is_current ? to_version(pulse.empty_until()) : Version{});
   } else if (is_running && pulse.lost() && is_current) {
     sealer_.note_closed(site_line, env_.now());
   }

@@ -57,6 +57,7 @@ SiteUplink::SiteUplink(Env& env, const Cluster& cluster, const NodeSpec& spec,
 
 void SiteUplink::set_leader(Leader* leader) {
   leader_ = leader;
+  confirming_.reset();
   has_taken_claims_ = false;
   claimed_at_.reset();
   inform_leader();
@@ -147,14 +148,38 @@ void SiteUplink::tick() {
   env_.metrics().set("site_behind_seconds", (env_.now() - level_at_) / 1.0s);
   exchange_claims();
   if (!has_room()) return;
+  const std::optional<UnixNanos> clock = leader_ != nullptr ? leader_->clock() : std::nullopt;
+  if (!clock || confirming_) {
+    send_pulse(std::nullopt);
+  } else {
+    confirm_and_pulse(*clock);
+  }
+  // The main log may be waiting for the first pulse after a close.
+  const Duration until_close = clock ? 1s - clock->time_since_epoch() % 1s : kPulsePeriod;
+  if (until_close < kPulsePeriod) ticker_ = env_.after(until_close, [this] { tick(); });
+}
+
+/// A leader may have been replaced unawares, as in a pause, and knows nothing of the lines that
+/// have opened since. So it speaks only for a time at which a majority has confirmed that it led.
+void SiteUplink::confirm_and_pulse(UnixNanos asked_at) {
+  confirming_ = log_.confirm_current([this, asked_at](bool led) {
+    const Handle done = std::exchange(confirming_, nullptr);
+    if (!led || leader_ == nullptr || !has_room()) return;
+    send_pulse(leader_->pulse(asked_at));
+    const auto second_of = [](UnixNanos time) {
+      return std::chrono::floor<Version::duration>(time);
+    };
+    const UnixNanos clock = leader_->clock().value_or(asked_at);
+    if (second_of(clock) > second_of(asked_at)) confirm_and_pulse(clock);
+  });
+}
+
+void SiteUplink::send_pulse(std::optional<wire::SitePulse> said) {
   wire::Message message;
   wire::SitePulse& pulse = *message.mutable_site()->mutable_pulse();
-  if (auto said = leader_ == nullptr ? std::nullopt : leader_->pulse()) {
+  if (said) {
     pulse = std::move(*said);
     pulse.set_log(log_.identity());
-    // The main log may be waiting for the first pulse after a close.
-    const Duration until_close = 1s - Duration{pulse.at_ns()} % 1s;
-    if (until_close < kPulsePeriod) ticker_ = env_.after(until_close, [this] { tick(); });
   }
   gateways_[target_->gateway].send(message);
 }

@@ -67,6 +67,8 @@ class SiteUplink {
   void retarget();
   void exchange_claims();
   void tick();
+  void confirm_and_pulse(UnixNanos asked_at);
+  void send_pulse(std::optional<wire::SitePulse> said);
   void catch_up();
   void take_page(const log::ReadResult& page);
   void send(wire::SitePrices prices);
@@ -102,6 +104,7 @@ class SiteUplink {
 
   GatewayDialers gateways_;
   Handle reading_;
+  Handle confirming_;
   Handle ticker_;
 };
 
