@@ -114,3 +114,6 @@ def test_a_longer_window_does_not_call_quoted_names_quiet(stepwise, flags):
     done = stepwise.run("replay", "--json", "--window", 300, "--from", START + 350, *flags)
     groups = [result["groups"][0] for result in json_lines(done.stdout)]
     assert len(groups) == 51 and not any(group.get("quiet") for group in groups)
+
+
+

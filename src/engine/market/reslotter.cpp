@@ -52,7 +52,7 @@ wire::Step Reslotter::apply(const wire::Step& stored, const wire::Settings& sett
   }
   const std::vector<Move> moves = read_moves(stored);
   universe_.advance(step, moves, symbols_.names());
-  follow_quiet(stored);
+  follow_quiet(stored, moves);
   write_quiet(book, step);
   if (stored.left_out() > 0 &&
       settings.SerializeAsString() == stored.settings().SerializeAsString()) {
@@ -105,20 +105,15 @@ std::vector<Move> Reslotter::read_moves(const wire::Step& stored) {
   for (int i = 0; i < stored.unslotted_symbols_size(); ++i) {
     moves.push_back({symbols_.intern(stored.unslotted_symbols(i)), stored.unslotted_returns(i)});
   }
-  moved_at_.resize(symbols_.size());
-  for (const Move& move : moves) moved_at_[index(move.symbol)] = *last_;
   return moves;
 }
 
-/// Where a step does not say which instruments without a slot are quiet, their moves stand for
-/// their quotes.
-void Reslotter::follow_quiet(const wire::Step& stored) {
-  const Version stale = *last_ - stored.settings().max_gap() * wire::step_of(stored.settings());
+/// Where a step does not say which instruments without a slot are quiet, any may have been quoted.
+/// None is then called quiet, until a step says so again.
+void Reslotter::follow_quiet(const wire::Step& stored, std::span<const Move> moves) {
+  if (!stored.has_quiet_turns()) is_quiet_.assign(symbols_.size(), stored.no_quotes());
   is_quiet_.resize(symbols_.size());
-  for (std::size_t i = 0; i < is_quiet_.size(); ++i) {
-    is_quiet_[i] =
-        stored.has_quiet_turns() ? is_quiet_[i] && moved_at_[i] != *last_ : moved_at_[i] <= stale;
-  }
+  for (const Move& move : moves) is_quiet_[index(move.symbol)] = false;
   const auto mark = [this](const auto& names, bool is_quiet) {
     for (const std::string& name : names) {
       if (const auto symbol = symbols_.find(name)) is_quiet_[index(*symbol)] = is_quiet;

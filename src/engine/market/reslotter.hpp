@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "comove/step.pb.h"
@@ -28,15 +29,14 @@ class Reslotter {
   wire::Step keep_slots(const wire::Step& stored);
   void follow_slots(const wire::Step& stored);
   std::vector<Move> read_moves(const wire::Step& stored);
-  void follow_quiet(const wire::Step& stored);
+  void follow_quiet(const wire::Step& stored, std::span<const Move> moves);
   void write_quiet(const PriceBook* book, wire::Step& step);
   void release_unneeded();
 
   SymbolTable symbols_;
   Universe universe_;
   std::vector<SymbolId> stored_slots_;
-  std::vector<Version> moved_at_;  ///< By symbol.
-  std::vector<bool> is_quiet_;     ///< By symbol.
+  std::vector<bool> is_quiet_;  ///< By symbol.
   std::optional<Version> last_;
 };
 
