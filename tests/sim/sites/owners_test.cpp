@@ -99,6 +99,7 @@ TEST_F(LineOwners, ALineStaysAtASiteThatNoLongerListsIt) {
 }
 
 TEST_F(LineOwners, OneThatOpensBehindACutIsRefusedByAllOtherLogs) {
+  ASSERT_TRUE(takes("east", "east"));
   sites.cut_off("east");
   give_lines("east", {"east", "east-*"});
   EXPECT_TRUE(takes("east-1", "east"));
