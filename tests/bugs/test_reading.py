@@ -1,8 +1,8 @@
 """What the reader of quote files, and replays, still get wrong."""
 
-from support import LocalCluster, comove, json_lines
+from support import LocalCluster, comove
 from support.bugs import known_bug, promised
-from support.vendor_files import DAILY, START, save, text
+from support.vendor_files import DAILY, save, text
 
 
 @known_bug("clients2-4")
@@ -51,64 +51,6 @@ def test_one_day_of_packed_hours_is_not_read_as_epoch_seconds(tmp_path):
     done = comove("read", save(tmp_path, {"q.csv": text("time,symbol,price", rows)}), check=False)
     with promised():
         assert "2034-" not in done.stderr
-
-
-@known_bug("fixesF-3")
-def test_a_single_evening_price_has_one_date_alone_and_in_its_week(tmp_path):
-    def last(days):
-        rows = [f"2025-03-{day}T20:00:00-04:00,A,1{day}" for day in days]
-        path = save(tmp_path, {"q.csv": text("timestamp,symbol,price", rows)})
-        return comove("read", path, *DAILY).stdout.splitlines()[-1]
-    alone, in_its_week = last([20]), last(range(17, 21))
-    with promised():
-        assert alone == in_its_week
-
-
-@known_bug("clients3-11")
-def test_a_day_of_ticks_is_not_dated_by_an_expiry_in_its_name(tmp_path):
-    rows = [f"10:00:{second:02},FUT,100" for second in range(60)]
-    path = save(tmp_path, {"2025-02-11/FUT_20250321.csv": text("time,symbol,price", rows)})
-    done = comove("read", path, check=False)
-    with promised():
-        assert "2025-03-21 10:00:00" not in done.stderr
-
-
-@known_bug("clients3-11")
-def test_days_under_an_unknown_heading_are_seen_though_the_clock_runs_on(tmp_path):
-    rows = [f"2025-02-1{day},1{day}:00:0{second},A,100" for day in (1, 2) for second in (0, 1)]
-    path = save(tmp_path, {"export_2025-03-01.csv": text("Tag,time,symbol,price", rows)})
-    done = comove("read", path, check=False)
-    with promised():
-        assert "2025-03-01 11:00:00" not in done.stderr
-
-
-@known_bug("clients4-4")
-def test_one_day_of_packed_hours_is_not_read_as_epoch_seconds(tmp_path):
-    rows = [f"20250211{hour:02},A,100" for hour in range(24)]
-    done = comove("read", save(tmp_path, {"q.csv": text("time,symbol,price", rows)}), check=False)
-    with promised():
-        assert "2034-" not in done.stderr
-
-
-@known_bug(111)
-def test_seals_that_do_not_name_the_quiet_make_no_quoted_name_quiet(tmp_path):
-    """Too many names fall quiet at once for a seal to list them. Earlier releases listed none."""
-    draw, price, rows = random.Random(1), 100, []
-    for second in range(400):
-        price += draw.gauss(0, 0.1) if second % 20 == 0 else 0
-        rows += [f"{START + second},S{i},{price + i:.4f}" for i in range(5)]
-        if second == 365:
-            rows += [f"{START + second},N{i:063},100" for i in range(1200)]
-    path = save(tmp_path, {"q.csv": text("ts,symbol,price", rows)})
-    with LocalCluster(tmp_path / "data", "--searchers", 1, "--window", 40,
-                      "--min-moves", 8) as cluster:
-        cluster.run("feed", path)
-        done = cluster.run("replay", "--stored-returns", "--json", "--window", 300,
-                           "--from", START + 350)
-    quiet = [result["groups"][0].get("quiet") for result in json_lines(done.stdout)]
-    assert len(quiet) == 51 and not any(quiet[:20])
-    with promised():
-        assert not any(quiet)
 
 
 @known_bug("fixesF-3")

@@ -116,4 +116,20 @@ def test_a_longer_window_does_not_call_quoted_names_quiet(stepwise, flags):
     assert len(groups) == 51 and not any(group.get("quiet") for group in groups)
 
 
-
+def test_seals_that_do_not_name_the_quiet_make_no_quoted_name_quiet(tmp_path):
+    """Too many names fall quiet at once for a seal to list them. Earlier releases listed none."""
+    draw, price, rows = random.Random(1), 100, []
+    for second in range(400):
+        price += draw.gauss(0, 0.1) if second % 20 == 0 else 0
+        rows += [f"{START + second},S{i},{price + i:.4f}" for i in range(5)]
+        if second == 365:
+            rows += [f"{START + second},N{i:063},100" for i in range(1200)]
+    path = tmp_path / "q.csv"
+    path.write_text(text("ts,symbol,price", rows))
+    with LocalCluster(tmp_path / "data", "--searchers", 1, "--window", 40,
+                      "--min-moves", 8) as cluster:
+        cluster.run("feed", path)
+        done = cluster.run("replay", "--stored-returns", "--json", "--window", 300,
+                           "--from", START + 350)
+    quiet = [result["groups"][0].get("quiet") for result in json_lines(done.stdout)]
+    assert len(quiet) == 51 and not any(quiet)

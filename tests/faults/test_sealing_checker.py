@@ -36,4 +36,5 @@ def test_a_heartbeat_inside_the_grace_passes_the_version():
 
 @pytest.mark.parametrize(("stamp_ms", "sent_ms"), [(-1, -1), (2, 20)])
 def test_one_before_the_close_or_sent_after_the_seal_does_not(stamp_ms, sent_ms):
-    assert breaches(stamp_ms, sent_ms) == [f"{VERSION} does not name probe, which had not passed it"]
+    [breach] = breaches(stamp_ms, sent_ms)
+    assert breach == f"{VERSION} does not name probe, which had not passed it"
