@@ -1,10 +1,10 @@
+#include <absl/time/time.h>
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <filesystem>
-#include <functional>
 #include <memory>
 #include <optional>
 
@@ -28,6 +28,8 @@ struct FeedFlags {
   std::optional<std::int64_t> live_from;
   bool follow = false;
   bool from_start = false;
+  std::optional<UnixNanos> after;
+  bool after_stored = false;
   bool numbered = false;
   ReadOptions read;
   SendFlags send;
@@ -67,35 +69,44 @@ auto warn_if_behind(const wire::Head& head) {
   };
 }
 
-/// As Schedule::may_be_stored.
-std::optional<bool> may_be_stored(const Cluster& cluster, const wire::Head& head,
-                                  const feeding::FirstTimes& firsts) {
-  const auto is_sealed = [&](const auto& first) {
-    return first.second < to_version(head.version());
-  };
-  if (std::ranges::none_of(firsts, is_sealed)) return false;
-  const auto prices = feeding::read_last_prices(cluster);
-  if (prices.empty()) return std::nullopt;
-  return std::ranges::any_of(firsts, [&](const auto& first) {
-    const auto last = prices.find(first.first);
-    return last != prices.end() && first.second <= last->second.time;
-  });
+/// A Unix second or a time with its zone. Either may have a fraction.
+UnixNanos parse_after(std::string text) {
+  absl::Time time;
+  absl::Duration since_1970;
+  if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) {
+    const bool is_known =
+        absl::ParseDuration(text + "s", &since_1970) ||
+        (second_or_time()(text).empty() && absl::ParseDuration(text + "s", &since_1970));
+    time = is_known ? absl::UnixEpoch() + since_1970 : absl::InfiniteFuture();
+  }
+  if (time < absl::UnixEpoch() || time > absl::FromUnixNanos(count(UnixNanos::max()))) {
+    throw CLI::ValidationError{
+        "--after",
+        "must be `stored`, a Unix second, or a time with its zone such as 2022-02-11T15:30-05:00"};
+  }
+  return to_time(absl::ToUnixNanos(time));
 }
 
-void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& head, Duration lead) {
+feeding::Schedule schedule_for(const FeedFlags& flags, const wire::Head& head) {
+  const Duration lead =
+      head.clock_ns() == 0 ? 0s : to_time(head.clock_ns()) - std::chrono::system_clock::now();
+  return {.bookmarks = bookmarks_for(flags),
+          .after = flags.after,
+          .after_stored = flags.after_stored,
+          .losses = head.losses(),
+          .step = flags.read.step,
+          .lead = lead,
+          .twin = flags.send.twin};
+}
+
+void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& head,
+            feeding::Schedule schedule) {
   feeding::Ledger ledger;
   std::optional<feeding::Pacer> pacer;
   feeding::FollowedFile file{flags.file, flags.read, [&] { return pacer->keep_waiting(); },
                              flags.numbered};
-  feeding::Schedule schedule{.pace = feeding::Pace::kArrival,
-                             .bookmarks = bookmarks_for(flags),
-                             .step = flags.read.step,
-                             .lead = lead,
-                             .twin = flags.send.twin};
-  schedule.losses = head.losses();
+  schedule.pace = feeding::Pace::kArrival;
   schedule.on_send = warn_if_behind(head);
-  schedule.joins_rows = [&] { return file.joins_rows(); };
-  schedule.may_be_stored = std::bind_front(may_be_stored, cluster, head);
   if (flags.numbered) schedule.numbers = [&] { return file.numbers(); };
   pacer.emplace(cluster, flags.send.line_name(), file, schedule, ledger);
   const Sender sender{ledger, [&](const std::stop_token& stop) { pacer->run(stop); }};
@@ -106,35 +117,23 @@ void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& he
 void feed(FeedFlags& flags) {
   const Cluster cluster = load_cluster(flags.send.cluster);
   const wire::Head head = feeding::read_log_head(cluster, flags.send.line_name());
-  const Duration lead =
-      head.clock_ns() == 0 ? 0s : to_time(head.clock_ns()) - std::chrono::system_clock::now();
   fit_to(flags.read, head.settings());
+  feeding::Schedule schedule = schedule_for(flags, head);
   if (head.version() != 0 && !flags.live_from) {
     flags.read.earlier_prices = [&] { return feeding::read_last_prices(cluster); };
   }
-  if (flags.follow) return follow(flags, cluster, head, lead);
+  if (flags.follow) return follow(flags, cluster, head, schedule);
   flags.read.may_be_unfinished = true;
   const auto file = open_quote_file(flags.file, flags.read);
   const bool has_report = !flags.read.in_order;
   if (has_report) fmt::print(stderr, "{}", to_string(file->report()));
 
-  feeding::Schedule schedule{.bookmarks = bookmarks_for(flags),
-                             .has_open_row = [&] { return file->report().has_open_row; },
-                             .step = flags.read.step,
-                             .lead = lead};
-  schedule.losses = head.losses();
-  schedule.joins_rows = [&] { return file->joins_rows(); };
-  schedule.as_written = [&] { return file->as_written(); };
-  schedule.may_be_stored = std::bind_front(may_be_stored, cluster, head);
-  schedule.first_times = file->first_times();
-  schedule.sealed = to_version(head.version());
-  if (has_report) schedule.last_time = file->report().last;
+  schedule.has_open_row = [&] { return file->report().has_open_row; };
   if (flags.live_from) {
     schedule.shift = shift_to_now(to_version(*flags.live_from), wire::step_of(head.settings()));
     schedule.playing = *flags.live_from + 1;
   }
   if (has_report && file->report().first + schedule.shift < to_version(head.version())) {
-    schedule.was_read_otherwise = file->report().has_counter;
     fmt::print(stderr,
                "  the cluster has sealed version {}; earlier quotes change no past window\n",
                head.version());
@@ -176,6 +175,16 @@ void add_feed(CLI::App& app) {
       ->needs("--twin");
   command.add_flag("--from-start", flags->from_start,
                    "Send all of the file, even what an earlier run of the line has stored");
+  const auto set_after = [flags](const std::string& text) {
+    flags->after_stored = text == "stored";
+    if (!flags->after_stored) flags->after = parse_after(text);
+  };
+  command
+      .add_option_function<std::string>(
+          "--after", set_after,
+          "Leave out the quotes up to this time, or up to the newest that the line has stored")
+      ->type_name("stored|TIME")
+      ->excludes("--live-from", "--from-start");
   add_read_flags(command, flags->read);
   command.callback([flags] { feed(*flags); });
 }

@@ -44,6 +44,12 @@ class Milestones {
     if (last != backwards.end()) quotes_through_[first_version(last->time, {}, step_)] = quotes_;
   }
 
+  void start_at(Version first) {
+    const std::lock_guard lock(mutex_);
+    first_ = first;
+    quotes_through_.erase(quotes_through_.begin(), quotes_through_.lower_bound(first));
+  }
+
   Version first() const {
     const std::lock_guard lock(mutex_);
     return first_;
@@ -138,6 +144,11 @@ void feed_history(const SendFlags& flags, const Cluster& cluster, const wire::He
     {
       ResultWatch results{cluster, [&](Version reached) { progress.show(reached); }};
       pacer.run(stop);
+      // Quotes that were left out need not be in the log, and so may never get results.
+      if (ledger.left_out() != 0) {
+        if (!first_sent) return progress.clear();
+        milestones.start_at(*first_sent);
+      }
       last_result = results.wait_for(milestones.first(), milestones.last(), stop);
       views = results.views_at(milestones.last());
     }

@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "base/quote.hpp"
-#include "feeding/carried.hpp"
 #include "feeding/quote_hasher.hpp"
 
 namespace comove::feeding {
@@ -32,8 +31,6 @@ struct Unstored {
 struct Bookmark {
   /// Identifies the source by its first quote, and by how it is played.
   std::uint64_t opening = 0;
-  /// The second of that quote, or 0 if it is not known.
-  std::int64_t opened_s = 0;
   std::uint64_t quotes = 0;
   /// Identifies all those quotes, in their order.
   std::uint64_t digest = 0;
@@ -48,36 +45,21 @@ struct Bookmark {
   std::uint64_t open_digest = 0;
   /// How often the log had lost entries when `unstored` was reckoned.
   std::uint32_t losses = 0;
+  /// The line has quotes of other sources up to this time, so none as old is sent unasked.
+  UnixNanos floor = UnixNanos::min();
+  /// The user has asked to leave out the quotes up to this time. `quotes` includes those passed.
+  UnixNanos after = UnixNanos::min();
+  std::uint64_t left_out = 0;
   Unstored unstored;
 
   bool is_sorted() const { return loose_opening != 0; }
   bool covers_the_same(const Bookmark& other) const;
 };
 
-/// What is left of the bookmarks that a cursor had no room for. It takes a fixed room however many
-/// they are, so it may take a new source for one of them, but never the reverse.
-struct Forgotten {
-  static constexpr std::size_t kFilterBytes = 1024;
+std::string to_cursor(const Bookmark& bookmark);
 
-  /// None of their sources began in a later second.
-  std::int64_t until_s = 0;
-  /// A Bloom filter of their openings, whose size is a power of two. Empty if there are none.
-  std::string filter;
-
-  void add(const Bookmark& bookmark);
-  bool may_hold(const Bookmark& bookmark) const;
-  /// A smaller filter errs more often, even once it is large again.
-  void resize(std::size_t bytes);
-};
-
-/// A line's cursor holds the bookmark of its source, `carried`, and then as many of `earlier` as
-/// fit. The rest join `forgotten`.
-std::string to_cursor(const Bookmark& bookmark, std::span<const Bookmark> earlier = {},
-                      Forgotten forgotten = {}, const Carried& carried = {});
-
-/// The newest first. None if the cursor is another program's.
-std::vector<Bookmark> parse_bookmarks(std::string_view cursor);
-Forgotten parse_forgotten(std::string_view cursor);
+/// Nothing if the cursor is another program's, or covers no quote.
+std::optional<Bookmark> parse_bookmark(std::string_view cursor);
 
 /// Moves a bookmark through a source. `symbols` is always the source's whole table.
 class BookmarkKeeper {
@@ -87,14 +69,9 @@ class BookmarkKeeper {
 
   /// Call it once, with the source's first quotes. `is_sorted` says that they are in time order.
   void open(std::span<const Quote> first, std::span<const std::string> symbols, bool is_sorted);
-  /// Takes this source's bookmark out of a line's, if it is there.
-  std::optional<Bookmark> pick_from(std::vector<Bookmark>& bookmarks) const;
-  /// The time of the first of these sorted quotes with which one of `others` opened.
-  std::optional<UnixNanos> find_opening(std::span<const Quote> quotes,
-                                        std::span<const std::string> symbols,
-                                        std::span<const Bookmark> others);
+  /// Whether `stored` is of a source that began as this one does.
+  bool opens_as(const Bookmark& stored) const;
   void advance(std::span<const Quote> quotes, std::span<const std::string> symbols);
-  void set_shift(std::chrono::seconds shift) { bookmark_.shift = shift; }
 
   const Bookmark& bookmark() const { return bookmark_; }
 

@@ -23,7 +23,6 @@ class FollowedFile : public QuoteSource {
 
   /// Those of the last block's quotes, if the rows have numbers.
   std::span<const std::uint64_t> numbers() const { return numbers_; }
-  bool joins_rows() const { return stream_.joins_rows(); }
   const ReadReport& report() const { return stream_.report(); }
 
  private:

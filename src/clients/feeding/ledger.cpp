@@ -46,6 +46,16 @@ void Ledger::set_resumed_after(std::uint64_t quotes) {
   resumed_after_ = quotes;
 }
 
+void Ledger::add_left_out(std::uint64_t quotes) {
+  const std::scoped_lock lock{mutex_};
+  left_out_ += quotes;
+}
+
+std::uint64_t Ledger::left_out() const {
+  const std::scoped_lock lock{mutex_};
+  return left_out_;
+}
+
 std::uint64_t Ledger::refused() const {
   const std::scoped_lock lock{mutex_};
   return refused_;
@@ -65,6 +75,7 @@ boost::json::object Ledger::to_json() const {
     if (const double millis = latency_.quantile(share, live_); !std::isinf(millis)) field = millis;
   }
   if (resumed_after_ != 0) fields["resumed_after"] = resumed_after_;
+  if (left_out_ != 0) fields["left_out"] = left_out_;
   return fields;
 }
 
@@ -75,6 +86,7 @@ std::string Ledger::to_text() const {
   if (resumed_after_ != 0) {
     text += fmt::format(", after {} that were stored before", fmt::group_digits(resumed_after_));
   }
+  if (left_out_ != 0) text += fmt::format(", and {} left out", fmt::group_digits(left_out_));
   if (shift_ != 0s) {
     text += fmt::format(", shifted by {} s", shift_.count());
   }

@@ -21,10 +21,13 @@ class Ledger {
   void add_acked(std::uint64_t through, UnixNanos now);
   void add_refused(std::uint64_t quotes);
   void set_shift(std::chrono::seconds shift);
-  /// How many of the source's quotes were left out because an earlier run had stored them.
+  /// How many of the source's quotes are not sent because an earlier run has stored them.
   void set_resumed_after(std::uint64_t quotes);
+  /// These are not sent at the user's word, and may or may not be stored.
+  void add_left_out(std::uint64_t quotes);
 
   std::uint64_t refused() const;
+  std::uint64_t left_out() const;
 
   /// One line. A live quote that was never acknowledged counts as infinitely late, null in JSON.
   boost::json::object to_json() const;
@@ -45,6 +48,7 @@ class Ledger {
   std::uint64_t through_ = 0;
   std::uint64_t refused_ = 0;
   std::uint64_t resumed_after_ = 0;
+  std::uint64_t left_out_ = 0;
   std::chrono::seconds shift_{};
   std::deque<Outstanding> outstanding_;
   Histogram latency_;

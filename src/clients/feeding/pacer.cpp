@@ -1,11 +1,12 @@
 #include "feeding/pacer.hpp"
 
+#include <absl/time/time.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <numeric>
-#include <ranges>
 #include <thread>
+#include <tuple>
 #include <utility>
 
 #include "base/error.hpp"
@@ -16,15 +17,18 @@ namespace {
 
 /// The most quotes in one send, and so under one bookmark.
 constexpr std::size_t kSendQuotes = 8192;
-/// A live line stores its cursor every millisecond, so that remembers only a few other sources.
-constexpr std::size_t kEarlierWhileLive = 3;
-constexpr std::size_t kFilterBytesWhileLive = 128;
 /// The gateways refuse a quote that is further ahead of their clock.
 constexpr Duration kMostAhead = 1s;
 /// A followed source that has been quiet for a step and this long is not in the middle of a window.
 constexpr Duration kAtRest = 5s;
 
 UnixNanos now() { return std::chrono::system_clock::now(); }
+
+/// As --after takes it.
+std::string to_text(UnixNanos time) {
+  return absl::FormatTime("%Y-%m-%d%ET%H:%M:%E*SZ", absl::FromUnixNanos(count(time)),
+                          absl::UTCTimeZone());
+}
 
 }  // namespace
 
@@ -71,7 +75,7 @@ void Pacer::run(const std::stop_token& stop) {
   stop_ = stop;
   if (schedule_.market) not_before_ = schedule_.market->earliest(feed_);
   const bool has_bookmarks = !peek().empty() && schedule_.bookmarks != Bookmarks::kNone;
-  const std::uint64_t lost = has_bookmarks ? resume() : 0;
+  const std::uint64_t lost = block_.empty() ? 0 : start();
   before_first_close_ = feed_.totals().sent;
   if (const auto next = next_time(); next && has_bookmarks) {
     const Version first = first_version(*next, {}, schedule_.step);
@@ -79,18 +83,13 @@ void Pacer::run(const std::stop_token& stop) {
   }
   const bool is_backfill =
       schedule_.pace == Pace::kResults && next_time().value_or(now()) < now() - 1min;
-  if (schedule_.bookmarks == Bookmarks::kResume) refuse_repeats(is_backfill);
   switch (schedule_.pace) {
     case Pace::kClock:
       catch_up();
       send_by_clock();
       break;
     case Pace::kResults:
-      if (schedule_.bookmarks == Bookmarks::kResume && schedule_.first_times.empty()) {
-        send_around_others();
-      } else {
-        send_history(UnixNanos::max());
-      }
+      send_history(UnixNanos::max());
       break;
     case Pace::kArrival:
       send_on_arrival();
@@ -106,7 +105,7 @@ void Pacer::run(const std::stop_token& stop) {
   }
   // To play a source again once it is over is to play it anew, with another shift.
   if (has_bookmarks && schedule_.pace == Pace::kClock) {
-    feed_.send(std::span<const Quote>{}, to_cursor({}, earlier_, forgotten_, carried_));
+    feed_.send(std::span<const Quote>{}, to_cursor({}));
   }
   const std::uint64_t late = feed_.end().late;
   // Quotes of the present race the seals, and have been warned of.
@@ -128,7 +127,8 @@ void Pacer::run(const std::stop_token& stop) {
 std::uint64_t Pacer::excused_late_quotes() {
   if (feed_.stored_cursor().empty()) return 0;
   const std::uint64_t sent = feed_.totals().sent;
-  if (schedule_.bookmarks != Bookmarks::kResume) return sent;
+  const bool is_correction = schedule_.after && *schedule_.after < line_floor();
+  if (schedule_.bookmarks != Bookmarks::kResume || is_correction) return sent;
   // Another file that has nothing but that window changes no result of its own.
   return is_resumed_ || before_first_close_ < sent ? before_first_close_ : 0;
 }
@@ -175,11 +175,16 @@ std::span<const Quote> Pacer::peek() {
   while (taken_ == block_.size() && !has_source_ended_) {
     const std::span<const Quote> quotes = read();
     has_source_ended_ = quotes.empty();
-    block_.assign(quotes.begin(), quotes.end());
-    std::erase_if(block_, [&](const Quote& quote) { return quote.time < not_before_; });
+    if (!way_back_) {
+      block_.clear();
+      taken_ = 0;
+    }
+    block_.insert(block_.end(), quotes.begin(), quotes.end());
+    const auto is_early = [&](const Quote& quote) { return quote.time < not_before_; };
+    const auto added = block_.begin() + static_cast<std::ptrdiff_t>(taken_);
+    block_.erase(std::remove_if(added, block_.end(), is_early), block_.end());
     if (!schedule_.twin.empty()) number(quotes.size());
-    taken_ = 0;
-    if (schedule_.on_read) schedule_.on_read(block_);
+    if (schedule_.on_read) schedule_.on_read(std::span{block_}.subspan(taken_));
     for (const std::string& name : source_.symbols().subspan(symbols_named_)) {
       invariant(index(feed_.symbol(name)) == symbols_named_++, "a source's symbols are distinct");
     }
@@ -198,8 +203,23 @@ void Pacer::number(std::size_t quotes) {
   }
 }
 
+std::span<const Quote> Pacer::sendable() {
+  const auto is_wanted = [&](const Quote& quote) { return quote.time > after_; };
+  const auto is_past = [&](const Quote& quote) { return quote.time <= std::max(floor_, after_); };
+  std::span<const Quote> quotes = peek();
+  for (; !quotes.empty() && !is_wanted(quotes.front()); quotes = peek()) {
+    quotes = {quotes.begin(), std::ranges::find_if(quotes, is_wanted)};
+    ledger_.add_left_out(quotes.size());
+    take(quotes);
+  }
+  if (!quotes.empty() && is_past(quotes.front())) refuse_as_past(quotes);
+  // Other sources are in time order.
+  if (schedule_.pace != Pace::kArrival) return quotes;
+  return {quotes.begin(), std::ranges::find_if(quotes, is_past)};
+}
+
 std::optional<UnixNanos> Pacer::next_time() {
-  const std::span<const Quote> quotes = peek();
+  const std::span<const Quote> quotes = sendable();
   if (quotes.empty()) return std::nullopt;
   return quotes.front().time + schedule_.shift;
 }
@@ -208,75 +228,74 @@ void Pacer::take(std::span<const Quote> quotes) {
   invariant(quotes.data() == block_.data() + taken_, "quotes are taken in the source's order");
   taken_ += quotes.size();
   if (!quotes.empty()) newest_ = std::max(newest_, quotes.back().time);
-  if (schedule_.bookmarks != Bookmarks::kNone)
-    keeper_.advance(as_written(quotes), source_.symbols());
+  if (schedule_.bookmarks != Bookmarks::kNone) keeper_.advance(quotes, source_.symbols());
 }
 
-std::span<const Quote> Pacer::as_written(std::span<const Quote> quotes) const {
-  const auto written = schedule_.as_written ? schedule_.as_written() : std::span<const Quote>{};
-  return written.empty() ? quotes : written.subspan(quotes.data() - block_.data(), quotes.size());
-}
-
-std::optional<Bookmark> Pacer::recall() {
-  keeper_.open(as_written(block_), source_.symbols(), schedule_.pace != Pace::kArrival);
-  const std::string cursor = feed_.stored_cursor();
-  schedule_.losses += feed_.stored_losses();
-  earlier_ = parse_bookmarks(cursor);
-  forgotten_ = parse_forgotten(cursor);
-  if (!earlier_.empty()) carried_ = Carried{cursor};
-  // A pipe or another program has taken the line further, and has not said with which symbols.
-  if (feed_.stored_time() > carried_.newest()) carried_.forget_symbols();
-  std::optional<Bookmark> stored = keeper_.pick_from(earlier_);
-  const bool seems_new =
-      !stored && schedule_.bookmarks == Bookmarks::kResume && schedule_.shift == 0s;
-  if (seems_new && schedule_.was_read_otherwise && !earlier_.empty() && earlier_[0].opened_s == 0) {
-    feed_.end();
-    throw Error(
-        "an earlier release may have sent this table, with a column of row numbers or dates as an "
-        "instrument. Nothing was sent; --layout wide goes on as it did, and --from-start sends it "
-        "all, as another file");
+std::uint64_t Pacer::start() {
+  if (schedule_.bookmarks != Bookmarks::kNone) {
+    keeper_.open(block_, source_.symbols(), schedule_.pace != Pace::kArrival);
   }
-  if (seems_new && forgotten_.may_hold(keeper_.bookmark())) {
-    feed_.end();
-    throw Error(
-        "the line seems to have carried this file, but has had too many others since to know how "
-        "much of it is stored. Nothing was sent; --from-start sends it all");
+  if (schedule_.after) {
+    set_limits(UnixNanos::min(), *schedule_.after);
+  } else if (schedule_.bookmarks == Bookmarks::kResume || schedule_.after_stored) {
+    set_limits(line_floor(), UnixNanos::min());
   }
-  std::erase_if(earlier_, [](const Bookmark& other) { return other.shift != 0s; });
-  for (Bookmark& other : earlier_) {
-    // Releases before 0.5 stored no such time, and files mostly come in order.
-    if (other.opened_s == 0) other.opened_s = keeper_.bookmark().opened_s;
-  }
-  const bool is_live = schedule_.pace != Pace::kResults;
-  for (; is_live && earlier_.size() > kEarlierWhileLive; earlier_.pop_back()) {
-    forgotten_.add(earlier_.back());
-  }
-  forgotten_.resize(is_live ? kFilterBytesWhileLive : Forgotten::kFilterBytes);
-  return stored;
-}
-
-std::uint64_t Pacer::resume() {
-  const std::optional<Bookmark> stored = recall();
   if (schedule_.bookmarks != Bookmarks::kResume) return 0;
-  if (!stored) {
-    if (earlier_.empty()) return 0;
-    spdlog::info("the line last carried other quotes, so these are sent from the start");
+  const std::optional<Bookmark> stored = parse_bookmark(feed_.stored_cursor());
+  // Another time than that of the last run is a new instruction.
+  if (!stored || !keeper_.opens_as(*stored) ||
+      schedule_.after.value_or(stored->after) != stored->after) {
     return 0;
   }
+  std::optional<std::vector<Quote>> unstored = skip_to(*stored);
+  if (unstored) return resume(*stored, std::move(*unstored));
+  start_as_another(*stored);
+  return 0;
+}
+
+/// A source that is played as if it were now has no times of its own to compare.
+UnixNanos Pacer::line_floor() {
+  if (schedule_.pace == Pace::kClock) return UnixNanos::min();
+  const std::int64_t floor_ns = feed_.stored_floor().time_ns();
+  return floor_ns == 0 ? UnixNanos::min() : to_time(floor_ns);
+}
+
+void Pacer::set_limits(UnixNanos floor, UnixNanos after) {
+  floor_ = floor;
+  after_ = schedule_.after_stored ? std::max(floor, after) : after;
+}
+
+std::uint64_t Pacer::resume(const Bookmark& stored, std::vector<Quote> unstored) {
+  way_back_.reset();
   is_resumed_ = true;
-  set_shift(stored->shift);
-  const std::vector<Quote> unstored = skip_to(*stored);
-  if (schedule_.pace == Pace::kResults) skip_joined();
-  if (stop_.stop_requested()) return 0;
-  Unstored owed = stored->unstored;
-  owed.remove(keeper_.bookmark().quotes, stored->quotes);
-  if (stored->losses < schedule_.losses) {
+  set_shift(stored.shift);
+  const wire::Floor::SinceCursor since = feed_.stored_floor().since_cursor();
+  const bool has_others =
+      since == wire::Floor::QUOTES || (since == wire::Floor::UNKNOWN && line_floor() > newest_);
+  set_limits(has_others ? line_floor() : stored.floor, stored.after);
+  ledger_.add_left_out(stored.left_out);
+
+  const std::uint64_t passed = keeper_.bookmark().quotes;
+  Unstored owed = stored.unstored;
+  owed.remove(passed, stored.quotes);
+  // Another source may have brought what was refused of this one.
+  auto quote = unstored.begin();
+  for (const auto& [first, end] : Unstored{owed}.places) {
+    for (std::uint64_t place = first; place < end; ++place, ++quote) {
+      if (quote->time > std::max(floor_, after_)) continue;
+      if (quote->time > after_) refuse_as_past({quote, unstored.end()});
+      owed.remove(place, place + 1);
+      ledger_.add_left_out(1);
+    }
+  }
+  std::erase_if(unstored, [&](const Quote& each) { return each.time <= after_; });
+
+  std::uint64_t done = passed - std::min(passed, owed.size() + ledger_.left_out());
+  if (stored.losses < schedule_.losses) {
     spdlog::warn("the log has since lost entries; `comove export quotes` shows what is left");
-    owed.untraced += keeper_.bookmark().quotes - std::min(keeper_.bookmark().quotes, owed.size());
+    owed.untraced += std::exchange(done, 0);
   }
   refusals_.inherit(owed);
-  const std::uint64_t done =
-      keeper_.bookmark().quotes - std::min(keeper_.bookmark().quotes, owed.size());
   spdlog::info("resuming after the {} quotes that an earlier run stored; --from-start sends all",
                fmt::group_digits(done));
   ledger_.set_resumed_after(done);
@@ -284,137 +303,90 @@ std::uint64_t Pacer::resume() {
   return owed.untraced;
 }
 
-/// Bookmarks know a source only by its start. A part of an earlier one, several joined, or one that
-/// is now read otherwise, shows by lying in the line's past.
-void Pacer::refuse_repeats(bool is_backfill) {
-  const bool is_checked =
-      schedule_.pace == Pace::kResults || (schedule_.pace == Pace::kArrival && !is_resumed_);
-  if (!is_checked || !schedule_.may_be_stored || peek().empty()) return;
-  const std::span<const Quote> rest = std::span{block_}.subspan(taken_);
-  // A snapshot with a row for each venue or side looks like a series.
-  const bool may_be_snapshot = schedule_.joins_rows && schedule_.joins_rows();
-  if (may_be_snapshot && schedule_.pace == Pace::kArrival) return;
-  const bool repeats_end = !is_resumed_ && !may_be_snapshot &&
-                           carried_.is_repeated_by(as_written(rest), source_.symbols());
-  const bool is_past =
-      is_resumed_ ? runs_into_another(rest) : starts_in_the_past(rest, is_backfill);
-  if (repeats_end || (is_past && has_carried_symbols(rest, is_backfill))) refuse_as_past();
-}
-
-void Pacer::refuse_as_past() {
-  const bool has_sent = feed_.end().sent != 0;
-  throw Error(
-      "the line has carried other files past the time of the {} of these quotes, so they may be "
-      "stored already, and would change no past window. Nothing {}was sent; feed only the newer "
-      "files or rows, or give --from-start to send it all",
-      is_resumed_ || has_sent ? "rest" : "first", has_sent ? "more " : "");
-}
-
-/// A new source may start with stragglers, and one of the present with many.
-bool Pacer::starts_in_the_past(std::span<const Quote> rest, bool is_backfill) {
-  const UnixNanos last = std::ranges::max(rest, {}, &Quote::time).time;
-  if (!is_backfill) {
-    // The line's own time runs on without quotes, but does not follow one that is far ahead.
-    if (last >= std::min(carried_.newest(), feed_.stored_time())) return false;
-    return schedule_.pace == Pace::kResults ? schedule_.last_time <= carried_.newest()
-                                            : has_series(rest, carried_.newest());
-  }
-  // The line's own time follows its last run, which may have been an older file's.
-  UnixNanos reached = std::max(feed_.stored_time(), carried_.newest());
-  // Releases before 0.5 leave only their last file in the cursor.
-  if (!earlier_.empty() && carried_.newest() == UnixNanos{}) {
-    reached = std::max(reached, schedule_.sealed - 1ns);
-  }
-  return last <= reached || (rest.front().time < reached && rest[rest.size() / 2].time <= reached);
-}
-
-/// A source that was cut off may go on in the past, as far as the start of another.
-bool Pacer::runs_into_another(std::span<const Quote> rest) const {
-  const UnixNanos last = std::max(rest.back().time, schedule_.last_time);
-  return std::ranges::any_of(earlier_, [&](const Bookmark& other) {
-    const UnixNanos opened = to_version(other.opened_s);
-    return rest.front().time < opened + 1s && opened <= last &&
-           other.opened_s != keeper_.bookmark().opened_s;
-  });
-}
-
-bool Pacer::has_carried_symbols(std::span<const Quote> rest, bool is_backfill) const {
-  FirstTimes firsts = schedule_.first_times;
-  // Symbols that were only in what was passed over may come again after this block.
-  for (const std::string& symbol : source_.symbols()) firsts[symbol] = rest.back().time + 1ns;
-  for (const Quote& quote : std::views::reverse(rest)) {
-    firsts[source_.symbols()[index(quote.symbol)]] = quote.time;
-  }
-  // The filter knows no times, and files of the present may take turns with their symbols.
-  const auto may_have = [&](const auto& first) { return carried_.may_have(first.first); };
-  return schedule_.may_be_stored(firsts).value_or(is_backfill &&
-                                                  std::ranges::any_of(firsts, may_have));
-}
-
-std::vector<Quote> Pacer::skip_to(const Bookmark& stored) {
+std::optional<std::vector<Quote>> Pacer::skip_to(const Bookmark& stored) {
   std::vector<Quote> unstored;
-  const auto pass = [&](std::uint64_t end) {
-    while (keeper_.bookmark().quotes < end) {
-      const std::uint64_t place = keeper_.bookmark().quotes;
-      std::span<const Quote> quotes = peek();
-      if (quotes.empty()) break;
-      quotes = quotes.first(std::min<std::uint64_t>(end - place, quotes.size()));
-      for (const auto& [first, until] : stored.unstored.places) {
-        for (auto i = std::max(first, place); i < std::min(until, place + quotes.size()); ++i) {
-          unstored.push_back(quotes[i - place]);
-        }
-      }
-      take(quotes);
-    }
-  };
   is_skipping_ = true;
-  pass(stored.quotes - 1);
+  pass(stored.quotes - 1, stored, unstored);
   bool was_torn = false;
   if (stored.open_digest != 0 && !peek().empty()) {
     BookmarkKeeper ahead = keeper_;
-    ahead.advance(as_written(peek().first(1)), source_.symbols());
+    ahead.advance(peek().first(1), source_.symbols());
     was_torn = ahead.bookmark().open_digest == stored.open_digest &&
                ahead.bookmark().digest != stored.digest;
   }
-  if (!was_torn) pass(stored.quotes);
+  if (!was_torn) pass(stored.quotes, stored, unstored);
   is_skipping_ = false;
   if (was_torn) {
     spdlog::warn("the last row that an earlier run stored was not whole, so it is sent again");
-  } else {
-    require_same(keeper_.bookmark(), stored, "this one");
+  } else if (!keeper_.bookmark().covers_the_same(stored)) {
+    return std::nullopt;
   }
   return unstored;
 }
 
-/// A folder may go on with files that the line has carried one by one.
-void Pacer::skip_joined() {
-  while (!peek().empty()) {
-    BookmarkKeeper part{schedule_.playing};
-    part.open(as_written(std::span{block_}.subspan(taken_)), source_.symbols(), true);
-    std::vector<Bookmark> others = earlier_;
-    const std::optional<Bookmark> stored = part.pick_from(others);
-    if (!stored || stored->unstored.size() != 0 || stored->losses < schedule_.losses) return;
-    while (part.bookmark().quotes < stored->quotes && !peek().empty()) {
-      const std::span<const Quote> quotes = peek();
-      const std::size_t size = std::min(stored->quotes - part.bookmark().quotes, quotes.size());
-      part.advance(as_written(quotes.first(size)), source_.symbols());
-      take(quotes.first(size));
+void Pacer::pass(std::uint64_t end, const Bookmark& stored, std::vector<Quote>& unstored) {
+  // A twin whose copy differs from what its own run has stored has no way to go on.
+  const bool may_go_back = schedule_.after_stored && feed_.stored_number() == 0;
+  while (keeper_.bookmark().quotes < end) {
+    const std::uint64_t place = keeper_.bookmark().quotes;
+    std::span<const Quote> quotes = peek();
+    if (quotes.empty()) break;
+    quotes = quotes.first(std::min<std::uint64_t>(end - place, quotes.size()));
+    for (const auto& [first, until] : stored.unstored.places) {
+      for (auto i = std::max(first, place); i < std::min(until, place + quotes.size()); ++i) {
+        unstored.push_back(quotes[i - place]);
+      }
     }
-    require_same(part.bookmark(), *stored, "a part of this one");
-    // The file may have grown, and its own bookmark would not hear of what this run sends of it.
-    earlier_ = std::move(others);
-    forgotten_.add(*stored);
+    const UnixNanos newest = std::ranges::max(quotes, {}, &Quote::time).time;
+    if (may_go_back && !way_back_ && newest > after_) way_back_.emplace(taken_, keeper_);
+    newest_ = std::max(newest_, newest);
+    take(quotes);
   }
 }
 
-void Pacer::require_same(const Bookmark& passed, const Bookmark& stored, std::string_view what) {
-  if (stop_.stop_requested() || passed.covers_the_same(stored)) return;
+/// The source began as the bookmark's did, and has gone on otherwise.
+void Pacer::start_as_another(const Bookmark& stored) {
+  if (stop_.stop_requested() && peek().empty()) return;
+  const bool can_go_on = schedule_.after_stored && feed_.stored_number() == 0 &&
+                         (schedule_.pace != Pace::kArrival || !has_source_ended_);
+  if (!can_go_on) {
+    const UnixNanos floor = line_floor();
+    const bool has_floor = floor != UnixNanos::min() && feed_.stored_number() == 0;
+    feed_.end();
+    throw Error(
+        "the line has had {} quotes of a file that began as this one does, but this one does not "
+        "go on with the same quotes: it was edited, cut short, read with other flags or given rows "
+        "out of time order. Nothing was sent; {}--from-start sends it all, as another file",
+        fmt::group_digits(stored.quotes),
+        has_floor ? fmt::format("--after {} sends only what is newer, and ", to_text(floor)) : "");
+  }
+  if (way_back_) std::tie(taken_, keeper_) = *std::exchange(way_back_, std::nullopt);
+  ledger_.add_left_out(keeper_.bookmark().quotes);
+}
+
+/// `quotes` start with one that is no later than the floor.
+void Pacer::refuse_as_past(std::span<const Quote> quotes) {
+  feed_.flush();
+  store_refusals();
   const bool has_sent = feed_.end().sent != 0;
+  const bool counts_all = schedule_.pace != Pace::kArrival && quotes.data() == peek().data();
+  std::uint64_t before = 0;
+  std::uint64_t at = 0;
+  while (!quotes.empty()) {
+    for (const Quote& quote : quotes) {
+      before += quote.time < floor_ ? 1 : 0;
+      at += quote.time == floor_ ? 1 : 0;
+    }
+    if (!counts_all || quotes.back().time > floor_) break;
+    take(quotes);
+    quotes = peek();
+  }
   throw Error(
-      "the line has stored {} quotes of a file that began as {} does, but this one does not go on "
-      "with the same quotes: it was edited, cut short, read with other flags or given rows out of "
-      "time order. Nothing {}was sent; --from-start sends it all, as another file",
-      fmt::group_digits(stored.quotes), what, has_sent ? "more " : "");
+      "the line has quotes from other input up to {}. Of these, {}{} lie before that time and {} "
+      "at it, so they may be stored already. Nothing {}was sent; --after stored leaves them out, "
+      "--after TIME sends what is later than TIME, and --from-start sends all",
+      to_text(floor_), counts_all ? "" : "at least ", fmt::group_digits(before),
+      fmt::group_digits(at), has_sent ? "more " : "");
 }
 
 /// They are those of the bookmark's unstored places, in order.
@@ -433,10 +405,14 @@ void Pacer::send_again(std::span<const Quote> quotes) {
 std::string Pacer::cursor(Unstored unstored) const {
   if (schedule_.bookmarks == Bookmarks::kNone) return "";
   Bookmark bookmark = keeper_.bookmark();
+  bookmark.shift = schedule_.shift;
   bookmark.losses = schedule_.losses;
+  bookmark.floor = floor_;
+  bookmark.after = after_;
+  bookmark.left_out = ledger_.left_out();
   bookmark.unstored = std::move(unstored);
   if (!schedule_.has_open_row || !schedule_.has_open_row()) bookmark.open_digest = 0;
-  return to_cursor(bookmark, earlier_, forgotten_, carried_);
+  return to_cursor(bookmark);
 }
 
 void Pacer::store_refusals() {
@@ -447,7 +423,6 @@ void Pacer::store_refusals() {
 
 void Pacer::set_shift(std::chrono::seconds shift) {
   schedule_.shift = shift;
-  keeper_.set_shift(shift);
   ledger_.set_shift(shift);
 }
 
@@ -458,9 +433,6 @@ void Pacer::send(std::span<const Quote> quotes, std::optional<UnixNanos> due) {
   if (!quotes.empty() && quotes.front().time < first_close_) {
     before_first_close_ += std::ranges::count_if(
         quotes, [&](const Quote& quote) { return quote.time < first_close_; });
-  }
-  if (schedule_.bookmarks != Bookmarks::kNone && schedule_.shift == 0s) {
-    carried_.add(as_written(quotes), source_.symbols(), now() + lead_ + kMostAhead);
   }
   take(quotes);
   hand_over(quotes, numbers, place, due);
@@ -496,7 +468,7 @@ void Pacer::hand_over(std::span<const Quote> quotes, std::span<const std::uint64
 }
 
 void Pacer::send_before(UnixNanos limit, std::optional<UnixNanos> due) {
-  const std::span<const Quote> next = peek();
+  const std::span<const Quote> next = sendable();
   const auto is_before = [&](const Quote& quote) { return quote.time + schedule_.shift < limit; };
   if (next.empty()) return;
   auto end = std::ranges::partition_point(next, is_before);
@@ -511,20 +483,6 @@ void Pacer::send_before(UnixNanos limit, std::optional<UnixNanos> due) {
 void Pacer::send_history(UnixNanos limit) {
   for (auto next = next_time(); next && *next < limit; next = next_time()) {
     send_before(limit, std::nullopt);
-  }
-}
-
-/// A source that was not read beforehand shows only as it goes that it holds an earlier one.
-void Pacer::send_around_others() {
-  while (const std::optional<UnixNanos> next = next_time()) {
-    const auto opening = keeper_.find_opening(as_written(peek()), source_.symbols(), earlier_);
-    if (opening != next) {
-      send_before(opening.value_or(UnixNanos::max()), std::nullopt);
-      continue;
-    }
-    const std::uint64_t place = keeper_.bookmark().quotes;
-    skip_joined();
-    if (keeper_.bookmark().quotes == place && !stop_.stop_requested()) refuse_as_past();
   }
 }
 
@@ -561,7 +519,7 @@ void Pacer::send_by_clock() {
 }
 
 void Pacer::send_on_arrival() {
-  for (auto quotes = peek(); !quotes.empty(); quotes = peek()) {
+  for (auto quotes = sendable(); !quotes.empty(); quotes = sendable()) {
     send(quotes, is_live_ ? std::optional{now()} : std::nullopt);
   }
 }

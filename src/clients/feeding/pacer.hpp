@@ -2,10 +2,10 @@
 
 #include <atomic>
 #include <functional>
-#include <map>
 #include <optional>
 #include <span>
 #include <stop_token>
+#include <utility>
 #include <vector>
 
 #include "base/quote_source.hpp"
@@ -32,11 +32,10 @@ enum class Pace {
 enum class Bookmarks {
   kNone,
   kStore,   ///< Each batch is stored with a Bookmark as its cursor.
-  kResume,  ///< That, and what the line has stored of this source is not sent again.
+  /// That, and the source goes on from the line's bookmark if it starts with those very quotes.
+  /// Any other quote must be later than the line's floor, unless its times are shifted.
+  kResume,
 };
-
-/// For each symbol, the time of its first quote.
-using FirstTimes = std::map<std::string, UnixNanos>;
 
 /// Which of a source's quotes are sent, and when.
 struct Schedule {
@@ -50,22 +49,10 @@ struct Schedule {
   std::uint64_t playing = 0;
   /// Whether the source's last quote may be from a row that is not whole. May be empty.
   std::function<bool()> has_open_row;
-  /// As QuoteFile::joins_rows(). May be empty.
-  std::function<bool()> joins_rows;
-  /// As QuoteFile::as_written(), for the bookmarks. May be empty.
-  std::function<std::span<const Quote>()> as_written;
-  /// Releases before 0.5 may have sent this source, with other quotes and so another bookmark.
-  bool was_read_otherwise = false;
-  /// Whether the cluster has sealed a price of any of these symbols, at its time or later, or
-  /// nothing if it does not tell. If it is given, quotes that the line may have carried in another
-  /// source are refused.
-  std::function<std::optional<bool>(const FirstTimes&)> may_be_stored;
-  /// Of the whole source, as far as they are known beforehand.
-  FirstTimes first_times;
-  /// Of the source's last quote, as far as that is known beforehand.
-  UnixNanos last_time;
-  /// The cluster's newest version.
-  UnixNanos sealed;
+  /// Quotes up to this time are left out, and later ones are sent whatever the line's floor.
+  std::optional<UnixNanos> after;
+  /// Quotes up to the line's floor are left out.
+  bool after_stored = false;
   /// As in the head of the line's log.
   std::uint32_t losses = 0;
   /// The cluster's.
@@ -94,8 +81,7 @@ class Pacer {
 
   /// Returns when the source has ended or a stop is requested, and all that was sent is settled.
   /// The line has then ended cleanly, unless a later run is to bring the rest of a window.
-  /// Throws Error as Feed does, and if the source starts as the bookmarked one did but then
-  /// differs, or may be one whose bookmark is forgotten.
+  /// Throws Error as Feed does, and at the first quote that may be stored already.
   void run(const std::stop_token& stop);
 
   /// With Pace::kArrival, the source calls this from next() for as long as it has nothing to give.
@@ -107,27 +93,26 @@ class Pacer {
   std::span<const Quote> read();
   /// The quotes that are next, as the source stamps them. Empty at the end, or after a stop.
   std::span<const Quote> peek();
+  /// The same, past any that are left out and up to the next such. Throws Error if the first may
+  /// be stored already.
+  std::span<const Quote> sendable();
   /// The first of those quotes' time, shifted.
   std::optional<UnixNanos> next_time();
   void number(std::size_t quotes);
   void take(std::span<const Quote> quotes);
-  /// What a bookmark takes these quotes of the block for.
-  std::span<const Quote> as_written(std::span<const Quote> quotes) const;
 
-  /// Reads the line's cursor, and returns this source's bookmark if it is there.
-  std::optional<Bookmark> recall();
-  /// Returns how many quotes of earlier runs are not stored and cannot be sent again.
-  std::uint64_t resume();
-  void refuse_repeats(bool is_backfill);
-  [[noreturn]] void refuse_as_past();
-  /// These three take the rest of the first block that has anything to send.
-  bool starts_in_the_past(std::span<const Quote> rest, bool is_backfill);
-  bool runs_into_another(std::span<const Quote> rest) const;
-  bool has_carried_symbols(std::span<const Quote> rest, bool is_backfill) const;
-  /// Returns those that it passes and that are not stored.
-  std::vector<Quote> skip_to(const Bookmark& stored);
-  void skip_joined();
-  void require_same(const Bookmark& passed, const Bookmark& stored, std::string_view what);
+  /// Settles where the source starts, and which of its times are sent. Returns how many quotes of
+  /// earlier runs are not stored and cannot be sent again.
+  std::uint64_t start();
+  std::uint64_t resume(const Bookmark& stored, std::vector<Quote> unstored);
+  /// Passes the quotes that `stored` covers, and returns those of them that are not stored. Returns
+  /// nothing if the source has other quotes there.
+  std::optional<std::vector<Quote>> skip_to(const Bookmark& stored);
+  void pass(std::uint64_t end, const Bookmark& stored, std::vector<Quote>& unstored);
+  void start_as_another(const Bookmark& stored);
+  void set_limits(UnixNanos floor, UnixNanos after);
+  UnixNanos line_floor();
+  [[noreturn]] void refuse_as_past(std::span<const Quote> quotes);
   void send_again(std::span<const Quote> quotes);
   bool is_cut_off() const;
   std::uint64_t excused_late_quotes();
@@ -135,14 +120,13 @@ class Pacer {
   void store_refusals();
   void set_shift(std::chrono::seconds shift);
 
-  /// Sends the start of peek(). `due` is when live quotes should have gone.
+  /// Sends the start of sendable(). `due` is when live quotes should have gone.
   void send(std::span<const Quote> quotes, std::optional<UnixNanos> due);
   void hand_over(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
                  std::uint64_t place, std::optional<UnixNanos> due);
   /// Sends some of those that are before `limit`, which the next must be.
   void send_before(UnixNanos limit, std::optional<UnixNanos> due);
   void send_history(UnixNanos limit);
-  void send_around_others();
   void catch_up();
   void send_by_clock();
   void send_on_arrival();
@@ -153,9 +137,12 @@ class Pacer {
   Ledger& ledger_;
   std::stop_token stop_;
   BookmarkKeeper keeper_;
-  std::vector<Bookmark> earlier_;  ///< Of the line's other sources.
-  Forgotten forgotten_;
-  Carried carried_;
+  /// As in Bookmark.
+  UnixNanos floor_ = UnixNanos::min();
+  UnixNanos after_ = UnixNanos::min();
+  /// While a bookmark is being checked: where in the block to go back to if it is another source's.
+  /// The block then grows instead of being replaced.
+  std::optional<std::pair<std::size_t, BookmarkKeeper>> way_back_;
   Refusals refusals_;
   std::uint64_t refusals_stored_ = 0;
   UnixNanos newest_;  ///< Of the quotes taken, before any shift.
