@@ -42,13 +42,15 @@ std::chrono::seconds shift_to_now(Version moment, std::chrono::seconds step) {
   return ahead - (ahead % step + step) % step;
 }
 
-feeding::Bookmarks bookmarks_for(const FeedFlags& flags) {
-  // A live pipe that is started again does not repeat itself, so there is nothing to leave out.
-  // Numbered rows need no bookmark, since the line knows them again by their numbers.
+/// Such a source does not repeat itself when it is started again, and may begin with stragglers.
+bool is_live_pipe(const FeedFlags& flags) {
   const std::string path = flags.file == "-" ? "/dev/stdin" : flags.file;
-  if (flags.numbered || (flags.follow && !std::filesystem::is_regular_file(path))) {
-    return feeding::Bookmarks::kNone;
-  }
+  return flags.follow && !std::filesystem::is_regular_file(path);
+}
+
+feeding::Bookmarks bookmarks_for(const FeedFlags& flags) {
+  // Numbered rows need no bookmark, since the line knows them again by their numbers.
+  if (flags.numbered || is_live_pipe(flags)) return feeding::Bookmarks::kNone;
   return flags.from_start ? feeding::Bookmarks::kStore : feeding::Bookmarks::kResume;
 }
 
@@ -91,9 +93,9 @@ feeding::Schedule schedule_for(const FeedFlags& flags, const wire::Head& head) {
   const Duration lead =
       head.clock_ns() == 0 ? 0s : to_time(head.clock_ns()) - std::chrono::system_clock::now();
   return {.bookmarks = bookmarks_for(flags),
+          .heeds_floor = !flags.from_start && !is_live_pipe(flags),
           .after = flags.after,
           .after_stored = flags.after_stored,
-          .losses = head.losses(),
           .step = flags.read.step,
           .lead = lead,
           .twin = flags.send.twin};

@@ -1,1 +1,2 @@
-comove_library(feeding PUBLIC comove::client comove::files Boost::json PRIVATE comove::system)
+comove_library(feeding PUBLIC comove::client comove::files Boost::json
+  PRIVATE comove::system absl::time)

@@ -63,11 +63,11 @@ std::string to_cursor(const Bookmark& bookmark) {
       untraced += end - first;
     }
   }
-  return fmt::format("{} {} {} {} {} {} {:x} {:x} {:x} {:x} {:x} {:x} {:x}{}", kFormat,
+  return fmt::format("{} {} {} {} {} {} {:x} {:x} {:x} {:x} {:x} {:x}{}", kFormat,
                      count(bookmark.floor), count(bookmark.after), bookmark.left_out,
                      bookmark.quotes, bookmark.shift.count(), bookmark.opening, bookmark.digest,
                      bookmark.loose_opening, bookmark.loose_digest, bookmark.open_digest,
-                     bookmark.losses, untraced, stretches);
+                     untraced, stretches);
 }
 
 std::optional<Bookmark> parse_bookmark(std::string_view cursor) {
@@ -93,8 +93,8 @@ std::optional<Bookmark> parse_bookmark(std::string_view cursor) {
   if (!words || bookmark.quotes == 0) return std::nullopt;
   // Releases before 0.5 wrote no more.
   words >> bookmark.loose_opening >> bookmark.loose_digest >> bookmark.open_digest;
-  if (std::string first_second; format == kFirstFormat) words >> first_second;
-  words >> bookmark.losses >> bookmark.unstored.untraced;
+  if (std::string unused; format == kFirstFormat) words >> unused >> unused;
+  words >> bookmark.unstored.untraced;
   for (std::uint64_t first = 0, size = 0; words >> first >> size;) {
     bookmark.unstored.add(first, first + size);
   }

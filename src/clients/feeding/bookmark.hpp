@@ -43,8 +43,6 @@ struct Bookmark {
   /// If not 0, the last quote may be from a row that was not whole, and this is `digest` without
   /// its prices.
   std::uint64_t open_digest = 0;
-  /// How often the log had lost entries when `unstored` was reckoned.
-  std::uint32_t losses = 0;
   /// The line has quotes of other sources up to this time, so none as old is sent unasked.
   UnixNanos floor = UnixNanos::min();
   /// The user has asked to leave out the quotes up to this time. `quotes` includes those passed.

@@ -43,9 +43,7 @@ wire::Head read_log_head(const Cluster& cluster, std::string_view line) {
   wire::Head head = read_log_head(own);
   if (own.site.empty()) return head;
   try {
-    wire::Head main = read_log_head(cluster, kQuietWait - 100ms);
-    main.set_losses(head.losses());
-    return main;
+    return read_log_head(cluster, kQuietWait - 100ms);
   } catch (const Error&) {
     spdlog::warn("the main log does not answer, so the quotes wait at site {}", own.site);
     return head;

@@ -14,8 +14,7 @@ namespace comove::feeding {
 wire::Head read_log_head(const Cluster& cluster, Duration patience = 30s);
 
 /// The same for the producer of a line. If its site is cut off from the main log, that is the head
-/// of the site's log, since the site takes quotes all the same. Its `losses` are always those of
-/// the line's log.
+/// of the site's log, since the site takes quotes all the same.
 wire::Head read_log_head(const Cluster& cluster, std::string_view line);
 
 /// The last price of each of the cluster's instruments. Empty, with a warning, if the log cannot be

@@ -237,7 +237,7 @@ std::uint64_t Pacer::start() {
   }
   if (schedule_.after) {
     set_limits(UnixNanos::min(), *schedule_.after);
-  } else if (schedule_.bookmarks == Bookmarks::kResume || schedule_.after_stored) {
+  } else if (schedule_.heeds_floor || schedule_.after_stored) {
     set_limits(line_floor(), UnixNanos::min());
   }
   if (schedule_.bookmarks != Bookmarks::kResume) return 0;
@@ -290,11 +290,7 @@ std::uint64_t Pacer::resume(const Bookmark& stored, std::vector<Quote> unstored)
   }
   std::erase_if(unstored, [&](const Quote& each) { return each.time <= after_; });
 
-  std::uint64_t done = passed - std::min(passed, owed.size() + ledger_.left_out());
-  if (stored.losses < schedule_.losses) {
-    spdlog::warn("the log has since lost entries; `comove export quotes` shows what is left");
-    owed.untraced += std::exchange(done, 0);
-  }
+  const std::uint64_t done = passed - std::min(passed, owed.size() + ledger_.left_out());
   refusals_.inherit(owed);
   spdlog::info("resuming after the {} quotes that an earlier run stored; --from-start sends all",
                fmt::group_digits(done));
@@ -406,7 +402,6 @@ std::string Pacer::cursor(Unstored unstored) const {
   if (schedule_.bookmarks == Bookmarks::kNone) return "";
   Bookmark bookmark = keeper_.bookmark();
   bookmark.shift = schedule_.shift;
-  bookmark.losses = schedule_.losses;
   bookmark.floor = floor_;
   bookmark.after = after_;
   bookmark.left_out = ledger_.left_out();

@@ -32,9 +32,7 @@ enum class Pace {
 enum class Bookmarks {
   kNone,
   kStore,   ///< Each batch is stored with a Bookmark as its cursor.
-  /// That, and the source goes on from the line's bookmark if it starts with those very quotes.
-  /// Any other quote must be later than the line's floor, unless its times are shifted.
-  kResume,
+  kResume,  ///< That, and a source that starts with the very quotes of the bookmark goes on there.
 };
 
 /// Which of a source's quotes are sent, and when.
@@ -49,12 +47,12 @@ struct Schedule {
   std::uint64_t playing = 0;
   /// Whether the source's last quote may be from a row that is not whole. May be empty.
   std::function<bool()> has_open_row;
+  /// A quote that is no later than those of the line's other sources is an error.
+  bool heeds_floor = false;
   /// Quotes up to this time are left out, and later ones are sent whatever the line's floor.
   std::optional<UnixNanos> after;
   /// Quotes up to the line's floor are left out.
   bool after_stored = false;
-  /// As in the head of the line's log.
-  std::uint32_t losses = 0;
   /// The cluster's.
   std::chrono::seconds step{1};
   /// How far the cluster's clock is ahead of ours. It is negative if ours is fast.
