@@ -14,8 +14,8 @@ def test_a_table_that_an_earlier_release_read_otherwise_is_not_stored_again(tmp_
         with comove.Feed(cluster.file, history=True) as feed:
             # Release 0.4.0 wrote only these words.
             feed.send("AA", 100, time_ns=(START + 30) * 10**9,
-                      cursor=b" ".join(feed.stored_cursor().split()[:5]))
-        assert "--layout wide" in cluster.run("feed", file, check=False).stderr
+                      cursor=b" ".join([b"file/1", *feed.stored_cursor().split()[4:8]]))
+        assert "Nothing was sent" in cluster.run("feed", file, check=False).stderr
         cluster.run("feed", file, "--layout", "wide")
         assert cluster.run("export", "quotes").stdout.count("\n") - 1 == 91
 

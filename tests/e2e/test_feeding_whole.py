@@ -237,11 +237,11 @@ def test_a_refused_quote_is_sent_again_by_the_next_run(cluster, tmp_path):
     assert stored(cluster) == [*prices(0, 5), 7]
 
 
-def test_a_line_remembers_its_earlier_files(cluster, tmp_path):
+def test_a_loop_over_files_goes_on_after_what_is_stored(cluster, tmp_path):
     for number in range(10):
         (tmp_path / f"{number}.csv").write_text(HEADER + rows(5 * number, 5 * number + 5))
     for number in [*range(6), *range(10)]:
-        cluster.run("feed", tmp_path / f"{number}.csv")
+        cluster.run("feed", tmp_path / f"{number}.csv", "--after", "stored")
     assert stored(cluster) == prices(0, 50)
 
 
@@ -262,8 +262,8 @@ def test_a_file_is_stored_once_however_many_came_after_it(cluster, tmp_path, fil
     assert done.returncode == 1 and "Nothing was sent" in done.stderr
     assert stored(cluster) == prices(0, files + 1)
     file.write_text(HEADER + rows(0, 1, "B"))
-    done = cluster.run("feed", file, check=False)
-    assert done.returncode == 1 and "came after their versions were sealed" in done.stderr
+    assert "Nothing was sent" in cluster.run("feed", file, check=False).stderr
+    cluster.run("feed", file, "--from-start")
     assert stored(cluster) == [*prices(0, files + 1), 100]
 
 

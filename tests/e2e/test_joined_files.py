@@ -1,4 +1,4 @@
-"""A line goes on with a folder whose files it has carried one by one."""
+"""A folder whose files a line has carried one by one goes on once the user says from where."""
 
 import time
 
@@ -35,10 +35,14 @@ def test_a_folder_goes_on_after_its_files(cluster, tmp_path, symbols, is_recent)
     folder = days(tmp_path, 3, **shape)
     for name in "0.csv", "1.csv", "2.csv":
         cluster.run("feed", folder / name)
-    for count, sent in (3, 0), (4, 10 * symbols), (4, 0), (5, 10 * symbols):
-        done = cluster.run("feed", days(tmp_path, count, **shape), "--json")
+    assert "Nothing was sent" in cluster.run("feed", folder, check=False).stderr
+    each, after = 10 * symbols, ["--after", "stored"]
+    runs = (3, after, 0, 0), (4, after, 1, 0), (4, [], 0, 1), (5, [], 1, 1)
+    for count, flags, sent, resumed in runs:
+        done = cluster.run("feed", days(tmp_path, count, **shape), "--json", *flags)
         (totals,) = json_lines(done.stdout)
-        assert (totals["sent"], totals["resumed_after"]) == (sent, count * 10 * symbols - sent)
+        assert (totals["sent"], totals["left_out"]) == (sent * each, 3 * each)
+        assert totals.get("resumed_after", 0) == resumed * each
     assert stored(cluster) == comove("read", folder).stdout.splitlines()
 
 
@@ -47,7 +51,7 @@ def test_what_a_folder_has_added_to_a_file_is_not_sent_again_with_the_file(clust
     for name in "0.csv", "1.csv":
         cluster.run("feed", folder / name)
     (folder / "1.csv").write_text(table(10, 30))
-    cluster.run("feed", folder)
+    cluster.run("feed", folder, "--after", "stored")
     assert "Nothing was sent" in cluster.run("feed", folder / "1.csv", check=False).stderr
     assert stored(cluster) == comove("read", folder).stdout.splitlines()
 
@@ -68,7 +72,7 @@ def test_a_folder_goes_on_once_the_file_that_was_missed_is_stored(cluster, tmp_p
         cluster.run("feed", folder / name)
     assert "Nothing was sent" in cluster.run("feed", folder, check=False).stderr
     cluster.run("feed", folder / "1.csv", "--from-start")
-    cluster.run("feed", folder)
+    cluster.run("feed", folder, "--after", "stored")
     assert sorted(stored(cluster)) == sorted(comove("read", folder).stdout.splitlines())
 
 

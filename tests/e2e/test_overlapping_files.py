@@ -46,15 +46,21 @@ def test_a_file_that_is_now_read_at_other_times_is_not_stored_again(cluster, tmp
     assert stored(cluster) == 5
 
 
-def test_a_file_that_starts_with_a_straggler_is_stored(cluster, tmp_path):
-    for lines in rows(0, 10), rows(7, 8) + rows(10, 20):
-        cluster.run("feed", save(tmp_path, {"q.csv": text(HEADER, lines)}), check=False)
+def test_a_file_that_starts_with_a_straggler_is_stored_on_request(cluster, tmp_path):
+    cluster.run("feed", save(tmp_path, {"q.csv": text(HEADER, rows(0, 10))}))
+    file = save(tmp_path, {"q.csv": text(HEADER, rows(7, 8) + rows(10, 20))})
+    assert "Nothing was sent" in cluster.run("feed", file, check=False).stderr
+    cluster.run("feed", file, "--from-start")
     assert stored(cluster) == 42
 
 
-def test_a_file_goes_on_after_a_later_one(cluster, tmp_path):
-    for name, first, last in ("a.csv", 0, 10), ("b.csv", 30, 40), ("a.csv", 0, 20):
-        cluster.run("feed", save(tmp_path, {name: text(HEADER, rows(first, last))}), check=False)
+def test_a_file_goes_on_after_a_later_one_from_a_given_time(cluster, tmp_path):
+    for name, first, last in ("a.csv", 0, 10), ("b.csv", 30, 40):
+        cluster.run("feed", save(tmp_path, {name: text(HEADER, rows(first, last))}))
+    file = save(tmp_path, {"a.csv": text(HEADER, rows(0, 20))})
+    assert "Nothing was sent" in cluster.run("feed", file, check=False).stderr
+    for _ in range(2):
+        cluster.run("feed", file, "--after", START + 9)
     assert stored(cluster) == 60
 
 

@@ -1,4 +1,4 @@
-"""`feed` stores no rows again that come in another input, and takes those that only look so."""
+"""`feed` stores no rows again that come in another input, and asks about those that look so."""
 
 import shutil
 import subprocess
@@ -52,7 +52,7 @@ def test_a_folders_files_of_the_last_minute_are_refused(cluster, tmp_path):
 
 def test_a_folders_files_are_refused_after_an_older_file(cluster, tmp_path):
     days = feed_days(cluster, tmp_path)
-    cluster.run("feed", write(tmp_path, "older.csv", rows(0, 3, "C")), check=False)
+    cluster.run("feed", write(tmp_path, "older.csv", rows(0, 3, "C")), "--from-start")
     assert stored(cluster) == 33
     for name in "1.csv", "2.csv":
         require_refused(cluster, days / name)
@@ -91,7 +91,7 @@ def test_a_folder_with_a_file_that_was_left_out_stores_no_later_one_again(
         write(tmp_path / "days", f"{day}.csv", rows(5 * day, 5 * day + 5, symbols))
     for name in "0.csv", "2.csv", "", "":
         cluster.run("feed", tmp_path / "days" / name, *flags, check=False)
-    assert stored(cluster) == (30_000 if flags else 20_000)
+    assert stored(cluster) == 20_000
 
 
 @pytest.mark.parametrize("overlap", [
@@ -117,56 +117,57 @@ def test_five_rows_of_one_symbol_are_enough_to_show_an_overlap(cluster, tmp_path
     pytest.param([f"{START + 7},B,100", f"{START + 8},B,100"], id="stragglers like stored trades"),
     pytest.param([f"{START + 7},B,100", f"{START + 9},B,99"], id="stragglers"),
 ])
-def test_a_file_that_only_looks_like_a_repeat_is_stored(cluster, tmp_path, opening, flags):
+def test_a_file_that_only_looks_like_a_repeat_is_stored_on_request(cluster, tmp_path, opening, flags):
     first = [*rows(0, 8, "ABC"), f"{START + 8},B,100", f"{START + 9},C,100"]
     cluster.run("feed", write(tmp_path, "0.csv", first))
     second = opening + rows(10, 20, "ABC")
-    cluster.spawn("feed", write(tmp_path, "1.csv", second), *flags)
+    require_refused(cluster, file := write(tmp_path, "1.csv", second), *flags)
+    cluster.spawn("feed", file, "--from-start", *flags)
     wait_for(lambda: stored(cluster) == len(first) + len(second))
 
 
 @pytest.mark.parametrize("flags", [[], ["--follow"]])
-def test_a_file_that_starts_with_a_snapshot_of_each_venue_is_stored(cluster, tmp_path, flags):
+def test_a_file_that_starts_with_a_snapshot_of_each_venue_is_stored_on_request(cluster, tmp_path, flags):
     def venues(first, end):
         lines = [f"{START + n},A,{'KMNPZ'[n % 5]},100,101" for n in range(first, end)]
         return save(tmp_path, {"q.csv": text("ts,symbol,exchange,bid,ask", lines)})
 
     cluster.run("feed", venues(0, 10))
-    cluster.spawn("feed", venues(5, 30), *flags)
+    require_refused(cluster, venues(5, 30), *flags)
+    cluster.spawn("feed", venues(5, 30), "--from-start", *flags)
     wait_for(lambda: stored(cluster) == 35)
 
 
-def test_a_carried_file_is_passed_over_in_the_middle_of_one_that_is_in_order(cluster, tmp_path):
+def test_a_file_that_is_read_in_order_and_holds_a_carried_one_is_refused(cluster, tmp_path):
     symbols = [f"S{n}" for n in range(500)]
     for first, end in (0, 5), (250, 270):
         cluster.run("feed", write(tmp_path, "q.csv", rows(first, end, symbols)))
     joined = write(tmp_path, "q.csv", rows(0, 270, symbols))
-    cluster.run("feed", joined, "--in-order", check=False)
-    assert stored(cluster) == 270 * 500
+    require_refused(cluster, joined, "--in-order")
 
 
-def test_the_feed_token_is_enough_to_tell_new_symbols_from_carried_ones(tmp_path):
+def test_the_feed_token_is_enough_to_know_how_far_a_line_has_come(tmp_path):
     with PlannedCluster(tmp_path / "cluster") as cluster:
         (held := tmp_path / "producer/credentials").mkdir(parents=True)
         for name in "authority.pem", "feed.token":
             shutil.copy(cluster.folder / "credentials" / name, held)
         own = shutil.copy(cluster.file, held.parent)
 
-        def is_refused(lines):
-            done = comove("feed", write(tmp_path, "q.csv", lines), "--cluster", own, check=False)
+        def is_refused(lines, *flags):
+            file = write(tmp_path, "q.csv", lines)
+            done = comove("feed", file, "--cluster", own, *flags, check=False)
             return "Nothing was sent" in done.stderr
 
         cluster.run("feed", write(tmp_path, "q.csv", rows(0, 30)))
         assert is_refused(rows(25, 90))
-        assert not is_refused(rows(0, 20, "C"))
+        assert is_refused(rows(0, 20, "C"))
+        assert not is_refused(rows(0, 20, "C"), "--from-start")
         assert is_refused(rows(22, 27))
         assert stored(cluster) == 80
         pipe(cluster, write(tmp_path, "q.csv", rows(30, 60, "D")))
         assert is_refused(rows(25, 50, "D"))
 
-        # Two exchanges take turns on another line. A stall may make them a backfill.
+        # Two exchanges that take turns need a line each.
         start = int(time.time()) - 15
         for first, end, symbol in (0, 5, "X"), (0, 4, "Y"), (5, 10, "X"), (5, 9, "Y"):
-            file = write(tmp_path, "q.csv", rows(first, end, symbol, start))
-            done = comove("feed", file, "--cluster", own, "--line", "turns", check=False)
-            assert "Nothing was sent" not in done.stderr or time.time() > start + 60
+            assert not is_refused(rows(first, end, symbol, start), "--line", symbol)

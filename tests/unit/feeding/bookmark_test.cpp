@@ -5,7 +5,6 @@
 #include <random>
 #include <set>
 
-#include "base/random.hpp"
 #include "feeding/refusals.hpp"
 #include "market/quote_codec.hpp"
 
@@ -34,7 +33,7 @@ TEST(Bookmark, UnstoredPlacesAreASetThatACursorKeeps) {
       bookmark.unstored.remove(first, end);
       expected.erase(expected.lower_bound(first), expected.lower_bound(end));
     }
-    ASSERT_EQ(places_in(parse_bookmarks(to_cursor(bookmark)).at(0).unstored), expected);
+    ASSERT_EQ(places_in(parse_bookmark(to_cursor(bookmark)).value_or(Bookmark{}).unstored), expected);
     ASSERT_EQ(bookmark.unstored.size(), expected.size());
   }
 }
@@ -42,42 +41,37 @@ TEST(Bookmark, UnstoredPlacesAreASetThatACursorKeeps) {
 TEST(Bookmark, WhatACursorHasNoRoomForIsStillCounted) {
   Bookmark bookmark{.quotes = std::uint64_t{1} << 60};
   for (std::uint64_t i = 0; i < 1000; ++i) bookmark.unstored.add(i << 50, (i << 50) + (1 << 30));
-  const std::string cursor = to_cursor(bookmark, std::vector(100, Bookmark{.quotes = 1}));
+  const std::string cursor = to_cursor(bookmark);
   EXPECT_LE(cursor.size(), kMaxCursorBytes);
-  EXPECT_EQ(parse_bookmarks(cursor).at(0).unstored.size(), bookmark.unstored.size());
+  EXPECT_EQ(parse_bookmark(cursor).value_or(Bookmark{}).unstored.size(), bookmark.unstored.size());
 }
 
-TEST(Bookmark, NoSourceThatALineHasCarriedLooksNew) {
-  const auto source = [](std::uint64_t number, std::int64_t second) {
-    return Bookmark{.opening = mix(number), .opened_s = second, .quotes = 1};
-  };
-  std::string cursor;
-  for (int number = 1; number <= 500; ++number) {
-    cursor = to_cursor(source(number, number), parse_bookmarks(cursor), parse_forgotten(cursor));
-    ASSERT_LE(cursor.size(), kMaxCursorBytes);
-  }
-  const int remembered = static_cast<int>(parse_bookmarks(cursor).size());
-  Forgotten forgotten = parse_forgotten(cursor);
-  int mistaken = 0;
-  for (int number = 1000; number < 2000; ++number) {
-    mistaken += forgotten.may_hold(source(number, 1)) ? 1 : 0;
-  }
-  EXPECT_LE(mistaken, 3);
-  for (const std::size_t bytes : {1024, 8, 1024}) {
-    forgotten.resize(bytes);
-    for (int number = 1; number <= 500; ++number) {
-      ASSERT_EQ(forgotten.may_hold(source(number, number)), number <= 500 - remembered);
-    }
-  }
+TEST(Bookmark, ACursorKeepsWhichTimesAreSent) {
+  const Bookmark written{.quotes = 9, .floor = to_time(1'700'000'000'123'456'789), .left_out = 4};
+  const Bookmark read = parse_bookmark(to_cursor(written)).value_or(Bookmark{});
+  EXPECT_EQ(read.floor, written.floor);
+  EXPECT_EQ(read.after, UnixNanos::min());
+  EXPECT_EQ(read.left_out, 4);
+}
+
+TEST(Bookmark, OnlyTheNewestOfSeveralInACursorIsRead) {
+  const Bookmark bookmark =
+      parse_bookmark("file/1 12 0 ab cd 1 2 3 6553f100 0 1 a 2\ncarried 1 2 3 4 5\n7 0 ef ef")
+          .value_or(Bookmark{});
+  EXPECT_EQ(bookmark.quotes, 12);
+  EXPECT_EQ(bookmark.open_digest, 3);
+  EXPECT_EQ(bookmark.unstored.untraced, 1);
+  EXPECT_EQ(places_in(bookmark.unstored), (std::set<std::uint64_t>{10, 11}));
+  EXPECT_FALSE(parse_bookmark("file/1 0 0 0 0 0 0 0 0 0 0\n7 0 ef ef"));
 }
 
 TEST(Bookmark, AnEarlierReleasesCursorIsUnderstood) {
-  const Bookmark bookmark = parse_bookmarks("file/1 12 -60 ab cd").at(0);
+  const Bookmark bookmark = parse_bookmark("file/1 12 -60 ab cd").value_or(Bookmark{});
   EXPECT_EQ(bookmark.opening, 0xab);
   EXPECT_EQ(bookmark.shift, -60s);
   EXPECT_TRUE(bookmark.covers_the_same({.quotes = 12, .digest = 0xcd}));
   EXPECT_FALSE(bookmark.covers_the_same({.quotes = 12, .digest = 0xce}));
-  EXPECT_TRUE(parse_bookmarks("12").empty());
+  EXPECT_FALSE(parse_bookmark("12"));
 }
 
 TEST(Refusals, AreTracedToTheSourceAcrossWhatWasLeftOut) {
