@@ -66,8 +66,8 @@ std::string to_cursor(const Bookmark& bookmark) {
   return fmt::format("{} {} {} {} {} {} {:x} {:x} {:x} {:x} {:x} {:x}{}", kFormat,
                      count(bookmark.floor), count(bookmark.after), bookmark.left_out,
                      bookmark.quotes, bookmark.shift.count(), bookmark.opening, bookmark.digest,
-                     bookmark.loose_opening, bookmark.loose_digest, bookmark.open_digest,
-                     untraced, stretches);
+                     bookmark.loose_opening, bookmark.loose_digest, bookmark.open_digest, untraced,
+                     stretches);
 }
 
 std::optional<Bookmark> parse_bookmark(std::string_view cursor) {

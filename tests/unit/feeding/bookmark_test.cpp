@@ -33,7 +33,8 @@ TEST(Bookmark, UnstoredPlacesAreASetThatACursorKeeps) {
       bookmark.unstored.remove(first, end);
       expected.erase(expected.lower_bound(first), expected.lower_bound(end));
     }
-    ASSERT_EQ(places_in(parse_bookmark(to_cursor(bookmark)).value_or(Bookmark{}).unstored), expected);
+    ASSERT_EQ(places_in(parse_bookmark(to_cursor(bookmark)).value_or(Bookmark{}).unstored),
+              expected);
     ASSERT_EQ(bookmark.unstored.size(), expected.size());
   }
 }

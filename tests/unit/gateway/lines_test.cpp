@@ -86,13 +86,71 @@ TEST_F(LineTable, LateQuotesOfALineThatThenEndsAreStillReported) {
   EXPECT_EQ(step(2).lines_size(), 1);
 }
 
-TEST_F(LineTable, ACursorThatACheckpointDoesNotDateIsAsOldAsTheLinesLastBatch) {
-  open("file", true);
-  quote("file", -1h);
-  wire::LedgerState state;
-  ledger.lines().save(state);
-  state.mutable_lines(0)->set_cursor("row 1");
-  EXPECT_EQ(to_time(Lines(state).cursor_of("file").at_ns), kT + now);
+class LineFloor : public LineTable {
+ protected:
+  wire::Floor floor(const std::string& line) const {
+    return ledger.lines().floor_of(line, ledger.sealed());
+  }
+
+  /// As a leader of format 5 does. open() starts a run as earlier ones did.
+  void open_with_floor(const std::string& line) {
+    wire::Record record;
+    record.mutable_run()->set_line(line);
+    record.mutable_run()->set_run(++runs);
+    record.mutable_run()->set_keeps_cursors(true);
+    *record.mutable_run()->mutable_floor() = floor(line);
+    apply(record);
+  }
+};
+
+TEST_F(LineFloor, FollowsQuotesOfAllRunsAndNoHeartbeat) {
+  open_with_floor("a");
+  quote("a", -5s);
+  beat("a", -1s);
+  open_with_floor("a");
+  quote("a", -9s);
+  EXPECT_EQ(to_time(floor("a").time_ns()), kT - 5s);
+  quote("a", -3s);
+  EXPECT_EQ(to_time(floor("a").time_ns()), kT - 3s);
+  EXPECT_EQ(to_time(ledger.find_line("a")->earlier_floor().time_ns()), kT - 5s);
+  EXPECT_EQ(floor("b").time_ns(), 0);
+}
+
+TEST_F(LineFloor, SaysWhetherQuotesCameAfterTheCursor) {
+  open_with_floor("a");
+  quote("a", -5s);
+  store_cursor("a", "row 1");
+  beat("a", -1s);
+  EXPECT_EQ(floor("a").since_cursor(), wire::Floor::NOTHING);
+  quote("a", -5s);
+  open_with_floor("a");
+  EXPECT_EQ(ledger.find_line("a")->earlier_floor().since_cursor(), wire::Floor::QUOTES);
+  store_cursor("a", "row 3");
+  EXPECT_EQ(ledger.find_line("a")->earlier_floor().since_cursor(), wire::Floor::NOTHING);
+}
+
+TEST_F(LineFloor, OfALineWithNoCursorOutlivesItsPlaceAndACheckpoint) {
+  for (int line = 0; line < 400; ++line) {
+    open_with_floor(std::to_string(line));
+    quote(std::to_string(line), -1h + line * 1ms);
+    end(std::to_string(line));
+  }
+  ASSERT_NE(ledger.lines().shelf().find("0"), nullptr);
+  change_leader(now);
+  for (int line = 0; line < 400; ++line) {
+    ASSERT_EQ(to_time(floor(std::to_string(line)).time_ns()), kT - 1h + line * 1ms) << line;
+  }
+}
+
+TEST_F(LineFloor, IsEstimatedForALineOfAnEarlierFormat) {
+  open("a", true);
+  quote("a", -1h);
+  end("a");
+  open("a", true);
+  quote("a", -2h);
+  EXPECT_FALSE(ledger.find_line("a")->has_floor());
+  EXPECT_GE(to_time(floor("a").time_ns()), kT - 1h);
+  EXPECT_EQ(floor("a").since_cursor(), wire::Floor::UNKNOWN);
 }
 
 TEST_F(LineTable, ALineThatIsTakenOverDoesNotCloseItsLastWindow) {

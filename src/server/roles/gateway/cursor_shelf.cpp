@@ -6,14 +6,15 @@ namespace comove {
 namespace {
 
 std::size_t bytes_of(std::string_view line, const StoredCursor& cursor) {
-  return line.size() + cursor.bytes.size() + 104;
+  return line.size() + cursor.bytes.size() + 144;
 }
 
 }  // namespace
 
 CursorShelf::CursorShelf(const wire::ShelfState& state) {
   for (int i = 0; i < state.lines_size(); ++i) {
-    put(state.lines(i), {state.cursors(i), i < state.cursor_ns_size() ? state.cursor_ns(i) : 0});
+    put(state.lines(i),
+        {state.cursors(i), i < state.floors_size() ? state.floors(i) : wire::Floor{}});
   }
 }
 
@@ -21,7 +22,7 @@ void CursorShelf::save(wire::ShelfState& state) const {
   for (const auto& [line, cursor] : cursors_) {
     state.add_lines(line);
     state.add_cursors(cursor.bytes);
-    state.add_cursor_ns(cursor.at_ns);
+    *state.add_floors() = cursor.floor;
   }
 }
 
@@ -35,7 +36,8 @@ void CursorShelf::clear_cursors() {
 
 void CursorShelf::put(const std::string& line, StoredCursor cursor) {
   const std::size_t bytes = bytes_of(line, cursor);
-  if (!cursor.bytes.empty() && cursors_.emplace(line, std::move(cursor)).second) bytes_ += bytes;
+  if (cursor.bytes.empty() && cursor.floor.time_ns() == 0) return;
+  if (cursors_.emplace(line, std::move(cursor)).second) bytes_ += bytes;
 }
 
 StoredCursor CursorShelf::take(std::string_view line) {
@@ -45,9 +47,9 @@ StoredCursor CursorShelf::take(std::string_view line) {
   return cursors_.extract(found).mapped();
 }
 
-StoredCursor CursorShelf::find(std::string_view line) const {
+const StoredCursor* CursorShelf::find(std::string_view line) const {
   const auto found = cursors_.find(line);
-  return found == cursors_.end() ? StoredCursor{} : found->second;
+  return found == cursors_.end() ? nullptr : &found->second;
 }
 
 }  // namespace comove

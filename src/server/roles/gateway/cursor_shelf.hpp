@@ -13,11 +13,11 @@ namespace comove {
 
 struct StoredCursor {
   std::string bytes;  ///< Empty for none.
-  std::int64_t at_ns = 0;
+  wire::Floor floor;
 };
 
-/// The cursors of lines of which nothing else is remembered. None is ever dropped, since its line
-/// would look new, and its producer would store everything again.
+/// The cursors and floors of lines of which nothing else is remembered. None is ever dropped, since
+/// its line would look new, and its producer would store everything again.
 class CursorShelf {
  public:
   CursorShelf() = default;
@@ -28,7 +28,7 @@ class CursorShelf {
   void put(const std::string& line, StoredCursor cursor);
   /// Removes the line's cursor and returns it.
   StoredCursor take(std::string_view line);
-  StoredCursor find(std::string_view line) const;
+  const StoredCursor* find(std::string_view line) const;
   void clear_cursors();
 
   /// About the memory that it takes, which is more than it adds to a checkpoint.

@@ -291,7 +291,7 @@ void FeedService::send_receipt(Producer& producer, const wire::LineState& line,
   receipt.set_step_s(committed_.settings().step_s());
   if (!last) {
     receipt.set_cursor(line.cursor());
-    receipt.set_losses(line.losses());
+    *receipt.mutable_floor() = line.earlier_floor();
     receipt.set_reached_ns(count(reached_time(line)));
   }
   wire::Message message;

@@ -5,6 +5,7 @@
 
 #include "market/price_book.hpp"
 #include "roles/gateway/budget.hpp"
+#include "roles/gateway/floor.hpp"
 #include "roles/gateway/line_time.hpp"
 #include "roles/gateway/line_timing.hpp"
 #include "roles/gateway/sites/site_line.hpp"
@@ -21,15 +22,16 @@ constexpr std::uint32_t kMissesWhenDead = 60;
 /// Stands for a run whose number is no longer known.
 constexpr std::uint64_t kLostRun = 1;
 
-/// A checkpoint of format 3 does not say when the cursor was stored, but it came with the quotes.
-StoredCursor cursor_in(const wire::LineState& line) {
-  return {line.cursor(), line.cursor_ns() != 0 ? line.cursor_ns() : count(last_arrival(line))};
+/// A replay of old records does not set them, and must give the same state as an old checkpoint.
+void drop_retired_fields(wire::LineState& line) {
+  line.mutable_unknown_fields()->clear();
+  line.clear_cursor_ns();
+  line.clear_losses();
 }
 
-void set_cursor(wire::LineState& line, const StoredCursor& cursor) {
-  if (cursor.bytes.empty()) return;
-  line.set_cursor(cursor.bytes);
-  line.set_cursor_ns(cursor.at_ns);
+/// Whether anything of the line must be kept for good.
+bool has_trace(const wire::LineState& line) {
+  return !line.cursor().empty() || line.floor().time_ns() != 0;
 }
 
 bool is_dead(const wire::LineState& line) {
@@ -106,7 +108,9 @@ Lines::Lines(const wire::LedgerState& state)
         line.mutable_timing()->set_newest_ns(line.reached_ns());
       settle(*line.mutable_timing());
     }
+    drop_retired_fields(line);
   }
+  std::ranges::for_each(evicted_, drop_retired_fields);
 }
 
 void Lines::save(wire::LedgerState& state) const {
@@ -159,7 +163,8 @@ void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes
     return await_declared(settings);
   }
   if (line.has_site() && record.ends()) retire_site(line);
-  set_cursor(line, {record.cursor(), std::max(record.arrived_ns(), line.cursor_ns() + 1)});
+  if (!record.cursor().empty()) line.set_cursor(record.cursor());
+  raise_floor(line, record, quotes);
   learn(line, record, fills ? without_stragglers(line, quotes) : quotes);
   if (record.reached_ns() != 0) live_ = lag_of(line) <= kMaxLag;
 
@@ -207,9 +212,8 @@ void Lines::seal(wire::Step& step) {
   for (wire::LineState& line : evicted_) {
     if (line.unreported_late_quotes() > 0) report(line);
   }
-  std::erase_if(evicted_, [](const wire::LineState& line) {
-    return line.cursor().empty() && line.run() == 0;
-  });
+  std::erase_if(evicted_,
+                [](const wire::LineState& line) { return !has_trace(line) && line.run() == 0; });
   for (auto& [name, line] : lines_) {
     if (!line.has_site()) continue;
     seal_site(line, report_of(line, to_time(step.sealed_at_ns()), version, step.settings()), step);
@@ -237,8 +241,8 @@ void Lines::start_run(const wire::RunRecord& record, const wire::Settings& setti
   wire::LineState line = last != nullptr ? retire_run(*last, settings) : wire::LineState{};
   recall(record.line(), line);
   if (last == nullptr) make_room_for(record, settings);
-  set_cursor(line, {record.cursor(), record.cursor_ns()});
-  line.set_losses(std::max(line.losses(), record.losses()));
+  if (!record.cursor().empty()) line.set_cursor(record.cursor());
+  if (record.has_floor()) *line.mutable_floor() = *line.mutable_earlier_floor() = record.floor();
   if (record.has_timing()) *line.mutable_timing() = record.timing();
   line.set_run(record.run());
   line.set_through(record.through());
@@ -264,8 +268,8 @@ wire::LineState Lines::retire_run(const wire::LineState& line, const wire::Setti
   } else {
     *rest.mutable_timing() = legacy_of(line);
   }
-  set_cursor(rest, cursor_in(line));
-  rest.set_losses(line.losses());
+  rest.set_cursor(line.cursor());
+  if (line.has_floor()) *rest.mutable_floor() = line.floor();
   rest.set_quoted_ns(line.quoted_ns());
   rest.set_late_quotes(line.late_quotes());
   rest.set_unreported_late_quotes(line.unreported_late_quotes());
@@ -288,7 +292,7 @@ void Lines::recall(const std::string& name, wire::LineState& line) {
     line.clear_too_late();
     line.clear_refusals();
   } else {
-    set_cursor(line, shelf_.take(name));
+    line.set_cursor(shelf_.take(name).bytes);
   }
   line.set_name(name);
 }
@@ -330,11 +334,11 @@ void Lines::evict(const wire::LineState& line, const wire::Settings& settings, b
     *rest.mutable_refusals() = line.refusals();
   }
   lines_.erase(rest.name());
-  if (rest.cursor().empty() && rest.unreported_late_quotes() == 0 && rest.run() == 0) return;
+  if (!has_trace(rest) && rest.unreported_late_quotes() == 0 && rest.run() == 0) return;
   if (evicted_.size() == kMaxEvicted) {
     auto oldest = std::ranges::find(evicted_, 0U, &wire::LineState::unreported_late_quotes);
     if (!keeps_cursors || oldest == evicted_.end()) oldest = evicted_.begin();
-    if (keeps_cursors) shelf_.put(oldest->name(), cursor_in(*oldest));
+    if (keeps_cursors) shelf_.put(oldest->name(), {oldest->cursor(), oldest->floor()});
     evicted_.erase(oldest);
   }
   evicted_.push_back(std::move(rest));
@@ -346,9 +350,17 @@ const wire::LineState* Lines::find_last(std::string_view name) const {
   return old != evicted_.end() ? &*old : nullptr;
 }
 
-StoredCursor Lines::cursor_of(std::string_view name) const {
-  const wire::LineState* line = find_last(name);
-  return line != nullptr ? cursor_in(*line) : shelf_.find(name);
+wire::Floor Lines::floor_of(std::string_view name, Version sealed) const {
+  if (const wire::LineState* line = find_last(name)) return floor_in(*line);
+  const StoredCursor* shelved = shelf_.find(name);
+  if (shelved == nullptr) return {};
+  wire::Floor floor = shelved->floor;
+  // Format 4 shelved no time, but the line had lost its place long before this version.
+  if (floor.time_ns() == 0) {
+    floor.set_time_ns(std::max<std::int64_t>(0, count(UnixNanos{sealed} - 1ns)));
+    floor.set_since_cursor(wire::Floor::UNKNOWN);
+  }
+  return floor;
 }
 
 const wire::LineState* Lines::find_run(std::string_view name, std::uint64_t run) const {
@@ -380,7 +392,7 @@ void Lines::clear_cursors() {
 
 bool Lines::has_room_for_cursor(std::string_view line) const {
   return shelf_.bytes() < budget::kCursorsBytes || lines_.contains(line) ||
-         !shelf_.find(line).bytes.empty() ||
+         shelf_.find(line) != nullptr ||
          std::ranges::count(evicted_, line, &wire::LineState::name) > 0;
 }
 

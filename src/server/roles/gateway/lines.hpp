@@ -21,7 +21,7 @@ namespace comove {
 class Lines {
  public:
   /// This many lines are remembered after they have lost their places to new ones. Of earlier ones
-  /// only the cursors are.
+  /// only the cursors and floors are.
   static constexpr std::size_t kMaxEvicted = 256;
 
   /// The run of a line that was running when its site was restored. No producer has it.
@@ -62,7 +62,7 @@ class Lines {
   /// Whether a cursor of the line would be kept whatever other lines come.
   bool has_room_for_cursor(std::string_view line) const;
   /// Whether or not the line has a place.
-  StoredCursor cursor_of(std::string_view name) const;
+  wire::Floor floor_of(std::string_view name, Version sealed) const;
   /// For a log that has lost entries, whose quotes any cursor may stand for.
   void clear_cursors();
   const std::deque<wire::LineState>& evicted() const { return evicted_; }

@@ -33,7 +33,7 @@ std::set<std::string> names_in(const Lines& lines) {
 }
 
 bool has_had(const Lines& lines, const std::string& name) {
-  return lines.find_last(name) != nullptr || !lines.cursor_of(name).bytes.empty();
+  return lines.find_last(name) != nullptr || lines.shelf().find(name) != nullptr;
 }
 
 /// Release 0.5.0 could hand a line over to another log.

@@ -1,0 +1,19 @@
+// A line's floor: how far its stored quotes reach, and whether its cursor stands for the last of
+// them. Unlike the line's own time it follows every stored quote, and no heartbeat.
+#pragma once
+
+#include <span>
+
+#include "base/quote.hpp"
+#include "comove/record.pb.h"
+
+namespace comove {
+
+/// Notes one stored batch.
+void raise_floor(wire::LineState& line, const wire::QuotesRecord& record,
+                 std::span<const Quote> quotes);
+
+/// It is estimated if no run of the line has begun since format 5.
+wire::Floor floor_in(const wire::LineState& line);
+
+}  // namespace comove
