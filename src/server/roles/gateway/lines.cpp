@@ -22,13 +22,6 @@ constexpr std::uint32_t kMissesWhenDead = 60;
 /// Stands for a run whose number is no longer known.
 constexpr std::uint64_t kLostRun = 1;
 
-/// A replay of old records does not set them, and must give the same state as an old checkpoint.
-void drop_retired_fields(wire::LineState& line) {
-  line.mutable_unknown_fields()->clear();
-  line.clear_cursor_ns();
-  line.clear_losses();
-}
-
 /// Whether anything of the line must be kept for good.
 bool has_trace(const wire::LineState& line) {
   return !line.cursor().empty() || line.floor().time_ns() != 0;
@@ -108,9 +101,7 @@ Lines::Lines(const wire::LedgerState& state)
         line.mutable_timing()->set_newest_ns(line.reached_ns());
       settle(*line.mutable_timing());
     }
-    drop_retired_fields(line);
   }
-  std::ranges::for_each(evicted_, drop_retired_fields);
 }
 
 void Lines::save(wire::LedgerState& state) const {
@@ -291,7 +282,7 @@ void Lines::recall(const std::string& name, wire::LineState& line) {
     line.clear_refused();
     line.clear_too_late();
     line.clear_refusals();
-  } else {
+  } else if (shelf_.find(name) != nullptr) {
     line.set_cursor(shelf_.take(name).bytes);
   }
   line.set_name(name);
