@@ -118,10 +118,10 @@ def test_a_follower_stops_at_a_row_in_the_time_of_an_earlier_file(cluster, tmp_p
 @pytest.mark.parametrize("removed", [0, 30_000])
 def test_an_edited_file_goes_on_after_what_is_stored(cluster, tmp_path, removed):
     def ticks(first, end):
-        return [f"{START}.{n:06},A,{100 + n}" for n in range(first, end)]
+        return [f"{START + n // 9999}.{n % 9999:04},A,{100 + n}" for n in range(first, end)]
 
     feed(cluster, write(tmp_path, ticks(0, 50_000)), "--jumps", "keep")
-    edited = [*ticks(0, 5), f"{START}.000005,B,7", *ticks(6 + removed, 90_000)]
+    edited = [*ticks(0, 5), f"{START}.0005,B,7", *ticks(6 + removed, 90_000)]
     flags = write(tmp_path, edited), "--jumps", "keep", "--in-order"
     assert "--after 2" in question(cluster, *flags)
     assert feed(cluster, *flags, *AFTER_STORED) == (40_000, 0, 50_000 - removed)
