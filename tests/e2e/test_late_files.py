@@ -45,7 +45,8 @@ def test_a_later_file_fails_if_its_only_window_was_sealed(tmp_path, case):
         return cluster.run("feed", tmp_path / "quotes.csv", "--line", line, check=False)
 
     first = [(second, "B") for second in range(10)]
-    later = {"next file": [(10, "B")], "grown file": [*first, (10, "B")], "same window": [(9.5, "C")]}
+    later = {"next file": [(10, "B")], "grown file": [*first, (10, "B")],
+             "same window": [(9.5, "C")]}
     with LocalCluster(tmp_path / "cluster", *SHORT_WINDOW) as cluster:
         assert feed("b", first).returncode == 0
         assert feed("a", [(10, "A")]).returncode == 0

@@ -117,7 +117,7 @@ def test_five_rows_of_one_symbol_are_enough_to_show_an_overlap(cluster, tmp_path
     pytest.param([f"{START + 7},B,100", f"{START + 8},B,100"], id="stragglers like stored trades"),
     pytest.param([f"{START + 7},B,100", f"{START + 9},B,99"], id="stragglers"),
 ])
-def test_a_file_that_only_looks_like_a_repeat_is_stored_on_request(cluster, tmp_path, opening, flags):
+def test_a_file_that_only_looks_like_a_repeat_needs_a_flag(cluster, tmp_path, opening, flags):
     first = [*rows(0, 8, "ABC"), f"{START + 8},B,100", f"{START + 9},C,100"]
     cluster.run("feed", write(tmp_path, "0.csv", first))
     second = opening + rows(10, 20, "ABC")
@@ -127,7 +127,7 @@ def test_a_file_that_only_looks_like_a_repeat_is_stored_on_request(cluster, tmp_
 
 
 @pytest.mark.parametrize("flags", [[], ["--follow"]])
-def test_a_file_that_starts_with_a_snapshot_of_each_venue_is_stored_on_request(cluster, tmp_path, flags):
+def test_a_file_that_starts_with_a_snapshot_of_each_venue_needs_a_flag(cluster, tmp_path, flags):
     def venues(first, end):
         lines = [f"{START + n},A,{'KMNPZ'[n % 5]},100,101" for n in range(first, end)]
         return save(tmp_path, {"q.csv": text("ts,symbol,exchange,bid,ask", lines)})
