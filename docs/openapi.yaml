@@ -2,7 +2,7 @@ openapi: 3.1.0
 info:
   title: comove screen API
   version: "1"
-  description: Live and past groups from any publisher. api.md explains the rules.
+  description: Live and past groups from any publisher. A parameter that is not listed, or is repeated or empty, gets 400. api.md explains the rules.
 security:
   - {}
   - token: []
@@ -87,6 +87,8 @@ paths:
     get:
       operationId: instruments
       summary: Names and sectors
+      parameters:
+        - $ref: "#/components/parameters/cluster"
       responses:
         "200":
           description: Sorted by symbol. Empty if the cluster has no names file.
@@ -111,6 +113,7 @@ paths:
       operationId: symbols
       summary: The symbols that the feed has carried
       parameters:
+        - $ref: "#/components/parameters/groups_first"
         - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/view"
         - name: version
@@ -212,6 +215,7 @@ paths:
       operationId: group
       summary: A group's price paths and correlations
       parameters:
+        - $ref: "#/components/parameters/groups_first"
         - $ref: "#/components/parameters/version"
         - { name: id, in: path, required: true, schema: { type: integer, minimum: 0 } }
         - $ref: "#/components/parameters/cluster"
@@ -240,6 +244,7 @@ paths:
       operationId: followers
       summary: The names that follow or oppose each group of a result
       parameters:
+        - $ref: "#/components/parameters/groups_first"
         - $ref: "#/components/parameters/version"
         - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/view"
@@ -259,6 +264,7 @@ paths:
       operationId: related
       summary: What moves with and against a symbol or a group
       parameters:
+        - $ref: "#/components/parameters/groups_first"
         - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/view"
         - { name: symbol, in: query, description: Give this or group., schema: { type: string } }
@@ -283,6 +289,7 @@ paths:
       operationId: sizes
       summary: Group sizes over up to 3,600 steps (300 by default)
       parameters:
+        - $ref: "#/components/parameters/groups_first"
         - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/view"
         - $ref: "#/components/parameters/from"
@@ -303,6 +310,7 @@ paths:
       operationId: events
       summary: The events of up to 3,600 steps (300 by default)
       parameters:
+        - $ref: "#/components/parameters/groups_first"
         - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/view"
         - $ref: "#/components/parameters/from"
@@ -319,6 +327,8 @@ paths:
                   events: { type: array, items: { $ref: "#/components/schemas/Event" } }
         default: { $ref: "#/components/responses/Error" }
   /v1/session:
+    parameters:
+      - $ref: "#/components/parameters/cluster"
     post:
       operationId: signIn
       summary: Trade the view token for a cookie

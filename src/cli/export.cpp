@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "cli/commands.hpp"
+#include "cli/export_events.hpp"
 #include "client/blocking.hpp"
 #include "cluster/cluster_file.hpp"
 #include "files/price_text.hpp"
@@ -185,13 +186,15 @@ void export_quotes(const Options& options) {
 }  // namespace
 
 void add_export(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("export", "Write quotes, a graph or correlations");
+  CLI::App& command =
+      *app.add_subcommand("export", "Write quotes, events, a graph or correlations");
   command.require_subcommand(1);
   const auto options = std::make_shared<Options>();
   CLI::App& quotes = *command.add_subcommand("quotes", "The log's quotes, in its order, as CSV");
   quotes.add_option("--cluster", options->cluster, "The cluster file")->required();
   quotes.add_option("--site", options->site, "Only this site's [the main log's, then each site's]");
   quotes.callback([options] { export_quotes(*options); });
+  add_event_export(command);
   add_window_exports(command);
 }
 

@@ -2,6 +2,7 @@
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <csignal>
 #include <cstdio>
 #include <exception>
 
@@ -9,6 +10,10 @@
 #include "cli/output.hpp"
 
 int main(int argc, char** argv) try {
+  // A shell starts its background jobs with SIGINT ignored. Our commands stop at it once they are
+  // under way, so one that comes sooner must not be lost.
+  std::signal(SIGINT, SIG_DFL);
+
   // Standard output is for answers alone.
   spdlog::set_default_logger(spdlog::stderr_color_mt("comove"));
   spdlog::cfg::load_env_levels();

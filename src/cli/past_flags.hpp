@@ -25,6 +25,8 @@ class PastFlags {
     selection_.lead_in = lead_in;
   }
 
+  bool reads_cluster() const { return !cluster_.empty(); }
+
   /// As read_windows(). What was read from a file is reported on standard error.
   void read(Version from, Version to, LogReturns returns, const EachWindow& each) const;
 

@@ -5,13 +5,13 @@
 #include "base/cores.hpp"
 #include "base/error.hpp"
 #include "cli/commands.hpp"
+#include "cli/export_events.hpp"
 #include "cli/past_flags.hpp"
 #include "cli/version_flag.hpp"
 #include "documents/documents.hpp"
 #include "events/detector.hpp"
 #include "events/recent.hpp"
 #include "replay/pipeline.hpp"
-#include "screen/json.hpp"
 #include "screen/text.hpp"
 
 namespace comove::cli {
@@ -43,23 +43,24 @@ class Printer {
       const std::string json = documents::result_json(result, events);
       std::cout << (options_.json ? json + "\n" : screen::to_text(screen::decode(json)));
     } else if (events) {
-      for (const events::Event& event : *events) print(event, result.view());
+      for (const events::Event& event : *events) {
+        std::cout << event_line(event, result.view(), options_.json);
+      }
     }
     if (!std::cout.flush()) throw Error("cannot write to standard output");
   }
 
  private:
-  void print(const events::Event& event, const std::string& view) const {
-    boost::json::object fields{{"type", "event"}, {"view", view}};
-    for (const auto& field : documents::event(event)) fields[field.key()] = field.value();
-    std::cout << (options_.json ? screen::compact(fields) + "\n" : screen::event_text(fields));
-  }
-
   const Options& options_;
   events::Recent recent_{events::kEventLookbackSteps + 1};
 };
 
 void run(Options options) {
+  if (options.events && options.past.reads_cluster()) {
+    fmt::print(stderr,
+               "comove: a replay searches anew, so its events may differ from those that the "
+               "cluster recorded; `comove export events` gives those\n");
+  }
   options.pipeline.budget = static_cast<Work>(options.effort * Round::kBudgetAlone);
   // A few stray rows can raise a notice too, and so can a thin start. So it is repeated only if
   // most versions have one, the last among them.

@@ -7,12 +7,12 @@
 #include "cli/commands.hpp"
 #include "cluster/cluster_file.hpp"
 #include "monitoring/status_text.hpp"
+#include "runtime/dialer.hpp"
 #include "system/system_env.hpp"
 
 namespace comove::cli {
 namespace {
 
-constexpr Duration kPatience = 1s;
 constexpr Duration kRetryPause = 100ms;
 
 struct Options {
@@ -20,19 +20,22 @@ struct Options {
   bool json = false;
   bool all = false;
   double wait_s = 0;
-  std::string expect = "quotes";
+  std::string expect = "results";
 };
 
 bool is_as_expected(const std::vector<NodeReport>& reports, std::string_view expect) {
-  return can_take_quotes(reports) && std::ranges::all_of(reports, [&](const NodeReport& report) {
-           return expect == "quotes" || (expect == "up" ? report.answered : report.status.ready());
+  if (!can_take_quotes(reports)) return false;
+  if (expect == "quotes") return true;
+  return stalled_views(reports).empty() &&
+         std::ranges::all_of(reports, [&](const NodeReport& report) {
+           return expect == "results" || (expect == "up" ? report.answered : report.status.ready());
          });
 }
 
 std::vector<NodeReport> ask_everyone(const Cluster& cluster) {
   SystemEnv env(cluster.credentials);
   std::vector<NodeReport> reports;
-  const Survey survey(env, cluster, kPatience, [&](std::vector<NodeReport> answers) {
+  const Survey survey(env, cluster, kLinkPatience, [&](std::vector<NodeReport> answers) {
     reports = std::move(answers);
     env.stop();
   });
@@ -87,15 +90,17 @@ void run(const Options& options) {
 
 void add_status(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  CLI::App& command =
-      *app.add_subcommand("status", "Show every node; exit 0 if the cluster can take quotes");
+  CLI::App& command = *app.add_subcommand(
+      "status", "Show every node; exit 0 if the cluster takes quotes and gives results");
   command.add_option("--cluster", options->cluster, "The cluster file")->required();
   command.add_flag("--json", options->json, "One JSON object a node");
   command.add_flag("--all", options->all, "A row for each node, however many are alike");
   command.add_option("--wait", options->wait_s, "Keep asking for up to this many seconds")
       ->check(CLI::Range(0.0, 86'400.0));
-  command.add_option("--expect", options->expect, "Exit 0 only if every node is also up, or ready")
-      ->check(CLI::IsMember({"quotes", "up", "ready"}));
+  command
+      .add_option("--expect", options->expect,
+                  "Require only quotes, or also that every node is up, or ready")
+      ->check(CLI::IsMember({"quotes", "results", "up", "ready"}));
   command.callback([options] { run(*options); });
 }
 

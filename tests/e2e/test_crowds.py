@@ -60,6 +60,11 @@ def test_a_cluster_raises_a_new_crowd_within_25_steps_and_not_an_old_sector(tmp_
         span = f"view=new&from={START + 330}&to={START + 420}"
         results = json.loads(cluster.get(f"/v1/results?{span}")[1])["results"]
         events = json.loads(cluster.get(f"/v1/events?{span}")[1])["events"]
+        flags = ["--json", "--view", "new", "--from", START + 330, "--to", START + 420]
+        exported = json_lines(cluster.run("export", "events", *flags).stdout)
+        assert exported == [{"type": "event", "view": "new"} | event for event in events]
+        assert "`comove export events`" in cluster.run("replay", "--events", *flags).stderr
+        assert "no result" in cluster.run("export", "events", "--view", "nwe", check=False).stderr
     crowded = [r for r in results if r["groups"] and len(r["groups"][0]["members"]) >= 10]
     first = crowded[0]
     assert START + 380 < first["version"] <= START + 405

@@ -89,6 +89,9 @@ def test_in_trading_time_nights_do_not_use_up_the_memory_of_events(tmp_path):
             wait_for(lambda: cluster.get(url)[0] == 200)
             found = json.loads(cluster.get(url)[1])["events"]
             assert [other["kind"] for other in found] == [event["kind"]]
+            span = ["--from", event["version"] - 3, "--to", event["version"] + 3]
+            exported = json_lines(cluster.run("export", "events", "--json", *span).stdout)
+            assert exported == [{"type": "event", "view": "default"} | found[0]]
 
 
 def test_a_closed_market_completes_no_spell(tmp_path):

@@ -50,10 +50,10 @@ class Load:
         self.record = cluster.folder / "screen.jsonl"
         site = install_python_client(cluster.folder / "client")
         self.generator = cluster.spawn("gen", "--seed", 1, "--instruments", 200)
-        self.python = subprocess.Popen(
+        self.python = cluster.adopt(subprocess.Popen(
             [sys.executable, "-c", PYTHON_PRODUCER, cluster.folder / "old.toml"], text=True,
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, env={**os.environ, "PYTHONPATH": site},
-        )
+        ))
         cluster.run("status", "--wait", 120, "--expect", "ready")
         with self.record.open("w") as out:
             cluster.spawn("watch", "--json", stdout=out)

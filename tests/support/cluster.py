@@ -35,6 +35,16 @@ def wait_for(probe, seconds=60):
     return value
 
 
+def end(process, seconds=20):
+    """Fails if it had to be killed. Not by SIGINT, which a background job ignores as it starts."""
+    process.terminate()
+    try:
+        process.communicate(timeout=seconds)
+    finally:
+        process.kill()
+        process.wait()
+
+
 def try_to_reserve(first):
     """A socket on the last port of a block, which keeps other tests out of it, or None."""
     with contextlib.suppress(OSError):
@@ -43,13 +53,11 @@ def try_to_reserve(first):
 
 @contextlib.contextmanager
 def frozen(nodes):
-    for node in nodes:
-        os.kill(node["pid"], signal.SIGSTOP)
-    try:
-        yield
-    finally:
+    with contextlib.ExitStack() as waking:
         for node in nodes:
-            os.kill(node["pid"], signal.SIGCONT)
+            os.kill(node["pid"], signal.SIGSTOP)
+            waking.callback(os.kill, node["pid"], signal.SIGCONT)
+        yield
 
 
 def reserve_ports(first=None):
@@ -83,8 +91,8 @@ class LocalCluster:
         return self
 
     def __exit__(self, *_):
-        self.stop()
-        self._reservation.close()
+        with self._reservation:
+            self.stop()
 
     def start(self):
         flags = ["--data", self.folder, "--port", self.port, *self._flags]
@@ -95,17 +103,17 @@ class LocalCluster:
         self.run("status", "--wait", 60, "--expect", "up")
 
     def stop(self):
-        while self._processes:
-            process = self._processes.pop()
-            process.send_signal(signal.SIGINT)
-            try:
-                process.communicate(timeout=20)
-            except subprocess.TimeoutExpired:
-                process.kill()
-                raise
+        """Ends every process, the newest first, even if one of them has to be killed."""
+        processes, self._processes = self._processes, []
+        with contextlib.ExitStack() as ending:
+            for process in processes:
+                ending.callback(end, process)
 
     def _launch(self, *arguments, **options):
-        process = subprocess.Popen([BINARY, *map(str, arguments)], text=True, **options)
+        return self.adopt(subprocess.Popen([BINARY, *map(str, arguments)], text=True, **options))
+
+    def adopt(self, process):
+        """Ends it with the cluster."""
         self._processes.append(process)
         return process
 

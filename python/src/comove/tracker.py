@@ -49,6 +49,7 @@ class Tracker:
         self._awaited: deque[int] = deque()
         self._offsets: deque[float] = deque(maxlen=4)
         self._fresh_until = now + step_s + STALE_MARGIN_S
+        self._held_until = now  # Until then, newer results are taken to be waiting on their way.
         self._trusted_until = now
         self._heard = now
         self._stale = ""
@@ -108,7 +109,8 @@ class Tracker:
         ]
         # A publisher that has a quorum knows more than one that has none.
         told = min(filter(None, reasons), key=lambda reason: reason == "no quorum", default="")
-        reason = told or ("no new version" if reasons else "no publisher")
+        guess = "no new version" if reasons else "no publisher"
+        reason = told or ("held up" if now < self._held_until else guess)
         unheard = now - self._heard > MAX_SILENCE_S
         if self._stale:
             # Links come and go while we are stale, so our own guess is not repeated.
@@ -134,6 +136,7 @@ class Tracker:
         self._last_version = result.version
         self._fresh_until = now - (age_s - stated_s) + result.step + STALE_MARGIN_S
         self._trusted_until = now + LATE_AFTER_MS / 1000
+        self._held_until = now + (MAX_SILENCE_S if age_s - stated_s > STALE_MARGIN_S else 0)
         self._stale = ""
         gap = self._cover(result.version - result.step, "changed publisher")
         self.covered = result.version

@@ -5,13 +5,12 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "runtime/dialer.hpp"
 #include "wire/log_identity.hpp"
 #include "wire/roster.hpp"
 
 namespace comove {
 namespace {
-
-constexpr Duration kPatience = 1s;
 
 class Calls {
  public:
@@ -27,7 +26,7 @@ class Calls {
     call.link->set_handlers({[this, address](wire::Message& message) { receive(address, message); },
                              [this, address](std::string_view reason) { fail(address, reason); }});
     call.link->send(hello_);
-    call.timeout = env_.after(kPatience, [this, address] { fail(address, "no answer"); });
+    await_answer(address);
   }
 
   SeatSurvey finish() {
@@ -42,9 +41,17 @@ class Calls {
     Handle timeout;
   };
 
+  void await_answer(const Address& address) {
+    open_.at(address).timeout =
+        env_.after(kLinkPatience, [this, address] { fail(address, "no answer"); });
+  }
+
   void receive(const Address& address, const wire::Message& message) {
     Call& admitted = open_.at(address);
-    if (!std::exchange(admitted.asked, true)) admitted.link->send(request_);
+    if (!std::exchange(admitted.asked, true)) {
+      admitted.link->send(request_);
+      await_answer(address);
+    }
     if (!message.has_seat_report()) return;
     survey_.reports[address] = message.seat_report();
     for (const wire::Seat& seat : message.seat_report().roster().seats()) call(address_of(seat));

@@ -59,12 +59,11 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
         link_(link),
         address_(std::move(address)),
         target_(std::move(target)),
-        resolver_(client.env_.io()),
         stream_(tcp::socket{client.env_.io()}, client.env_.client_tls()),
         reader_(*client.options_.expander) {}
 
   void start() {
-    resolve(resolver_, address_, then([this](const auto& endpoints) {
+    resolve(stream_.get_executor(), address_, then([this](const auto& endpoints) {
               asio::async_connect(stream_.next_layer().socket(), endpoints,
                                   then([this](const auto&) { secure(); }));
             }));
@@ -139,7 +138,6 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
   std::size_t link_;
   Address address_;
   std::string target_;
-  tcp::resolver resolver_;
   WebSocket stream_;
   LeanReader reader_;
   beast::websocket::response_type response_;
@@ -213,6 +211,7 @@ void Client::receive(std::size_t link, std::string_view text) {
   } catch (const Error& error) {
     return drop(link, error.what());
   }
+  notice_pause();
   Slot& slot = slots_[link];
   slot.failures = 0;
   if (!std::exchange(slot.is_up, true) && handlers_.on_link) handlers_.on_link(link, true);
@@ -267,7 +266,13 @@ void Client::probe(std::size_t link) {
   }
 }
 
+void Client::notice_pause() {
+  const Instant now = env_.now();
+  if (now - std::exchange(ran_at_, now) > kStaleMargin) merger_.note_pause(now);
+}
+
 void Client::check() {
+  notice_pause();
   const Instant now = env_.now();
   const bool has_spare = options_.publishers.size() > slots_.size();
   for (std::size_t link = 0; link < slots_.size(); ++link) {

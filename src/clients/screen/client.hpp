@@ -78,6 +78,7 @@ class Client {
   void receive(std::size_t link, std::string_view text);
   void drop(std::size_t link, std::string_view reason, bool refused = false);
   void probe(std::size_t link);
+  void notice_pause();
   void check();
 
   SystemEnv& env_;
@@ -89,6 +90,7 @@ class Client {
   std::set<std::size_t> failed_;
   std::optional<std::pair<Address, std::string>> refusal_;
   Merger merger_;
+  Instant ran_at_ = env_.now();
   Handle timer_;
 };
 

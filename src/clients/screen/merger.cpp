@@ -142,6 +142,12 @@ void Merger::correct_age(const LinkState& state, Message& result, Instant now) {
   const Duration in_transit = result.age - stated;
   fresh_until_ = now - in_transit + step_ + kStaleMargin;
   trusted_until_ = now + kLateAfter;
+  held_until_ = in_transit > kStaleMargin ? now + kMaxSilence : now;
+}
+
+void Merger::note_pause(Instant now) {
+  heard_ = now;
+  held_until_ = now + kMaxSilence;
 }
 
 std::vector<Message> Merger::cover(Message message) {
@@ -179,7 +185,8 @@ std::optional<Message> Merger::check(Instant now) {
   const bool unheard = now - heard_ > kMaxSilence;
   // One stale publisher says nothing about a result that another has only just delivered.
   const bool refused = told && !any_current && now >= trusted_until_;
-  const std::string reason = told.value_or(any_current ? "no new version" : "no publisher");
+  const char* const guess = any_current ? "no new version" : "no publisher";
+  const std::string reason = told.value_or(now < held_until_ ? "held up" : guess);
   // Links come and go while we are stale, so our own guess at the reason is not repeated.
   const bool is_news =
       stale_ ? reason != *stale_ && (told || unheard) : refused || unheard || now > fresh_until_;

@@ -55,6 +55,10 @@ class Merger {
   /// it learns of another reason.
   std::optional<Message> check(Instant now);
 
+  /// Call when our own process has not run for a while. What it missed is then blamed on nobody
+  /// else.
+  void note_pause(Instant now);
+
   /// Whether to send a probe on this link now. The caller must do so if it says yes.
   bool take_probe(std::size_t link, Instant now);
 
@@ -99,6 +103,8 @@ class Merger {
   Instant fresh_until_;
   Instant trusted_until_;
   Instant heard_;
+  /// Until then, newer results are taken to be waiting on their way to us.
+  Instant held_until_;
   /// The reason last shown, while the screen is stale.
   std::optional<std::string> stale_;
 };

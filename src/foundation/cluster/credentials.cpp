@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <ctime>
+#include <iterator>
 #include <memory>
 
 #include "base/error.hpp"
@@ -131,9 +132,13 @@ Credentials create_credentials(const std::vector<std::string>& hosts, int days) 
 std::optional<UnixNanos> find_expiry(const Credentials& credentials) {
   std::vector<Certificate> chain = read_certificates(credentials.certificate);
   if (chain.empty()) return std::nullopt;
-  // During a renewal there are other authorities, or an older copy of this one. They do not count.
+  // Only the path that a caller verifies counts. As OpenSSL does, it takes a trusted signer before
+  // one that the node sends, and a renewed copy before an old one.
   std::vector<Certificate> authorities = read_certificates(credentials.authority);
   std::ranges::sort(authorities, std::greater{}, expiry_of);
+  std::ranges::sort(chain.begin() + 1, chain.end(), std::greater{}, expiry_of);
+  std::move(chain.begin() + 1, chain.end(), std::back_inserter(authorities));
+  chain.erase(chain.begin() + 1, chain.end());
   const auto has_signed = [&](const Certificate& authority) {
     return X509_verify(chain.back().get(), X509_get0_pubkey(authority.get())) == 1;
   };

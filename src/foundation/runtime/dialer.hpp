@@ -14,6 +14,10 @@ namespace comove {
 /// Every node sends each caller something at least this often.
 inline constexpr Duration kKeepalivePeriod = 200ms;
 
+/// How long a link has to open, or to bring its next message. TCP, TLS and the greeting take three
+/// round trips, so this allows for 400 ms each, which is further than any two places on Earth.
+inline constexpr Duration kLinkPatience = 1500ms;
+
 /// Whether a link has closed because its two ends know different logs.
 bool is_about_another_log(std::string_view reason);
 
@@ -36,7 +40,7 @@ class Dialer {
 
   /// `addresses` are tried in turn from the first. Any handler may be empty.
   Dialer(Env& env, std::vector<Address> addresses, const wire::Hello& hello, Handlers handlers,
-         Duration max_silence = 1500ms);
+         Duration max_silence = kLinkPatience);
 
   bool is_open() const { return open_; }
 

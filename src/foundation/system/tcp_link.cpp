@@ -38,7 +38,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
       : reader(max_frame_bytes),
         metrics_(metrics),
         socket_(std::move(socket)),
-        resolver_(socket_.get_executor()),
         linger_(socket_.get_executor()) {
     if (tls != nullptr) tls_ = std::make_unique<TlsCodec>(socket_.get_executor(), *tls);
   }
@@ -46,7 +45,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void dial(const Address& address) {
     peer = to_string(address);
     if (tls_) tls_->call(address.host);
-    resolve(resolver_, address, unless_failed([this](const auto& endpoints) {
+    resolve(socket_.get_executor(), address, unless_failed([this](const auto& endpoints) {
               asio::async_connect(socket_, endpoints, unless_failed([this](auto&&) { start(); }));
             }));
   }
@@ -314,8 +313,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (std::exchange(state_, State::kClosed) == State::kClosed) return;
     error_code ignored;
     socket_.close(ignored);  // NOLINT(bugprone-unused-return-value)
-    // Asio looks names up one at a time, so those of abandoned links would queue without bound.
-    resolver_.cancel();
     linger_.cancel();
     report(reason);
   }
@@ -328,7 +325,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Metrics& metrics_;
   tcp::socket socket_;
   std::unique_ptr<TlsCodec> tls_;
-  tcp::resolver resolver_;
   asio::steady_timer linger_;
   std::deque<wire::Frame> outbox_;
   std::size_t front_written_ = 0;

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <string>
+#include <utility>
 
 namespace comove::history {
 
@@ -20,7 +21,19 @@ struct Answer {
 /// The answer with `gzipped`, if it is long.
 Answer compressed(Answer answer);
 
-/// Called once, perhaps before the query returns, unless the History is destroyed first.
-using Reply = std::function<void(Answer)>;
+/// The answer to a query that nobody waits for.
+inline Answer unwanted() {
+  return {Answer::Status::kUnavailable, "the caller has closed its end of the connection"};
+}
+
+/// Where a query's answer goes.
+struct Reply {
+  /// Called once, perhaps before the query returns, unless the History is destroyed first.
+  std::function<void(Answer)> send;
+  /// Whether anyone still waits for it. If not, the query may end early.
+  std::function<bool()> is_wanted = [] { return true; };
+
+  void operator()(Answer answer) const { send(std::move(answer)); }
+};
 
 }  // namespace comove::history

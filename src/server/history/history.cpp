@@ -20,7 +20,7 @@ using screen::array_of;
 
 constexpr Duration kTidyPeriod = 10s;
 constexpr Duration kRecallPeriod = 1s;
-constexpr Duration kTurnPatience = 10s;
+constexpr Duration kDropPeriod = 500ms;
 /// Outlines are made from this many results at a time.
 constexpr int kStretchSteps = 64;
 
@@ -71,11 +71,13 @@ History::History(Env& env, const Cluster& cluster, std::string_view name, Publis
       turnstile_(env, kMaxBulkReads),
       idle_timer_(env.every(kTidyPeriod, [this] { tidy_up(); })),
       recall_timer_(env.every(kRecallPeriod, [this] { recall_for_streams(); })),
+      drop_timer_(env.every(kDropPeriod, [this] { drop_unwanted(); })),
       lane_(env.make_lane("history")),
       question_lane_(env.make_lane("questions")) {}
 
 void History::tidy_up() {
-  if (questions_ == 0 && env_.now() - last_asked_ > kIdleTime && !stages_.empty()) {
+  if (std::ranges::max(questions_) == 0 && env_.now() - last_asked_ > kIdleTime &&
+      !stages_.empty()) {
     forget_windows();
     has_worked_ = true;
   }
@@ -85,11 +87,10 @@ void History::tidy_up() {
 void History::extent(const std::string& view, std::function<void(const Extent&)> found,
                      Reply failed) {
   const auto extent = std::make_shared<Extent>();
-  const auto begun = begin(
-      [extent, found = std::move(found), failed = std::move(failed)](Answer answer) {
-        answer.status == Answer::Status::kOk ? found(*extent) : failed(std::move(answer));
-      },
-      false);
+  const auto send = [extent, found = std::move(found), failed](Answer answer) {
+    answer.status == Answer::Status::kOk ? found(*extent) : failed(std::move(answer));
+  };
+  const auto begun = begin({send, std::move(failed.is_wanted)}, {.live = true});
   if (!begun) {
     return;
   }
@@ -112,22 +113,22 @@ void History::range(const Subject& subject, const Reply& reply) {
         first_detail = std::max(extent.first, extent.whole_from);
       }
     }
-    const bool is_live = publisher_.is_live(subject.view);
+    const bool live = publisher_.is_live(subject.view);
     json::object fields{{"view", subject.view},
                         {"first", version_or_null(extent.first)},
                         {"first_detail", version_or_null(first_detail)},
                         {"last", version_or_null(last)},
                         {"deleted_before", extent.deleted_before},
                         {"in_force", subject.in_force},
-                        {"live", is_live}};
-    if (is_live || !subject.in_force) return reply({.text = screen::compact(fields)});
+                        {"live", live}};
+    if (live || !subject.in_force) return reply({.text = screen::compact(fields)});
     tell_if_computing(last.value_or(Version{}), std::move(fields), reply);
   };
   extent(subject.view, describe, reply);
 }
 
 void History::tell_if_computing(Version last, json::object fields, Reply reply) {
-  const auto begun = begin(std::move(reply), false);
+  const auto begun = begin(std::move(reply), {.live = true});
   if (!begun) {
     return;
   }
@@ -139,9 +140,9 @@ void History::tell_if_computing(Version last, json::object fields, Reply reply) 
                                        }));
 }
 
-void History::symbols(Version version, Reply reply) {
-  const auto begun =
-      begin_shared(fmt::format("symbols {}", count(version)), std::move(reply), true);
+void History::symbols(const Subject& subject, Version version, Reply reply) {
+  const auto begun = begin_shared(fmt::format("symbols {}", count(version)), std::move(reply),
+                                  {.live = is_live(subject, version), .heavy = true});
   if (!begun) {
     return;
   }
@@ -175,7 +176,7 @@ void History::symbols(Version version, Reply reply) {
 
 void History::result(const Subject& subject, Version version, Fallback fallback, Format format,
                      Reply reply) {
-  const auto begun = begin(std::move(reply), false);
+  const auto begun = begin(std::move(reply), {.live = is_live(subject, version)});
   if (!begun) {
     return;
   }
@@ -219,7 +220,7 @@ void History::read_result(QueryRef query, const Subject& subject, Version versio
 }
 
 void History::results(const Range& range, Format format, Reply reply) {
-  const auto begun = begin(std::move(reply), true);
+  const auto begun = begin(std::move(reply), {.heavy = true});
   if (!begun) {
     return;
   }
@@ -236,11 +237,12 @@ void History::results(const Range& range, Format format, Reply reply) {
       });
     });
   };
-  take_turn(query, [=, this] { read_results(query, range, encode); });
+  take_turn(query, range, [=, this] { read_results(query, range, encode); });
 }
 
 void History::sizes(const Range& range, Reply reply) {
-  const auto begun = begin_shared(key_of("sizes", range), std::move(reply), false);
+  const auto begun =
+      begin_shared(key_of("sizes", range), std::move(reply), {.live = is_live(range)});
   if (!begun) {
     return;
   }
@@ -254,7 +256,8 @@ void History::sizes(const Range& range, Reply reply) {
 }
 
 void History::events(const Range& range, Reply reply) {
-  const auto begun = begin_shared(key_of("events", range), std::move(reply), false);
+  const auto begun =
+      begin_shared(key_of("events", range), std::move(reply), {.live = is_live(range)});
   if (!begun) {
     return;
   }
@@ -312,7 +315,7 @@ void History::recall_for_streams() {
     const Version newest = publisher_.newest(view.name());
     ++recalling_;
     events({{view.name(), step, true, newest}, newest, newest},
-           [this](const Answer&) { --recalling_; });
+           {[this](const Answer&) { --recalling_; }});
   }
 }
 
@@ -427,20 +430,20 @@ void History::outline_results(QueryRef query, const Range& range,
   };
   const auto go_on = [=, this] {
     query->turn.reset();
-    rest.from > rest.to ? next() : outline_results(query, rest, next);
+    query->is_lent = false;
+    if (rest.from > rest.to) return next();
+    query->reply.is_wanted() ? outline_results(query, rest, next) : finish(query, unwanted());
   };
-  take_turn(query, [=, this] {
-    read_results(query, {range, range.from, rest.from - 1s},
-                 [=, this] { lane_->post(outline, go_on); });
+  take_turn(query, range, [=, this] {
+    read_results(query, {range, range.from, rest.from - 1s}, [=, this] {
+      query->is_lent = true;
+      lane_->post(outline, go_on);
+    });
   });
 }
 
 Answer History::lost_tail() {
   return {Answer::Status::kUnavailable, "the log has just lost its newest part; try again"};
-}
-
-Answer History::too_many() {
-  return {Answer::Status::kUnavailable, "too many history queries at once; try again"};
 }
 
 void History::notice_rewinds() {
@@ -449,33 +452,6 @@ void History::notice_rewinds() {
     extents_.forget();
     shared_.clear();
   }
-}
-
-std::optional<History::QueryRef> History::begin(Reply reply, bool heavy) {
-  const std::size_t heavy_queries = std::ranges::count(queries_, true, &Query::heavy);
-  if (queries_.size() >= kMaxQueries || (heavy && heavy_queries >= kMaxHeavyQueries)) {
-    reply(too_many());
-    return {};
-  }
-  notice_rewinds();
-  has_worked_ = true;
-  return queries_.insert(queries_.end(),
-                         {.reply = std::move(reply), .heavy = heavy, .rewinds = rewinds_});
-}
-
-std::optional<History::QueryRef> History::begin_shared(const std::string& key, Reply reply,
-                                                       bool heavy) {
-  notice_rewinds();
-  Reply to_all = shared_.join(key, std::move(reply));
-  const auto begun = to_all ? begin(std::move(to_all), heavy) : std::nullopt;
-  if (begun) (*begun)->shared = true;
-  return begun;
-}
-
-void History::take_turn(QueryRef query, std::function<void()> read) {
-  // The reading takes this timer's place.
-  query->reading = env_.after(kTurnPatience, [this, query] { finish(query, too_many()); });
-  query->turn = turnstile_.enter(std::move(read));
 }
 
 Archive::Done History::then(QueryRef query, std::function<void()> next) {
@@ -498,14 +474,14 @@ void History::run(Lane& lane, std::function<Answer()> make, Reply reply) {
 }
 
 void History::compute(QueryRef query, std::function<std::string()> make) {
-  run(
-      *lane_,
+  query->is_lent = true;
+  run(query->kind.live ? *question_lane_ : *lane_,
       [query, make = std::move(make)] {
         Answer answer{.text = make()};
         query->results.clear();  // Freeing many takes milliseconds, so it is done here.
         return query->shared ? compressed(std::move(answer)) : std::move(answer);
       },
-      [this, query](Answer answer) { finish(query, std::move(answer)); });
+      {[this, query](Answer answer) { finish(query, std::move(answer)); }});
 }
 
 void History::finish(QueryRef query, Answer answer) {

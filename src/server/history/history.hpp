@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/json/object.hpp>
 #include <cstddef>
 #include <functional>
@@ -33,7 +34,11 @@ enum class Fallback { kNone, kEarlier, kLater };
 /// It may be asked only while the publisher knows the settings.
 class History {
  public:
-  /// More are answered as unavailable.
+  /// What a live screen asks has places of its own, so that no study of the past can take them.
+  /// That is a version this near the newest, or a range of up to this many steps that ends there.
+  static constexpr int kLiveSteps = 16;
+  static constexpr int kLiveRangeSteps = 300;
+  /// Of live queries, and of others. More are answered as unavailable.
   static constexpr std::size_t kMaxQueries = 64;
   /// Of those, the ones that may hold many whole results or all symbols in memory.
   static constexpr std::size_t kMaxHeavyQueries = 8;
@@ -60,7 +65,7 @@ class History {
   void extent(const std::string& view, std::function<void(const Extent&)> found, Reply failed);
 
   void range(const Subject& subject, const Reply& reply);
-  void symbols(Version version, Reply reply);
+  void symbols(const Subject& subject, Version version, Reply reply);
   void result(const Subject& subject, Version version, Fallback fallback, Format format,
               Reply reply);
   void results(const Range& range, Format format, Reply reply);
@@ -75,9 +80,16 @@ class History {
   void followers(const Subject& subject, Version version, std::optional<Version> base, Reply reply);
 
  private:
+  struct Kind {
+    bool live = false;
+    bool heavy = false;
+  };
+
   struct Query {
     Reply reply;
-    bool heavy = false;
+    Kind kind;
+    /// A lane or the scene builder is working for it, and only that may end it.
+    bool is_lent = false;
     /// Whether others may be given its answer.
     bool shared = false;
     /// The publisher's count when the query began.
@@ -98,6 +110,7 @@ class History {
     Reply reply;
     /// The group that it is about, if any.
     std::optional<std::uint64_t> group;
+    bool is_live = false;
   };
 
   /// Where questions about one view at one version meet. The scene is null while it is being built.
@@ -115,12 +128,18 @@ class History {
   /// Forgets what was read before the log last lost its tail.
   void notice_rewinds();
 
+  static bool is_live(const Subject& subject, Version version);
+  static bool is_live(const Range& range);
+  bool has_place(Kind kind) const;
   /// Empty, and answered, if there are too many.
-  std::optional<QueryRef> begin(Reply reply, bool heavy);
+  std::optional<QueryRef> begin(Reply reply, Kind kind);
   /// The same, and also empty if another query with this key gives the answer.
-  std::optional<QueryRef> begin_shared(const std::string& key, Reply reply, bool heavy);
+  std::optional<QueryRef> begin_shared(const std::string& key, Reply reply, Kind kind);
   /// Calls `read` once the turnstile lets the query in, and ends the query if that takes too long.
-  void take_turn(QueryRef query, std::function<void()> read);
+  /// `rest` is all that it has yet to read.
+  void take_turn(QueryRef query, const Range& rest, std::function<void()> read);
+  /// Ends the queries that nobody waits for.
+  void drop_unwanted();
   /// Runs `next` if the reading succeeded, and otherwise ends the query.
   Archive::Done then(QueryRef query, std::function<void()> next);
   /// Ends the query with what `make` returns on the lane.
@@ -158,6 +177,9 @@ class History {
   void make_room(std::size_t scenes);
   void forget_windows();
   void tidy_up();
+  std::size_t& count_of(const Question& question) {
+    return questions_.at(question.is_live ? 1 : 0);
+  }
 
   Env& env_;
   Publisher& publisher_;
@@ -173,8 +195,8 @@ class History {
   std::list<Query> queries_;
   /// The last used is last.
   std::list<std::shared_ptr<Stage>> stages_;
-  /// How many have been asked and not yet answered.
-  std::size_t questions_ = 0;
+  /// How many have been asked and not yet answered, by whether they are live.
+  std::array<std::size_t, 2> questions_{};
   Instant last_asked_;
   /// Whether a query has begun since freed memory was last given back.
   bool has_worked_ = false;
@@ -182,6 +204,7 @@ class History {
   /// The queries of recall_for_streams() that are under way.
   std::size_t recalling_ = 0;
   Handle recall_timer_;
+  Handle drop_timer_;
   /// Only the question lane touches this, and the scenes once they are built.
   Followers followers_;
   std::unique_ptr<Lane> lane_;

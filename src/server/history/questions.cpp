@@ -46,10 +46,11 @@ void History::followers(const Subject& subject, Version version, std::optional<V
 }
 
 void History::ask(const Subject& subject, Version version, Question question) {
-  if (questions_ >= kMaxQuestions) return question.reply(too_many());
+  question.is_live = is_live(subject, version);
+  if (count_of(question) >= kMaxQuestions) return question.reply(too_many());
   notice_rewinds();
   last_asked_ = env_.now();
-  ++questions_;
+  ++count_of(question);
   const auto found = std::ranges::find_if(stages_, [&](const std::shared_ptr<Stage>& stage) {
     return stage->version == version && stage->view == subject.view;
   });
@@ -75,23 +76,29 @@ void History::prepare(const Subject& subject, const std::shared_ptr<Stage>& stag
       if (stage->scene) {
         answer(stage->scene, std::move(question));
       } else {
-        --questions_;
+        --count_of(question);
         question.reply(outcome);
       }
     }
   };
-  const auto begun = begin(release, false);
+  const auto is_wanted = [stage] {
+    return std::ranges::any_of(stage->waiting,
+                               [](const Question& each) { return each.reply.is_wanted(); });
+  };
+  const auto begun = begin({release, is_wanted}, {.live = is_live(subject, stage->version)});
   if (!begun) return;
   read_results(*begun, {subject, stage->version, stage->version}, [=, this, query = *begun] {
     if (query->results.empty()) return explain(query, subject, stage->version);
     turn_away(*stage, query->results.front());
     if (stage->waiting.empty()) return finish(query, {});
+    const auto done = [=, this](std::shared_ptr<Scene> scene, const Answer& failure) {
+      if (query->rewinds != publisher_.rewinds()) return finish(query, lost_tail());
+      stage->scene = std::move(scene);
+      finish(query, failure);
+    };
+    query->is_lent = true;
     builder_.build(std::move(query->results.front()), subject.step,
-                   [=, this](std::shared_ptr<Scene> scene, const Answer& failure) {
-                     if (query->rewinds != publisher_.rewinds()) return finish(query, lost_tail());
-                     stage->scene = std::move(scene);
-                     finish(query, failure);
-                   });
+                   {done, is_wanted, query->kind.live});
   });
 }
 
@@ -101,7 +108,7 @@ void History::turn_away(Stage& stage, const wire::Result& result) {
       if (question.group) rank_of(result, *question.group);
       stage.waiting.push_back(std::move(question));
     } catch (const Error& error) {
-      --questions_;
+      --count_of(question);
       question.reply({Answer::Status::kNotFound, error.what()});
     }
   }
@@ -115,15 +122,14 @@ void History::make_room(std::size_t scenes) {
 }
 
 void History::answer(const std::shared_ptr<Scene>& scene, Question question) {
-  run(
-      *question_lane_,
+  run(*question_lane_,
       [scene, key = std::move(question.key), make = std::move(question.make)] {
         return scene->remember(key, [&] { return make(*scene); });
       },
-      [this, reply = std::move(question.reply)](Answer made) {
-        --questions_;
+      {[&asked = count_of(question), reply = std::move(question.reply)](Answer made) {
+        --asked;
         reply(std::move(made));
-      });
+      }});
 }
 
 void History::forget_windows() {

@@ -33,9 +33,18 @@ SceneBuilder::SceneBuilder(Env& env, Archive& archive)
   for (auto& lane : rebuild_lanes_) lane = env.make_lane("rebuild");
 }
 
-void SceneBuilder::build(wire::Result result, std::chrono::seconds step, Done done) {
-  jobs_.push_back({std::move(result), step, std::move(done)});
+void SceneBuilder::build(wire::Result result, std::chrono::seconds step, Asker asker) {
+  const auto place = std::ranges::find_if(
+      jobs_, [&](const Job& job) { return asker.is_urgent && !job.asker.is_urgent; });
+  jobs_.insert(place, {std::move(result), step, std::move(asker)});
   start_waiting_jobs();
+}
+
+void SceneBuilder::drop_unwanted() {
+  for (auto next = jobs_.begin(); next != jobs_.end();) {
+    const auto job = next++;
+    if (job->state == State::kWaiting && !job->asker.is_waiting()) finish(job, {}, unwanted());
+  }
 }
 
 void SceneBuilder::forget() {
@@ -105,7 +114,7 @@ void SceneBuilder::read_steps(JobRef job, const TapePtr& base, Version from) {
     if (std::exchange(first, false) && base && to_version(step.previous()) != base->version()) {
       // Retention has deleted the steps in between.
       tapes_.drop(base);
-      *job = {std::move(job->result), job->step, std::move(job->done)};
+      *job = {std::move(job->result), job->step, std::move(job->asker)};
       return start_waiting_jobs();
     }
     const bool passes_run_up = rebuilds && to_version(step.previous()) <= job->run_up() &&
@@ -155,7 +164,7 @@ Archive::Done SceneBuilder::then(JobRef job, std::function<void()> next) {
 }
 
 void SceneBuilder::finish(JobRef job, std::shared_ptr<Scene> scene, const Answer& failure) {
-  const Done done = std::move(job->done);
+  const auto done = std::move(job->asker.done);
   jobs_.erase(job);
   start_waiting_jobs();
   done(std::move(scene), failure);

@@ -27,13 +27,21 @@ class SceneBuilder {
   static constexpr int kNearSteps = 2 * Tapes::kStretchSteps;
   static constexpr std::size_t kMaxRebuilds = 2;
 
-  /// The scene, or else null and the reason. It is not called from inside build().
-  using Done = std::function<void(std::shared_ptr<Scene>, const Answer& failure)>;
+  struct Asker {
+    /// Gets the scene, or else null and the reason. It is not called from inside build().
+    std::function<void(std::shared_ptr<Scene>, const Answer& failure)> done;
+    std::function<bool()> is_waiting;
+    /// Its job starts before those of the others.
+    bool is_urgent = false;
+  };
 
   SceneBuilder(Env& env, Archive& archive);
 
   /// The caller bounds how many are under way.
-  void build(wire::Result result, std::chrono::seconds step, Done done);
+  void build(wire::Result result, std::chrono::seconds step, Asker asker);
+
+  /// Fails the jobs that have not started, and that nobody waits for.
+  void drop_unwanted();
 
   /// Drops the kept tapes, and those that the jobs under way will leave.
   void forget();
@@ -45,7 +53,7 @@ class SceneBuilder {
   struct Job {
     wire::Result result;
     std::chrono::seconds step;
-    Done done;
+    Asker asker;
     State state = State::kWaiting;
     Lane* lane = nullptr;
     bool forgotten = false;

@@ -1,5 +1,6 @@
 #include "history/shared_answers.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace comove::history {
@@ -16,7 +17,11 @@ Reply SharedAnswers::join(const std::string& key, Reply reply) {
   const std::shared_ptr<Entry> entry = found->second;
   entry->answer ? reply(*entry->answer) : entry->waiting.push_back(std::move(reply));
   if (!is_new) return {};
-  return [this, entry](const Answer& answer) { settle(entry, answer); };
+  return {[this, entry](const Answer& answer) { settle(entry, answer); },
+          [entry] {
+            return std::ranges::any_of(entry->waiting,
+                                       [](const Reply& each) { return each.is_wanted(); });
+          }};
 }
 
 void SharedAnswers::clear() {

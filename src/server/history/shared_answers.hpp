@@ -23,7 +23,7 @@ class SharedAnswers {
 
   explicit SharedAnswers(Env& env) : env_(env) {}
 
-  /// If the answer for `key` is kept or on its way, `reply` gets it and this returns nothing.
+  /// If the answer for `key` is kept or on its way, `reply` gets it and this returns an empty one.
   /// Otherwise the caller must find the answer, and give it to the reply that is returned.
   Reply join(const std::string& key, Reply reply);
 

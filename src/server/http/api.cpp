@@ -9,6 +9,7 @@
 #include "history/detail.hpp"
 #include "history/related.hpp"
 #include "http/assets.hpp"
+#include "http/routes.hpp"
 #include "screen/encode.hpp"
 #include "screen/json.hpp"
 #include "wire/settings.hpp"
@@ -74,8 +75,8 @@ history::Fallback fallback_of(const Target& target) {
 /// A CSV document is offered as the file `name`.csv.
 history::Reply reply_to(const Api::Caller& caller, Format format = Format::kJson,
                         const std::string& name = {}) {
-  return [respond = caller.respond, takes_gzip = caller.takes_gzip, format,
-          name](history::Answer answer) {
+  auto send = [respond = caller.respond, takes_gzip = caller.takes_gzip, format,
+               name](history::Answer answer) {
     using Outcome = history::Answer::Status;
     if (answer.status != Outcome::kOk) {
       const bool missing = answer.status == Outcome::kNotFound;
@@ -95,6 +96,7 @@ history::Reply reply_to(const Api::Caller& caller, Format format = Format::kJson
     response.set(Field::content_disposition, fmt::format(R"(attachment; filename="{}.csv")", name));
     respond(std::move(response));
   };
+  return {std::move(send), caller.is_waiting};
 }
 
 /// Runs `work`, and answers with the error that it throws, if any.
@@ -121,7 +123,8 @@ Response no_such_view(std::string_view view) {
 }
 
 bool is_live(const Target& target) {
-  return target.path() == "/v1/stream" || target.path() == "/v1/latest";
+  const Route route = route_of(target);
+  return route == Route::kStream || route == Route::kLatest;
 }
 
 bool takes_groups_first(const Target& target) {
@@ -194,10 +197,8 @@ void Api::route(const Request& request, const Caller& caller) {
   if (request.method() == Verb::options) {
     return caller.respond(preflight());
   }
-  if (path == "/v1/session") {
-    return caller.respond(session(request));
-  }
-  if (request.method() != Verb::get && request.method() != Verb::head) {
+  const bool is_session = path == "/v1/session";
+  if (!is_session && request.method() != Verb::get && request.method() != Verb::head) {
     return caller.respond(wrong_method(path, "GET, HEAD"));
   }
   if (!path.starts_with("/v1/")) {
@@ -210,11 +211,16 @@ void Api::route(const Request& request, const Caller& caller) {
         Status::conflict, fmt::format("this publisher belongs to another cluster than {}", meant),
         "other cluster"));
   }
-  const auto expiry = access_.authenticate(request, env_.wall_clock());
-  if (path == "/v1/instruments") {
+  const auto expiry =
+      is_session ? std::chrono::sys_seconds{} : access_.authenticate(request, env_.wall_clock());
+  const Route route = route_of(target);
+  if (route == Route::kSession) {
+    return caller.respond(session(request));
+  }
+  if (route == Route::kInstruments) {
     return reply_to(caller)(names_);
   }
-  if (path == "/v1/stream" && !boost::beast::websocket::is_upgrade(request)) {
+  if (route == Route::kStream && !boost::beast::websocket::is_upgrade(request)) {
     throw Refusal(Status::upgrade_required, "/v1/stream is a WebSocket; for GET see /v1/latest");
   }
   std::string view{target.text("view")};
@@ -225,7 +231,7 @@ void Api::route(const Request& request, const Caller& caller) {
   if (!settings) {
     return is_live(target) ? route_live(target, view, caller) : caller.respond(starting());
   }
-  if (path == "/v1/cluster") {
+  if (route == Route::kCluster) {
     return caller.respond(describe_cluster(expiry));
   }
   if (view.empty()) {
@@ -279,7 +285,10 @@ Subject Api::subject_of(const Target& target, const std::string& view, Version l
 }
 
 void Api::route_live(const Target& target, const std::string& view, const Caller& caller) {
-  if (target.path() == "/v1/stream") {
+  if (route_of(target) == Route::kStream) {
+    if (!target.text("graphs_after").empty() && !takes_groups_first(target)) {
+      throw Error("graphs_after needs groups_first=true");
+    }
     return caller.stream({.view = view,
                           .after = version_parameter(target, "after"),
                           .settings = target.choice("settings", "false", "true"),
@@ -296,46 +305,38 @@ void Api::route_live(const Target& target, const std::string& view, const Caller
 void Api::route_history(const Target& target, const Subject& subject, const Caller& caller) {
   constexpr int kUsualResultSteps = 10;
   constexpr int kUsualOutlineSteps = 300;
-  if (target.path() == "/v1/range") {
+  const Route route = route_of(target);
+  if (route == Route::kRange) {
     return history_.range(subject, reply_to(caller));
   }
-  if (target.path() == "/v1/symbols") {
-    return history_.symbols(version_parameter(target, "version").value_or(subject.newest),
+  if (route == Route::kSymbols) {
+    return history_.symbols(subject, version_parameter(target, "version").value_or(subject.newest),
                             reply_to(caller));
   }
-  if (target.path() == "/v1/sizes") {
-    return history_.sizes(range_of(target, subject, kUsualOutlineSteps, History::kMaxOutlineSteps),
-                          reply_to(caller));
+  if (route == Route::kSizes || route == Route::kEvents) {
+    const auto range = range_of(target, subject, kUsualOutlineSteps, History::kMaxOutlineSteps);
+    return route == Route::kSizes ? history_.sizes(range, reply_to(caller))
+                                  : history_.events(range, reply_to(caller));
   }
-  if (target.path() == "/v1/events") {
-    return history_.events(range_of(target, subject, kUsualOutlineSteps, History::kMaxOutlineSteps),
-                           reply_to(caller));
-  }
-  if (target.path() == "/v1/related") {
+  if (route == Route::kRelated) {
     return route_related(target, subject, caller);
   }
-
-  // What is left is /v1/results[/VERSION[/followers | /groups/ID]].
-  const std::vector<std::string_view> parts = split(target.path(), '/');
-  const bool is_group = parts.size() == 5 && parts[3] == "groups";
-  const bool is_followers = parts.size() == 4 && parts[3] == "followers";
-  if (parts.size() < 2 || parts[1] != "results" ||
-      (parts.size() > 3 && !is_group && !is_followers)) {
-    throw Refusal(Status::not_found, "there is nothing at {}", target.path());
-  }
   const Format format = target.choice("format", "json", "csv") ? Format::kCsv : Format::kJson;
-  if (parts.size() == 2) {
+  if (route == Route::kResults) {
     const auto range = range_of(target, subject, kUsualResultSteps, History::kMaxResultSteps);
     const auto name =
         fmt::format("comove-{}-{}-{}", subject.view, count(range.from), count(range.to));
     return history_.results(range, format, reply_to(caller, format, name));
   }
+
+  // What is left is /v1/results/VERSION[/followers | /groups/ID].
+  const std::vector<std::string_view> parts = split(target.path(), '/');
   const Version version = to_version(parse_number("the version", parts[2], 0, kMaxVersion));
-  if (is_followers) {
+  if (route == Route::kFollowers) {
     return history_.followers(subject, version, version_parameter(target, "base"),
                               reply_to(caller));
   }
-  if (!is_group) {
+  if (route == Route::kResult) {
     const auto name = fmt::format("comove-{}-{}", subject.view, count(version));
     return history_.result(subject, version, fallback_of(target), format,
                            reply_to(caller, format, name));

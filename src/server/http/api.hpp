@@ -33,6 +33,8 @@ class Api {
     std::function<void(const StreamRequest&)> stream;
     /// Whether there is room to hold an answer of this size until it is read. Empty means always.
     std::function<bool(std::size_t bytes)> has_room;
+    /// Whether it still waits for the answer.
+    std::function<bool()> is_waiting = [] { return true; };
     /// Set by handle().
     bool takes_gzip = false;
   };

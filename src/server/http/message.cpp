@@ -81,7 +81,8 @@ Target::Target(std::string_view text) {
   };
   path_ = checked(url->path());
   for (const auto& parameter : url->params()) {
-    parameters_[parameter.key] = checked(parameter.value);
+    if (parameter.key.empty() && !parameter.has_value) continue;  // As after a last `?` or `&`.
+    parameters_.emplace(checked(parameter.key), checked(parameter.value));
   }
 }
 

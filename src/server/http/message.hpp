@@ -49,13 +49,16 @@ std::vector<std::string_view> split(const Request& request, Field field, char se
 std::int64_t parse_number(std::string_view what, std::string_view text, std::int64_t low,
                           std::int64_t high);
 
-/// A request's path and parameters, percent-decoded. A parameter without a value counts as absent.
+/// A request's path and parameters, percent-decoded. An absent parameter has empty text.
 class Target {
  public:
+  using Parameters = std::multimap<std::string, std::string, std::less<>>;
+
   /// Throws Error unless `text` is a well-formed address, which decodes to printable UTF-8.
   explicit Target(std::string_view text);
 
   std::string_view path() const { return path_; }
+  const Parameters& parameters() const { return parameters_; }
   std::string_view text(std::string_view name) const;
   std::optional<std::int64_t> number(std::string_view name, std::int64_t low,
                                      std::int64_t high) const;
@@ -65,7 +68,7 @@ class Target {
 
  private:
   std::string path_;
-  std::map<std::string, std::string, std::less<>> parameters_;
+  Parameters parameters_;
 };
 
 }  // namespace comove::http

@@ -1,5 +1,7 @@
 #include "http/server.hpp"
 
+#include <poll.h>
+
 #include <algorithm>
 
 #include <boost/beast/core/flat_buffer.hpp>
@@ -78,7 +80,14 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
              [self](std::size_t bytes) {
                return bytes <= kShortAnswerBytes ||
                       *self->unread_bytes_ <= self->limits_.unread_bytes;
-             }});
+             },
+         .is_waiting = [self] { return self->is_waiting(); }});
+  }
+
+  /// Nothing reads the connection while a request is being answered, so the kernel is asked.
+  bool is_waiting() {
+    pollfd ended{.fd = peer_->transport().socket().native_handle(), .events = POLLRDHUP};
+    return peer_->is_open() && ::poll(&ended, 1, 0) <= 0;
   }
 
   void write(Response response, bool keep_alive) {

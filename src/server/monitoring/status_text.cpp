@@ -91,6 +91,12 @@ std::string line_table(const Reports& reports) {
 
 std::string verdict(const Reports& reports) {
   const std::set<std::string> logs = leaderless_logs(reports);
+  if (const auto views = stalled_views(reports); logs.empty() && !views.empty()) {
+    return fmt::format(
+        "takes quotes, but gives NO RESULTS for view {}: look at the judges, and at "
+        "their way to the gateways",
+        fmt::join(views, ", "));
+  }
   if (logs.empty()) return "can take quotes";
   if (logs.contains("")) return "CANNOT take quotes";
   return fmt::format("CANNOT take quotes at {}", fmt::join(logs, ", "));
@@ -135,6 +141,8 @@ std::string status_json(const Reports& reports) {
         {"data", known(report.answered, status.data())},
         {"detail", status.detail()},
         {"lines", known(status.leader(), lines_json(status))},
+        {"stalled_views", known(status.leader(), boost::json::array(status.stalled_views().begin(),
+                                                                    status.stalled_views().end()))},
     });
     text += '\n';
   }

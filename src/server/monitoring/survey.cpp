@@ -74,6 +74,17 @@ std::set<std::string> leaderless_logs(const std::vector<NodeReport>& reports) {
   return logs;
 }
 
+std::set<std::string> stalled_views(const std::vector<NodeReport>& reports) {
+  std::set<std::string> views;
+  bool has_judge = false;
+  for (const NodeReport& report : reports) {
+    has_judge = has_judge || report.spec->role == RoleKind::kJudge;
+    views.insert(report.status.stalled_views().begin(), report.status.stalled_views().end());
+  }
+  if (!has_judge) views.clear();
+  return views;
+}
+
 bool can_take_quotes(const std::vector<NodeReport>& reports) {
   return leaderless_logs(reports).empty();
 }

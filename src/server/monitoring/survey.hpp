@@ -55,4 +55,7 @@ std::set<std::string> leaderless_logs(const std::vector<NodeReport>& reports);
 /// Whether there is none.
 bool can_take_quotes(const std::vector<NodeReport>& reports);
 
+/// The views whose sealed versions get no result. A cluster with no judge expects none.
+std::set<std::string> stalled_views(const std::vector<NodeReport>& reports);
+
 }  // namespace comove

@@ -45,10 +45,10 @@ std::int64_t days_left(const Credentials& credentials) {
   return (find_expiry(credentials).value_or(UnixNanos{}) - std::chrono::system_clock::now()) / 24h;
 }
 
-TEST(Credentials, AChainExpiresWithItsFirstCertificate) {
-  const std::string chain = create_credentials({"a.example"}, 30).certificate +
-                            create_credentials({"a.example"}, 10).authority;
-  EXPECT_EQ(days_left({.certificate = chain}), 9);
+TEST(Credentials, ACertificateOfTheChainThatNoCallerUsesDoesNotCount) {
+  const Credentials ours = create_credentials({"a.example"}, 30);
+  const std::string spare = create_credentials({"a.example"}, 10).authority;
+  EXPECT_EQ(days_left({.authority = ours.authority, .certificate = ours.certificate + spare}), 29);
   EXPECT_EQ(find_expiry({}), std::nullopt);
 }
 
@@ -65,6 +65,10 @@ TEST(Credentials, ACertificateExpiresWithItsAuthorityAndNoOther) {
   const std::string other = create_credentials({"a.example"}, 10).authority;
   EXPECT_EQ(days_left({.authority = other + ours.authority, .certificate = ours.certificate}), 29);
   EXPECT_EQ(days_left({.authority = other + shorter, .certificate = ours.certificate}), 19);
+  // A signer that the node sends counts, unless callers have their own copy.
+  EXPECT_EQ(days_left({.authority = other, .certificate = ours.certificate + shorter}), 19);
+  EXPECT_EQ(days_left({.authority = ours.authority, .certificate = ours.certificate + shorter}),
+            29);
 }
 
 }  // namespace

@@ -141,6 +141,7 @@ TEST(Limits, LongAnswersAreRefusedWhileTooMuchIsUnread) {
 
 TEST(Limits, HistoryQueriesBeyondTheCapsAreRefusedAndLiveOnesAreNot) {
   Site site{false};
+  site.publish(to_version(900));
   site.publish(to_version(1000));
   site.log.mute = true;
   std::list<Transport> waiting;
@@ -153,8 +154,11 @@ TEST(Limits, HistoryQueriesBeyondTheCapsAreRefusedAndLiveOnesAreNot) {
     EXPECT_NE(refused.body().find("too many"), std::string::npos) << refused.body();
   };
   fill_up_to(history::History::kMaxHeavyQueries, "/v1/results");
-  EXPECT_EQ(site.get("/v1/sizes").result(), Status::ok);
-  fill_up_to(history::History::kMaxQueries, "/v1/results/1000");
+  EXPECT_EQ(site.get("/v1/sizes?from=1000").result(), Status::ok);
+  fill_up_to(history::History::kMaxQueries, "/v1/results/900");
+  Transport live = ask(site, "/v1/results/1000");
+  EXPECT_EQ(site.get("/v1/sizes?from=1000").result(), Status::ok);
+  EXPECT_EQ(live.socket().available(), 0);  // It has a place, and waits for the log.
 
   site.log.mute = false;
   site.run_until([&] {
@@ -162,6 +166,48 @@ TEST(Limits, HistoryQueriesBeyondTheCapsAreRefusedAndLiveOnesAreNot) {
                                [](Transport& one) { return one.socket().available() > 0; });
   });
   EXPECT_EQ(site.get("/v1/results").result(), Status::ok);
+}
+
+TEST(Limits, AQueryEndsWhenItsLastCallerLeaves) {
+  Site site{false};
+  site.publish(to_version(1000));
+  site.log.mute = true;
+  const auto questions_in = [&](Duration time) {
+    const int before = site.log.queries;
+    site.run_until([&, end = site.env.now() + time] { return site.env.now() >= end; });
+    return site.log.queries - before;
+  };
+  Transport staying = ask(site, "/v1/sizes?from=1&to=900");
+  for (const char* target : {"/v1/sizes?from=1&to=900", "/v1/events?from=1&to=900",
+                             "/v1/results/900", "/v1/results/900/groups/1", "/v1/results"}) {
+    ask(site, target).close();
+  }
+  questions_in(1s);
+  site.log.asked.clear();
+  // An unanswered query is repeated a few times a second, for five seconds.
+  EXPECT_GT(questions_in(1s), 0);
+  EXPECT_EQ(site.log.asked.size(), 1);
+  site.log.mute = false;
+  site.run_until([&] { return staying.socket().available() > 0; });
+  std::string head(12, ' ');
+  boost::asio::read(staying.socket(), boost::asio::buffer(head));
+  EXPECT_EQ(head, "HTTP/1.1 200");
+}
+
+TEST(Limits, TheJobWithTheLeastWorkLeftGoesNext) {
+  SystemEnv env;
+  history::Turnstile turnstile{env, 1};
+  std::map<int, Handle> jobs;
+  std::vector<int> order;
+  for (const int work : {3000, 10, 2000}) {
+    jobs[work] = turnstile.enter(work, [&, work] {
+      order.push_back(work);
+      jobs.erase(work);
+      if (jobs.empty()) env.stop();
+    });
+  }
+  env.run();
+  EXPECT_EQ(order, (std::vector{10, 2000, 3000}));
 }
 
 TEST(Limits, LongRangesAreReadAFewAtATime) {

@@ -119,6 +119,15 @@ TEST_F(MergerTest, GoesStaleOnItsOwnTimerOnce) {
   EXPECT_TRUE(merger.is_silent(0, at(104)));
 }
 
+TEST_F(MergerTest, OurOwnPauseIsNotBlamedOnTheClusterButItsLaterSilenceIs) {
+  learn_time();
+  merger.receive(0, result(100), at(100, 40ms));
+  merger.note_pause(at(115));
+  EXPECT_EQ(merger.check(at(115))->reason, "held up");
+  EXPECT_EQ(merger.receive(0, result(101), at(115)).at(1).reason, "held up");
+  EXPECT_EQ(merger.check(at(119))->reason, "no publisher");
+}
+
 TEST_F(MergerTest, OneStalePublisherIsLeftWhileTheOtherServes) {
   learn_time();
   merger.receive(1, result(100), at(100, 40ms));

@@ -23,11 +23,16 @@ std::atomic<int> lookups;
 
 }  // namespace
 
-/// Stands in front of the C library's, so that a test can count lookups and hold them up.
+/// Stands in front of the C library's, so that a test can count lookups and hold them up. Only
+/// quick.test is always answered at once.
 extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo* hints,
                            addrinfo** found) {
-  const std::scoped_lock lock{lookup_mutex};
-  ++lookups;
+  if (std::string_view{name} == "quick.test") {
+    name = "127.0.0.1";
+  } else {
+    const std::scoped_lock lock{lookup_mutex};
+    ++lookups;
+  }
   return reinterpret_cast<decltype(&getaddrinfo)>(::dlsym(RTLD_NEXT, "getaddrinfo"))(name, service,
                                                                                      hints, found);
 }
@@ -235,6 +240,14 @@ TEST_F(SystemEnvTest, ANumberIsDialledWhileTheNameServerIsSilent) {
   const std::unique_lock name_server_is_down{lookup_mutex};
   const auto waiting = env.connect({"localhost", 1});
   dial();
+  run_until([&] { return server != nullptr; });
+  EXPECT_NE(server, nullptr);
+}
+
+TEST_F(SystemEnvTest, ANameIsDialledWhileTheLookupOfAnotherHangs) {
+  const std::unique_lock name_server_is_down{lookup_mutex};
+  const auto waiting = env.connect({"localhost", 1});
+  client = env.connect({"quick.test", address.port});
   run_until([&] { return server != nullptr; });
   EXPECT_NE(server, nullptr);
 }

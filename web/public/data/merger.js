@@ -42,6 +42,8 @@ export class Merger {
   #heard;
   #trustedUntil;
   #freshUntil;
+  /** Until then, newer results are taken to be waiting on their way to us. */
+  #heldUntil = 0;
   /** @type {number[]} Recent upper bounds on the cluster's time less ours. */
   #offsets = [];
 
@@ -132,7 +134,8 @@ export class Merger {
     const silent = now - this.#heard > MAX_SILENCE_MS;
     // Links come and go while we are stale, so our own guess at the reason is not repeated.
     const isDue = this.#staleReason ? told || silent : refused || silent || now > this.#freshUntil;
-    const reason = told ?? (alive.length > 0 ? "no new version" : "no publisher");
+    const guess = alive.length > 0 ? "no new version" : "no publisher";
+    const reason = told ?? (now < this.#heldUntil ? "held up" : guess);
     if (!isDue || reason === this.#staleReason) return [];
     this.#staleReason = reason;
     return [{ type: "stale", last_version: this.#lastResult, reason }];
@@ -201,6 +204,7 @@ export class Merger {
     const inTransit = age - result.age_ms;
     this.#freshUntil = now - inTransit + this.#step * 1000 + STALE_MARGIN_MS;
     this.#trustedUntil = now + LATE_MS;
+    this.#heldUntil = inTransit > STALE_MARGIN_MS ? now + MAX_SILENCE_MS : now;
     this.covered = this.#lastResult = result.version;
     this.#staleReason = "";
     if (result.graph_pending) this.#awaited.push(result.version);

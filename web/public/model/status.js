@@ -32,6 +32,7 @@ const STALE_CAUSES = new Map([
   ["no publisher", "No publisher can be reached"],
   ["no quorum", "The publishers have lost the log"],
   ["no new version", "No new version: the feed or the pipeline has stopped"],
+  ["held up", "Results are held up on their way to this screen"],
   ["no result yet", "No result yet: is a feed running?"],
   ["no quotes", "No quotes: the producers run, but their sources send nothing usable"],
   ["view not in force", "This view has been removed from the settings"],

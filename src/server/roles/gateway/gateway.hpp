@@ -18,6 +18,7 @@
 #include "roles/gateway/seat_service.hpp"
 #include "roles/gateway/sites/site_service.hpp"
 #include "roles/gateway/sites/uplink.hpp"
+#include "roles/gateway/stall_watch.hpp"
 #include "roles/gateway/unpacker.hpp"
 #include "runtime/cluster_clock.hpp"
 #include "runtime/env.hpp"
@@ -73,6 +74,7 @@ class Gateway : public Role, private log::Listener {
   ReadService readers_;
   std::optional<Leader> leader_;
   ProposalBox proposals_;
+  StallWatch stalls_;
   SeatService seats_;
   FormerSeats former_seats_;
   SiteService sites_;

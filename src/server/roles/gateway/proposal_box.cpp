@@ -10,8 +10,6 @@ namespace {
 
 /// Several times what a commit takes.
 constexpr Duration kPatience = 12ms;
-/// Judges repeat a proposal a little less often than this, so each try finds whoever leads by then.
-constexpr Duration kLinkLife = 150ms;
 
 void put(wire::ArchiveMessage& message, const wire::Result& result) {
   *message.mutable_result() = result;
@@ -37,6 +35,12 @@ void ProposalBox::add(const wire::GraphReport& report) {
   check_soon();
 }
 
+void ProposalBox::follow(std::uint64_t term) {
+  if (std::exchange(term_, term) == term || !leader_) return;
+  leader_.reset();
+  check_soon();
+}
+
 void ProposalBox::check_soon() {
   if (check_) return;
   check_ = env_.after(kPatience, [this] {
@@ -54,7 +58,6 @@ void ProposalBox::pass_on() {
       leader_->send(message);
     } else if (!leader_) {
       leader_ = dial_leader_({.on_open = [this] { pass_on(); }});
-      hang_up_ = env_.after(kLinkLife, [this] { leader_.reset(); });
     }
   });
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <map>
 #include <memory>
@@ -24,6 +25,9 @@ class ProposalBox {
 
   void add(wire::Result result);
   void add(const wire::GraphReport& report);
+
+  /// Call it often with the log's term. Another term has another leader.
+  void follow(std::uint64_t term);
 
   /// Visits what the log lacks. Reports come first and in order, since whatever makes a version
   /// whole ends the wait for the graphs before it.
@@ -53,10 +57,10 @@ class ProposalBox {
   const Ledger& committed_;
   DialLeader dial_leader_;
   std::map<std::string, Proposals> views_;
-  /// It is dialled when needed, and kept for a moment.
+  std::uint64_t term_ = 0;
+  /// It is dialled when first needed, and kept for the term: over distance it is slow to open.
   std::unique_ptr<Dialer> leader_;
   Handle check_;
-  Handle hang_up_;
 };
 
 }  // namespace comove

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "comove/message.pb.h"
+#include "roles/gateway/ledger.hpp"
+
+namespace comove {
+
+/// Notices the views whose sealed versions get no result, whatever the cause.
+class StallWatch {
+ public:
+  /// A view that is behind must get some result this often.
+  static constexpr Duration kPatience = 10s;
+
+  /// Call it often.
+  void poll(const Ledger& committed, Instant now);
+  void describe(wire::NodeStatus& status, Instant now) const;
+
+ private:
+  struct Wait {
+    Version last_result;
+    Instant since;
+  };
+  std::map<std::string, Wait> waits_;
+};
+
+}  // namespace comove

@@ -1,0 +1,40 @@
+"""Commands stop at a signal, the tests' clusters stop whole, and `status` tells of a standstill."""
+
+import signal
+import subprocess
+
+import pytest
+
+from support import BINARY, wait_for
+from support import cluster as fixtures
+from support.nodes import NodeCluster
+
+
+def test_gen_stops_at_an_early_sigint_also_as_a_background_job(tmp_path):
+    cluster = NodeCluster(tmp_path)  # It is never started, so gen waits for it.
+    command = ["sh", "-c", 'trap "" INT; exec "$@"', "-", BINARY, "gen", "--cluster", cluster.file]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as gen:
+        assert "no gateway takes quotes yet" in gen.stderr.readline()
+        gen.send_signal(signal.SIGINT)
+        assert gen.wait(60) == -signal.SIGINT
+
+
+def test_a_cluster_ends_whole_although_a_client_will_not_stop(tmp_path, monkeypatch):
+    end = fixtures.end
+    with pytest.raises(subprocess.TimeoutExpired), fixtures.LocalCluster(tmp_path) as cluster:
+        stuck = cluster.spawn("watch")
+        stuck.terminate = lambda: None
+        monkeypatch.setattr(fixtures, "end", lambda one: end(one, 0.1 if one is stuck else 20))
+    assert (stuck.returncode, cluster.supervisor.returncode) == (-signal.SIGKILL, 0)
+
+
+def test_status_fails_while_versions_are_sealed_and_get_no_result(tmp_path):
+    with NodeCluster(tmp_path) as cluster:
+        cluster.stop_nodes("judge-1")
+        cluster.spawn("gen", "--profile", "small", "--history", 0)
+        wait_for(lambda: "NO RESULTS for view default" in cluster.run("status", check=False).stdout)
+        assert cluster.run("status", check=False).returncode == 1
+        assert cluster.node(cluster.leader())["stalled_views"] == ["default"]
+        cluster.run("status", "--expect", "quotes")
+        cluster.start_nodes("judge-1")
+        cluster.run("status", "--wait", 60)
