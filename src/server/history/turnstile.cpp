@@ -22,7 +22,7 @@ void Turnstile::admit_soon() {
     auto inside = jobs_ | std::views::take(places_);
     const auto next = std::ranges::find_if(inside, [](const Job& job) { return bool(job.start); });
     if (next == inside.end()) return;
-    const std::function<void()> start = std::exchange(next->start, nullptr);
+    const std::function<void()> start = std::exchange((*next).start, nullptr);
     admit_soon();
     start();
   });
