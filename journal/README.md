@@ -100,6 +100,7 @@ options that lost.
 
 | Entry | About |
 |---|---|
+| [requests-and-waits](requests-and-waits.md) | Unknown parameters, history queries that pile up, timeouts over distance, a slow name and a lost signal |
 | [staleness](staleness.md) | Keeping old results from looking fresh |
 | [subscriptions](subscriptions.md) | Keeping a subscriber to one cluster and one view |
 | [gaps](gaps.md) | Giving the true reason why a version has no result |
